@@ -1,0 +1,1 @@
+"""Lowmere: farms on one feeder learn together how to run their batteries, under a checked cap."""

@@ -1,0 +1,1 @@
+"""Physics, the policy and local training. No I/O."""

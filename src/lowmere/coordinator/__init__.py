@@ -1,0 +1,1 @@
+"""A replica's workers: farm connections, feeder ownership, and running each feeder's rounds."""

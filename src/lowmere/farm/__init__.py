@@ -1,0 +1,1 @@
+"""The farm controller: its link, saved state, readings and battery driver."""

@@ -1,0 +1,1 @@
+"""Fleet folders and faults files: reading, checking and generating them."""

@@ -1,0 +1,1 @@
+"""Merge rules, candidates and the cap check. No I/O."""

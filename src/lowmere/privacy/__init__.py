@@ -1,0 +1,1 @@
+"""The private sum: masks, keepers and noise. No I/O."""

@@ -1,0 +1,1 @@
+"""Certificates, keys and TLS: who may talk to whom."""

@@ -1,0 +1,100 @@
+"""A small certificate authority. Keys are P-256, the cheapest handshake that both etcd and OpenSSL offer."""
+
+import ipaddress
+import os
+from collections.abc import Sequence
+from dataclasses import dataclass
+from datetime import UTC, datetime, timedelta
+from pathlib import Path
+from typing import Self
+
+from cryptography import x509
+from cryptography.hazmat.primitives import hashes, serialization
+from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
+
+AUTHORITY_LIFE = timedelta(days=30 * 365)
+CERTIFICATE_LIFE = timedelta(days=2 * 365)
+CLOCK_SLACK = timedelta(days=1)
+
+
+@dataclass(frozen=True)
+class Authority:
+    key: ec.EllipticCurvePrivateKey
+    certificate: x509.Certificate
+
+    @classmethod
+    def create(cls, name: str) -> Self:
+        key = new_key()
+        builder = (
+            _builder(name, _name(name), key.public_key(), AUTHORITY_LIFE)
+            .add_extension(x509.BasicConstraints(ca=True, path_length=0), critical=True)
+            .add_extension(x509.KeyUsage(*[False] * 5, True, True, False, False), critical=True)
+            .add_extension(x509.SubjectKeyIdentifier.from_public_key(key.public_key()), critical=False)
+        )
+        return cls(key, builder.sign(key, hashes.SHA256()))
+
+    def sign(
+        self,
+        name: str,
+        key: ec.EllipticCurvePublicKey,
+        hosts: Sequence[str] = (),
+        life: timedelta = CERTIFICATE_LIFE,
+    ) -> x509.Certificate:
+        """A client certificate; with `hosts`, it is a server's too."""
+        uses = [ExtendedKeyUsageOID.CLIENT_AUTH]
+        builder = _builder(name, self.certificate.subject, key, life).add_extension(
+            x509.AuthorityKeyIdentifier.from_issuer_public_key(self.key.public_key()), critical=False
+        )
+        if hosts:
+            uses.append(ExtendedKeyUsageOID.SERVER_AUTH)
+            builder = builder.add_extension(x509.SubjectAlternativeName(map(_host, hosts)), critical=False)
+        builder = builder.add_extension(x509.ExtendedKeyUsage(uses), critical=False)
+        return builder.sign(self.key, hashes.SHA256())
+
+    def issue(self, name: str, stem: Path, hosts: Sequence[str] = ()) -> None:
+        """Write a new key and its certificate to `stem`.key and `stem`.crt."""
+        key = new_key()
+        write_key(Path(f"{stem}.key"), key)
+        write_certificate(Path(f"{stem}.crt"), self.sign(name, key.public_key(), hosts))
+
+
+def new_key() -> ec.EllipticCurvePrivateKey:
+    return ec.generate_private_key(ec.SECP256R1())
+
+
+def write_certificate(path: Path, certificate: x509.Certificate) -> None:
+    path.write_bytes(certificate.public_bytes(serialization.Encoding.PEM))
+
+
+def write_key(path: Path, key: ec.EllipticCurvePrivateKey) -> None:
+    pem = key.private_bytes(
+        serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
+    )
+    write_secret(path, pem)
+
+
+def write_secret(path: Path, secret: bytes) -> None:
+    """The file is never readable by others, not even for a moment."""
+    with os.fdopen(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600), "wb") as file:
+        file.write(secret)
+
+
+def _name(name: str) -> x509.Name:
+    return x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, name)])
+
+
+def _host(host: str) -> x509.GeneralName:
+    try:
+        return x509.IPAddress(ipaddress.ip_address(host))
+    except ValueError:
+        return x509.DNSName(host)
+
+
+def _builder(
+    name: str, issuer: x509.Name, key: ec.EllipticCurvePublicKey, life: timedelta
+) -> x509.CertificateBuilder:
+    now = datetime.now(UTC)
+    return x509.CertificateBuilder(
+        issuer, _name(name), key, x509.random_serial_number(), now - CLOCK_SLACK, now + life
+    )

@@ -1,0 +1,35 @@
+"""Mutual TLS. Replicas and farms have separate authorities, so a farm's certificate opens nothing on etcd."""
+
+import ssl
+from typing import Any
+
+from msgspec import Struct
+
+
+class TlsFiles(Struct, frozen=True, forbid_unknown_fields=True):
+    """Paths of PEM files: who we are, and the one authority whose certificates we accept."""
+
+    certificate: str
+    key: str
+    trusted: str
+
+    def client(self) -> ssl.SSLContext:
+        return self._context(ssl.PROTOCOL_TLS_CLIENT)
+
+    def server(self) -> ssl.SSLContext:
+        context = self._context(ssl.PROTOCOL_TLS_SERVER)
+        context.num_tickets = 0  # Nobody resumes a session, and each ticket costs CPU.
+        return context
+
+    def _context(self, side: int) -> ssl.SSLContext:
+        context = ssl.SSLContext(side)
+        context.minimum_version = ssl.TLSVersion.TLSv1_3
+        context.verify_mode = ssl.CERT_REQUIRED
+        context.load_cert_chain(self.certificate, self.key)
+        context.load_verify_locations(self.trusted)
+        return context
+
+
+def common_name(peer_certificate: dict[str, Any]) -> str:
+    """The name that a verified peer's certificate gives it."""
+    return str(dict(field[0] for field in peer_certificate["subject"])["commonName"])
