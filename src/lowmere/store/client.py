@@ -1,0 +1,202 @@
+"""Transactions on one etcd member, through its JSON gateway.
+
+There are no leases and no watches: safety rests on the conditions of each transaction.
+"""
+
+import asyncio
+import ssl
+from collections.abc import Sequence
+from typing import TypeVar
+
+import aiohttp
+import msgspec
+from msgspec import Struct
+
+MAX_OPERATIONS = 1024  # in each branch of a transaction
+MAX_REQUEST_BYTES = 16 * 2**20
+
+Reply = TypeVar("Reply")
+
+
+class StoreUnavailable(Exception):
+    """No answer within the deadline, no quorum, no member. The outcome of a write is UNKNOWN."""
+
+
+class BadRequest(Exception):
+    """Our own mistake, such as one key put twice. Nothing was written, and trying again won't help."""
+
+
+class Item(Struct, frozen=True):
+    key: str
+    value: bytes
+    revision: int  # of its last change
+
+
+class ValueIs(Struct, frozen=True):
+    """False if the key does not exist."""
+
+    key: str
+    value: bytes
+
+
+class RevisionIs(Struct, frozen=True):
+    """Revision 0 means that the key does not exist."""
+
+    key: str
+    revision: int
+
+
+class Put(Struct, frozen=True):
+    key: str
+    value: bytes
+
+
+class Get(Struct, frozen=True):
+    """One key, or those from `key` up to but not including `end`, in order. Limit 0 is no limit."""
+
+    key: str
+    end: str | None = None
+    limit: int = 0
+
+
+class Delete(Struct, frozen=True):
+    key: str
+    end: str | None = None
+
+
+Condition = ValueIs | RevisionIs
+Operation = Put | Get | Delete
+
+
+class Result(Struct, frozen=True):
+    succeeded: bool
+    items: list[list[Item]]  # one list per operation of the branch taken; empty for a Put or a Delete
+    revision: int
+
+
+def under(prefix: str) -> Get:
+    return Get(prefix, prefix[:-1] + chr(ord(prefix[-1]) + 1))
+
+
+class Client:
+    """Make it inside a running loop."""
+
+    def __init__(self, url: str, tls: ssl.SSLContext, deadline_s: float = 1.0) -> None:
+        self._url = url
+        self._deadline_s = deadline_s
+        self._session = aiohttp.ClientSession(
+            # New handshakes cost more than idle connections do, and etcd never closes one.
+            connector=aiohttp.TCPConnector(ssl=tls, keepalive_timeout=3600),
+            timeout=aiohttp.ClientTimeout(),
+            cookie_jar=aiohttp.DummyCookieJar(),
+            # Without this a member that knows of no leader holds the request instead of failing it.
+            headers={"Grpc-Metadata-hasleader": "true", "Content-Type": "application/json"},
+            skip_auto_headers=("Accept", "Accept-Encoding", "User-Agent"),
+        )
+
+    async def txn(
+        self,
+        conditions: Sequence[Condition],
+        then: Sequence[Operation],
+        otherwise: Sequence[Operation] = (),
+        deadline_s: float | None = None,
+    ) -> Result:
+        """Linearizable, also when it only reads."""
+        # etcd answers a transaction with no operations from the member's own, possibly stale, copy.
+        padding = () if then or otherwise else (Get("/"),)
+        request = {
+            "compare": [_compare(condition) for condition in conditions],
+            "success": [_request(operation) for operation in then],
+            "failure": [_request(operation) for operation in otherwise or padding],
+        }
+        reply = await self.call("kv/txn", request, _TxnReply, deadline_s)
+        items = [] if padding else [_items(response) for response in reply.responses]
+        return Result(reply.succeeded, items, reply.header.revision)
+
+    async def read(self, *gets: Get) -> list[list[Item]]:
+        """All at one revision."""
+        return (await self.txn((), gets)).items
+
+    async def call(
+        self, path: str, request: object, reply_type: type[Reply], deadline_s: float | None = None
+    ) -> Reply:
+        deadline_s = deadline_s or self._deadline_s
+        try:
+            async with (
+                asyncio.timeout(deadline_s),
+                self._session.post(f"{self._url}/v3/{path}", data=msgspec.json.encode(request)) as response,
+            ):
+                body = await response.read()
+        except TimeoutError:
+            raise StoreUnavailable(f"etcd did not answer within {deadline_s:g} s") from None
+        except (aiohttp.ClientError, OSError) as error:
+            raise StoreUnavailable(f"etcd can't be reached: {error}") from None
+        if response.status != 200:
+            raise _failure(body)
+        # Not strict, because the gateway writes 64-bit numbers as strings.
+        return msgspec.json.decode(body, type=reply_type, strict=False)
+
+    async def close(self) -> None:
+        await self._session.close()
+
+
+# The gateway leaves out every field that is zero, false or empty.
+class _Pair(Struct):
+    key: bytes
+    mod_revision: int
+    value: bytes = b""
+
+
+class _Range(Struct):
+    kvs: list[_Pair] = []
+
+
+class _Response(Struct):
+    response_range: _Range | None = None
+
+
+class _Header(Struct):
+    revision: int = 0
+
+
+class _TxnReply(Struct):
+    header: _Header
+    succeeded: bool = False
+    responses: list[_Response] = []
+
+
+class _Error(Struct):
+    code: int
+    message: str
+
+
+_INVALID_ARGUMENT = 3
+
+
+def _failure(body: bytes) -> Exception:
+    try:
+        error = msgspec.json.decode(body, type=_Error)
+    except msgspec.DecodeError:
+        return StoreUnavailable(body[:200].decode(errors="replace"))
+    return (BadRequest if error.code == _INVALID_ARGUMENT else StoreUnavailable)(error.message)
+
+
+def _compare(condition: Condition) -> dict[str, object]:
+    if isinstance(condition, ValueIs):
+        return {"key": condition.key.encode(), "target": "VALUE", "value": condition.value}
+    return {"key": condition.key.encode(), "target": "MOD", "mod_revision": condition.revision}
+
+
+def _request(operation: Operation) -> dict[str, object]:
+    if isinstance(operation, Put):
+        return {"request_put": {"key": operation.key.encode(), "value": operation.value}}
+    span = {"key": operation.key.encode(), "range_end": (operation.end or "").encode()}
+    if isinstance(operation, Get):
+        return {"request_range": {**span, "limit": operation.limit}}
+    return {"request_delete_range": span}
+
+
+def _items(response: _Response) -> list[Item]:
+    if response.response_range is None:
+        return []
+    return [Item(pair.key.decode(), pair.value, pair.mod_revision) for pair in response.response_range.kvs]
