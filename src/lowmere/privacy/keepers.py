@@ -1,0 +1,26 @@
+"""Who keeps the masks. The rule is public, so anyone who knows who was present can check a draw."""
+
+import hashlib
+import heapq
+from collections.abc import Iterable
+
+import msgspec
+
+GROUPS = 3  # A farm's draw stays hidden while one group has no member on the replicas' side.
+GROUP_SIZE = 3  # A sum can be opened while each group has one member that answers.
+MIN_SUM = 8  # Keepers open no sum over fewer farms.
+
+
+def draw_keepers(feeder_id: str, day: int, present: Iterable[str]) -> tuple[tuple[str, ...], ...]:
+    """Deal the farms with the day's lowest hashes into disjoint groups; no groups if there are too few.
+
+    A farm's rank doesn't depend on who else is present, so absences change few keepers, and the key
+    agreements that a keeper made in the day's first round serve for the rest.
+    """
+    prefix = msgspec.msgpack.encode(("lowmere keepers", feeder_id, day))
+    keepers = heapq.nsmallest(
+        GROUPS * GROUP_SIZE, set(present), key=lambda site: hashlib.sha256(prefix + site.encode()).digest()
+    )
+    if len(keepers) < GROUPS:
+        return ()
+    return tuple(tuple(keepers[group::GROUPS]) for group in range(GROUPS))
