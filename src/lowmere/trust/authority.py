@@ -34,6 +34,16 @@ class Authority:
         )
         return cls(key, builder.sign(key, hashes.SHA256()))
 
+    @classmethod
+    def load(cls, stem: Path) -> Self:
+        key = serialization.load_pem_private_key(Path(f"{stem}.key").read_bytes(), None)
+        assert isinstance(key, ec.EllipticCurvePrivateKey)
+        return cls(key, x509.load_pem_x509_certificate(Path(f"{stem}.crt").read_bytes()))
+
+    def save(self, stem: Path) -> None:
+        write_key(Path(f"{stem}.key"), self.key)
+        write_certificate(Path(f"{stem}.crt"), self.certificate)
+
     def sign(
         self,
         name: str,

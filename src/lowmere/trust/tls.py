@@ -1,6 +1,7 @@
 """Mutual TLS. Replicas and farms have separate authorities, so a farm's certificate opens nothing on etcd."""
 
 import ssl
+from pathlib import Path
 from typing import Any
 
 from msgspec import Struct
@@ -12,6 +13,10 @@ class TlsFiles(Struct, frozen=True, forbid_unknown_fields=True):
     certificate: str
     key: str
     trusted: str
+
+    def within(self, folder: Path) -> "TlsFiles":
+        """With relative paths starting from `folder`."""
+        return TlsFiles(str(folder / self.certificate), str(folder / self.key), str(folder / self.trusted))
 
     def client(self) -> ssl.SSLContext:
         return self._context(ssl.PROTOCOL_TLS_CLIENT)

@@ -1,0 +1,30 @@
+"""The `lowmere` program. Commands import what they need when they run, so that a farm loads little."""
+
+import os
+import sys
+
+import typer
+
+from lowmere.cli.fleet import fleet
+from lowmere.cli.run import farm, replica
+
+app = typer.Typer(
+    help="Farms on one feeder learn together how to run their batteries, under a checked cap.",
+    no_args_is_help=True,
+    add_completion=False,
+    pretty_exceptions_enable=False,
+)
+for command in (fleet, replica, farm):
+    app.command()(command)
+
+
+def main() -> None:
+    # Arrays here are small, and processes many: a pool of threads in each would only get in the way.
+    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+    from lowmere.errors import UserError
+
+    try:
+        app()
+    except UserError as error:
+        print(f"lowmere: {error}", file=sys.stderr)
+        sys.exit(2)

@@ -1,0 +1,31 @@
+"""The time of day on the feeder. A simulation replaces it; waits and deadlines always use real seconds."""
+
+import asyncio
+import time
+from typing import Protocol
+
+INTERVAL_S = 900
+# Machines whose clocks differ by more than this don't trust each other's idea of the time of day.
+MAX_SKEW_S = 120.0
+
+
+class Clock(Protocol):
+    def now_s(self) -> float:
+        """Unix time. It may be wrong, and may jump."""
+
+    def uptime_s(self) -> float:
+        """Seconds from any fixed start. It never goes back."""
+
+    async def sleep_until(self, unix_s: float) -> None: ...
+
+
+class WallClock:
+    def now_s(self) -> float:
+        return time.time()
+
+    def uptime_s(self) -> float:
+        return time.clock_gettime(time.CLOCK_BOOTTIME)  # Unlike time.monotonic, it counts a suspend.
+
+    async def sleep_until(self, unix_s: float) -> None:
+        while (left_s := unix_s - self.now_s()) > 0:
+            await asyncio.sleep(min(left_s, 10))  # In steps, so that a clock that is set right is noticed.

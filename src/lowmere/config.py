@@ -1,0 +1,33 @@
+"""Reading a TOML config into its type."""
+
+from pathlib import Path
+from typing import Annotated, TypeVar
+
+import msgspec
+
+from lowmere.errors import UserError
+
+T = TypeVar("T")
+Hex = Annotated[str, msgspec.Meta(pattern="^([0-9a-f]{64})+$")]
+
+
+class BadConfig(UserError):
+    """The message names the file and the key."""
+
+
+def read_config(path: Path, kind: type[T]) -> T:
+    try:
+        return msgspec.toml.decode(path.read_bytes(), type=kind)
+    except (OSError, msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise BadConfig(f"{path}: {str(error).replace('`$.', '`')}") from None
+
+
+def write_config(path: Path, config: object) -> None:
+    path.write_bytes(msgspec.toml.encode(_without_none(msgspec.to_builtins(config))))
+
+
+def _without_none(value: object) -> object:
+    """TOML has no way to say None, so such keys are left out."""
+    if isinstance(value, dict):
+        return {key: _without_none(each) for key, each in value.items() if each is not None}
+    return [_without_none(each) for each in value] if isinstance(value, list | tuple) else value

@@ -1,0 +1,100 @@
+"""The folder that each replica and each farm runs from. It can be copied to another machine whole."""
+
+import hashlib
+from collections.abc import Sequence
+from dataclasses import dataclass
+from pathlib import Path
+
+from lowmere.battery.physics import Site
+from lowmere.config import write_config
+from lowmere.coop.keys import CoopKeys, public_key
+from lowmere.coordinator.config import ReplicaConfig, read_replica_config
+from lowmere.farm.config import FarmConfig
+from lowmere.privacy.cards import mask_public_key, sign_card
+from lowmere.protocol.codec import encode
+from lowmere.store.catalogue import Founding
+from lowmere.store.supervisor import MemberConfig, Peer, mark_new_cluster
+from lowmere.trust.authority import write_certificate, write_secret
+from lowmere.trust.tls import TlsFiles
+
+
+@dataclass(frozen=True)
+class Server:
+    """A replica's machine. It uses `port` and the next two for the store, and those after for workers."""
+
+    name: str
+    host: str
+    port: int
+    workers: int
+
+    @property
+    def farm_port(self) -> int:
+        return self.port + 3
+
+    def peer(self) -> Peer:
+        return Peer(self.name, *(f"https://{self.host}:{self.port + offset}" for offset in range(3)))
+
+
+def write_replica(
+    folder: Path,
+    keys: CoopKeys,
+    founding: Founding,
+    server: Server,
+    servers: Sequence[Server],
+    listen_host: str,
+) -> Path:
+    """For a new cluster. Returns the path of the config."""
+    folder.mkdir(mode=0o700, parents=True)
+    keys.replicas.issue(server.name, folder / "replica", hosts=[server.host, "127.0.0.1"])
+    write_certificate(folder / "replicas.crt", keys.replicas.certificate)
+    write_certificate(folder / "farms.crt", keys.farms.certificate)
+    write_secret(folder / "signing.key", keys.signing)
+    (folder / "founding").write_bytes(encode(founding))
+    member = MemberConfig(
+        name=server.name,
+        cluster_id=hashlib.sha256(public_key(keys.signing)).hexdigest()[:16],
+        data_dir="data",
+        peers=tuple(each.peer() for each in servers),
+        tls=TlsFiles("replica.crt", "replica.key", "replicas.crt"),
+        listen_host=listen_host,
+    )
+    config = ReplicaConfig(
+        host=server.host,
+        farm_port=server.farm_port,
+        workers=server.workers,
+        store_url=server.peer().client_url,
+        signing_key="signing.key",
+        enrolment_key=public_key(keys.enrolment).hex(),
+        founding="founding",
+        farm_tls=TlsFiles("replica.crt", "replica.key", "farms.crt"),
+        member=member,
+    )
+    path = folder / "replica.toml"
+    write_config(path, config)
+    mark_new_cluster(read_replica_config(path).member)
+    return path
+
+
+def write_farm(
+    folder: Path, keys: CoopKeys, feeder_id: str, site: Site, servers: Sequence[Server], secret: bytes
+) -> Path:
+    """Returns the path of the config."""
+    folder.mkdir(mode=0o700, parents=True)
+    keys.farms.issue(site.site_id, folder / "farm")
+    write_certificate(folder / "replicas.crt", keys.replicas.certificate)
+    write_secret(folder / "secret", secret)
+    config = FarmConfig(
+        feeder_id=feeder_id,
+        replicas=tuple(f"{server.host}:{server.farm_port}" for server in servers),
+        data_dir="data",
+        secret="secret",
+        card_signature=sign_card(
+            keys.enrolment, site.site_id, feeder_id, mask_public_key(secret)
+        ).signature.hex(),
+        enrolment_key=public_key(keys.enrolment).hex(),
+        cluster_key=public_key(keys.signing).hex(),
+        site=site,
+        tls=TlsFiles("farm.crt", "farm.key", "replicas.crt"),
+    )
+    write_config(folder / "farm.toml", config)
+    return folder / "farm.toml"

@@ -1,0 +1,41 @@
+"""The co-op's own keys. They stay with the operator; replicas get only the signing key."""
+
+import secrets
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Self
+
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+from lowmere.trust.authority import Authority, write_secret
+
+
+@dataclass(frozen=True)
+class CoopKeys:
+    replicas: Authority
+    farms: Authority
+    enrolment: bytes  # signs farms' cards
+    signing: bytes  # signs outcomes
+
+    @classmethod
+    def create(cls) -> Self:
+        authorities = Authority.create("Lowmere replicas"), Authority.create("Lowmere farms")
+        return cls(*authorities, secrets.token_bytes(32), secrets.token_bytes(32))
+
+    @classmethod
+    def load(cls, folder: Path) -> Self:
+        authorities = Authority.load(folder / "replicas"), Authority.load(folder / "farms")
+        return cls(
+            *authorities, (folder / "enrolment.key").read_bytes(), (folder / "signing.key").read_bytes()
+        )
+
+    def save(self, folder: Path) -> None:
+        folder.mkdir(mode=0o700, parents=True)
+        self.replicas.save(folder / "replicas")
+        self.farms.save(folder / "farms")
+        write_secret(folder / "enrolment.key", self.enrolment)
+        write_secret(folder / "signing.key", self.signing)
+
+
+def public_key(private_key: bytes) -> bytes:
+    return Ed25519PrivateKey.from_private_bytes(private_key).public_key().public_bytes_raw()

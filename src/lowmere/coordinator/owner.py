@@ -1,0 +1,152 @@
+"""One worker's tenure of one feeder: the round machine, joined to the store, the clock and the farms."""
+
+import asyncio
+import contextlib
+import logging
+import math
+import time
+from collections.abc import Awaitable, Callable
+
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+from lowmere.clock import INTERVAL_S, Clock
+from lowmere.coordinator.gateway import Connection, frame
+from lowmere.privacy.cards import Card
+from lowmere.protocol.messages import Ack, Hello, Ping, Pong, Rejected
+from lowmere.protocol.records import Decided, Entry
+from lowmere.protocol.round import RoundMachine, Terms
+from lowmere.protocol.settings import outlook_at
+from lowmere.store.catalogue import Facts, read_facts
+from lowmere.store.client import Client
+from lowmere.store.feeder_log import FeederLog, Fenced, persist
+
+log = logging.getLogger(__name__)
+
+# The one seam for faults. It is called with (feeder, entry, False) before an entry is stored, and with
+# True after, before anything that rests on the entry is sent.
+Probe = Callable[[str, Entry, bool], Awaitable[None]]
+
+
+class Owner:
+    def __init__(
+        self,
+        feeder_id: str,
+        fence: int,
+        client: Client,
+        key: Ed25519PrivateKey,
+        clock: Clock,
+        probe: Probe | None,
+    ) -> None:
+        self.feeder_id, self.fence = feeder_id, fence
+        self.machine: RoundMachine | None = None
+        self.loaded = asyncio.Event()  # or has given up
+        self._client, self._key, self._clock, self._probe = client, key, clock, probe
+        self._log = FeederLog(client, feeder_id, fence)
+        self._connections: dict[str, Connection] = {}
+        self._terms: tuple[tuple[int, int], Terms] | None = None
+        self._stirred = asyncio.Event()
+        self._wall_less_monotonic_s = time.time() - time.monotonic()
+
+    async def run(self) -> None:
+        """Until another owner takes over, or we are cancelled."""
+        try:
+            head, entries = await self._log.load()
+            machine = RoundMachine(self._now(), self._terms_of(await self._facts()), self._key, head, entries)
+            await self._begin(machine)
+            self.machine = machine
+            self.loaded.set()
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(self._follow_clock(machine))
+                tasks.create_task(self._drive(machine))
+        except* Fenced:
+            log.info("feeder %s has another owner", self.feeder_id)
+        finally:
+            self.machine = None
+            self.loaded.set()
+            for connection in self._connections.values():
+                connection.close()
+
+    async def attend(self, machine: RoundMachine, connection: Connection, card: Card) -> None:
+        """Serve one farm until its connection ends."""
+        site_id = card.site_id
+        if earlier := self._connections.get(site_id):
+            earlier.close()
+        self._connections[site_id] = connection
+        machine.joined(self._now(), card)
+        self._stir(machine)
+        try:
+            while (message := await connection.receive()) and self._connections.get(site_id) is connection:
+                match message:
+                    case Ping():
+                        connection.write(frame(Pong()))
+                    case Ack():
+                        continue
+                    case Rejected():
+                        machine.reject(site_id, message)
+                    case Hello():
+                        machine.reject(site_id, Rejected(0, "unexpected", "Hello"))
+                    case _:
+                        machine.received(self._now(), site_id, message)
+                self._stir(machine)
+        finally:
+            if self._connections.get(site_id) is connection:
+                del self._connections[site_id]
+                machine.attendance.left(self._now(), site_id)
+                self._stirred.set()
+
+    async def _drive(self, machine: RoundMachine) -> None:
+        while True:
+            self._stirred.clear()
+            entry = machine.advance(self._now())
+            if entry is None:
+                with contextlib.suppress(TimeoutError):
+                    async with asyncio.timeout(
+                        None if machine.wake_s == math.inf else machine.wake_s - self._now()
+                    ):
+                        await self._stirred.wait()
+                continue
+            if self._probe:
+                await self._probe(self.feeder_id, entry, False)
+            await self._log.append(entry, machine.terms.settings)
+            if self._probe:
+                await self._probe(self.feeder_id, entry, True)
+            machine.stored(self._now(), entry)
+            self._stir(machine)
+            if isinstance(entry, Decided):
+                log.info(
+                    "feeder %s, round %d: %s", self.feeder_id, entry.round, entry.evidence.verdict.reason
+                )
+
+    async def _follow_clock(self, machine: RoundMachine) -> None:
+        while True:
+            await self._clock.sleep_until(machine.terms.settings.start_of(machine.round + 1))
+            await self._begin(machine)
+            self._stirred.set()
+
+    async def _begin(self, machine: RoundMachine) -> None:
+        now_s = self._clock.now_s()
+        facts = await self._facts()
+        terms = self._terms_of(facts)
+        outlook = outlook_at(int(now_s // INTERVAL_S), terms.feeder.cap_kw, facts.tariff, facts.caps)
+        machine.begin(facts.settings.round_at(now_s), outlook, terms)
+
+    async def _facts(self) -> Facts:
+        interval = int(self._clock.now_s() // INTERVAL_S)
+        return await persist(lambda wait_s: read_facts(self._client, self.feeder_id, interval, wait_s))
+
+    def _terms_of(self, facts: Facts) -> Terms:
+        if not self._terms or self._terms[0] != facts.edition:
+            self._terms = facts.edition, Terms.of(facts.settings, facts.feeder())
+        return self._terms[1]
+
+    def _stir(self, machine: RoundMachine) -> None:
+        for site_ids, message in machine.outbox():
+            framed = frame(message)
+            for site_id in site_ids:
+                if connection := self._connections.get(site_id):
+                    connection.write(framed)
+        self._stirred.set()
+
+    def _now(self) -> float:
+        """Wall time that doesn't jump."""
+        return time.monotonic() + self._wall_less_monotonic_s

@@ -1,0 +1,64 @@
+"""Which worker should own which feeder. Every worker works this out alone, from the same stored facts."""
+
+from collections import Counter
+from collections.abc import Collection, Mapping
+
+from msgspec import Struct
+
+# A move makes every farm of a feeder reconnect, so it has to be worth this much of the giver's load.
+WORTH_MOVING = 0.1
+
+
+class Seat(Struct, frozen=True, order=True):
+    """One run of one worker process."""
+
+    replica: str
+    index: int
+    address: str
+    run: str  # new at every start: a restarted worker has lost its predecessor's connections
+
+
+def place(sizes: Mapping[str, int], owners: Mapping[str, Seat], live: Collection[Seat]) -> dict[str, Seat]:
+    """Live owners keep their feeders. The rest go, largest first, to the least loaded workers."""
+    placed = {feeder: seat for feeder, seat in owners.items() if seat in live and feeder in sizes}
+    load = _loads(sizes, placed)
+    for feeder in sorted(sizes.keys() - placed.keys(), key=lambda feeder: (-sizes[feeder], feeder)):
+        # A worker's siblings have probably died with it, though we may not have noticed yet.
+        stricken = owners[feeder].replica if feeder in owners else None
+        if live:
+            placed[feeder] = seat = min(
+                live, key=lambda s: (s.replica == stricken, load[s], s.index, s.replica)
+            )
+            load[seat] += sizes[feeder]
+    return placed
+
+
+def standbys(
+    sizes: Mapping[str, int], owners: Mapping[str, Seat], live: Collection[Seat], replica: str
+) -> dict[str, Seat]:
+    """Where feeders would go if `replica` failed now."""
+    return place(sizes, owners, [seat for seat in live if seat.replica != replica])
+
+
+def handover(
+    sizes: Mapping[str, int], owners: Mapping[str, Seat], live: Collection[Seat], giver: Seat
+) -> tuple[str, Seat] | None:
+    """The one move, if any, that `giver` should make. Only the worker with the best move makes it."""
+    if any(owners.get(feeder) not in live for feeder in sizes):
+        return None
+    load = _loads(sizes, {feeder: owners[feeder] for feeder in sizes})
+    taker = min(live, key=lambda seat: (load[seat], seat.index, seat.replica))
+
+    def gain(feeder: str) -> int:
+        return min(sizes[feeder], load[owners[feeder]] - load[taker] - sizes[feeder])
+
+    worthwhile = [feeder for feeder in sizes if gain(feeder) > WORTH_MOVING * load[owners[feeder]]]
+    best = max(worthwhile, key=lambda feeder: (gain(feeder), feeder), default=None)
+    return (best, taker) if best is not None and owners[best] == giver else None
+
+
+def _loads(sizes: Mapping[str, int], placed: Mapping[str, Seat]) -> Counter[Seat]:
+    load: Counter[Seat] = Counter()
+    for feeder, seat in placed.items():
+        load[seat] += sizes[feeder]
+    return load

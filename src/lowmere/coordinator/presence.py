@@ -1,0 +1,89 @@
+"""Who is alive and who owns what. This only makes things prompt: safety rests on the fence.
+
+Workers write a beat instead of holding a lease, since etcd renews every lease when its leader changes.
+"""
+
+import time
+from dataclasses import dataclass
+
+from msgspec import Struct
+
+from lowmere.clock import MAX_SKEW_S
+from lowmere.coordinator.placement import Seat
+from lowmere.protocol.codec import decode, encode
+from lowmere.protocol.settings import Settings
+from lowmere.store import layout
+from lowmere.store.client import Client, Get, Item, Put, RevisionIs, under
+
+DEAD_AFTER_BEATS = 5  # of our own that got through, so that an outage of the store kills nobody
+
+
+class Beat(Struct, frozen=True):
+    seat: Seat
+    wall_s: float
+
+
+@dataclass(frozen=True)
+class View:
+    settings: Settings
+    sizes: dict[str, int]
+    live: frozenset[Seat]  # and with a clock that can be trusted
+    owners: dict[str, Seat]
+    fences: dict[str, int]
+
+
+@dataclass
+class _Sighting:
+    revision: int
+    seat: Seat
+    offset_s: float | None  # its clock less ours; unknown until we have seen it beat
+    missed: int = 0
+
+
+class Presence:
+    def __init__(self, client: Client, seat: Seat) -> None:
+        self._client, self._seat = client, seat
+        self._sightings: dict[str, _Sighting] = {}
+
+    async def beat(self, deadline_s: float) -> View | None:
+        """None if the cluster has no settings yet."""
+        mine = Put(
+            f"{layout.WORKERS}{self._seat.replica}/{self._seat.index}", encode(Beat(self._seat, time.time()))
+        )
+        gets = [Get(layout.SETTINGS), Get(layout.FEEDERS), under(layout.WORKERS), under(layout.OWNERS)]
+        _, settings, sizes, beats, owners = (await self._client.txn((), [mine, *gets], (), deadline_s)).items
+        if not settings:
+            return None
+        return View(
+            decode(settings[0].value, Settings),
+            decode(sizes[0].value, dict[str, int]),
+            self._live(beats),
+            {layout.feeder_of(item.key): decode(item.value, Seat) for item in owners},
+            {layout.feeder_of(item.key): item.revision for item in owners},
+        )
+
+    async def assign(self, feeder_id: str, fence: int, seat: Seat) -> int | None:
+        """Give the feeder to `seat`, unless it has changed hands since `fence`. Returns the new fence."""
+        key = layout.FeederKeys(feeder_id).owner
+        result = await self._client.txn([RevisionIs(key, fence)], [Put(key, encode(seat))])
+        return result.revision if result.succeeded else None
+
+    def _live(self, beats: list[Item]) -> frozenset[Seat]:
+        for item in beats:
+            last = self._sightings.get(item.key)
+            if last and last.revision == item.revision:
+                last.missed += 1
+                continue
+            beat = decode(item.value, Beat)
+            offset_s = beat.wall_s - time.time() if last or beat.seat == self._seat else None
+            self._sightings[item.key] = _Sighting(item.revision, beat.seat, offset_s)
+        alive = [each for each in self._sightings.values() if each.missed < DEAD_AFTER_BEATS]
+        clocks = {each.seat.replica: each.offset_s for each in alive if each.offset_s is not None}
+        # Until we know the others' clocks, we can't tell whether ours is the wrong one.
+        replicas = len({each.seat.replica for each in alive})
+        return frozenset(
+            each.seat
+            for each in alive
+            if each.offset_s is None
+            or 2 * sum(abs(each.offset_s - other_s) < MAX_SKEW_S for other_s in clocks.values()) > replicas
+        )

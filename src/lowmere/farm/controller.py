@@ -1,0 +1,106 @@
+"""The farm controller: the farm machine, joined to its disk, its link, its clock and its battery."""
+
+import asyncio
+import logging
+import math
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+from lowmere.clock import INTERVAL_S, MAX_SKEW_S, Clock
+from lowmere.farm.config import FarmConfig
+from lowmere.farm.disk import Disk
+from lowmere.farm.drivers import Driver
+from lowmere.farm.link import Link
+from lowmere.farm.wire import Dial, dialler
+from lowmere.protocol.codec import Malformed
+from lowmere.protocol.farm import Dispatch, FarmMachine, Moment, Reading, Saved
+from lowmere.protocol.messages import Check, FromFarm, Hello, Open, Receipt, Rejected, Signed, ToFarm, Unmask
+from lowmere.protocol.outcome import Outcome
+
+log = logging.getLogger(__name__)
+
+
+class Controller:
+    def __init__(
+        self,
+        config: FarmConfig,
+        clock: Clock,
+        dial: Dial | None = None,
+        on_saved: Callable[[Outcome], None] = lambda outcome: None,
+    ) -> None:
+        self._clock, self._on_saved = clock, on_saved
+        self._identity = config.identity()
+        self._disk = Disk(Path(config.data_dir))
+        try:
+            self.machine = FarmMachine(config.site, self._identity, self._disk.load())
+        except Malformed as error:
+            log.error("ignoring the saved state: %s", error)
+            self.machine = FarmMachine(config.site, self._identity, Saved())
+        self.link = Link(config.replicas, dial or dialler(config.tls.client()), self, config.patience_s)
+        self._open: Open | None = None
+        self._quiet_until_s = -math.inf  # Once our update is in, nothing is due before the deadline.
+        self._deadline_s = -math.inf
+        self._skew_s = 0.0
+
+    async def run(self, driver: Driver) -> None:
+        first, demand_kw, solar_kw = driver.history(int(self._clock.now_s() // INTERVAL_S))
+        self.machine.pilot.recall(first, demand_kw, solar_kw)
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self.link.run())
+            while True:
+                interval = int(self._clock.now_s() // INTERVAL_S)
+                await driver.command(self.dispatch(interval, await driver.read(interval)).battery_kw)
+                await self._clock.sleep_until((interval + 1) * INTERVAL_S)
+
+    def dispatch(self, interval: int, reading: Reading) -> Dispatch:
+        if abs(self._skew_s) > MAX_SKEW_S:
+            # An allowance is for a time of day, and a reading filed under the wrong one spoils later checks.
+            reading = Reading(math.nan, math.nan, reading.stored_kwh)
+        return self.machine.dispatch(self._moment(), interval, reading)
+
+    def hello(self, lost: str | None) -> Hello:
+        return Hello(self._identity.card, self.machine.rebooted, lost)
+
+    def hear(self, message: ToFarm) -> FromFarm | None:
+        match message:
+            case Open():
+                self._note(message)
+            case Receipt() if self._open and self._open.round == message.round:
+                self._quiet_until_s = self._deadline_s
+            case Check() | Signed():
+                self._quiet_until_s = -math.inf
+            case Rejected():
+                log.info("round %d: rejected as %s: %s", message.round, message.reason, message.detail)
+        return self._react(message) if isinstance(message, Open | Check | Unmask | Signed) else None
+
+    def is_owed_a_message(self) -> bool:
+        if self._open is None:
+            return False
+        if self._open.round <= self.machine.heard_round:
+            return self._clock.now_s() >= self._open.next_round_s
+        return time.monotonic() >= self._quiet_until_s
+
+    def _note(self, opened: Open) -> None:
+        self._open, self._quiet_until_s = opened, -math.inf
+        self._deadline_s = time.monotonic() + (opened.seconds_left or 0)
+        self._skew_s = time.time() - opened.sent_s
+        if abs(self._skew_s) > MAX_SKEW_S:
+            log.error("our clock is %+.0f s from the coordinator's, so the battery stays idle", self._skew_s)
+
+    def _react(self, message: Open | Check | Unmask | Signed) -> FromFarm | None:
+        before = self.machine.heard_round
+        try:
+            save, reply = self.machine.received(message)
+            if save:
+                self._disk.save(save)
+                self.machine.saved(self._moment(), save)
+        except (Malformed, OSError) as error:
+            log.error("not answering a %s: %s", type(message).__name__, error)
+            return None
+        if self.machine.outcome and self.machine.heard_round > before:
+            self._on_saved(self.machine.outcome)
+        return reply
+
+    def _moment(self) -> Moment:
+        return Moment(self._clock.now_s(), self._clock.uptime_s())

@@ -1,0 +1,49 @@
+"""Which farms are connected, and which are worth waiting for. Nothing here bears on safety."""
+
+import math
+from collections.abc import Iterable
+
+from lowmere.privacy.cards import Card
+
+
+class Attendance:
+    def __init__(self, now: float, grace_s: float, expected: Iterable[str]) -> None:
+        self.present: dict[str, Card] = {}
+        self._grace_s = grace_s
+        # Until when each farm is waited for. A new owner expects its predecessor's farms to find it.
+        self._awaited = dict.fromkeys(expected, math.inf)
+        self._stirred_s = now
+
+    def joined(self, now: float, card: Card) -> None:
+        self.present[card.site_id] = card
+        self.heard(now, card.site_id)
+
+    def heard(self, now: float, site_id: str) -> None:
+        self._awaited[site_id] = math.inf
+        self.stir(now)
+
+    def left(self, now: float, site_id: str) -> None:
+        self.present.pop(site_id, None)
+        if site_id in self._awaited:
+            self._awaited[site_id] = now + self._grace_s
+
+    def stir(self, now: float) -> None:
+        """Waiting goes on while farms keep arriving, so that a large feeder needs no longer settings."""
+        self._stirred_s = now
+
+    def awaited(self) -> set[str]:
+        return set(self._awaited)
+
+    def wait_until(self, missing: Iterable[str]) -> float:
+        """When to stop waiting for these farms, if nothing more is heard."""
+        quiet_s, latest_s = self._stirred_s + self._grace_s, -math.inf
+        for site_id in missing:
+            latest_s = max(latest_s, self._awaited.get(site_id, -math.inf))
+            if latest_s >= quiet_s:
+                return quiet_s
+        return latest_s
+
+    def give_up_on(self, missing: Iterable[str]) -> None:
+        """They hold up no more rounds until they speak again."""
+        for site_id in missing:
+            self._awaited.pop(site_id, None)

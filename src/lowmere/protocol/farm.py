@@ -1,0 +1,224 @@
+"""A farm's side of the round, and its choice between the policy and fallback.
+
+A pure machine. Messages and readings go in; "save this, then send that" comes out.
+"""
+
+import hashlib
+import math
+from dataclasses import dataclass
+from typing import NamedTuple
+
+import numpy as np
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
+from msgspec import Struct
+from msgspec.structs import replace
+
+from lowmere.battery.physics import Site, stored_after
+from lowmere.battery.pilot import Pilot
+from lowmere.battery.policy import STARTING_POLICY, Limit, Outlook, Policy
+from lowmere.privacy.cards import Card
+from lowmere.privacy.masks import Keyring, Refusal
+from lowmere.privacy.noise import noise_share
+from lowmere.protocol.codec import Malformed, encode
+from lowmere.protocol.messages import (
+    Ack,
+    Check,
+    Draw,
+    FromFarm,
+    Masks,
+    Open,
+    Signed,
+    Unmask,
+    Update,
+    mask_context,
+)
+from lowmere.protocol.outcome import Outcome, verify
+
+# From the start of the last round heard: that round, two missed ones, and half of a third to be sure of it.
+CONTACT_ROUNDS = 3.5
+
+
+@dataclass(frozen=True)
+class Identity:
+    card: Card
+    secret: bytes  # behind the card's key and the farm's noise; it never leaves the farm
+    enrolment_key: bytes  # checks other farms' cards
+    cluster_key: bytes  # checks outcomes
+
+
+class Saved(Struct, frozen=True):
+    """What a farm keeps on disk."""
+
+    outcome: Signed | None = None
+    outlook: Outlook | None = None
+    kept: tuple[int, int, bytes] = (0, 0, b"")  # the last round, attempt and set that it unmasked
+
+
+class Reaction(NamedTuple):
+    """Write `save` to disk and pass it to `FarmMachine.saved`. Only if that worked, send `reply`."""
+
+    save: Saved | None = None
+    reply: FromFarm | None = None
+
+
+class Moment(NamedTuple):
+    now_s: float
+    uptime_s: float
+
+
+class Reading(NamedTuple):
+    """NaN where the meter gave nothing."""
+
+    demand_kw: float
+    solar_kw: float
+    stored_kwh: float
+
+
+class Dispatch(NamedTuple):
+    battery_kw: float
+    version: int
+    fallback: bool
+
+
+class FarmMachine:
+    def __init__(self, site: Site, identity: Identity, saved: Saved) -> None:
+        self.pilot = Pilot(site)
+        self.outcome: Outcome | None = None
+        self._site, self._identity, self._saved = site, identity, saved
+        self._keyring = Keyring(identity.secret, identity.card, identity.enrolment_key)
+        self._cluster_key = Ed25519PublicKey.from_public_bytes(identity.cluster_key)
+        self._outlook = saved.outlook
+        self._open_round = 0
+        self._stored_kwh = site.battery.kwh / 2
+        self._heard_uptime_s: float | None = None
+        self._verified: Outcome | None = None  # and being saved
+        # A retry repeats the first answer exactly: a second, different one would be one more thing to learn from.
+        self._update: Update | None = None
+        self._draw: Draw | None = None
+        if saved.outcome:
+            self.outcome = self._verify(saved.outcome)
+
+    @property
+    def version(self) -> int:
+        return self.outcome.version if self.outcome else 0
+
+    @property
+    def heard_round(self) -> int:
+        return self.outcome.round if self.outcome else 0
+
+    @property
+    def rebooted(self) -> bool:
+        return self._heard_uptime_s is None
+
+    def in_fallback(self, moment: Moment) -> bool:
+        """Either clock is enough, so that one that is set back can't keep the farm on an old policy."""
+        if self.outcome is None or self._heard_uptime_s is None:
+            return True
+        silent_s = max(moment.now_s - self.outcome.start_s, moment.uptime_s - self._heard_uptime_s)
+        return silent_s >= CONTACT_ROUNDS * self.outcome.length_s
+
+    def dispatch(self, moment: Moment, interval: int, reading: Reading) -> Dispatch:
+        fallback = self.in_fallback(moment)
+        self.pilot.observe(interval, reading.demand_kw, reading.solar_kw)
+        if not math.isfinite(reading.stored_kwh):
+            return Dispatch(0.0, self.version, fallback)
+        battery_kw = self.pilot.setpoint(
+            interval, reading.stored_kwh, self._policy, self._limit, self._outlook, fallback
+        )
+        self._stored_kwh = stored_after(self._site.battery, reading.stored_kwh, battery_kw)
+        return Dispatch(battery_kw, self.version, fallback)
+
+    def received(self, message: Open | Check | Unmask | Signed) -> Reaction:
+        """Raises Malformed, and changes nothing, if the message is forged or would put privacy at risk."""
+        self._verified = None
+        try:
+            match message:
+                case Open():
+                    return self._train(message)
+                case Check():
+                    return self._evaluate(message)
+                case Unmask():
+                    return self._keep(message)
+                case Signed():
+                    return self._adopt(message)
+        except Refusal as refusal:
+            raise Malformed(str(refusal)) from None
+
+    def saved(self, moment: Moment, saved: Saved) -> None:
+        self._saved = saved
+        if self._verified:
+            self.outcome, self._heard_uptime_s = self._verified, moment.uptime_s
+
+    def _train(self, opened: Open) -> Reaction:
+        if opened.round < max(self._open_round, self.heard_round):
+            return Reaction()
+        self._open_round, self._outlook = opened.round, opened.outlook
+        if opened.seconds_left is None or not self._is_current(opened.round, opened.base_version):
+            return Reaction()
+        if not self._update or self._update.round != opened.round:
+            rng = self._rng("train", opened.round)
+            contribution = self.pilot.train(self._policy, self._limit, opened.outlook, self._stored_kwh, rng)
+            self._update = Update(opened.round, opened.base_version, contribution)
+        return Reaction(reply=self._update)
+
+    def _evaluate(self, check: Check) -> Reaction:
+        if check.round != self._open_round or not self._is_current(check.round, check.base_version):
+            return Reaction()
+        assert self._outlook
+        answered = (self._draw.round, self._draw.attempt) if self._draw else (0, 0)
+        if (check.round, check.attempt) < answered:
+            return Reaction()
+        if (check.round, check.attempt) > answered:
+            draw_kw = self.pilot.replay(
+                check.candidates, self._policy, self._limit, self._outlook, self._stored_kwh
+            )
+            rng = self._rng("noise", check.round, check.attempt)
+            noisy_kw = draw_kw + noise_share(rng, len(draw_kw), check.noise_kw, check.farms)
+            context = mask_context(self._identity.card.feeder_id, check.round, check.attempt, check.subject())
+            self._draw = Draw(
+                check.round, check.attempt, *self._keyring.mask(noisy_kw, check.keepers, context)
+            )
+        return Reaction(reply=self._draw)
+
+    def _keep(self, ask: Unmask) -> Reaction:
+        """Two sets unmasked for one attempt would reveal the farms that differ, so each gets one answer."""
+        kept = (ask.round, ask.attempt, hashlib.sha256(encode(ask)).digest())
+        if kept[:2] <= self._saved.kept[:2] and kept != self._saved.kept:
+            raise Refusal(
+                f"round {ask.round}, attempt {ask.attempt} is past, or was unmasked for another set"
+            )
+        context = mask_context(self._identity.card.feeder_id, ask.round, ask.attempt, ask.subject)
+        total = self._keyring.unmask(ask.cards, ask.seeds, context, ask.length)
+        return Reaction(replace(self._saved, kept=kept), Masks(ask.round, ask.attempt, total))
+
+    def _adopt(self, signed: Signed) -> Reaction:
+        outcome = self._verify(signed)
+        if outcome.round < self.heard_round or outcome.version < self.version:
+            return Reaction()
+        ack = Ack(outcome.round, outcome.version)
+        if outcome.round == self.heard_round and not self.rebooted:
+            return Reaction(reply=ack)  # Hearing it again is no new proof of contact.
+        self._verified = outcome
+        return Reaction(replace(self._saved, outcome=signed, outlook=self._outlook), ack)
+
+    def _verify(self, signed: Signed) -> Outcome:
+        outcome = verify(signed, self._cluster_key)
+        if outcome.feeder_id != self._identity.card.feeder_id:
+            raise Malformed(f"the outcome is for feeder {outcome.feeder_id}")
+        return outcome
+
+    def _is_current(self, round: int, base_version: int) -> bool:
+        return round > self.heard_round and base_version == self.version
+
+    def _rng(self, *purpose: str | int) -> np.random.Generator:
+        """Unpredictable to others, yet repeatable, so that a simulation can be run twice."""
+        seed = hashlib.sha256(self._identity.secret + encode(purpose)).digest()
+        return np.random.default_rng(int.from_bytes(seed))
+
+    @property
+    def _policy(self) -> Policy:
+        return self.outcome.policy if self.outcome else STARTING_POLICY
+
+    @property
+    def _limit(self) -> Limit | None:
+        return self.outcome.limit if self.outcome else None

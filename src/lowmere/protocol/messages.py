@@ -1,0 +1,151 @@
+"""Everything that a farm and the coordinator say to each other, in the order of a round."""
+
+import hashlib
+from typing import Annotated, Literal, cast
+
+from msgspec import Meta, Struct
+
+from lowmere.battery.policy import Contribution, Outlook, Policy
+from lowmere.privacy.cards import Card
+from lowmere.protocol.codec import decode, encode
+
+MAX_FARM_MESSAGE_BYTES = 64 * 2**10
+MAX_COORDINATOR_MESSAGE_BYTES = 8 * 2**20  # a keeper's list of cards for the largest feeder
+
+Number = Annotated[int, Meta(ge=0, lt=2**31)]
+Address = Annotated[str, Meta(max_length=300)]  # host:port
+Reason = Literal[
+    "malformed", "oversized", "non_finite", "duplicate", "stale", "late", "unexpected", "unknown"
+]
+
+
+class Message(Struct, frozen=True, array_like=True, tag=True):
+    """A later format may add fields at the end, which this one skips."""
+
+
+# Making and keeping a connection.
+
+
+class Hello(Message, frozen=True):
+    card: Card
+    rebooted: bool  # It has heard no outcome since it started, so its disk may be old.
+    lost: Address | None = None  # the owner that it can no longer reach
+
+
+class Welcome(Message, frozen=True):
+    standby: Address | None  # where the feeder goes if this replica fails
+    patience_s: float  # how long a silence may last, when a message is due, before the farm asks why
+
+
+class Redirect(Message, frozen=True):
+    owner: Address | None
+
+
+class Ping(Message, frozen=True):
+    pass
+
+
+class Pong(Message, frozen=True):
+    pass
+
+
+class Rejected(Message, frozen=True):
+    """The message changed nothing."""
+
+    round: Number
+    reason: Reason
+    detail: str = ""
+
+
+# A round.
+
+
+class Open(Message, frozen=True):
+    round: Number
+    base_version: Number
+    outlook: Outlook
+    next_round_s: float  # on the feeder's clock
+    sent_s: float  # on the sender's wall clock
+    seconds_left: float | None  # for updates; None once the set is sealed
+
+
+class Update(Message, frozen=True):
+    round: Number
+    base_version: Number
+    contribution: Contribution
+
+    def digest(self) -> bytes:
+        return hashlib.sha256(encode(self.contribution)).digest()[:16]
+
+
+class Receipt(Message, frozen=True):
+    """The update is stored by a majority, and counts in this round."""
+
+    round: Number
+    digest: bytes
+
+
+class Check(Message, frozen=True):
+    round: Number
+    attempt: Number
+    base_version: Number
+    candidates: tuple[Policy, ...]
+    keepers: tuple[tuple[Card, ...], ...]
+    noise_kw: float  # in the whole sum
+    farms: Number  # that are expected to share in making that noise
+
+    def subject(self) -> bytes:
+        return hashlib.sha256(encode(self.candidates)).digest()
+
+
+class Draw(Message, frozen=True):
+    round: Number
+    attempt: Number
+    masked: bytes
+    seeds: bytes
+
+
+class Unmask(Message, frozen=True):
+    round: Number
+    attempt: Number
+    subject: bytes
+    length: Annotated[int, Meta(ge=1, le=MAX_FARM_MESSAGE_BYTES // 4)]
+    cards: tuple[Card, ...]
+    seeds: bytes
+
+
+class Masks(Message, frozen=True):
+    round: Number
+    attempt: Number
+    total: bytes
+
+
+class Signed(Message, frozen=True):
+    """A round's outcome: see outcome.py."""
+
+    body: bytes
+    signature: bytes
+
+
+class Ack(Message, frozen=True):
+    """The outcome of this round, and so this version, is on the farm's disk."""
+
+    round: Number
+    version: Number
+
+
+FromFarm = Hello | Ping | Update | Draw | Masks | Ack
+ToFarm = Welcome | Redirect | Pong | Rejected | Open | Receipt | Check | Unmask | Signed
+
+
+def from_farm(data: bytes) -> FromFarm:
+    return decode(data, cast(type[FromFarm], FromFarm))
+
+
+def to_farm(data: bytes) -> ToFarm:
+    return decode(data, cast(type[ToFarm], ToFarm))
+
+
+def mask_context(feeder_id: str, round: int, attempt: int, subject: bytes) -> bytes:
+    """A mask is good for one attempt at checking one set of candidates, and for nothing else."""
+    return encode((feeder_id, round, attempt, subject))

@@ -1,0 +1,115 @@
+"""What a feeder's owner stores. A round is a short log of these; any owner can go on from any prefix."""
+
+from dataclasses import dataclass, field
+from typing import assert_never
+
+from msgspec import Struct
+
+from lowmere.battery.policy import Contribution, Limit, Outlook, Policy
+from lowmere.merge.merger import Proposal, Verdict
+from lowmere.protocol.messages import Signed
+
+
+class Record(Struct, frozen=True, array_like=True, tag=True):
+    round: int
+
+
+class Opened(Record, frozen=True):
+    base_version: int
+    start_s: float  # on the feeder's clock
+    length_s: float
+    outlook: Outlook
+    deadline_s: float  # on the wall clock
+
+
+class Accepted(Record, frozen=True):
+    contributions: dict[str, Contribution]
+
+
+class Sealed(Record, frozen=True):
+    uploads_due_s: float
+
+
+class Proposed(Record, frozen=True):
+    proposal: Proposal
+
+
+class Attempted(Record, frozen=True):
+    """Stored before any farm hears of it, so that two owners never share an attempt's number."""
+
+    attempt: int
+    keepers: tuple[tuple[str, ...], ...]
+
+
+class Summed(Record, frozen=True):
+    """Stored before any keeper is asked, so that an attempt is only ever unmasked for one set."""
+
+    attempt: int
+    sites: tuple[str, ...]
+
+
+class Evidence(Struct, frozen=True):
+    """Why a round ended as it did."""
+
+    feeder_id: str
+    round: int
+    start_s: float
+    base_version: int
+    version: int | None  # None if the round was refused
+    policy: Policy | None
+    policy_sha256: str | None
+    limit: Limit
+    verdict: Verdict
+    counted: tuple[str, ...]
+    weights: bytes  # float32, in the order of `counted`
+    checked: tuple[str, ...]
+    attempts: int
+    rejected: dict[str, int]  # messages by reason, since this owner's last outcome
+    suspects: tuple[str, ...]  # farms that sent something that no honest farm sends
+    uploads_due_s: float
+    decided_s: float
+
+
+class Head(Struct, frozen=True):
+    """All that the next round needs of the earlier ones."""
+
+    outcome: Signed
+    merge_state: bytes
+
+
+class Decided(Record, frozen=True):
+    """Stored as its two parts, which outlive the round's other entries."""
+
+    head: Head
+    evidence: Evidence
+
+
+Entry = Opened | Accepted | Sealed | Proposed | Attempted | Summed | Decided
+
+
+@dataclass
+class RoundLog:
+    """One round, as far as it is known to be stored."""
+
+    opened: Opened
+    contributions: dict[str, Contribution] = field(default_factory=dict)
+    sealed: Sealed | None = None
+    proposal: Proposal | None = None
+    attempts: int = 0
+    summed: tuple[str, ...] = ()
+    decided: bool = False
+
+    def apply(self, entry: Accepted | Sealed | Proposed | Attempted | Summed) -> None:
+        match entry:
+            case Accepted():
+                self.contributions.update(entry.contributions)
+            case Sealed():
+                self.sealed = entry
+            case Proposed():
+                self.proposal = entry.proposal
+            case Attempted():
+                self.attempts = entry.attempt
+            case Summed():
+                self.summed = entry.sites
+            case _:
+                assert_never(entry)

@@ -1,0 +1,398 @@
+"""The round, as its owner runs it: open, collect, seal, merge, check, decide, push.
+
+A pure machine. Connections, messages and the time go in. `advance` returns the next entry to store, and
+`outbox` what to send. Whatever rests on an entry is sent only once `stored` has been told of it.
+"""
+
+import math
+from collections import Counter
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass
+from typing import NamedTuple
+
+import numpy as np
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from msgspec.structs import replace
+from numpy.typing import NDArray
+
+from lowmere.battery.policy import STARTING_POLICY, Contribution, Outlook, flaw
+from lowmere.merge.feeder import Feeder
+from lowmere.merge.merger import Merger, Proposal
+from lowmere.privacy.cards import Card
+from lowmere.privacy.keepers import MIN_SUM, draw_keepers
+from lowmere.privacy.noise import noise_for
+from lowmere.protocol.attempt import Attempt
+from lowmere.protocol.attendance import Attendance
+from lowmere.protocol.messages import Check, Draw, Masks, Open, Reason, Receipt, Rejected, ToFarm, Update
+from lowmere.protocol.outcome import Outcome, policy_sha256, sign, verify
+from lowmere.protocol.records import (
+    Accepted,
+    Attempted,
+    Decided,
+    Entry,
+    Evidence,
+    Head,
+    Opened,
+    Proposed,
+    RoundLog,
+    Sealed,
+    Summed,
+)
+from lowmere.protocol.settings import Settings
+
+BATCH_S = 0.1  # Updates wait this long for company, since a transaction costs far more than an update.
+MAX_ATTEMPTS = 3  # by one owner in one round
+SUSPECT: set[Reason] = {"malformed", "oversized", "non_finite", "unexpected"}
+
+
+class Send(NamedTuple):
+    site_ids: Sequence[str]
+    message: ToFarm
+
+
+@dataclass(frozen=True)
+class Terms:
+    """What the operator has set for a feeder."""
+
+    settings: Settings
+    feeder: Feeder
+    merger: Merger
+    site_ids: frozenset[str]
+    noise_kw: float
+
+    @classmethod
+    def of(cls, settings: Settings, feeder: Feeder) -> "Terms":
+        noise_kw, site_ids = noise_for(feeder.cap_kw), frozenset(site.site_id for site in feeder.sites)
+        return cls(settings, feeder, Merger(feeder, settings.rule, noise_kw), site_ids, noise_kw)
+
+
+class RoundMachine:
+    def __init__(
+        self, now: float, terms: Terms, key: Ed25519PrivateKey, head: Head | None, entries: Iterable[Entry]
+    ) -> None:
+        """`head` and `entries` are what earlier owners stored: the last decided round, and any after it."""
+        self.terms = terms
+        self.wake_s = math.inf  # when `advance` is next due, if nothing happens before
+        self._key, self._head = key, head
+        self._version, self._policy = 0, STARTING_POLICY
+        self._log: RoundLog | None = None
+        self._last: RoundLog | None = None
+        self._coming: tuple[int, Outlook, Terms] | None = None
+        self._outbox: list[Send] = []
+        self._unstored: dict[str, Contribution] = {}  # taken, but not yet accepted
+        self._batch_s = self._all_in_s = math.inf
+        self._sealing = False
+        self._attempt: Attempt | None = None
+        self._attempts_here = 0
+        self._keeper_cards: tuple[tuple[Card, ...], ...] = ()
+        self._failed_keepers: set[str] = set()
+        self._rejected: Counter[str] = Counter()
+        self._suspects: set[str] = set()
+        for entry in entries:
+            self._apply(entry)
+        if head:
+            self._adopt(head)
+        seen = [site for log in (self._last, self._log) if log for site in (*log.contributions, *log.summed)]
+        self.attendance = Attendance(now, terms.settings.timings.grace_s, seen or terms.site_ids)
+        self._returning = self.attendance.awaited()  # farms that have yet to find this owner
+        self._taken_over_s = now
+        self._gathered_s = math.inf
+
+    # What goes in.
+
+    def begin(self, round: int, outlook: Outlook, terms: Terms) -> None:
+        """The clock has reached `round`. One still in progress is out of time, and will be refused."""
+        if round > self.round:
+            self._coming = round, outlook, terms
+
+    @property
+    def round(self) -> int:
+        return self._coming[0] if self._coming else self._log.opened.round if self._log else 0
+
+    @property
+    def idle(self) -> bool:
+        return not self._coming and (not self._log or self._log.decided)
+
+    def joined(self, now: float, card: Card) -> None:
+        """Bring the farm up to date, wherever the round has got to."""
+        to, log, attempt = [card.site_id], self._log, self._attempt
+        self.attendance.joined(now, card)
+        self._returning.discard(card.site_id)
+        if self._head:
+            self._send(to, self._head.outcome)
+        if log:
+            self._send(to, self._announcement(now, log))
+        if attempt and not attempt.closed and not attempt.has_draw_of(card.site_id):
+            attempt.missing.add(card.site_id)
+            self._send(to, attempt.check)
+        if attempt and attempt.asked and card.site_id in attempt.unanswered():
+            self._ask(attempt, to)
+
+    def received(self, now: float, site_id: str, message: Update | Draw | Masks) -> None:
+        self.attendance.heard(now, site_id)
+        if isinstance(message, Update):
+            reason = self._take_update(now, site_id, message)
+        else:
+            reason = self._take_answer(site_id, message)
+        if reason:
+            self.reject(site_id, Rejected(message.round, reason, type(message).__name__))
+
+    def reject(self, site_id: str, answer: Rejected) -> None:
+        self._rejected[answer.reason] += 1
+        if answer.reason in SUSPECT:
+            self._suspects.add(site_id)
+        self._send([site_id], answer)
+
+    def _take_update(self, now: float, site_id: str, update: Update) -> Reason | None:
+        if flaw(update.contribution):
+            return "non_finite"
+        log = next((log for log in (self._log, self._last) if log and log.opened.round == update.round), None)
+        if log is None or update.base_version != log.opened.base_version:
+            return "stale"
+        if site_id in log.contributions:
+            if update.contribution != log.contributions[site_id]:
+                return "duplicate"
+            self._rejected["duplicate"] += 1
+            self._send([site_id], Receipt(update.round, update.digest()))
+            return None
+        if log is self._log and site_id in self._unstored:
+            # The receipt of the first is still to come, and answers an exact repeat too.
+            self._rejected["duplicate"] += update.contribution == self._unstored[site_id]
+            return None if update.contribution == self._unstored[site_id] else "duplicate"
+        if log.sealed or self._sealing or now >= self._closes_s(log):
+            return "late"
+        self._unstored[site_id] = update.contribution
+        self._batch_s = min(self._batch_s, now + BATCH_S)
+        if len(log.contributions) + len(self._unstored) >= len(self.terms.site_ids):
+            self._all_in_s = now
+        return None
+
+    def _take_answer(self, site_id: str, answer: Draw | Masks) -> Reason | None:
+        attempt = self._attempt
+        if not attempt or (answer.round, answer.attempt) != (attempt.check.round, attempt.check.attempt):
+            # All members of a group are asked, so a keeper's answer that isn't needed is no fault.
+            return "stale" if isinstance(answer, Draw) else None
+        if isinstance(answer, Draw):
+            return attempt.add_draw(self.attendance.present[site_id], answer)
+        return attempt.add_masks(site_id, answer)
+
+    # What to store next. Call `stored` with it before calling `advance` again.
+
+    def advance(self, now: float) -> Entry | None:
+        self.wake_s = math.inf
+        log, gathered = self._log, self._gathered(now)
+        if log is None or log.decided:
+            return self._open(now)
+        if not log.sealed:
+            return self._collect(now, log)
+        if not log.proposal:
+            return self._merge(log)
+        if self._coming:
+            return self._decide(now, log, log.proposal, (), None)
+        if not self._attempt:
+            return self._start_check(now, log, log.proposal) if gathered else None
+        if not self._attempt.closed:
+            return self._close_check(now, log, log.proposal, self._attempt)
+        return self._finish_check(now, log, log.proposal, self._attempt)
+
+    def _open(self, now: float) -> Opened | None:
+        if not self._coming:
+            return None
+        round, outlook, self.terms = self._coming
+        settings = self.terms.settings
+        outlook = replace(outlook, signal=self.terms.merger.signal(self._merge_state()))
+        deadline_s = now + settings.timings.upload_window_s
+        return Opened(round, self._version, settings.start_of(round), settings.round_s, outlook, deadline_s)
+
+    def _collect(self, now: float, log: RoundLog) -> Accepted | Sealed | None:
+        all_in = len(log.contributions) + len(self._unstored) >= len(self.terms.site_ids)
+        if self._coming or all_in or self._reached(now, self._closes_s(log)):
+            self._sealing = True
+        if self._unstored and (self._sealing or self._reached(now, self._batch_s)):
+            self._batch_s = math.inf
+            return Accepted(log.opened.round, dict(self._unstored))
+        return Sealed(log.opened.round, min(log.opened.deadline_s, self._all_in_s)) if self._sealing else None
+
+    def _merge(self, log: RoundLog) -> Proposed:
+        opened, merger = log.opened, self.terms.merger
+        return Proposed(
+            opened.round,
+            merger.propose(self._merge_state(), self._policy, opened.outlook, self._counted(log)),
+        )
+
+    def _start_check(self, now: float, log: RoundLog, proposal: Proposal) -> Attempted | Decided | None:
+        present = self.attendance.present.keys()
+        eligible = (present & self.attendance.awaited()) - self._failed_keepers
+        if self._attempts_here == MAX_ATTEMPTS:
+            return self._decide(now, log, proposal, (), None)
+        if len(eligible) < MIN_SUM:
+            absent = self.attendance.awaited() - present
+            if not self._reached(now, min(self.attendance.wait_until(absent), self._last_call_s(log))):
+                return None
+            return self._decide(now, log, proposal, (), None)
+        keepers = draw_keepers(self.terms.feeder.feeder_id, int(log.opened.start_s // 86400), eligible)
+        self._keeper_cards = tuple(tuple(self.attendance.present[k] for k in group) for group in keepers)
+        return Attempted(log.opened.round, log.attempts + 1, keepers)
+
+    def _close_check(self, now: float, log: RoundLog, proposal: Proposal, attempt: Attempt) -> Entry | None:
+        if not self._reached(now, min(attempt.ends_s, self.attendance.wait_until(attempt.missing))):
+            return None
+        attempt.closed = True
+        self.attendance.give_up_on(attempt.missing)
+        if len(attempt.sites) < MIN_SUM:
+            return self._decide(now, log, proposal, (), None)
+        return Summed(log.opened.round, attempt.check.attempt, attempt.sites)
+
+    def _finish_check(self, now: float, log: RoundLog, proposal: Proposal, attempt: Attempt) -> Entry | None:
+        if not attempt.unanswered():
+            return self._decide(now, log, proposal, attempt.sites, attempt.reveal())
+        if not self._reached(now, attempt.ends_s):
+            return None
+        self._failed_keepers.update(attempt.unanswered())
+        self._attempt = None
+        return self._start_check(now, log, proposal)
+
+    def _decide(
+        self,
+        now: float,
+        log: RoundLog,
+        proposal: Proposal,
+        checked: tuple[str, ...],
+        summed_kw: NDArray[np.float64] | None,
+    ) -> Decided:
+        assert log.sealed
+        opened, feeder_id = log.opened, self.terms.feeder.feeder_id
+        decision = self.terms.merger.decide(proposal, self._policy, opened.outlook, checked, summed_kw)
+        new = decision.policy
+        version, policy = (opened.round, new) if new else (self._version, self._policy)
+        outcome = Outcome(
+            feeder_id, opened.round, opened.start_s, opened.length_s, version, policy, decision.limit
+        )
+        evidence = Evidence(
+            feeder_id=feeder_id,
+            round=opened.round,
+            start_s=opened.start_s,
+            base_version=opened.base_version,
+            version=version if new else None,
+            policy=new,
+            policy_sha256=policy_sha256(new) if new else None,
+            limit=decision.limit,
+            verdict=decision.verdict,
+            counted=tuple(sorted(self._counted(log))),
+            weights=proposal.weights,
+            checked=checked,
+            attempts=log.attempts,
+            rejected={reason: count for reason, count in self._rejected.items() if count},
+            suspects=tuple(sorted(self._suspects)),
+            uploads_due_s=log.sealed.uploads_due_s,
+            decided_s=now,
+        )
+        self._rejected, self._suspects = Counter(), set()
+        return Decided(opened.round, Head(sign(outcome, self._key), decision.state), evidence)
+
+    # What may be said, now that a majority has stored the entry.
+
+    def stored(self, now: float, entry: Entry) -> None:
+        log, everyone = self._apply(entry), self.attendance.present
+        match entry:
+            case Opened():
+                if self._coming and self._coming[0] == entry.round:
+                    self._coming = None
+                self._sealing, self._all_in_s = False, math.inf
+                self._attempts_here, self._failed_keepers = 0, set()
+                self._send(list(everyone), self._announcement(now, log))
+            case Accepted():
+                for site_id, contribution in entry.contributions.items():
+                    del self._unstored[site_id]
+                    update = Update(entry.round, log.opened.base_version, contribution)
+                    self._send([site_id], Receipt(entry.round, update.digest()))
+            case Attempted():
+                self._attempt = self._new_attempt(now, log, entry)
+                self._send(list(everyone), self._attempt.check)
+            case Summed():
+                assert self._attempt
+                self._attempt.asked = True
+                self._attempt.ends_s = now + self.terms.settings.timings.grace_s
+                self._ask(self._attempt, self._attempt.unanswered())
+            case Decided():
+                self._attempt = None
+                self._adopt(entry.head)
+                self._send(list(everyone), entry.head.outcome)
+
+    def outbox(self) -> list[Send]:
+        sends, self._outbox = self._outbox, []
+        return sends
+
+    def _apply(self, entry: Entry) -> RoundLog:
+        if isinstance(entry, Opened):
+            self._last, self._log = self._log, RoundLog(entry)
+            return self._log
+        assert self._log and self._log.opened.round == entry.round
+        if not isinstance(entry, Decided):
+            self._log.apply(entry)
+        return self._log
+
+    def _adopt(self, head: Head) -> None:
+        outcome = verify(head.outcome, self._key.public_key())
+        self._head, self._version, self._policy = head, outcome.version, outcome.policy
+        for log in (self._last, self._log):
+            if log and log.opened.round == outcome.round:
+                log.decided = True
+
+    def _new_attempt(self, now: float, log: RoundLog, entry: Attempted) -> Attempt:
+        assert log.proposal
+        self._attempts_here += 1
+        self.attendance.stir(now)
+        check = Check(
+            entry.round,
+            entry.attempt,
+            log.opened.base_version,
+            log.proposal.candidates,
+            self._keeper_cards,
+            self.terms.noise_kw,
+            max(len(self.attendance.present), MIN_SUM),
+        )
+        return Attempt(check, self.attendance.awaited(), now + self.terms.settings.timings.check_window_s)
+
+    def _announcement(self, now: float, log: RoundLog) -> Open:
+        opened = log.opened
+        left_s = None if log.sealed or self._sealing else max(opened.deadline_s - now, 0.0)
+        return Open(
+            opened.round, opened.base_version, opened.outlook, opened.start_s + opened.length_s, now, left_s
+        )
+
+    def _ask(self, attempt: Attempt, keepers: list[str]) -> None:
+        for keeper, question in attempt.questions(keepers).items():
+            self._send([keeper], question)
+
+    def _send(self, site_ids: Sequence[str], message: ToFarm) -> None:
+        self._outbox.append(Send(site_ids, message))
+
+    def _counted(self, log: RoundLog) -> dict[str, Contribution]:
+        return {site: each for site, each in log.contributions.items() if site in self.terms.site_ids}
+
+    def _merge_state(self) -> bytes:
+        return self._head.merge_state if self._head else b""
+
+    # Waiting.
+
+    def _reached(self, now: float, moment_s: float) -> bool:
+        if now < moment_s:
+            self.wake_s = min(self.wake_s, moment_s)
+        return now >= moment_s
+
+    def _gathered(self, now: float) -> bool:
+        """A new owner gives the farms time to find it, before it closes anything."""
+        if self._gathered_s == math.inf:
+            latest_s = self._taken_over_s + self.terms.settings.timings.check_window_s
+            if self._reached(now, min(self.attendance.wait_until(self._returning), latest_s)):
+                self._gathered_s = now
+                self.attendance.give_up_on(self._returning)
+        return self._gathered_s < math.inf
+
+    def _closes_s(self, log: RoundLog) -> float:
+        """The deadline; or after a failover, time enough for the farms that came back to upload again."""
+        return max(log.opened.deadline_s, self._gathered_s + self.terms.settings.timings.grace_s / 4)
+
+    def _last_call_s(self, log: RoundLog) -> float:
+        return self._closes_s(log) + self.terms.settings.timings.check_window_s

@@ -1,0 +1,82 @@
+"""What the operator sets for a whole cluster, and the prices and caps that make a round's outlook."""
+
+from collections.abc import Iterable
+from typing import Annotated
+
+import numpy as np
+from msgspec import Meta, Struct
+
+from lowmere.battery.policy import HORIZON, PRICE_HISTORY, Outlook
+
+Seconds = Annotated[float, Meta(gt=0)]
+
+
+class Timings(Struct, frozen=True, forbid_unknown_fields=True):
+    """Real seconds. They decide how soon things happen, never what is safe."""
+
+    upload_window_s: Seconds = 60.0
+    check_window_s: Seconds = 120.0  # the longest wait for draws, even while they keep coming
+    grace_s: Seconds = 10.0  # how long a farm that is expected may keep the others waiting
+    patience_s: Seconds = 5.0  # how long a farm waits for a message that is due
+    beat_s: Seconds = 0.5  # between a worker's signs of life
+
+    def __post_init__(self) -> None:
+        if self.check_window_s < self.grace_s:
+            raise ValueError("check_window_s must be at least grace_s")
+
+
+class Settings(Struct, frozen=True, forbid_unknown_fields=True):
+    epoch_s: float  # when round 1 starts, on the feeder's clock
+    round_s: Seconds = 3600.0
+    rule: str = "default"
+    timings: Timings = Timings()
+    log_rounds: Annotated[int, Meta(ge=2)] = 12  # how long a round's working records are kept
+    evidence_rounds: Annotated[int, Meta(ge=2)] = 720  # and its evidence
+
+    def round_at(self, unix_s: float) -> int:
+        return int((unix_s - self.epoch_s) // self.round_s) + 1
+
+    def start_of(self, round: int) -> float:
+        return self.epoch_s + (round - 1) * self.round_s
+
+
+class Prices(Struct, frozen=True):
+    """Consecutive intervals' prices per kWh, as float32. Nobody acts on them before `announced`."""
+
+    first: int
+    import_price: bytes
+    export_price: bytes
+    announced: int
+
+
+class TemporaryCap(Struct, frozen=True):
+    """From interval `start` up to but not including `end`. Nobody acts on it before `announced`."""
+
+    start: int
+    end: int
+    cap_kw: float
+    announced: int
+
+
+def outlook_at(now: int, cap_kw: float, tariff: Iterable[Prices], caps: Iterable[TemporaryCap]) -> Outlook:
+    """What is publicly known at the start of interval `now`."""
+    first = now - PRICE_HISTORY
+    prices = np.full((2, PRICE_HISTORY + 2 * HORIZON), np.nan, "<f4")
+    for block in tariff:
+        values = np.stack(
+            [np.frombuffer(block.import_price, "<f4"), np.frombuffer(block.export_price, "<f4")]
+        )
+        columns = block.first - first + np.arange(values.shape[1])
+        wanted = (columns >= 0) & (columns < prices.shape[1]) & (block.announced <= now)
+        prices[:, columns[wanted]] = values[:, wanted]
+    known = int(np.flatnonzero(np.isfinite(prices[0])).max(initial=-1)) + 1
+
+    intervals = now + np.arange(HORIZON)
+    temporary = np.full(HORIZON, np.inf)
+    for cap in caps:
+        during = (intervals >= cap.start) & (intervals < cap.end) & (cap.announced <= now)
+        temporary[during] = np.minimum(temporary[during], cap.cap_kw)
+    coming_kw = np.where(np.isfinite(temporary), temporary, cap_kw).astype("<f4")
+    return Outlook(
+        now, first, prices[0, :known].tobytes(), prices[1, :known].tobytes(), cap_kw, coming_kw.tobytes()
+    )

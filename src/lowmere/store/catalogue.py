@@ -1,0 +1,80 @@
+"""What the operator puts in the store: settings, rosters, tariffs and caps."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+from msgspec import Struct
+
+from lowmere.battery.physics import DAY
+from lowmere.battery.policy import HORIZON, PRICE_HISTORY
+from lowmere.merge.feeder import Feeder
+from lowmere.protocol.codec import decode, encode
+from lowmere.protocol.settings import Prices, Settings, TemporaryCap
+from lowmere.store import layout
+from lowmere.store.client import Client, Get, Put, RevisionIs
+
+_WRITE_DEADLINE_S = 10.0
+_DAYS_PER_WRITE = 100
+
+
+class Founding(Struct, frozen=True):
+    """What a new cluster starts with."""
+
+    settings: Settings
+    feeders: tuple[Feeder, ...]
+
+
+@dataclass(frozen=True)
+class Facts:
+    """What a feeder's owner needs in order to open a round."""
+
+    edition: tuple[int, int]  # changes when the settings or the roster do
+    settings: Settings
+    roster: bytes  # left encoded, since it is large and seldom changes
+    tariff: list[Prices]
+    caps: tuple[TemporaryCap, ...]
+
+    def feeder(self) -> Feeder:
+        return decode(self.roster, Feeder)
+
+
+async def found(client: Client, founding: Founding) -> None:
+    """Does nothing to a cluster that has settings. They go in last, so any replica can finish the job."""
+    unfounded = [RevisionIs(layout.SETTINGS, 0)]
+    for feeder in founding.feeders:
+        roster = Put(layout.FeederKeys(feeder.feeder_id).roster, encode(feeder))
+        if not (await client.txn(unfounded, [roster], deadline_s=_WRITE_DEADLINE_S)).succeeded:
+            return
+    sizes = {feeder.feeder_id: len(feeder.sites) for feeder in founding.feeders}
+    await client.txn(
+        unfounded, [Put(layout.FEEDERS, encode(sizes)), Put(layout.SETTINGS, encode(founding.settings))]
+    )
+
+
+async def put_tariff(client: Client, days: Sequence[Prices]) -> None:
+    """Each block lies within one UTC day, and replaces that day's prices."""
+    puts = [Put(layout.tariff(day.first // DAY), encode(day)) for day in days]
+    for start in range(0, len(puts), _DAYS_PER_WRITE):
+        await client.txn((), puts[start : start + _DAYS_PER_WRITE], deadline_s=_WRITE_DEADLINE_S)
+
+
+async def put_caps(client: Client, feeder_id: str, caps: Sequence[TemporaryCap]) -> None:
+    await client.txn(
+        (), [Put(layout.FeederKeys(feeder_id).caps, encode(tuple(caps)))], deadline_s=_WRITE_DEADLINE_S
+    )
+
+
+async def read_facts(client: Client, feeder_id: str, interval: int, deadline_s: float) -> Facts:
+    keys = layout.FeederKeys(feeder_id)
+    days = Get(
+        layout.tariff((interval - PRICE_HISTORY) // DAY), layout.tariff((interval + 2 * HORIZON) // DAY + 1)
+    )
+    gets = [Get(layout.SETTINGS), Get(keys.roster), days, Get(keys.caps)]
+    (settings,), (roster,), tariff, caps = (await client.txn((), gets, deadline_s=deadline_s)).items
+    return Facts(
+        (settings.revision, roster.revision),
+        decode(settings.value, Settings),
+        roster.value,
+        [decode(day.value, Prices) for day in tariff],
+        decode(caps[0].value, tuple[TemporaryCap, ...]) if caps else (),
+    )

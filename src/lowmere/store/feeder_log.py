@@ -1,0 +1,100 @@
+"""A feeder's log, written by one fenced owner, one entry per transaction."""
+
+import asyncio
+import zlib
+from collections.abc import Awaitable, Callable
+from typing import TypeVar, cast
+
+from msgspec import Struct
+
+from lowmere.protocol.codec import decode, encode
+from lowmere.protocol.records import Decided, Entry, Evidence, Head, Opened
+from lowmere.protocol.settings import Settings
+from lowmere.store.client import Client, Delete, Get, Item, Operation, Put, RevisionIs, StoreUnavailable
+from lowmere.store.layout import LAST, FeederKeys
+
+T = TypeVar("T")
+
+
+class Fenced(Exception):
+    """Another owner has taken the feeder. Nothing more from this one can be stored."""
+
+
+class _Tip(Struct, frozen=True, array_like=True):
+    fence: int = 0
+    round: int = 0
+    number: int = 0
+    decided_round: int = 0
+
+
+class FeederLog:
+    def __init__(self, client: Client, feeder_id: str, fence: int) -> None:
+        self._client, self._keys, self._fence = client, FeederKeys(feeder_id), fence
+        self._tip, self._tip_revision = _Tip(), 0
+
+    async def load(self) -> tuple[Head | None, list[Entry]]:
+        """The last decided round and what follows it. The fence keeps both reads consistent."""
+        keys = self._keys
+        tips, heads = await persist(lambda wait_s: self._read(wait_s, Get(keys.tip), Get(keys.head)))
+        if tips:
+            self._tip, self._tip_revision = decode(tips[0].value, _Tip), tips[0].revision
+        recent = Get(keys.entry(self._tip.decided_round), keys.entry(LAST))
+        (items,) = await persist(lambda wait_s: self._read(wait_s, recent))
+        entries = [decode(item.value, cast(type[Entry], Entry)) for item in items]
+        return decode(heads[0].value, Head) if heads else None, entries
+
+    async def append(self, entry: Entry, settings: Settings) -> None:
+        """Returns once a majority has stored the entry, however long that takes."""
+        keys, last = self._keys, self._tip
+        number = 0 if isinstance(entry, Opened) else last.number + 1
+        decided_round = entry.round if isinstance(entry, Decided) else last.decided_round
+        tip = _Tip(self._fence, entry.round, number, decided_round)
+        writes = [Put(keys.tip, encode(tip)), *self._writes(entry, number, settings)]
+        # The fence stops an old owner. The tip stops a delayed copy of our own earlier transaction.
+        conditions = [RevisionIs(keys.owner, self._fence), RevisionIs(keys.tip, self._tip_revision)]
+        result = await persist(lambda wait_s: self._client.txn(conditions, writes, [Get(keys.tip)], wait_s))
+        if result.succeeded:
+            self._tip, self._tip_revision = tip, result.revision
+        elif result.items[0] and result.items[0][0].value == encode(tip):  # A try that timed out committed.
+            self._tip, self._tip_revision = tip, result.items[0][0].revision
+        else:
+            raise Fenced
+
+    def _writes(self, entry: Entry, number: int, settings: Settings) -> list[Operation]:
+        keys, round = self._keys, entry.round
+        if not isinstance(entry, Decided):
+            return [Put(keys.entry(round, number), encode(entry))]
+        writes: list[Operation] = [
+            Put(keys.head, encode(entry.head)),
+            Put(keys.evidence(round), zlib.compress(encode(entry.evidence), level=1)),
+            Delete(keys.entry(0), keys.entry(max(round - settings.log_rounds + 1, 1))),
+            Delete(keys.evidence(0), keys.evidence(max(round - settings.evidence_rounds + 1, 1))),
+        ]
+        if entry.evidence.policy_sha256:
+            writes.append(Put(keys.version(round), bytes.fromhex(entry.evidence.policy_sha256)))
+        return writes
+
+    async def _read(self, wait_s: float, *gets: Get) -> list[list[Item]]:
+        result = await self._client.txn([RevisionIs(self._keys.owner, self._fence)], gets, deadline_s=wait_s)
+        if not result.succeeded:
+            raise Fenced
+        return result.items
+
+
+async def read_evidence(
+    client: Client, feeder_id: str, first_round: int = 1, limit: int = 0
+) -> list[Evidence]:
+    keys = FeederKeys(feeder_id)
+    (items,) = await client.read(Get(keys.evidence(first_round), keys.evidence(LAST), limit))
+    return [decode(zlib.decompress(item.value), Evidence) for item in items]
+
+
+async def persist(request: Callable[[float], Awaitable[T]]) -> T:
+    """Try until the store answers: impatiently at first, in case the leader died with our request."""
+    wait_s = 0.5
+    while True:
+        try:
+            return await request(wait_s)
+        except StoreUnavailable:
+            wait_s = min(wait_s * 1.5, 10.0)
+            await asyncio.sleep(0.05)
