@@ -1,0 +1,37 @@
+"""`lowmere fleet`."""
+
+import json
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+
+def fleet(
+    out: Annotated[Path, typer.Argument(help="The fleet folder to write.", file_okay=False)],
+    sites: Annotated[int, typer.Option(min=1, help="Farms in all. Each adds 50 kW of cap.")] = 900,
+    feeders: Annotated[int, typer.Option(min=1, help="Feeders, of uneven sizes.")] = 1,
+    days: Annotated[int, typer.Option(min=8, help="Days of traces. The first 7 are history.")] = 21,
+    seed: Annotated[int, typer.Option(min=0, max=2**63 - 1, help="The same seed gives the same fleet.")] = 0,
+    market: Annotated[bool, typer.Option("--market", help="Day-ahead prices, not a cheap window.")] = False,
+    drift: Annotated[bool, typer.Option("--drift", help="Load grows and moves later in the day.")] = False,
+    force: Annotated[bool, typer.Option("--force", help="Write into a folder that is not empty.")] = False,
+) -> None:
+    """Generate a synthetic dairy fleet, with a faults.json."""
+    from lowmere.fleet.folder import write_fleet
+    from lowmere.fleet.synthetic import generate, modest_faults
+
+    if feeders > sites:
+        raise typer.BadParameter("there are more feeders than sites", param_hint="--feeders")
+    # A fleet folder may hold real meter readings, which can't be made again.
+    if not force and out.exists() and any(out.iterdir()):
+        raise typer.BadParameter(f"{out} is not empty; --force overwrites it", param_hint="OUT")
+    made = generate(sites, feeders, days, seed, market=market, drift=drift)
+    try:
+        write_fleet(made, out)
+        (out / "faults.json").write_text(json.dumps(modest_faults(seed), indent=2) + "\n")
+    except OSError as error:
+        raise typer.BadParameter(str(error), param_hint="OUT") from None
+    cap_mw = sum(feeder.cap_kw for feeder in made.feeders) / 1000
+    where = "one feeder" if feeders == 1 else f"{feeders} feeders"
+    typer.echo(f"Wrote {out}: {sites:,} farms on {where}, {cap_mw:g} MW, {made.rounds} rounds to run.")

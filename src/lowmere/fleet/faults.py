@@ -1,0 +1,175 @@
+"""A faults file, and what it does to each site in each round.
+
+Every draw is a hash of the seed, the site and the round, so all processes agree without talking.
+"""
+
+import hashlib
+import json
+import struct
+from pathlib import Path
+from typing import Annotated, Literal
+
+import msgspec
+import numpy as np
+from msgspec import Meta, Struct
+
+from lowmere.battery.policy import Contribution
+from lowmere.fleet.folder import Fleet
+from lowmere.fleet.tables import BadInput, read_text
+
+Fraction = Annotated[float, Meta(ge=0, le=1)]
+Rounds = Annotated[int, Meta(ge=1, le=10**9)]
+Replica = Annotated[int, Meta(ge=0, le=10**9)] | Literal["owner", "store_leader", "all"]
+Phase = Literal["collect", "merge", "check", "publish"]
+ReplicaAction = Literal["kill", "pause", "isolate", "wipe", "rollback"]
+SiteAction = Literal["cut_off", "lie"]
+
+LYING_REWARD = 1e9
+
+
+class Chances(Struct, frozen=True, forbid_unknown_fields=True):
+    """For each site in each round."""
+
+    late: Fraction = 0.0
+    reconnect: Fraction = 0.0
+    duplicate: Fraction = 0.0
+    stale_base: Fraction = 0.0
+
+
+class Event(Struct, frozen=True):
+    """A fault that hits a replica in `round`, and is undone `rounds` later."""
+
+    round: int
+    do: ReplicaAction
+    replica: Replica
+    phase: Phase = "collect"
+    rounds: int = 1
+
+
+class SiteEvent(Struct, frozen=True):
+    round: int
+    do: SiteAction
+    sites: frozenset[str]
+    rounds: int = 1
+
+
+class SiteFaults(Struct, frozen=True):
+    late: bool = False
+    reconnect: bool = False
+    duplicate: bool = False
+    stale_base: bool = False
+    cut_off: bool = False
+    lie: bool = False
+
+
+class Faults(Struct, frozen=True):
+    seed: int = 0
+    chances: Chances = Chances()
+    site_events: tuple[SiteEvent, ...] = ()
+    replica_events: tuple[Event, ...] = ()  # By round, then in file order.
+
+    def for_site(self, site_id: str, round: int) -> SiteFaults:
+        late, reconnect, duplicate, stale_base = _draws(f"chance {self.seed} {round} {site_id}")
+        under_way = {
+            event.do
+            for event in self.site_events
+            if event.round <= round < event.round + event.rounds and site_id in event.sites
+        }
+        return SiteFaults(
+            late=late < self.chances.late,
+            reconnect=reconnect < self.chances.reconnect,
+            duplicate=duplicate < self.chances.duplicate,
+            stale_base=stale_base < self.chances.stale_base,
+            cut_off="cut_off" in under_way,
+            lie="lie" in under_way,
+        )
+
+
+NO_FAULTS = Faults()
+
+
+def lie(contribution: Contribution, site_id: str, round: int) -> Contribution:
+    """A huge reward, no violation, and a step that is huge, NaN or sign-flipped, a third of the time each."""
+    step = np.frombuffer(contribution.step, "<f4")
+    # Huge, yet finite, so that it gets past a check for finite values and tests the merge itself.
+    hostile_steps = (np.where(step > 0, -1e30, 1e30), np.full(len(step), np.nan), -step)
+    hostile = hostile_steps[int(_draws(f"lie {round} {site_id}")[0] * len(hostile_steps))]
+    return msgspec.structs.replace(
+        contribution, step=hostile.astype("<f4").tobytes(), reward=LYING_REWARD, violation=0.0
+    )
+
+
+class _Entry(Struct, forbid_unknown_fields=True):
+    round: Rounds
+    do: Literal[ReplicaAction, SiteAction]
+    replica: Replica | None = None
+    sites: Fraction | list[str] | None = None
+    phase: Phase = "collect"
+    rounds: Rounds = 1
+
+
+class _File(Struct, forbid_unknown_fields=True):
+    seed: Annotated[int, Meta(ge=-(2**63), le=2**63 - 1)] = 0
+    sites: Chances = Chances()
+    events: tuple[_Entry, ...] = ()
+
+
+def read_faults(path: Path | str, fleet: Fleet, replicas: int | None) -> Faults:
+    """Raises BadInput. `replicas` is None where replica faults are ignored, and any number will do."""
+    file = _parse(Path(path))
+    site_events, replica_events = [], []
+    for index, entry in enumerate(file.events):
+        where = f"{path}, at events[{index}]"
+        if entry.do == "cut_off" or entry.do == "lie":
+            sites = _sites(where, entry, fleet, f"sites {file.seed} {index}")
+            site_events.append(SiteEvent(entry.round, entry.do, sites, entry.rounds))
+        else:
+            replica = _replica(where, entry, replicas)
+            replica_events.append(Event(entry.round, entry.do, replica, entry.phase, entry.rounds))
+    replica_events.sort(key=lambda event: event.round)
+    return Faults(file.seed, file.sites, tuple(site_events), tuple(replica_events))
+
+
+def _parse(path: Path) -> _File:
+    try:
+        return msgspec.convert(json.loads(read_text(path)), _File)
+    except json.JSONDecodeError as error:
+        raise BadInput(f"{path}, row {error.lineno}, column {error.colno}: not JSON ({error.msg})") from None
+    except (ValueError, RecursionError, msgspec.ValidationError) as error:
+        problem, _, key_path = str(error).partition(" - at `$.")
+        raise BadInput(f"{path}, at {key_path.rstrip('`') or 'the top level'}: {problem}") from None
+
+
+def _replica(where: str, entry: _Entry, replicas: int | None) -> Replica:
+    if entry.sites is not None:
+        raise BadInput(f"{where}.sites: {entry.do} hits a replica, not sites")
+    if entry.replica is None:
+        raise BadInput(f'{where}.replica: {entry.do} needs a number, "owner", "store_leader" or "all"')
+    if isinstance(entry.replica, int) and replicas is not None and entry.replica >= replicas:
+        raise BadInput(f"{where}.replica: there is no replica {entry.replica}, only 0 to {replicas - 1}")
+    return entry.replica
+
+
+def _sites(where: str, entry: _Entry, fleet: Fleet, salt: str) -> frozenset[str]:
+    if entry.replica is not None:
+        raise BadInput(f"{where}.replica: {entry.do} hits sites, not a replica")
+    if entry.sites is None:
+        raise BadInput(f"{where}.sites: {entry.do} needs a fraction or a list of site ids")
+    if isinstance(entry.sites, list):
+        known = set(fleet.site_ids)
+        for index, site_id in enumerate(entry.sites):
+            if site_id not in known:
+                raise BadInput(f"{where}.sites[{index}]: {site_id!r} is not in sites.csv")
+        return frozenset(entry.sites)
+    # At least one site, or a small fleet would quietly escape the fault.
+    count = max(1, round(entry.sites * len(fleet.site_ids))) if entry.sites else 0
+    return frozenset(sorted(fleet.site_ids, key=lambda site_id: _digest(f"{salt} {site_id}"))[:count])
+
+
+def _digest(text: str) -> bytes:
+    return hashlib.blake2b(text.encode(), digest_size=16).digest()
+
+
+def _draws(text: str) -> list[float]:
+    """Four independent numbers in [0, 1)."""
+    return [word / 2**32 for word in struct.unpack("<4I", _digest(text))]

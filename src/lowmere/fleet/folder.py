@@ -1,0 +1,220 @@
+"""A fleet folder: feeders, sites, traces, tariff and temporary caps."""
+
+import csv
+import math
+from collections.abc import Iterable, Mapping, Sequence
+from dataclasses import dataclass
+from functools import cached_property
+from pathlib import Path
+from typing import ClassVar
+
+import numpy as np
+from msgspec import Struct
+
+from lowmere.battery.physics import INTERVALS_PER_HOUR, Battery, Site
+from lowmere.fleet import tables
+from lowmere.fleet.tables import BadInput, bad_cell, read_rows, time_of
+from lowmere.fleet.traces import Floats, Mark, read_span, read_traces, write_traces
+from lowmere.merge.feeder import Feeder
+
+__all__ = ["HISTORY", "BadInput", "CapChange", "Fleet", "read_fleet", "write_fleet"]
+
+HISTORY = 672  # The first 7 days of the traces, which farms hold at the start.
+
+_FEEDERS = ("feeder_id", "cap_kw")
+_SITES = ("site_id", "feeder_id", "share_kw", "battery_kwh", "battery_kw", "efficiency", "wear_per_kwh")
+_TARIFF = ("time", "import_price", "export_price")
+_CAPS = ("feeder_id", "start", "end", "cap_kw", "announced")
+_SHARE_ROUNDING = 1e-6  # Of the cap: enough for shares that were once float32.
+
+
+class CapChange(Struct, frozen=True):
+    """A temporary cap over the intervals start <= t < end, known from interval `announced`."""
+
+    feeder_id: str
+    start: int
+    end: int
+    cap_kw: float
+    announced: int
+
+
+@dataclass(frozen=True, eq=False)
+class Fleet:
+    HISTORY: ClassVar[int] = HISTORY
+
+    feeders: tuple[Feeder, ...]  # In file order. A feeder without sites has no rounds, and is left out.
+    site_ids: tuple[str, ...]  # In the order of the traces' rows.
+    first_interval: int
+    demand_kw: Floats  # site x interval, NaN where missing
+    solar_kw: Floats
+    import_price: Floats  # From first_interval to the end of the traces or beyond.
+    export_price: Floats
+    caps: tuple[CapChange, ...] = ()
+
+    @property
+    def rounds(self) -> int:
+        """Whole hours after the history."""
+        return int(self.demand_kw.shape[1] - HISTORY) // INTERVALS_PER_HOUR
+
+    def site(self, site_id: str) -> Site:
+        return self._homes[site_id][1]
+
+    def feeder_of(self, site_id: str) -> Feeder:
+        return self._homes[site_id][0]
+
+    def row(self, site_id: str) -> int:
+        """The site's row in `demand_kw` and `solar_kw`."""
+        return self._rows[site_id]
+
+    @cached_property
+    def _homes(self) -> dict[str, tuple[Feeder, Site]]:
+        return {site.site_id: (feeder, site) for feeder in self.feeders for site in feeder.sites}
+
+    @cached_property
+    def _rows(self) -> dict[str, int]:
+        return {site_id: row for row, site_id in enumerate(self.site_ids)}
+
+
+def read_fleet(path: Path | str) -> Fleet:
+    """Raises BadInput for the first thing that is wrong."""
+    folder = Path(path)
+    if not folder.is_dir():
+        raise BadInput(f"{folder}: is not a fleet folder; `lowmere fleet` makes one")
+    caps_kw = _read_feeders(folder / "feeders.csv")
+    site_ids, feeders = _read_sites(folder / "sites.csv", caps_kw)
+    changes = _read_caps(folder / "caps.csv", caps_kw) if (folder / "caps.csv").exists() else []
+    in_use = {feeder.feeder_id for feeder in feeders}
+    first, last = read_span(folder / "traces.parquet")
+    span = range(first.interval, last.interval + 1)
+    if len(span) < HISTORY + INTERVALS_PER_HOUR:
+        problem = f"the traces end after {len(span)} intervals, short of 7 days' history and one hour to run"
+        raise bad_cell(folder / "traces.parquet", last.row, "time", problem)
+    # The tariff comes first: it catches a stray time that would make the traces' arrays enormous.
+    import_price, export_price = _read_tariff(folder / "tariff.csv", first, last)
+    demand_kw, solar_kw = read_traces(folder / "traces.parquet", site_ids, span)
+    caps = tuple(change for change in changes if change.feeder_id in in_use)
+    return Fleet(feeders, site_ids, span.start, demand_kw, solar_kw, import_price, export_price, caps)
+
+
+def write_fleet(fleet: Fleet, path: Path | str) -> None:
+    folder = Path(path)
+    folder.mkdir(parents=True, exist_ok=True)
+    _write_csv(folder / "feeders.csv", _FEEDERS, ((each.feeder_id, each.cap_kw) for each in fleet.feeders))
+    _write_csv(folder / "sites.csv", _SITES, (_site_cells(fleet, site_id) for site_id in fleet.site_ids))
+    times = [time_of(fleet.first_interval + offset) for offset in range(len(fleet.import_price))]
+    _write_csv(
+        folder / "tariff.csv", _TARIFF, zip(times, fleet.import_price, fleet.export_price, strict=True)
+    )
+    if fleet.caps:
+        _write_csv(folder / "caps.csv", _CAPS, map(_cap_cells, fleet.caps))
+    else:
+        (folder / "caps.csv").unlink(missing_ok=True)
+    write_traces(
+        folder / "traces.parquet", fleet.site_ids, fleet.first_interval, fleet.demand_kw, fleet.solar_kw
+    )
+
+
+def _read_feeders(path: Path) -> dict[str, float]:
+    caps_kw: dict[str, float] = {}
+    for row in read_rows(path, _FEEDERS):
+        feeder_id = row.get("feeder_id", tables.identifier)
+        if feeder_id in caps_kw:
+            raise row.bad("feeder_id", f"{feeder_id!r} is listed twice")
+        caps_kw[feeder_id] = row.get("cap_kw", tables.positive)
+    if not caps_kw:
+        raise bad_cell(path, 2, "feeder_id", "the file lists no feeder")
+    return caps_kw
+
+
+def _read_sites(path: Path, caps_kw: Mapping[str, float]) -> tuple[tuple[str, ...], tuple[Feeder, ...]]:
+    sites: dict[str, Site] = {}
+    members: dict[str, list[str]] = {feeder_id: [] for feeder_id in caps_kw}
+    shared_kw = dict.fromkeys(caps_kw, 0.0)
+    for row in read_rows(path, _SITES):
+        site, feeder_id = _site(row), _feeder_id(row, caps_kw)
+        if site.site_id in sites:
+            raise row.bad("site_id", f"{site.site_id!r} is listed twice")
+        shared_kw[feeder_id] += site.share_kw
+        if shared_kw[feeder_id] > caps_kw[feeder_id] * (1 + _SHARE_ROUNDING):
+            problem = f"with this row the shares of {feeder_id!r} reach {shared_kw[feeder_id]:.10g} kW"
+            raise row.bad("share_kw", f"{problem}, over its cap of {caps_kw[feeder_id]:.10g} kW")
+        sites[site.site_id] = site
+        members[feeder_id].append(site.site_id)
+    if not sites:
+        raise bad_cell(path, 2, "site_id", "the file lists no site")
+    return tuple(sites), tuple(
+        Feeder(feeder_id, caps_kw[feeder_id], tuple(sites[site_id] for site_id in sorted(site_ids)))
+        for feeder_id, site_ids in members.items()
+        if site_ids
+    )
+
+
+def _site(row: tables.Row) -> Site:
+    battery = Battery(
+        kwh=row.get("battery_kwh", tables.non_negative),
+        kw=row.get("battery_kw", tables.non_negative),
+        efficiency=row.get("efficiency", tables.efficiency),
+        wear_per_kwh=row.get("wear_per_kwh", tables.non_negative),
+    )
+    return Site(row.get("site_id", tables.identifier), row.get("share_kw", tables.non_negative), battery)
+
+
+def _feeder_id(row: tables.Row, caps_kw: Mapping[str, float]) -> str:
+    feeder_id = row.cells["feeder_id"]
+    if feeder_id not in caps_kw:
+        raise row.bad("feeder_id", f"{feeder_id!r} is not in feeders.csv")
+    return feeder_id
+
+
+def _read_caps(path: Path, caps_kw: Mapping[str, float]) -> list[CapChange]:
+    changes = []
+    for row in read_rows(path, _CAPS):
+        change = CapChange(
+            feeder_id=_feeder_id(row, caps_kw),
+            start=row.get("start", tables.interval),
+            end=row.get("end", tables.interval),
+            cap_kw=row.get("cap_kw", tables.non_negative),
+            # Rounded up, so that nothing is known before it was announced.
+            announced=math.ceil(row.get("announced", tables.unix_s) / tables.INTERVAL_S),
+        )
+        if change.end <= change.start:
+            raise row.bad("end", "the end is not after the start")
+        changes.append(change)
+    return changes
+
+
+def _read_tariff(path: Path, first: Mark, last: Mark) -> tuple[Floats, Floats]:
+    prices: dict[int, tuple[float, float]] = {}
+    row_numbers: dict[int, int] = {}
+    for row in read_rows(path, _TARIFF):
+        interval = row.get("time", tables.interval)
+        if interval in prices:
+            raise row.bad("time", f"row {row_numbers[interval]} already has this time")
+        prices[interval] = row.get("import_price", tables.finite), row.get("export_price", tables.finite)
+        row_numbers[interval] = row.number
+    end = first.interval
+    while end in prices:
+        end += 1
+    if end <= last.interval:
+        problem = (
+            f"there is no row for {time_of(end)}, but traces.parquet runs from {time_of(first.interval)} "
+            f"(its row {first.row}) to {time_of(last.interval)} (its row {last.row})"
+        )
+        raise bad_cell(path, row_numbers.get(end - 1, 1) + 1, "time", problem)
+    known = np.array([prices[interval] for interval in range(first.interval, end)])
+    return known[:, 0].copy(), known[:, 1].copy()
+
+
+def _site_cells(fleet: Fleet, site_id: str) -> tuple[object, ...]:
+    site = fleet.site(site_id)
+    battery = site.battery.kwh, site.battery.kw, site.battery.efficiency, site.battery.wear_per_kwh
+    return site_id, fleet.feeder_of(site_id).feeder_id, site.share_kw, *battery
+
+
+def _cap_cells(cap: CapChange) -> tuple[object, ...]:
+    return cap.feeder_id, time_of(cap.start), time_of(cap.end), cap.cap_kw, time_of(cap.announced)
+
+
+def _write_csv(path: Path, columns: Sequence[str], rows: Iterable[Sequence[object]]) -> None:
+    with path.open("w", newline="", encoding="utf-8") as file:
+        csv.writer(file).writerows([columns, *rows])

@@ -1,0 +1,127 @@
+"""Reading CSV cells, with errors that say where the trouble is."""
+
+import csv
+import io
+import math
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import dataclass
+from datetime import UTC, datetime
+from pathlib import Path
+from typing import TypeVar
+
+INTERVAL_S = 900
+
+T = TypeVar("T")
+
+
+class BadInput(Exception):
+    """A file that can't be used. The message is all that its author needs to see."""
+
+
+def bad_cell(path: Path, row: int, column: str, problem: object) -> BadInput:
+    return BadInput(f"{path}, row {row}, column {column}: {problem}")
+
+
+@dataclass(frozen=True)
+class Row:
+    path: Path
+    number: int  # As an editor counts lines: the header is row 1.
+    cells: dict[str, str]
+
+    def get(self, column: str, parse: Callable[[str], T]) -> T:
+        try:
+            return parse(self.cells[column])
+        except ValueError as error:
+            raise self.bad(column, error) from None
+
+    def bad(self, column: str, problem: object) -> BadInput:
+        return bad_cell(self.path, self.number, column, problem)
+
+
+def read_text(path: Path) -> str:
+    try:
+        data = path.read_bytes()
+    except OSError as error:
+        raise BadInput(f"{path}: can't be read ({error.strerror})") from None
+    try:
+        return data.decode().removeprefix("\ufeff")  # Spreadsheets write a byte order mark.
+    except UnicodeDecodeError as error:
+        line = data.count(b"\n", 0, error.start) + 1
+        raise BadInput(f"{path}, row {line}: is not UTF-8 text") from None
+
+
+def read_rows(path: Path, columns: Sequence[str]) -> Iterator[Row]:
+    """The rows of a CSV file that has these columns, and maybe others."""
+    reader = csv.reader(io.StringIO(read_text(path), newline=""), strict=True)
+    try:
+        header = [name.strip() for name in next(reader, [])]
+        require_columns(f"{path}, row 1", header, columns)
+        for cells in filter(None, reader):
+            if len(cells) != len(header):
+                column = header[min(len(cells), len(header) - 1)]
+                problem = f"the row has {len(cells)} cells, but the header has {len(header)}"
+                raise bad_cell(path, reader.line_num, column, problem)
+            yield Row(path, reader.line_num, dict(zip(header, cells, strict=True)))
+    except csv.Error as error:
+        raise BadInput(f"{path}, row {reader.line_num}: is not valid CSV ({error})") from None
+
+
+def require_columns(where: str, header: list[str], columns: Sequence[str]) -> None:
+    for column in columns:
+        if header.count(column) != 1:
+            problem = "appears more than once" if column in header else "is missing"
+            raise BadInput(f"{where}, column {column}: the column {problem}")
+
+
+def identifier(text: str) -> str:
+    if not text:
+        raise ValueError("the id is empty")
+    return text
+
+
+def finite(text: str) -> float:
+    try:
+        value = float(text)
+    except ValueError:
+        value = math.nan
+    if not math.isfinite(value):
+        raise ValueError(f"{text!r} is not a finite number")
+    return value
+
+
+def non_negative(text: str) -> float:
+    if (value := finite(text)) < 0:
+        raise ValueError(f"{text} is negative")
+    return value
+
+
+def positive(text: str) -> float:
+    if (value := finite(text)) <= 0:
+        raise ValueError(f"{text} is not above 0")
+    return value
+
+
+def efficiency(text: str) -> float:
+    if (value := positive(text)) > 1:
+        raise ValueError(f"{text} is above 1")
+    return value
+
+
+def unix_s(text: str) -> float:
+    """An ISO 8601 time; one without an offset is UTC."""
+    try:
+        moment = datetime.fromisoformat(text.strip())
+    except ValueError:
+        raise ValueError(f"{text!r} is not a time like 2025-03-03 18:15:00+00:00") from None
+    return (moment if moment.tzinfo else moment.replace(tzinfo=UTC)).timestamp()
+
+
+def interval(text: str) -> int:
+    whole, rest = divmod(unix_s(text), INTERVAL_S)
+    if rest:
+        raise ValueError(f"{text} is not the start of a 15-minute interval")
+    return int(whole)
+
+
+def time_of(interval: int) -> str:
+    return str(datetime.fromtimestamp(interval * INTERVAL_S, UTC))
