@@ -1,0 +1,111 @@
+"""The safety half of a farm: how far it may charge, and the bound on its draw that the check sums.
+
+    ceiling(t) = anchor(t) + allowance(t) * battery kWh       a farm never charges its draw above this
+
+The anchor is the farm's mean net load at that time of day over the seven days before. Nothing that is
+learned enters it, so it is the same at the check and at dispatch, and no other farm can move it.
+"""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numba
+import numpy as np
+
+from lowmere.battery.physics import DAY, Site
+from lowmere.battery.policy import CLOSED, Floats, Limit, Policy, unpack
+from lowmere.battery.readings import WEEK_DAYS, Week
+
+SHIFT = 4  # intervals by which the whole fleet's routine may move overnight, as at a clock change
+FALLBACK_LIFE = 7 * DAY  # an older limit says too little about the feeder to charge by
+VARIANCES = DAY // 2  # one for each half hour
+VARIANCE_UNIT_KW = 10.0  # kW^2 are divided by this, to fit the range and the noise of a sum of kW
+RECENT = 8  # intervals over which the forecast error is measured
+
+
+class Replay(NamedTuple):
+    """The parts of what a farm adds to the private sum, or of that sum."""
+
+    draw_kw: Floats  # candidate x slot
+    variance: Floats  # kW^2 per slot, of the draw from one day to the next
+    recent_kw: float  # mean demand over the last RECENT intervals
+    usual_kw: float  # and over the same intervals of the whole week
+
+
+def replay_length(candidate_count: int) -> int:
+    return candidate_count * DAY + VARIANCES + 2
+
+
+def split_replay(values: Floats) -> Replay:
+    draws, variance = values[: -VARIANCES - 2], values[-VARIANCES - 2 : -2]
+    variance = np.repeat(variance, DAY // VARIANCES) * VARIANCE_UNIT_KW
+    return Replay(draws.reshape(-1, DAY), variance, float(values[-2]), float(values[-1]))
+
+
+def slots_from(now: int) -> np.ndarray:
+    """The slot of each of the day's intervals from `now`."""
+    return (now + np.arange(DAY)) % DAY
+
+
+def ceilings(site: Site, week: Week, now: int, policy: Policy, limit: Limit | None, fallback: bool) -> Floats:
+    """The highest draw that charging may cause in each interval from `now`; -inf where it is closed."""
+    if limit is None or now - limit.issued > FALLBACK_LIFE:
+        return np.full(DAY, -np.inf)
+    slots = slots_from(now)
+    limited = unpack(limit.fallback_allowance if fallback else limit.allowance)
+    allowance = np.minimum(unpack(policy.allowance), limited)[slots]
+    ceiling_kw = np.where(allowance > CLOSED, week.anchor_kw + allowance * site.battery.kwh, -np.inf)
+    return np.minimum(ceiling_kw, shares(site, now, limit)) if fallback else ceiling_kw
+
+
+def shares(site: Site, now: int, limit: Limit | None) -> Floats:
+    """The farm's share in each interval from `now`, scaled by the temporary caps that it has heard of."""
+    if limit is None:
+        return np.full(DAY, float(site.share_kw))
+    return site.share_kw * unpack(limit.share_scale)[slots_from(now)]
+
+
+def replay(site: Site, week: Week, now: int, candidates: Sequence[Policy]) -> Floats:
+    """Each candidate's envelope: the draw on the last seven days with a battery that is always hungry.
+
+        closed slot:  mean over days of  demand - solar
+        open slot:    mean over days of  max(high, min(ceiling, high + battery kW))
+                      high = (1 + stress) * (demand + lift), with no sun
+                      lift = the week's mean demand at its highest within SHIFT intervals, less its own
+
+    It bounds every plan and state of charge, and it rises with the allowance, so a mix of two versions is
+    bounded by the larger of their sums. The stress costs little, because it shows only in the load that
+    no ceiling absorbs. A closed slot needs none: batteries that don't charge can't cause a breach.
+    """
+    allowances = np.array([unpack(candidate.allowance) for candidate in candidates])
+    stresses = np.array([candidate.stress for candidate in candidates], np.float64)
+    battery = float(site.battery.kwh), float(site.battery.kw)
+    draw_kw, variance = _envelopes(*week[:3], now % DAY, allowances, stresses, *battery)
+    recent = week.demand_kw[:, -RECENT:]
+    variance = variance.reshape(VARIANCES, -1).mean(1) / VARIANCE_UNIT_KW
+    return np.concatenate([draw_kw.ravel(), variance, [recent[-1].mean(), recent.mean()]])
+
+
+@numba.njit(cache=True)  # type: ignore[untyped-decorator]
+def _envelopes(demand, solar, anchor, first_slot, allowances, stresses, kwh, kw):  # type: ignore[no-untyped-def]
+    draw, variance, usual = np.zeros(allowances.shape), np.zeros(DAY), np.zeros(DAY)
+    for day in range(WEEK_DAYS):
+        for column in range(DAY):
+            usual[column] += demand[day, column] / WEEK_DAYS
+    for column in range(DAY):
+        slot, lift = (first_slot + column) % DAY, 0.0
+        for shift in range(-SHIFT, SHIFT + 1):
+            lift = max(lift, usual[(column + shift) % DAY] - usual[column])
+        for candidate in range(len(allowances)):
+            allowance, total, squares = allowances[candidate, slot], 0.0, 0.0
+            for day in range(WEEK_DAYS):
+                drawn = demand[day, column] - solar[day, column]
+                if allowance > CLOSED:
+                    high = max(drawn, (1 + stresses[candidate]) * (max(demand[day, column], 0.0) + lift))
+                    drawn = max(high, min(anchor[column] + allowance * kwh, high + kw))
+                total += drawn
+                squares += drawn * drawn
+            draw[candidate, slot] = total / WEEK_DAYS
+            if allowance > CLOSED:
+                variance[slot] = max(variance[slot], (squares - total * total / WEEK_DAYS) / (WEEK_DAYS - 1))
+    return draw, variance

@@ -1,0 +1,132 @@
+"""One farm's private readings, and everything that is computed from them."""
+
+import math
+from collections.abc import Sequence
+
+import numpy as np
+from numpy.typing import ArrayLike
+
+from lowmere.battery import allowance
+from lowmere.battery.allowance import replay_length
+from lowmere.battery.physics import DAY, INTERVALS_PER_HOUR, Battery, Site
+from lowmere.battery.planner import Plant, Terms, best_move, marginal_values, scenarios
+from lowmere.battery.policy import (
+    DAY_PARTS,
+    OPEN,
+    PARAMETERS,
+    STARTING_POLICY,
+    Contribution,
+    Floats,
+    Limit,
+    Outlook,
+    Policy,
+    pack,
+    unpack,
+)
+from lowmere.battery.prices import prices
+from lowmere.battery.readings import Readings, Week
+from lowmere.battery.training import learn
+
+__all__ = ["Pilot", "replay_length", "warm_up"]
+
+
+class Pilot:
+    def __init__(self, site: Site) -> None:
+        battery = site.battery
+        self._site = site
+        self._plant = Plant(*map(float, (battery.kwh, battery.kw, battery.efficiency, battery.wear_per_kwh)))
+        self._has_battery = battery.kwh > 0 and battery.kw > 0
+        self._readings = Readings(unknown_kw=float(max(site.share_kw, battery.kw)))
+
+    def observe(self, interval: int, demand_kw: float, solar_kw: float) -> None:
+        """NaN is a missing reading. The same interval again replaces the first."""
+        self._readings.record(interval, np.array([demand_kw]), np.array([solar_kw]))
+
+    def recall(self, first_interval: int, demand_kw: ArrayLike, solar_kw: ArrayLike) -> None:
+        self._readings.record(first_interval, np.asarray(demand_kw), np.asarray(solar_kw))
+
+    def train(
+        self,
+        policy: Policy,
+        limit: Limit | None,
+        outlook: Outlook,
+        stored_kwh: float,
+        rng: np.random.Generator,
+    ) -> Contribution:
+        now = outlook.now
+        week, before = self._readings.week_before(now), self._readings.week_before(now - DAY)
+        peaks = pack(_peaks_kw(week, now)) if week.known == DAY else b""
+        tariff = prices(outlook, now - DAY, 2 * DAY)
+        if not self._has_battery or tariff is None or before.known < DAY:
+            return Contribution(pack(np.zeros(len(PARAMETERS))), 0.0, 0.0, peaks)
+        ceiling_kw = [allowance.ceilings(self._site, w, now, policy, limit, False) for w in (before, week)]
+        terms = Terms(*tariff, np.concatenate(ceiling_kw), np.tile(_relief(limit, now, False), 2))
+        parameters, stored_kwh = unpack(policy.parameters), self._within_battery(stored_kwh)
+        lesson = learn(before, week, terms, self._plant, self._site.share_kw, parameters, stored_kwh, rng)
+        return Contribution(pack(lesson.step), lesson.reward, lesson.violation, peaks)
+
+    def replay(
+        self,
+        candidates: Sequence[Policy],
+        active: Policy,
+        limit: Limit | None,
+        outlook: Outlook,
+        stored_kwh: float,
+    ) -> Floats:
+        """What this farm adds to the private sum. It holds for any version, limit and state of charge."""
+        return allowance.replay(self._site, self._readings.week_before(outlook.now), outlook.now, candidates)
+
+    def setpoint(
+        self,
+        interval: int,
+        stored_kwh: float,
+        policy: Policy,
+        limit: Limit | None,
+        outlook: Outlook | None,
+        fallback: bool,
+    ) -> float:
+        """The battery's kW (positive is charging) for an interval that has been observed."""
+        demand_kw, solar_kw = self._readings.at(interval)
+        if not self._has_battery or math.isnan(demand_kw):
+            return 0.0
+        plant, net_kw, stored_kwh = self._plant, demand_kw - solar_kw, self._within_battery(stored_kwh)
+        power_kw = 0.0
+        if (tariff := prices(outlook, interval, DAY)) is not None:
+            week, parameters = self._readings.week_before(interval), unpack(policy.parameters)
+            ceiling_kw = allowance.ceilings(self._site, week, interval, policy, limit, fallback)
+            terms = Terms(*tariff, ceiling_kw, _relief(limit, interval, fallback))
+            net = scenarios(week.demand_kw, week.solar_kw, demand_kw, solar_kw, parameters)
+            cells = marginal_values(net, terms, plant, parameters, 1)[0]
+            power_kw = best_move(cells, stored_kwh, net_kw, terms, 0, plant)
+        if fallback and (over_kw := net_kw - allowance.shares(self._site, interval, limit)[0]) > 0:
+            power_kw = min(
+                power_kw, -min(over_kw, plant.kw, stored_kwh * plant.efficiency * INTERVALS_PER_HOUR)
+            )
+        return float(power_kw)
+
+    def _within_battery(self, stored_kwh: float) -> float:
+        return min(max(float(stored_kwh), 0.0), self._plant.kwh)
+
+
+def _peaks_kw(week: Week, now: int) -> Floats:
+    by_slot_kw = np.roll(week.demand_kw.mean(0), now % DAY)
+    return np.maximum(by_slot_kw.reshape(DAY_PARTS, -1).max(1), 0.0)
+
+
+def _relief(limit: Limit | None, now: int, fallback: bool) -> Floats:
+    """In fallback the share says when to discharge, and the limit's forecast may be days old."""
+    if limit is None or fallback:
+        return np.zeros(DAY)
+    return unpack(limit.relief)[allowance.slots_from(now)]
+
+
+def warm_up() -> None:
+    """Compile the planner, or load it from the cache, so that forked farms share one copy."""
+    now, ones = 8 * DAY, np.ones(DAY)
+    pilot = Pilot(Site("", 1.0, Battery(2.0, 1.0, 0.95, 0.0)))
+    pilot.recall(0, np.ones(now + 1), np.zeros(now + 1))
+    limit = Limit(now, pack(OPEN * ones), pack(OPEN * ones), pack(ones), pack(0 * ones))
+    outlook = Outlook(now, now, pack(ones), pack(ones), 1.0, pack(ones))
+    pilot.train(STARTING_POLICY, limit, outlook, 1.0, np.random.default_rng(0))
+    pilot.replay([STARTING_POLICY], STARTING_POLICY, limit, outlook, 1.0)
+    pilot.setpoint(now, 1.0, STARTING_POLICY, limit, outlook, False)

@@ -1,0 +1,228 @@
+"""One round's two decisions: which candidates to check, and what to publish once they have been."""
+
+from collections.abc import Mapping, Sequence
+
+import msgspec
+import numpy as np
+from msgspec.structs import replace
+
+from lowmere.battery.allowance import Replay, replay_length, split_replay
+from lowmere.battery.physics import DAY
+from lowmere.battery.policy import (
+    CLOSED,
+    MAX_STEP,
+    OPEN,
+    Contribution,
+    Floats,
+    Limit,
+    Outlook,
+    Policy,
+    pack,
+    unpack,
+)
+from lowmere.merge import ladder
+from lowmere.merge.feeder import Feeder
+from lowmere.merge.reserve import reserve_kw, unchecked_load_kw
+from lowmere.merge.roster import Group, Roster
+from lowmere.merge.rules import RULES
+from lowmere.merge.state import State, dump_state, load_state
+
+BASE_STRESS = 0.10  # demand that the whole fleet may add with no warning
+ERROR_FADE = 0.98  # per round
+MAX_ERROR = 1.0
+DOUBT_FARMS = 20  # a mean step from few farms is mostly noise, so it is shrunk by n / (n + this)
+FALLBACK_PART = 0.6  # of the headroom; the rest is for load that grows while nobody can be told
+FALLBACK_SPARE = 0.05  # of the cap
+RELIEF_FROM = 0.98  # of the cap
+NOISE_TAIL = 30  # standard deviations that the sum's noise never reaches
+
+
+class Proposal(msgspec.Struct, frozen=True):
+    candidates: tuple[Policy, ...]  # the rule's own if it has any, the ladder, and last the retreat
+    offered: int  # how many of them, from the first, the rule would publish
+    weights: bytes  # in order of sorted site_id
+    state: bytes
+
+
+class Verdict(msgspec.Struct, frozen=True):
+    """The evidence for an outcome. Arrays are per slot, for the best that the rule offered."""
+
+    reason: str
+    checked_peak_kw: float  # sum and reserve, in the slot with the least to spare
+    cap_kw: float  # in that slot
+    summed_kw: bytes  # empty without a usable sum
+    reserve_kw: bytes
+    alarms: tuple[str, ...]
+
+
+class Decision(msgspec.Struct, frozen=True):
+    policy: Policy | None  # None: refused
+    limit: Limit
+    state: bytes
+    verdict: Verdict
+
+
+def rule_names() -> list[str]:
+    return sorted(RULES)
+
+
+class Merger:
+    def __init__(self, feeder: Feeder, rule: str = "default", noise_kw: float = 100.0) -> None:
+        if rule not in RULES:
+            raise ValueError(f"no merge rule is called {rule!r}; choose from {', '.join(rule_names())}")
+        self._rule, self._roster, self._noise_kw = RULES[rule], Roster(feeder), noise_kw
+        self._kwh = max(self._roster.kwh, 1.0)
+
+    def signal(self, state: bytes) -> bytes:
+        """What farms are told for training. They estimate violation against their shares, so: nothing."""
+        return b""
+
+    def propose(
+        self, state: bytes, active: Policy, outlook: Outlook, contributions: Mapping[str, Contribution]
+    ) -> Proposal:
+        before = load_state(state)
+        known = replace(before, peaks=self._roster.remember(before.peaks, contributions))
+        parameters, weights = self._merge(active, [contributions[i] for i in sorted(contributions)])
+        rungs = ladder.rungs(self._aim(known, outlook), outlook.nominal_cap_kw, self._roster.count, self._kwh)
+        own = self._rule.allowances(rungs)
+        # The ladder is checked under every rule, because the limit is read from it.
+        steered = np.array_equal(own, rungs)
+        allowances = [*([] if steered else own), *rungs, np.full(DAY, CLOSED)]
+        candidates = tuple(Policy(parameters, pack(row), _stress(known)) for row in allowances)
+        return Proposal(candidates, len(candidates) if steered else len(own), weights, dump_state(known))
+
+    def decide(
+        self,
+        proposal: Proposal,
+        active: Policy,
+        outlook: Outlook,
+        checked: Sequence[str],
+        summed_kw: Floats | None,
+    ) -> Decision:
+        """Slots are checked apart from each other, so the published allowance takes, in each slot, the
+        highest candidate that passed there. If none passed in some slot, the round is refused."""
+        state, cap_kw = load_state(proposal.state), _caps_kw(outlook)
+        if summed_kw is None or not checked:
+            return self._refuse_unchecked(state, outlook, "no sum could be had", ())
+        present, absent = self._roster.split(state.peaks, checked)
+        if doubt := self._doubt(summed_kw, proposal, present, outlook):
+            alarm = f"the sum is implausible: {doubt}"
+            return self._refuse_unchecked(state, outlook, alarm, (alarm,))
+        summed, slots = split_replay(summed_kw), np.arange(DAY)
+        allowances = np.array([unpack(candidate.allowance) for candidate in proposal.candidates])
+        reserves_kw = reserve_kw(allowances, summed, present, absent, state)
+        spare_kw = cap_kw - summed.draw_kw - reserves_kw
+        passes = summed.draw_kw + reserves_kw <= cap_kw
+
+        safe = allowances[ladder.highest_passing(allowances, passes), slots]
+        limit = self._limit(outlook, safe, cap_kw - spare_kw[-1], _relief(summed, absent, present, cap_kw))
+        state = self._learn(state, outlook, summed, allowances, spare_kw).after(limit)
+
+        rows = ladder.highest_passing(allowances[: proposal.offered], passes[: proposal.offered])
+        verdict = _verdict(summed.draw_kw[rows, slots], reserves_kw[rows, slots], cap_kw)
+        if passes[rows, slots].all():
+            policy = replace(proposal.candidates[0], allowance=pack(allowances[rows, slots]))
+            return Decision(policy, limit, dump_state(state), verdict)
+        alarms = _alarms(unpack(active.allowance), safe, passes[-1])
+        return Decision(None, limit, dump_state(state), replace(verdict, alarms=alarms))
+
+    def _merge(self, active: Policy, contributions: Sequence[Contribution]) -> tuple[bytes, bytes]:
+        """The new parameters, and each farm's weight in them."""
+        if not (count := len(contributions)):
+            return active.parameters, b""
+        steps = unpack(b"".join(c.step for c in contributions)).reshape(count, -1)
+        rewards, violations = np.array([(c.reward, c.violation) for c in contributions], np.float64).T
+        weights = self._rule.weights(rewards, violations)
+        step = (weights[:, None] * np.clip(steps, -MAX_STEP, MAX_STEP)).sum(0) * count / (count + DOUBT_FARMS)
+        return pack(np.clip(unpack(active.parameters) + step, -1, 1)), pack(weights)
+
+    def _aim(self, state: State, outlook: Outlook) -> Floats:
+        if state.aim:
+            return unpack(state.aim) - (outlook.nominal_cap_kw - _caps_kw(outlook)) / self._kwh
+        _, everyone = self._roster.split(state.peaks, ())
+        return (_caps_kw(outlook) - (1 + _stress(state)) * everyone.peak_kw) / self._kwh
+
+    def _learn(
+        self, state: State, outlook: Outlook, summed: Replay, allowances: Floats, spare_kw: Floats
+    ) -> State:
+        """Move the aim to where this sum met the cap, and the stress to the error that it showed."""
+        rungs = slice(-1 - len(ladder.RUNGS), -1)
+        aim = ladder.next_aim(self._aim(state, outlook), allowances[rungs], spare_kw[rungs], self._kwh)
+        aim += (outlook.nominal_cap_kw - _caps_kw(outlook)) / self._kwh
+        # The floor keeps the sum's noise from passing for an error when the load is tiny.
+        error = (summed.recent_kw - summed.usual_kw) / max(summed.usual_kw, 0.1 * outlook.nominal_cap_kw)
+        return replace(state, aim=pack(aim), error=min(max(error, ERROR_FADE * state.error), MAX_ERROR))
+
+    def _doubt(self, summed_kw: Floats, proposal: Proposal, present: Group, outlook: Outlook) -> str | None:
+        """Why honest farms can't have made this sum. A careful lie inside a masked draw is not caught."""
+        if summed_kw.shape != (replay_length(len(proposal.candidates)),) or not np.isfinite(summed_kw).all():
+            return "it is not a row of finite values of the right length"
+        summed, slack_kw = split_replay(summed_kw), NOISE_TAIL * self._noise_kw + 0.01 * present.count
+        if np.abs(summed.draw_kw[-1]).max() > 5 * outlook.nominal_cap_kw + slack_kw:
+            return "the load is many times the cap"
+        if (summed.draw_kw < summed.draw_kw[-1] - slack_kw).any() or summed_kw[
+            -2 - DAY // 2 :
+        ].min() < -slack_kw:
+            return "it falls as charging rises, or holds a negative amount"
+        if summed.draw_kw[-1].max() < 0.1 * min(present.peak_kw.max(), present.scale_kw):
+            return "the load is far below the peaks that the same farms reported"
+        return None
+
+    def _refuse_unchecked(
+        self, state: State, outlook: Outlook, reason: str, alarms: tuple[str, ...]
+    ) -> Decision:
+        """Without a sum, the limit comes from public figures and reported peaks alone."""
+        _, everyone = self._roster.split(state.peaks, ())
+        cap_kw, load_kw = _caps_kw(outlook), unchecked_load_kw(everyone, _stress(state))
+        safe = np.where(load_kw < cap_kw, np.minimum((cap_kw - load_kw) / self._kwh, OPEN), CLOSED)
+        limit = self._limit(outlook, safe, load_kw, np.zeros(DAY))
+        verdict = _verdict(np.zeros(DAY), load_kw + everyone.charging_kw(safe), cap_kw)
+        verdict = replace(verdict, reason=reason, summed_kw=b"", alarms=alarms)
+        return Decision(None, limit, dump_state(state.after(limit)), verdict)
+
+    def _limit(self, outlook: Outlook, safe: Floats, load_kw: Floats, relief: Floats) -> Limit:
+        cap_kw = _caps_kw(outlook)
+        headroom = np.minimum(safe, (cap_kw - load_kw) / self._kwh)
+        fallback = FALLBACK_PART * headroom - FALLBACK_SPARE * cap_kw / self._kwh
+        fallback = np.where(fallback > 0, fallback, CLOSED)
+        return Limit(
+            outlook.now, pack(safe), pack(fallback), pack(cap_kw / outlook.nominal_cap_kw), pack(relief)
+        )
+
+
+def _stress(state: State) -> float:
+    return BASE_STRESS + state.error
+
+
+def _caps_kw(outlook: Outlook) -> Floats:
+    """The cap by slot. A raised cap goes unused: a silent farm would apply its allowance on later days."""
+    return np.minimum(np.roll(unpack(outlook.cap_kw), outlook.now % DAY), outlook.nominal_cap_kw)
+
+
+def _relief(summed: Replay, absent: Group, present: Group, cap_kw: Floats) -> Floats:
+    """Twice the part of the load that is over the cap, since some batteries are empty or absent."""
+    level = np.clip(summed.recent_kw / max(summed.usual_kw, 1e-9), 1, 1 + BASE_STRESS)
+    load_kw = level * summed.draw_kw[-1] * (1 + absent.scale_kw / max(present.scale_kw, 1e-9))
+    return np.clip(2 * (load_kw - RELIEF_FROM * cap_kw) / np.maximum(load_kw, 1e-9), 0, 1)
+
+
+def _verdict(summed_kw: Floats, reserve_kw: Floats, cap_kw: Floats) -> Verdict:
+    total_kw = summed_kw + reserve_kw
+    slot = int((total_kw - cap_kw).argmax())
+    side = "under" if total_kw[slot] <= cap_kw[slot] else "over"
+    reason = f"{side} the cap: {total_kw[slot]:.0f} of {cap_kw[slot]:.0f} kW at {_clock(slot)}"
+    return Verdict(reason, float(total_kw[slot]), float(cap_kw[slot]), pack(summed_kw), pack(reserve_kw), ())
+
+
+def _alarms(active: Floats, safe: Floats, retreat_passes: np.ndarray) -> tuple[str, ...]:
+    alarms = []
+    if (failing := (active > safe) | ~retreat_passes).any():
+        alarms.append(f"the active version no longer passes, first at {_clock(int(failing.argmax()))}")
+    if not retreat_passes.all():
+        slot = int(retreat_passes.argmin())
+        alarms.append(f"load and reserve are over the cap with no charging, first at {_clock(slot)}")
+    return tuple(alarms)
+
+
+def _clock(slot: int) -> str:
+    return f"{slot // 4:02}:{slot % 4 * 15:02} UTC"

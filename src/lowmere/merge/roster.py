@@ -1,0 +1,71 @@
+"""A feeder's farms as arrays, and what public figures and reported peaks say about any group of them."""
+
+from collections.abc import Iterable, Mapping
+
+import numpy as np
+from numpy.typing import NDArray
+
+from lowmere.battery.physics import DAY
+from lowmere.battery.policy import DAY_PARTS, Contribution, Floats, unpack
+from lowmere.merge.feeder import Feeder
+
+# In units of a farm's scale: the larger of its share and its battery's kW.
+UNREPORTED_PEAK = 1.5
+MAX_PEAK = 15.0  # a large farm's own load is many times an equal share, but a liar's is unbounded
+
+
+class Group:
+    """Some of a feeder's farms. Arrays are per slot."""
+
+    def __init__(self, kwh: Floats, kw: Floats, scale_kw: Floats, peaks_kw: Floats) -> None:
+        self.count = len(kwh)
+        self.scale_kw = float(scale_kw.sum())
+        self.peak_kw = np.repeat(peaks_kw.sum(0), DAY // DAY_PARTS)
+        self.peak_squares = np.repeat((peaks_kw**2).sum(0), DAY // DAY_PARTS)
+        # What all would charge is concave in the allowance, with a bend where each reaches its full power.
+        owners = (kwh > 0) & (kw > 0)
+        order = np.argsort(kw[owners] / kwh[owners], kind="stable")
+        kwh, kw = kwh[owners][order], kw[owners][order]
+        self.kwh = float(kwh.sum())
+        self._bends = np.concatenate([[0], kw / kwh])
+        self._bends_kw = np.concatenate([[0], kw.cumsum() + kw / kwh * (self.kwh - kwh.cumsum())])
+
+    def charging_kw(self, allowance: Floats) -> Floats:
+        """sum over farms of clip(allowance * kWh, 0, kW)"""
+        return np.interp(allowance, self._bends, self._bends_kw)
+
+
+class Roster:
+    def __init__(self, feeder: Feeder) -> None:
+        sites = feeder.sites
+        self._index = {site.site_id: index for index, site in enumerate(sites)}
+        self._kwh = np.array([site.battery.kwh for site in sites], np.float64)
+        self._kw = np.array([site.battery.kw for site in sites], np.float64)
+        self._scale_kw = np.maximum([site.share_kw for site in sites], self._kw)
+        self.count = len(sites)
+        self.kwh = float(self._kwh[self._kw > 0].sum())
+
+    def remember(self, peaks: Mapping[str, bytes], reports: Mapping[str, Contribution]) -> dict[str, bytes]:
+        """The peaks of the farms now on the feeder. An implausible report leaves the last one standing."""
+        ids = [site_id for site_id, report in reports.items() if report.peaks and site_id in self._index]
+        reported_kw = unpack(b"".join(reports[site_id].peaks for site_id in ids)).reshape(-1, DAY_PARTS)
+        most_kw = MAX_PEAK * self._scale_kw[self._rows(ids)]
+        plausible = (reported_kw.min(1) >= 0) & (reported_kw.max(1) <= most_kw)
+        known = {**peaks, **{i: reports[i].peaks for i, good in zip(ids, plausible, strict=True) if good}}
+        return {site_id: known[site_id] for site_id in self._index if site_id in known}
+
+    def split(self, peaks: Mapping[str, bytes], checked: Iterable[str]) -> tuple[Group, Group]:
+        """The checked farms and the rest."""
+        peaks_kw = np.repeat(UNREPORTED_PEAK * self._scale_kw[:, None], DAY_PARTS, axis=1)
+        ids = [site_id for site_id in peaks if site_id in self._index]
+        peaks_kw[self._rows(ids)] = unpack(b"".join(peaks[i] for i in ids)).reshape(-1, DAY_PARTS)
+        inside = np.zeros(self.count, bool)
+        inside[self._rows(checked)] = True
+        first, second = (
+            Group(self._kwh[rows], self._kw[rows], self._scale_kw[rows], peaks_kw[rows])
+            for rows in (inside, ~inside)
+        )
+        return first, second
+
+    def _rows(self, site_ids: Iterable[str]) -> NDArray[np.intp]:
+        return np.array([self._index[site_id] for site_id in site_ids if site_id in self._index], np.intp)
