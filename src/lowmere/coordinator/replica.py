@@ -1,4 +1,4 @@
-"""A replica: one etcd member under its supervisor, and worker processes that are started again if they die."""
+"""A replica: one etcd member under its supervisor, and workers that are started again if they die."""
 
 import asyncio
 import contextlib

@@ -88,7 +88,7 @@ class Link:
                 await wire.send(reply)
 
     async def _watch(self, wire: Wire, deadline: asyncio.Timeout) -> None:
-        """A paused or unreachable replica closes nothing, so ask when it is silent, and leave if it stays so."""
+        """A paused replica closes nothing, so ask when it is silent, and leave if it stays so."""
         self._heard_s, asked_s = time.monotonic(), -math.inf
         while True:
             await asyncio.sleep(self._patience_s / 4)

@@ -43,6 +43,14 @@ class Refusal(Exception):
         self.reason = reason
 
 
+class BadSeeds(Refusal):
+    """These farms' seeds don't open. The check can be tried again without them."""
+
+    def __init__(self, site_ids: Sequence[str]) -> None:
+        super().__init__(f"the seed of {site_ids[0]!r} is not for this keeper and check")
+        self.site_ids = tuple(site_ids)
+
+
 class _PairKeys(NamedTuple):
     """One key per direction, so that a seed can't be handed back to its sender as the other farm's."""
 
@@ -86,12 +94,15 @@ class Keyring:
         _refuse_repeats(cards)
         masks = _Masks(context, length)
         total = np.zeros(length, _WORD)
+        bad = []
         for index, card in enumerate(cards):
             wrapped = seeds[index * SEED_BYTES : (index + 1) * SEED_BYTES]
             try:
                 total += masks.expand(_unwrap(self._keys(card).receiving, wrapped, context))
             except InvalidTag:
-                raise Refusal(f"the seed of {card.site_id!r} is not for this keeper and check") from None
+                bad.append(card.site_id)
+        if bad:
+            raise BadSeeds(bad)
         return total.tobytes()
 
     def _keys(self, card: Card) -> _PairKeys:

@@ -22,6 +22,7 @@ class Attempt:
         self._sum = MaskedSum(self._length, self._groups)
         self._cards: dict[str, Card] = {}
         self._answers: dict[int, bytes] = {}
+        self._accusations: dict[str, set[str]] = {}
 
     @property
     def sites(self) -> tuple[str, ...]:
@@ -44,6 +45,9 @@ class Attempt:
     def add_masks(self, site_id: str, masks: Masks) -> Reason | None:
         if not self.asked or site_id not in self._group_of:
             return "unexpected"
+        if masks.unreadable:
+            self._accusations[site_id] = self._cards.keys() & masks.unreadable
+            return None
         if len(masks.total) != 4 * self._length:
             return "malformed"
         self._answers.setdefault(self._group_of[site_id], masks.total)
@@ -52,6 +56,19 @@ class Attempt:
     def unanswered(self) -> list[str]:
         """The members of every group of which none has answered."""
         return [site_id for site_id, group in self._group_of.items() if group not in self._answers]
+
+    def silent(self) -> list[str]:
+        """Those of the unanswered that haven't said why."""
+        return [site_id for site_id in self.unanswered() if site_id not in self._accusations]
+
+    def spoilers(self) -> set[str]:
+        """Farms whose seeds no member of some group could open. One honest member's answer clears them."""
+        spoilers: set[str] = set()
+        for number, group in enumerate(self._groups):
+            accusations = [self._accusations[keeper] for keeper in group if keeper in self._accusations]
+            if accusations and number not in self._answers:
+                spoilers |= set.intersection(*accusations)
+        return spoilers
 
     def questions(self, keepers: list[str]) -> dict[str, Unmask]:
         check, subject = self.check, self.check.subject()

@@ -17,7 +17,7 @@ from lowmere.battery.physics import Site, stored_after
 from lowmere.battery.pilot import Pilot
 from lowmere.battery.policy import STARTING_POLICY, Limit, Outlook, Policy
 from lowmere.privacy.cards import Card
-from lowmere.privacy.masks import Keyring, Refusal
+from lowmere.privacy.masks import BadSeeds, Keyring, Refusal
 from lowmere.privacy.noise import noise_share
 from lowmere.protocol.codec import Malformed, encode
 from lowmere.protocol.messages import (
@@ -36,6 +36,7 @@ from lowmere.protocol.outcome import Outcome, verify
 
 # From the start of the last round heard: that round, two missed ones, and half of a third to be sure of it.
 CONTACT_ROUNDS = 3.5
+MAX_ACCUSED = 500  # as many names as fit in a message
 
 
 @dataclass(frozen=True)
@@ -92,7 +93,7 @@ class FarmMachine:
         self._stored_kwh = site.battery.kwh / 2
         self._heard_uptime_s: float | None = None
         self._verified: Outcome | None = None  # and being saved
-        # A retry repeats the first answer exactly: a second, different one would be one more thing to learn from.
+        # A retry repeats the first answer exactly: a different one would be more to learn from.
         self._update: Update | None = None
         self._draw: Draw | None = None
         if saved.outcome:
@@ -188,7 +189,10 @@ class FarmMachine:
                 f"round {ask.round}, attempt {ask.attempt} is past, or was unmasked for another set"
             )
         context = mask_context(self._identity.card.feeder_id, ask.round, ask.attempt, ask.subject)
-        total = self._keyring.unmask(ask.cards, ask.seeds, context, ask.length)
+        try:
+            total = self._keyring.unmask(ask.cards, ask.seeds, context, ask.length)
+        except BadSeeds as bad:
+            return Reaction(reply=Masks(ask.round, ask.attempt, b"", bad.site_ids[:MAX_ACCUSED]))
         return Reaction(replace(self._saved, kept=kept), Masks(ask.round, ask.attempt, total))
 
     def _adopt(self, signed: Signed) -> Reaction:

@@ -118,6 +118,7 @@ class Masks(Message, frozen=True):
     round: Number
     attempt: Number
     total: bytes
+    unreadable: tuple[str, ...] = ()  # farms whose seeds don't open; there is then no total
 
 
 class Signed(Message, frozen=True):

@@ -42,6 +42,8 @@ from lowmere.protocol.settings import Settings
 
 BATCH_S = 0.1  # Updates wait this long for company, since a transaction costs far more than an update.
 MAX_ATTEMPTS = 3  # by one owner in one round
+KEEPER_S_PER_FARM = 0.002  # A new keeper agrees a key with every farm, on a small computer.
+BARRED_ROUNDS = 24  # for a farm that has spoilt a sum
 SUSPECT: set[Reason] = {"malformed", "oversized", "non_finite", "unexpected"}
 
 
@@ -86,13 +88,14 @@ class RoundMachine:
         self._attempts_here = 0
         self._keeper_cards: tuple[tuple[Card, ...], ...] = ()
         self._failed_keepers: set[str] = set()
+        self._barred: dict[str, int] = {}  # from the sum, until this round; they are reserved for instead
         self._rejected: Counter[str] = Counter()
         self._suspects: set[str] = set()
         for entry in entries:
             self._apply(entry)
         if head:
             self._adopt(head)
-        seen = [site for log in (self._last, self._log) if log for site in (*log.contributions, *log.summed)]
+        seen = [site for log in self._logs() for site in (*log.contributions, *log.summed)]
         self.attendance = Attendance(now, terms.settings.timings.grace_s, seen or terms.site_ids)
         self._returning = self.attendance.awaited()  # farms that have yet to find this owner
         self._taken_over_s = now
@@ -146,7 +149,7 @@ class RoundMachine:
     def _take_update(self, now: float, site_id: str, update: Update) -> Reason | None:
         if flaw(update.contribution):
             return "non_finite"
-        log = next((log for log in (self._log, self._last) if log and log.opened.round == update.round), None)
+        log = next((log for log in self._logs() if log.opened.round == update.round), None)
         if log is None or update.base_version != log.opened.base_version:
             return "stale"
         if site_id in log.contributions:
@@ -172,6 +175,9 @@ class RoundMachine:
         if not attempt or (answer.round, answer.attempt) != (attempt.check.round, attempt.check.attempt):
             # All members of a group are asked, so a keeper's answer that isn't needed is no fault.
             return "stale" if isinstance(answer, Draw) else None
+        if isinstance(answer, Draw) and self._barred.get(site_id, 0) > answer.round:
+            attempt.missing.discard(site_id)
+            return "unexpected"
         if isinstance(answer, Draw):
             return attempt.add_draw(self.attendance.present[site_id], answer)
         return attempt.add_masks(site_id, answer)
@@ -246,9 +252,11 @@ class RoundMachine:
     def _finish_check(self, now: float, log: RoundLog, proposal: Proposal, attempt: Attempt) -> Entry | None:
         if not attempt.unanswered():
             return self._decide(now, log, proposal, attempt.sites, attempt.reveal())
-        if not self._reached(now, attempt.ends_s):
+        if attempt.silent() and not self._reached(now, attempt.ends_s):
             return None
-        self._failed_keepers.update(attempt.unanswered())
+        self._failed_keepers.update(attempt.silent())
+        self._suspects |= attempt.spoilers()
+        self._barred |= dict.fromkeys(attempt.spoilers(), log.opened.round + BARRED_ROUNDS)
         self._attempt = None
         return self._start_check(now, log, proposal)
 
@@ -312,7 +320,8 @@ class RoundMachine:
             case Summed():
                 assert self._attempt
                 self._attempt.asked = True
-                self._attempt.ends_s = now + self.terms.settings.timings.grace_s
+                work_s = KEEPER_S_PER_FARM * len(entry.sites)
+                self._attempt.ends_s = now + self.terms.settings.timings.grace_s + work_s
                 self._ask(self._attempt, self._attempt.unanswered())
             case Decided():
                 self._attempt = None
@@ -335,8 +344,8 @@ class RoundMachine:
     def _adopt(self, head: Head) -> None:
         outcome = verify(head.outcome, self._key.public_key())
         self._head, self._version, self._policy = head, outcome.version, outcome.policy
-        for log in (self._last, self._log):
-            if log and log.opened.round == outcome.round:
+        for log in self._logs():
+            if log.opened.round == outcome.round:
                 log.decided = True
 
     def _new_attempt(self, now: float, log: RoundLog, entry: Attempted) -> Attempt:
@@ -370,6 +379,9 @@ class RoundMachine:
 
     def _counted(self, log: RoundLog) -> dict[str, Contribution]:
         return {site: each for site, each in log.contributions.items() if site in self.terms.site_ids}
+
+    def _logs(self) -> list[RoundLog]:
+        return [log for log in (self._last, self._log) if log]
 
     def _merge_state(self) -> bytes:
         return self._head.merge_state if self._head else b""

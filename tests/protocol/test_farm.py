@@ -1,0 +1,89 @@
+import pytest
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from msgspec.structs import replace
+
+from lowmere.protocol.codec import Malformed
+from lowmere.protocol.farm import Moment
+from lowmere.protocol.messages import Draw, Unmask
+from lowmere.protocol.outcome import sign
+from tests.protocol.world import SETTINGS, SIGNING, World, of_type
+
+ONE = "farm-03"
+
+
+def at(round: float) -> Moment:
+    return Moment(SETTINGS.start_of(round), SETTINGS.start_of(round))
+
+
+def test_fallback_comes_after_more_than_two_missed_rounds_and_not_sooner():
+    world = World()
+    world.play(1)
+    farm = world.farms[ONE]
+    assert not farm.in_fallback(at(4.25))  # Rounds 2 and 3 are missed, and 4 may yet be heard.
+    assert farm.in_fallback(at(4.5))
+
+
+def test_a_clock_set_back_does_not_put_off_fallback():
+    world = World()
+    world.play(1)
+    assert world.farms[ONE].in_fallback(Moment(at(1).now_s, at(5).uptime_s))
+
+
+def test_a_refusal_proves_contact_but_an_old_outcome_heard_again_does_not():
+    world = World()
+    world.play(1)
+    world.network = lambda site, m: [] if isinstance(m, Draw) else [m]
+    assert world.play(4).version is None
+    assert not world.farms[ONE].in_fallback(at(6))
+    world.round = 8
+    world.tell(ONE, world.head.outcome)
+    assert world.farms[ONE].in_fallback(at(8))
+
+
+def test_after_a_reboot_a_farm_keeps_its_version_but_is_in_fallback_until_it_hears_an_outcome():
+    world = World()
+    world.play(1)
+    farm = world.farms[ONE] = world.boot(ONE)
+    assert (farm.version, farm.in_fallback(at(1))) == (1, True)
+    world.tell(ONE, world.head.outcome)
+    assert not farm.in_fallback(at(1))
+
+
+def test_an_older_version_is_ignored_also_after_a_reboot():
+    world = World()
+    world.play(1)
+    old = world.head.outcome
+    world.play(2)
+    farm = world.farms[ONE] = world.boot(ONE)
+    assert world.tell(ONE, old) is None
+    assert farm.version == 2
+
+
+def test_a_version_is_not_run_until_it_is_saved():
+    world = World()
+    world.run(1)
+    farm = world.farms[ONE]
+    save, _ = farm.received(world.head.outcome)
+    assert farm.version == 0
+    farm.saved(at(1), save)
+    assert farm.version == 1
+
+
+@pytest.mark.parametrize(("key", "feeder_id"), [(b"x" * 32, "feeder"), (SIGNING, "another")])
+def test_an_outcome_of_another_cluster_or_feeder_is_refused(key, feeder_id):
+    world = World()
+    world.play(1)
+    outcome = replace(world.farms[ONE].outcome, round=2, version=2, feeder_id=feeder_id)
+    with pytest.raises(Malformed):
+        world.tell(ONE, sign(outcome, Ed25519PrivateKey.from_private_bytes(key)))
+
+
+def test_a_keeper_unmasks_one_set_for_an_attempt_even_across_a_reboot():
+    world = World()
+    world.play(1)
+    keeper, ask = next((site, m) for site, heard in world.heard.items() for m in of_type(heard, Unmask))
+    world.farms[keeper] = world.boot(keeper)
+    assert world.tell(keeper, ask) in world.said[keeper]
+    seeds = ask.seeds[len(ask.seeds) // len(ask.cards) :]
+    with pytest.raises(Malformed, match="another set"):
+        world.tell(keeper, replace(ask, cards=ask.cards[1:], seeds=seeds))

@@ -1,0 +1,166 @@
+import math
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from lowmere.battery.policy import pack, unpack
+from lowmere.protocol.messages import Check, Draw, Masks, Receipt, Rejected, Signed, Unmask, Update
+from lowmere.protocol.records import Accepted, Attempted, Decided, Opened, Proposed, Sealed, Summed
+from tests.protocol.world import World, of_type
+
+ONE = "farm-03"
+
+
+def altered(update: Update, **changes) -> Update:
+    return replace(update, contribution=replace(update.contribution, **changes))
+
+
+def test_a_round_counts_and_checks_every_farm_and_every_farm_saves_the_version():
+    world = World()
+    evidence = world.play(1)
+    assert evidence.version == 1
+    assert evidence.counted == evidence.checked == tuple(world.sites)
+    assert evidence.verdict.checked_peak_kw <= evidence.verdict.cap_kw
+    assert all(disk.outcome == world.head.outcome for disk in world.disks.values())
+    assert evidence.uploads_due_s == 0  # All were in, so nobody waited for the deadline.
+
+
+@pytest.mark.parametrize(
+    ("extra", "reason"),
+    [
+        (lambda update: altered(update, reward=5.0), "duplicate"),
+        (lambda update: replace(altered(update, reward=5.0), base_version=7), "stale"),
+        (lambda update: replace(altered(update, reward=5.0), round=2), "stale"),
+        (lambda update: altered(update, reward=math.nan), "non_finite"),
+        (lambda update: altered(update, step=b"short"), "non_finite"),
+    ],
+)
+def test_a_bad_update_is_answered_and_counted_and_changes_nothing(extra, reason):
+    clean, world = World().play(1), World()
+    world.network = lambda site, m: [m, extra(m)] if site == ONE and isinstance(m, Update) else [m]
+    evidence = world.play(1)
+    assert [answer.reason for answer in of_type(world.heard[ONE], Rejected)] == [reason]
+    assert evidence.rejected == {reason: 1}
+    assert (evidence.policy, evidence.weights) == (clean.policy, clean.weights)
+
+
+def test_a_late_update_is_dropped_but_its_farm_is_checked():
+    world = World()
+    world.network = lambda site, m: [] if site == ONE and isinstance(m, Update) else [m]
+    world.run(1, until=Sealed)
+    world.owner.received(world.now, ONE, of_type(world.said[ONE], Update)[0])
+    evidence = world.play()
+    assert of_type(world.heard[ONE], Rejected)[0].reason == "late"
+    assert ONE not in evidence.counted
+    assert ONE in evidence.checked
+    assert evidence.uploads_due_s == 10
+
+
+def test_a_receipt_comes_only_after_storing_and_a_retry_gets_the_same_one_from_any_owner():
+    world = World()
+    world.run(1, until=Opened)
+    world.deliver()
+    assert not of_type(world.heard[ONE], Receipt)
+    world.play()
+    world.take_over()
+    world.owner.received(world.now, ONE, of_type(world.said[ONE], Update)[0])
+    world.deliver()
+    first, again = of_type(world.heard[ONE], Receipt)
+    assert first == again
+
+
+def test_an_update_for_a_refused_round_does_not_count_in_the_next_though_the_base_is_the_same():
+    world = World()
+    world.network = lambda site, m: [] if isinstance(m, Draw) or site == ONE else [m]
+    assert world.play(1).version is None
+    old = of_type(world.said[ONE], Update)[0]
+    world.network = lambda site, m: [old] if site == ONE and isinstance(m, Update) else [m]
+    evidence = world.play(2)
+    assert evidence.base_version == old.base_version
+    assert ONE not in evidence.counted
+
+
+@pytest.mark.parametrize("last_stored", [Opened, Accepted, Sealed, Proposed, Attempted, Summed, Decided])
+def test_a_new_owner_finishes_the_round_from_any_stored_entry(last_stored):
+    clean, world = World().play(1), World()
+    world.run(1, until=last_stored)
+    assert not any(of_type(heard, Signed) for heard in world.heard.values())
+    world.take_over()
+    if last_stored is not Decided:
+        world.run()
+    world.deliver()
+    (evidence,) = world.evidence
+    assert (evidence.counted, evidence.weights) == (clean.counted, clean.weights)
+    assert evidence.policy.parameters == clean.policy.parameters
+    assert evidence.attempts == (2 if last_stored in (Attempted, Summed) else 1)
+    assert all(farm.version == 1 for farm in world.farms.values())
+
+
+def test_a_round_whose_hour_has_passed_is_refused_and_the_present_one_opens():
+    world = World()
+    world.run(1, until=Attempted)
+    world.take_over()
+    assert (world.play(4).round, world.evidence[0].version) == (1, None)
+    assert world.play().version == 4
+
+
+def test_keepers_are_asked_only_once_the_set_is_stored():
+    world = World()
+    world.run(1, until=Attempted)
+    world.deliver()
+    summed = world.owner.advance(world.now)
+    world.deliver()
+    assert isinstance(summed, Summed)
+    assert not any(of_type(heard, Unmask) for heard in world.heard.values())
+
+
+def test_a_silent_keeper_group_costs_one_more_attempt_with_other_keepers():
+    world = World(farms=20)
+    group = world.run(1, until=Attempted).keepers[0]
+    world.network = lambda site, m: [] if site in group and isinstance(m, Masks) else [m]
+    evidence = world.play()
+    assert (evidence.attempts, evidence.version) == (2, 1)
+    assert not set(group) & {k for g in of_type(world.entries, Attempted)[1].keepers for k in g}
+
+
+def test_an_unchecked_farm_is_reserved_for():
+    world = World()
+    world.network = lambda site, m: [] if site == ONE and isinstance(m, Draw) else [m]
+    evidence = world.play(1)
+    assert ONE not in evidence.checked
+    assert unpack(evidence.verdict.reserve_kw).min() >= 22  # its mean load
+
+
+def test_a_masked_draw_does_not_look_like_the_draw():
+    world = World()
+    world.play(1)
+    (draw,), (check,) = of_type(world.said[ONE], Draw), of_type(world.heard[ONE], Check)
+    assert check.noise_kw > 0
+    assert np.frombuffer(draw.masked, "<u4").std() > 2**29
+
+
+def test_a_draw_of_the_wrong_size_names_its_sender():
+    world = World()
+    world.network = lambda site, m: (
+        [replace(m, masked=pack([1]))] if site == ONE and isinstance(m, Draw) else [m]
+    )
+    evidence = world.play(1)
+    assert evidence.suspects == (ONE,)
+    assert ONE not in evidence.checked
+
+
+def test_too_few_farms_are_never_summed():
+    world = World(farms=5)
+    assert world.play(1).version is None
+    assert not any(of_type(heard, Check) for heard in world.heard.values())
+
+
+def test_a_farm_whose_seeds_are_junk_is_named_and_left_out_of_the_next_attempt():
+    world = World()
+    world.network = lambda site, m: (
+        [replace(m, seeds=bytes(len(m.seeds)))] if site == ONE and isinstance(m, Draw) else [m]
+    )
+    evidence = world.play(1)
+    assert (evidence.attempts, evidence.suspects, len(evidence.checked)) == (2, (ONE,), 11)
+    assert world.play(2).attempts == 1

@@ -1,0 +1,124 @@
+"""One feeder's machines, wired together by hand, so that a test can hold back or change any message."""
+
+from collections.abc import Callable
+
+import numpy as np
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+from lowmere.battery.physics import DAY, Battery, Site
+from lowmere.battery.policy import pack
+from lowmere.coop.keys import public_key
+from lowmere.merge.feeder import Feeder
+from lowmere.privacy.cards import mask_public_key, sign_card
+from lowmere.protocol.codec import encode
+from lowmere.protocol.farm import FarmMachine, Identity, Moment, Saved
+from lowmere.protocol.messages import Check, Draw, Masks, Open, Signed, Unmask, Update, from_farm, to_farm
+from lowmere.protocol.records import Decided, Entry, Evidence, Head
+from lowmere.protocol.round import RoundMachine, Terms
+from lowmere.protocol.settings import Prices, Settings, Timings, outlook_at
+
+FIRST = 20_000 * DAY
+SIGNING, ENROLMENT = b"s" * 32, b"e" * 32
+SETTINGS = Settings(epoch_s=FIRST * 900, timings=Timings(upload_window_s=10, grace_s=2))
+TARIFF = [
+    Prices(FIRST - DAY, pack(np.tile(np.where(np.arange(DAY) < 12, 0.1, 0.3), 4)), pack([0.05] * 4 * DAY), 0)
+]
+
+
+class World:
+    def __init__(self, farms: int = 12) -> None:
+        self.sites = {
+            f"farm-{i:02}": Site(f"farm-{i:02}", 50, Battery(100, 50, 0.95, 0.03)) for i in range(farms)
+        }
+        self.terms = Terms.of(SETTINGS, Feeder("feeder", 50 * farms, tuple(self.sites.values())))
+        self.identities = {site_id: _identity(site_id) for site_id in self.sites}
+        self.disks = dict.fromkeys(self.sites, Saved())
+        self.farms = {site_id: self.boot(site_id) for site_id in self.sites}
+        self.now, self.round = 0.0, 1
+        self.head: Head | None = None
+        self.entries: list[Entry] = []
+        self.evidence: list[Evidence] = []
+        self.heard: dict[str, list] = {site_id: [] for site_id in self.sites}
+        self.said: dict[str, list] = {site_id: [] for site_id in self.sites}
+        # What the network makes of a farm's message: none, one or several.
+        self.network: Callable[[str, object], list] = lambda site_id, message: [message]
+        self.take_over()
+
+    @property
+    def moment(self) -> Moment:
+        return Moment(SETTINGS.start_of(self.round), SETTINGS.start_of(self.round))
+
+    def boot(self, site_id: str) -> FarmMachine:
+        farm = FarmMachine(self.sites[site_id], self.identities[site_id], self.disks[site_id])
+        rng = np.random.default_rng(int(site_id[-2:]))
+        farm.pilot.recall(FIRST - 7 * DAY, rng.uniform(15, 30, 7 * DAY), np.zeros(7 * DAY))
+        return farm
+
+    def take_over(self) -> None:
+        """A new owner, which knows only what is stored."""
+        since = self.evidence[-1].round if self.evidence else 0
+        entries = [entry for entry in self.entries if entry.round >= since]
+        key = Ed25519PrivateKey.from_private_bytes(SIGNING)
+        self.owner = RoundMachine(self.now, self.terms, key, self.head, entries)
+        for identity in self.identities.values():
+            self.owner.joined(self.now, identity.card)
+
+    def begin(self, round: int) -> None:
+        self.round = round
+        outlook = outlook_at(FIRST + 4 * (round - 1), self.terms.feeder.cap_kw, TARIFF, ())
+        self.owner.begin(round, outlook, self.terms)
+
+    def run(self, round: int | None = None, until: type = Decided) -> Entry:
+        """Stops with an entry of type `until` just stored, and what rests on it not yet delivered."""
+        if round:
+            self.begin(round)
+        for _ in range(1000):
+            self.deliver()
+            entry = self.owner.advance(self.now)
+            if entry is None:
+                self.now = self.owner.wake_s
+                continue
+            if isinstance(entry, Decided):
+                self.head = entry.head
+                self.evidence.append(entry.evidence)
+            else:
+                self.entries.append(entry)
+            self.owner.stored(self.now, entry)
+            if isinstance(entry, until):
+                return entry
+        raise AssertionError("the round is stuck")
+
+    def play(self, round: int | None = None) -> Evidence:
+        self.run(round)
+        self.deliver()
+        return self.evidence[-1]
+
+    def deliver(self) -> None:
+        while sends := self.owner.outbox():
+            for site_ids, message in sends:
+                for site_id in site_ids:
+                    if reply := self.tell(site_id, to_farm(encode(message))):
+                        self.said[site_id].append(reply)
+                        for each in self.network(site_id, reply):
+                            if isinstance(each, Update | Draw | Masks):
+                                self.owner.received(self.now, site_id, from_farm(encode(each)))
+
+    def tell(self, site_id: str, message):
+        self.heard[site_id].append(message)
+        if not isinstance(message, Open | Check | Unmask | Signed):
+            return None
+        save, reply = self.farms[site_id].received(message)
+        if save:
+            self.disks[site_id] = save
+            self.farms[site_id].saved(self.moment, save)
+        return reply
+
+
+def of_type(messages: list, kind: type) -> list:
+    return [message for message in messages if isinstance(message, kind)]
+
+
+def _identity(site_id: str) -> Identity:
+    secret = site_id.encode().ljust(32, b".")
+    card = sign_card(ENROLMENT, site_id, "feeder", mask_public_key(secret))
+    return Identity(card, secret, public_key(ENROLMENT), public_key(SIGNING))
