@@ -1,0 +1,87 @@
+"""What one replica knows of the store before it starts."""
+
+from urllib.parse import urlsplit
+
+from msgspec import Struct
+
+from lowmere.trust.tls import TlsFiles
+
+
+class SetupError(Exception):
+    """Something that only the operator can put right. The message says what."""
+
+
+class Peer(Struct, frozen=True, forbid_unknown_fields=True):
+    """One replica, as the others reach it. `peer_url` must be the same in every replica's config."""
+
+    name: str
+    peer_url: str
+    client_url: str
+    supervisor_url: str
+
+    def __post_init__(self) -> None:
+        for key in ("peer_url", "client_url", "supervisor_url"):
+            url = urlsplit(getattr(self, key))
+            if url.scheme != "https" or not url.port or url.path:
+                raise ValueError(f"{key} of {self.name} must look like https://HOST:PORT")
+
+
+class MemberConfig(Struct, frozen=True, forbid_unknown_fields=True):
+    name: str
+    cluster_id: str
+    data_dir: str
+    peers: tuple[Peer, ...]  # this replica too
+    tls: TlsFiles
+    listen_host: str
+    listen_peer_port: int | None = None  # each defaults to the port of this replica's URL in `peers`
+    etcd: str | None = None
+    listen_client_port: int | None = None
+    listen_supervisor_port: int | None = None
+    heartbeat_ms: int = 50
+    election_ms: int = 500
+    compaction_s: int = 30  # how long superseded values are kept
+    snapshot_entries: int = 5000  # etcd holds this many log entries in memory, and 5,000 more
+
+    def __post_init__(self) -> None:
+        names = {peer.name for peer in self.peers}
+        if len(self.peers) not in (1, 3, 5) or len(names) != len(self.peers):
+            raise ValueError("peers must list 1, 3 or 5 replicas, each with a name of its own")
+        if self.name not in names:
+            raise ValueError(f"name {self.name!r} is not among the peers")
+        if not 0 < 5 * self.heartbeat_ms <= self.election_ms:
+            raise ValueError("election_ms must be at least 5 times heartbeat_ms")
+        if min(self.compaction_s, self.snapshot_entries) < 1:
+            raise ValueError("compaction_s and snapshot_entries must be positive")
+
+    @property
+    def me(self) -> Peer:
+        return self.peer(self.name)
+
+    def peer(self, name: str) -> Peer:
+        return next(peer for peer in self.peers if peer.name == name)
+
+    @property
+    def peer_port(self) -> int:
+        return self.listen_peer_port or _port(self.me.peer_url)
+
+    @property
+    def client_port(self) -> int:
+        return self.listen_client_port or _port(self.me.client_url)
+
+    @property
+    def supervisor_port(self) -> int:
+        return self.listen_supervisor_port or _port(self.me.supervisor_url)
+
+    @property
+    def local_client_url(self) -> str:
+        """Where this replica's own processes reach its member, past any proxy."""
+        return f"{self.me.client_url.rpartition(':')[0]}:{self.client_port}"
+
+    @property
+    def deadline_s(self) -> float:
+        """For one request to another replica."""
+        return 2 * self.election_ms / 1000
+
+
+def _port(url: str) -> int:
+    return int(url.rpartition(":")[2])

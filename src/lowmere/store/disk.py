@@ -1,0 +1,108 @@
+"""One replica's data folder.
+
+owner.json     whose disk this is, and its era
+create         the operator's mark: this replica may found the cluster
+etcd/          the member's data
+previous/      the data before the last rejoin
+kept-N/        data from before a recovery. It may hold writes that the recovery lost, so it is never deleted
+etcd.log
+"""
+
+import os
+import shutil
+from pathlib import Path
+
+import msgspec
+from msgspec import Struct
+
+from lowmere.store import wal
+from lowmere.store.config import MemberConfig, SetupError
+
+
+class _Owner(Struct, frozen=True):
+    cluster_id: str
+    name: str
+    era: int  # how many recoveries the data has been through; logs of different eras can't be compared
+
+
+class Disk:
+    def __init__(self, config: MemberConfig) -> None:
+        self._config = config
+        self.root = Path(config.data_dir)
+        self.etcd_dir = self.root / "etcd"
+        self.wal_dir = self.etcd_dir / "member" / "wal"
+        self._mark = self.root / "create"
+        self._owner = self.root / "owner.json"
+        self._cached: tuple[object, wal.Log | None] = (None, None)
+
+    def era(self) -> int:
+        """Raises SetupError if the disk is another replica's."""
+        try:
+            owner = msgspec.json.decode(self._owner.read_bytes(), type=_Owner)
+        except (FileNotFoundError, msgspec.DecodeError):
+            return 0
+        if (owner.cluster_id, owner.name) != (self._config.cluster_id, self._config.name):
+            raise SetupError(
+                f"{self.root} holds the data of replica {owner.name} of cluster {owner.cluster_id}. "
+                "Correct data_dir, or move that folder away."
+            )
+        return owner.era
+
+    def set_era(self, era: int) -> None:
+        self._write(self._owner, msgspec.json.encode(_Owner(self._config.cluster_id, self._config.name, era)))
+
+    def log(self) -> wal.Log | None:
+        stats = [file.stat() for file in wal.segments(self.wal_dir)[-1:]]
+        stamp = [(stat.st_ino, stat.st_ctime_ns, stat.st_size) for stat in stats]
+        if stamp != self._cached[0]:
+            self._cached = (stamp, wal.read_log(self.wal_dir))
+        return self._cached[1]
+
+    def forget_log(self) -> None:
+        """File times are too coarse to show the last writes of a member that has just stopped."""
+        self._cached = (None, None)
+
+    def is_new(self) -> bool:
+        """Marked by the operator, and never part of an election. A new member's log starts in term 1."""
+        if not self._mark.exists():
+            return False
+        log = self.log()
+        return max(log.term, log.last_term) <= 1 if log else not wal.segments(self.wal_dir)
+
+    def mark_new(self) -> None:
+        if self.etcd_dir.exists():
+            raise SetupError(f"{self.root} already holds a member's data, so no cluster was created.")
+        self.set_era(self.era())
+        self._write(self._mark, b"")
+
+    def unmark(self) -> None:
+        self._mark.unlink(missing_ok=True)
+
+    def set_aside(self, new_era: int) -> None:
+        """Make room for a member that starts empty."""
+        self.unmark()
+        if self.etcd_dir.exists():
+            if self.era() == new_era:
+                shutil.rmtree(self.root / "previous", ignore_errors=True)
+                self.etcd_dir.rename(self.root / "previous")
+            else:
+                taken = [int(path.name[5:]) for path in self.root.glob("kept-*") if path.name[5:].isdigit()]
+                self.etcd_dir.rename(self.root / f"kept-{max(taken, default=0) + 1}")
+            self._sync_root()  # The old log must never be seen with the new era.
+        self.set_era(new_era)
+
+    def _write(self, path: Path, data: bytes) -> None:
+        self.root.mkdir(mode=0o700, parents=True, exist_ok=True)
+        with path.with_suffix(".new").open("wb") as file:
+            file.write(data)
+            file.flush()
+            os.fsync(file.fileno())
+        path.with_suffix(".new").replace(path)
+        self._sync_root()
+
+    def _sync_root(self) -> None:
+        folder = os.open(self.root, os.O_RDONLY)
+        try:
+            os.fsync(folder)
+        finally:
+            os.close(folder)

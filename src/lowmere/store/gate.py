@@ -1,0 +1,184 @@
+"""Whether and how this replica's etcd member may run. Observations in, one action and a sentence out.
+
+An old disk looks like an honest restart, and a member that votes with one can undo a confirmed write. So
+no disk is trusted, and a stopped member has only three ways in:
+
+- The others have a quorum: leave, come back empty as a learner with a new id, catch up, be promoted.
+- Nobody has: once every replica answers, exactly a majority runs, the most advanced log among them.
+  They can elect nobody without that log's vote, so nobody who lacks a confirmed write.
+- Every replica is marked as new and none has been in an election: found the cluster.
+
+The voters are always all the replicas or all but one, so their quorum is a majority of the replicas.
+"""
+
+from collections.abc import Iterable, Mapping
+from enum import Enum, auto
+
+from msgspec import Struct
+
+from lowmere.store.members import Member, Membership
+from lowmere.store.report import Status
+
+# How long a replica outside the voters may hold up another's rejoin. If it answers, it may be copying.
+SILENT_PATIENCE_S = 2.0
+ANSWERING_PATIENCE_S = 120.0
+
+RECOVER = "run the recovery, which goes on from the most advanced log that is left"
+
+
+class Action(Enum):
+    WAIT = auto()
+    FOUND = auto()
+    START = auto()  # with the disk as it is
+    STOP = auto()
+    MARK_LEAVING = auto()
+    REMOVE = auto()
+    JOIN = auto()  # be added as a learner, set the disk aside and start empty
+    PROMOTE = auto()
+    HOLD_SEAT = auto()  # add a voter that never starts, in an absent replica's name
+
+
+class Step(Struct, frozen=True):
+    action: Action
+    sentence: str
+    member: Member | None = None
+    name: str = ""  # whose seat to hold
+
+
+class Observation(Struct, frozen=True):
+    names: tuple[str, ...]  # of all the replicas
+    me: Status
+    others: Mapping[str, Status]  # those that answered just now
+    membership: Membership | None = None  # as a quorum confirmed it just now
+    unchanged_s: float = 0.0  # how long the membership has been as it is
+    learner_id: int = 0  # the id that our running member joined with
+    caught_up: bool = False  # it has applied all that was committed when it joined
+
+
+def decide(seen: Observation) -> Step:
+    if seen.me.state == "voting":
+        return Step(Action.WAIT, "Voting.")
+    if seen.membership is None:
+        return _without_quorum(seen)
+    if seen.me.state == "waiting":
+        return _rejoin(seen, seen.membership)
+    return _catch_up(seen, seen.membership)
+
+
+def rank(status: Status) -> tuple[int, int, int, int, str]:
+    """Higher for the more advanced log, as Raft compares them. The rest makes everyone break ties alike."""
+    return (*_position(status), status.log.commit if status.log else 0, status.name)
+
+
+def _position(status: Status) -> tuple[int, int, int]:
+    return (status.era, status.log.last_term, status.log.last_index) if status.log else (status.era, 0, 0)
+
+
+def _rejoin(seen: Observation, membership: Membership) -> Step:
+    for member in membership.members:
+        if member.id == membership.leaving:
+            return Step(Action.REMOVE, f"Removing the old member of {member.name}.", member)
+    mine = membership.named(seen.me.name)
+    if mine is None:
+        return Step(Action.JOIN, "Joining as a learner, with an empty disk.")
+    voters = {member.name for member in membership.members if not member.is_learner}
+    for name in seen.names:
+        if name != seen.me.name and name not in voters:
+            return _make_room(seen, name, membership.named(name))
+    return Step(Action.MARK_LEAVING, "Leaving the cluster, to catch up before voting again.", mine)
+
+
+def _make_room(seen: Observation, name: str, learner: Member | None) -> Step:
+    """Another replica is outside the voters. If it is stuck, put it back among them as a voter that is down.
+
+    That voter has a new id and has promised nothing, so it is safe, and it leaves the quorum's size as it is.
+    """
+    if seen.unchanged_s < (ANSWERING_PATIENCE_S if name in seen.others else SILENT_PATIENCE_S):
+        return Step(Action.WAIT, f"Waiting for {name} to finish rejoining, as only one may at a time.")
+    if learner:
+        return Step(Action.MARK_LEAVING, f"Ending the stalled rejoin of {name}.", learner)
+    return Step(Action.HOLD_SEAT, f"Holding a seat among the voters for {name}.", name=name)
+
+
+def _catch_up(seen: Observation, membership: Membership) -> Step:
+    mine = membership.named(seen.me.name)
+    my_id = seen.me.log.member_id if seen.me.log else seen.learner_id
+    if mine is None or my_id not in (0, mine.id):
+        return Step(Action.STOP, "This member has been removed from the cluster; stopping it to rejoin.")
+    if not mine.is_learner:
+        return Step(Action.WAIT, "The others have a quorum. If this lasts, check the peer links.")
+    if seen.caught_up:
+        return Step(Action.PROMOTE, "Caught up; becoming a voter.", mine)
+    return Step(Action.WAIT, "Catching up as a learner. If this lasts, check the peer links and the disk.")
+
+
+def _without_quorum(seen: Observation) -> Step:
+    everyone = [seen.me, *seen.others.values()]
+    if voting := [status.name for status in everyone if status.state == "voting"]:
+        return Step(Action.WAIT, f"Can't confirm the quorum of {_list(voting)}. If this lasts, check links.")
+    if silent := set(seen.names) - {status.name for status in everyone}:
+        return Step(
+            Action.WAIT,
+            f"No quorum, and no answer from {_list(silent)}, where the latest writes may be. "
+            f"Start or reconnect {_list(silent)}. Only if that can never be done, {RECOVER}.",
+        )
+    if all(status.is_new for status in everyone):
+        if seen.me.state == "waiting":
+            return Step(Action.FOUND, "Founding the cluster.")
+        return Step(Action.WAIT, "Waiting for the new cluster's first election.")
+    return _restart(seen.me, everyone)
+
+
+def _restart(me: Status, everyone: list[Status]) -> Step:
+    """Every replica answers, and none has a quorum."""
+    best = max(everyone, key=rank)
+    if best.log is None:
+        return Step(
+            Action.WAIT,
+            "No replica has a usable log. For a new cluster, create it on every replica; "
+            "otherwise put the disks back, or restore a backup.",
+        )
+    # While a change of members is undecided, only those who vote either way can be counted on.
+    sure = _holders(everyone, best.era, best.log.voters & best.log.committed_voters)
+    sure = [status for status in sure if not status.is_failing]
+    maybe = _holders(everyone, best.era, best.log.voters | best.log.committed_voters)
+    majority = len(everyone) // 2 + 1
+    if len(sure) < majority:
+        lost = _list(status.name for status in everyone if status not in sure)
+        return Step(Action.WAIT, f"No quorum, and no working voter on {lost}. Repair that, or {RECOVER}.")
+    if _position(maybe[0]) > _position(sure[0]):
+        if maybe[0].is_failing:
+            return Step(
+                Action.WAIT,
+                f"The latest log is on {maybe[0].name}, where etcd keeps failing. See its etcd.log. "
+                "If its disk is beyond repair, move its data folder away.",
+            )
+        return Step(Action.WAIT, f"The latest log is on {maybe[0].name}, which may not vote: {RECOVER}.")
+    return _fill_majority(me, everyone, sure, majority)
+
+
+def _fill_majority(me: Status, everyone: list[Status], voters: list[Status], majority: int) -> Step:
+    running = [status for status in everyone if status.state != "waiting"]
+    if sum(status in voters for status in running) >= majority:
+        return Step(Action.WAIT, "A majority is running but has no leader. If this lasts, check peer links.")
+    # One more running member could make a quorum that leaves out the most advanced log.
+    if extra := [status for status in running if status not in voters]:
+        if me in extra and me.log:
+            return Step(Action.STOP, "Stopping until the voters have a quorum again.")
+        return Step(Action.WAIT, f"Waiting for {_list(status.name for status in extra)} to stop.")
+    chosen = [status for status in voters if status not in running][: majority - len(running)]
+    if me in chosen:
+        return Step(Action.START, "No quorum, and this log is among the most advanced: starting with it.")
+    return Step(Action.WAIT, f"Waiting for {_list(status.name for status in chosen)} to restore the quorum.")
+
+
+def _holders(everyone: list[Status], era: int, ids: frozenset[int]) -> list[Status]:
+    """The replicas whose disks belong to these members, the most advanced first."""
+    holders = [
+        status for status in everyone if status.era == era and status.log and status.log.member_id in ids
+    ]
+    return sorted(holders, key=rank, reverse=True)
+
+
+def _list(names: Iterable[str]) -> str:
+    return " and ".join(sorted(names))

@@ -1,0 +1,101 @@
+"""The operator's two explicit commands: creating a cluster, and recovering one that can't heal itself."""
+
+import asyncio
+import contextlib
+import secrets
+
+import msgspec
+from msgspec import Struct
+
+from lowmere.store.client import StoreUnavailable
+from lowmere.store.config import MemberConfig, Peer, SetupError
+from lowmere.store.disk import Disk
+from lowmere.store.gate import rank
+from lowmere.store.report import Link, Status
+
+STEP_DEADLINE_S = 20.0
+HALT_S = 3 * STEP_DEADLINE_S  # after which a supervisor gives up on a recovery that was interrupted
+
+
+class Halt(Struct, frozen=True, tag=True):
+    """Stop etcd, and keep it stopped."""
+
+
+class Lead(Struct, frozen=True, tag=True):
+    """Start with your log, among these new voters."""
+
+    era: int
+    term: int
+    peer_urls: dict[int, str]
+
+
+class Follow(Struct, frozen=True, tag=True):
+    """Keep your data aside, and start empty as one of the new voters."""
+
+    era: int
+
+
+Order = Halt | Lead | Follow
+
+
+def mark_new_cluster(config: MemberConfig) -> None:
+    """Do this once on every replica. The cluster is founded when all are marked and running."""
+    Disk(config).mark_new()
+
+
+async def recover(config: MemberConfig) -> str:
+    """Go on from the most advanced log among the replicas that answer, and return that replica's name.
+
+    Writes that only the lost replicas held are lost. A majority of the supervisors must answer, with or
+    without data: that keeps the old cluster from living on. If it is interrupted, run it again.
+    """
+    async with Link(config.tls, 2 * config.deadline_s) as link:
+        found = await link.survey(config.peers, config.cluster_id)
+    _check(config, list(found.values()))
+    async with Link(config.tls, STEP_DEADLINE_S) as link:
+        halted = await asyncio.gather(*(link.ask(config.peer(name), Halt()) for name in found))
+        source = config.peer(_source(halted).name)
+        era = max(status.era for status in halted) + 1
+        term = max(status.log.term for status in halted if status.log) + 1
+        peer_urls = {secrets.randbits(63): peer.peer_url for peer in config.peers if peer != source}
+        await link.ask(source, Lead(era, term, peer_urls))
+        await _await_members(link, source, set(peer_urls))
+        followers = [config.peer(name) for name in found if name != source.name]
+        await asyncio.gather(*(link.ask(peer, Follow(era)) for peer in followers))
+    return source.name
+
+
+def _check(config: MemberConfig, found: list[Status]) -> None:
+    if any(status.state == "voting" for status in found):
+        raise SetupError("The store has a quorum, so it needs no recovery.")
+    if len(found) <= len(config.peers) // 2:
+        raise SetupError(
+            f"Only {len(found)} of {len(config.peers)} replicas answer, and recovery needs a majority. "
+            "Start replacements for the lost ones; their disks may be empty."
+        )
+    _source(found)
+
+
+def _source(found: list[Status]) -> Status:
+    # A log that doesn't name its own member is a learner's unfinished copy, or that of one that has left.
+    usable = [
+        each for each in found if each.log and each.log.member_id in each.log.voters | each.log.learners
+    ]
+    if not usable:
+        raise SetupError("None of the replicas that answer has a log to recover from. Restore a backup.")
+    return max(usable, key=rank)
+
+
+class _Listed(Struct):
+    id: int
+
+
+async def _await_members(link: Link, source: Peer, ids: set[int]) -> None:
+    """An empty member takes its id from this list, so the list must be the new one first."""
+    for _ in range(int(STEP_DEADLINE_S / 0.1)):
+        with contextlib.suppress(StoreUnavailable):
+            listed = msgspec.json.decode(await link.fetch(f"{source.peer_url}/members"), type=list[_Listed])
+            if ids <= {member.id for member in listed}:
+                return
+        await asyncio.sleep(0.1)
+    raise SetupError(f"etcd did not start on {source.name}; see etcd.log in its data folder.")

@@ -1,0 +1,86 @@
+"""What a supervisor tells the other supervisors and the operator, and how to ask."""
+
+import asyncio
+from collections.abc import Iterable
+from typing import Literal, Self
+
+import aiohttp
+import msgspec
+from msgspec import Struct
+
+from lowmere.store.client import StoreUnavailable
+from lowmere.store.config import Peer
+from lowmere.store.wal import Log
+from lowmere.trust.tls import TlsFiles
+
+# waiting: etcd is not running.  catching_up: it runs as a learner.
+# no_quorum: it runs as a voter, but can't confirm a read.  voting: all is well.
+State = Literal["waiting", "catching_up", "no_quorum", "voting"]
+
+
+class Status(Struct, frozen=True):
+    name: str
+    cluster_id: str
+    state: State
+    sentence: str = ""
+    is_leader: bool = False
+    etcd_pid: int | None = None
+    size_bytes: int = 0
+    is_new: bool = False  # marked for a new cluster, and never part of an election
+    is_failing: bool = False  # etcd keeps exiting, so nobody should count on it
+    era: int = 0
+    log: Log | None = None  # not read while voting
+
+
+class Link:
+    """Requests to supervisors."""
+
+    def __init__(self, tls: TlsFiles, deadline_s: float) -> None:
+        self._session = aiohttp.ClientSession(
+            connector=aiohttp.TCPConnector(ssl=tls.client()), timeout=aiohttp.ClientTimeout(deadline_s)
+        )
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self._session.close()
+
+    async def fetch(self, url: str, order: Struct | None = None) -> bytes:
+        method, body = ("GET", None) if order is None else ("POST", msgspec.json.encode(order))
+        try:
+            async with self._session.request(method, url, data=body) as response:
+                answer = await response.read()
+        except (aiohttp.ClientError, OSError) as error:
+            raise StoreUnavailable(f"{url} does not answer: {str(error) or 'timed out'}") from None
+        if response.status != 200:
+            raise StoreUnavailable(f"{url} refused: {answer[:300].decode(errors='replace')}")
+        return answer
+
+    async def ask(self, peer: Peer, order: Struct | None = None) -> Status:
+        answer = await self.fetch(f"{peer.supervisor_url}/{'status' if order is None else 'order'}", order)
+        try:
+            return msgspec.json.decode(answer, type=Status)
+        except msgspec.DecodeError as error:
+            raise StoreUnavailable(f"{peer.supervisor_url} is not a supervisor: {error}") from None
+
+    async def survey(self, peers: Iterable[Peer], cluster_id: str) -> dict[str, Status]:
+        """By name, of those that answer and are who they should be."""
+        found = {}
+
+        async def ask_one(peer: Peer) -> None:
+            try:
+                answer = await self.ask(peer)
+            except StoreUnavailable:
+                return
+            if (answer.name, answer.cluster_id) == (peer.name, cluster_id):
+                found[peer.name] = answer
+
+        await asyncio.gather(*map(ask_one, peers))
+        return found
+
+
+async def status(peer: Peer, tls: TlsFiles, deadline_s: float = 2.0) -> Status:
+    """Raises StoreUnavailable if the supervisor does not answer."""
+    async with Link(tls, deadline_s) as link:
+        return await link.ask(peer)

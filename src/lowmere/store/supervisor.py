@@ -1,0 +1,294 @@
+"""The loop around the gate: observe, decide, act, say why. Nothing else starts this replica's etcd member."""
+
+import asyncio
+import contextlib
+import logging
+import time
+from collections.abc import Iterable
+
+import msgspec
+from aiohttp import web
+from msgspec.structs import replace
+
+from lowmere.store import wal
+from lowmere.store.client import BadRequest, Client, StoreUnavailable
+from lowmere.store.config import MemberConfig, Peer, SetupError
+from lowmere.store.disk import Disk
+from lowmere.store.gate import Action, Observation, Step, decide
+from lowmere.store.members import Admin, Membership
+from lowmere.store.process import Etcd, find_etcd
+from lowmere.store.recovery import HALT_S, Follow, Halt, Lead, Order, mark_new_cluster, recover
+from lowmere.store.report import Link, State, Status, status
+from lowmere.trust.tls import TlsFiles
+
+__all__ = [
+    "MemberConfig",
+    "Peer",
+    "SetupError",
+    "Status",
+    "Supervisor",
+    "mark_new_cluster",
+    "recover",
+    "status",
+]
+
+logger = logging.getLogger(__name__)
+
+VOTING_TURN_S = 0.25
+WAITING_TURN_S = 0.1
+MAX_FAILURES = 4  # in a row, after which etcd is tried only now and then
+MAX_BACKOFF_S = 10.0
+
+
+class Supervisor:
+    def __init__(self, config: MemberConfig) -> None:
+        """Raises SetupError if there is no good etcd, or if the disk is another replica's."""
+        self._config = config
+        self._program = find_etcd(config.etcd)
+        self._disk = Disk(config)
+        self.status = Status(config.name, config.cluster_id, "waiting", "Starting.", era=self._disk.era())
+        self._turn_lock = asyncio.Lock()
+        self._admins: dict[str, Admin] = {}
+        self._etcd: Etcd | None = None
+        self._sponsor = ""  # the replica through which we last reached a quorum
+        self._membership: Membership | None = None
+        self._changed_s = 0.0
+        self._learner_id = 0
+        self._catch_up_index = 0
+        self._failures = 0
+        self._retry_s = 0.0
+        self._halted_until_s = 0.0
+
+    async def run(self) -> None:
+        """Until cancelled. etcd stops with it, and dies with this process."""
+        config, tls = self._config, self._config.tls.client()
+        async with contextlib.AsyncExitStack() as stack:
+            link = await stack.enter_async_context(Link(config.tls, config.deadline_s))
+            for peer in config.peers:
+                url = config.local_client_url if peer == config.me else peer.client_url
+                self._admins[peer.name] = Admin(Client(url, tls, config.deadline_s), config.peers)
+                stack.push_async_callback(self._admins[peer.name].client.close)
+            await self._look_at_self()  # Others must never take "not read yet" for "empty".
+            stack.push_async_callback((await self._serve(config.tls)).cleanup)
+            stack.push_async_callback(self._stop, grace_s=1.0)
+            while True:
+                async with self._turn_lock:
+                    pause_s = await self._turn(link)
+                await asyncio.sleep(pause_s)
+
+    async def _turn(self, link: Link) -> float:
+        try:
+            await self._look_at_self()
+            if hold := self._reason_to_hold():
+                self._say(hold)
+                return WAITING_TURN_S
+            began_s = time.monotonic()
+            seen = await self._observe(link)
+            if time.monotonic() - began_s > 10 * self._config.deadline_s:
+                return 0.0  # We were paused, and what we saw may no longer hold.
+            step = decide(seen)
+            self._say(step.sentence)
+            if step.action is Action.WAIT:
+                return VOTING_TURN_S if seen.me.state == "voting" else WAITING_TURN_S
+            await self._act(step, seen, link)
+        except (StoreUnavailable, BadRequest, OSError) as error:
+            self._say(f"Trying again after an error: {error}.")
+            return WAITING_TURN_S
+        return 0.0
+
+    def _reason_to_hold(self) -> str | None:
+        if time.monotonic() < self._halted_until_s:
+            return "Halted for the operator's recovery."
+        if self._etcd is None and time.monotonic() < self._retry_s:
+            return f"etcd failed and will be tried again; see {self._disk.root / 'etcd.log'}."
+        return None
+
+    def _say(self, sentence: str) -> None:
+        if sentence != self.status.sentence:
+            logger.info("%s: %s", self._config.name, sentence)
+            self.status = replace(self.status, sentence=sentence)
+
+    async def _look_at_self(self) -> None:
+        self._reap()
+        if self._etcd and await self._confirm_voting(self._etcd):
+            return
+        self._reap()
+        log, is_new = await asyncio.to_thread(lambda: (self._disk.log(), self._disk.is_new()))
+        state: State = "waiting" if self._etcd is None else "catching_up" if self._learner_id else "no_quorum"
+        self.status = replace(
+            self.status,
+            state=state,
+            is_leader=False,
+            etcd_pid=self._etcd.pid if self._etcd else None,
+            is_new=is_new,
+            is_failing=self._failures >= MAX_FAILURES and time.monotonic() < self._retry_s,
+            era=self._disk.era(),
+            log=log,
+        )
+
+    async def _confirm_voting(self, etcd: Etcd) -> bool:
+        own = self._admins[self._config.name]
+        with contextlib.suppress(OSError):
+            etcd.trim_log()
+        try:
+            await own.confirm_quorum()  # A learner refuses this.
+            progress = await own.progress()
+        except StoreUnavailable:
+            return False
+        if self.status.state != "voting":
+            self._disk.unmark()
+        self._failures = self._learner_id = 0
+        self.status = replace(
+            self.status,
+            state="voting",
+            is_leader=progress.leader == progress.header.member_id,
+            size_bytes=progress.size_bytes,
+            is_new=False,
+            log=None,
+        )
+        return True
+
+    def _reap(self) -> None:
+        if self._etcd is None or (code := self._etcd.exit_code()) is None:
+            return
+        logger.warning("%s: etcd exited with code %d; see %s", self._config.name, code, self._etcd.log_path)
+        self._forget_etcd()
+        if code >= 0:  # A signal says nothing about the disk.
+            self._failures += 1
+            backoff_s = MAX_BACKOFF_S if self._failures >= MAX_FAILURES else 0.2 * self._failures
+            self._retry_s = time.monotonic() + backoff_s
+
+    async def _observe(self, link: Link) -> Observation:
+        config = self._config
+        seen = Observation(tuple(peer.name for peer in config.peers), self.status, {})
+        if self.status.state == "voting":
+            self._sponsor, self._membership = "", None
+            return seen
+        # A survey waits for the slowest replica, so skip it while the way is clear.
+        membership = await self._ask_membership([self._sponsor] if self._sponsor else [])
+        others = {}
+        if membership is None or self._is_in_the_way(membership):
+            others = await link.survey(
+                (peer for peer in config.peers if peer != config.me), config.cluster_id
+            )
+            sponsors = [name for name, each in others.items() if each.state == "voting"]
+            membership = await self._ask_membership(n for n in sponsors if others[n].era >= self.status.era)
+        if membership and membership != self._membership:
+            self._membership, self._changed_s = membership, time.monotonic()
+        return replace(
+            seen,
+            others=others,
+            membership=membership,
+            unchanged_s=time.monotonic() - self._changed_s,
+            learner_id=self._learner_id,
+            caught_up=membership is not None and await self._is_caught_up(),
+        )
+
+    def _is_in_the_way(self, membership: Membership) -> bool:
+        voters = {member.name for member in membership.members if not member.is_learner}
+        return len(voters | {self._config.name}) < len(self._config.peers)
+
+    async def _ask_membership(self, names: Iterable[str]) -> Membership | None:
+        for name in names:
+            try:
+                membership = await self._admins[name].membership()
+            except StoreUnavailable as error:
+                logger.debug("%s: no membership from %s: %s", self._config.name, name, error)
+            else:
+                self._sponsor = name
+                return membership
+        self._sponsor = ""
+        return None
+
+    async def _is_caught_up(self) -> bool:
+        """etcd would promote a learner that has only 90% of the log."""
+        if self.status.state != "catching_up":
+            return False
+        try:
+            return (await self._admins[self._config.name].progress()).applied >= self._catch_up_index
+        except StoreUnavailable:
+            return False
+
+    async def _act(self, step: Step, seen: Observation, link: Link) -> None:
+        if step.action is Action.FOUND:
+            self._start(None)
+        elif step.action is Action.START:
+            self._start(seen.names)
+        elif step.action is Action.STOP:
+            await self._stop()
+        elif step.action is Action.JOIN:
+            await self._join(self._admins[self._sponsor], await link.ask(self._config.peer(self._sponsor)))
+        else:
+            await self._change_membership(step, seen, self._admins[self._sponsor])
+
+    async def _change_membership(self, step: Step, seen: Observation, sponsor: Admin) -> None:
+        if step.action is Action.HOLD_SEAT:
+            await sponsor.add(self._config.peer(step.name), as_learner=False)
+        elif step.action is Action.MARK_LEAVING and step.member and seen.membership:
+            await sponsor.mark_leaving(step.member.id, seen.membership)
+        elif step.action is Action.REMOVE and step.member:
+            await sponsor.remove(step.member.id)
+        elif step.action is Action.PROMOTE and step.member:
+            await sponsor.promote(step.member.id)
+
+    async def _join(self, sponsor: Admin, sponsor_status: Status) -> None:
+        members = await sponsor.add(self._config.me, as_learner=True)
+        self._catch_up_index = (await sponsor.progress()).commit
+        # A majority of the replicas, not counting this one, has just committed our addition, and so holds
+        # every confirmed write. Only now is this disk not needed.
+        await asyncio.to_thread(self._disk.set_aside, sponsor_status.era)
+        self._start([member.name for member in members])
+        self._learner_id = next(member.id for member in members if member.name == self._config.name)
+
+    def _start(self, members: Iterable[str] | None) -> None:
+        self._etcd = Etcd(self._program, self._config, self._disk, members)
+        self.status = replace(self.status, state="no_quorum", etcd_pid=self._etcd.pid)
+
+    async def _stop(self, grace_s: float = 0.0) -> None:
+        if self._etcd:
+            await self._etcd.stop(grace_s)
+            self._forget_etcd()
+
+    def _forget_etcd(self) -> None:
+        self._etcd, self._learner_id = None, 0
+        self._disk.forget_log()
+
+    async def _serve(self, tls: TlsFiles) -> web.AppRunner:
+        app = web.Application()
+        app.add_routes([web.get("/status", self._answer), web.post("/order", self._take_order)])
+        runner = web.AppRunner(app, access_log=None, shutdown_timeout=0.1)
+        await runner.setup()
+        host, port = self._config.listen_host, self._config.supervisor_port
+        await web.TCPSite(runner, host, port, ssl_context=tls.server()).start()
+        return runner
+
+    async def _answer(self, _: web.Request) -> web.Response:
+        return web.Response(body=msgspec.json.encode(self.status), content_type="application/json")
+
+    async def _take_order(self, request: web.Request) -> web.Response:
+        try:
+            order = msgspec.json.decode(await request.read(), type=Order)
+            async with self._turn_lock:
+                await self._obey(order)
+        except (msgspec.DecodeError, SetupError, OSError) as error:
+            return web.Response(status=400, text=str(error))
+        return await self._answer(request)
+
+    async def _obey(self, order: Order) -> None:
+        if isinstance(order, Halt):
+            await self._stop()
+            self._halted_until_s, self._failures = time.monotonic() + HALT_S, 0
+            await self._look_at_self()
+            return
+        if time.monotonic() >= self._halted_until_s or order.era <= self.status.era:
+            raise SetupError("This replica was not halted for that recovery. Run it again.")
+        if isinstance(order, Lead) and self.status.log:
+            self._disk.set_era(order.era)
+            wal.append_new_membership(self._disk.wal_dir, self.status.log, order.term, order.peer_urls)
+        elif isinstance(order, Follow):
+            self._disk.set_aside(order.era)
+        else:
+            raise SetupError("This replica has no log to recover from.")
+        self._halted_until_s, self._sponsor = 0.0, ""
+        self.status = replace(self.status, era=order.era, log=None)
+        self._start([peer.name for peer in self._config.peers])

@@ -1,0 +1,153 @@
+"""Real replicas of the store, each a supervisor and its etcd in one process group, and a writing load."""
+
+import asyncio
+import contextlib
+import itertools
+import os
+import random
+import shutil
+import signal
+import socket
+import subprocess
+import sys
+from collections.abc import AsyncIterator, Callable
+from pathlib import Path
+
+import msgspec
+
+from lowmere.store.client import Client, Put, RevisionIs, StoreUnavailable, under
+from lowmere.store.members import Admin
+from lowmere.store.report import Link
+from lowmere.store.supervisor import MemberConfig, Peer, Status, mark_new_cluster
+from lowmere.trust.authority import Authority, write_certificate
+from lowmere.trust.tls import TlsFiles
+
+PATIENCE_S = 60
+SUPERVISE = """
+import asyncio, logging, sys, msgspec
+from lowmere.store.supervisor import MemberConfig, Supervisor
+logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s")
+asyncio.run(Supervisor(msgspec.json.decode(sys.argv[1], type=MemberConfig)).run())
+"""
+
+
+def free_urls(host: str, count: int) -> list[str]:
+    with contextlib.ExitStack() as stack:
+        sockets = [stack.enter_context(socket.create_server((host, 0))) for _ in range(count)]
+        return [f"https://{host}:{each.getsockname()[1]}" for each in sockets]
+
+
+class Cluster:
+    def __init__(self, root: Path, size: int, **settings: int) -> None:
+        # A loopback address of its own, so that nothing else takes the port of a replica that is down.
+        host = "127." + ".".join(str(random.SystemRandom().randrange(2, 255)) for _ in range(3))
+        authority = Authority.create("replicas")
+        write_certificate(root / "ca.crt", authority.certificate)
+        authority.issue("replica", root / "replica", [host])
+        self.tls = TlsFiles(str(root / "replica.crt"), str(root / "replica.key"), str(root / "ca.crt"))
+        urls = free_urls(host, 3 * size)
+        self.peers = tuple(Peer(f"r{i}", *urls[3 * i : 3 * i + 3]) for i in range(size))
+        self.configs = [
+            MemberConfig(peer.name, "test", str(root / peer.name), self.peers, self.tls, host, **settings)
+            for peer in self.peers
+        ]
+        self.root, self.all = root, range(size)
+        self.processes: dict[int, subprocess.Popen[bytes]] = {}
+        self.clients = [Client(peer.client_url, self.tls.client()) for peer in self.peers]
+        self.admins = [Admin(client, self.peers) for client in self.clients]
+        self.link = Link(self.tls, 1.0)
+        self.confirmed: dict[str, bytes] = {}
+        self._keys = itertools.count()
+
+    def start(self, *replicas: int) -> None:
+        for i in replicas:
+            command = [sys.executable, "-c", SUPERVISE, msgspec.json.encode(self.configs[i]).decode()]
+            with (self.root / f"r{i}.log").open("ab") as log:
+                self.processes[i] = subprocess.Popen(command, stderr=log, start_new_session=True)
+
+    def signal(self, number: int, *replicas: int) -> None:
+        for i in replicas:
+            os.killpg(self.processes[i].pid, number)
+
+    def kill(self, *replicas: int) -> None:
+        self.signal(signal.SIGKILL, *replicas)
+        for i in replicas:
+            self.processes.pop(i).wait()
+
+    def copy_disk(self, i: int) -> Path:
+        """As a crash would leave it."""
+        copy = self.root / f"copy-{next(self._keys)}"
+        running = [i] if i in self.processes else []
+        self.signal(signal.SIGSTOP, *running)
+        subprocess.run(["cp", "-a", "--sparse=always", self.configs[i].data_dir, copy], check=True)
+        self.signal(signal.SIGCONT, *running)
+        return copy
+
+    def swap_disk(self, i: int, copy: Path | None) -> None:
+        shutil.rmtree(self.configs[i].data_dir)
+        if copy:
+            copy.rename(self.configs[i].data_dir)
+
+    async def until(self, wanted: Callable[[Status], object], *replicas: int) -> list[Status]:
+        found: dict[str, Status] = {}
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(PATIENCE_S):
+                while True:
+                    found = await self.link.survey([self.peers[i] for i in replicas], "test")
+                    if len(found) == len(replicas) and all(map(wanted, found.values())):
+                        return [found[f"r{i}"] for i in replicas]
+                    await asyncio.sleep(0.02)
+        raise AssertionError(f"replicas {replicas} are stuck: {found}")
+
+    async def voting(self, *replicas: int) -> list[Status]:
+        return await self.until(lambda status: status.state == "voting", *(replicas or self.all))
+
+    async def try_write(self, i: int) -> bool:
+        key = f"/test/{next(self._keys):08}"
+        value = os.urandom(40)
+        try:
+            assert (await self.clients[i].txn([RevisionIs(key, 0)], [Put(key, value)])).succeeded
+        except StoreUnavailable:
+            return False
+        self.confirmed[key] = value
+        return True
+
+    async def write(self, i: int, count: int = 5) -> None:
+        async with asyncio.timeout(PATIENCE_S):
+            for _ in range(count):
+                while not await self.try_write(i):
+                    await asyncio.sleep(0.02)
+
+    async def load(self, i: int) -> None:
+        while True:
+            await asyncio.sleep(0.01 if await self.try_write(i) else 0.05)
+
+    async def check(self, *replicas: int) -> None:
+        """Each replica votes, takes writes, and holds every write that was ever confirmed."""
+        await self.voting(*replicas)
+        for i in replicas or self.all:
+            await self.write(i, 1)
+            confirmed = dict(self.confirmed)
+            [items] = (await self.clients[i].txn((), [under("/test/")], deadline_s=PATIENCE_S)).items
+            held = {item.key: item.value for item in items}
+            assert [key for key, value in confirmed.items() if held.get(key) != value] == []
+
+
+@contextlib.asynccontextmanager
+async def new_cluster(root: Path, size: int, **settings: int) -> AsyncIterator[Cluster]:
+    """Marked as new but not started, with a writer trying every replica all the time."""
+    cluster = Cluster(root, size, **settings)
+    for config in cluster.configs:
+        mark_new_cluster(config)
+    writers = [asyncio.create_task(cluster.load(i)) for i in cluster.all]
+    try:
+        async with cluster.link:
+            yield cluster
+        assert not [writer.exception() for writer in writers if writer.done()]
+    finally:
+        for writer in writers:
+            writer.cancel()
+        await asyncio.gather(*writers, return_exceptions=True)
+        cluster.kill(*cluster.processes)
+        for client in cluster.clients:
+            await client.close()
