@@ -16,7 +16,7 @@ from pathlib import Path
 import msgspec
 
 from lowmere.store.client import Client, Put, RevisionIs, StoreUnavailable, under
-from lowmere.store.members import Admin
+from lowmere.store.members import Admin, Membership
 from lowmere.store.report import Link
 from lowmere.store.supervisor import MemberConfig, Peer, Status, mark_new_cluster
 from lowmere.trust.authority import Authority, write_certificate
@@ -101,6 +101,14 @@ class Cluster:
 
     async def voting(self, *replicas: int) -> list[Status]:
         return await self.until(lambda status: status.state == "voting", *(replicas or self.all))
+
+    async def membership(self, i: int) -> Membership:
+        async with asyncio.timeout(PATIENCE_S):
+            while True:
+                try:
+                    return await self.admins[i].membership()
+                except StoreUnavailable:
+                    await asyncio.sleep(0.02)
 
     async def try_write(self, i: int) -> bool:
         key = f"/test/{next(self._keys):08}"

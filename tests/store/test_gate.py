@@ -1,0 +1,157 @@
+import itertools
+
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+from msgspec.structs import replace
+
+from lowmere.store.gate import ANSWERING_PATIENCE_S, SILENT_PATIENCE_S, Action, Observation, Step, decide
+from lowmere.store.members import Member, Membership
+from lowmere.store.report import Status
+from lowmere.store.wal import Log
+
+NAMES = "abcde"
+IDS = {name: number for number, name in enumerate(NAMES, 1)}
+
+
+def replica(name: str, index: int | None, size: int = 3, term: int = 2, **fields: object) -> Status:
+    voters = frozenset(range(1, size + 1))
+    log = None if index is None else Log(IDS[name], term, term, index, index, voters, voters, frozenset())
+    return replace(Status(name, "test", "waiting", log=log), **fields)
+
+
+def with_log(status: Status, **fields: object) -> Status:
+    return replace(status, log=replace(status.log, **fields))
+
+
+def steps(*everyone: Status, size: int | None = None) -> dict[str, Step]:
+    """What each does without a quorum, seeing all the others."""
+    names = tuple(NAMES[: size or len(everyone)])
+    return {
+        me.name: decide(Observation(names, me, {other.name: other for other in everyone if other != me}))
+        for me in everyone
+    }
+
+
+def doing(action: Action, *everyone: Status, size: int | None = None) -> str:
+    return "".join(name for name, step in steps(*everyone, size=size).items() if step.action is action)
+
+
+def membership(voters: str, learners: str = "", leaving: int = 0) -> Membership:
+    return Membership(
+        tuple(Member(IDS[name], name, name in learners) for name in voters + learners), leaving, 7
+    )
+
+
+def with_quorum(members: Membership, me: Status | None = None, **fields: object) -> Step:
+    return decide(replace(Observation(tuple(NAMES), me or replica("a", 9, 5), {}, members), **fields))
+
+
+def test_founding_needs_every_replica_to_answer_and_be_new() -> None:
+    a, b, c = (replica(name, None, is_new=True) for name in "abc")
+    assert doing(Action.FOUND, a, b, c) == "abc"
+    assert doing(Action.FOUND, a, b, size=3) == ""
+    assert doing(Action.FOUND, a, b, replica("c", None)) == ""
+    assert doing(Action.WAIT, a, b, replica("c", 9)) == "abc"
+
+
+def test_nobody_starts_while_a_replica_is_silent() -> None:
+    for step in steps(replica("a", 9), replica("b", 9), size=3).values():
+        assert step.action is Action.WAIT
+        assert "Start or reconnect c" in step.sentence
+
+
+def test_a_later_term_beats_a_longer_log() -> None:
+    assert doing(Action.START, replica("a", 5, term=3), replica("b", 9), replica("c", 8)) == "ab"
+
+
+def test_a_removed_members_disk_is_passed_over() -> None:
+    removed = with_log(replica("b", 8), member_id=99)
+    assert doing(Action.START, replica("a", 9), removed, replica("c", 7)) == "ac"
+
+
+def test_a_log_from_before_a_recovery_is_passed_over() -> None:
+    assert doing(Action.START, replica("a", 5, era=1), replica("b", 99), replica("c", 5, era=1)) == "ac"
+
+
+def test_a_running_learner_stops_before_a_voter_starts() -> None:
+    voters = frozenset({2, 3})
+    a, b, c = (with_log(replica(name, 9), voters=voters, committed_voters=voters) for name in "abc")
+    running = (replace(a, state="catching_up"), b, replace(c, state="no_quorum"))
+    assert (doing(Action.STOP, *running), doing(Action.START, *running)) == ("a", "")
+    assert doing(Action.START, a, *running[1:]) == "b"
+
+
+def test_a_half_promoted_member_with_the_latest_log_is_not_left_out() -> None:
+    a = with_log(replica("a", 10), committed_voters=frozenset({2, 3}))
+    assert doing(Action.WAIT, a, replica("b", 9), replica("c", 9)) == "abc"
+
+
+@pytest.mark.parametrize(("index", "starters"), [(9, "ab"), (10, "")])
+def test_a_failing_member_is_left_out_unless_it_is_ahead(index: int, starters: str) -> None:
+    assert (
+        doing(Action.START, replica("a", 9), replica("b", 9), replica("c", index, is_failing=True))
+        == starters
+    )
+
+
+@given(st.data(), st.sampled_from([1, 3, 5]))
+def test_whatever_the_order_exactly_a_majority_runs_with_the_best_log(data: st.DataObject, size: int) -> None:
+    names, majority = NAMES[:size], size // 2 + 1
+    minority = st.sets(st.sampled_from(names), max_size=majority - 1)
+    empty = data.draw(minority)
+    survivors = data.draw(minority) - empty
+    everyone = {
+        name: replica(
+            name,
+            None if name in empty else data.draw(st.integers(1, 4)),
+            size,
+            state="no_quorum" if name in survivors else "waiting",
+        )
+        for name in names
+    }
+    # Each may see any state that another has been in, as a survey is not taken at one instant.
+    history = {name: [status] for name, status in everyone.items()}
+    for name in data.draw(st.permutations(names)):
+        others = {other: data.draw(st.sampled_from(history[other])) for other in names if other != name}
+        if decide(Observation(tuple(names), everyone[name], others)).action is Action.START:
+            everyone[name] = replace(everyone[name], state="no_quorum")
+            history[name].append(everyone[name])
+    running = [status.log.last_index for status in everyone.values() if status.state != "waiting"]
+    assert len(running) == majority
+    assert max(running) == max(status.log.last_index for status in everyone.values() if status.log)
+
+
+def test_a_rejoin_goes_on_from_wherever_it_was_interrupted() -> None:
+    assert with_quorum(membership("abcde")).action is Action.MARK_LEAVING
+    assert with_quorum(membership("abcde", leaving=1)).action is Action.REMOVE
+    assert with_quorum(membership("bcde", leaving=1)).action is Action.JOIN
+    assert with_quorum(membership("bcde", "a", leaving=99)).action is Action.MARK_LEAVING
+
+
+def test_another_replicas_removal_is_finished_first() -> None:
+    step = with_quorum(membership("abcde", leaving=IDS["c"]))
+    assert (step.action, step.member.name) == (Action.REMOVE, "c")
+
+
+def test_a_learner_is_promoted_only_when_it_has_caught_up() -> None:
+    me, members = replica("a", 9, 5, state="catching_up"), membership("bcde", "a")
+    assert with_quorum(members, me).action is Action.WAIT
+    assert with_quorum(members, me, caught_up=True).action is Action.PROMOTE
+    assert with_quorum(members, with_log(me, member_id=99), caught_up=True).action is Action.STOP
+
+
+def test_a_stalled_rejoin_is_undone_sooner_if_its_replica_is_silent() -> None:
+    learning, answers = membership("abcd", "e"), {"e": replica("e", None, 5)}
+    assert with_quorum(learning).action is Action.WAIT
+    assert with_quorum(learning, unchanged_s=SILENT_PATIENCE_S, others=answers).action is Action.WAIT
+    assert with_quorum(learning, unchanged_s=SILENT_PATIENCE_S).member.name == "e"
+    assert with_quorum(learning, unchanged_s=ANSWERING_PATIENCE_S, others=answers).member.name == "e"
+    assert with_quorum(membership("abcd"), unchanged_s=SILENT_PATIENCE_S).action is Action.HOLD_SEAT
+
+
+def test_no_voter_is_ever_marked_to_leave_while_another_replica_is_outside() -> None:
+    for outsider, is_learner, unchanged_s in itertools.product("bcde", (True, False), (0, 1e6)):
+        members = membership(NAMES.replace(outsider, ""), outsider if is_learner else "")
+        step = with_quorum(members, unchanged_s=unchanged_s)
+        assert step.action is not Action.MARK_LEAVING or step.member.is_learner

@@ -1,0 +1,32 @@
+import os
+import sys
+from pathlib import Path
+
+import pytest
+
+from lowmere.store.config import SetupError
+from lowmere.store.process import find_etcd
+
+
+def program_of_version(folder: Path, version: str) -> str:
+    folder.mkdir(exist_ok=True)
+    (folder / "etcd").write_text(f"#!/bin/sh\necho 'etcd Version: {version}'\n")
+    (folder / "etcd").chmod(0o755)
+    return str(folder / "etcd")
+
+
+@pytest.mark.parametrize("version", ["3.4.23", "3.5.1", "3.6.0"])
+def test_a_bad_version_is_refused_by_name(tmp_path: Path, version: str) -> None:
+    with pytest.raises(SetupError, match=f"is version {version}.*needs etcd 3.5.16"):
+        find_etcd(program_of_version(tmp_path, version))
+
+
+@pytest.mark.parametrize(("on_path", "chosen"), [("3.5.16", "path"), ("3.4.23", "venv")])
+def test_the_path_comes_first_unless_its_etcd_is_bad(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, on_path: str, chosen: str
+) -> None:
+    program_of_version(tmp_path / "path", on_path)
+    program_of_version(tmp_path / "venv", "3.5.30")
+    monkeypatch.setenv("PATH", str(tmp_path / "path"), prepend=os.pathsep)
+    monkeypatch.setattr(sys, "executable", str(tmp_path / "venv" / "python"))
+    assert find_etcd() == str(tmp_path / chosen / "etcd")
