@@ -44,6 +44,7 @@ class Event(Struct, frozen=True):
     replica: Replica
     phase: Phase = "collect"
     rounds: int = 1
+    committed: bool | None = None  # In "publish": is the outcome stored yet? None leaves it to the seed.
 
 
 class SiteEvent(Struct, frozen=True):
@@ -106,6 +107,7 @@ class _Entry(Struct, forbid_unknown_fields=True):
     sites: Fraction | list[str] | None = None
     phase: Phase = "collect"
     rounds: Rounds = 1
+    committed: bool | None = None
 
 
 class _File(Struct, forbid_unknown_fields=True):
@@ -125,7 +127,9 @@ def read_faults(path: Path | str, fleet: Fleet, replicas: int | None) -> Faults:
             site_events.append(SiteEvent(entry.round, entry.do, sites, entry.rounds))
         else:
             replica = _replica(where, entry, replicas)
-            replica_events.append(Event(entry.round, entry.do, replica, entry.phase, entry.rounds))
+            replica_events.append(
+                Event(entry.round, entry.do, replica, entry.phase, entry.rounds, entry.committed)
+            )
     replica_events.sort(key=lambda event: event.round)
     return Faults(file.seed, file.sites, tuple(site_events), tuple(replica_events))
 

@@ -9,12 +9,14 @@ from datetime import UTC, datetime
 from pathlib import Path
 from typing import TypeVar
 
+from lowmere.errors import UserError
+
 INTERVAL_S = 900
 
 T = TypeVar("T")
 
 
-class BadInput(Exception):
+class BadInput(UserError):
     """A file that can't be used. The message is all that its author needs to see."""
 
 

@@ -1,0 +1,108 @@
+"""`lowmere simulate`."""
+
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+if TYPE_CHECKING:
+    from lowmere.fleet.faults import Faults
+    from lowmere.sim.simulation import Result, Simulation
+    from lowmere.sim.summary import Summary
+
+
+def simulate(
+    fleet: Annotated[Path, typer.Argument(help="The fleet folder.")],
+    out: Annotated[Path, typer.Option(help="The run folder to write. An earlier run there is replaced.")],
+    faults: Annotated[Path | None, typer.Option(help="A faults file.")] = None,
+    rounds: Annotated[int | None, typer.Option(min=1, help="Hours to run.", show_default="all")] = None,
+    replicas: Annotated[int, typer.Option(help="1, 3 or 5.")] = 3,
+    rule: Annotated[str, typer.Option(help="The merge rule.")] = "default",
+    seed: Annotated[int, typer.Option(min=0, max=2**63 - 1, help="For the farms' own randomness.")] = 0,
+    upload_window: Annotated[
+        float | None, typer.Option(help="Real seconds for uploads.", show_default="1, or more on few cores")
+    ] = None,
+    farms_per_process: Annotated[
+        int | None, typer.Option(min=1, help="Pack farms together.", show_default="1, if memory allows")
+    ] = None,
+) -> None:
+    """Run real replicas and farms on this machine, with simulated time and batteries."""
+    from lowmere.fleet.faults import NO_FAULTS, read_faults
+    from lowmere.fleet.folder import read_fleet
+    from lowmere.sim.simulation import Options, Simulation
+
+    farms = read_fleet(fleet)
+    planned = read_faults(faults, farms, replicas) if faults else NO_FAULTS
+    options = Options(rounds, replicas, rule, seed, upload_window, farms_per_process)
+    simulation = Simulation(farms, out, options, planned)
+    typer.echo(
+        f"Starting {_count(replicas, 'replica')} and {_count(len(farms.site_ids), 'farm')} on "
+        f"{_count(len(farms.feeders), 'feeder')}, for {_count(simulation.rounds, 'round')}."
+    )
+    try:
+        result = _run_with_progress(simulation)
+    except KeyboardInterrupt:
+        typer.echo(f"Stopped. The logs are in {out}.", err=True)
+        raise typer.Exit(130) from None
+    lines = [
+        *_figures(result.summary),
+        *_faults(result, planned, simulation.rounds),
+        ("Run folder", str(out)),
+    ]
+    for label, text in lines:
+        typer.echo(f"{label:<12}{text}")
+
+
+def _run_with_progress(simulation: "Simulation") -> "Result":
+    from rich.console import Console
+    from rich.progress import MofNCompleteColumn, Progress
+
+    console, total = Console(stderr=True), simulation.rounds
+    columns = *Progress.get_default_columns(), MofNCompleteColumn()
+    with Progress(*columns, console=console, transient=True, disable=not console.is_terminal) as progress:
+        bar = progress.add_task("Connecting", total=total)
+
+        def on_round(round: int) -> None:
+            progress.update(bar, description="Rounds", completed=round)
+            if not console.is_terminal and round and round % max(total // 8, 1) == 0:
+                typer.echo(f"Round {round} of {total}", err=True)
+
+        return simulation.run(on_round)
+
+
+def _figures(summary: "Summary") -> list[tuple[str, str]]:
+    lines = [
+        ("Rounds", f"{summary.published} published, {summary.refused} refused, {summary.missed} missed"),
+        ("Feeder", f"peak {summary.peak_over_cap:.1%} of the cap, breaches: {summary.breaches}"),
+        ("Saving", f"{summary.saving:,.0f} against idle batteries; {summary.fallback_share:.1%} in fallback"),
+    ]
+    if summary.turnaround_p50_s is not None:
+        lines += [
+            ("Turnaround", f"p50 {summary.turnaround_p50_s:.2f} s, p99 {summary.turnaround_p99_s:.2f} s")
+        ]
+    return lines
+
+
+def _faults(result: "Result", faults: "Faults", rounds: int) -> list[tuple[str, str]]:
+    from msgspec.structs import asdict
+
+    events = [
+        (each.round, f"{each.do} replica {', '.join(map(str, each.replicas))} ({each.point or 'no phase'})")
+        for each in result.strikes
+    ]
+    events += [
+        (each.round, f"{each.do} {_count(len(each.sites), 'farm')} for {_count(each.rounds, 'round')}")
+        for each in faults.site_events
+        if each.round <= rounds
+    ]
+    texts = [f"round {round}: {text}".replace("_", " ") for round, text in sorted(events)]
+    if len(texts) > 12:
+        texts[10:] = [f"and {len(texts) - 10} more"]
+    if chances := [f"{chance:.0%} {name}" for name, chance in asdict(faults.chances).items() if chance]:
+        texts.insert(0, f"each round: {', '.join(chances)}".replace("_", " "))
+    lines = [("" if index else "Faults", text) for index, text in enumerate(texts)]
+    return lines + [("Gave up", note) for note in result.notes[:10]]
+
+
+def _count(number: int, thing: str) -> str:
+    return f"{number:,} {thing}{'' if number == 1 else 's'}"

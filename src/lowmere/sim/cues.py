@@ -1,0 +1,146 @@
+"""What the director says to farm hosts and workers, and what they answer, over TCP."""
+
+import asyncio
+from enum import IntEnum
+from typing import Self, cast
+
+from msgspec import Struct
+
+from lowmere.fleet.faults import SiteFaults
+from lowmere.protocol.codec import decode, encode
+from lowmere.protocol.farm import Dispatch
+
+
+class Cue(Struct, frozen=True, array_like=True, tag=True):
+    pass
+
+
+# Between the director and a farm host. Tuples are in the order of the host's farms.
+
+
+class HostHello(Cue, frozen=True):
+    index: int
+
+
+class Brief(Struct, frozen=True):
+    """One farm's config and its own traces, as float64."""
+
+    config: str
+    first_interval: int
+    demand_kw: bytes
+    solar_kw: bytes
+
+
+class Assign(Cue, frozen=True):
+    now_s: float
+    fault_seed: int
+    farms: tuple[Brief, ...]
+
+
+class Standing(Cue, frozen=True):
+    """Sent whenever it changes."""
+
+    site_id: str
+    connected: bool
+    heard_round: int
+
+
+class Begin(Cue, frozen=True):
+    round: int
+    now_s: float
+    faults: tuple[SiteFaults, ...]
+
+
+class Begun(Cue, frozen=True):
+    pass
+
+
+class RunHour(Cue, frozen=True):
+    first_interval: int
+
+
+class Adoption(Struct, frozen=True, array_like=True):
+    version: int
+    policy_sha256: str
+    held_s: float
+
+
+class Hour(Struct, frozen=True, array_like=True):
+    site_id: str
+    dispatches: tuple[Dispatch, ...]
+    adoptions: tuple[Adoption, ...]
+
+
+class RanHour(Cue, frozen=True):
+    hours: tuple[Hour, ...]
+
+
+# Between the director and a worker.
+
+
+class Point(IntEnum):
+    """The places in a round where its owner can be held, in order."""
+
+    COLLECT = 1  # Some updates are stored.
+    MERGE = 2  # The set is sealed, and nothing is proposed.
+    CHECK = 3  # The draws are in the owner's memory, and no keeper has been asked.
+    BEFORE_COMMIT = 4
+    AFTER_COMMIT = 5  # and before the push
+
+
+class Trap(Struct, frozen=True):
+    """Holds the feeder's owner at this point, or at the next if the round skips it."""
+
+    feeder_id: str
+    round: int
+    point: Point
+
+
+class WorkerHello(Cue, frozen=True):
+    replica: int
+
+
+class Tick(Cue, frozen=True):
+    now_s: float
+    trap: Trap | None
+
+
+class Held(Cue, frozen=True):
+    round: int
+    point: Point
+
+
+class Release(Cue, frozen=True):
+    pass
+
+
+ForHost = Assign | Begin | RunHour
+FromHost = HostHello | Standing | Begun | RanHour
+AnyCue = ForHost | FromHost | WorkerHello | Tick | Held | Release
+
+
+class Channel:
+    def __init__(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        self._reader, self._writer = reader, writer
+
+    @classmethod
+    async def connect(cls, address: str) -> Self:
+        host, _, port = address.rpartition(":")
+        return cls(*await asyncio.open_connection(host, int(port)))
+
+    def send(self, cue: AnyCue) -> None:
+        """Never waits, since the other end may be paused."""
+        if not self._writer.is_closing():
+            data = encode(cue)
+            self._writer.write(len(data).to_bytes(4) + data)
+
+    async def receive(self) -> AnyCue | None:
+        """None once the other end has gone."""
+        try:
+            size = int.from_bytes(await self._reader.readexactly(4))
+            return decode(await self._reader.readexactly(size), cast(type[AnyCue], AnyCue))
+        except (asyncio.IncompleteReadError, OSError):
+            return None
+
+    def close(self) -> None:
+        self._writer.close()

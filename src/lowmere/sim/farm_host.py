@@ -1,0 +1,127 @@
+"""The processes that run farms: real controllers, each with a simulated clock, meter and battery.
+
+    python -m lowmere.sim.farm_host DIRECTOR FIRST END
+
+forks hosts FIRST up to END. It has never seen the fleet, so a host holds only the readings that it is sent.
+"""
+
+import asyncio
+import gc
+import logging
+import os
+import sys
+import time
+from pathlib import Path
+
+import numpy as np
+import uvloop
+
+from lowmere.battery.physics import INTERVALS_PER_HOUR, stored_after
+from lowmere.battery.pilot import warm_up
+from lowmere.clock import INTERVAL_S
+from lowmere.farm.config import read_farm_config
+from lowmere.farm.controller import Controller
+from lowmere.farm.wire import dialler
+from lowmere.fleet.folder import HISTORY
+from lowmere.logs import log_to_stderr
+from lowmere.protocol.farm import Dispatch, Reading
+from lowmere.protocol.outcome import Outcome, policy_sha256
+from lowmere.sim import cues
+from lowmere.sim.clock import SimulatedClock
+from lowmere.sim.faulty_link import FaultyLink
+
+log = logging.getLogger(__name__)
+
+NICENESS = 10  # Farms that starved the replicas would cause failovers that nobody asked for.
+
+
+class SimulatedFarm:
+    def __init__(self, brief: cues.Brief, assign: cues.Assign, director: cues.Channel) -> None:
+        config = read_farm_config(Path(brief.config))
+        self._site, self._first_interval, self._director = config.site, brief.first_interval, director
+        self._demand_kw, self._solar_kw = np.frombuffer(brief.demand_kw), np.frombuffer(brief.solar_kw)
+        self._stored_kwh = config.site.battery.kwh / 2
+        self._adoptions: list[cues.Adoption] = []
+        self._version = 0
+        self._connected = False
+        self._clock = SimulatedClock(assign.now_s)
+        self._link = FaultyLink(config, dialler(config.tls.client()), assign.fault_seed, self._on_connected)
+        self.controller = Controller(config, self._clock, self._link.dial, self._on_saved)
+        self.controller.machine.pilot.recall(
+            brief.first_interval, self._demand_kw[:HISTORY].copy(), self._solar_kw[:HISTORY].copy()
+        )
+
+    def begin(self, begin: cues.Begin, index: int) -> None:
+        self._clock.set(begin.now_s)
+        self._link.begin(begin.round, begin.faults[index])
+
+    def run_hour(self, first_interval: int) -> cues.Hour:
+        dispatches = tuple(self._run(first_interval + offset) for offset in range(INTERVALS_PER_HOUR))
+        adoptions, self._adoptions = tuple(self._adoptions), []
+        return cues.Hour(self._site.site_id, dispatches, adoptions)
+
+    def _run(self, interval: int) -> Dispatch:
+        self._clock.set(interval * INTERVAL_S)
+        column = interval - self._first_interval
+        reading = Reading(float(self._demand_kw[column]), float(self._solar_kw[column]), self._stored_kwh)
+        dispatch = self.controller.dispatch(interval, reading)
+        self._stored_kwh = stored_after(self._site.battery, self._stored_kwh, dispatch.battery_kw)
+        return dispatch
+
+    def _on_saved(self, outcome: Outcome) -> None:
+        held_s = time.time()
+        if outcome.version != self._version:
+            self._version = outcome.version
+            self._adoptions.append(cues.Adoption(outcome.version, policy_sha256(outcome.policy), held_s))
+        self._report()
+
+    def _on_connected(self, connected: bool) -> None:
+        if connected != self._connected:
+            self._connected = connected
+            self._report()
+
+    def _report(self) -> None:
+        heard_round = self.controller.machine.heard_round
+        self._director.send(cues.Standing(self._site.site_id, self._connected, heard_round))
+
+
+async def host(address: str, index: int) -> None:
+    """Until the director goes."""
+    director = await cues.Channel.connect(address)
+    director.send(cues.HostHello(index))
+    assign = await director.receive()
+    if not isinstance(assign, cues.Assign):
+        return
+    farms = [SimulatedFarm(brief, assign, director) for brief in assign.farms]
+    async with asyncio.TaskGroup() as tasks:
+        links = [tasks.create_task(farm.controller.link.run()) for farm in farms]
+        while cue := await director.receive():
+            if isinstance(cue, cues.Begin):
+                for position, farm in enumerate(farms):
+                    farm.begin(cue, position)
+                director.send(cues.Begun())
+            elif isinstance(cue, cues.RunHour):
+                director.send(cues.RanHour(tuple(farm.run_hour(cue.first_interval) for farm in farms)))
+        for link in links:
+            link.cancel()
+
+
+def fork_hosts(address: str, indexes: range) -> None:
+    os.nice(NICENESS)
+    warm_up()
+    gc.freeze()  # Or each child's collector would write to, and so copy, all that they share.
+    for index in indexes:
+        if os.fork() == 0:
+            log_to_stderr(f"host-{index}", logging.WARNING)
+            try:
+                uvloop.run(host(address, index))
+            except Exception:
+                log.exception("this host has failed")
+            finally:
+                os._exit(0)
+    for _ in indexes:
+        os.wait()
+
+
+if __name__ == "__main__":
+    fork_hosts(sys.argv[1], range(int(sys.argv[2]), int(sys.argv[3])))

@@ -1,0 +1,69 @@
+"""A real replica, whose workers take the time of day from the director and can be held by it.
+
+python -m lowmere.sim.replica_host DIRECTOR NUMBER CONFIG
+"""
+
+import asyncio
+import sys
+from functools import partial
+from pathlib import Path
+
+from lowmere.coordinator.config import ReplicaConfig, read_replica_config
+from lowmere.coordinator.replica import run_replica
+from lowmere.coordinator.worker import Worker
+from lowmere.logs import log_to_stderr
+from lowmere.protocol.records import Accepted, Decided, Entry, Sealed, Summed
+from lowmere.sim.clock import SimulatedClock
+from lowmere.sim.cues import Channel, Held, Point, Release, Tick, WorkerHello
+
+# By the kind of entry, and whether it is stored yet.
+POINTS: dict[tuple[type[Entry], bool], Point] = {
+    (Accepted, True): Point.COLLECT,
+    (Sealed, True): Point.MERGE,
+    (Summed, False): Point.CHECK,
+    (Decided, False): Point.BEFORE_COMMIT,
+    (Decided, True): Point.AFTER_COMMIT,
+}
+
+
+class Directed:
+    def __init__(self, director: Channel, tick: Tick) -> None:
+        self.clock = SimulatedClock(tick.now_s)
+        self._director, self._trap = director, tick.trap
+        self._released = asyncio.Event()
+
+    async def follow(self) -> None:
+        while cue := await self._director.receive():
+            if isinstance(cue, Tick):
+                self._trap = cue.trap
+                self.clock.set(cue.now_s)
+            elif isinstance(cue, Release):
+                self._released.set()
+
+    async def probe(self, feeder_id: str, entry: Entry, stored: bool) -> None:
+        trap = self._trap
+        if not trap or (feeder_id, entry.round) != (trap.feeder_id, trap.round):
+            return
+        point = POINTS.get((type(entry), stored))
+        if point and point >= trap.point:
+            self._released.clear()
+            self._director.send(Held(entry.round, point))
+            await self._released.wait()
+
+
+async def work(address: str, replica: int, config: ReplicaConfig, index: int) -> None:
+    director = await Channel.connect(address)
+    director.send(WorkerHello(replica))
+    tick = await director.receive()
+    if isinstance(tick, Tick):
+        directed = Directed(director, tick)
+        async with asyncio.TaskGroup() as tasks:
+            worker = tasks.create_task(Worker(config, index, directed.clock, directed.probe).run())
+            await directed.follow()
+            worker.cancel()
+
+
+if __name__ == "__main__":
+    replica_config = read_replica_config(Path(sys.argv[3]))
+    log_to_stderr(replica_config.member.name)
+    run_replica(replica_config, partial(work, sys.argv[1], int(sys.argv[2])))

@@ -1,0 +1,156 @@
+"""A run folder: what each battery did, how each round ended, and what farms saved."""
+
+import json
+import shutil
+import zlib
+from collections.abc import Iterator, Mapping, Sequence
+from pathlib import Path
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+from lowmere.battery.physics import INTERVALS_PER_HOUR
+from lowmere.clock import INTERVAL_S
+from lowmere.errors import UserError
+from lowmere.fleet.folder import Fleet
+from lowmere.protocol.codec import decode, encode
+from lowmere.protocol.farm import Dispatch
+from lowmere.protocol.records import Evidence
+from lowmere.sim.cues import Adoption
+from lowmere.sim.scenario import first_interval_of
+
+MANIFEST = "run.json"  # Written first, so it also marks a folder as a run's.
+EVIDENCE = "evidence.bin"  # each round's Evidence: 4 bytes of length, then its compressed encoding
+LOGS = "logs"
+NODES = "nodes"  # the replicas' and farms' own folders, while the run lasts
+_CONTENTS = ("dispatch.parquet", "rounds.parquet", "adoptions.parquet", EVIDENCE, LOGS, NODES)
+
+_ROUNDS = pa.schema(
+    {
+        "feeder_id": pa.string(),
+        "round": pa.int64(),
+        "base_version": pa.int64(),
+        "outcome": pa.string(),
+        "version": pa.int64(),
+        "policy_sha256": pa.string(),
+        "updates_counted": pa.int64(),
+        "sites_checked": pa.int64(),
+        "checked_peak_kw": pa.float64(),
+        "cap_kw": pa.float64(),
+        "uploads_due_s": pa.float64(),
+        "reason": pa.string(),
+        "attempts": pa.int64(),
+        "alarms": pa.list_(pa.string()),
+        "messages_rejected": pa.int64(),
+        "decided_s": pa.float64(),
+        "length_s": pa.float64(),  # real seconds, from the clock's reaching the round until its decision
+    }
+)
+_ADOPTIONS = pa.schema(
+    {"site_id": pa.string(), "version": pa.int64(), "policy_sha256": pa.string(), "held_s": pa.float64()}
+)
+
+
+class RunFolder:
+    def __init__(self, path: Path, fleet: Fleet, rounds: int, manifest: Mapping[str, object]) -> None:
+        """Replaces an earlier run at `path`, and refuses to touch anything else."""
+        self.path, self.fleet = path, fleet
+        shape = len(fleet.site_ids), rounds * INTERVALS_PER_HOUR
+        self.battery_kw = np.full(shape, np.nan)
+        self.fallback = np.zeros(shape, bool)
+        self._version = np.zeros(shape, np.int32)
+        self._rounds: list[dict[str, object]] = []
+        self._adoptions: dict[str, list[Adoption]] = {}
+        self._manifest = manifest
+        try:
+            _clear(path)
+            self._write_manifest({"finished": False})
+            (path / EVIDENCE).touch()
+        except OSError as error:
+            raise UserError(f"{path} can't be written: {error.strerror}") from None
+
+    def add_hour(self, site_id: str, round: int, dispatches: Sequence[Dispatch]) -> None:
+        cells = self.fleet.row(site_id), slice((round - 1) * INTERVALS_PER_HOUR, round * INTERVALS_PER_HOUR)
+        self.battery_kw[cells], self._version[cells], self.fallback[cells] = zip(*dispatches, strict=True)
+
+    def add_adoptions(self, site_id: str, adoptions: Sequence[Adoption]) -> None:
+        self._adoptions.setdefault(site_id, []).extend(adoptions)
+
+    def add_round(self, evidence: Evidence, began_s: float) -> None:
+        data = zlib.compress(encode(evidence), level=1)
+        with (self.path / EVIDENCE).open("ab") as file:
+            file.write(len(data).to_bytes(4) + data)
+        self._rounds.append(_row(evidence, began_s))
+
+    def rounds(self) -> pa.Table:
+        table = pa.Table.from_pylist(self._rounds, _ROUNDS)
+        return table.sort_by([("feeder_id", "ascending"), ("round", "ascending")])
+
+    def adoptions(self) -> pa.Table:
+        saved = [each for adoptions in self._adoptions.values() for each in adoptions]
+        sites = [site_id for site_id, adoptions in self._adoptions.items() for _ in adoptions]
+        columns = [[getattr(each, name) for each in saved] for name in _ADOPTIONS.names[1:]]
+        return pa.table([sites, *columns], schema=_ADOPTIONS)
+
+    def finish(self, results: Mapping[str, object]) -> None:
+        pq.write_table(self._dispatch(), self.path / "dispatch.parquet")
+        pq.write_table(self.rounds(), self.path / "rounds.parquet")
+        if self._adoptions:
+            pq.write_table(self.adoptions(), self.path / "adoptions.parquet")
+        self._write_manifest({"finished": True, **results})
+
+    def _dispatch(self) -> pa.Table:
+        sites, intervals = self.battery_kw.shape
+        times_ms = (first_interval_of(self.fleet, 1) + np.arange(intervals)) * INTERVAL_S * 1000
+        return pa.table(
+            {
+                "site_id": pa.array(self.fleet.site_ids).take(np.repeat(np.arange(sites), intervals)),
+                "time": pa.array(np.tile(times_ms, sites), pa.timestamp("ms", "UTC")),
+                "battery_kw": self.battery_kw.ravel(),
+                "version": self._version.ravel(),
+                "mode": pa.array(["policy", "fallback"]).take(self.fallback.ravel().astype(np.int8)),
+            }
+        )
+
+    def _write_manifest(self, results: Mapping[str, object]) -> None:
+        (self.path / MANIFEST).write_text(json.dumps({**self._manifest, **results}, indent=2) + "\n")
+
+
+def stored_evidence(run: Path) -> Iterator[Evidence]:
+    with (run / EVIDENCE).open("rb") as file:
+        while size := int.from_bytes(file.read(4)):
+            yield decode(zlib.decompress(file.read(size)), Evidence)
+
+
+def _clear(path: Path) -> None:
+    if path.is_dir() and any(path.iterdir()) and not (path / MANIFEST).exists():
+        raise UserError(f"{path} is not empty and is not a run folder; choose another --out")
+    path.mkdir(parents=True, exist_ok=True)
+    for name in _CONTENTS:
+        if (path / name).is_dir():
+            shutil.rmtree(path / name)
+        (path / name).unlink(missing_ok=True)
+
+
+def _row(evidence: Evidence, began_s: float) -> dict[str, object]:
+    verdict = evidence.verdict
+    return {
+        "feeder_id": evidence.feeder_id,
+        "round": evidence.round,
+        "base_version": evidence.base_version,
+        "outcome": "refused" if evidence.version is None else "published",
+        "version": evidence.version,
+        "policy_sha256": evidence.policy_sha256,
+        "updates_counted": len(evidence.counted),
+        "sites_checked": len(evidence.checked),
+        "checked_peak_kw": verdict.checked_peak_kw,
+        "cap_kw": verdict.cap_kw,
+        "uploads_due_s": evidence.uploads_due_s,
+        "reason": verdict.reason,
+        "attempts": evidence.attempts,
+        "alarms": verdict.alarms,
+        "messages_rejected": sum(evidence.rejected.values()),
+        "decided_s": evidence.decided_s,
+        "length_s": evidence.decided_s - began_s,
+    }

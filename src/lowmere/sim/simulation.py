@@ -1,0 +1,198 @@
+"""`lowmere simulate`: setting up a whole co-op on this machine, running it, and taking it down."""
+
+import asyncio
+import contextlib
+import math
+import os
+import resource
+import shutil
+import signal
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+
+import msgspec
+import psutil
+import uvloop
+
+from lowmere.clock import INTERVAL_S
+from lowmere.coop.folders import write_farm
+from lowmere.coop.keys import CoopKeys
+from lowmere.errors import UserError
+from lowmere.fleet.faults import NO_FAULTS, Faults
+from lowmere.fleet.folder import Fleet
+from lowmere.merge.merger import rule_names
+from lowmere.protocol.settings import Settings, Timings
+from lowmere.sim import cues
+from lowmere.sim.cluster import MAX_WORKERS, running_cluster
+from lowmere.sim.director import Director
+from lowmere.sim.ports import LOOPBACK
+from lowmere.sim.processes import ProcessGroup
+from lowmere.sim.run_folder import LOGS, NODES, RunFolder
+from lowmere.sim.scenario import farm_secret, first_interval_of
+from lowmere.sim.stage import Stage
+from lowmere.sim.strikes import Strike
+from lowmere.sim.summary import Summary, summarise
+from lowmere.store.catalogue import Founding
+from lowmere.store.config import SetupError
+from lowmere.store.process import find_etcd
+
+FARMS_PER_CORE = 30  # beyond which the timings stretch
+PROCESS_BYTES = 16 * 2**20  # a farm process's own memory, with room to spare
+REPLICA_BYTES = 500 * 2**20
+
+
+@dataclass(frozen=True)
+class Options:
+    """None leaves the choice to the fleet and the machine."""
+
+    rounds: int | None = None
+    replicas: int = 3
+    rule: str = "default"
+    seed: int = 0
+    upload_window_s: float | None = None
+    farms_per_process: int | None = None
+
+
+@dataclass(frozen=True)
+class Result:
+    summary: Summary
+    strikes: list[Strike]
+    notes: list[str]
+
+
+class Simulation:
+    def __init__(self, fleet: Fleet, out: Path, options: Options, faults: Faults = NO_FAULTS) -> None:
+        """Raises UserError if anything is amiss. Nothing has started yet."""
+        _check(fleet, options)
+        self.rounds = options.rounds or fleet.rounds
+        self.timings = _timings(len(fleet.site_ids), options.upload_window_s)
+        packing = options.farms_per_process or _packing(len(fleet.site_ids), options.replicas)
+        self.hosts = [
+            fleet.site_ids[start : start + packing] for start in range(0, len(fleet.site_ids), packing)
+        ]
+        self._fleet, self._options, self._faults = fleet, options, faults
+        self._epoch_s = first_interval_of(fleet, 1) * INTERVAL_S
+        manifest = {"rounds": self.rounds, "farms_per_process": packing, "timings": self.timings}
+        self._run = RunFolder(
+            out.resolve(), fleet, self.rounds, msgspec.to_builtins(vars(options) | manifest)
+        )
+        self._configs: dict[str, Path] = {}
+
+    def run(self, on_round: Callable[[int], None] = lambda round: None) -> Result:
+        """`on_round` is called with 0 once all farms are connected, and then after each round.
+
+        SIGTERM is taken as Ctrl-C: everything is stopped, and KeyboardInterrupt is raised.
+        """
+        most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+        resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))  # one for each farm host
+        try:
+            director = uvloop.run(self._direct(on_round))
+        except asyncio.CancelledError:
+            raise KeyboardInterrupt from None
+        finally:
+            shutil.rmtree(self._run.path / NODES, ignore_errors=True)
+        result = Result(summarise(self._run), director.strikes.history, director.notes)
+        strikes = [strike._asdict() for strike in result.strikes]
+        self._run.finish({"summary": vars(result.summary), "strikes": strikes, "notes": result.notes})
+        return result
+
+    async def _direct(self, on_round: Callable[[int], None]) -> Director:
+        task = asyncio.current_task()
+        assert task
+        asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, task.cancel)
+        async with contextlib.AsyncExitStack() as stack:
+            director = await self._set_up(stack)
+            await director.start()
+            on_round(0)
+            for round in range(1, self.rounds + 1):
+                await director.run_round(round)
+                on_round(round)
+            await director.finish()
+        return director
+
+    async def _set_up(self, stack: contextlib.AsyncExitStack) -> Director:
+        fleet, options, keys = self._fleet, self._options, CoopKeys.create()
+        nodes, logs = self._run.path / NODES, self._run.path / LOGS
+        logs.mkdir()
+        stage = Stage(self.hosts, self._assignment, self._epoch_s - 1)
+        server = await asyncio.start_server(stage.serve, LOOPBACK, 0, backlog=4096)
+        stack.callback(server.close)
+        address = f"{LOOPBACK}:{server.sockets[0].getsockname()[1]}"
+        cluster = await stack.enter_async_context(
+            running_cluster(
+                nodes,
+                logs,
+                keys,
+                Founding(Settings(self._epoch_s, rule=options.rule, timings=self.timings), fleet.feeders),
+                address,
+                replicas=options.replicas,
+                workers=_workers(len(fleet.feeders), options.replicas),
+                proxied=any(event.do == "isolate" for event in self._faults.replica_events),
+            )
+        )
+        for row, site_id in enumerate(fleet.site_ids):
+            feeder_id, secret = fleet.feeder_of(site_id).feeder_id, farm_secret(options.seed, site_id)
+            self._configs[site_id] = write_farm(
+                nodes / f"farm-{row}", keys, feeder_id, fleet.site(site_id), cluster.servers, secret
+            )
+            await asyncio.sleep(0)  # The replicas are starting, and need us meanwhile.
+        farms = ProcessGroup("lowmere.sim.farm_host", address, 0, len(self.hosts), log=logs / "farms.log")
+        stack.callback(farms.kill)
+        stage.watches += [cluster.failure, farms.failure]
+        return Director(self._run, self._faults, self.timings, stage, cluster)
+
+    def _assignment(self, host: int) -> cues.Assign:
+        return cues.Assign(self._epoch_s - 1, self._faults.seed, self._briefs(self.hosts[host]))
+
+    def _briefs(self, site_ids: Sequence[str]) -> tuple[cues.Brief, ...]:
+        fleet = self._fleet
+        return tuple(
+            cues.Brief(
+                str(self._configs[site_id]),
+                fleet.first_interval,
+                fleet.demand_kw[fleet.row(site_id)].tobytes(),
+                fleet.solar_kw[fleet.row(site_id)].tobytes(),
+            )
+            for site_id in site_ids
+        )
+
+
+def _check(fleet: Fleet, options: Options) -> None:
+    if options.replicas not in (1, 3, 5):
+        raise UserError(f"--replicas is {options.replicas}, but a cluster has 1, 3 or 5")
+    if options.rule not in rule_names():
+        raise UserError(f"--rule is {options.rule!r}, but the rules are {', '.join(rule_names())}")
+    if options.rounds and options.rounds > fleet.rounds:
+        raise UserError(f"--rounds is {options.rounds}, but the traces end after {fleet.rounds}")
+    if options.upload_window_s is not None and not 0 < options.upload_window_s < math.inf:
+        raise UserError(f"--upload-window is {options.upload_window_s}, but must be above 0 seconds")
+    try:
+        find_etcd()
+    except SetupError as error:
+        raise UserError(str(error)) from None
+
+
+def _cores() -> int:
+    return len(os.sched_getaffinity(0))
+
+
+def _timings(farms: int, upload_window_s: float | None) -> Timings:
+    stretch = max(1.0, farms / _cores() / FARMS_PER_CORE)
+    return Timings(
+        upload_window_s=upload_window_s or stretch,
+        check_window_s=30 * stretch,
+        grace_s=2 * stretch,
+        patience_s=math.sqrt(stretch),
+        beat_s=0.25,
+    )
+
+
+def _packing(farms: int, replicas: int) -> int:
+    """One farm to a process, if there is the memory for it."""
+    room_bytes = psutil.virtual_memory().available - replicas * REPLICA_BYTES
+    return math.ceil(farms / max(room_bytes // PROCESS_BYTES, _cores()))
+
+
+def _workers(feeders: int, replicas: int) -> int:
+    return max(1, min(math.ceil(feeders / replicas), _cores() // (2 * replicas), MAX_WORKERS))
