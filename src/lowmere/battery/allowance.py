@@ -11,14 +11,14 @@ from typing import NamedTuple
 
 import numba
 import numpy as np
+from numpy.typing import NDArray
 
 from lowmere.battery.physics import DAY, Site
 from lowmere.battery.policy import CLOSED, Floats, Limit, Policy, unpack
 from lowmere.battery.readings import WEEK_DAYS, Week
 
-SHIFT = 4  # intervals by which the whole fleet's routine may move overnight, as at a clock change
 FALLBACK_LIFE = 7 * DAY  # an older limit says too little about the feeder to charge by
-VARIANCES = DAY // 2  # one for each half hour
+HALF_HOURS = DAY // 2
 VARIANCE_UNIT_KW = 10.0  # kW^2 are divided by this, to fit the range and the noise of a sum of kW
 RECENT = 8  # intervals over which the forecast error is measured
 
@@ -28,21 +28,24 @@ class Replay(NamedTuple):
 
     draw_kw: Floats  # candidate x slot
     variance: Floats  # kW^2 per slot, of the draw from one day to the next
+    demand_kw: Floats  # per slot, the week's mean
     recent_kw: float  # mean demand over the last RECENT intervals
     usual_kw: float  # and over the same intervals of the whole week
 
 
 def replay_length(candidate_count: int) -> int:
-    return candidate_count * DAY + VARIANCES + 2
+    return candidate_count * DAY + 2 * HALF_HOURS + 2
 
 
 def split_replay(values: Floats) -> Replay:
-    draws, variance = values[: -VARIANCES - 2], values[-VARIANCES - 2 : -2]
-    variance = np.repeat(variance, DAY // VARIANCES) * VARIANCE_UNIT_KW
-    return Replay(draws.reshape(-1, DAY), variance, float(values[-2]), float(values[-1]))
+    draws, halves, (recent_kw, usual_kw) = np.split(values, [-2 * HALF_HOURS - 2, -2])
+    variance, demand_kw = halves.reshape(2, HALF_HOURS)
+    demand_kw = np.interp(np.arange(DAY), 2 * np.arange(HALF_HOURS) + 0.5, demand_kw, period=DAY)
+    variance = np.repeat(variance, 2) * VARIANCE_UNIT_KW
+    return Replay(draws.reshape(-1, DAY), variance, demand_kw, float(recent_kw), float(usual_kw))
 
 
-def slots_from(now: int) -> np.ndarray:
+def slots_from(now: int) -> NDArray[np.int64]:
     """The slot of each of the day's intervals from `now`."""
     return (now + np.arange(DAY)) % DAY
 
@@ -70,38 +73,33 @@ def replay(site: Site, week: Week, now: int, candidates: Sequence[Policy]) -> Fl
 
         closed slot:  mean over days of  demand - solar
         open slot:    mean over days of  max(high, min(ceiling, high + battery kW))
-                      high = (1 + stress) * (demand + lift), with no sun
-                      lift = the week's mean demand at its highest within SHIFT intervals, less its own
+                      high = (1 + stress) * demand, with no sun
 
     It bounds every plan and state of charge, and it rises with the allowance, so a mix of two versions is
     bounded by the larger of their sums. The stress costs little, because it shows only in the load that
     no ceiling absorbs. A closed slot needs none: batteries that don't charge can't cause a breach.
     """
     allowances = np.array([unpack(candidate.allowance) for candidate in candidates])
-    stresses = np.array([candidate.stress for candidate in candidates], np.float64)
+    stresses = np.array([unpack(candidate.stress) for candidate in candidates])
     battery = float(site.battery.kwh), float(site.battery.kw)
     draw_kw, variance = _envelopes(*week[:3], now % DAY, allowances, stresses, *battery)
     recent = week.demand_kw[:, -RECENT:]
-    variance = variance.reshape(VARIANCES, -1).mean(1) / VARIANCE_UNIT_KW
-    return np.concatenate([draw_kw.ravel(), variance, [recent[-1].mean(), recent.mean()]])
+    by_slot = [variance / VARIANCE_UNIT_KW, np.roll(week.demand_kw.mean(0), now % DAY)]
+    halves = np.reshape(by_slot, (-1, 2)).mean(1)
+    return np.concatenate([draw_kw.ravel(), halves, [recent[-1].mean(), recent.mean()]])
 
 
-@numba.njit(cache=True)  # type: ignore[untyped-decorator]
+@numba.njit(cache=True)
 def _envelopes(demand, solar, anchor, first_slot, allowances, stresses, kwh, kw):  # type: ignore[no-untyped-def]
-    draw, variance, usual = np.zeros(allowances.shape), np.zeros(DAY), np.zeros(DAY)
-    for day in range(WEEK_DAYS):
-        for column in range(DAY):
-            usual[column] += demand[day, column] / WEEK_DAYS
+    draw, variance = np.zeros(allowances.shape), np.zeros(DAY)
     for column in range(DAY):
-        slot, lift = (first_slot + column) % DAY, 0.0
-        for shift in range(-SHIFT, SHIFT + 1):
-            lift = max(lift, usual[(column + shift) % DAY] - usual[column])
+        slot = (first_slot + column) % DAY
         for candidate in range(len(allowances)):
             allowance, total, squares = allowances[candidate, slot], 0.0, 0.0
             for day in range(WEEK_DAYS):
                 drawn = demand[day, column] - solar[day, column]
                 if allowance > CLOSED:
-                    high = max(drawn, (1 + stresses[candidate]) * (max(demand[day, column], 0.0) + lift))
+                    high = max(drawn, (1 + stresses[candidate, slot]) * demand[day, column])
                     drawn = max(high, min(anchor[column] + allowance * kwh, high + kw))
                 total += drawn
                 squares += drawn * drawn

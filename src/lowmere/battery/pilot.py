@@ -110,7 +110,8 @@ class Pilot:
 
 def _peaks_kw(week: Week, now: int) -> Floats:
     by_slot_kw = np.roll(week.demand_kw.mean(0), now % DAY)
-    return np.maximum(by_slot_kw.reshape(DAY_PARTS, -1).max(1), 0.0)
+    peaks_kw: Floats = by_slot_kw.reshape(DAY_PARTS, -1).max(1)
+    return peaks_kw.clip(min=0.0)
 
 
 def _relief(limit: Limit | None, now: int, fallback: bool) -> Floats:

@@ -37,7 +37,7 @@ class Plant(NamedTuple):
     wear_per_kwh: float
 
 
-@numba.njit(cache=True)  # type: ignore[untyped-decorator]
+@numba.njit(cache=True)
 def scenarios(demand, solar, demand_now, solar_now, parameters):  # type: ignore[no-untyped-def]
     """The net load of the coming day as each past day would have it, bent to meet the present reading."""
     _, spread, demand_memory, solar_memory, caution, _ = parameters
@@ -64,7 +64,7 @@ def scenarios(demand, solar, demand_now, solar_now, parameters):  # type: ignore
     return net
 
 
-@numba.njit(cache=True)  # type: ignore[untyped-decorator]
+@numba.njit(cache=True)
 def marginal_values(net, terms, plant, parameters, steps):  # type: ignore[no-untyped-def]
     """What one more stored kWh is worth after each of the first `steps` intervals, cell by cell."""
     recency, stored_value = parameters[0], parameters[5]
@@ -85,7 +85,7 @@ def marginal_values(net, terms, plant, parameters, steps):  # type: ignore[no-un
     return values
 
 
-@numba.njit(cache=True, inline="always")  # type: ignore[untyped-decorator]
+@numba.njit(cache=True, inline="always")
 def _offers(net_kw, terms, step, plant):  # type: ignore[no-untyped-def]
     """The kW open to the battery (from surplus, from the grid, to the farm), and each one's price per
     stored kWh. Prices are held in that order so that the value stays concave when they go negative."""
@@ -97,7 +97,7 @@ def _offers(net_kw, terms, step, plant):  # type: ignore[no-untyped-def]
     return surplus_kw, room_kw - surplus_kw, min(plant.kw, max(net_kw, 0.0)), surplus_cost, grid_cost, gain
 
 
-@numba.njit(cache=True, inline="always")  # type: ignore[untyped-decorator]
+@numba.njit(cache=True, inline="always")
 def _step_back(slopes, lengths, count, net_kw, terms, step, plant, dearest):  # type: ignore[no-untyped-def]
     surplus_kw, grid_kw, load_kw, surplus_cost, grid_cost, gain = _offers(net_kw, terms, step, plant)
     kwh_in, kwh_out = plant.efficiency / INTERVALS_PER_HOUR, 1 / plant.efficiency / INTERVALS_PER_HOUR
@@ -119,7 +119,7 @@ def _step_back(slopes, lengths, count, net_kw, terms, step, plant, dearest):  # 
     return kept
 
 
-@numba.njit(cache=True)  # type: ignore[untyped-decorator]
+@numba.njit(cache=True)
 def _insert(slopes, lengths, count, slope, length):  # type: ignore[no-untyped-def]
     if length <= 0:
         return count
@@ -135,7 +135,7 @@ def _insert(slopes, lengths, count, slope, length):  # type: ignore[no-untyped-d
     return count + 1
 
 
-@numba.njit(cache=True)  # type: ignore[untyped-decorator]
+@numba.njit(cache=True)
 def _add_cells(cells, slopes, lengths, count, weight, cell_kwh):  # type: ignore[no-untyped-def]
     index, end_kwh = 0, lengths[0]
     for cell in range(CELLS):
@@ -145,7 +145,7 @@ def _add_cells(cells, slopes, lengths, count, weight, cell_kwh):  # type: ignore
         cells[cell] += weight * slopes[index]
 
 
-@numba.njit(cache=True)  # type: ignore[untyped-decorator]
+@numba.njit(cache=True)
 def _worth_holding_kwh(cells, price, kwh):  # type: ignore[no-untyped-def]
     held = 0
     while held < CELLS and cells[held] > price:
@@ -153,7 +153,7 @@ def _worth_holding_kwh(cells, price, kwh):  # type: ignore[no-untyped-def]
     return kwh * held / CELLS
 
 
-@numba.njit(cache=True)  # type: ignore[untyped-decorator]
+@numba.njit(cache=True)
 def best_move(cells, stored_kwh, net_kw, terms, step, plant):  # type: ignore[no-untyped-def]
     """The battery's kW. It never charges above the ceiling and never discharges into the grid."""
     surplus_kw, grid_kw, load_kw, surplus_cost, grid_cost, gain = _offers(net_kw, terms, step, plant)

@@ -35,7 +35,7 @@ def unpack(data: bytes) -> Floats:
 class Policy(msgspec.Struct, frozen=True):
     parameters: bytes  # PARAMETERS
     allowance: bytes  # per slot
-    stress: float  # the check raises demand by this fraction wherever charging is allowed
+    stress: bytes  # per slot: the check raises demand by this fraction wherever charging is allowed
 
 
 class Limit(msgspec.Struct, frozen=True):
@@ -66,7 +66,7 @@ class Contribution(msgspec.Struct, frozen=True):
 
 
 # Version 0 leaves the allowance to the limit, and a farm that has heard no limit doesn't charge.
-STARTING_POLICY = Policy(pack(np.zeros(len(PARAMETERS))), pack(np.full(DAY, OPEN)), stress=0.0)
+STARTING_POLICY = Policy(pack(np.zeros(len(PARAMETERS))), pack(np.full(DAY, OPEN)), pack(np.zeros(DAY)))
 
 
 def flaw(contribution: Contribution) -> str | None:

@@ -48,7 +48,7 @@ class Readings:
         return Week(*_fill_week(self._intervals, self._kw, now, self._unknown_kw))
 
 
-@numba.njit(cache=True)  # type: ignore[untyped-decorator]
+@numba.njit(cache=True)
 def _fill_week(intervals, kw, now, unknown_kw):  # type: ignore[no-untyped-def]
     """A gap takes the mean of the other days at its time of day. With no such day it takes the highest
     demand seen and no sun, because a gap hides real load."""

@@ -62,7 +62,7 @@ def _saving(net_kw: Floats, power_kw: Floats, terms: Terms, plant: Plant) -> flo
     return float(idle - run + plant.wear_per_kwh * np.minimum(power_kw, 0).sum()) / INTERVALS_PER_HOUR
 
 
-@numba.njit(cache=True)  # type: ignore[untyped-decorator]
+@numba.njit(cache=True)
 def _rerun(demand_kw, solar_kw, terms, plant, parameters, stored_kwh):  # type: ignore[no-untyped-def]
     """Dispatch the last day of the readings, each plan seeing only the week before it."""
     power_kw, past = np.empty(DAY), len(demand_kw) - DAY

@@ -15,7 +15,8 @@ DAMPING = 0.5
 
 def rungs(aim: Floats, cap_kw: float, farms: int, kwh: float) -> Floats:
     unit = max(0.002, 0.07 / math.sqrt(max(farms, 1))) * cap_kw / kwh
-    return np.clip(np.maximum(aim, LOWEST_AIM) + unit * RUNGS[:, None], CLOSED, OPEN)
+    ladder: Floats = np.maximum(aim, LOWEST_AIM) + unit * RUNGS[:, None]
+    return ladder.clip(CLOSED, OPEN)
 
 
 def highest_passing(allowances: Floats, passes: np.ndarray) -> np.ndarray:
@@ -36,4 +37,5 @@ def next_aim(aim: Floats, ladder: Floats, spare_kw: Floats, kwh: float) -> Float
     crossing = np.where((spare_kw >= 0).all(0), ladder[0] + spare_kw[0] / kwh, crossing)
     crossing = np.where((spare_kw < 0).all(0), ladder[-1] + spare_kw[-1] / kwh, crossing)
     small = np.abs(crossing - aim) < ladder[0] - ladder[2]
-    return np.clip(np.where(small, aim + DAMPING * (crossing - aim), crossing), LOWEST_AIM, OPEN)
+    moved: Floats = np.where(small, aim + DAMPING * (crossing - aim), crossing)
+    return moved.clip(LOWEST_AIM, OPEN)

@@ -26,10 +26,8 @@ from lowmere.merge.reserve import reserve_kw, unchecked_load_kw
 from lowmere.merge.roster import Group, Roster
 from lowmere.merge.rules import RULES
 from lowmere.merge.state import State, dump_state, load_state
+from lowmere.merge.stress import SURPRISE, measured, stress
 
-BASE_STRESS = 0.10  # demand that the whole fleet may add with no warning
-ERROR_FADE = 0.98  # per round
-MAX_ERROR = 1.0
 DOUBT_FARMS = 20  # a mean step from few farms is mostly noise, so it is shrunk by n / (n + this)
 FALLBACK_PART = 0.6  # of the headroom; the rest is for load that grows while nobody can be told
 FALLBACK_SPARE = 0.05  # of the cap
@@ -88,7 +86,7 @@ class Merger:
         # The ladder is checked under every rule, because the limit is read from it.
         steered = np.array_equal(own, rungs)
         allowances = [*([] if steered else own), *rungs, np.full(DAY, CLOSED)]
-        candidates = tuple(Policy(parameters, pack(row), _stress(known)) for row in allowances)
+        candidates = tuple(Policy(parameters, pack(row), pack(stress(known))) for row in allowances)
         return Proposal(candidates, len(candidates) if steered else len(own), weights, dump_state(known))
 
     def decide(
@@ -140,7 +138,8 @@ class Merger:
         if state.aim:
             return unpack(state.aim) - (outlook.nominal_cap_kw - _caps_kw(outlook)) / self._kwh
         _, everyone = self._roster.split(state.peaks, ())
-        return (_caps_kw(outlook) - (1 + _stress(state)) * everyone.peak_kw) / self._kwh
+        headroom_kw: Floats = _caps_kw(outlook) - everyone.peak_kw
+        return headroom_kw / self._kwh
 
     def _learn(
         self, state: State, outlook: Outlook, summed: Replay, allowances: Floats, spare_kw: Floats
@@ -149,9 +148,7 @@ class Merger:
         rungs = slice(-1 - len(ladder.RUNGS), -1)
         aim = ladder.next_aim(self._aim(state, outlook), allowances[rungs], spare_kw[rungs], self._kwh)
         aim += (outlook.nominal_cap_kw - _caps_kw(outlook)) / self._kwh
-        # The floor keeps the sum's noise from passing for an error when the load is tiny.
-        error = (summed.recent_kw - summed.usual_kw) / max(summed.usual_kw, 0.1 * outlook.nominal_cap_kw)
-        return replace(state, aim=pack(aim), error=min(max(error, ERROR_FADE * state.error), MAX_ERROR))
+        return measured(replace(state, aim=pack(aim)), summed, outlook.nominal_cap_kw)
 
     def _doubt(self, summed_kw: Floats, proposal: Proposal, present: Group, outlook: Outlook) -> str | None:
         """Why honest farms can't have made this sum. A careful lie inside a masked draw is not caught."""
@@ -173,7 +170,7 @@ class Merger:
     ) -> Decision:
         """Without a sum, the limit comes from public figures and reported peaks alone."""
         _, everyone = self._roster.split(state.peaks, ())
-        cap_kw, load_kw = _caps_kw(outlook), unchecked_load_kw(everyone, _stress(state))
+        cap_kw, load_kw = _caps_kw(outlook), unchecked_load_kw(everyone, state)
         safe = np.where(load_kw < cap_kw, np.minimum((cap_kw - load_kw) / self._kwh, OPEN), CLOSED)
         limit = self._limit(outlook, safe, load_kw, np.zeros(DAY))
         verdict = _verdict(np.zeros(DAY), load_kw + everyone.charging_kw(safe), cap_kw)
@@ -190,10 +187,6 @@ class Merger:
         )
 
 
-def _stress(state: State) -> float:
-    return BASE_STRESS + state.error
-
-
 def _caps_kw(outlook: Outlook) -> Floats:
     """The cap by slot. A raised cap goes unused: a silent farm would apply its allowance on later days."""
     return np.minimum(np.roll(unpack(outlook.cap_kw), outlook.now % DAY), outlook.nominal_cap_kw)
@@ -201,9 +194,10 @@ def _caps_kw(outlook: Outlook) -> Floats:
 
 def _relief(summed: Replay, absent: Group, present: Group, cap_kw: Floats) -> Floats:
     """Twice the part of the load that is over the cap, since some batteries are empty or absent."""
-    level = np.clip(summed.recent_kw / max(summed.usual_kw, 1e-9), 1, 1 + BASE_STRESS)
+    level = np.clip(summed.recent_kw / max(summed.usual_kw, 1e-9), 1, 1 + SURPRISE)
     load_kw = level * summed.draw_kw[-1] * (1 + absent.scale_kw / max(present.scale_kw, 1e-9))
-    return np.clip(2 * (load_kw - RELIEF_FROM * cap_kw) / np.maximum(load_kw, 1e-9), 0, 1)
+    over: Floats = (load_kw - RELIEF_FROM * cap_kw) / np.maximum(load_kw, 1e-9)
+    return (2 * over).clip(0, 1)
 
 
 def _verdict(summed_kw: Floats, reserve_kw: Floats, cap_kw: Floats) -> Verdict:

@@ -2,11 +2,12 @@
 
 import numpy as np
 
-from lowmere.battery.allowance import SHIFT, Replay
+from lowmere.battery.allowance import Replay
 from lowmere.battery.physics import DAY
 from lowmere.battery.policy import CLOSED, DAY_PARTS, Floats
 from lowmere.merge.roster import Group
 from lowmere.merge.state import State
+from lowmere.merge.stress import SURPRISE, shifted
 
 SIGMAS = 4.0
 FARM_SPREAD = 0.25  # standard deviation of an unchecked farm's load, as a fraction of its peak
@@ -43,11 +44,11 @@ def _shape(idle_kw: Floats, absent_share: float) -> Floats:
     less it is trusted."""
     peak_kw = np.repeat(idle_kw.reshape(DAY_PARTS, -1).max(1), DAY // DAY_PARTS)
     shape = np.where(peak_kw > 0, np.clip(idle_kw / np.maximum(peak_kw, 1e-9), LOWEST_SHAPE, 1), 1)
-    return shape + (1 - shape) * absent_share
+    trusted: Floats = shape + (1 - shape) * absent_share
+    return trusted
 
 
-def unchecked_load_kw(everyone: Group, stress: float) -> Floats:
+def unchecked_load_kw(everyone: Group, state: State) -> Floats:
     """A bound on the feeder's own load when there is no sum at all: every farm at its peak at once."""
-    peak_kw = (1 + stress) * everyone.peak_kw + 2 * SIGMAS * FARM_SPREAD * np.sqrt(everyone.peak_squares)
-    shifted_kw: Floats = np.max([np.roll(peak_kw, shift) for shift in (-SHIFT, 0, SHIFT)], axis=0)
-    return shifted_kw
+    spread_kw = 2 * SIGMAS * FARM_SPREAD * np.sqrt(everyone.peak_squares)
+    return shifted((1 + SURPRISE + state.error) * everyone.peak_kw + spread_kw)

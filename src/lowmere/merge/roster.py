@@ -32,7 +32,7 @@ class Group:
 
     def charging_kw(self, allowance: Floats) -> Floats:
         """sum over farms of clip(allowance * kWh, 0, kW)"""
-        return np.interp(allowance, self._bends, self._bends_kw)
+        return np.asarray(np.interp(allowance, self._bends, self._bends_kw))
 
 
 class Roster:

@@ -14,6 +14,7 @@ _ALL_CLOSED = pack(np.full(DAY, CLOSED))
 class State(msgspec.Struct, frozen=True):
     peaks: dict[str, bytes] = {}  # the last plausible report of each farm
     aim: bytes = b""  # per slot, the allowance expected to meet the nominal cap; empty before a first sum
+    lift: bytes = b""  # per slot, the fraction that demand would rise by if the fleet's routine shifted
     error: float = 0.0  # the fleet's demand above its forecast, as a fraction: a fading maximum
     allowances: tuple[bytes, ...] = ()  # of the last LIMITS_IN_USE limits
     # The highest fallback allowances of this period of FALLBACK_LIFE and of the one before.
