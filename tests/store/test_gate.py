@@ -155,3 +155,11 @@ def test_no_voter_is_ever_marked_to_leave_while_another_replica_is_outside() -> 
         members = membership(NAMES.replace(outsider, ""), outsider if is_learner else "")
         step = with_quorum(members, unchanged_s=unchanged_s)
         assert step.action is not Action.MARK_LEAVING or step.member.is_learner
+
+
+def test_a_mute_member_is_restarted_only_as_a_learner_that_has_its_snapshot() -> None:
+    copying = replica("a", 9, 5, state="catching_up")
+    copied = with_log(copying, learners=frozenset({IDS["a"]}))
+    assert with_quorum(membership("bcde", "a"), copied, is_mute=True).action is Action.RESTART
+    assert with_quorum(membership("bcde", "a"), copying, is_mute=True).action is Action.WAIT
+    assert with_quorum(membership("abcde"), copied, is_mute=True).action is Action.WAIT

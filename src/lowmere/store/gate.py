@@ -31,6 +31,7 @@ class Action(Enum):
     FOUND = auto()
     START = auto()  # with the disk as it is
     STOP = auto()
+    RESTART = auto()  # only a learner, and on the disk that it was just using
     MARK_LEAVING = auto()
     REMOVE = auto()
     JOIN = auto()  # be added as a learner, set the disk aside and start empty
@@ -53,6 +54,7 @@ class Observation(Struct, frozen=True):
     unchanged_s: float = 0.0  # how long the membership has been as it is
     learner_id: int = 0  # the id that our running member joined with
     caught_up: bool = False  # it has applied all that was committed when it joined
+    is_mute: bool = False  # it has never answered a client, and has not been restarted for that yet
 
 
 def decide(seen: Observation) -> Step:
@@ -109,6 +111,10 @@ def _catch_up(seen: Observation, membership: Membership) -> Step:
         return Step(Action.WAIT, "The others have a quorum. If this lasts, check the peer links.")
     if seen.caught_up:
         return Step(Action.PROMOTE, "Caught up; becoming a voter.", mine)
+    # etcd serves nobody until it has applied its own announcement. If the snapshot that it was sent
+    # already holds that, it notices only after 6 s.
+    if seen.is_mute and seen.me.log and mine.id in seen.me.log.learners:
+        return Step(Action.RESTART, "The learner has its snapshot but does not answer; restarting it.")
     return Step(Action.WAIT, "Catching up as a learner. If this lasts, check the peer links and the disk.")
 
 

@@ -54,8 +54,8 @@ class Admin:
         self.client = client
         self._names = {peer.peer_url: peer.name for peer in peers}
 
-    async def progress(self) -> Progress:
-        return await self.client.call("maintenance/status", {}, Progress)
+    async def progress(self, deadline_s: float | None = None) -> Progress:
+        return await self.client.call("maintenance/status", {}, Progress, deadline_s)
 
     async def confirm_quorum(self) -> None:
         await self.client.read(Get(LEAVING_KEY))

@@ -5,6 +5,7 @@ import contextlib
 import logging
 import time
 from collections.abc import Iterable
+from dataclasses import dataclass
 
 import msgspec
 from aiohttp import web
@@ -40,6 +41,14 @@ MAX_FAILURES = 4  # in a row, after which etcd is tried only now and then
 MAX_BACKOFF_S = 10.0
 
 
+@dataclass
+class _Learner:
+    member_id: int
+    catch_up_index: int  # etcd alone would promote a learner that has only 90% of the log
+    was_restarted: bool = False
+    has_answered: bool = False
+
+
 class Supervisor:
     def __init__(self, config: MemberConfig) -> None:
         """Raises SetupError if there is no good etcd, or if the disk is another replica's."""
@@ -53,8 +62,7 @@ class Supervisor:
         self._sponsor = ""  # the replica through which we last reached a quorum
         self._membership: Membership | None = None
         self._changed_s = 0.0
-        self._learner_id = 0
-        self._catch_up_index = 0
+        self._learner: _Learner | None = None
         self._failures = 0
         self._retry_s = 0.0
         self._halted_until_s = 0.0
@@ -110,11 +118,12 @@ class Supervisor:
 
     async def _look_at_self(self) -> None:
         self._reap()
-        if self._etcd and await self._confirm_voting(self._etcd):
+        is_copying = self._learner and not self._learner.has_answered
+        if self._etcd and not is_copying and await self._confirm_voting(self._etcd):
             return
         self._reap()
         log, is_new = await asyncio.to_thread(lambda: (self._disk.log(), self._disk.is_new()))
-        state: State = "waiting" if self._etcd is None else "catching_up" if self._learner_id else "no_quorum"
+        state: State = "waiting" if self._etcd is None else "catching_up" if self._learner else "no_quorum"
         self.status = replace(
             self.status,
             state=state,
@@ -137,7 +146,7 @@ class Supervisor:
             return False
         if self.status.state != "voting":
             self._disk.unmark()
-        self._failures = self._learner_id = 0
+        self._failures, self._learner = 0, None
         self.status = replace(
             self.status,
             state="voting",
@@ -175,14 +184,21 @@ class Supervisor:
             membership = await self._ask_membership(n for n in sponsors if others[n].era >= self.status.era)
         if membership and membership != self._membership:
             self._membership, self._changed_s = membership, time.monotonic()
-        return replace(
-            seen,
-            others=others,
-            membership=membership,
-            unchanged_s=time.monotonic() - self._changed_s,
-            learner_id=self._learner_id,
-            caught_up=membership is not None and await self._is_caught_up(),
-        )
+        unchanged_s = time.monotonic() - self._changed_s
+        seen = replace(seen, others=others, membership=membership, unchanged_s=unchanged_s)
+        if self._learner and membership:
+            return await self._observe_learner(seen, self._learner)
+        return seen
+
+    async def _observe_learner(self, seen: Observation, learner: _Learner) -> Observation:
+        seen = replace(seen, learner_id=learner.member_id)
+        try:
+            deadline_s = self._config.deadline_s / (1 if learner.was_restarted else 2)
+            progress = await self._admins[seen.me.name].progress(deadline_s)
+        except StoreUnavailable:
+            return replace(seen, is_mute=not learner.was_restarted and not learner.has_answered)
+        learner.has_answered = True
+        return replace(seen, caught_up=progress.applied >= learner.catch_up_index)
 
     def _is_in_the_way(self, membership: Membership) -> bool:
         voters = {member.name for member in membership.members if not member.is_learner}
@@ -200,15 +216,6 @@ class Supervisor:
         self._sponsor = ""
         return None
 
-    async def _is_caught_up(self) -> bool:
-        """etcd would promote a learner that has only 90% of the log."""
-        if self.status.state != "catching_up":
-            return False
-        try:
-            return (await self._admins[self._config.name].progress()).applied >= self._catch_up_index
-        except StoreUnavailable:
-            return False
-
     async def _act(self, step: Step, seen: Observation, link: Link) -> None:
         if step.action is Action.FOUND:
             self._start(None)
@@ -216,6 +223,10 @@ class Supervisor:
             self._start(seen.names)
         elif step.action is Action.STOP:
             await self._stop()
+        elif step.action is Action.RESTART and (learner := self._learner):
+            await self._stop()
+            self._start(seen.names)
+            self._learner, learner.was_restarted = learner, True
         elif step.action is Action.JOIN:
             await self._join(self._admins[self._sponsor], await link.ask(self._config.peer(self._sponsor)))
         else:
@@ -233,12 +244,13 @@ class Supervisor:
 
     async def _join(self, sponsor: Admin, sponsor_status: Status) -> None:
         members = await sponsor.add(self._config.me, as_learner=True)
-        self._catch_up_index = (await sponsor.progress()).commit
+        catch_up_index = (await sponsor.progress()).commit
         # A majority of the replicas, not counting this one, has just committed our addition, and so holds
         # every confirmed write. Only now is this disk not needed.
         await asyncio.to_thread(self._disk.set_aside, sponsor_status.era)
         self._start([member.name for member in members])
-        self._learner_id = next(member.id for member in members if member.name == self._config.name)
+        my_id = next(member.id for member in members if member.name == self._config.name)
+        self._learner = _Learner(my_id, catch_up_index)
 
     def _start(self, members: Iterable[str] | None) -> None:
         self._etcd = Etcd(self._program, self._config, self._disk, members)
@@ -250,7 +262,7 @@ class Supervisor:
             self._forget_etcd()
 
     def _forget_etcd(self) -> None:
-        self._etcd, self._learner_id = None, 0
+        self._etcd = self._learner = None
         self._disk.forget_log()
 
     async def _serve(self, tls: TlsFiles) -> web.AppRunner:
