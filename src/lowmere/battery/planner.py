@@ -101,9 +101,9 @@ def _offers(net_kw, terms, step, plant):  # type: ignore[no-untyped-def]
 def _step_back(slopes, lengths, count, net_kw, terms, step, plant, dearest):  # type: ignore[no-untyped-def]
     surplus_kw, grid_kw, load_kw, surplus_cost, grid_cost, gain = _offers(net_kw, terms, step, plant)
     kwh_in, kwh_out = plant.efficiency / INTERVALS_PER_HOUR, 1 / plant.efficiency / INTERVALS_PER_HOUR
-    # Relief is planned for as if it paid the day's best price, so that some energy is kept for it.
+    # Relief is planned for as if it paid a little over the day's best price, so that energy is kept for it.
     relief_kw = min(load_kw, terms.relief[step] * max(net_kw, 0.0))
-    relief_gain = max(gain, (dearest - plant.wear_per_kwh) * plant.efficiency)
+    relief_gain = max(gain, (dearest + 0.1 * abs(dearest) - plant.wear_per_kwh) * plant.efficiency)
     count = _insert(slopes, lengths, count, surplus_cost, surplus_kw * kwh_in)
     count = _insert(slopes, lengths, count, grid_cost, grid_kw * kwh_in)
     count = _insert(slopes, lengths, count, gain, (load_kw - relief_kw) * kwh_out)

@@ -31,6 +31,7 @@ from lowmere.merge.stress import SURPRISE, measured, stress
 DOUBT_FARMS = 20  # a mean step from few farms is mostly noise, so it is shrunk by n / (n + this)
 FALLBACK_PART = 0.6  # of the headroom; the rest is for load that grows while nobody can be told
 FALLBACK_SPARE = 0.05  # of the cap
+UNHEARD = 0.5  # of the farms, when there is no sum
 RELIEF_FROM = 0.98  # of the cap
 NOISE_TAIL = 30  # standard deviations that the sum's noise never reaches
 
@@ -113,7 +114,7 @@ class Merger:
         passes = summed.draw_kw + reserves_kw <= cap_kw
 
         safe = allowances[ladder.highest_passing(allowances, passes), slots]
-        limit = self._limit(outlook, safe, cap_kw - spare_kw[-1], _relief(summed, absent, present, cap_kw))
+        limit = self._limit(outlook, safe, cap_kw - spare_kw[-1], _relief(summed, reserves_kw[-1], cap_kw))
         state = self._learn(state, outlook, summed, allowances, spare_kw).after(limit)
 
         rows = ladder.highest_passing(allowances[: proposal.offered], passes[: proposal.offered])
@@ -171,7 +172,10 @@ class Merger:
         """Without a sum, the limit comes from public figures and reported peaks alone."""
         _, everyone = self._roster.split(state.peaks, ())
         cap_kw, load_kw = _caps_kw(outlook), unchecked_load_kw(everyone, state)
-        safe = np.where(load_kw < cap_kw, np.minimum((cap_kw - load_kw) / self._kwh, OPEN), CLOSED)
+        headroom = np.minimum((cap_kw - load_kw) / self._kwh, OPEN)
+        # Nobody is known to be listening, so leave room for farms that keep a more generous allowance.
+        headroom -= UNHEARD * np.maximum(state.any_allowance() - headroom, 0)
+        safe = np.where(headroom > 0, headroom, CLOSED)
         limit = self._limit(outlook, safe, load_kw, np.zeros(DAY))
         verdict = _verdict(np.zeros(DAY), load_kw + everyone.charging_kw(safe), cap_kw)
         verdict = replace(verdict, reason=reason, summed_kw=b"", alarms=alarms)
@@ -192,11 +196,12 @@ def _caps_kw(outlook: Outlook) -> Floats:
     return np.minimum(np.roll(unpack(outlook.cap_kw), outlook.now % DAY), outlook.nominal_cap_kw)
 
 
-def _relief(summed: Replay, absent: Group, present: Group, cap_kw: Floats) -> Floats:
-    """Twice the part of the load that is over the cap, since some batteries are empty or absent."""
+def _relief(summed: Replay, reserve_kw: Floats, cap_kw: Floats) -> Floats:
+    """Twice the part of the checked farms' load that is over the cap, since some batteries are empty.
+    The reserve counts too: farms that can't hear of a temporary cap go on charging."""
     level = np.clip(summed.recent_kw / max(summed.usual_kw, 1e-9), 1, 1 + SURPRISE)
-    load_kw = level * summed.draw_kw[-1] * (1 + absent.scale_kw / max(present.scale_kw, 1e-9))
-    over: Floats = (load_kw - RELIEF_FROM * cap_kw) / np.maximum(load_kw, 1e-9)
+    load_kw = level * summed.draw_kw[-1]
+    over: Floats = (load_kw + reserve_kw - RELIEF_FROM * cap_kw) / np.maximum(load_kw, 1e-9)
     return (2 * over).clip(0, 1)
 
 

@@ -50,5 +50,5 @@ def _shape(idle_kw: Floats, absent_share: float) -> Floats:
 
 def unchecked_load_kw(everyone: Group, state: State) -> Floats:
     """A bound on the feeder's own load when there is no sum at all: every farm at its peak at once."""
-    spread_kw = 2 * SIGMAS * FARM_SPREAD * np.sqrt(everyone.peak_squares)
+    spread_kw = SIGMAS * FARM_SPREAD * np.sqrt(everyone.peak_squares)
     return shifted((1 + SURPRISE + state.error) * everyone.peak_kw + spread_kw)
