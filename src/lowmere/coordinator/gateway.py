@@ -15,7 +15,9 @@ from lowmere.protocol.codec import Malformed, encode
 from lowmere.protocol.messages import MAX_FARM_MESSAGE_BYTES, FromFarm, Rejected, ToFarm, from_farm
 from lowmere.trust.tls import common_name
 
-HANDSHAKES_PER_TURN = 16  # of the event loop, so that a storm of reconnects can't silence our beats
+# Farms are let in a few at a time, or a storm of reconnects would fill the event loop and silence our beats.
+HANDSHAKES_PER_BATCH = 8
+BATCH_S = 0.02  # the longest wait for a batch to finish, so that slow farms don't hold up the rest
 MAX_HANDSHAKES = 512
 HANDSHAKE_S = 20.0
 CONNECTIONS_PER_FARM = 4
@@ -98,7 +100,7 @@ async def serve(
                 await converse(Connection(site_id, websocket, transport))
         finally:
             open_by_farm[site_id] -= 1
-        return websocket
+        return websocket if websocket.prepared else web.Response(status=400)
 
     loop, server = asyncio.get_running_loop(), web.Server(handle, access_log=None, keepalive_timeout=5)
     room = asyncio.Semaphore(MAX_HANDSHAKES)
@@ -115,10 +117,11 @@ async def serve(
         listener.setblocking(False)
         async with asyncio.TaskGroup() as handshakes:
             while True:
-                for _ in range(HANDSHAKES_PER_TURN):
+                batch = []
+                for _ in range(HANDSHAKES_PER_BATCH):
                     await room.acquire()
-                    handshakes.create_task(shake_hands(await _accept(listener)))
-                await asyncio.sleep(0)
+                    batch.append(handshakes.create_task(shake_hands(await _accept(listener))))
+                await asyncio.wait(batch, timeout=BATCH_S)
 
 
 async def _accept(listener: socket.socket) -> socket.socket:
