@@ -13,6 +13,11 @@ setup: .venv/installed
 	$(BIN)/uv pip install --quiet --python $(BIN)/python --no-deps -e .
 	@touch $@
 
+# The fleet's own faults file kills the feeder's owner in round 4, in the middle of its check.
+demo: setup
+	$(BIN)/lowmere fleet out/demo-fleet --sites 60 --days 9 --force
+	$(BIN)/lowmere simulate out/demo-fleet --faults out/demo-fleet/faults.json --rounds 24 --out out/demo-run
+
 lint: setup
 	$(BIN)/ruff check .
 	$(BIN)/ruff format --check .

@@ -89,7 +89,7 @@ class Replica:
 class Cluster:
     def __init__(self, servers: list[Server], replicas: list[Replica]) -> None:
         self.servers, self.replicas = servers, replicas
-        self.switchboard = Switchboard(self._pids)
+        self.switchboard = Switchboard(self._pids_of)
         self.link = Link(replicas[0].member.tls, deadline_s=2.0)
 
     @property
@@ -120,9 +120,9 @@ class Cluster:
     def failure(self) -> str | None:
         return next(filter(None, (each.group.failure() for each in self.replicas if each.group)), None)
 
-    def _pids(self) -> dict[int, int]:
-        groups = [(replica.number, replica.group) for replica in self.replicas]
-        return {process.pid: number for number, group in groups if group for process in group.members()}
+    def _pids_of(self, replica: int) -> list[int]:
+        group = self.replicas[replica].group
+        return group.pids() if group else []
 
 
 @contextlib.asynccontextmanager

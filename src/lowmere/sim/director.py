@@ -29,6 +29,7 @@ LOOK_S = 0.1  # between questions about what nobody announces, such as a replica
 START_S = 600.0
 # In grace periods, which grow with the load on the machine. Nothing waits this long unless it is stuck.
 REJOIN = 30
+NO_QUORUM = 5  # while a replica is held down, for which the others may be right to wait
 FAILOVER = 30
 STRAGGLERS = 10
 
@@ -114,12 +115,13 @@ class Director:
     async def _await_voters(self) -> None:
         """Every replica that no fault holds, so that the next fault does not find one in mid-rejoin."""
         self._rejoining = False
-        ends_s = time.monotonic() + REJOIN * self._timings.grace_s
+        began_s = time.monotonic()
         while self._cluster.has_majority:
             voters = await self._cluster.voters()
             if len(voters) == len(self._cluster.sound):
                 return
-            if time.monotonic() > ends_s:
+            hopeful = voters or self._cluster.sound == self._cluster.replicas
+            if time.monotonic() > began_s + (REJOIN if hopeful else NO_QUORUM) * self._timings.grace_s:
                 self._note(f"only {len(voters)} of {len(self._cluster.sound)} running replicas have a quorum")
                 self._stuck = not voters
                 return

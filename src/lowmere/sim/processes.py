@@ -37,12 +37,8 @@ class ProcessGroup:
         assert self._watcher.stdin
         self._watcher.stdin.write(f"{self._leader.pid}\n".encode())
 
-    def members(self) -> list[psutil.Process]:
-        try:
-            leader = psutil.Process(self._leader.pid)
-            return [leader, *leader.children(recursive=True)]
-        except psutil.NoSuchProcess:
-            return []
+    def pids(self) -> list[int]:
+        return [pid for pid in psutil.pids() if _group_of(pid) == self._leader.pid]
 
     def failure(self) -> str | None:
         """What to tell the user, if the program has ended by itself."""
@@ -57,12 +53,19 @@ class ProcessGroup:
 
     def kill(self) -> None:
         """Returns once every member has let go of its ports and files."""
-        members = self.members()
         self.signal(signal.SIGKILL)
         self._watcher.kill()
         self._watcher.communicate()
         self._leader.wait()
-        for member in members:
+        for pid in self.pids():
             with contextlib.suppress(psutil.NoSuchProcess):
+                member = psutil.Process(pid)
                 while member.status() != psutil.STATUS_ZOMBIE or member.num_threads() > 1:
                     time.sleep(0.002)
+
+
+def _group_of(pid: int) -> int | None:
+    try:
+        return os.getpgid(pid)
+    except OSError:
+        return None

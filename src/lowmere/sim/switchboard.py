@@ -2,33 +2,43 @@
 
 import asyncio
 import contextlib
-import socket
+import math
+import time
 from collections.abc import Callable, Iterable
 from functools import partial
 from pathlib import Path
+from typing import NamedTuple
 
 from lowmere.sim.ports import LOOPBACK
+
+
+class _Call(NamedTuple):
+    callee: int
+    ports: tuple[int, int]  # the caller's and the proxy's
+    accepted_s: float
 
 
 class Switchboard:
     """A cut closes nothing. Bytes wait, as they do in TCP's buffers, and flow again when it is mended."""
 
-    def __init__(self, pids: Callable[[], dict[int, int]]) -> None:
-        """`pids` gives the replica of each process that belongs to one."""
-        self._pids = pids
+    def __init__(self, pids_of: Callable[[int], Iterable[int]]) -> None:
+        self._pids_of = pids_of
         self._isolated: frozenset[int] = frozenset()
         self._changed = asyncio.Event()
         self._servers: list[asyncio.Server] = []
+        self._isolated_ports: set[tuple[int, int]] = set()  # of connections that isolated replicas made
+        self._looked_s = -math.inf
+        self._looking = asyncio.Lock()
 
     async def forward(self, replica: int, port: int, to_port: int) -> None:
-        self._servers.append(
-            await asyncio.start_server(partial(self._relay, replica, to_port), LOOPBACK, port)
-        )
+        relay = partial(self._relay, replica, to_port)
+        self._servers.append(await asyncio.start_server(relay, LOOPBACK, port))
 
     def isolate(self, replicas: Iterable[int]) -> None:
-        self._isolated = frozenset(replicas)
+        """These and no others."""
+        self._isolated, self._looked_s = frozenset(replicas), -math.inf
         self._changed.set()
-        self._changed.clear()
+        self._changed = asyncio.Event()
 
     def close(self) -> None:
         for server in self._servers:
@@ -39,37 +49,47 @@ class Switchboard:
     ) -> None:
         # Nobody awaits this task, and its being cancelled at the end of a run is no error.
         with contextlib.closing(writer), contextlib.suppress(OSError, asyncio.CancelledError):
+            if not (caller := writer.get_extra_info("peername")):
+                return
+            call = _Call(callee, (caller[1], writer.get_extra_info("sockname")[1]), time.monotonic())
             far_reader, far_writer = await asyncio.open_connection(LOOPBACK, port)
-            with contextlib.closing(far_writer):
-                ports = writer.get_extra_info("peername")[1], writer.get_extra_info("sockname")[1]
-                caller = await asyncio.to_thread(self._caller, *ports)
-                if caller is not None:  # or it has hung up already
-                    await asyncio.gather(
-                        self._copy(reader, far_writer, {caller, callee}),
-                        self._copy(far_reader, writer, {caller, callee}),
-                    )
+            await asyncio.gather(self._copy(reader, far_writer, call), self._copy(far_reader, writer, call))
 
-    async def _copy(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter, ends: set[int]) -> None:
+    async def _copy(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter, call: _Call) -> None:
         with contextlib.closing(writer), contextlib.suppress(OSError):
             while True:
                 data = await reader.read(2**16)
-                while len(ends) > 1 and ends & self._isolated:
-                    await self._changed.wait()
+                await self._until_whole(call)
                 if not data or writer.is_closing():
                     return
                 writer.write(data)
                 await writer.drain()
 
-    def _caller(self, from_port: int, to_port: int) -> int | None:
-        name = _socket_name(from_port, to_port)
-        return next((replica for pid, replica in self._pids().items() if name in _open_files(pid)), None)
+    async def _until_whole(self, call: _Call) -> None:
+        while self._isolated:
+            changed = self._changed
+            if call.callee in self._isolated or await self._is_from_isolated(call):
+                await changed.wait()
+            elif not changed.is_set():
+                return
+
+    async def _is_from_isolated(self, call: _Call) -> bool:
+        """A look at /proc is slow on a busy machine, so one serves every call that came before it."""
+        if self._looked_s < call.accepted_s:
+            async with self._looking:
+                while self._looked_s < call.accepted_s:
+                    began_s, isolated = time.monotonic(), self._isolated
+                    pids = [pid for replica in isolated for pid in self._pids_of(replica)]
+                    self._isolated_ports = await asyncio.to_thread(_connections_of, pids)
+                    self._looked_s = began_s if isolated == self._isolated else -math.inf
+        return call.ports in self._isolated_ports
 
 
-def _socket_name(from_port: int, to_port: int) -> str | None:
-    host = f"{socket.htonl(int.from_bytes(socket.inet_aton(LOOPBACK))):08X}"
-    ends = f"{host}:{from_port:04X} {host}:{to_port:04X}"
-    with Path("/proc/net/tcp").open() as table:
-        return next((f"socket:[{line.split()[9]}]" for line in table if ends in line), None)
+def _connections_of(pids: Iterable[int]) -> set[tuple[int, int]]:
+    """The local and remote port of each."""
+    files = {name for pid in pids for name in _open_files(pid)}
+    rows = (line.split() for line in Path("/proc/net/tcp").read_text().splitlines()[1:])
+    return {(int(row[1][-4:], 16), int(row[2][-4:], 16)) for row in rows if f"socket:[{row[9]}]" in files}
 
 
 def _open_files(pid: int) -> set[str]:

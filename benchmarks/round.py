@@ -1,0 +1,101 @@
+"""Run a synthetic fleet on the real cluster, and print what its rounds cost."""
+
+import argparse
+import os
+import tempfile
+import time
+from pathlib import Path
+
+import numpy as np
+import psutil
+import pyarrow.parquet as pq
+
+from lowmere.fleet.faults import Chances, Faults
+from lowmere.fleet.synthetic import generate
+from lowmere.sim.simulation import Options, Simulation
+
+MIB = 2**20
+
+
+def family(module: str) -> list[psutil.Process]:
+    """Our children that run `module`, and all of theirs."""
+    leaders = [child for child in psutil.Process().children() if module in child.cmdline()]
+    return [process for leader in leaders for process in (leader, *leader.children(recursive=True))]
+
+
+class Meter:
+    """From the end of round 1, which also pays for first key agreements, until the end of the last."""
+
+    def __init__(self, rounds: int) -> None:
+        self._rounds = rounds
+        self.spent_s = dict.fromkeys(("wall", "replicas", "etcd", "farms"), 0.0)
+        self.memory_mib: dict[str, float] = {}
+
+    def on_round(self, round: int) -> None:
+        if round not in (1, self._rounds):
+            return
+        sign = -1 if round == 1 else 1
+        self.spent_s["wall"] += sign * time.monotonic()
+        parts = {"replicas": family("lowmere.sim.replica_host"), "farms": family("lowmere.sim.farm_host")}
+        parts["etcd"] = [process for process in parts["replicas"] if process.name() == "etcd"]
+        for name, processes in parts.items():
+            self.spent_s[name] += sign * sum(sum(process.cpu_times()[:2]) for process in processes)
+        if round == self._rounds:
+            for name, processes in (parts | {"director": [psutil.Process()]}).items():
+                self.memory_mib[name] = sum(process.memory_full_info().pss for process in processes) / MIB
+
+
+def parse() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(
+        "benchmarks/round", description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
+    )
+    parser.add_argument("farms", type=int, nargs="?", default=900, help="the fleet's size")
+    parser.add_argument("--feeders", type=int, default=1, help="of uneven sizes")
+    parser.add_argument("--rounds", type=int, default=24, help="at least 2")
+    parser.add_argument("--replicas", type=int, default=3, help="1, 3 or 5")
+    parser.add_argument(
+        "--unreliable", type=float, default=0.05, help="this share late, as many reconnecting"
+    )
+    parser.add_argument("--upload-window", type=float, help="seconds")
+    parser.add_argument("--farms-per-process", type=int, help="1 if memory allows")
+    parser.add_argument("--seed", type=int, default=0, help="of the fleet, the faults and the farms")
+    arguments = parser.parse_args()
+    if arguments.rounds < 2:
+        parser.error("--rounds must be at least 2")
+    return arguments
+
+
+def main() -> None:
+    given = parse()
+    fleet = generate(given.farms, given.feeders, days=8 + given.rounds // 24, seed=given.seed)
+    faults = Faults(given.seed, Chances(late=given.unreliable, reconnect=given.unreliable))
+    options = Options(
+        given.rounds, given.replicas, "default", given.seed, given.upload_window, given.farms_per_process
+    )
+    meter = Meter(given.rounds)
+    with tempfile.TemporaryDirectory() as folder:
+        simulation = Simulation(fleet, Path(folder), options, faults)
+        summary = simulation.run(meter.on_round).summary
+        rounds = pq.read_table(Path(folder) / "rounds.parquet")
+    each_ms = {name: 1000 * spent_s / (given.rounds - 1) for name, spent_s in meter.spent_s.items()}
+    memory, offered = meter.memory_mib, given.farms * given.rounds
+    print(
+        f"{given.farms} farms in {len(simulation.hosts)} processes, {given.feeders} feeder(s), "
+        f"{given.replicas} replica(s), {len(os.sched_getaffinity(0))} cores\n"
+        f"rounds           {summary.published} published, {summary.refused} refused, "
+        f"{summary.missed} missed; {np.sum(rounds['updates_counted'].to_numpy()) / offered:.1%} counted, "
+        f"{np.sum(rounds['sites_checked'].to_numpy()) / offered:.1%} checked; {summary.breaches} breaches\n"
+        f"round length     {np.median(rounds['length_s']):.3f} s to the decision, with an upload window of "
+        f"{simulation.timings.upload_window_s:g} s; {each_ms['wall'] / 1000:.3f} s a simulated hour\n"
+        f"coordinator CPU  {each_ms['replicas']:.0f} ms a round ({each_ms['etcd']:.0f} ms in etcd), "
+        f"{each_ms['replicas'] / given.farms:.3f} ms a farm\n"
+        f"farm CPU         {each_ms['farms'] / given.farms:.1f} ms a round each\n"
+        f"memory (PSS)     replicas {memory['replicas']:.0f} MiB ({memory['etcd']:.0f} in etcd), "
+        f"farms {memory['farms']:.0f} MiB, director {memory['director']:.0f} MiB"
+    )
+    if summary.turnaround_p50_s is not None:
+        print(f"turnaround       p50 {summary.turnaround_p50_s:.3f} s, p99 {summary.turnaround_p99_s:.3f} s")
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,65 @@
+"""Running a small fleet on the real cluster, and reading back only what the run left on disk."""
+
+import json
+from dataclasses import dataclass
+from pathlib import Path
+
+import pyarrow.parquet as pq
+
+from lowmere.fleet.faults import Faults, read_faults
+from lowmere.fleet.folder import Fleet
+from lowmere.protocol.records import Evidence
+from lowmere.sim.run_folder import stored_evidence
+from lowmere.sim.simulation import Options, Simulation
+
+
+@dataclass
+class Run:
+    fleet: Fleet
+    path: Path
+
+    def rows(self, name: str) -> list[dict]:
+        return pq.read_table(self.path / f"{name}.parquet").to_pylist()
+
+    @property
+    def manifest(self) -> dict:
+        return json.loads((self.path / "run.json").read_text())
+
+    @property
+    def evidence(self) -> list[Evidence]:
+        return list(stored_evidence(self.path))
+
+    def published(self) -> dict[tuple[str, int], str]:
+        rows = [row for row in self.rows("rounds") if row["outcome"] == "published"]
+        return {(row["feeder_id"], row["version"]): row["policy_sha256"] for row in rows}
+
+    def published_rounds(self) -> list[int]:
+        """Those in which every feeder published."""
+        published, rounds = self.published(), range(1, self.manifest["rounds"] + 1)
+        return [n for n in rounds if all((each.feeder_id, n) in published for each in self.fleet.feeders)]
+
+    def assert_promises_kept(self) -> None:
+        published, held = self.published(), dict.fromkeys(self.fleet.site_ids, 0)
+        assert self.manifest["summary"]["breaches"] == 0
+        for row in sorted(self.rows("adoptions"), key=lambda row: row["held_s"]):
+            assert published[self._key(row)] == row["policy_sha256"]
+            assert row["version"] > held[row["site_id"]]
+            held[row["site_id"]] = row["version"]
+        for row in self.rows("dispatch"):
+            assert row["version"] == 0 or self._key(row) in published
+        active = {feeder.feeder_id: 0 for feeder in self.fleet.feeders}
+        for row in self.rows("rounds"):
+            assert row["base_version"] == active[row["feeder_id"]], "a published version was forgotten"
+            active[row["feeder_id"]] = row["version"] or row["base_version"]
+
+    def _key(self, row: dict) -> tuple[str, int]:
+        return self.fleet.feeder_of(row["site_id"]).feeder_id, row["version"]
+
+
+def simulate(fleet: Fleet, folder: Path, faults: dict | Faults, **options) -> Run:
+    folder.mkdir(exist_ok=True)
+    if isinstance(faults, dict):
+        (folder / "faults.json").write_text(json.dumps(faults))
+        faults = read_faults(folder / "faults.json", fleet, None)
+    Simulation(fleet, folder / "run", Options(**options), faults).run()
+    return Run(fleet, folder / "run")

@@ -1,0 +1,90 @@
+"""`lowmere simulate` as its user meets it."""
+
+import json
+import signal
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import psutil
+import pytest
+
+from lowmere.fleet.folder import write_fleet
+from lowmere.fleet.synthetic import generate
+
+pytestmark = pytest.mark.cluster
+
+LOWMERE = Path(sys.executable).with_name("lowmere")
+
+
+@pytest.fixture
+def command(tmp_path):
+    write_fleet(generate(10, days=30), tmp_path / "fleet")
+    return [LOWMERE, "simulate", tmp_path / "fleet", "--out", tmp_path / "run"]
+
+
+def eventually(condition) -> None:
+    ends_s = time.monotonic() + 180
+    while not condition():
+        assert time.monotonic() < ends_s
+        time.sleep(0.05)
+
+
+def is_alive(process: psutil.Process) -> bool:
+    try:
+        return process.is_running() and process.status() != psutil.STATUS_ZOMBIE
+    except psutil.NoSuchProcess:
+        return False
+
+
+@pytest.mark.parametrize("number", [signal.SIGINT, signal.SIGTERM, signal.SIGKILL], ids=lambda n: n.name)
+def test_no_process_is_left_behind_not_even_a_paused_one(command, tmp_path, number):
+    faults = tmp_path / "faults.json"
+    faults.write_text(json.dumps({"events": [{"round": 1, "do": "pause", "replica": 2, "rounds": 1000}]}))
+    director = psutil.Popen(
+        [*command, "--faults", faults],
+        stderr=subprocess.PIPE,
+        preexec_fn=lambda: signal.signal(signal.SIGINT, signal.SIG_DFL),  # A background job ignores it.
+    )
+    try:
+        eventually(lambda: any(child.status() == psutil.STATUS_STOPPED for child in director.children()))
+        started = director.children(recursive=True)
+        assert [process.name() for process in started].count("etcd") == 3
+        assert len(started) > 10 + 3 * 3
+        director.send_signal(number)
+        _, errors = director.communicate(timeout=60)
+    finally:
+        if director.poll() is None:
+            director.kill()
+    if number == signal.SIGKILL:
+        eventually(lambda: not any(map(is_alive, started)))
+        return
+    assert not any(map(is_alive, started))
+    assert (director.returncode, b"Traceback" in errors) == (130, False)
+    assert not (tmp_path / "run/nodes").exists()
+
+
+@pytest.mark.parametrize(
+    ("options", "complaint"),
+    [
+        (["--replicas", "2"], "1, 3 or 5"),
+        (["--rule", "best"], "fedavg"),
+        (["--rounds", "9999"], "the traces end after 552"),
+        (["--upload-window", "0"], "above 0"),
+        (["--faults", "absent.json"], "absent.json"),
+    ],
+)
+def test_bad_input_gets_one_line_before_anything_starts(command, tmp_path, options, complaint):
+    ended = subprocess.run([*command, *options], capture_output=True, text=True, check=False)
+    assert (ended.returncode, ended.stdout, ended.stderr.count("\n")) == (2, "", 1)
+    assert complaint in ended.stderr
+    assert not (tmp_path / "run").exists()
+
+
+def test_a_folder_that_is_not_a_run_is_left_alone(command, tmp_path):
+    (tmp_path / "run/logs").mkdir(parents=True)
+    ended = subprocess.run(command, capture_output=True, text=True, check=False)
+    assert ended.returncode == 2
+    assert "not a run folder" in ended.stderr
+    assert [path.name for path in (tmp_path / "run").iterdir()] == ["logs"]

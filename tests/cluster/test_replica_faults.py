@@ -1,0 +1,82 @@
+"""What becomes of rounds when replicas are killed, paused, cut off, or lose their disks."""
+
+import pytest
+
+from lowmere.fleet.synthetic import generate
+from tests.cluster.runs import simulate
+
+pytestmark = pytest.mark.cluster
+
+PHASES = {
+    "collect": {"phase": "collect"},
+    "merge": {"phase": "merge"},
+    "check": {"phase": "check"},
+    "before_commit": {"phase": "publish", "committed": False},
+    "after_commit": {"phase": "publish", "committed": True},
+}
+
+
+def test_killing_the_owner_in_each_phase_never_lets_a_farm_hold_an_unpublished_policy(tmp_path):
+    fleet = generate(24, feeders=2, days=8, seed=3)
+    events = [
+        {"round": round, "do": "kill", "replica": "owner", **phase}
+        for round, phase in enumerate(PHASES.values(), start=2)
+    ]
+    run = simulate(fleet, tmp_path, {"sites": {"reconnect": 0.1}, "events": events}, rounds=7)
+
+    assert [strike["point"] for strike in run.manifest["strikes"]] == list(PHASES)
+    run.assert_promises_kept()
+    assert run.published_rounds() == [1, 2, 3, 4, 5, 6, 7]
+    assert len(run.rows("adoptions")) == 24 * 7
+    attempts = {
+        each.round: each.attempts for each in run.evidence if each.feeder_id == fleet.feeders[0].feeder_id
+    }
+    assert min(attempts[4], attempts[5]) >= 2, "the draws died with the owner, so it must check again"
+
+
+def test_an_owner_that_was_paused_or_cut_off_cannot_publish_what_it_had_decided(tmp_path):
+    events = [
+        {"round": 2, "do": "pause", "replica": "owner", **PHASES["before_commit"]},
+        {"round": 4, "do": "isolate", "replica": "owner", **PHASES["before_commit"]},
+        {"round": 4, "do": "kill", "replica": "store_leader", **PHASES["after_commit"]},
+    ]
+    run = simulate(generate(12, days=8, seed=4), tmp_path, {"events": events}, rounds=6, replicas=5)
+
+    run.assert_promises_kept()
+    assert run.published_rounds() == [1, 2, 3, 4, 5, 6]
+    assert [each.round for each in run.evidence if each.attempts >= 2] == [2, 4]
+    isolated = run.manifest["strikes"][1]["replicas"][0]
+    assert "no quorum here" in (run.path / f"logs/replica-{isolated}.log").read_text()
+
+
+@pytest.mark.parametrize("loss", ["wipe", "rollback"])
+def test_a_replica_that_lost_writes_catches_up_before_it_votes(tmp_path, loss):
+    # Versions 4 and 5 reach only replicas 0 and 2. In round 7, replica 0 is away and replica 2 has lost them.
+    # If it voted, it would make a majority with replica 1, and they would go on from an older version.
+    # From round 9, the quorum needs it.
+    events = [
+        {"round": 3, "do": "kill", "replica": 1, "rounds": 4},
+        {"round": 6, "do": "kill", "replica": 0, "rounds": 2},
+        {"round": 6, "do": loss, "replica": 2},
+        {"round": 9, "do": "kill", "replica": 0, "rounds": 2},
+    ]
+    run = simulate(generate(12, days=8, seed=5), tmp_path, {"events": events}, rounds=10)
+
+    run.assert_promises_kept()
+    assert run.published_rounds() == [1, 2, 3, 4, 5, 8, 9, 10]
+    assert 7 not in [each.round for each in run.evidence]
+
+
+def test_time_moves_on_while_the_whole_cluster_is_down(tmp_path):
+    events = [{"round": 2, "do": "kill", "replica": "all", "rounds": 4, "phase": "check"}]
+    run = simulate(generate(12, days=8, seed=6), tmp_path, {"events": events}, rounds=7, replicas=1)
+
+    run.assert_promises_kept()
+    assert [(row["round"], row["outcome"]) for row in run.rows("rounds")] == [
+        (1, "published"),
+        (2, "refused"),
+        (6, "published"),
+        (7, "published"),
+    ]
+    assert run.manifest["notes"] == []
+    assert [row["mode"] for row in run.rows("dispatch")[16:24]] == ["fallback"] * 4 + ["policy"] * 4

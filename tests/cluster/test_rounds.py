@@ -1,0 +1,90 @@
+"""What farms can do to a round, on the real cluster."""
+
+import numpy as np
+import pytest
+
+from lowmere.battery.physics import DAY, Battery, Site
+from lowmere.fleet.faults import Faults, SiteFaults
+from lowmere.fleet.folder import Fleet
+from lowmere.fleet.synthetic import generate
+from lowmere.merge.feeder import Feeder
+from tests.cluster.runs import simulate
+
+pytestmark = pytest.mark.cluster
+
+# Long enough for every farm on a busy machine. A round closes sooner once all are in.
+PATIENT_S = 30.0
+
+
+def safe_alone_but_not_together() -> Fleet:
+    """No battery can take its farm past its 50 kW share, but the farms without one draw 70 kW each."""
+    batteries = [Battery(160, 40, 0.95, 0.01)] * 6 + [Battery(0, 0, 0.95, 0)] * 6
+    sites = tuple(Site(f"farm-{number:02}", 50.0, battery) for number, battery in enumerate(batteries))
+    demand_kw = np.repeat([[5.0]] * 6 + [[70.0]] * 6, 8 * DAY, axis=1)
+    price = np.tile(np.where(np.arange(DAY) < 16, 0.05, 0.30), 8)
+    site_ids = tuple(site.site_id for site in sites)
+    return Fleet(
+        (Feeder("lane", 600.0, sites),), site_ids, 20_000 * DAY, demand_kw, 0 * demand_kw, price, 0 * price
+    )
+
+
+def test_a_merge_that_is_safe_at_every_farm_but_over_the_cap_in_sum_is_refused(tmp_path):
+    fleet = safe_alone_but_not_together()
+    averaged = simulate(fleet, tmp_path / "a", {}, rounds=3, rule="fedavg", upload_window_s=PATIENT_S)
+    assert [
+        (row["outcome"], row["sites_checked"], row["checked_peak_kw"] > 600)
+        for row in averaged.rows("rounds")
+    ] == [("refused", 12, True)] * 3
+    assert {row["version"] for row in averaged.rows("dispatch")} == {0}
+    assert averaged.manifest["summary"]["breaches"] == 0
+
+    steered = simulate(fleet, tmp_path / "b", {}, rounds=3, replicas=1, upload_window_s=PATIENT_S)
+    assert steered.published_rounds() == [1, 2, 3]
+    steered.assert_promises_kept()
+
+
+class Scripted(Faults, frozen=True):
+    """Every third farm does `some` in every round, and the rest do `others`."""
+
+    some: SiteFaults = SiteFaults()
+    others: SiteFaults = SiteFaults()
+
+    def for_site(self, site_id: str, round: int) -> SiteFaults:
+        return self.others if int(site_id[-2:]) % 3 else self.some
+
+
+def test_duplicate_and_stale_uploads_leave_the_merged_bytes_as_they_would_be_without_them(tmp_path):
+    fleet, options = generate(12, days=8, seed=1), {"rounds": 4, "upload_window_s": 3.0}
+    # A late farm sends nothing until the merge is over.
+    without = simulate(fleet, tmp_path / "a", Scripted(some=SiteFaults(late=True)), **options)
+    noisy = Scripted(some=SiteFaults(stale_base=True, duplicate=True), others=SiteFaults(duplicate=True))
+    among = simulate(fleet, tmp_path / "b", noisy, **options)
+
+    punctual = tuple(site_id for site_id in fleet.site_ids if not noisy.for_site(site_id, 1).stale_base)
+    assert [(each.counted, each.checked) for each in among.evidence] == [(punctual, fleet.site_ids)] * 4
+    assert all(each.rejected["stale"] >= 4 for each in among.evidence)
+    assert sum(each.rejected.get("duplicate", 0) for each in among.evidence) >= 4
+    assert sum(each.rejected.get("late", 0) for each in without.evidence) >= 12
+    assert len({each.policy.parameters for each in among.evidence}) > 1, "the updates changed nothing"
+    assert [each.policy for each in among.evidence] == [each.policy for each in without.evidence]
+    assert among.rows("dispatch") == without.rows("dispatch")
+
+
+def test_a_farm_falls_back_after_more_than_two_missed_rounds_and_not_sooner(tmp_path):
+    fleet = generate(12, days=8, seed=2)
+    brief, long = fleet.site_ids[:2]
+    events = [
+        {"round": 3, "do": "cut_off", "sites": [brief], "rounds": 2},
+        {"round": 3, "do": "cut_off", "sites": [long], "rounds": 4},
+    ]
+    run = simulate(fleet, tmp_path, {"events": events}, rounds=7, farms_per_process=5)
+
+    def by_round(site_id: str, column: str) -> list[set]:
+        values = [row[column] for row in run.rows("dispatch") if row["site_id"] == site_id]
+        return [set(values[start : start + 4]) for start in range(0, len(values), 4)]
+
+    assert by_round(brief, "mode") == [{"policy"}] * 7
+    assert by_round(brief, "version") == [{1}, {2}, {2}, {2}, {5}, {6}, {7}]
+    assert by_round(long, "mode") == [{"policy"}] * 4 + [{"policy", "fallback"}, {"fallback"}, {"policy"}]
+    assert by_round(long, "version") == [{1}] + [{2}] * 5 + [{7}]
+    run.assert_promises_kept()
