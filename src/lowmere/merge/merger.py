@@ -25,10 +25,12 @@ from lowmere.merge.feeder import Feeder
 from lowmere.merge.reserve import reserve_kw, unchecked_load_kw
 from lowmere.merge.roster import Group, Roster
 from lowmere.merge.rules import RULES
+from lowmere.merge.rules.penalty import TRIM
 from lowmere.merge.state import State, dump_state, load_state
 from lowmere.merge.stress import SURPRISE, measured, stress
 
 DOUBT_FARMS = 20  # a mean step from few farms is mostly noise, so it is shrunk by n / (n + this)
+KEEP = 0.995  # of the parameters each round, so that a steady push by liars can't carry them far
 FALLBACK_PART = 0.6  # of the headroom; the rest is for load that grows while nobody can be told
 FALLBACK_SPARE = 0.05  # of the cap
 UNHEARD = 0.5  # of the farms, when there is no sum
@@ -132,8 +134,10 @@ class Merger:
         steps = unpack(b"".join(c.step for c in contributions)).reshape(count, -1)
         rewards, violations = np.array([(c.reward, c.violation) for c in contributions], np.float64).T
         weights = self._rule.weights(rewards, violations)
-        step = (weights[:, None] * np.clip(steps, -MAX_STEP, MAX_STEP)).sum(0) * count / (count + DOUBT_FARMS)
-        return pack(np.clip(unpack(active.parameters) + step, -1, 1)), pack(weights)
+        steps = steps.clip(-MAX_STEP, MAX_STEP)
+        steps = steps.clip(*np.quantile(steps, [TRIM, 1 - TRIM], axis=0))
+        step = (weights[:, None] * steps).sum(0) * count / (count + DOUBT_FARMS)
+        return pack(np.clip(KEEP * unpack(active.parameters) + step, -1, 1)), pack(weights)
 
     def _aim(self, state: State, outlook: Outlook) -> Floats:
         if state.aim:
