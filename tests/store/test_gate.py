@@ -5,7 +5,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
-from lowmere.store.gate import ANSWERING_PATIENCE_S, SILENT_PATIENCE_S, Action, Observation, Step, decide
+from lowmere.store.gate import COPYING_PATIENCE_S, STUCK_PATIENCE_S, Action, Observation, Step, decide
 from lowmere.store.members import Member, Membership
 from lowmere.store.report import Status
 from lowmere.store.wal import Log
@@ -144,16 +144,16 @@ def test_a_learner_is_promoted_only_when_it_has_caught_up() -> None:
 def test_a_stalled_rejoin_is_undone_sooner_if_its_replica_is_silent() -> None:
     learning, answers = membership("abcd", "e"), {"e": replica("e", None, 5)}
     assert with_quorum(learning).action is Action.WAIT
-    assert with_quorum(learning, unchanged_s=SILENT_PATIENCE_S, others=answers).action is Action.WAIT
-    assert with_quorum(learning, unchanged_s=SILENT_PATIENCE_S).member.name == "e"
-    assert with_quorum(learning, unchanged_s=ANSWERING_PATIENCE_S, others=answers).member.name == "e"
-    assert with_quorum(membership("abcd"), unchanged_s=SILENT_PATIENCE_S).action is Action.HOLD_SEAT
+    assert with_quorum(learning, blocked_s=STUCK_PATIENCE_S, others=answers).action is Action.WAIT
+    assert with_quorum(learning, blocked_s=STUCK_PATIENCE_S).member.name == "e"
+    assert with_quorum(learning, blocked_s=COPYING_PATIENCE_S, others=answers).member.name == "e"
+    assert with_quorum(membership("abcd"), blocked_s=STUCK_PATIENCE_S).action is Action.HOLD_SEAT
 
 
 def test_no_voter_is_ever_marked_to_leave_while_another_replica_is_outside() -> None:
-    for outsider, is_learner, unchanged_s in itertools.product("bcde", (True, False), (0, 1e6)):
+    for outsider, is_learner, blocked_s in itertools.product("bcde", (True, False), (0, 1e6)):
         members = membership(NAMES.replace(outsider, ""), outsider if is_learner else "")
-        step = with_quorum(members, unchanged_s=unchanged_s)
+        step = with_quorum(members, blocked_s=blocked_s)
         assert step.action is not Action.MARK_LEAVING or step.member.is_learner
 
 

@@ -24,14 +24,18 @@ async def member_id(cluster: Cluster, i: int) -> int:
     return (await cluster.admins[i].progress()).header.member_id
 
 
+def break_etcd(cluster: Cluster, i: int, command: str) -> None:
+    program = cluster.root / "broken-etcd"
+    program.write_text(f'#!/bin/sh\n[ "$1" = --version ] && exec {find_etcd()} --version\nexec {command}\n')
+    program.chmod(0o755)
+    cluster.configs[i] = replace(cluster.configs[i], etcd=str(program))
+
+
 async def stall_in_rejoin(cluster: Cluster, i: int) -> None:
     """Leave replica `i` dead, just after it has been added as a learner."""
-    program = cluster.root / "stalling-etcd"
-    program.write_text(f'#!/bin/sh\n[ "$1" = --version ] && exec {find_etcd()} --version\nexec sleep 600\n')
-    program.chmod(0o755)
     config = cluster.configs[i]
     cluster.kill(i)
-    cluster.configs[i] = replace(config, etcd=str(program))
+    break_etcd(cluster, i, "sleep 600")
     cluster.start(i)
     await cluster.until(lambda status: status.state == "catching_up", i)
     cluster.kill(i)
@@ -181,6 +185,18 @@ async def test_a_replica_that_dies_in_mid_rejoin_does_not_block_another(tmp_path
         await cluster.check(1, 2, 3)
         cluster.start(0, 4)
         await cluster.check()
+
+
+async def test_a_replica_that_keeps_failing_to_rejoin_does_not_block_another(tmp_path: Path) -> None:
+    async with new_cluster(tmp_path, 5) as cluster:
+        await start_all(cluster)
+        cluster.kill(4)
+        break_etcd(cluster, 4, "false")
+        cluster.start(4)
+        await cluster.until(lambda status: status.is_failing and "etcd.log" in status.sentence, 4)
+        cluster.kill(3)
+        cluster.start(3)
+        await cluster.check(0, 1, 2, 3)
 
 
 async def test_a_voter_dies_in_mid_rejoin_and_returns_with_an_old_disk(tmp_path: Path) -> None:

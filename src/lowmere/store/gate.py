@@ -19,9 +19,9 @@ from msgspec import Struct
 from lowmere.store.members import Member, Membership
 from lowmere.store.report import Status
 
-# How long a replica outside the voters may hold up another's rejoin. If it answers, it may be copying.
-SILENT_PATIENCE_S = 2.0
-ANSWERING_PATIENCE_S = 120.0
+# How long a replica outside the voters may hold up another's rejoin.
+STUCK_PATIENCE_S = 2.0
+COPYING_PATIENCE_S = 120.0
 
 RECOVER = "run the recovery, which goes on from the most advanced log that is left"
 
@@ -51,7 +51,7 @@ class Observation(Struct, frozen=True):
     me: Status
     others: Mapping[str, Status]  # those that answered just now
     membership: Membership | None = None  # as a quorum confirmed it just now
-    unchanged_s: float = 0.0  # how long the membership has been as it is
+    blocked_s: float = 0.0  # how long the same other replica has been outside the voters
     learner_id: int = 0  # the id that our running member joined with
     caught_up: bool = False  # it has applied all that was committed when it joined
     is_mute: bool = False  # it has never answered a client, and has not been restarted for that yet
@@ -65,6 +65,12 @@ def decide(seen: Observation) -> Step:
     if seen.me.state == "waiting":
         return _rejoin(seen, seen.membership)
     return _catch_up(seen, seen.membership)
+
+
+def blocker(seen: Observation, membership: Membership) -> str | None:
+    """Another replica that is outside the voters."""
+    voters = {member.name for member in membership.members if not member.is_learner}
+    return next((name for name in seen.names if name != seen.me.name and name not in voters), None)
 
 
 def rank(status: Status) -> tuple[int, int, int, int, str]:
@@ -83,10 +89,8 @@ def _rejoin(seen: Observation, membership: Membership) -> Step:
     mine = membership.named(seen.me.name)
     if mine is None:
         return Step(Action.JOIN, "Joining as a learner, with an empty disk.")
-    voters = {member.name for member in membership.members if not member.is_learner}
-    for name in seen.names:
-        if name != seen.me.name and name not in voters:
-            return _make_room(seen, name, membership.named(name))
+    if name := blocker(seen, membership):
+        return _make_room(seen, name, membership.named(name))
     return Step(Action.MARK_LEAVING, "Leaving the cluster, to catch up before voting again.", mine)
 
 
@@ -95,7 +99,8 @@ def _make_room(seen: Observation, name: str, learner: Member | None) -> Step:
 
     That voter has a new id and has promised nothing, so it is safe, and it leaves the quorum's size as it is.
     """
-    if seen.unchanged_s < (ANSWERING_PATIENCE_S if name in seen.others else SILENT_PATIENCE_S):
+    may_be_copying = name in seen.others and not seen.others[name].is_failing
+    if seen.blocked_s < (COPYING_PATIENCE_S if may_be_copying else STUCK_PATIENCE_S):
         return Step(Action.WAIT, f"Waiting for {name} to finish rejoining, as only one may at a time.")
     if learner:
         return Step(Action.MARK_LEAVING, f"Ending the stalled rejoin of {name}.", learner)

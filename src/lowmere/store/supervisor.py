@@ -15,7 +15,7 @@ from lowmere.store import wal
 from lowmere.store.client import BadRequest, Client, StoreUnavailable
 from lowmere.store.config import MemberConfig, Peer, SetupError
 from lowmere.store.disk import Disk
-from lowmere.store.gate import Action, Observation, Step, decide
+from lowmere.store.gate import Action, Observation, Step, blocker, decide
 from lowmere.store.members import Admin, Membership
 from lowmere.store.process import Etcd, find_etcd
 from lowmere.store.recovery import HALT_S, Follow, Halt, Lead, Order, mark_new_cluster, recover
@@ -60,10 +60,11 @@ class Supervisor:
         self._admins: dict[str, Admin] = {}
         self._etcd: Etcd | None = None
         self._sponsor = ""  # the replica through which we last reached a quorum
-        self._membership: Membership | None = None
-        self._changed_s = 0.0
+        self._blocker = ""
+        self._blocked_since_s = 0.0
         self._learner: _Learner | None = None
         self._failures = 0
+        self._failure = ""
         self._retry_s = 0.0
         self._halted_until_s = 0.0
 
@@ -99,8 +100,11 @@ class Supervisor:
             if step.action is Action.WAIT:
                 return VOTING_TURN_S if seen.me.state == "voting" else WAITING_TURN_S
             await self._act(step, seen, link)
-        except (StoreUnavailable, BadRequest, OSError) as error:
+        except (StoreUnavailable, BadRequest) as error:
             self._say(f"Trying again after an error: {error}.")
+            return WAITING_TURN_S
+        except OSError as error:
+            self._count_failure(f"Can't run etcd: {error}. Check the disk.")
             return WAITING_TURN_S
         return 0.0
 
@@ -108,7 +112,7 @@ class Supervisor:
         if time.monotonic() < self._halted_until_s:
             return "Halted for the operator's recovery."
         if self._etcd is None and time.monotonic() < self._retry_s:
-            return f"etcd failed and will be tried again; see {self._disk.root / 'etcd.log'}."
+            return self._failure
         return None
 
     def _say(self, sentence: str) -> None:
@@ -160,32 +164,38 @@ class Supervisor:
     def _reap(self) -> None:
         if self._etcd is None or (code := self._etcd.exit_code()) is None:
             return
-        logger.warning("%s: etcd exited with code %d; see %s", self._config.name, code, self._etcd.log_path)
+        sentence = f"etcd exited with code {code} and will be started again; see {self._etcd.log_path}."
         self._forget_etcd()
         if code >= 0:  # A signal says nothing about the disk.
-            self._failures += 1
-            backoff_s = MAX_BACKOFF_S if self._failures >= MAX_FAILURES else 0.2 * self._failures
-            self._retry_s = time.monotonic() + backoff_s
+            self._count_failure(sentence)
+        else:
+            self._say(sentence)
+
+    def _count_failure(self, sentence: str) -> None:
+        self._failures, self._failure = self._failures + 1, sentence
+        backoff_s = MAX_BACKOFF_S if self._failures >= MAX_FAILURES else 0.2 * self._failures
+        self._retry_s = time.monotonic() + backoff_s
+        self._say(sentence)
 
     async def _observe(self, link: Link) -> Observation:
         config = self._config
         seen = Observation(tuple(peer.name for peer in config.peers), self.status, {})
         if self.status.state == "voting":
-            self._sponsor, self._membership = "", None
+            self._sponsor = self._blocker = ""
             return seen
         # A survey waits for the slowest replica, so skip it while the way is clear.
         membership = await self._ask_membership([self._sponsor] if self._sponsor else [])
         others = {}
-        if membership is None or self._is_in_the_way(membership):
+        if membership is None or blocker(seen, membership):
             others = await link.survey(
                 (peer for peer in config.peers if peer != config.me), config.cluster_id
             )
             sponsors = [name for name, each in others.items() if each.state == "voting"]
             membership = await self._ask_membership(n for n in sponsors if others[n].era >= self.status.era)
-        if membership and membership != self._membership:
-            self._membership, self._changed_s = membership, time.monotonic()
-        unchanged_s = time.monotonic() - self._changed_s
-        seen = replace(seen, others=others, membership=membership, unchanged_s=unchanged_s)
+        if membership and (name := blocker(seen, membership)) and name != self._blocker:
+            self._blocker, self._blocked_since_s = name, time.monotonic()
+        blocked_s = time.monotonic() - self._blocked_since_s if self._blocker else 0.0
+        seen = replace(seen, others=others, membership=membership, blocked_s=blocked_s)
         if self._learner and membership:
             return await self._observe_learner(seen, self._learner)
         return seen
@@ -199,10 +209,6 @@ class Supervisor:
             return replace(seen, is_mute=not learner.was_restarted and not learner.has_answered)
         learner.has_answered = True
         return replace(seen, caught_up=progress.applied >= learner.catch_up_index)
-
-    def _is_in_the_way(self, membership: Membership) -> bool:
-        voters = {member.name for member in membership.members if not member.is_learner}
-        return len(voters | {self._config.name}) < len(self._config.peers)
 
     async def _ask_membership(self, names: Iterable[str]) -> Membership | None:
         for name in names:
