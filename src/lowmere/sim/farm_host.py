@@ -9,10 +9,12 @@ import asyncio
 import gc
 import logging
 import os
+import ssl
 import sys
 import time
 from pathlib import Path
 
+import msgspec
 import numpy as np
 import uvloop
 
@@ -24,7 +26,10 @@ from lowmere.farm.controller import Controller
 from lowmere.farm.wire import dialler
 from lowmere.fleet.folder import HISTORY
 from lowmere.logs import log_to_stderr
+from lowmere.privacy.cards import mask_public_key, sign_card
+from lowmere.protocol.codec import encode
 from lowmere.protocol.farm import Dispatch, Reading
+from lowmere.protocol.messages import Pong, to_farm
 from lowmere.protocol.outcome import Outcome, policy_sha256
 from lowmere.sim import cues
 from lowmere.sim.clock import SimulatedClock
@@ -106,9 +111,21 @@ async def host(address: str, index: int) -> None:
             link.cancel()
 
 
+def _rehearse() -> None:
+    """Whatever is loaded on first use must be loaded before the fork, or each farm pays for its own copy."""
+    warm_up()
+    uvloop.run(asyncio.sleep(0))
+    ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    "host".encode("idna")
+    msgspec.toml.decode(b"")
+    to_farm(encode(Pong()))
+    secret = bytes(32)
+    sign_card(secret, "site", "feeder", mask_public_key(secret))
+
+
 def fork_hosts(address: str, indexes: range) -> None:
     os.nice(NICENESS)
-    warm_up()
+    _rehearse()
     gc.freeze()  # Or each child's collector would write to, and so copy, all that they share.
     for index in indexes:
         if os.fork() == 0:

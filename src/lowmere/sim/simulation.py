@@ -38,7 +38,7 @@ from lowmere.store.config import SetupError
 from lowmere.store.process import find_etcd
 
 FARMS_PER_CORE = 30  # beyond which the timings stretch
-PROCESS_BYTES = 16 * 2**20  # a farm process's own memory, with room to spare
+PROCESS_BYTES = 14 * 2**20  # a farm process's own memory, with room to spare
 REPLICA_BYTES = 500 * 2**20
 
 
