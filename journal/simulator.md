@@ -56,8 +56,9 @@ been killed, so each has a one-line shell watcher outside it, which kills it whe
 Killing the owner of 900 farms cost 14.4 s. The standby accepted 16 connections per turn of its event loop, but
 accepting is cheap, so hundreds of handshakes could be in flight at once. Its beats timed out, it concluded that it
 had no quorum, and it sent the farms on to the third replica. It now lets in 8 at a time, and waits up to 20 ms
-for them. The same fault then cost 5.7 s, and a pause 6.8 s. About 2 s is noticing, and 4 s is 900 handshakes on
-one core, so the 5 s target needs farms to hold a connection to the standby beforehand.
+for them. The same fault then cost 5.7 s in one run and 3.7 s in another, and a pause 6.8 s. The machine's other
+load differed between these runs. The takeover comes after about 2 s; most of the rest is probably 900 handshakes
+on one core, which farms could avoid by holding a connection to the standby beforehand.
 
 ## Timings
 
