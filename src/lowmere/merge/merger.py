@@ -30,7 +30,7 @@ from lowmere.merge.state import State, dump_state, load_state
 from lowmere.merge.stress import SURPRISE, measured, stress
 
 DOUBT_FARMS = 20  # a mean step from few farms is mostly noise, so it is shrunk by n / (n + this)
-KEEP = 0.995  # of the parameters each round, so that a steady push by liars can't carry them far
+KEEP = 0.98  # of the parameters each round, so that a steady push by liars can't carry them far
 FALLBACK_PART = 0.6  # of the headroom; the rest is for load that grows while nobody can be told
 FALLBACK_SPARE = 0.05  # of the cap
 UNHEARD = 0.5  # of the farms, when there is no sum

@@ -1,0 +1,67 @@
+# The allowance and the check
+
+**Problem.** A check on yesterday doesn't bound tomorrow: in an early probe a planner within 3% of the cap on
+its recent traces drew 15% over on the next days. A rollout also mixes versions, and some farms are never in
+the sum.
+
+**Choice.** Safety is kept apart from economics.
+
+- A farm never charges above `anchor(t) + allowance(t) * battery kWh`. The anchor is a fixed formula of
+  readings at least a day old.
+- The check sums each farm's **envelope**: its draw on its last seven days with a battery that is always
+  hungry (`battery/allowance.py`). That bounds every plan and state of charge, rises with the allowance, and
+  is separate for each slot.
+- Where charging is allowed, the envelope assumes no sun and raised demand (`merge/stress.py`). Ceilings
+  absorb most of that, so the margin is large only where the feeder is really exposed.
+- The reserve (`merge/reserve.py`) covers unchecked farms in any state open to them, checked farms that miss
+  the outcome, and four standard deviations of farms' own noise.
+- Each round checks a ladder of four allowances and a retreat. The limit is read from the ladder under every
+  rule, so `fedavg` and `penalty`, which restrain nothing, are refused on a congested feeder and it stays safe.
+- Fallback gets 60% of the headroom less 5% of the cap, inside the share, for seven days. A farm with no
+  limit, or an older one, doesn't charge.
+
+The envelope is a mean over the seven days, not a bound on each. The stress and the four standard deviations
+stand in for the spread, so safety looking forward is statistical, not a proof.
+
+## Options
+
+Saving over the last seven days of `window`, 900 farms, no learning, with the harness in `policy.md`. None
+of these runs had a breach.
+
+| option | saving | peak / cap |
+|---|---|---|
+| **each slot takes the highest candidate that passed there** (chosen) | 129,717 | 0.984 |
+| publish the best candidate that passed in every slot | 115,958 | 0.969 |
+| each farm lifts its demand to its own highest within an hour, then adds the stress (a81a1db) | 124,497 | 0.981 |
+| no margin for surprise or for a shifted routine | 132,983 | 0.994 |
+
+One noisy slot fails a whole candidate, which is why splicing wins by 12%. The whole-candidate run used the
+same ladder, not one tuned for it. A published policy is therefore not one of the candidates, but each of its
+slots was checked.
+
+My first shift margin was a sum of each farm's own maximum, which is far above the maximum of the sum. It
+closed the first half hour of the cheap window on most days. The fleet's lift is now measured in the sum.
+
+The margin for surprise and shift costs 2.5% of the `window` saving. Leaving it out caused no breach on
+`drift` either, with milking an hour earlier and a cold spell (peak 0.996, against 0.993 with it). So these
+runs don't show that it is needed. It stays, as slack for fleets with fewer or smaller batteries.
+
+## Harder fleets
+
+96 runs of 336 rounds at d0a90c1: three kinds of fleet, with 6, 12, 40 and 150 farms, under eight conditions.
+They were: nothing; milking an hour earlier; demand up 25% and sun down 90% from one interval to the next; a
+cap cut by 30% for two days at two hours' notice; half the farms, the largest tenth, or all of them silent
+for four to six days; and 3% of readings missing with 5% of farms new. **None had a breach** or a farm worse
+off, and the highest draw while batteries were charging was 0.992 of the cap. Twelve more runs with six farms,
+after the margin without a sum was halved, had none either (0.90).
+
+## What is weak
+
+- With the cap cut by 30% while half of 900 farms could not hear of it, the draw reached **0.9998** of the
+  cap. Everyone who could hear had stopped charging, and the rest charged inside their old fallback
+  allowance. A deeper cut would breach once the listening batteries are empty.
+- Feeders under eight farms have no sum, and a limit from peaks alone is crude. With six farms, each saved
+  29% (`window`), 53% (`market`) and 75% (`drift`) of what a farm on a 12-farm feeder did.
+- A farm that lies inside its masked draw is caught only if the sum becomes implausible.
+- A temporary cap above the nominal one goes unused.
+- Only this one reserve was built; no other was measured against it.
