@@ -62,7 +62,6 @@ def write_replica(
         host=server.host,
         farm_port=server.farm_port,
         workers=server.workers,
-        store_url=server.peer().client_url,
         signing_key="signing.key",
         enrolment_key=public_key(keys.enrolment).hex(),
         founding="founding",

@@ -15,7 +15,6 @@ class ReplicaConfig(Struct, frozen=True, forbid_unknown_fields=True):
     host: str  # as farms reach it
     farm_port: Annotated[int, Meta(ge=1, le=65535)]  # worker n listens on this port plus n
     workers: Annotated[int, Meta(ge=1, le=64)]
-    store_url: str  # of this replica's own member
     signing_key: str  # path
     enrolment_key: Hex  # public
     founding: str  # path of the settings and rosters that a new cluster starts with

@@ -37,7 +37,7 @@ class Worker:
         self._seat = Seat(config.member.name, index, f"{config.host}:{self._port}", secrets.token_hex(8))
         self._key = Ed25519PrivateKey.from_private_bytes(Path(config.signing_key).read_bytes())
         self._enrolment_key = bytes.fromhex(config.enrolment_key)
-        self._client = Client(config.store_url, config.member.tls.client())
+        self._client = Client(config.member.local_client_url, config.member.tls.client())
         self._presence = Presence(self._client, self._seat)
         self._tenures: dict[str, tuple[Owner, asyncio.Task[None]]] = {}
         self._view: View | None = None

@@ -163,4 +163,4 @@ def _move_behind_proxy(path: Path, server: Server) -> None:
     member = replace(
         config.member, listen_peer_port=port, listen_client_port=port + 1, listen_supervisor_port=port + 2
     )
-    write_config(path, replace(config, member=member, store_url=member.local_client_url))
+    write_config(path, replace(config, member=member))

@@ -34,7 +34,6 @@ from lowmere.sim.stage import Stage
 from lowmere.sim.strikes import Strike
 from lowmere.sim.summary import Summary, summarise
 from lowmere.store.catalogue import Founding
-from lowmere.store.config import SetupError
 from lowmere.store.process import find_etcd
 
 FARMS_PER_CORE = 30  # beyond which the timings stretch
@@ -167,10 +166,7 @@ def _check(fleet: Fleet, options: Options) -> None:
         raise UserError(f"--rounds is {options.rounds}, but the traces end after {fleet.rounds}")
     if options.upload_window_s is not None and not 0 < options.upload_window_s < math.inf:
         raise UserError(f"--upload-window is {options.upload_window_s}, but must be above 0 seconds")
-    try:
-        find_etcd()
-    except SetupError as error:
-        raise UserError(str(error)) from None
+    find_etcd()
 
 
 def _cores() -> int:

@@ -4,10 +4,11 @@ from urllib.parse import urlsplit
 
 from msgspec import Struct
 
+from lowmere.errors import UserError
 from lowmere.trust.tls import TlsFiles
 
 
-class SetupError(Exception):
+class SetupError(UserError):
     """Something that only the operator can put right. The message says what."""
 
 

@@ -1,0 +1,59 @@
+"""`lowmere replica` and `lowmere farm` as a deployment runs them: on the wall clock, with no simulator."""
+
+import contextlib
+import secrets
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import pytest
+
+from lowmere.battery.physics import Battery, Site
+from lowmere.coop.folders import Server, write_farm, write_replica
+from lowmere.coop.keys import CoopKeys
+from lowmere.farm.disk import Disk
+from lowmere.fleet.tables import time_of
+from lowmere.merge.feeder import Feeder
+from lowmere.protocol.codec import decode
+from lowmere.protocol.outcome import Outcome
+from lowmere.protocol.settings import Settings, Timings
+from lowmere.sim.ports import LOOPBACK, claim_ports
+from lowmere.store.catalogue import Founding
+
+pytestmark = pytest.mark.cluster
+
+
+def start(stack: contextlib.ExitStack, command: str, config: Path) -> None:
+    process = stack.enter_context(
+        subprocess.Popen([Path(sys.executable).parent / "lowmere", command, config])
+    )
+    stack.callback(process.terminate)
+
+
+def saved_version(config: Path) -> int:
+    saved = Disk(config.parent / "data").load()
+    return decode(saved.outcome.body, Outcome).version if saved.outcome else 0
+
+
+def test_one_replica_and_eight_farms_publish_and_save_a_version(tmp_path):
+    sites = tuple(Site(f"farm-{number}", 50, Battery(100, 50, 0.95, 0.03)) for number in range(8))
+    settings = Settings(time.time(), round_s=5, timings=Timings(upload_window_s=1, grace_s=2, patience_s=1))
+    keys, now = CoopKeys.create(), int(time.time() // 900)
+    rows = [f"{time_of(interval)},{20 + interval % 5},0" for interval in range(now - 700, now + 10)]
+    (tmp_path / "meter.csv").write_text("\n".join(["time,demand_kw,solar_kw", *rows]))
+    with contextlib.ExitStack() as stack:
+        server = Server("only", LOOPBACK, stack.enter_context(claim_ports()), workers=1)
+        founding = Founding(settings, (Feeder("feeder", 400, sites),))
+        start(stack, "replica", write_replica(tmp_path / "only", keys, founding, server, [server], LOOPBACK))
+        configs = [
+            write_farm(tmp_path / site.site_id, keys, "feeder", site, [server], secrets.token_bytes(32))
+            for site in sites
+        ]
+        for config in configs:
+            config.write_text('trace = "../meter.csv"\n' + config.read_text())
+            start(stack, "farm", config)
+        deadline = time.monotonic() + 300
+        while not all(map(saved_version, configs)):
+            assert time.monotonic() < deadline
+            time.sleep(0.2)
