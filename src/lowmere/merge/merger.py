@@ -68,11 +68,14 @@ def rule_names() -> list[str]:
 
 
 class Merger:
-    def __init__(self, feeder: Feeder, rule: str = "default", noise_kw: float = 100.0) -> None:
+    def __init__(
+        self, feeder: Feeder, rule: str = "default", noise_kw: float = 100.0, check: bool = True
+    ) -> None:
+        """`check=False` is for studies only: it shows what a rule would do with nothing to refuse it."""
         if rule not in RULES:
             raise ValueError(f"no merge rule is called {rule!r}; choose from {', '.join(rule_names())}")
         self._rule, self._roster, self._noise_kw = RULES[rule], Roster(feeder), noise_kw
-        self._kwh = max(self._roster.kwh, 1.0)
+        self._kwh, self._check = max(self._roster.kwh, 1.0), check
 
     def signal(self, state: bytes) -> bytes:
         """What farms are told for training. They estimate violation against their shares, so: nothing."""
@@ -93,6 +96,22 @@ class Merger:
         return Proposal(candidates, len(candidates) if steered else len(own), weights, dump_state(known))
 
     def decide(
+        self,
+        proposal: Proposal,
+        active: Policy,
+        outlook: Outlook,
+        checked: Sequence[str],
+        summed_kw: Floats | None,
+    ) -> Decision:
+        decision = self._decide(proposal, active, outlook, checked, summed_kw)
+        if self._check:
+            return decision
+        wide_open = pack(np.full(DAY, OPEN))
+        limit = Limit(outlook.now, wide_open, wide_open, decision.limit.share_scale, pack(np.zeros(DAY)))
+        verdict = replace(decision.verdict, reason="published with the check switched off", alarms=())
+        return Decision(proposal.candidates[0], limit, decision.state, verdict)
+
+    def _decide(
         self,
         proposal: Proposal,
         active: Policy,
