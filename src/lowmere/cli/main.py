@@ -7,7 +7,7 @@ import typer
 
 from lowmere.cli.fleet import fleet
 from lowmere.cli.run import farm, replica
-from lowmere.cli.simulate import simulate
+from lowmere.cli.simulate import simulate, study
 
 app = typer.Typer(
     help="Farms on one feeder learn together how to run their batteries, under a checked cap.",
@@ -15,7 +15,7 @@ app = typer.Typer(
     add_completion=False,
     pretty_exceptions_enable=False,
 )
-for command in (fleet, simulate, replica, farm):
+for command in (fleet, simulate, study, replica, farm):
     app.command()(command)
 
 

@@ -1,24 +1,33 @@
-"""`lowmere simulate`."""
+"""`lowmere simulate` and `lowmere study`."""
 
+from collections.abc import Callable
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated
+from typing import TYPE_CHECKING, Annotated, TypeVar
 
 import typer
 
 if TYPE_CHECKING:
     from lowmere.fleet.faults import Faults
-    from lowmere.sim.simulation import Result, Simulation
+    from lowmere.sim.simulation import Result
     from lowmere.sim.summary import Summary
+
+T = TypeVar("T")
+FleetFolder = Annotated[Path, typer.Argument(help="The fleet folder.")]
+Out = Annotated[Path, typer.Option(help="The run folder to write. An earlier run there is replaced.")]
+FaultsFile = Annotated[Path | None, typer.Option(help="A faults file.")]
+Rounds = Annotated[int | None, typer.Option(min=1, help="Hours to run.", show_default="all")]
+Rule = Annotated[str, typer.Option(help="The merge rule.")]
+Seed = Annotated[int, typer.Option(min=0, max=2**63 - 1, help="For the farms' own randomness.")]
 
 
 def simulate(
-    fleet: Annotated[Path, typer.Argument(help="The fleet folder.")],
-    out: Annotated[Path, typer.Option(help="The run folder to write. An earlier run there is replaced.")],
-    faults: Annotated[Path | None, typer.Option(help="A faults file.")] = None,
-    rounds: Annotated[int | None, typer.Option(min=1, help="Hours to run.", show_default="all")] = None,
+    fleet: FleetFolder,
+    out: Out,
+    faults: FaultsFile = None,
+    rounds: Rounds = None,
     replicas: Annotated[int, typer.Option(help="1, 3 or 5.")] = 3,
-    rule: Annotated[str, typer.Option(help="The merge rule.")] = "default",
-    seed: Annotated[int, typer.Option(min=0, max=2**63 - 1, help="For the farms' own randomness.")] = 0,
+    rule: Rule = "default",
+    seed: Seed = 0,
     upload_window: Annotated[
         float | None, typer.Option(help="Real seconds for uploads.", show_default="1, or more on few cores")
     ] = None,
@@ -39,35 +48,57 @@ def simulate(
         f"Starting {_count(replicas, 'replica')} and {_count(len(farms.site_ids), 'farm')} on "
         f"{_count(len(farms.feeders), 'feeder')}, for {_count(simulation.rounds, 'round')}."
     )
-    try:
-        result = _run_with_progress(simulation)
-    except KeyboardInterrupt:
-        typer.echo(f"Stopped. The logs are in {out}.", err=True)
-        raise typer.Exit(130) from None
-    lines = [
-        *_figures(result.summary),
-        *_faults(result, planned, simulation.rounds),
-        ("Run folder", str(out)),
-    ]
+    result = _run_with_progress(simulation.run, simulation.rounds, out)
+    _print(
+        [*_figures(result.summary), *_faults(result, planned, simulation.rounds), ("Run folder", str(out))]
+    )
+
+
+def study(
+    fleet: FleetFolder,
+    out: Out,
+    faults: FaultsFile = None,
+    rounds: Rounds = None,
+    rule: Rule = "default",
+    seed: Seed = 0,
+    check: Annotated[bool, typer.Option(help="Without it, the rule publishes whatever it likes.")] = True,
+    processes: Annotated[int | None, typer.Option(min=1, show_default="by cores")] = None,
+) -> None:
+    """Run the same farm and merge code with no sockets or store, for long experiments."""
+    from lowmere.fleet.faults import NO_FAULTS, read_faults
+    from lowmere.fleet.folder import read_fleet
+    from lowmere.sim.study import Study, StudyOptions
+
+    farms = read_fleet(fleet)
+    planned = read_faults(faults, farms, None) if faults else NO_FAULTS
+    experiment = Study(farms, out, StudyOptions(rounds, rule, seed, check, processes), planned)
+    _print([*_figures(_run_with_progress(experiment.run, experiment.rounds, out)), ("Run folder", str(out))])
+
+
+def _print(lines: list[tuple[str, str]]) -> None:
     for label, text in lines:
         typer.echo(f"{label:<12}{text}")
 
 
-def _run_with_progress(simulation: "Simulation") -> "Result":
+def _run_with_progress(run: Callable[[Callable[[int], None]], T], total: int, out: Path) -> T:
     from rich.console import Console
     from rich.progress import MofNCompleteColumn, Progress
 
-    console, total = Console(stderr=True), simulation.rounds
+    console = Console(stderr=True)
     columns = *Progress.get_default_columns(), MofNCompleteColumn()
     with Progress(*columns, console=console, transient=True, disable=not console.is_terminal) as progress:
-        bar = progress.add_task("Connecting", total=total)
+        bar = progress.add_task("Starting", total=total)
 
         def on_round(round: int) -> None:
             progress.update(bar, description="Rounds", completed=round)
             if not console.is_terminal and round and round % max(total // 8, 1) == 0:
                 typer.echo(f"Round {round} of {total}", err=True)
 
-        return simulation.run(on_round)
+        try:
+            return run(on_round)
+        except KeyboardInterrupt:
+            typer.echo(f"Stopped. What there is of the run is in {out}.", err=True)
+            raise typer.Exit(130) from None
 
 
 def _figures(summary: "Summary") -> list[tuple[str, str]]:

@@ -50,6 +50,7 @@ class Fleet:
     import_price: Floats  # From first_interval to the end of the traces or beyond.
     export_price: Floats
     caps: tuple[CapChange, ...] = ()
+    folder: Path | None = None  # that it was read from
 
     @property
     def rounds(self) -> int:
@@ -93,7 +94,9 @@ def read_fleet(path: Path | str) -> Fleet:
     import_price, export_price = _read_tariff(folder / "tariff.csv", first, last)
     demand_kw, solar_kw = read_traces(folder / "traces.parquet", site_ids, span)
     caps = tuple(change for change in changes if change.feeder_id in in_use)
-    return Fleet(feeders, site_ids, span.start, demand_kw, solar_kw, import_price, export_price, caps)
+    return Fleet(
+        feeders, site_ids, span.start, demand_kw, solar_kw, import_price, export_price, caps, folder.resolve()
+    )
 
 
 def write_fleet(fleet: Fleet, path: Path | str) -> None:

@@ -18,13 +18,11 @@ import msgspec
 import numpy as np
 import uvloop
 
-from lowmere.battery.physics import INTERVALS_PER_HOUR, stored_after
 from lowmere.battery.pilot import warm_up
 from lowmere.clock import INTERVAL_S
 from lowmere.farm.config import read_farm_config
 from lowmere.farm.controller import Controller
 from lowmere.farm.wire import dialler
-from lowmere.fleet.folder import HISTORY
 from lowmere.logs import log_to_stderr
 from lowmere.privacy.cards import mask_public_key, sign_card
 from lowmere.protocol.codec import encode
@@ -34,6 +32,7 @@ from lowmere.protocol.outcome import Outcome, policy_sha256
 from lowmere.sim import cues
 from lowmere.sim.clock import SimulatedClock
 from lowmere.sim.faulty_link import FaultyLink
+from lowmere.sim.yard import Yard
 
 log = logging.getLogger(__name__)
 
@@ -43,35 +42,29 @@ NICENESS = 10  # Farms that starved the replicas would cause failovers that nobo
 class SimulatedFarm:
     def __init__(self, brief: cues.Brief, assign: cues.Assign, director: cues.Channel) -> None:
         config = read_farm_config(Path(brief.config))
-        self._site, self._first_interval, self._director = config.site, brief.first_interval, director
-        self._demand_kw, self._solar_kw = np.frombuffer(brief.demand_kw), np.frombuffer(brief.solar_kw)
-        self._stored_kwh = config.site.battery.kwh / 2
+        self._site, self._director = config.site, director
+        traces_kw = np.frombuffer(brief.demand_kw), np.frombuffer(brief.solar_kw)
+        self._yard = Yard(config.site.battery, brief.first_interval, *traces_kw)
         self._adoptions: list[cues.Adoption] = []
         self._version = 0
         self._connected = False
         self._clock = SimulatedClock(assign.now_s)
         self._link = FaultyLink(config, dialler(config.tls.client()), assign.fault_seed, self._on_connected)
         self.controller = Controller(config, self._clock, self._link.dial, self._on_saved)
-        self.controller.machine.pilot.recall(
-            brief.first_interval, self._demand_kw[:HISTORY].copy(), self._solar_kw[:HISTORY].copy()
-        )
+        self._yard.give_history(self.controller.machine.pilot)
 
     def begin(self, begin: cues.Begin, index: int) -> None:
         self._clock.set(begin.now_s)
         self._link.begin(begin.round, begin.faults[index])
 
     def run_hour(self, first_interval: int) -> cues.Hour:
-        dispatches = tuple(self._run(first_interval + offset) for offset in range(INTERVALS_PER_HOUR))
+        dispatches = self._yard.run_hour(first_interval, self._dispatch)
         adoptions, self._adoptions = tuple(self._adoptions), []
         return cues.Hour(self._site.site_id, dispatches, adoptions)
 
-    def _run(self, interval: int) -> Dispatch:
+    def _dispatch(self, interval: int, reading: Reading) -> Dispatch:
         self._clock.set(interval * INTERVAL_S)
-        column = interval - self._first_interval
-        reading = Reading(float(self._demand_kw[column]), float(self._solar_kw[column]), self._stored_kwh)
-        dispatch = self.controller.dispatch(interval, reading)
-        self._stored_kwh = stored_after(self._site.battery, self._stored_kwh, dispatch.battery_kw)
-        return dispatch
+        return self.controller.dispatch(interval, reading)
 
     def _on_saved(self, outcome: Outcome) -> None:
         held_s = time.time()

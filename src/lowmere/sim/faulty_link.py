@@ -2,17 +2,13 @@
 
 import asyncio
 import contextlib
-import random
 from collections.abc import AsyncIterator, Callable
-
-from msgspec.structs import replace
 
 from lowmere.farm.config import FarmConfig
 from lowmere.farm.wire import Dial, Wire
-from lowmere.fleet.faults import SiteFaults, lie
-from lowmere.protocol.codec import decode
-from lowmere.protocol.messages import Check, Draw, FromFarm, Hello, Open, Signed, ToFarm, Update, Welcome
-from lowmere.protocol.outcome import Outcome
+from lowmere.fleet.faults import SiteFaults
+from lowmere.protocol.messages import FromFarm, Hello, ToFarm, Welcome
+from lowmere.sim.misbehaviour import Misbehaviour
 
 STRAY_S = 5.0  # how long a copy that went to another replica waits for its answer
 
@@ -23,13 +19,8 @@ class FaultyLink:
     def __init__(
         self, config: FarmConfig, dial: Dial, seed: int, on_connected: Callable[[bool], None]
     ) -> None:
-        self._site_id, self._replicas = config.site.site_id, config.replicas
-        self._dial, self._seed, self._on_connected = dial, seed, on_connected
-        self._round, self._faults = 0, SiteFaults()
-        self._drop_at: type | None = None  # the kind of message at which the connection is lost
-        self._repeat: type | None = None  # the kind that is sent again
-        self._stray_pick: float | None = None  # chooses another replica for the copy
-        self._held: Update | None = None
+        self._replicas, self._dial, self._on_connected = config.replicas, dial, on_connected
+        self._misbehaviour = Misbehaviour(config.site.site_id, seed)
         self._hello: Hello | None = None
         self._plugged_in = asyncio.Event()
         self._plugged_in.set()
@@ -37,13 +28,7 @@ class FaultyLink:
         self._strays: set[asyncio.Task[None]] = set()
 
     def begin(self, round: int, faults: SiteFaults) -> None:
-        self._round, self._faults = round, faults
-        self._drop_at = self._repeat = None
-        if faults.reconnect or faults.duplicate:
-            draw = random.Random(f"{self._seed} {round} {self._site_id}")
-            self._drop_at = draw.choice((Open, Update, Check, Draw, Signed)) if faults.reconnect else None
-            self._repeat = draw.choice((Update, Update, Draw)) if faults.duplicate else None
-            self._stray_pick = draw.choice((None, None, draw.random()))
+        self._misbehaviour.begin(round, faults)
         if not faults.cut_off:
             self._plugged_in.set()
             return
@@ -64,43 +49,28 @@ class FaultyLink:
     async def send(self, wire: Wire, address: str, message: FromFarm) -> None:
         if isinstance(message, Hello):
             self._hello = message
-        if isinstance(message, Update) and message.round == self._round:
-            message = self._spoilt(message)
-            if self._faults.late:
-                self._held = message
-                self._maybe_drop(message)
-                return
-        await self._deliver(wire, address, message)
+        if actual := self._misbehaviour.instead_of(message):
+            await self._deliver(wire, address, actual)
         self._maybe_drop(message)
 
     async def receive(self, wire: Wire, address: str) -> ToFarm:
         message = await wire.receive()
         if isinstance(message, Welcome):
             self._on_connected(True)
-        if self._held and isinstance(message, Check | Signed) and _round_of(message) >= self._held.round:
-            held, self._held = self._held, None
+        if held := self._misbehaviour.released_by(message):
             await self._deliver(wire, address, held)
         self._maybe_drop(message)
         return message
 
-    def _spoilt(self, update: Update) -> Update:
-        if self._faults.lie:
-            update = replace(update, contribution=lie(update.contribution, self._site_id, update.round))
-        if self._faults.stale_base and update.base_version:
-            return replace(update, base_version=update.base_version - 1)
-        # Nothing is older than version 0, so such an upload names a time before the first round instead.
-        return replace(update, round=0) if self._faults.stale_base else update
-
     async def _deliver(self, wire: Wire, address: str, message: FromFarm) -> None:
         await wire.send(message)
-        if type(message) is not self._repeat:
+        if not self._misbehaviour.repeats(message):
             return
-        self._repeat = None
-        others = [other for other in self._replicas if other != address]
-        if self._stray_pick is None or not others:
+        others, pick = [other for other in self._replicas if other != address], self._misbehaviour.stray_pick
+        if pick is None or not others:
             await wire.send(message)
             return
-        stray = asyncio.create_task(self._stray(others[int(self._stray_pick * len(others))], message))
+        stray = asyncio.create_task(self._stray(others[int(pick * len(others))], message))
         self._strays.add(stray)
         stray.add_done_callback(self._strays.discard)
 
@@ -113,8 +83,7 @@ class FaultyLink:
                 await wire.receive()
 
     def _maybe_drop(self, message: FromFarm | ToFarm) -> None:
-        if type(message) is self._drop_at:
-            self._drop_at = None
+        if self._misbehaviour.drops_at(message):
             raise ConnectionResetError("dropped by the faults file")
 
 
@@ -127,7 +96,3 @@ class _Tapped:
 
     async def receive(self) -> ToFarm:
         return await self._link.receive(self._wire, self._address)
-
-
-def _round_of(message: Check | Signed) -> int:
-    return message.round if isinstance(message, Check) else decode(message.body, Outcome).round

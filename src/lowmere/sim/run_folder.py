@@ -62,7 +62,7 @@ class RunFolder:
         self._version = np.zeros(shape, np.int32)
         self._rounds: list[dict[str, object]] = []
         self._adoptions: dict[str, list[Adoption]] = {}
-        self._manifest = manifest
+        self._manifest = {"fleet": fleet.folder and str(fleet.folder), **manifest}
         try:
             _clear(path)
             self._write_manifest({"finished": False})

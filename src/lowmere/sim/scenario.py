@@ -4,10 +4,19 @@ import hashlib
 
 from lowmere.battery.physics import DAY, INTERVALS_PER_HOUR
 from lowmere.battery.policy import pack
+from lowmere.errors import UserError
 from lowmere.fleet.folder import HISTORY, Fleet
+from lowmere.merge.merger import rule_names
 from lowmere.protocol.settings import Prices, TemporaryCap
 
 NOTICE = 11 * INTERVALS_PER_HOUR  # A day's prices are known from 13:00 the day before.
+
+
+def check_request(fleet: Fleet, rule: str, rounds: int | None) -> None:
+    if rule not in rule_names():
+        raise UserError(f"--rule is {rule!r}, but the rules are {', '.join(rule_names())}")
+    if rounds and rounds > fleet.rounds:
+        raise UserError(f"--rounds is {rounds}, but the traces end after {fleet.rounds}")
 
 
 def farm_secret(seed: int, site_id: str) -> bytes:

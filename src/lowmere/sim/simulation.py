@@ -21,7 +21,6 @@ from lowmere.coop.keys import CoopKeys
 from lowmere.errors import UserError
 from lowmere.fleet.faults import NO_FAULTS, Faults
 from lowmere.fleet.folder import Fleet
-from lowmere.merge.merger import rule_names
 from lowmere.protocol.settings import Settings, Timings
 from lowmere.sim import cues
 from lowmere.sim.cluster import MAX_WORKERS, running_cluster
@@ -29,7 +28,7 @@ from lowmere.sim.director import Director
 from lowmere.sim.ports import LOOPBACK
 from lowmere.sim.processes import ProcessGroup
 from lowmere.sim.run_folder import LOGS, NODES, RunFolder
-from lowmere.sim.scenario import farm_secret, first_interval_of
+from lowmere.sim.scenario import check_request, farm_secret, first_interval_of
 from lowmere.sim.stage import Stage
 from lowmere.sim.strikes import Strike
 from lowmere.sim.summary import Summary, summarise
@@ -160,10 +159,7 @@ class Simulation:
 def _check(fleet: Fleet, options: Options) -> None:
     if options.replicas not in (1, 3, 5):
         raise UserError(f"--replicas is {options.replicas}, but a cluster has 1, 3 or 5")
-    if options.rule not in rule_names():
-        raise UserError(f"--rule is {options.rule!r}, but the rules are {', '.join(rule_names())}")
-    if options.rounds and options.rounds > fleet.rounds:
-        raise UserError(f"--rounds is {options.rounds}, but the traces end after {fleet.rounds}")
+    check_request(fleet, options.rule, options.rounds)
     if options.upload_window_s is not None and not 0 < options.upload_window_s < math.inf:
         raise UserError(f"--upload-window is {options.upload_window_s}, but must be above 0 seconds")
     find_etcd()

@@ -1,0 +1,68 @@
+"""What the faults file makes one farm do with its messages."""
+
+import random
+
+from msgspec.structs import replace
+
+from lowmere.fleet.faults import SiteFaults, lie
+from lowmere.protocol.codec import decode
+from lowmere.protocol.messages import Check, Draw, FromFarm, Open, Signed, ToFarm, Update
+from lowmere.protocol.outcome import Outcome
+
+
+class Misbehaviour:
+    def __init__(self, site_id: str, seed: int) -> None:
+        self.stray_pick: float | None = None  # chooses another replica for a repeated message
+        self._site_id, self._seed = site_id, seed
+        self._round, self._faults = 0, SiteFaults()
+        self._drop_at: type | None = None
+        self._repeat: type | None = None
+        self._held: Update | None = None
+
+    def begin(self, round: int, faults: SiteFaults) -> None:
+        self._round, self._faults = round, faults
+        self._drop_at = self._repeat = None
+        if faults.reconnect or faults.duplicate:
+            draw = random.Random(f"{self._seed} {round} {self._site_id}")
+            self._drop_at = draw.choice((Open, Update, Check, Draw, Signed)) if faults.reconnect else None
+            self._repeat = draw.choice((Update, Update, Draw)) if faults.duplicate else None
+            self.stray_pick = draw.choice((None, None, draw.random()))
+
+    def instead_of(self, message: FromFarm) -> FromFarm | None:
+        """What is really sent. None if it is held back, to be late."""
+        if not isinstance(message, Update) or message.round != self._round:
+            return message
+        if self._faults.late:
+            self._held = self._spoilt(message)
+            return None
+        return self._spoilt(message)
+
+    def released_by(self, message: ToFarm) -> Update | None:
+        """The held update, once `message` shows that its deadline has passed."""
+        if self._held and isinstance(message, Check | Signed) and _round_of(message) >= self._held.round:
+            held, self._held = self._held, None
+            return held
+        return None
+
+    def repeats(self, message: FromFarm) -> bool:
+        due = type(message) is self._repeat
+        self._repeat = None if due else self._repeat
+        return due
+
+    def drops_at(self, message: FromFarm | ToFarm) -> bool:
+        """Whether the connection is lost just after sending this message, or just before hearing it."""
+        due = type(message) is self._drop_at
+        self._drop_at = None if due else self._drop_at
+        return due
+
+    def _spoilt(self, update: Update) -> Update:
+        if self._faults.lie:
+            update = replace(update, contribution=lie(update.contribution, self._site_id, update.round))
+        if self._faults.stale_base and update.base_version:
+            return replace(update, base_version=update.base_version - 1)
+        # Nothing is older than version 0, so such an upload names a time before the first round instead.
+        return replace(update, round=0) if self._faults.stale_base else update
+
+
+def _round_of(message: Check | Signed) -> int:
+    return message.round if isinstance(message, Check) else decode(message.body, Outcome).round

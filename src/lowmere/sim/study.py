@@ -1,0 +1,135 @@
+"""`lowmere study`: the real round and farm machines, masks and all, with no sockets, store or waiting."""
+
+import os
+import secrets
+import time
+from collections.abc import Callable
+from dataclasses import dataclass, replace
+from pathlib import Path
+
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+from lowmere.clock import INTERVAL_S
+from lowmere.coop.keys import public_key
+from lowmere.fleet.faults import NO_FAULTS, Faults
+from lowmere.fleet.folder import Fleet
+from lowmere.merge.feeder import Feeder
+from lowmere.merge.merger import Merger
+from lowmere.privacy.cards import mask_public_key, sign_card
+from lowmere.protocol.codec import encode
+from lowmere.protocol.farm import Identity
+from lowmere.protocol.messages import Draw, Masks, Update, from_farm
+from lowmere.protocol.records import Decided
+from lowmere.protocol.round import RoundMachine, Terms
+from lowmere.protocol.settings import Settings, outlook_at
+from lowmere.sim.run_folder import RunFolder
+from lowmere.sim.scenario import check_request, farm_secret, first_interval_of, tariff_days, temporary_caps
+from lowmere.sim.study_farms import Herd, Herds, forked_herds
+from lowmere.sim.summary import Summary, summarise
+
+
+@dataclass(frozen=True)
+class StudyOptions:
+    rounds: int | None = None
+    rule: str = "default"
+    seed: int = 0
+    check: bool = True  # False publishes whatever the rule wants, to show what the check prevents
+    processes: int | None = None
+
+
+class Study:
+    def __init__(self, fleet: Fleet, out: Path, options: StudyOptions, faults: Faults = NO_FAULTS) -> None:
+        """Raises UserError if anything is amiss."""
+        check_request(fleet, options.rule, options.rounds)
+        self.rounds = options.rounds or fleet.rounds
+        self._fleet, self._options, self._faults = fleet, options, faults
+        self._run = RunFolder(out.resolve(), fleet, self.rounds, vars(options) | {"rounds": self.rounds})
+        self._tariff = tariff_days(fleet)
+        self._now = time.time()  # A wait takes no time here: it only moves this on.
+        signing, enrolment = secrets.token_bytes(32), secrets.token_bytes(32)
+        self._identities = {
+            site_id: self._identity(site_id, enrolment, public_key(signing)) for site_id in fleet.site_ids
+        }
+        key = Ed25519PrivateKey.from_private_bytes(signing)
+        self._owners = {
+            feeder.feeder_id: RoundMachine(self._now, self._terms(feeder), key, None, ())
+            for feeder in fleet.feeders
+        }
+
+    def run(self, on_round: Callable[[int], None] = lambda round: None) -> Summary:
+        identities = list(self._identities.values())
+        processes = self._options.processes or _processes(len(identities))
+        with forked_herds(self._fleet, identities, self._faults.seed, processes) as herds:
+            on_round(0)
+            for round in range(1, self.rounds + 1):
+                self._begin(herds, round)
+                self._play(herds, round)
+                for site_id, hour in herds.call(Herd.run_hour, first_interval_of(self._fleet, round)):
+                    self._run.add_hour(site_id, round, hour)
+                on_round(round)
+        summary = summarise(self._run)
+        self._run.finish({"summary": vars(summary)})
+        return summary
+
+    def _begin(self, herds: Herds, round: int) -> None:
+        faults = {site_id: self._faults.for_site(site_id, round) for site_id in self._identities}
+        herds.call(Herd.begin, round, faults)
+        for site_id, each in faults.items():
+            card = self._identities[site_id].card
+            owner = self._owners[card.feeder_id]
+            if each.cut_off:
+                owner.attendance.left(self._now, site_id)
+            elif site_id not in owner.attendance.present:
+                owner.joined(self._now, card)
+        for feeder_id, owner in self._owners.items():
+            first, caps = first_interval_of(self._fleet, round), temporary_caps(self._fleet, feeder_id)
+            owner.begin(round, outlook_at(first, owner.terms.feeder.cap_kw, self._tariff, caps), owner.terms)
+
+    def _play(self, herds: Herds, round: int) -> None:
+        began_s, owners = self._now, self._owners.values()
+        while True:
+            for owner in owners:
+                while entry := owner.advance(self._now):
+                    owner.stored(self._now, entry)
+                    if isinstance(entry, Decided):
+                        self._run.add_round(entry.evidence, began_s)
+            if self._exchange(herds, round):
+                continue
+            if all(owner.idle for owner in owners):
+                return
+            self._now = min(owner.wake_s for owner in owners)
+
+    def _exchange(self, herds: Herds, round: int) -> bool:
+        """Deliver what the owners have said, and the farms' answers. False if there was nothing."""
+        mail = [
+            ([site_id for site_id in site_ids if site_id in owner.attendance.present], encode(message))
+            for owner in self._owners.values()
+            for site_ids, message in owner.outbox()
+        ]
+        now_s = first_interval_of(self._fleet, round) * INTERVAL_S
+        for site_id, messages, reconnects in herds.call(Herd.deliver, now_s, mail) if mail else ():
+            card = self._identities[site_id].card
+            owner = self._owners[card.feeder_id]
+            for message in map(from_farm, messages):
+                if isinstance(message, Update | Draw | Masks):
+                    owner.received(self._now, site_id, message)
+            if reconnects:
+                owner.joined(self._now, card)
+        return bool(mail)
+
+    def _identity(self, site_id: str, enrolment: bytes, cluster_key: bytes) -> Identity:
+        secret, feeder_id = farm_secret(self._options.seed, site_id), self._fleet.feeder_of(site_id).feeder_id
+        card = sign_card(enrolment, site_id, feeder_id, mask_public_key(secret))
+        return Identity(card, secret, public_key(enrolment), cluster_key)
+
+    def _terms(self, feeder: Feeder) -> Terms:
+        rule = self._options.rule
+        terms = Terms.of(Settings(first_interval_of(self._fleet, 1) * INTERVAL_S, rule=rule), feeder)
+        if self._options.check:
+            return terms
+        return replace(terms, merger=Merger(feeder, rule, terms.noise_kw, check=False))
+
+
+def _processes(farms: int) -> int:
+    """Beyond 16, more processes cost more memory than they save time, unless the fleet is very large."""
+    return max(1, min(len(os.sched_getaffinity(0)), max(16, farms // 200), farms // 8))

@@ -1,0 +1,134 @@
+"""A study's farms: the real farm machine, with pipes between a few processes instead of sockets."""
+
+import multiprocessing
+import os
+import pickle
+import signal
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager, suppress
+from multiprocessing.connection import Connection
+from typing import Any, NamedTuple, TypeVar
+
+from lowmere.battery.pilot import warm_up
+from lowmere.clock import INTERVAL_S
+from lowmere.fleet.faults import SiteFaults
+from lowmere.fleet.folder import Fleet
+from lowmere.protocol.codec import encode
+from lowmere.protocol.farm import Dispatch, FarmMachine, Identity, Moment, Reading, Saved
+from lowmere.protocol.messages import Check, FromFarm, Open, Signed, ToFarm, Unmask, to_farm
+from lowmere.sim.misbehaviour import Misbehaviour
+from lowmere.sim.yard import Yard
+
+T = TypeVar("T")
+Mail = list[tuple[Sequence[str], bytes]]  # encoded messages, and who each is for
+
+
+class Answer(NamedTuple):
+    site_id: str
+    messages: list[bytes]
+    reconnects: bool
+
+
+class StudyFarm:
+    def __init__(self, fleet: Fleet, identity: Identity, fault_seed: int) -> None:
+        site_id = identity.card.site_id
+        site, row = fleet.site(site_id), fleet.row(site_id)
+        self.misbehaviour = Misbehaviour(site_id, fault_seed)
+        self.yard = Yard(site.battery, fleet.first_interval, fleet.demand_kw[row], fleet.solar_kw[row])
+        self._machine = FarmMachine(site, identity, Saved())
+        self.yard.give_history(self._machine.pilot)
+
+    def hear(self, now_s: float, message: ToFarm, sent: list[FromFarm]) -> bool:
+        """Adds what the farm sends to `sent`. False if it has lost its connection."""
+        if held := self.misbehaviour.released_by(message):
+            sent.append(held)
+        if self.misbehaviour.drops_at(message):
+            return False
+        if not isinstance(message, Open | Check | Unmask | Signed):
+            return True
+        save, reply = self._machine.received(message)
+        if save:
+            self._machine.saved(Moment(now_s, now_s), save)
+        if reply and (actual := self.misbehaviour.instead_of(reply)):
+            sent += [actual] * (2 if self.misbehaviour.repeats(actual) else 1)
+        return not (reply and self.misbehaviour.drops_at(reply))
+
+    def dispatch(self, interval: int, reading: Reading) -> Dispatch:
+        return self._machine.dispatch(Moment(interval * INTERVAL_S, interval * INTERVAL_S), interval, reading)
+
+
+class Herd:
+    """The farms of one process."""
+
+    def __init__(self, fleet: Fleet, identities: Sequence[Identity], fault_seed: int) -> None:
+        self._farms = {each.card.site_id: StudyFarm(fleet, each, fault_seed) for each in identities}
+
+    def begin(self, round: int, faults: dict[str, SiteFaults]) -> list[None]:
+        for site_id, farm in self._farms.items():
+            farm.misbehaviour.begin(round, faults[site_id])
+        return []
+
+    def deliver(self, now_s: float, mail: Mail) -> list[Answer]:
+        sent: dict[str, list[FromFarm]] = {}
+        dropped: set[str] = set()
+        for site_ids, data in mail:
+            mine = [site_id for site_id in site_ids if site_id in self._farms and site_id not in dropped]
+            message = to_farm(data) if mine else None
+            for site_id in mine:
+                if message and not self._farms[site_id].hear(now_s, message, sent.setdefault(site_id, [])):
+                    dropped.add(site_id)
+        return [Answer(site_id, [*map(encode, each)], site_id in dropped) for site_id, each in sent.items()]
+
+    def run_hour(self, first: int) -> list[tuple[str, tuple[Dispatch, ...]]]:
+        return [(site_id, farm.yard.run_hour(first, farm.dispatch)) for site_id, farm in self._farms.items()]
+
+
+class Herds:
+    def __init__(self, pipes: Sequence[Connection]) -> None:
+        self._pipes = pipes
+
+    def call(self, method: Callable[..., list[T]], *arguments: object) -> list[T]:
+        """Call a method of Herd in every process at once, and join what they return."""
+        request = pickle.dumps((method, arguments))
+        for pipe in self._pipes:
+            pipe.send_bytes(request)
+        return [each for pipe in self._pipes for each in pipe.recv()]
+
+
+@contextmanager
+def forked_herds(
+    fleet: Fleet, identities: Sequence[Identity], fault_seed: int, count: int
+) -> Iterator[Herds]:
+    warm_up()
+    context, pipes, processes = multiprocessing.get_context("fork"), list[Any](), []
+    try:
+        for index in range(count):
+            ours, theirs = context.Pipe()
+            pipes.append(ours)
+            arguments = theirs, pipes, fleet, identities[index::count], fault_seed
+            processes.append(context.Process(target=_serve, args=arguments))
+            processes[-1].start()
+            theirs.close()
+        yield Herds(pipes)
+    finally:
+        for process in processes:
+            process.kill()
+            process.join()
+
+
+def _serve(
+    pipe: Connection,
+    inherited: list[Connection],
+    fleet: Fleet,
+    identities: Sequence[Identity],
+    fault_seed: int,
+) -> None:
+    signal.signal(signal.SIGINT, signal.SIG_IGN)
+    for other in inherited:
+        other.close()  # Or we would never see the study die.
+    herd = Herd(fleet, identities, fault_seed)
+    with suppress(EOFError, ConnectionError):
+        while True:
+            method, arguments = pipe.recv()
+            pipe.send(method(herd, *arguments))
+    os._exit(0)
