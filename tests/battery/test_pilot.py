@@ -4,9 +4,9 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from lowmere.battery.allowance import FALLBACK_LIFE, split_replay
+from lowmere.battery.allowance import FALLBACK_LIFE, replay_length, split_replay
 from lowmere.battery.physics import DAY, Battery, Site, stored_after
-from lowmere.battery.pilot import Pilot, replay_length
+from lowmere.battery.pilot import Pilot
 from lowmere.battery.policy import (
     CLOSED,
     MAX_STEP,

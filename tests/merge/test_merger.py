@@ -9,7 +9,8 @@ from lowmere.battery.physics import DAY, Battery, Site, stored_after
 from lowmere.battery.pilot import Pilot
 from lowmere.battery.policy import CLOSED, MAX_STEP, STARTING_POLICY, Contribution, Outlook, pack, unpack
 from lowmere.merge.feeder import Feeder
-from lowmere.merge.merger import Merger, rule_names
+from lowmere.merge.merger import Merger
+from lowmere.merge.rules import rule_names
 from lowmere.merge.state import load_state
 
 START = 20_000 * DAY

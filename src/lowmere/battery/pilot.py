@@ -7,7 +7,7 @@ import numpy as np
 from numpy.typing import ArrayLike
 
 from lowmere.battery import allowance
-from lowmere.battery.allowance import replay_length
+from lowmere.battery.congestion import congested, planned_kw
 from lowmere.battery.physics import DAY, INTERVALS_PER_HOUR, Battery, Site
 from lowmere.battery.planner import Plant, Terms, best_move, marginal_values, scenarios
 from lowmere.battery.policy import (
@@ -26,8 +26,6 @@ from lowmere.battery.policy import (
 from lowmere.battery.prices import prices
 from lowmere.battery.readings import Readings, Week
 from lowmere.battery.training import learn
-
-__all__ = ["Pilot", "replay_length", "warm_up"]
 
 
 class Pilot:
@@ -60,7 +58,11 @@ class Pilot:
         if not self._has_battery or tariff is None or before.known < DAY:
             return Contribution(pack(np.zeros(len(PARAMETERS))), 0.0, 0.0, peaks)
         ceiling_kw = [allowance.ceilings(self._site, w, now, policy, limit, False) for w in (before, week)]
-        terms = Terms(*tariff, np.concatenate(ceiling_kw), np.tile(_relief(limit, now, False), 2))
+        terms = Terms(
+            *congested(tariff, policy, now),
+            np.concatenate(ceiling_kw),
+            np.tile(_relief(limit, now, False), 2),
+        )
         parameters, stored_kwh = unpack(policy.parameters), self._within_battery(stored_kwh)
         lesson = learn(before, week, terms, self._plant, self._site.share_kw, parameters, stored_kwh, rng)
         return Contribution(pack(lesson.step), lesson.reward, lesson.violation, peaks)
@@ -73,8 +75,14 @@ class Pilot:
         outlook: Outlook,
         stored_kwh: float,
     ) -> Floats:
-        """What this farm adds to the private sum. It holds for any version, limit and state of charge."""
-        return allowance.replay(self._site, self._readings.week_before(outlook.now), outlook.now, candidates)
+        """What this farm adds to the private sum. The envelopes hold for any version, limit and state
+        of charge. A candidate with a congestion price also asks for the farm's plan, which goes first."""
+        week = self._readings.week_before(outlook.now)
+        envelopes = allowance.replay(self._site, week, outlook.now, candidates)
+        if not candidates[0].price:
+            return envelopes
+        plan_kw = planned_kw(week, self._plant, candidates[0], outlook, self._within_battery(stored_kwh))
+        return np.concatenate([plan_kw, envelopes])
 
     def setpoint(
         self,
@@ -94,7 +102,9 @@ class Pilot:
         if (tariff := prices(outlook, interval, DAY)) is not None:
             week, parameters = self._readings.week_before(interval), unpack(policy.parameters)
             ceiling_kw = allowance.ceilings(self._site, week, interval, policy, limit, fallback)
-            terms = Terms(*tariff, ceiling_kw, _relief(limit, interval, fallback))
+            terms = Terms(
+                *congested(tariff, policy, interval), ceiling_kw, _relief(limit, interval, fallback)
+            )
             net = scenarios(week.demand_kw, week.solar_kw, demand_kw, solar_kw, parameters)
             cells = marginal_values(net, terms, plant, parameters, 1)[0]
             power_kw = best_move(cells, stored_kwh, net_kw, terms, 0, plant)

@@ -36,6 +36,7 @@ class Policy(msgspec.Struct, frozen=True):
     parameters: bytes  # PARAMETERS
     allowance: bytes  # per slot
     stress: bytes  # per slot: the check raises demand by this fraction wherever charging is allowed
+    price: bytes = b""  # per slot: a congestion price, as a fraction of the mean tariff; mostly empty
 
 
 class Limit(msgspec.Struct, frozen=True):

@@ -6,7 +6,8 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
-from lowmere.battery.allowance import Replay, replay_length, split_replay
+from lowmere.battery.allowance import Replay, split_replay
+from lowmere.battery.congestion import congestion_price, plan_length, sum_length
 from lowmere.battery.physics import DAY
 from lowmere.battery.policy import (
     CLOSED,
@@ -24,13 +25,10 @@ from lowmere.merge import ladder
 from lowmere.merge.feeder import Feeder
 from lowmere.merge.reserve import reserve_kw, unchecked_load_kw
 from lowmere.merge.roster import Group, Roster
-from lowmere.merge.rules import RULES
-from lowmere.merge.rules.penalty import TRIM
+from lowmere.merge.rules import Finding, rule_named
 from lowmere.merge.state import State, dump_state, load_state
 from lowmere.merge.stress import SURPRISE, measured, stress
 
-DOUBT_FARMS = 20  # a mean step from few farms is mostly noise, so it is shrunk by n / (n + this)
-KEEP = 0.98  # of the parameters each round, so that a steady push by liars can't carry them far
 FALLBACK_PART = 0.6  # of the headroom; the rest is for load that grows while nobody can be told
 FALLBACK_SPARE = 0.05  # of the cap
 UNHEARD = 0.5  # of the farms, when there is no sum
@@ -63,18 +61,12 @@ class Decision(msgspec.Struct, frozen=True):
     verdict: Verdict
 
 
-def rule_names() -> list[str]:
-    return sorted(RULES)
-
-
 class Merger:
     def __init__(
         self, feeder: Feeder, rule: str = "default", noise_kw: float = 100.0, check: bool = True
     ) -> None:
         """`check=False` is for studies only: it shows what a rule would do with nothing to refuse it."""
-        if rule not in RULES:
-            raise ValueError(f"no merge rule is called {rule!r}; choose from {', '.join(rule_names())}")
-        self._rule, self._roster, self._noise_kw = RULES[rule], Roster(feeder), noise_kw
+        self._rule, self._roster, self._noise_kw = rule_named(rule), Roster(feeder), noise_kw
         self._kwh, self._check = max(self._roster.kwh, 1.0), check
 
     def signal(self, state: bytes) -> bytes:
@@ -88,11 +80,12 @@ class Merger:
         known = replace(before, peaks=self._roster.remember(before.peaks, contributions))
         parameters, weights = self._merge(active, [contributions[i] for i in sorted(contributions)])
         rungs = ladder.rungs(self._aim(known, outlook), outlook.nominal_cap_kw, self._roster.count, self._kwh)
-        own = self._rule.allowances(rungs)
+        own, price = self._rule.steer(rungs, _recalled(known))
+        priced = b"" if price is None else pack(np.nan_to_num(price, posinf=0, neginf=0))
         # The ladder is checked under every rule, because the limit is read from it.
         steered = np.array_equal(own, rungs)
         allowances = [*([] if steered else own), *rungs, np.full(DAY, CLOSED)]
-        candidates = tuple(Policy(parameters, pack(row), pack(stress(known))) for row in allowances)
+        candidates = tuple(Policy(parameters, pack(row), pack(stress(known)), priced) for row in allowances)
         return Proposal(candidates, len(candidates) if steered else len(own), weights, dump_state(known))
 
     def decide(
@@ -128,7 +121,8 @@ class Merger:
         if doubt := self._doubt(summed_kw, proposal, present, outlook):
             alarm = f"the sum is implausible: {doubt}"
             return self._refuse_unchecked(state, outlook, alarm, (alarm,))
-        summed, slots = split_replay(summed_kw), np.arange(DAY)
+        planned_kw, replay_kw = np.split(summed_kw, [plan_length(proposal.candidates)])
+        summed, slots = split_replay(replay_kw), np.arange(DAY)
         allowances = np.array([unpack(candidate.allowance) for candidate in proposal.candidates])
         reserves_kw = reserve_kw(allowances, summed, present, absent, state)
         spare_kw = cap_kw - summed.draw_kw - reserves_kw
@@ -137,6 +131,10 @@ class Merger:
         safe = allowances[ladder.highest_passing(allowances, passes), slots]
         limit = self._limit(outlook, safe, cap_kw - spare_kw[-1], _relief(summed, reserves_kw[-1], cap_kw))
         state = self._learn(state, outlook, summed, allowances, spare_kw).after(limit)
+        planned_load = (planned_kw + reserves_kw[-1]) / cap_kw if len(planned_kw) else np.zeros(DAY)
+        price = congestion_price(proposal.candidates[0])
+        finding = Finding(allowances[0], price, spare_kw[0] / self._kwh, planned_load)
+        state = replace(state, finding=pack(finding))
 
         rows = ladder.highest_passing(allowances[: proposal.offered], passes[: proposal.offered])
         verdict = _verdict(summed.draw_kw[rows, slots], reserves_kw[rows, slots], cap_kw)
@@ -152,11 +150,12 @@ class Merger:
             return active.parameters, b""
         steps = unpack(b"".join(c.step for c in contributions)).reshape(count, -1)
         rewards, violations = np.array([(c.reward, c.violation) for c in contributions], np.float64).T
-        weights = self._rule.weights(rewards, violations)
-        steps = steps.clip(-MAX_STEP, MAX_STEP)
-        steps = steps.clip(*np.quantile(steps, [TRIM, 1 - TRIM], axis=0))
-        step = (weights[:, None] * steps).sum(0) * count / (count + DOUBT_FARMS)
-        return pack(np.clip(KEEP * unpack(active.parameters) + step, -1, 1)), pack(weights)
+        weights = self._rule.weigh(rewards, violations)
+        before = unpack(active.parameters)
+        wanted = self._rule.learn(before.copy(), steps.clip(-MAX_STEP, MAX_STEP), weights)
+        # The rule may be another package's, so its step is bounded here too.
+        step = np.nan_to_num(wanted - before).clip(-MAX_STEP, MAX_STEP)
+        return pack(np.clip(before + step, -1, 1)), pack(weights)
 
     def _aim(self, state: State, outlook: Outlook) -> Floats:
         if state.aim:
@@ -176,8 +175,9 @@ class Merger:
 
     def _doubt(self, summed_kw: Floats, proposal: Proposal, present: Group, outlook: Outlook) -> str | None:
         """Why honest farms can't have made this sum. A careful lie inside a masked draw is not caught."""
-        if summed_kw.shape != (replay_length(len(proposal.candidates)),) or not np.isfinite(summed_kw).all():
+        if summed_kw.shape != (sum_length(proposal.candidates),) or not np.isfinite(summed_kw).all():
             return "it is not a row of finite values of the right length"
+        summed_kw = summed_kw[plan_length(proposal.candidates) :]
         summed, slack_kw = split_replay(summed_kw), NOISE_TAIL * self._noise_kw + 0.01 * present.count
         if np.abs(summed.draw_kw[-1]).max() > 5 * outlook.nominal_cap_kw + slack_kw:
             return "the load is many times the cap"
@@ -212,6 +212,10 @@ class Merger:
         return Limit(
             outlook.now, pack(safe), pack(fallback), pack(cap_kw / outlook.nominal_cap_kw), pack(relief)
         )
+
+
+def _recalled(state: State) -> Finding | None:
+    return Finding(*unpack(state.finding).reshape(-1, DAY)) if state.finding else None
 
 
 def _caps_kw(outlook: Outlook) -> Floats:

@@ -17,6 +17,7 @@ class State(msgspec.Struct, frozen=True):
     lift: bytes = b""  # per slot, the fraction that demand would rise by if the fleet's routine shifted
     error: float = 0.0  # the fleet's demand above its forecast, as a fraction: a fading maximum
     allowances: tuple[bytes, ...] = ()  # of the last LIMITS_IN_USE limits
+    finding: bytes = b""  # the rows of the last `Finding`, for the rule
     # The highest fallback allowances of this period of FALLBACK_LIFE and of the one before.
     period: int = 0
     fallback_highs: tuple[bytes, bytes] = (_ALL_CLOSED, _ALL_CLOSED)

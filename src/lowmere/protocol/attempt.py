@@ -3,7 +3,7 @@
 import numpy as np
 from numpy.typing import NDArray
 
-from lowmere.battery.pilot import replay_length
+from lowmere.battery.congestion import sum_length
 from lowmere.privacy.cards import Card
 from lowmere.privacy.masks import MaskedSum
 from lowmere.protocol.messages import Check, Draw, Masks, Reason, Unmask
@@ -16,7 +16,7 @@ class Attempt:
         self.ends_s = ends_s  # of the wait for draws, and then of the wait for keepers
         self.closed = False  # No more draws are taken.
         self.asked = False  # The set is stored, and the keepers have it.
-        self._length = replay_length(len(check.candidates))
+        self._length = sum_length(check.candidates)
         self._groups = [[card.site_id for card in group] for group in check.keepers]
         self._group_of = {site_id: i for i, group in enumerate(self._groups) for site_id in group}
         self._sum = MaskedSum(self._length, self._groups)

@@ -4,11 +4,21 @@ import numpy as np
 
 from lowmere.battery.physics import DAY
 from lowmere.battery.policy import OPEN, Floats
+from lowmere.merge.rules.rule import Finding, Offer, Rule
 
 
-class FedAvg:
-    def weights(self, rewards: Floats, violations: Floats) -> Floats:
-        return np.full(len(rewards), 1 / len(rewards))
+def equal_weights(rewards: Floats, violations: Floats) -> Floats:
+    return np.full(len(rewards), 1 / len(rewards))
 
-    def allowances(self, ladder: Floats) -> Floats:
-        return np.full((1, DAY), OPEN)
+
+def mean_step(parameters: Floats, steps: Floats, weights: Floats) -> Floats:
+    # Not a matrix product: its rounding may differ between the replicas' machines.
+    moved: Floats = parameters + (weights[:, None] * steps).sum(0)
+    return moved
+
+
+def unrestrained(ladder: Floats, last: Finding | None) -> Offer:
+    return Offer(np.full((1, DAY), OPEN))
+
+
+FEDAVG = Rule(equal_weights, mean_step, unrestrained)

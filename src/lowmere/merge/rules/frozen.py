@@ -3,9 +3,15 @@
 import numpy as np
 
 from lowmere.battery.policy import Floats
-from lowmere.merge.rules.default import Default
+from lowmere.merge.rules.default import DEFAULT
 
 
-class Frozen(Default):
-    def weights(self, rewards: Floats, violations: Floats) -> Floats:
-        return np.zeros(len(rewards))
+def no_weights(rewards: Floats, violations: Floats) -> Floats:
+    return np.zeros(len(rewards))
+
+
+def unchanged(parameters: Floats, steps: Floats, weights: Floats) -> Floats:
+    return parameters
+
+
+FROZEN = DEFAULT._replace(weigh=no_weights, learn=unchanged)
