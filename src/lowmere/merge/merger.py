@@ -23,16 +23,13 @@ from lowmere.battery.policy import (
 )
 from lowmere.merge import ladder
 from lowmere.merge.feeder import Feeder
+from lowmere.merge.limit import caps_kw, checked_limit, expected_load_kw, unchecked_limit
 from lowmere.merge.reserve import reserve_kw, unchecked_load_kw
 from lowmere.merge.roster import Group, Roster
 from lowmere.merge.rules import Finding, rule_named
 from lowmere.merge.state import State, dump_state, load_state
-from lowmere.merge.stress import SURPRISE, measured, stress
+from lowmere.merge.stress import measured, stress
 
-FALLBACK_PART = 0.6  # of the headroom; the rest is for load that grows while nobody can be told
-FALLBACK_SPARE = 0.05  # of the cap
-UNHEARD = 0.5  # of the farms, when there is no sum
-RELIEF_FROM = 0.98  # of the cap
 NOISE_TAIL = 30  # standard deviations that the sum's noise never reaches
 
 
@@ -114,7 +111,7 @@ class Merger:
     ) -> Decision:
         """Slots are checked apart from each other, so the published allowance takes, in each slot, the
         highest candidate that passed there. If none passed in some slot, the round is refused."""
-        state, cap_kw = load_state(proposal.state), _caps_kw(outlook)
+        state, cap_kw = load_state(proposal.state), caps_kw(outlook)
         if summed_kw is None or not checked:
             return self._refuse_unchecked(state, outlook, "no sum could be had", ())
         present, absent = self._roster.split(state.peaks, checked)
@@ -129,7 +126,7 @@ class Merger:
         passes = summed.draw_kw + reserves_kw <= cap_kw
 
         safe = allowances[ladder.highest_passing(allowances, passes), slots]
-        limit = self._limit(outlook, safe, cap_kw - spare_kw[-1], _relief(summed, reserves_kw[-1], cap_kw))
+        limit = checked_limit(outlook, safe, summed, reserves_kw[-1], present, absent, state)
         state = self._learn(state, outlook, summed, allowances, spare_kw).after(limit)
         planned_load = (planned_kw + reserves_kw[-1]) / cap_kw if len(planned_kw) else np.zeros(DAY)
         price = congestion_price(proposal.candidates[0])
@@ -138,10 +135,11 @@ class Merger:
 
         rows = ladder.highest_passing(allowances[: proposal.offered], passes[: proposal.offered])
         verdict = _verdict(summed.draw_kw[rows, slots], reserves_kw[rows, slots], cap_kw)
+        verdict = replace(verdict, alarms=_overload("load alone is", expected_load_kw(summed), cap_kw))
         if passes[rows, slots].all():
             policy = replace(proposal.candidates[0], allowance=pack(allowances[rows, slots]))
             return Decision(policy, limit, dump_state(state), verdict)
-        alarms = _alarms(unpack(active.allowance), safe, passes[-1])
+        alarms = verdict.alarms + _alarms(unpack(active.allowance), safe, passes[-1])
         return Decision(None, limit, dump_state(state), replace(verdict, alarms=alarms))
 
     def _merge(self, active: Policy, contributions: Sequence[Contribution]) -> tuple[bytes, bytes]:
@@ -159,9 +157,9 @@ class Merger:
 
     def _aim(self, state: State, outlook: Outlook) -> Floats:
         if state.aim:
-            return unpack(state.aim) - (outlook.nominal_cap_kw - _caps_kw(outlook)) / self._kwh
+            return unpack(state.aim) - (outlook.nominal_cap_kw - caps_kw(outlook)) / self._kwh
         _, everyone = self._roster.split(state.peaks, ())
-        headroom_kw: Floats = _caps_kw(outlook) - everyone.peak_kw
+        headroom_kw: Floats = caps_kw(outlook) - everyone.peak_kw
         return headroom_kw / self._kwh
 
     def _learn(
@@ -170,7 +168,7 @@ class Merger:
         """Move the aim to where this sum met the cap, and the stress to the error that it showed."""
         rungs = slice(-1 - len(ladder.RUNGS), -1)
         aim = ladder.next_aim(self._aim(state, outlook), allowances[rungs], spare_kw[rungs], self._kwh)
-        aim += (outlook.nominal_cap_kw - _caps_kw(outlook)) / self._kwh
+        aim += (outlook.nominal_cap_kw - caps_kw(outlook)) / self._kwh
         return measured(replace(state, aim=pack(aim)), summed, outlook.nominal_cap_kw)
 
     def _doubt(self, summed_kw: Floats, proposal: Proposal, present: Group, outlook: Outlook) -> str | None:
@@ -192,44 +190,17 @@ class Merger:
     def _refuse_unchecked(
         self, state: State, outlook: Outlook, reason: str, alarms: tuple[str, ...]
     ) -> Decision:
-        """Without a sum, the limit comes from public figures and reported peaks alone."""
         _, everyone = self._roster.split(state.peaks, ())
-        cap_kw, load_kw = _caps_kw(outlook), unchecked_load_kw(everyone, state)
-        headroom = np.minimum((cap_kw - load_kw) / self._kwh, OPEN)
-        # Nobody is known to be listening, so leave room for farms that keep a more generous allowance.
-        headroom -= UNHEARD * np.maximum(state.any_allowance() - headroom, 0)
-        safe = np.where(headroom > 0, headroom, CLOSED)
-        limit = self._limit(outlook, safe, load_kw, np.zeros(DAY))
-        verdict = _verdict(np.zeros(DAY), load_kw + everyone.charging_kw(safe), cap_kw)
+        cap_kw, load_kw = caps_kw(outlook), unchecked_load_kw(everyone, state)
+        limit = unchecked_limit(outlook, everyone, state)
+        alarms += _overload("reported peaks are", everyone.peak_kw, cap_kw)
+        verdict = _verdict(np.zeros(DAY), load_kw + everyone.charging_kw(unpack(limit.allowance)), cap_kw)
         verdict = replace(verdict, reason=reason, summed_kw=b"", alarms=alarms)
         return Decision(None, limit, dump_state(state.after(limit)), verdict)
-
-    def _limit(self, outlook: Outlook, safe: Floats, load_kw: Floats, relief: Floats) -> Limit:
-        cap_kw = _caps_kw(outlook)
-        headroom = np.minimum(safe, (cap_kw - load_kw) / self._kwh)
-        fallback = FALLBACK_PART * headroom - FALLBACK_SPARE * cap_kw / self._kwh
-        fallback = np.where(fallback > 0, fallback, CLOSED)
-        return Limit(
-            outlook.now, pack(safe), pack(fallback), pack(cap_kw / outlook.nominal_cap_kw), pack(relief)
-        )
 
 
 def _recalled(state: State) -> Finding | None:
     return Finding(*unpack(state.finding).reshape(-1, DAY)) if state.finding else None
-
-
-def _caps_kw(outlook: Outlook) -> Floats:
-    """The cap by slot. A raised cap goes unused: a silent farm would apply its allowance on later days."""
-    return np.minimum(np.roll(unpack(outlook.cap_kw), outlook.now % DAY), outlook.nominal_cap_kw)
-
-
-def _relief(summed: Replay, reserve_kw: Floats, cap_kw: Floats) -> Floats:
-    """Twice the part of the checked farms' load that is over the cap, since some batteries are empty.
-    The reserve counts too: farms that can't hear of a temporary cap go on charging."""
-    level = np.clip(summed.recent_kw / max(summed.usual_kw, 1e-9), 1, 1 + SURPRISE)
-    load_kw = level * summed.draw_kw[-1]
-    over: Floats = (load_kw + reserve_kw - RELIEF_FROM * cap_kw) / np.maximum(load_kw, 1e-9)
-    return (2 * over).clip(0, 1)
 
 
 def _verdict(summed_kw: Floats, reserve_kw: Floats, cap_kw: Floats) -> Verdict:
@@ -248,6 +219,12 @@ def _alarms(active: Floats, safe: Floats, retreat_passes: np.ndarray) -> tuple[s
         slot = int(retreat_passes.argmin())
         alarms.append(f"load and reserve are over the cap with no charging, first at {_clock(slot)}")
     return tuple(alarms)
+
+
+def _overload(what: str, load_kw: Floats, cap_kw: Floats) -> tuple[str, ...]:
+    over_kw = load_kw - cap_kw
+    alarm = f"{what} over the cap, by {over_kw.max():.0f} kW at {_clock(int(over_kw.argmax()))}"
+    return (alarm,) if over_kw.max() > 0 else ()
 
 
 def _clock(slot: int) -> str:

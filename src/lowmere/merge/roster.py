@@ -12,6 +12,8 @@ from lowmere.merge.feeder import Feeder
 # In units of a farm's scale: the larger of its share and its battery's kW.
 UNREPORTED_PEAK = 1.5
 MAX_PEAK = 15.0  # a large farm's own load is many times an equal share, but a liar's is unbounded
+FULL = 0.95  # of the cap: the load that a feeder with unreported farms may already carry
+UNSEEN_GIANT = 3.0  # times the largest reported peak: the most that one unreported farm is taken to draw
 
 
 class Group:
@@ -42,6 +44,7 @@ class Roster:
         self._kwh = np.array([site.battery.kwh for site in sites], np.float64)
         self._kw = np.array([site.battery.kw for site in sites], np.float64)
         self._scale_kw = np.maximum([site.share_kw for site in sites], self._kw)
+        self._cap_kw = feeder.cap_kw
         self.count = len(sites)
         self.kwh = float(self._kwh[self._kw > 0].sum())
 
@@ -61,11 +64,26 @@ class Roster:
         peaks_kw[self._rows(ids)] = unpack(b"".join(peaks[i] for i in ids)).reshape(-1, DAY_PARTS)
         inside = np.zeros(self.count, bool)
         inside[self._rows(checked)] = True
-        first, second = (
-            Group(self._kwh[rows], self._kw[rows], self._scale_kw[rows], peaks_kw[rows])
-            for rows in (inside, ~inside)
-        )
-        return first, second
+        unreported = np.ones(self.count, bool)
+        unreported[self._rows(ids)] = False
+        present = Group(self._kwh[inside], self._kw[inside], self._scale_kw[inside], peaks_kw[inside])
+        hidden_kw = self._hidden_kw(peaks_kw[~unreported], int(unreported.sum()))
+        # A checked farm with no history put its scale in the sum, and the rest is reserved for.
+        newcomers_kw = (hidden_kw - self._scale_kw[unreported & inside, None]).clip(0).sum(0)
+        peaks_kw[unreported] = np.maximum(peaks_kw[unreported], hidden_kw)
+        absent = Group(self._kwh[~inside], self._kw[~inside], self._scale_kw[~inside], peaks_kw[~inside])
+        absent.peak_kw += np.repeat(newcomers_kw, DAY // DAY_PARTS)
+        return present, absent
+
+    def _hidden_kw(self, reported_kw: Floats, unreported: int) -> Floats:
+        """The peaks of a farm that never reported any. Its share and battery say little about its herd,
+        so such farms are taken to fill the feeder between them, in the shape of the others' load."""
+        total_kw = reported_kw.sum(0)
+        if not unreported or total_kw.max() <= 0:
+            return np.zeros(DAY_PARTS)
+        each_kw = (FULL * self._cap_kw - total_kw.max()) / unreported
+        hidden_kw: Floats = min(each_kw, UNSEEN_GIANT * reported_kw.max()) * total_kw / total_kw.max()
+        return hidden_kw
 
     def _rows(self, site_ids: Iterable[str]) -> NDArray[np.intp]:
         return np.array([self._index[site_id] for site_id in site_ids if site_id in self._index], np.intp)
