@@ -66,7 +66,7 @@ def test_switching_steps_down_where_the_sum_was_over_and_up_elsewhere():
 
 
 def test_the_price_rises_where_farms_plan_too_much_and_they_plan_less_there():
-    world = World(rule="default-price").run(48)
+    world = World(rule="default-price").run(64)
     world.assert_safe_and_still_charging()
     priced, outlook = world.active, world.outlook()
     assert unpack(priced.price)[CHEAP].min() > 0 and not unpack(priced.price)[68:72].any()
