@@ -1,10 +1,11 @@
 """The margin for errors that all farms share. Farms apply it to their demand in the check, so it costs
 only where a ceiling would not absorb the extra load.
 
-    stress(t) = hypot(SURPRISE, lift(t)) + error
+    stress(t) = hypot(SURPRISE + error, lift(t))
 
 `lift` is what a shift of the whole fleet's routine would add, and `error` is how far demand has lately
-run above the week's mean. Both are measured in the sum.
+run above the week's mean. Both are measured in the sum. A change of level and a change of routine have
+separate causes, so they are added in quadrature.
 """
 
 import numpy as np
@@ -25,7 +26,7 @@ SMALL_LOAD = 0.02  # of the cap: a floor that keeps the sum's noise from passing
 
 def stress(state: State) -> Floats:
     lift = unpack(state.lift) if state.lift else np.full(DAY, UNMEASURED_LIFT)
-    return np.hypot(SURPRISE, lift) + state.error
+    return np.hypot(SURPRISE + state.error, lift)
 
 
 def shifted(load_kw: Floats) -> Floats:
