@@ -1,7 +1,7 @@
 PYTHON ?= python3
 BIN := .venv/bin
 
-.PHONY: setup demo test lint lock clean
+.PHONY: setup demo merge-table test lint lock clean
 
 setup: .venv/installed
 	@scripts/install-etcd $(BIN)
@@ -17,6 +17,24 @@ setup: .venv/installed
 demo: setup
 	$(BIN)/lowmere fleet out/demo-fleet --sites 60 --days 9 --force
 	$(BIN)/lowmere simulate out/demo-fleet --faults out/demo-fleet/faults.json --rounds 24 --out out/demo-run
+	$(BIN)/lowmere report out/demo-run
+
+# Every rule, with and without the check, on three kinds of fleet: about 4 minutes on 32 cores.
+# The time grows with SITES, with DAYS less the 7 of history, and with the number of SEEDS and RULES.
+SITES ?= 120
+DAYS ?= 14
+FLEET_SEED ?= 0
+SEEDS ?= 0,1
+RULES ?=
+TABLE ?= out/merge-table
+TABLE_FLEET = --sites $(SITES) --days $(DAYS) --seed $(FLEET_SEED) --force
+
+merge-table: setup
+	$(BIN)/lowmere fleet $(TABLE)/window $(TABLE_FLEET)
+	$(BIN)/lowmere fleet $(TABLE)/market $(TABLE_FLEET) --market
+	$(BIN)/lowmere fleet $(TABLE)/drift $(TABLE_FLEET) --drift
+	$(BIN)/lowmere compare $(TABLE)/window $(TABLE)/market $(TABLE)/drift --out $(TABLE) \
+		--faults $(TABLE)/window/faults.json --seeds $(SEEDS) $(if $(RULES),--rules $(RULES))
 
 lint: setup
 	$(BIN)/ruff check .

@@ -1,0 +1,71 @@
+"""`lowmere report` and `lowmere compare`."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from lowmere.errors import UserError
+
+
+def report(
+    run: Annotated[
+        Path, typer.Argument(help="The run folder. report.html and report.png are written in it.")
+    ],
+    fleet: Annotated[
+        Path | None, typer.Option(help="Its fleet folder.", show_default="the run's own")
+    ] = None,
+) -> None:
+    """Score a run, and write it up as one HTML page and a picture."""
+    from lowmere.fleet.folder import read_fleet
+    from lowmere.report.findings import examine
+    from lowmere.report.page import answers, page
+    from lowmere.report.plots import write_picture
+    from lowmere.report.run import read_run
+
+    found = examine(read_run(run, read_fleet(fleet) if fleet else None))
+    try:
+        (run / "report.html").write_text(page(found, run.resolve().name), encoding="utf-8")
+        write_picture(found, run / "report.png")
+    except OSError as error:
+        raise UserError(f"{run} can't be written: {error.strerror}") from None
+    for each in answers(found):
+        typer.echo(f"{each.question:<24}{each.answer}. {each.detail}")
+    typer.echo(f"{'Report':<24}{run / 'report.html'}")
+
+
+def compare(
+    fleets: Annotated[list[Path], typer.Argument(help="Fleet folders.")],
+    out: Annotated[Path, typer.Option(help="The folder for compare.md, compare.csv and compare.png.")],
+    rules: Annotated[str | None, typer.Option(help="Merge rules, with commas.", show_default="all")] = None,
+    seeds: Annotated[str, typer.Option(help="Seeds for the farms' own randomness, with commas.")] = "0",
+    faults: Annotated[Path | None, typer.Option(help="A faults file, for every fleet.")] = None,
+    processes: Annotated[
+        int | None, typer.Option(min=1, help="Studies at once.", show_default="cores")
+    ] = None,
+) -> None:
+    """Study several rules and seeds, with and without the check, into one table and one plot."""
+    from lowmere.merge.rules import rule_names
+    from lowmere.report.compare import compare as run_trials
+    from lowmere.report.comparison import markdown, write_comparison
+
+    if not all(seed.isdecimal() for seed in _listed(seeds)):
+        raise UserError(f"--seeds takes whole numbers with commas between, such as 0,1,2, not {seeds!r}")
+    try:
+        out.mkdir(parents=True, exist_ok=True)
+    except OSError as error:
+        raise UserError(f"{out} can't be written: {error.strerror}") from None
+
+    def on_trial(done: int, total: int) -> None:
+        if done % max(total // 8, 1) == 0:
+            typer.echo(f"Scored {done} of {total}", err=True)
+
+    names = _listed(rules) if rules else rule_names()
+    trials = run_trials(fleets, names, [int(seed) for seed in _listed(seeds)], faults, processes, on_trial)
+    write_comparison(trials, out)
+    typer.echo(markdown(trials))
+    typer.echo(f"The table and the plot are in {out}.")
+
+
+def _listed(text: str) -> list[str]:
+    return list(dict.fromkeys(item.strip() for item in text.split(",")))

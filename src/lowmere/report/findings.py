@@ -1,0 +1,40 @@
+"""Everything that a report says about one run."""
+
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+
+from lowmere.battery.policy import Floats
+from lowmere.clock import INTERVAL_S
+from lowmere.report.run import Run
+from lowmere.report.score import Score, score
+from lowmere.report.yardsticks import planning_alone, uncoordinated
+from lowmere.sim.ledger import Ledger
+from lowmere.sim.scenario import first_interval_of
+
+
+@dataclass(frozen=True, eq=False)
+class Findings:
+    run: Run
+    ledger: Ledger
+    lowmere: Score
+    alone: Score
+    uncoordinated_kw: Floats  # feeder x interval
+
+    @property
+    def times(self) -> NDArray[np.datetime64]:
+        """The start of each interval, and the end of the last."""
+        intervals = first_interval_of(self.run.fleet, 1) + np.arange(self.ledger.intervals + 1)
+        return (intervals * INTERVAL_S).astype("datetime64[s]")
+
+    @property
+    def tightest(self) -> int:
+        """The feeder that came nearest to its cap, or went furthest over."""
+        return int(self.ledger.over_cap(self.lowmere.draw_kw).max(1).argmax())
+
+
+def examine(run: Run) -> Findings:
+    ledger = Ledger(run.fleet, run.battery_kw.shape[1])
+    lowmere, alone = score(ledger, run.battery_kw), score(ledger, planning_alone(ledger))
+    return Findings(run, ledger, lowmere, alone, ledger.draw_kw(uncoordinated(ledger)))

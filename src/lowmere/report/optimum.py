@@ -1,0 +1,111 @@
+"""The most that any dispatch could save under the cap, with perfect foresight and all data in one place.
+
+    optimum <= sum over farms of (best saving with a toll on each kWh drawn) + toll . headroom
+
+holds for any tolls that are not negative (weak duality), so the figure is an upper bound, and a score
+against it is never flattered. HiGHS finds the tolls on a feeder whose batteries are pooled into a few
+large ones. Where a feeder has no more batteries than pools, the bound is the exact optimum.
+"""
+
+from concurrent.futures import ThreadPoolExecutor
+from os import cpu_count
+
+import highspy
+import numpy as np
+from numpy.typing import NDArray
+
+from lowmere.battery.physics import INTERVALS_PER_HOUR
+from lowmere.battery.policy import Floats
+from lowmere.report.foresight import plan
+from lowmere.sim.ledger import Ledger
+
+POOLS = 12
+_ROUNDING_KWH = 1e-6
+
+
+def optimum(ledger: Ledger, battery_kw: Floats, span: slice, pools: int = POOLS) -> Floats:
+    """Saving in each interval of `span`, between this dispatch's own first and last charge.
+
+    The sum is the bound. How it falls over time is the pooled plan's.
+    """
+    ends_kwh = np.column_stack([ledger.stored_kwh(battery_kw, after) for after in (span.start, span.stop)])
+    feeders = range(len(ledger.rows))
+    with ThreadPoolExecutor(min(cpu_count() or 1, 8)) as threads:
+        return sum(
+            threads.map(lambda feeder: _feeder_optimum(ledger, feeder, ends_kwh, span, pools), feeders),
+            np.zeros(span.stop - span.start),
+        )
+
+
+def _feeder_optimum(ledger: Ledger, feeder: int, ends_kwh: Floats, span: slice, pools: int) -> Floats:
+    rows = ledger.rows[feeder]
+    rows = rows[(ledger.batteries[rows, :2] > 0).all(1)]
+    headroom_kw = (ledger.cap_kw[feeder] - ledger.idle_kw[feeder])[span].clip(min=0)
+    if not len(rows):
+        return np.zeros(len(headroom_kw))
+    toll, saving = _pooled(ledger, _pools(ledger, rows, pools), ends_kwh, span, headroom_kw)
+    prices = ledger.import_price[span] + toll, ledger.export_price[span] + toll
+    no_ceiling = np.full(len(toll), np.inf)
+    bound = float(toll @ headroom_kw) / INTERVALS_PER_HOUR
+    for row in rows:
+        bound += plan(ledger.load_kw[row, span], *prices, no_ceiling, ledger.batteries[row], *ends_kwh[row])[
+            0
+        ]
+    return saving + (bound - float(saving.sum())) / len(saving)
+
+
+def _pools(ledger: Ledger, rows: NDArray[np.int64], pools: int) -> list[NDArray[np.int64]]:
+    """Like with like: by how many hours of its own farm's imports a battery holds."""
+    hours = ledger.batteries[rows, 0] / (ledger.load_kw[rows].clip(min=0).mean(1) + 1e-9)
+    return np.array_split(rows[hours.argsort()], min(pools, len(rows)))
+
+
+def _pooled(
+    ledger: Ledger, pools: list[NDArray[np.int64]], ends_kwh: Floats, span: slice, headroom_kw: Floats
+) -> tuple[Floats, Floats]:
+    """The toll per kWh and the saving, by interval. The first rows of the programme are the cap's."""
+    steps, highs = len(headroom_kw), highspy.Highs()
+    highs.setOptionValue("output_flag", False)
+    highs.setOptionValue("solver", "ipm")
+    highs.setOptionValue("run_crossover", "off")
+    _add_rows(highs, np.full(steps, -np.inf), headroom_kw)
+    costs = np.concatenate([_add_pool(highs, ledger, rows, ends_kwh, span) for rows in pools])
+    highs.run()
+    solution = highs.getSolution()
+    # A solver that gave up may leave poor tolls. They loosen the bound, but can't break it.
+    toll = np.nan_to_num(-np.array(solution.row_dual[:steps])).clip(min=0)
+    return toll, -(costs * np.reshape(solution.col_value, costs.shape)).sum(0) / INTERVALS_PER_HOUR
+
+
+def _add_pool(
+    highs: highspy.Highs, ledger: Ledger, rows: NDArray[np.int64], ends_kwh: Floats, span: slice
+) -> Floats:
+    """Columns per interval: kW from surplus, kW from the grid, kW discharged, kWh stored. Returns the costs.
+
+    stored(t) - stored(t-1) = (surplus + grid) * efficiency / 4 - discharged / efficiency / 4
+    """
+    load_kw, (kwh, kw, efficiencies, wears) = ledger.load_kw[rows, span], ledger.batteries[rows].T
+    efficiency, wear = np.average(efficiencies, weights=kwh), np.average(wears, weights=kwh)
+    bought, sold, steps = ledger.import_price[span], ledger.export_price[span], load_kw.shape[1]
+    surplus_kw, load_kw = (-load_kw).clip(0, kw[:, None]).sum(0), load_kw.clip(0, kw[:, None]).sum(0)
+    first_kwh, last_kwh = ends_kwh[rows].sum(0)
+    start, floor_kwh, none = np.zeros(steps), np.zeros(steps), np.zeros(steps)
+    start[0], floor_kwh[-1] = first_kwh, max(last_kwh - _ROUNDING_KWH, 0)
+    cap, balance = np.arange(steps), highs.getNumRow() + np.arange(steps)
+    # One more row takes the last interval's stored energy, and is free.
+    _add_rows(highs, np.append(start, -np.inf), np.append(start, np.inf))
+    kwh_in, kwh_out = efficiency / INTERVALS_PER_HOUR, 1 / efficiency / INTERVALS_PER_HOUR
+    blocks = [
+        (sold, none, surplus_kw, (cap, balance), (1, -kwh_in)),
+        (bought, none, kw.sum() - surplus_kw, (cap, balance), (1, -kwh_in)),
+        (wear - bought, none, load_kw, (cap, balance), (-1, kwh_out)),
+        (none, floor_kwh, np.full(steps, kwh.sum()), (balance, balance + 1), (1, -1)),
+    ]
+    for cost, lower, upper, places, values in blocks:
+        entries = 2 * np.arange(steps), np.column_stack(places).ravel(), np.tile(values, steps)
+        highs.addCols(steps, cost, lower, np.maximum(upper, lower), 2 * steps, *entries)
+    return np.array([block[0] for block in blocks])
+
+
+def _add_rows(highs: highspy.Highs, lower: Floats, upper: Floats) -> None:
+    highs.addRows(len(lower), lower, upper, 0, np.zeros(len(lower), np.int32), [], [])

@@ -1,0 +1,237 @@
+"""The report: one HTML page that needs nothing else."""
+
+import re
+from collections.abc import Callable, Iterable, Sequence
+from html import escape
+from importlib.resources import files
+from typing import Any, NamedTuple
+
+import numpy as np
+from matplotlib.axes import Axes
+from matplotlib.figure import Figure
+
+from lowmere.battery.physics import DAY, INTERVALS_PER_HOUR
+from lowmere.report import plots
+from lowmere.report.findings import Findings
+from lowmere.report.score import WORSE_OFF
+from lowmere.report.style import styled, svg
+
+MOST_ROWS = 1000  # in a folded table; the run folder has the rest
+
+_TERMS = {
+    "Breach": "A 15-minute interval in which a feeder was over its cap and the batteries caused that or made "
+    "it worse. Load that is over the cap by itself is not a breach.",
+    "Saving": "The bill with an idle battery, less the real bill and the battery's wear, in the tariff's "
+    "currency. Energy left in a battery at the end is not counted, which matters in a run of a day or two.",
+    "Optimum": "The most that could have been saved under the cap, knowing every load and price beforehand, "
+    "and starting and ending with the same charge as the batteries being scored. It is an upper bound.",
+    "Planning alone": "Each farm plans on its last week, and keeps inside its fixed share of the cap.",
+    "Uncoordinated batteries": "The same, with no share: each farm minds only its own bill.",
+    "Fallback": "A farm that can't reach the coordinator keeps inside its share until it can.",
+}
+
+
+class Answer(NamedTuple):
+    question: str
+    answer: str
+    detail: str
+    tone: str  # "good", "watch" or "bad"
+
+
+def answers(found: Findings) -> list[Answer]:
+    return [_cap_answer(found), _saving_answer(found), _farms_answer(found), _rounds_answer(found)]
+
+
+def _cap_answer(found: Findings) -> Answer:
+    ours, others = found.lowmere, found.ledger.over_cap(found.uncoordinated_kw).max()
+    detail = (
+        f"The peak was {ours.peak_over_cap:.1%} of the cap. Uncoordinated batteries would reach {others:.0%}."
+    )
+    if ours.breaches:
+        return Answer("Did the cap hold?", _count(ours.breaches, "breach", "breaches"), detail, "bad")
+    if round(ours.peak_over_cap, 4) > 1:
+        return Answer("Did the cap hold?", "No breaches", f"But load alone went over it. {detail}", "watch")
+    return Answer("Did the cap hold?", "No breaches", detail, "good")
+
+
+def _saving_answer(found: Findings) -> Answer:
+    ours, alone, question = found.lowmere, found.alone, "How much was saved?"
+    detail = f"{ours.saving.sum():,.0f} in the run's second half."
+    if ours.of_optimum is None or alone.of_optimum is None:
+        return Answer(question, "Too early to say", f"{detail} Not even the optimum saves in it.", "watch")
+    detail += f" Planning alone gets {alone.of_optimum:.0%}."
+    tone = "good" if ours.of_optimum > alone.of_optimum else "watch"
+    return Answer(question, f"{ours.of_optimum:.0%} of optimum", detail, tone)
+
+
+def _farms_answer(found: Findings) -> Answer:
+    ours, owners = found.lowmere, (found.ledger.batteries[:, :2] > 0).all(1)
+    median = np.median(ours.saving_by_farm[owners]) if owners.any() else 0
+    detail = (
+        f"Against an idle battery. The median farm with a battery saved {median:,.0f} over the whole run."
+    )
+    if not ours.farms_worse_off:
+        return Answer("Is any farm worse off?", "None", detail, "good")
+    if found.ledger.intervals <= 2 * DAY:
+        detail += " In so short a run, the charge left at the end can explain a loss."
+    return Answer("Is any farm worse off?", _count(ours.farms_worse_off, "farm"), detail, "watch")
+
+
+def _rounds_answer(found: Findings) -> Answer:
+    run = found.run
+    refused, missed = len(run.refusals), run.rounds_due - len(run.rounds)
+    alarmed, published = sum(bool(row["alarms"]) for row in run.rounds), len(run.rounds) - refused
+    detail = f"{refused:,} refused, {missed:,} missed, {alarmed:,} with an alarm."
+    tone = "watch" if alarmed or published < 0.8 * run.rounds_due else "good"
+    return Answer("Were rounds published?", f"{published:,} of {run.rounds_due:,}", detail, tone)
+
+
+def page(found: Findings, name: str) -> str:
+    cards = "".join(
+        f'<div class="answer {each.tone}">{each.question}<b>{each.answer}</b>{each.detail}</div>'
+        for each in answers(found)
+    )
+    terms = "".join(f"<dt>{term}</dt><dd>{meaning}</dd>" for term, meaning in _TERMS.items())
+    return "\n".join(
+        [
+            '<!doctype html><html lang="en"><meta charset="utf-8">',
+            '<meta name="viewport" content="width=device-width, initial-scale=1">',
+            f"<title>Lowmere report: {escape(name)}</title>",
+            f"<style>{files('lowmere.report').joinpath('page.css').read_text()}</style>",
+            f'<h1>Lowmere report: {escape(name)}</h1><p class="about">{_about(found)}</p>',
+            f'<div class="answers">{cards}</div>',
+            *_cap_section(found),
+            *_saving_section(found),
+            *_rounds_section(found),
+            f"<h2>What the words mean</h2><dl>{terms}</dl></html>",
+        ]
+    )
+
+
+def _about(found: Findings) -> str:
+    fleet, manifest = found.run.fleet, found.run.manifest
+    first, last = (str(time)[:16].replace("T", " ") for time in found.times[[0, -1]])
+    text = (
+        f"{_count(len(fleet.site_ids), 'farm')} on {_count(len(fleet.feeders), 'feeder')}, "
+        f"{_count(found.run.hours, 'hour')} from {first} to {last}. Times are UTC. "
+        f"Merge rule: {escape(str(manifest.get('rule', 'default')))}."
+    )
+    return text if manifest.get("check", True) else f"{text} <b>The cap check was switched off.</b>"
+
+
+def _cap_section(found: Findings) -> Iterable[str]:
+    ledger, many = found.ledger, len(found.ledger.rows) > 1
+    yield "<h2>Draw against the cap</h2>"
+    if many:
+        yield _figure(plots.feeder_peaks, found, 3.2)
+        yield "<p>The tightest of them is shown in full.</p>"
+    yield _figure(plots.whole_run, found)
+    if ledger.intervals > 2 * DAY:
+        yield _figure(plots.tightest_day, found)
+    draws_kw = {
+        "Lowmere": found.lowmere.draw_kw,
+        "Planning alone": found.alone.draw_kw,
+        "Uncoordinated batteries": found.uncoordinated_kw,
+        "Idle batteries": ledger.idle_kw,
+    }
+    rows = [
+        (name, f"{ledger.over_cap(draw_kw).max():.1%}", f"{ledger.breaches(draw_kw):,}", f"{hours:,g}")
+        for name, draw_kw in draws_kw.items()
+        for hours in [(ledger.over_cap(draw_kw).round(4) > 1).sum() / INTERVALS_PER_HOUR]
+    ]
+    yield _table(["All feeders" if many else "", "Peak, of the cap", "Breaches", "Hours over the cap"], rows)
+    if many:
+        yield _feeder_table(found)
+    if gaps := int((~ledger.metered).sum()):
+        yield (
+            f"<p>{gaps:,} of {ledger.metered.size:,} meter readings were missing. A gap hides real load, "
+            "so it is filled from the readings on either side.</p>"
+        )
+    if found.run.fleet.caps:
+        yield "<p>Where a temporary cap was in force, the draw is measured against that.</p>"
+
+
+def _feeder_table(found: Findings) -> str:
+    feeders, peaks = found.run.fleet.feeders, found.ledger.over_cap(found.lowmere.draw_kw).max(1)
+    savings = [found.lowmere.saving_by_farm[rows].sum() for rows in found.ledger.rows]
+    rows = [
+        (each.feeder_id, len(each.sites), f"{each.cap_kw:,.0f}", f"{peak:.1%}", f"{saving:,.0f}")
+        for each, peak, saving in sorted(zip(feeders, peaks, savings, strict=True), key=lambda row: -row[1])
+    ]
+    columns = ["Feeder", "Farms", "Cap, kW", "Peak, of the cap", "Saving, whole run"]
+    return _folded("Every feeder, tightest first", columns, rows)
+
+
+def _saving_section(found: Findings) -> Iterable[str]:
+    fleet, ours, alone = found.run.fleet, found.lowmere.saving_by_farm, found.alone.saving_by_farm
+    yield "<h2>Saving</h2>"
+    yield (
+        "<p>In the tariff's currency, against idle batteries. The first half is left out, while the farms "
+        "learn. A line dips when batteries charge, and rises when they deliver.</p>"
+    )
+    yield _figure(plots.saving_over_time, found)
+    yield _figure(plots.saving_by_farm, found)
+    more, less = int((alone - ours < WORSE_OFF).sum()), int((ours - alone < WORSE_OFF).sum())
+    yield f"<p>Against planning alone, {_count(more, 'farm')} saved more and {less:,} saved less.</p>"
+    batteries_kwh = found.ledger.batteries[:, 0]
+    rows = [
+        (fleet.site_ids[row], f"{batteries_kwh[row]:,.0f}", f"{ours[row]:,.2f}", f"{alone[row]:,.2f}")
+        for row in ours.argsort()
+        if batteries_kwh[row] > 0
+    ]
+    columns = ["Farm", "Battery, kWh", "Lowmere", "Planning alone"]
+    yield _folded("Every farm with a battery, smallest saving first", columns, rows)
+
+
+def _rounds_section(found: Findings) -> Iterable[str]:
+    yield "<h2>Refusals and alarms</h2>"
+    yield (
+        "<p>A round is refused when its new policy can't be shown to keep under the cap. The farms then keep "
+        "the last version, with tighter limits if need be. An alarm needs the operator's attention.</p>"
+    )
+    yield _figure(plots.rounds, found, 2.6)
+    in_order = sorted(found.run.rounds, key=lambda row: row["round"])
+    refusals = [(row["reason"], row) for row in in_order if row["outcome"] == "refused"]
+    alarms = [(alarm, row) for row in in_order for alarm in row["alarms"]]
+    for thing, events in (("refusal", refusals), ("alarm", alarms)):
+        yield f"<h3>{_count(len(events), thing)}</h3>" if events else f"<p>There were no {thing}s.</p>"
+        if events:
+            columns = ["Reason, as first given", "Times", "Feeders", "First round", "Last round"]
+            yield _table(columns, _by_kind(events))
+            rows = [(text, row["feeder_id"], row["round"], row["sites_checked"]) for text, row in events]
+            yield _folded(f"Every {thing}", ["Reason", "Feeder", "Round", "Farms checked"], rows)
+
+
+def _by_kind(events: Sequence[tuple[str, dict[str, Any]]]) -> Iterable[Sequence[object]]:
+    """Reasons that differ only in their numbers are of one kind."""
+    kinds: dict[str, list[tuple[str, dict[str, Any]]]] = {}
+    for text, row in events:
+        kinds.setdefault(re.sub(r"-?\d[\d.,]*", "", text), []).append((text, row))
+    for kind in sorted(kinds.values(), key=len, reverse=True):
+        (text, first), (_, last) = kind[0], kind[-1]
+        yield text, len(kind), len({row["feeder_id"] for _, row in kind}), first["round"], last["round"]
+
+
+def _figure(plot: Callable[[Axes, Findings], None], found: Findings, height: float = 3.6) -> str:
+    with styled():
+        figure = Figure(figsize=(10, height))
+        plot(axes := figure.subplots(), found)
+        return f'<figure role="img" aria-label="{escape(axes.get_title("left"))}">{svg(figure)}</figure>'
+
+
+def _table(columns: Sequence[str], rows: Iterable[Sequence[object]]) -> str:
+    def line(tag: str, cells: Sequence[object]) -> str:
+        return "<tr>" + "".join(f"<{tag}>{escape(str(cell))}</{tag}>" for cell in cells) + "</tr>"
+
+    body = "".join(line("td", row) for row in rows)
+    return f'<div class="table"><table>{line("th", columns)}{body}</table></div>'
+
+
+def _folded(title: str, columns: Sequence[str], rows: Sequence[Sequence[object]]) -> str:
+    if len(rows) > MOST_ROWS:
+        title += f" (the first {MOST_ROWS:,} of {len(rows):,})"
+    return f"<details><summary>{title}</summary>{_table(columns, rows[:MOST_ROWS])}</details>"
+
+
+def _count(number: int, thing: str, things: str = "") -> str:
+    return f"{number:,} {thing if number == 1 else things or thing + 's'}"

@@ -1,0 +1,130 @@
+"""The plots of one run. Each draws on the axes that it is given."""
+
+from pathlib import Path
+
+import numpy as np
+from matplotlib.axes import Axes
+from matplotlib.figure import Figure
+from matplotlib.ticker import MaxNLocator, PercentFormatter, StrMethodFormatter
+
+from lowmere.battery.physics import DAY, INTERVALS_PER_HOUR
+from lowmere.battery.policy import Floats
+from lowmere.report.findings import Findings
+from lowmere.report.score import Score, second_half
+from lowmere.report.style import ALONE, IDLE, INK, LOWMERE, RED, UNCOORDINATED, head, styled
+from lowmere.sim.ledger import SLACK_KW
+
+_THOUSANDS = "{x:,g}"
+
+
+def whole_run(axes: Axes, found: Findings) -> None:
+    _draw(axes, found, slice(0, found.ledger.intervals), "")
+
+
+def tightest_day(axes: Axes, found: Findings) -> None:
+    peak = int(found.ledger.over_cap(found.lowmere.draw_kw)[found.tightest].argmax())
+    start = max(min(peak - DAY // 2, found.ledger.intervals - DAY), 0)
+    _draw(axes, found, slice(start, min(start + DAY, found.ledger.intervals)), ": the day around its peak")
+
+
+def _draw(axes: Axes, found: Findings, span: slice, when: str) -> None:
+    ledger, feeder = found.ledger, found.tightest
+    times = found.times[span.start : span.stop + 1]
+    unit, kw = ("MW", 1000) if ledger.cap_kw[feeder].max() >= 2000 else ("kW", 1)
+    width = 1.8 if len(times) <= 3 * DAY else 1.0
+
+    def steps(feeders_kw: Floats) -> Floats:
+        return np.append(feeders_kw[feeder, span], feeders_kw[feeder, span.stop - 1]) / kw
+
+    idle, cap, draw = steps(ledger.idle_kw), steps(ledger.cap_kw), steps(found.lowmere.draw_kw)
+    axes.step(times, draw, where="post", color=LOWMERE, lw=width, zorder=3, label="Lowmere")
+    others = steps(found.uncoordinated_kw)
+    axes.step(
+        times, others, where="post", color=UNCOORDINATED, lw=0.8 * width, label="Uncoordinated batteries"
+    )
+    axes.fill_between(times, idle, step="post", color=IDLE, alpha=0.6, lw=0, label="Idle batteries")
+    axes.step(times, cap, where="post", color=INK, lw=1.2, ls="--", zorder=4, label="Cap")
+    if (breached := (draw > np.maximum(cap, idle) + SLACK_KW / kw)[:-1]).any():
+        axes.plot(times[:-1][breached], draw[:-1][breached], "o", color=RED, ms=4, zorder=5, label="Breach")
+    axes.set(ylabel=f"Draw, {unit}", xlim=times[[0, -1]])
+    name = f"feeder {found.run.fleet.feeders[feeder].feeder_id}" if len(ledger.rows) > 1 else "the feeder"
+    head(axes, f"Draw on {name}{when}")
+
+
+def feeder_peaks(axes: Axes, found: Findings) -> None:
+    ledger = found.ledger
+    peaks = ledger.over_cap(found.lowmere.draw_kw).max(1)
+    order, places = (-peaks).argsort(), np.arange(1, len(peaks) + 1)
+    axes.plot(places, peaks[order], "o", color=LOWMERE, ms=4, zorder=3, label="Lowmere")
+    others = ledger.over_cap(found.uncoordinated_kw).max(1)[order]
+    axes.plot(places, others, "o", color=UNCOORDINATED, ms=4, label="Uncoordinated batteries")
+    axes.bar(places, ledger.over_cap(ledger.idle_kw).max(1)[order], color=IDLE, label="Idle batteries")
+    axes.axhline(1, color=INK, lw=1.2, ls="--", label="Cap")
+    axes.set(xlabel="Feeders, tightest first", ylabel="Peak draw, of the cap", xlim=(0.3, len(peaks) + 0.7))
+    axes.set_ylim(0, min(axes.get_ylim()[1], 4))  # A cap near zero would flatten all the rest.
+    axes.yaxis.set_major_formatter(PercentFormatter(1, decimals=0))
+    axes.xaxis.set_major_locator(MaxNLocator(integer=True))
+    head(axes, "Each feeder's peak")
+
+
+def saving_over_time(axes: Axes, found: Findings) -> None:
+    times = found.times[second_half(found.ledger.intervals).start :]
+
+    def line(saving: Floats, colour: str, style: str, label: str) -> None:
+        axes.plot(times, np.append(0, saving.cumsum()), style, color=colour, lw=1.6, label=label)
+
+    def named(name: str, score: Score) -> str:
+        return name if score.of_optimum is None else f"{name}, {score.of_optimum:.0%}"
+
+    line(found.lowmere.optimum, INK, ":", "Optimum")
+    line(found.lowmere.saving, LOWMERE, "-", named("Lowmere", found.lowmere))
+    line(found.alone.saving, ALONE, "-", named("Planning alone", found.alone))
+    axes.set(ylabel="Saving so far, all farms", xlim=times[[0, -1]])
+    axes.yaxis.set_major_formatter(StrMethodFormatter("{x:,.0f}"))
+    head(axes, "Saving over the run's second half")
+
+
+def saving_by_farm(axes: Axes, found: Findings) -> None:
+    owners = (found.ledger.batteries[:, :2] > 0).all(1)
+    ours, alone = found.lowmere.saving_by_farm[owners], found.alone.saving_by_farm[owners]
+    order, edges = (-ours).argsort(), np.arange(len(ours) + 1) + 0.5
+    axes.stairs(ours[order], edges, fill=True, color=LOWMERE, alpha=0.8, label="Lowmere")
+    size = 4 if len(ours) < 150 else 2
+    axes.plot(
+        edges[1:] - 0.5, alone[order], "o", color=ALONE, ms=size, mew=0, label="The same farm planning alone"
+    )
+    axes.set(xlabel="Farms with a battery, largest saving first", ylabel="Saving")
+    axes.margins(x=0.01)
+    axes.xaxis.set_major_locator(MaxNLocator(integer=True))
+    axes.yaxis.set_major_formatter(StrMethodFormatter(_THOUSANDS))
+    head(axes, "Saving per farm over the whole run")
+
+
+def rounds(axes: Axes, found: Findings) -> None:
+    run, below = found.run, np.zeros(found.run.hours + 1)
+    times = found.times[::INTERVALS_PER_HOUR]
+    for outcome, colour in (("refused", UNCOORDINATED), ("published", "#cfe3f1")):
+        hours = [row["round"] - 1 for row in run.rounds if row["outcome"] == outcome]
+        above = below + np.bincount(np.array(hours, int), minlength=len(below))[: len(below)] / len(
+            found.ledger.rows
+        )
+        axes.fill_between(times, below, above, step="post", color=colour, lw=0, label=outcome.capitalize())
+        below = above
+    if len(run.rounds) < run.rounds_due:
+        axes.fill_between(times, below, 1, step="post", color="#8a929c", lw=0, label="Missed")
+    fallback = np.append(run.fallback_share, run.fallback_share[-1])
+    axes.step(found.times, fallback, where="post", color=INK, lw=1.2, label="Farms in fallback")
+    axes.set(ylabel="Of feeders, or of farms", xlim=times[[0, -1]], ylim=(0, 1.01))
+    axes.yaxis.set_major_formatter(PercentFormatter(1, decimals=0))
+    head(axes, "How each hour's round ended")
+
+
+def write_picture(found: Findings, path: Path) -> None:
+    """The report at a glance."""
+    with styled():
+        figure = Figure(figsize=(12, 7.4))
+        axes = figure.subplot_mosaic([["draw", "draw"], ["time", "farms"]], gridspec_kw={"hspace": 0.07})
+        (tightest_day if found.ledger.intervals > 4 * DAY else whole_run)(axes["draw"], found)
+        saving_over_time(axes["time"], found)
+        saving_by_farm(axes["farms"], found)
+        figure.savefig(path, dpi=130)

@@ -1,0 +1,81 @@
+"""A finished run folder, read back."""
+
+import json
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+from lowmere.battery.physics import INTERVALS_PER_HOUR
+from lowmere.battery.policy import Floats
+from lowmere.clock import INTERVAL_S
+from lowmere.errors import UserError
+from lowmere.fleet.folder import Fleet, read_fleet
+from lowmere.sim.run_folder import MANIFEST
+from lowmere.sim.scenario import first_interval_of
+
+
+@dataclass(frozen=True, eq=False)
+class Run:
+    fleet: Fleet
+    manifest: dict[str, Any]
+    battery_kw: Floats  # site x interval
+    fallback_share: Floats  # of the farms, by interval
+    rounds: list[dict[str, Any]]  # the rows of rounds.parquet
+
+    @property
+    def hours(self) -> int:
+        return int(self.battery_kw.shape[1]) // INTERVALS_PER_HOUR
+
+    @property
+    def rounds_due(self) -> int:
+        return self.hours * len(self.fleet.feeders)
+
+    @property
+    def refusals(self) -> list[dict[str, Any]]:
+        return [row for row in self.rounds if row["outcome"] == "refused"]
+
+
+def read_run(path: Path, fleet: Fleet | None = None) -> Run:
+    """Without `fleet`, the one that the run names is read."""
+    try:
+        manifest = json.loads((path / MANIFEST).read_text())
+    except (OSError, ValueError):
+        raise UserError(f"{path} is not a run folder; `lowmere simulate` or `study` makes one") from None
+    if not manifest.get("finished"):
+        raise UserError(f"{path} holds a run that did not finish")
+    if fleet is None and not manifest.get("fleet"):
+        raise UserError(f"{path} does not name its fleet; give the folder with --fleet")
+    fleet = fleet or read_fleet(manifest["fleet"])
+    try:
+        dispatch = pq.read_table(path / "dispatch.parquet", read_dictionary=["site_id", "mode"])
+        rounds = pq.read_table(path / "rounds.parquet").to_pylist()
+    except (OSError, pa.ArrowInvalid) as error:
+        raise UserError(f"{path} is damaged: {error}") from None
+    return Run(fleet, manifest, *_grids(path, dispatch, fleet), rounds)
+
+
+def _grids(path: Path, dispatch: pa.Table, fleet: Fleet) -> tuple[Floats, Floats]:
+    site_ids, modes = (dispatch[name].combine_chunks() for name in ("site_id", "mode"))
+    names = site_ids.dictionary.to_pylist()
+    times_s = dispatch["time"].to_numpy().astype("datetime64[s]").astype(np.int64)
+    columns = times_s // INTERVAL_S - first_interval_of(fleet, 1)
+    intervals = int(columns.max()) + 1
+    if (
+        set(names) != set(fleet.site_ids)
+        or columns.min() != 0
+        or intervals > fleet.rounds * INTERVALS_PER_HOUR
+    ):
+        raise UserError(f"{path} was not run on this fleet: the sites or the dates differ")
+    rows = np.array([fleet.row(name) for name in names])[site_ids.indices.to_numpy()]
+    battery_kw = np.full((len(names), intervals), np.nan)
+    battery_kw[rows, columns] = dispatch["battery_kw"].to_numpy()
+    if np.isnan(battery_kw).any():
+        raise UserError(f"{path} is damaged: dispatch.parquet has gaps")
+    fallback = np.array([mode == "fallback" for mode in modes.dictionary.to_pylist()])[
+        modes.indices.to_numpy()
+    ]
+    return battery_kw, np.bincount(columns, fallback) / len(names)

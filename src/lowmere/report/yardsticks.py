@@ -1,0 +1,46 @@
+"""What the same batteries would do with no coordinator.
+
+Every six hours a farm plans on the mean of its last seven days, with the prices known by then.
+"""
+
+import numpy as np
+
+from lowmere.battery.physics import DAY, INTERVALS_PER_HOUR
+from lowmere.battery.policy import Floats
+from lowmere.fleet.folder import HISTORY
+from lowmere.report.foresight import follow
+from lowmere.sim.ledger import Ledger
+from lowmere.sim.scenario import NOTICE
+
+REPLAN = 6 * INTERVALS_PER_HOUR
+AHEAD = DAY + REPLAN
+
+
+def planning_alone(ledger: Ledger) -> Floats:
+    """Battery kW by site and interval, with each farm inside its share as far as its battery can keep it."""
+    fleet, share_kw = ledger.fleet, np.empty(ledger.load_kw.shape)
+    for feeder, rows, cap_kw in zip(fleet.feeders, ledger.rows, ledger.cap_kw, strict=True):
+        share_kw[rows] = np.outer([site.share_kw for site in feeder.sites], cap_kw / feeder.cap_kw)
+    return _dispatch(ledger, share_kw)
+
+
+def uncoordinated(ledger: Ledger) -> Floats:
+    """Likewise, with each farm minding nothing but its bill."""
+    return _dispatch(ledger, np.full(ledger.load_kw.shape, np.inf))
+
+
+def _dispatch(ledger: Ledger, ceiling_kw: Floats) -> Floats:
+    fleet, battery_kw = ledger.fleet, np.zeros(ledger.load_kw.shape)
+    stored_kwh = ledger.batteries[:, 0] / 2
+    for now in range(0, ledger.intervals, REPLAN):
+        ahead, span = np.arange(AHEAD), slice(now, now + REPLAN)
+        usual_kw = ledger.traced_kw[:, now : now + HISTORY].reshape(len(stored_kwh), -1, DAY).mean(1)
+        priced_until = ((fleet.first_interval + HISTORY + now + NOTICE) // DAY + 1) * DAY
+        unknown = min(priced_until - fleet.first_interval, len(fleet.import_price))
+        # A price that is not known yet is the last known one at that time of day.
+        times = np.minimum(HISTORY + now + ahead, unknown - DAY + (HISTORY + now + ahead - unknown) % DAY)
+        forecast = usual_kw[:, ahead % DAY], fleet.import_price[times], fleet.export_price[times]
+        ceilings_kw = ceiling_kw.take(now + ahead, axis=1, mode="clip")
+        readings_kw = np.where(ledger.metered[:, span], ledger.load_kw[:, span], np.nan)
+        battery_kw[:, span] = follow(*forecast, ceilings_kw, readings_kw, ledger.batteries, stored_kwh)
+    return battery_kw

@@ -1,0 +1,93 @@
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from lowmere.battery.physics import DAY, Battery, Site
+from lowmere.fleet.folder import HISTORY, CapChange, Fleet
+from lowmere.fleet.synthetic import FIRST_INTERVAL, generate
+from lowmere.merge.feeder import Feeder
+from lowmere.report.optimum import _pooled, optimum
+from lowmere.report.score import score
+from lowmere.report.yardsticks import planning_alone, uncoordinated
+from lowmere.sim.ledger import Ledger
+
+PRICES = [0.1] * 4 + [0.5] * 4  # a cheap hour, then a dear one
+
+
+def two_farms(cap_kw: float, caps=()) -> Ledger:
+    """Each has a steady 10 kW load and a lossless 4 kWh battery."""
+    sites = tuple(Site(name, cap_kw / 2, Battery(4, 10, 1.0, 0.05)) for name in "ab")
+    load_kw, prices = np.full((2, HISTORY + 8), 10.0), np.append(np.zeros(HISTORY), PRICES)
+    feeders = (Feeder("f", cap_kw, sites),)
+    return Ledger(
+        Fleet(feeders, ("a", "b"), FIRST_INTERVAL, load_kw, 0 * load_kw, prices, 0 * prices, caps), 8
+    )
+
+
+@pytest.mark.parametrize(("cap_kw", "moved_kwh"), [(100, 4), (21, 1), (19, 0)])
+def test_the_optimum_moves_what_the_cap_and_the_batteries_have_room_for(cap_kw, moved_kwh):
+    best = optimum(two_farms(cap_kw), np.zeros((2, 8)), slice(0, 8))
+    assert best.sum() == pytest.approx(moved_kwh * (0.5 - 0.1 - 0.05), abs=1e-4)
+
+
+def test_a_dispatch_is_scored_between_its_own_first_and_last_charge():
+    got = score(two_farms(100), np.array([[2.0] * 4 + [-4.0] * 4, [4.0] * 2 + [0.0] * 6]))
+    assert got.saving.sum() == pytest.approx(4 * 0.45)
+    assert got.of_optimum == pytest.approx(1, abs=1e-4)
+    assert got.saving_by_farm == pytest.approx([1.6, -0.2])
+
+
+def test_a_breach_is_what_batteries_add_over_the_cap_in_force():
+    start = FIRST_INTERVAL + HISTORY
+    ledger = two_farms(25, (CapChange("f", start + 4, start + 8, 16, start),))
+    got = score(ledger, np.array([[5, 6, 0, 0, 0, -1, 1, 0], [0.0] * 8]))
+    assert (got.breaches, got.peak_over_cap) == (2, 21 / 16)
+
+
+def test_a_farm_that_buys_dear_is_worse_off():
+    ledger = two_farms(100)
+    ledger.batteries[:, 0] = 40
+    assert score(ledger, np.array([[0.0] * 4 + [4.0] * 4, [0.0] * 8])).farms_worse_off == 1
+
+
+@pytest.mark.parametrize("market", [False, True])
+def test_the_bound_is_just_above_the_whole_programmes_optimum(market):
+    fleet = generate(30, days=9, seed=3, market=market)
+    (feeder,) = fleet.feeders
+    ledger = Ledger(replace(fleet, feeders=(Feeder("f", 0.6 * feeder.cap_kw, feeder.sites),)), 2 * DAY)
+    idle_kw, span = np.zeros((30, 2 * DAY)), slice(0, 2 * DAY)
+    each_alone = [np.array([row]) for row in np.flatnonzero(ledger.batteries[:, 0])]
+    headroom_kw = (ledger.cap_kw - ledger.idle_kw)[0].clip(min=0)
+    toll, exact = _pooled(ledger, each_alone, np.tile(ledger.batteries[:, :1] / 2, 2), span, headroom_kw)
+    assert toll.max() > 0.01
+    assert optimum(ledger, idle_kw, span, pools=30).sum() == pytest.approx(exact.sum(), rel=1e-5)
+    assert 1 - 1e-6 <= optimum(ledger, idle_kw, span).sum() / exact.sum() < 1.005
+
+
+def test_the_yardsticks_obey_physics_and_only_shares_keep_the_cap():
+    ledger = Ledger(generate(30, days=10, seed=1), 3 * DAY)
+    ledger.metered[:, 80:84] = False
+    alone_kw, free_kw = planning_alone(ledger), uncoordinated(ledger)
+    kwh, kw, efficiency, _ = ledger.batteries.T[:, :, None]
+    for power_kw in (alone_kw, free_kw):
+        stored_kwh = (
+            kwh / 2 + np.where(power_kw > 0, power_kw * efficiency, power_kw / efficiency).cumsum(1) / 4
+        )
+        assert ((stored_kwh > -1e-6) & (stored_kwh < kwh + 1e-6) & (abs(power_kw) <= kw)).all()
+        assert (ledger.load_kw + power_kw)[power_kw < 0].min() > -1e-9
+        assert not power_kw[~ledger.metered].any()
+    assert (ledger.load_kw + alone_kw)[alone_kw > 0].max() < 50 + 1e-9
+    assert ledger.breaches(ledger.draw_kw(free_kw)) > ledger.breaches(ledger.draw_kw(alone_kw))
+    assert 0.5 < score(ledger, alone_kw).of_optimum < 1
+
+
+def test_planning_alone_uses_no_later_reading_and_no_unpublished_price():
+    fleet, noon = generate(10, days=10, seed=2, market=True), DAY + DAY // 2
+    demand_kw, prices = fleet.demand_kw.copy(), fleet.import_price.copy()
+    demand_kw[:, HISTORY + noon + 1 :] *= 2
+    prices[HISTORY + 2 * DAY :] += 1
+    changed = replace(fleet, demand_kw=demand_kw, import_price=prices)
+    before, after = (planning_alone(Ledger(each, 3 * DAY)) for each in (fleet, changed))
+    assert np.array_equal(before[:, : noon + 1], after[:, : noon + 1])
+    assert not np.array_equal(before, after)
