@@ -114,11 +114,26 @@ def test_relief_discharges_even_when_power_is_cheap():
     assert setpoint(limit(CLOSED, relief=0.5), stored_kwh=50) == pytest.approx(-10)
 
 
+def need_kwh(demand_kw, solar_kw, column):
+    six_days = slice(column, column + 6 * DAY)
+    return np.clip((0.55 * demand_kw.ravel() - solar_kw.ravel())[six_days].mean() * 24, 25, 100)
+
+
+@pytest.mark.parametrize(
+    ("demand_kw", "solar_kw", "need"), [(20.0, 0.0, 100), (20.0, 8.5, 60), (20.0, 15.0, 25), (5.0, 0.0, 66)]
+)
+def test_cheap_energy_goes_by_need(demand_kw, solar_kw, need):
+    farm = pilot(demand_kw, solar_kw)
+    farm.observe(NOW, demand_kw, solar_kw)
+    power_kw = farm.setpoint(NOW, 0, policy(0.1), limit(), outlook(), False)
+    assert power_kw == pytest.approx(0.1 * need)
+
+
 @settings(deadline=None, max_examples=40)
 @given(st.integers(0, 2**32), st.floats(-0.2, 0.8), st.booleans())
 def test_any_day_obeys_physics_and_the_ceiling(seed, allowance, fallback):
     rng = np.random.default_rng(seed)
-    demand_kw, solar_kw = rng.uniform(0, 60, WEEK + DAY), rng.uniform(0, 40, WEEK + DAY)
+    demand_kw, solar_kw = rng.uniform(0, 60, WEEK + DAY), rng.uniform(0, 28, WEEK + DAY)
     anchor_kw = (demand_kw - solar_kw)[:WEEK].reshape(7, DAY).mean(0)
     farm, ahead = pilot(demand_kw[:WEEK], solar_kw[:WEEK]), outlook(rng.normal(0.1, 0.3, DAY))
     held, stored_kwh = Policy(pack(rng.uniform(-1, 1, 6)), flat(allowance), flat(0)), 50.0
@@ -126,7 +141,8 @@ def test_any_day_obeys_physics_and_the_ceiling(seed, allowance, fallback):
         farm.observe(NOW + slot, demand_kw[WEEK + slot], solar_kw[WEEK + slot])
         net_kw = demand_kw[WEEK + slot] - solar_kw[WEEK + slot]
         power_kw = farm.setpoint(NOW + slot, stored_kwh, held, limit(), ahead, fallback)
-        ceiling_kw = min(anchor_kw[slot] + allowance * 100, 30 if fallback else np.inf)
+        room_kw = allowance * need_kwh(demand_kw, solar_kw, slot)
+        ceiling_kw = min(anchor_kw[slot] + room_kw, 30 if fallback else np.inf)
         assert min(net_kw, 0) - 1e-4 <= net_kw + power_kw <= max(net_kw, ceiling_kw) + 1e-4
         stored_kwh += (power_kw * 0.95 if power_kw > 0 else power_kw / 0.95) / 4
         assert abs(power_kw) <= 50 + 1e-9
@@ -135,13 +151,14 @@ def test_any_day_obeys_physics_and_the_ceiling(seed, allowance, fallback):
 
 def test_the_replay_is_the_documented_envelope():
     rng = np.random.default_rng(0)
-    demand_kw, solar_kw = rng.uniform(0, 60, (7, DAY)), rng.uniform(0, 40, (7, DAY))
+    demand_kw, solar_kw = rng.uniform(0, 60, (7, DAY)), rng.uniform(0, 28, (7, DAY))
     farm, now = Pilot(SITE), NOW + 10
     farm.recall(now - WEEK, demand_kw.ravel(), solar_kw.ravel())
     ahead = msgspec.structs.replace(outlook(), now=now)
     values = farm.replay([policy(0.4, 0.2), policy(CLOSED, 0.2)], STARTING_POLICY, None, ahead, 0)
     anchor_kw, high_kw = (demand_kw - solar_kw).mean(0), 1.2 * demand_kw
-    hungry_kw = np.maximum(high_kw, np.minimum(anchor_kw + 40, high_kw + 50)).mean(0)
+    room_kw = 0.4 * np.array([need_kwh(demand_kw, solar_kw, column) for column in range(DAY)])
+    hungry_kw = np.maximum(high_kw, np.minimum(anchor_kw + room_kw, high_kw + 50)).mean(0)
     assert len(values) == replay_length(2)
     assert split_replay(values).draw_kw == pytest.approx(np.roll([hungry_kw, anchor_kw], 10, 1), abs=1e-4)
 

@@ -1,9 +1,12 @@
 """The safety half of a farm: how far it may charge, and the bound on its draw that the check sums.
 
-    ceiling(t) = anchor(t) + allowance(t) * battery kWh       a farm never charges its draw above this
+    ceiling(t) = anchor(t) + allowance(t) * need(t)       a farm never charges its draw above this
+    need(t) = clip(SHIFTABLE * demand - solar, LEAST_NEED * battery kWh, battery kWh)
 
-The anchor is the farm's mean net load at that time of day over the seven days before. Nothing that is
-learned enters it, so it is the same at the check and at dispatch, and no other farm can move it.
+The anchor is the farm's mean net load at that time of day over the seven days before. In the need, demand
+and solar are kWh a day, over the six days from t - 7 days up to t - 1 day. Both use only readings at least
+a day old and nothing that is learned, so they are the same at the check and at dispatch, and no other farm
+can move them. The battery's kWh is a public bound on the need of a farm that isn't in the sum.
 """
 
 from collections.abc import Sequence
@@ -13,14 +16,16 @@ import numba
 import numpy as np
 from numpy.typing import NDArray
 
-from lowmere.battery.physics import DAY, Site
+from lowmere.battery.physics import DAY, INTERVALS_PER_HOUR, Site
 from lowmere.battery.policy import CLOSED, Floats, Limit, Policy, unpack
 from lowmere.battery.readings import WEEK_DAYS, Week
 
-FALLBACK_LIFE = 7 * DAY  # an older limit says too little about the feeder to charge by
+FALLBACK_LIFE = DAY  # as far as an outlook sees: an older limit could have missed a cap of any depth
 HALF_HOURS = DAY // 2
 VARIANCE_UNIT_KW = 10.0  # kW^2 are divided by this, to fit the range and the noise of a sum of kW
 RECENT = 8  # intervals over which the forecast error is measured
+SHIFTABLE = 0.55  # of a day's demand: what falls in hours dear enough to be worth serving from the battery
+LEAST_NEED = 0.25  # of the battery, so that the sunniest farm still has a part in cheap energy
 
 
 class Replay(NamedTuple):
@@ -50,14 +55,21 @@ def slots_from(now: int) -> NDArray[np.int64]:
     return (now + np.arange(DAY)) % DAY
 
 
+def needs_kwh(site: Site, week: Week) -> Floats:
+    """The grid energy that the battery could put to use in a day, for each of the week's columns."""
+    so_far_kwh = np.append(0, (SHIFTABLE * week.demand_kw - week.solar_kw).cumsum()) / INTERVALS_PER_HOUR
+    daily_kwh: Floats = (so_far_kwh[-DAY - 1 : -1] - so_far_kwh[:DAY]) / (WEEK_DAYS - 1)
+    return daily_kwh.clip(LEAST_NEED * site.battery.kwh, site.battery.kwh)
+
+
 def ceilings(site: Site, week: Week, now: int, policy: Policy, limit: Limit | None, fallback: bool) -> Floats:
     """The highest draw that charging may cause in each interval from `now`; -inf where it is closed."""
-    if limit is None or now - limit.issued > FALLBACK_LIFE:
+    if limit is None or now - limit.issued >= FALLBACK_LIFE:
         return np.full(DAY, -np.inf)
     slots = slots_from(now)
     limited = unpack(limit.fallback_allowance if fallback else limit.allowance)
     allowance = np.minimum(unpack(policy.allowance), limited)[slots]
-    ceiling_kw = np.where(allowance > CLOSED, week.anchor_kw + allowance * site.battery.kwh, -np.inf)
+    ceiling_kw = np.where(allowance > CLOSED, week.anchor_kw + allowance * needs_kwh(site, week), -np.inf)
     return np.minimum(ceiling_kw, shares(site, now, limit)) if fallback else ceiling_kw
 
 
@@ -81,7 +93,7 @@ def replay(site: Site, week: Week, now: int, candidates: Sequence[Policy]) -> Fl
     """
     allowances = np.array([unpack(candidate.allowance) for candidate in candidates])
     stresses = np.array([unpack(candidate.stress) for candidate in candidates])
-    battery = float(site.battery.kwh), float(site.battery.kw)
+    battery = needs_kwh(site, week), float(site.battery.kw)
     draw_kw, variance = _envelopes(*week[:3], now % DAY, allowances, stresses, *battery)
     recent = week.demand_kw[:, -RECENT:]
     by_slot = [variance / VARIANCE_UNIT_KW, np.roll(week.demand_kw.mean(0), now % DAY)]
@@ -90,7 +102,7 @@ def replay(site: Site, week: Week, now: int, candidates: Sequence[Policy]) -> Fl
 
 
 @numba.njit(cache=True)
-def _envelopes(demand, solar, anchor, first_slot, allowances, stresses, kwh, kw):  # type: ignore[no-untyped-def]
+def _envelopes(demand, solar, anchor, first_slot, allowances, stresses, need, kw):  # type: ignore[no-untyped-def]
     draw, variance = np.zeros(allowances.shape), np.zeros(DAY)
     for column in range(DAY):
         slot = (first_slot + column) % DAY
@@ -100,7 +112,7 @@ def _envelopes(demand, solar, anchor, first_slot, allowances, stresses, kwh, kw)
                 drawn = demand[day, column] - solar[day, column]
                 if allowance > CLOSED:
                     high = max(drawn, (1 + stresses[candidate, slot]) * demand[day, column])
-                    drawn = max(high, min(anchor[column] + allowance * kwh, high + kw))
+                    drawn = max(high, min(anchor[column] + allowance * need[column], high + kw))
                 total += drawn
                 squares += drawn * drawn
             draw[candidate, slot] = total / WEEK_DAYS

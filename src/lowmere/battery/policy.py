@@ -17,9 +17,9 @@ PRICE_HISTORY = DAY  # intervals of past prices that a farm needs in order to tr
 PARAMETERS = ("recency", "spread", "demand_memory", "solar_memory", "caution", "stored_value")
 MAX_STEP = 0.1  # per parameter and round
 
-# An allowance is in kW above the farm's anchor for each kWh of its battery.
+# An allowance is in kW above the farm's anchor for each kWh of its need (see allowance.py).
 CLOSED = -1.0  # no charging at all, not even from the farm's own solar
-OPEN = 4.0  # fills any battery within one interval, so it never binds
+OPEN = 4.0  # meets any need within one interval, and fills any battery within an hour
 
 DAY_PARTS = 6  # a farm reports one peak for each: too broad to show its routine
 
