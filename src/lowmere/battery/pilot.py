@@ -64,8 +64,7 @@ class Pilot:
             np.tile(_relief(limit, now, False), 2),
         )
         parameters, stored_kwh = unpack(policy.parameters), self._within_battery(stored_kwh)
-        spare = unpack(outlook.signal)[allowance.slots_from(now)] if outlook.signal else np.full(DAY, np.inf)
-        lesson = learn(before, week, terms, self._plant, spare, parameters, stored_kwh, rng)
+        lesson = learn(before, week, terms, self._plant, self._site.share_kw, parameters, stored_kwh, rng)
         return Contribution(pack(lesson.step), lesson.reward, lesson.violation, peaks)
 
     def replay(

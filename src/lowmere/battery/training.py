@@ -26,7 +26,7 @@ def learn(
     week: Week,
     terms: Terms,
     plant: Plant,
-    spare: Floats,
+    share_kw: float,
     parameters: Floats,
     stored_kwh: float,
     rng: np.random.Generator,
@@ -43,19 +43,16 @@ def learn(
     worth = np.concatenate([[0], cells.cumsum() * plant.kwh / CELLS])
     fill_price = plant.kwh * max(float(np.abs(terms.import_price).mean()), 1e-6)
     direction = rng.choice([-1.0, 1.0], len(parameters))
-    rewards, powers_kw = [], []
+    rewards, violations = [], []
     for side in (NUDGE, -NUDGE):
         nudged = np.clip(parameters + side * direction, -1, 1)
         power_kw, left_kwh = _rerun(demand_kw, solar_kw, terms, plant, nudged, stored_kwh)
         start, end = np.interp([stored_kwh, left_kwh], levels_kwh, worth)
         rewards.append((_saving(net_kw, power_kw, terms, plant) + end - start) / fill_price)
-        powers_kw.append(power_kw)
-    # What the last sum would go over the cap by, if every kWh of battery changed as this farm's would.
-    present_kw, _ = _rerun(demand_kw, solar_kw, terms, plant, parameters, stored_kwh)
-    change = (powers_kw[int(np.argmax(rewards))] - present_kw) / plant.kwh
-    violation = np.maximum(change - spare, 0).sum() / INTERVALS_PER_HOUR
+        beyond_kw = np.clip(net_kw + power_kw - share_kw, 0, np.maximum(power_kw, 0))
+        violations.append(beyond_kw.sum() / INTERVALS_PER_HOUR / plant.kwh)
     lean = np.clip((rewards[0] - rewards[1]) / FULL_STEP_GAIN, -1, 1)
-    return Lesson(MAX_STEP * lean * direction, float(np.mean(rewards)), float(violation))
+    return Lesson(MAX_STEP * lean * direction, float(np.mean(rewards)), float(np.mean(violations)))
 
 
 def _saving(net_kw: Floats, power_kw: Floats, terms: Terms, plant: Plant) -> float:

@@ -67,8 +67,8 @@ class Merger:
         self._kwh, self._check = max(self._roster.kwh, 1.0), check
 
     def signal(self, state: bytes) -> bytes:
-        """What farms are told for training. They estimate violation against the last published sum."""
-        return load_state(state).spare
+        """What farms are told for training. They estimate violation against their shares, so: nothing."""
+        return b""
 
     def propose(
         self, state: bytes, active: Policy, outlook: Outlook, contributions: Mapping[str, Contribution]
@@ -99,9 +99,7 @@ class Merger:
         wide_open = pack(np.full(DAY, OPEN))
         limit = Limit(outlook.now, wide_open, wide_open, decision.limit.share_scale, pack(np.zeros(DAY)))
         verdict = replace(decision.verdict, reason="published with the check switched off", alarms=())
-        state = load_state(decision.state)
-        state = replace(state, spare=pack(last.spare) if (last := _recalled(state)) else b"")
-        return Decision(proposal.candidates[0], limit, dump_state(state), verdict)
+        return Decision(proposal.candidates[0], limit, decision.state, verdict)
 
     def _decide(
         self,
@@ -140,7 +138,6 @@ class Merger:
         verdict = replace(verdict, alarms=_overload("load alone is", expected_load_kw(summed), cap_kw))
         if passes[rows, slots].all():
             policy = replace(proposal.candidates[0], allowance=pack(allowances[rows, slots]))
-            state = replace(state, spare=pack(spare_kw[rows, slots] / self._kwh))
             return Decision(policy, limit, dump_state(state), verdict)
         alarms = verdict.alarms + _alarms(unpack(active.allowance), safe, passes[-1])
         return Decision(None, limit, dump_state(state), replace(verdict, alarms=alarms))

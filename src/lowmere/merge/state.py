@@ -18,7 +18,6 @@ class State(msgspec.Struct, frozen=True):
     error: float = 0.0  # the fleet's demand above its forecast, as a fraction: a fading maximum
     allowances: tuple[bytes, ...] = ()  # of the last LIMITS_IN_USE limits
     finding: bytes = b""  # the rows of the last `Finding`, for the rule
-    spare: bytes = b""  # per slot, left by the last published sum, in the unit of an allowance
     # The highest fallback allowances of this period of FALLBACK_LIFE and of the one before.
     period: int = 0
     fallback_highs: tuple[bytes, bytes] = (_ALL_CLOSED, _ALL_CLOSED)
