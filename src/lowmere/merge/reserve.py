@@ -9,7 +9,6 @@ from lowmere.merge.roster import Group
 from lowmere.merge.state import State
 from lowmere.merge.stress import SURPRISE, shifted
 
-KIND = "shaped peaks"  # or "weekly peak", "peak by part of day", "scaled sum"
 SIGMAS = 4.0
 FARM_SPREAD = 0.25  # standard deviation of an unchecked farm's load, as a fraction of its peak
 LOWEST_SHAPE = 0.4  # an unchecked farm is never taken to draw less of its peak than this
@@ -22,13 +21,10 @@ def reserve_kw(allowances: Floats, summed: Replay, checked: Group, absent: Group
     Unchecked farms draw their peaks in the shape of the checked farms' load, charge by the most generous
     allowance that they could hold, and overshoot their ceilings as the checked farms do. Some checked
     farms will miss this outcome and keep an older allowance. Farms' own day-to-day noise is independent,
-    so it is added in quadrature.
+    so it is added in quadrature. An unchecked farm's need is private, so its battery's kWh stands in for it.
     """
     idle_kw = summed.draw_kw[-1]
-    load_kw = {
-        "weekly peak": np.full(DAY, absent.peak_kw.max()),
-        "peak by part of day": absent.peak_kw,
-    }.get(KIND, absent.peak_kw * _shape(idle_kw, absent.count / (absent.count + checked.count)))
+    load_kw = absent.peak_kw * _shape(idle_kw, absent.count / (absent.count + checked.count))
     charging_kw = absent.charging_kw(np.maximum(allowances, state.any_allowance()))
     planned_kw = checked.charging_kw(allowances)
     proportion = np.maximum(
@@ -39,9 +35,6 @@ def reserve_kw(allowances: Floats, summed: Replay, checked: Group, absent: Group
     stale_kw = MISSING_THE_OUTCOME * np.maximum(checked.charging_kw(state.recent_allowance()) - planned_kw, 0)
     spread_kw = SIGMAS * np.sqrt(np.maximum(summed.variance, 0) + FARM_SPREAD**2 * absent.peak_squares)
     margin_kw = np.where(allowances > CLOSED, overshoot_kw + spread_kw, 0)
-    if KIND == "scaled sum":
-        ratio = absent.peak_kw / np.maximum(checked.peak_kw, 1e-9)
-        return np.asarray(ratio * summed.draw_kw + stale_kw + np.where(allowances > CLOSED, spread_kw, 0))
     total_kw: Floats = load_kw + charging_kw + stale_kw + margin_kw
     return total_kw
 
