@@ -118,3 +118,12 @@ def test_another_package_cannot_replace_a_rule_or_add_junk(other_package):
         rule_named("junk")
     with pytest.raises(ValueError, match=r"choose from .*leap"):
         rule_named("missing")
+
+
+def test_grossly_false_peaks_raise_an_alarm():
+    world, farms = World().run(1), range(24)
+    assert not any("overstate" in alarm for alarm in world.decisions[0].verdict.alarms)
+    lies = {i: Contribution(pack(np.zeros(COUNT)), 0.0, 0.0, pack([700] * 6)) for i in world.ids[:3]}
+    world.state = world.merger.propose(world.state, world.active, world.outlook(), lies).state
+    decision = world.decide(*world.check(farms), farms)
+    assert any("overstate" in alarm for alarm in decision.verdict.alarms)

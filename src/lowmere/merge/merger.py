@@ -30,6 +30,7 @@ from lowmere.merge.rules import Finding, rule_named
 from lowmere.merge.state import State, dump_state, load_state
 from lowmere.merge.stress import measured, stress
 
+INFLATED = 2.0  # times the summed demand: honest peaks add up to less, though they don't coincide
 NOISE_TAIL = 30  # standard deviations that the sum's noise never reaches
 
 
@@ -135,7 +136,8 @@ class Merger:
 
         rows = ladder.highest_passing(allowances[: proposal.offered], passes[: proposal.offered])
         verdict = _verdict(summed.draw_kw[rows, slots], reserves_kw[rows, slots], cap_kw)
-        verdict = replace(verdict, alarms=_overload("load alone is", expected_load_kw(summed), cap_kw))
+        alarms = _overload("load alone is", expected_load_kw(summed), cap_kw)
+        verdict = replace(verdict, alarms=alarms + _inflated(present, summed, outlook.nominal_cap_kw))
         if passes[rows, slots].all():
             policy = replace(proposal.candidates[0], allowance=pack(allowances[rows, slots]))
             return Decision(policy, limit, dump_state(state), verdict)
@@ -225,6 +227,13 @@ def _overload(what: str, load_kw: Floats, cap_kw: Floats) -> tuple[str, ...]:
     over_kw = load_kw - cap_kw
     alarm = f"{what} over the cap, by {over_kw.max():.0f} kW at {_clock(int(over_kw.argmax()))}"
     return (alarm,) if over_kw.max() > 0 else ()
+
+
+def _inflated(present: Group, summed: Replay, cap_kw: float) -> tuple[str, ...]:
+    """False peaks swell the reserve. They are not cut down, since a true one can look the same."""
+    claimed_kw, demand_kw = present.peak_kw.max(), summed.demand_kw.max()
+    alarm = f"some farms overstate their peaks: {claimed_kw:.0f} kW reported, {demand_kw:.0f} kW in the sum"
+    return (alarm,) if claimed_kw > max(INFLATED * demand_kw, cap_kw) else ()
 
 
 def _clock(slot: int) -> str:
