@@ -21,7 +21,7 @@ demo: setup
 
 # Every rule, with and without the check, on three kinds of fleet: about 4 minutes on 32 cores.
 # The time grows with SITES, with DAYS less the 7 of history, and with the number of SEEDS and RULES.
-SITES ?= 120
+SITES ?= 90
 DAYS ?= 14
 FLEET_SEED ?= 0
 SEEDS ?= 0,1

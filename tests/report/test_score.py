@@ -38,6 +38,12 @@ def test_a_dispatch_is_scored_between_its_own_first_and_last_charge():
     assert got.saving_by_farm == pytest.approx([1.6, -0.2])
 
 
+def test_a_last_charge_that_only_a_breach_could_reach_still_has_an_optimum():
+    best = optimum(two_farms(20), np.array([[0.0] * 4 + [2.0] * 4] * 2), slice(0, 8))
+    assert np.isfinite(best).all()
+    assert best.sum() == pytest.approx(-4 * 0.5, abs=1e-3)
+
+
 def test_a_breach_is_what_batteries_add_over_the_cap_in_force():
     start = FIRST_INTERVAL + HISTORY
     ledger = two_farms(25, (CapChange("f", start + 4, start + 8, 16, start),))

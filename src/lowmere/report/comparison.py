@@ -57,8 +57,8 @@ def _cells(seeds: Sequence[Trial]) -> Iterable[str]:
 def _plot(trials: Sequence[Trial]) -> Figure:
     fleets = list(dict.fromkeys(trial.fleet for trial in trials))
     rules = list(dict.fromkeys(trial.rule for trial in trials))
-    figure = Figure(figsize=(10, 0.5 + len(fleets) * (0.9 + 0.27 * len(rules))))
-    grid = figure.subplots(len(fleets), 2, sharey=True, squeeze=False)
+    figure = Figure(figsize=(10, 0.5 + len(fleets) * (1.0 + 0.27 * len(rules))))
+    grid = figure.subplots(len(fleets), 2, sharey=True, squeeze=False, gridspec_kw={"hspace": 0.08})
     for fleet, (saving, peak) in zip(fleets, grid, strict=True):
         own = [trial for trial in trials if trial.fleet == fleet]
         _dots(saving, own, rules, "of_optimum", f"{fleet}: saving, of the optimum")

@@ -29,9 +29,11 @@ class Findings:
         return (intervals * INTERVAL_S).astype("datetime64[s]")
 
     @property
-    def tightest(self) -> int:
-        """The feeder that came nearest to its cap, or went furthest over."""
-        return int(self.ledger.over_cap(self.lowmere.draw_kw).max(1).argmax())
+    def tightest(self) -> tuple[int, int]:
+        """The feeder and interval of the worst breach, or else where draw or load pressed the cap hardest."""
+        ledger, draw_kw = self.ledger, self.lowmere.draw_kw
+        strain, breached = ledger.over_cap(np.maximum(draw_kw, ledger.idle_kw)), ledger.breached(draw_kw)
+        return divmod(int((strain * breached if breached.any() else strain).argmax()), ledger.intervals)
 
 
 def examine(run: Run) -> Findings:

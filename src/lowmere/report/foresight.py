@@ -1,4 +1,4 @@
-"""The exact best plan for one battery whose load and prices are known.
+"""The best plan for one battery whose load and prices are known.
 
 The value of stored energy is concave and piecewise linear, so it is kept as falling slopes and their
 lengths. This is apart from the farms' own planner, so that a change to the product can't move its yardsticks.
@@ -15,23 +15,26 @@ _TIE = 1e-9  # between equal prices act now: later is less certain
 
 @numba.njit(cache=True, nogil=True)
 def plan(load_kw, import_price, export_price, ceiling_kw, battery, first_kwh, last_kwh):  # type: ignore[no-untyped-def]
-    """The best saving from `first_kwh` to at least `last_kwh`, never charging the draw above the ceiling.
+    """The best saving from `first_kwh` to at least `last_kwh`. It is exact while load alone is under the
+    ceiling. The battery never charges the draw above that, and must discharge when load is over it.
 
     Also, for each interval, the kWh to charge up to from surplus and from the grid, and to discharge down to.
     """
     kwh, kw, efficiency, wear = battery
     steps = len(load_kw)
-    slopes, lengths, targets_kwh = np.zeros(3 * steps + 2), np.zeros(3 * steps + 2), np.zeros((steps, 3))
+    slopes, lengths, targets_kwh = np.zeros(4 * steps + 2), np.zeros(4 * steps + 2), np.zeros((steps, 3))
     slopes[0], lengths[0], lengths[1] = _OWED, last_kwh, kwh - last_kwh
     count, when_empty = 2, -_OWED * last_kwh
     kwh_in, kwh_out = efficiency / INTERVALS_PER_HOUR, 1 / efficiency / INTERVALS_PER_HOUR
     for step in range(steps - 1, -1, -1):
         room_kw = max(0.0, min(kw, ceiling_kw[step] - load_kw[step]))
         surplus_kw = min(room_kw, max(-load_kw[step], 0.0))
+        given_kw = min(kw, max(load_kw[step], 0.0))
+        forced_kw = min(given_kw, max(load_kw[step] - ceiling_kw[step], 0.0))
         offers = (  # the price of a stored kWh, and how many can be had
             (export_price[step] / efficiency, surplus_kw * kwh_in),
             (import_price[step] / efficiency, (room_kw - surplus_kw) * kwh_in),
-            ((import_price[step] - wear) * efficiency, min(kw, max(load_kw[step], 0.0)) * kwh_out),
+            ((import_price[step] - wear) * efficiency, (given_kw - forced_kw) * kwh_out),
         )
         for index in range(count):
             for offer in range(3):
@@ -39,6 +42,7 @@ def plan(load_kw, import_price, export_price, ceiling_kw, battery, first_kwh, la
                     targets_kwh[step, offer] += lengths[index]
         for price, length in offers:
             count = _insert(slopes, lengths, count, price, length)
+        count = _spend_first(slopes, lengths, count, offers[2][0], forced_kw * kwh_out)
         when_empty += _worth(slopes, lengths, count, room_kw * kwh_in)
         when_empty -= offers[0][0] * offers[0][1] + offers[1][0] * offers[1][1]
         count = _trim(slopes, lengths, count, room_kw * kwh_in, kwh)
@@ -77,6 +81,17 @@ def _insert(slopes, lengths, count, slope, length):  # type: ignore[no-untyped-d
         place -= 1
     slopes[place], lengths[place] = slope, length
     return count + 1
+
+
+@numba.njit(cache=True)
+def _spend_first(slopes, lengths, count, slope, length):  # type: ignore[no-untyped-def]
+    """Energy that must go now comes before dearer uses. Averaging it with them keeps the value concave."""
+    index = 0
+    while length > 0 and index < count and slopes[index] > slope:
+        slope = (slope * length + slopes[index] * lengths[index]) / (length + lengths[index])
+        length, lengths[index] = length + lengths[index], 0.0
+        index += 1
+    return _insert(slopes, lengths, count, slope, length)
 
 
 @numba.njit(cache=True)

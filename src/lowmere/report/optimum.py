@@ -8,6 +8,7 @@ large ones. Where a feeder has no more batteries than pools, the bound is the ex
 """
 
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from os import cpu_count
 
 import highspy
@@ -29,21 +30,32 @@ def optimum(ledger: Ledger, battery_kw: Floats, span: slice, pools: int = POOLS)
     The sum is the bound. How it falls over time is the pooled plan's.
     """
     ends_kwh = np.column_stack([ledger.stored_kwh(battery_kw, after) for after in (span.start, span.stop)])
+    added_kw = (ledger.draw_kw(battery_kw) - ledger.idle_kw)[:, span]
     feeders = range(len(ledger.rows))
     with ThreadPoolExecutor(min(cpu_count() or 1, 8)) as threads:
         return sum(
-            threads.map(lambda feeder: _feeder_optimum(ledger, feeder, ends_kwh, span, pools), feeders),
+            threads.map(
+                lambda feeder: _feeder_optimum(ledger, feeder, ends_kwh, added_kw[feeder], span, pools),
+                feeders,
+            ),
             np.zeros(span.stop - span.start),
         )
 
 
-def _feeder_optimum(ledger: Ledger, feeder: int, ends_kwh: Floats, span: slice, pools: int) -> Floats:
+def _feeder_optimum(
+    ledger: Ledger, feeder: int, ends_kwh: Floats, added_kw: Floats, span: slice, pools: int
+) -> Floats:
     rows = ledger.rows[feeder]
     rows = rows[(ledger.batteries[rows, :2] > 0).all(1)]
     headroom_kw = (ledger.cap_kw[feeder] - ledger.idle_kw[feeder])[span].clip(min=0)
     if not len(rows):
         return np.zeros(len(headroom_kw))
-    toll, saving = _pooled(ledger, _pools(ledger, rows, pools), ends_kwh, span, headroom_kw)
+    pooled = partial(_pooled, ledger, _pools(ledger, rows, pools), ends_kwh, span)
+    if (solved := pooled(headroom_kw)) is None:
+        # Only by breaching the cap could the last charge be reached, so the optimum gets the same room.
+        headroom_kw = np.maximum(headroom_kw, added_kw)
+        solved = pooled(headroom_kw)
+    toll, saving = solved or np.zeros((2, len(headroom_kw)))  # No tolls at all still give a bound.
     prices = ledger.import_price[span] + toll, ledger.export_price[span] + toll
     no_ceiling = np.full(len(toll), np.inf)
     bound = float(toll @ headroom_kw) / INTERVALS_PER_HOUR
@@ -62,8 +74,8 @@ def _pools(ledger: Ledger, rows: NDArray[np.int64], pools: int) -> list[NDArray[
 
 def _pooled(
     ledger: Ledger, pools: list[NDArray[np.int64]], ends_kwh: Floats, span: slice, headroom_kw: Floats
-) -> tuple[Floats, Floats]:
-    """The toll per kWh and the saving, by interval. The first rows of the programme are the cap's."""
+) -> tuple[Floats, Floats] | None:
+    """The toll per kWh and the saving, by interval, if there is a solution. The first rows are the cap's."""
     steps, highs = len(headroom_kw), highspy.Highs()
     highs.setOptionValue("output_flag", False)
     highs.setOptionValue("solver", "ipm")
@@ -71,9 +83,10 @@ def _pooled(
     _add_rows(highs, np.full(steps, -np.inf), headroom_kw)
     costs = np.concatenate([_add_pool(highs, ledger, rows, ends_kwh, span) for rows in pools])
     highs.run()
+    if highs.getModelStatus() != highspy.HighsModelStatus.kOptimal:
+        return None
     solution = highs.getSolution()
-    # A solver that gave up may leave poor tolls. They loosen the bound, but can't break it.
-    toll = np.nan_to_num(-np.array(solution.row_dual[:steps])).clip(min=0)
+    toll = (-np.array(solution.row_dual[:steps])).clip(min=0)
     return toll, -(costs * np.reshape(solution.col_value, costs.shape)).sum(0) / INTERVALS_PER_HOUR
 
 

@@ -60,6 +60,8 @@ def _saving_answer(found: Findings) -> Answer:
     if ours.of_optimum is None or alone.of_optimum is None:
         return Answer(question, "Too early to say", f"{detail} Not even the optimum saves in it.", "watch")
     detail += f" Planning alone gets {alone.of_optimum:.0%}."
+    if len(ours.saving) < DAY:
+        detail += " Less than a day says little about either."
     tone = "good" if ours.of_optimum > alone.of_optimum else "watch"
     return Answer(question, f"{ours.of_optimum:.0%} of optimum", detail, tone)
 
@@ -124,7 +126,7 @@ def _cap_section(found: Findings) -> Iterable[str]:
     yield "<h2>Draw against the cap</h2>"
     if many:
         yield _figure(plots.feeder_peaks, found, 3.2)
-        yield "<p>The tightest of them is shown in full.</p>"
+        yield "<p>Below is the feeder whose cap was pressed hardest.</p>"
     yield _figure(plots.whole_run, found)
     if ledger.intervals > 2 * DAY:
         yield _figure(plots.tightest_day, found)
@@ -159,7 +161,7 @@ def _feeder_table(found: Findings) -> str:
         for each, peak, saving in sorted(zip(feeders, peaks, savings, strict=True), key=lambda row: -row[1])
     ]
     columns = ["Feeder", "Farms", "Cap, kW", "Peak, of the cap", "Saving, whole run"]
-    return _folded("Every feeder, tightest first", columns, rows)
+    return _folded("Every feeder, highest peak first", columns, rows)
 
 
 def _saving_section(found: Findings) -> Iterable[str]:
@@ -167,12 +169,15 @@ def _saving_section(found: Findings) -> Iterable[str]:
     yield "<h2>Saving</h2>"
     yield (
         "<p>In the tariff's currency, against idle batteries. The first half is left out, while the farms "
-        "learn. A line dips when batteries charge, and rises when they deliver.</p>"
+        "learn. A line dips when batteries charge, and rises when they deliver. Each percentage is of the "
+        "optimum from and to that line's own charge; the dotted line is Lowmere's.</p>"
     )
     yield _figure(plots.saving_over_time, found)
     yield _figure(plots.saving_by_farm, found)
     more, less = int((alone - ours < WORSE_OFF).sum()), int((ours - alone < WORSE_OFF).sum())
     yield f"<p>Against planning alone, {_count(more, 'farm')} saved more and {less:,} saved less.</p>"
+    if found.ledger.intervals <= 2 * DAY:
+        yield "<p>In so short a run, the charge left at the end can sway that count.</p>"
     batteries_kwh = found.ledger.batteries[:, 0]
     rows = [
         (fleet.site_ids[row], f"{batteries_kwh[row]:,.0f}", f"{ours[row]:,.2f}", f"{alone[row]:,.2f}")

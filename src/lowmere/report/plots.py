@@ -5,6 +5,7 @@ from pathlib import Path
 import numpy as np
 from matplotlib.axes import Axes
 from matplotlib.figure import Figure
+from matplotlib.layout_engine import ConstrainedLayoutEngine
 from matplotlib.ticker import MaxNLocator, PercentFormatter, StrMethodFormatter
 
 from lowmere.battery.physics import DAY, INTERVALS_PER_HOUR
@@ -12,9 +13,6 @@ from lowmere.battery.policy import Floats
 from lowmere.report.findings import Findings
 from lowmere.report.score import Score, second_half
 from lowmere.report.style import ALONE, IDLE, INK, LOWMERE, RED, UNCOORDINATED, head, styled
-from lowmere.sim.ledger import SLACK_KW
-
-_THOUSANDS = "{x:,g}"
 
 
 def whole_run(axes: Axes, found: Findings) -> None:
@@ -22,13 +20,13 @@ def whole_run(axes: Axes, found: Findings) -> None:
 
 
 def tightest_day(axes: Axes, found: Findings) -> None:
-    peak = int(found.ledger.over_cap(found.lowmere.draw_kw)[found.tightest].argmax())
+    _, peak = found.tightest
     start = max(min(peak - DAY // 2, found.ledger.intervals - DAY), 0)
-    _draw(axes, found, slice(start, min(start + DAY, found.ledger.intervals)), ": the day around its peak")
+    _draw(axes, found, slice(start, min(start + DAY, found.ledger.intervals)), ": its tightest day")
 
 
 def _draw(axes: Axes, found: Findings, span: slice, when: str) -> None:
-    ledger, feeder = found.ledger, found.tightest
+    ledger, (feeder, _) = found.ledger, found.tightest
     times = found.times[span.start : span.stop + 1]
     unit, kw = ("MW", 1000) if ledger.cap_kw[feeder].max() >= 2000 else ("kW", 1)
     width = 1.8 if len(times) <= 3 * DAY else 1.0
@@ -44,10 +42,10 @@ def _draw(axes: Axes, found: Findings, span: slice, when: str) -> None:
     )
     axes.fill_between(times, idle, step="post", color=IDLE, alpha=0.6, lw=0, label="Idle batteries")
     axes.step(times, cap, where="post", color=INK, lw=1.2, ls="--", zorder=4, label="Cap")
-    if (breached := (draw > np.maximum(cap, idle) + SLACK_KW / kw)[:-1]).any():
+    if (breached := ledger.breached(found.lowmere.draw_kw)[feeder, span]).any():
         axes.plot(times[:-1][breached], draw[:-1][breached], "o", color=RED, ms=4, zorder=5, label="Breach")
     axes.set(ylabel=f"Draw, {unit}", xlim=times[[0, -1]])
-    name = f"feeder {found.run.fleet.feeders[feeder].feeder_id}" if len(ledger.rows) > 1 else "the feeder"
+    name = found.run.fleet.feeders[feeder].feeder_id if len(ledger.rows) > 1 else "the feeder"
     head(axes, f"Draw on {name}{when}")
 
 
@@ -60,7 +58,9 @@ def feeder_peaks(axes: Axes, found: Findings) -> None:
     axes.plot(places, others, "o", color=UNCOORDINATED, ms=4, label="Uncoordinated batteries")
     axes.bar(places, ledger.over_cap(ledger.idle_kw).max(1)[order], color=IDLE, label="Idle batteries")
     axes.axhline(1, color=INK, lw=1.2, ls="--", label="Cap")
-    axes.set(xlabel="Feeders, tightest first", ylabel="Peak draw, of the cap", xlim=(0.3, len(peaks) + 0.7))
+    axes.set(
+        xlabel="Feeders, highest peak first", ylabel="Peak draw, of the cap", xlim=(0.3, len(peaks) + 0.7)
+    )
     axes.set_ylim(0, min(axes.get_ylim()[1], 4))  # A cap near zero would flatten all the rest.
     axes.yaxis.set_major_formatter(PercentFormatter(1, decimals=0))
     axes.xaxis.set_major_locator(MaxNLocator(integer=True))
@@ -88,15 +88,17 @@ def saving_by_farm(axes: Axes, found: Findings) -> None:
     owners = (found.ledger.batteries[:, :2] > 0).all(1)
     ours, alone = found.lowmere.saving_by_farm[owners], found.alone.saving_by_farm[owners]
     order, edges = (-ours).argsort(), np.arange(len(ours) + 1) + 0.5
-    axes.stairs(ours[order], edges, fill=True, color=LOWMERE, alpha=0.8, label="Lowmere")
-    size = 4 if len(ours) < 150 else 2
+    axes.stairs(
+        ours[order], edges, fill=True, facecolor="#b7d6ea", edgecolor=LOWMERE, lw=1.2, label="Lowmere"
+    )
+    size = 4.5 if len(ours) < 150 else 2.5
     axes.plot(
         edges[1:] - 0.5, alone[order], "o", color=ALONE, ms=size, mew=0, label="The same farm planning alone"
     )
     axes.set(xlabel="Farms with a battery, largest saving first", ylabel="Saving")
     axes.margins(x=0.01)
     axes.xaxis.set_major_locator(MaxNLocator(integer=True))
-    axes.yaxis.set_major_formatter(StrMethodFormatter(_THOUSANDS))
+    axes.yaxis.set_major_formatter(StrMethodFormatter("{x:,g}"))
     head(axes, "Saving per farm over the whole run")
 
 
@@ -122,8 +124,8 @@ def rounds(axes: Axes, found: Findings) -> None:
 def write_picture(found: Findings, path: Path) -> None:
     """The report at a glance."""
     with styled():
-        figure = Figure(figsize=(12, 7.4))
-        axes = figure.subplot_mosaic([["draw", "draw"], ["time", "farms"]], gridspec_kw={"hspace": 0.07})
+        figure = Figure(figsize=(12, 7.4), layout=ConstrainedLayoutEngine(w_pad=0.15, h_pad=0.12))
+        axes = figure.subplot_mosaic([["draw", "draw"], ["time", "farms"]])
         (tightest_day if found.ledger.intervals > 4 * DAY else whole_run)(axes["draw"], found)
         saving_over_time(axes["time"], found)
         saving_by_farm(axes["farms"], found)

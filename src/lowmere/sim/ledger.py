@@ -1,6 +1,7 @@
 """What a dispatch did to a fleet's feeders and bills. Arrays run over the intervals after the history."""
 
 import numpy as np
+from numpy.typing import NDArray
 
 from lowmere.battery.physics import INTERVALS_PER_HOUR
 from lowmere.battery.policy import Floats
@@ -29,11 +30,16 @@ class Ledger:
         return self.idle_kw + self._by_feeder(battery_kw)
 
     def over_cap(self, draw_kw: Floats) -> Floats:
-        return np.divide(draw_kw, np.maximum(self.cap_kw, SLACK_KW), dtype=np.float64)
+        cap_kw: Floats = np.maximum(self.cap_kw, SLACK_KW)
+        return draw_kw / cap_kw
+
+    def breached(self, draw_kw: Floats) -> NDArray[np.bool_]:
+        """Where the draw is over the cap, and the batteries caused that or made it worse."""
+        most_kw: Floats = np.maximum(self.cap_kw, self.idle_kw) + SLACK_KW
+        return draw_kw > most_kw
 
     def breaches(self, draw_kw: Floats) -> int:
-        """Intervals over the cap that the batteries caused or made worse, over all feeders."""
-        return int((draw_kw > np.maximum(self.cap_kw, self.idle_kw) + SLACK_KW).sum())
+        return int(self.breached(draw_kw).sum())
 
     def savings(self, battery_kw: Floats) -> Floats:
         """Site x interval: the bill with an idle battery, less the bill as dispatched."""
