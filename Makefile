@@ -16,7 +16,7 @@ setup: .venv/installed
 # The fleet's own faults file kills the feeder's owner in round 4, in the middle of its check.
 demo: setup
 	$(BIN)/lowmere fleet out/demo-fleet --sites 60 --days 9 --force
-	$(BIN)/lowmere simulate out/demo-fleet --faults out/demo-fleet/faults.json --rounds 24 --out out/demo-run
+	$(BIN)/lowmere simulate out/demo-fleet --faults out/demo-fleet/faults.json --out out/demo-run
 	$(BIN)/lowmere report out/demo-run
 
 # Every rule, with and without the check, on three kinds of fleet: about 4 minutes on 32 cores.

@@ -63,3 +63,8 @@ so Lowmere's lead over it looks that much larger here.
 
 Each dispatch is scored against the optimum between its own first and last charge, and energy left in a battery
 is not counted. Over 12 hours that can decide the result, and the report says so.
+
+`make demo` ran 24 rounds, so it was scored on the first day's last 12 hours: 0.82 and 0.55 of the optimum on two
+versions of the code, against about 0.9 to 0.97 for planning alone. Why the first day is that poor is not known yet.
+It now runs 48 rounds and is scored on the whole second day: 0.99 against 0.96. That took 99 s on 2 cores of a
+busy machine, against 61 s.
