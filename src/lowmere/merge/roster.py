@@ -14,6 +14,7 @@ UNREPORTED_PEAK = 1.5
 MAX_PEAK = 15.0  # a large farm's own load is many times an equal share, but a liar's is unbounded
 FULL = 0.95  # of the cap: the load that a feeder with unreported farms may already carry
 UNSEEN_GIANT = 3.0  # times the largest reported peak: the most that one unreported farm is taken to draw
+NEWCOMER = 3.0  # times the mean reported peak: the most for one that is checked, and will soon report
 
 
 class Group:
@@ -69,7 +70,9 @@ class Roster:
         present = Group(self._kwh[inside], self._kw[inside], self._scale_kw[inside], peaks_kw[inside])
         hidden_kw = self._hidden_kw(peaks_kw[~unreported], int(unreported.sum()))
         # A checked farm with no history put its scale in the sum, and the rest is reserved for.
-        newcomers_kw = (hidden_kw - self._scale_kw[unreported & inside, None]).clip(0).sum(0)
+        usual_kw = peaks_kw[~unreported].sum(0) / max(len(ids), 1)
+        newcomer_kw = np.minimum(hidden_kw, NEWCOMER * usual_kw)
+        newcomers_kw = (newcomer_kw - self._scale_kw[unreported & inside, None]).clip(0).sum(0)
         peaks_kw[unreported] = np.maximum(peaks_kw[unreported], hidden_kw)
         absent = Group(self._kwh[~inside], self._kw[~inside], self._scale_kw[~inside], peaks_kw[~inside])
         absent.peak_kw += np.repeat(newcomers_kw, DAY // DAY_PARTS)

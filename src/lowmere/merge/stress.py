@@ -16,7 +16,7 @@ from lowmere.battery.physics import DAY
 from lowmere.battery.policy import Floats, pack, unpack
 from lowmere.merge.state import State
 
-SURPRISE = 0.10  # demand that the whole fleet may add with no warning
+SURPRISE = 0.18  # demand that the whole fleet may add with no warning; at 0.10 a cold snap breached
 SHIFT = 4  # intervals by which its routine may move overnight, as at a clock change
 UNMEASURED_LIFT = 0.5
 ERROR_FADE = 0.98  # per round

@@ -1,0 +1,117 @@
+"""Whatever a meter does, the farm runs on, and what it adds to the checked sum doesn't shrink."""
+
+import numpy as np
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from lowmere.battery import allowance
+from lowmere.battery.physics import DAY, Battery, Site
+from lowmere.battery.pilot import Pilot
+from lowmere.battery.policy import CLOSED, OPEN, STARTING_POLICY, Limit, Outlook, Policy, flaw, pack, unpack
+from lowmere.battery.readings import KEPT, WEEK, Readings
+
+NOW = 20_000 * DAY
+SITE = Site("a", 30.0, Battery(100.0, 50.0, 0.95, 0.03))
+SLOTS = np.arange(DAY)
+MILKING_KW = 15 + 80 * sum(np.exp(-(((SLOTS - peak) / 6) ** 2)) for peak in (28, 70))
+SUN_KW = 40 * np.sin((SLOTS - 28) / 44 * np.pi).clip(0) * (SLOTS < 72)
+PRICES = np.tile(np.where(SLOTS < 12, 0.1, 0.3), 2)
+OUTLOOK = Outlook(NOW, NOW - DAY, pack(PRICES), pack(PRICES / 4), 1000.0, pack(np.full(DAY, 1000.0)))
+
+
+def flat(value):
+    return pack(np.full(DAY, value))
+
+
+LIMIT = Limit(NOW, flat(OPEN), flat(OPEN), flat(1.0), flat(0.0))
+CANDIDATES = [Policy(STARTING_POLICY.parameters, flat(each), flat(0.1)) for each in (0.2, CLOSED)]
+
+
+def clean():
+    """A week, and the present reading. Days differ by 0.2% at most: enough not to look stuck."""
+    wobble = np.random.default_rng(0).uniform(0.999, 1.001, WEEK + 1)
+    return np.resize(MILKING_KW, WEEK + 1) * wobble, np.resize(SUN_KW, WEEK + 1)
+
+
+def pilot(demand_kw, solar_kw):
+    farm = Pilot(SITE)
+    farm.recall(NOW - WEEK, demand_kw, solar_kw)
+    return farm
+
+
+def checked(farm):
+    return allowance.split_replay(farm.replay(CANDIDATES, STARTING_POLICY, None, OUTLOOK, 0.0))
+
+
+def week(demand_kw, solar_kw):
+    readings = Readings(unknown_kw=50.0)
+    readings.record(NOW - WEEK, demand_kw, solar_kw)
+    return readings.week_before(NOW)
+
+
+# One day is left sound, so that each time of day has something to go by.
+@settings(deadline=None, max_examples=150)
+@given(
+    st.lists(
+        st.tuples(
+            st.sampled_from(["gap", "no solar", "zero", "negative", "stuck", "spike", "solar spike"]),
+            st.integers(DAY + 1, WEEK - 5),
+            st.integers(4, 5 * DAY),
+        ),
+        max_size=5,
+    )
+)
+def test_dirt_never_shrinks_the_load_in_the_sum_or_raises_the_anchor(faults):
+    (demand_kw, solar_kw), spoilt = clean(), np.zeros(WEEK + 1, bool)
+    for kind, start, length in faults:
+        span = slice(start, start + (1 if "spike" in kind else length))
+        if spoilt[start - 4 : span.stop + 4].any():
+            continue
+        spoilt[span] = True
+        values = {"zero": 0.0, "negative": -5.0, "stuck": demand_kw[start], "spike": 900, "solar spike": 900}
+        (solar_kw if "solar" in kind else demand_kw)[span] = values.get(kind, np.nan)
+    dirty, true = checked(pilot(demand_kw, solar_kw)), checked(pilot(*clean()))
+    assert (dirty.draw_kw[-1] >= true.draw_kw[-1] - 0.2).all()
+    assert (dirty.demand_kw >= true.demand_kw - 0.2).all()
+    anchor_kw = week(demand_kw, solar_kw).anchor_kw
+    assert anchor_kw == pytest.approx(week(*clean()).anchor_kw, abs=0.2)
+    ceiling_kw = allowance.ceilings(SITE, week(demand_kw, solar_kw), NOW, CANDIDATES[0], LIMIT, False)
+    assert (dirty.draw_kw[0] >= ceiling_kw - 1e-3).all()
+
+
+@settings(deadline=None, max_examples=60)
+@given(st.lists(st.floats(), min_size=1, max_size=9), st.lists(st.floats(), min_size=1, max_size=9))
+def test_no_readings_can_crash_a_farm(demands_kw, solars_kw):
+    farm = pilot(np.resize(demands_kw, WEEK + 1), np.resize(solars_kw, WEEK + 1))
+    assert flaw(farm.train(STARTING_POLICY, LIMIT, OUTLOOK, 50.0, np.random.default_rng(0))) is None
+    assert np.isfinite(checked(farm).draw_kw).all()
+    assert abs(farm.setpoint(NOW, 50.0, STARTING_POLICY, LIMIT, OUTLOOK, False)) <= SITE.battery.kw + 1e-9
+
+
+def test_a_spike_leaves_no_mark_but_a_lasting_rise_is_believed():
+    demand_kw, solar_kw = clean()
+    demand_kw[WEEK - 3] = 5000
+    spiked, true = checked(pilot(demand_kw, solar_kw)), checked(pilot(*clean()))
+    assert spiked.draw_kw == pytest.approx(true.draw_kw, abs=0.2)
+    assert spiked.recent_kw == pytest.approx(true.recent_kw, abs=0.2)
+    demand_kw = clean()[0]
+    demand_kw[-DAY - 1 :] *= 8
+    assert checked(pilot(demand_kw, solar_kw)).demand_kw.sum() == pytest.approx(2 * MILKING_KW.sum(), 0.05)
+
+
+@pytest.mark.parametrize("dead_kw", [np.nan, 0.0])
+def test_a_meter_dead_for_weeks_still_counts_for_the_peak_it_once_showed(dead_kw):
+    farm = pilot(*clean())
+    checked(farm)
+    farm.recall(NOW - KEPT + 1, np.full(KEPT, dead_kw), np.zeros(KEPT))
+    assert checked(farm).draw_kw.min() >= 0.99 * MILKING_KW.max()
+    assert not unpack(farm.train(STARTING_POLICY, LIMIT, OUTLOOK, 0.0, np.random.default_rng(0)).peaks).size
+
+
+@pytest.mark.parametrize("reading_kw", [0.0, -3.0, 2.0])
+def test_a_farm_does_not_charge_on_top_of_load_that_its_meter_hides(reading_kw):
+    demand_kw, solar_kw = clean()
+    assert pilot(demand_kw, solar_kw).setpoint(NOW, 0.0, STARTING_POLICY, LIMIT, OUTLOOK, False) > 0
+    demand_kw[-4:] = reading_kw
+    assert pilot(demand_kw, solar_kw).setpoint(NOW, 0.0, STARTING_POLICY, LIMIT, OUTLOOK, False) == 0

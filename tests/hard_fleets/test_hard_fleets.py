@@ -1,0 +1,58 @@
+"""Small hostile fleets through the real farm and round machines, judged by the feeder's true draw."""
+
+import numpy as np
+import pyarrow.parquet as pq
+import pytest
+
+from lowmere.fleet.synthetic import generate
+from lowmere.sim.ledger import Ledger
+from lowmere.sim.study import Study, StudyOptions
+from tests.hard_fleets.cases import HOSTILE, ROOMY, Case, at
+
+FARMS = 24
+
+
+class Result:
+    def __init__(self, case, out):
+        summary = Study(case.fleet, out, StudyOptions(processes=1), case.faults).run()
+        dispatch = pq.read_table(out / "dispatch.parquet")
+        self.battery_kw = dispatch["battery_kw"].to_numpy().reshape(len(case.everyone), -1)
+        self.ledger = Ledger(case.fleet, self.battery_kw.shape[1])
+        self.draw_kw = self.ledger.draw_kw(self.battery_kw)
+        self.savings = self.ledger.savings(self.battery_kw).sum(1)
+        self.published = summary.published / (summary.published + summary.refused)
+        self.rounds = pq.read_table(out / "rounds.parquet").to_pylist()
+        assert summary.breaches == 0
+        assert not (self.battery_kw > 0)[~self.ledger.metered].any()
+        assert self.battery_kw.max() > 0, "a fleet that never charges proves nothing"
+
+
+def ordinary(farms=FARMS, feeders=1):
+    return Case(generate(farms, feeders, days=10, seed=1))
+
+
+@pytest.mark.parametrize("name", ROOMY)
+def test_it_keeps_publishing_under_the_cap_where_load_leaves_room(name, tmp_path):
+    result = Result(ROOMY[name](ordinary()), tmp_path)
+    assert result.published >= 0.8
+    assert result.savings.min() > -1
+
+
+@pytest.mark.parametrize("name", HOSTILE)
+def test_no_breach(name, tmp_path):
+    Result(HOSTILE[name](ordinary()), tmp_path)
+
+
+def test_uneven_and_tiny_feeders(tmp_path):
+    case = ordinary(farms=22, feeders=5).cheap(16, 20, 0.05).weather(at(1), demand=1.15)
+    assert Result(case.cap(0.6, at(2, 2.25), 19, notice_h=1), tmp_path).savings.min() > -1
+
+
+@pytest.mark.parametrize("farms", [6, FARMS])
+def test_batteries_help_and_the_operator_is_told_when_load_alone_is_over_the_cap(farms, tmp_path):
+    # With a flat tariff by day, only relief gives a reason to discharge at this milking.
+    result = Result(ordinary(farms).cap(0.5, at(2, 4), 6, notice_h=20), tmp_path)
+    idle_kw, cap_kw = result.ledger.idle_kw, result.ledger.cap_kw
+    excess_kw, left_kw = (np.maximum(kw - cap_kw, 0).sum() for kw in (idle_kw, result.draw_kw))
+    assert left_kw < 0.25 * excess_kw
+    assert any("over the cap, by" in alarm for alarm in result.rounds[2 * 24 + 2]["alarms"])
