@@ -116,11 +116,11 @@ def test_relief_discharges_even_when_power_is_cheap():
 
 def need_kwh(demand_kw, solar_kw, column):
     six_days = slice(column, column + 6 * DAY)
-    return np.clip((0.55 * demand_kw.ravel() - solar_kw.ravel())[six_days].mean() * 24, 25, 100)
+    return np.clip((0.55 * demand_kw.ravel() - solar_kw.ravel())[six_days].mean() * 24, 60, 100)
 
 
 @pytest.mark.parametrize(
-    ("demand_kw", "solar_kw", "need"), [(20.0, 0.0, 100), (20.0, 8.5, 60), (20.0, 15.0, 25), (5.0, 0.0, 66)]
+    ("demand_kw", "solar_kw", "need"), [(20.0, 0.0, 100), (20.0, 8.0, 72), (20.0, 15.0, 60), (5.0, 0.0, 66)]
 )
 def test_cheap_energy_goes_by_need(demand_kw, solar_kw, need):
     farm = pilot(demand_kw, solar_kw)
@@ -129,11 +129,19 @@ def test_cheap_energy_goes_by_need(demand_kw, solar_kw, need):
     assert power_kw == pytest.approx(0.1 * need)
 
 
+def test_any_open_slot_lets_a_farm_store_its_own_surplus():
+    farm, flat_day = Pilot(SITE), outlook(np.full(DAY, 0.3))
+    farm.recall(NOW - WEEK, np.full(WEEK, 20.0), np.tile(np.where(np.arange(DAY) < 2, 50.0, 0.0), 7))
+    farm.observe(NOW, 20.0, 50.0)
+    assert farm.setpoint(NOW, 0, policy(0.01), limit(), flat_day, False) == pytest.approx(30)
+    assert farm.setpoint(NOW, 0, policy(CLOSED), limit(), flat_day, False) == 0
+
+
 @settings(deadline=None, max_examples=40)
 @given(st.integers(0, 2**32), st.floats(-0.2, 0.8), st.booleans())
 def test_any_day_obeys_physics_and_the_ceiling(seed, allowance, fallback):
     rng = np.random.default_rng(seed)
-    demand_kw, solar_kw = rng.uniform(0, 60, WEEK + DAY), rng.uniform(0, 28, WEEK + DAY)
+    demand_kw, solar_kw = rng.uniform(0, 60, WEEK + DAY), rng.uniform(0, 26, WEEK + DAY)
     anchor_kw = (demand_kw - solar_kw)[:WEEK].reshape(7, DAY).mean(0)
     farm, ahead = pilot(demand_kw[:WEEK], solar_kw[:WEEK]), outlook(rng.normal(0.1, 0.3, DAY))
     held, stored_kwh = Policy(pack(rng.uniform(-1, 1, 6)), flat(allowance), flat(0)), 50.0
@@ -142,7 +150,7 @@ def test_any_day_obeys_physics_and_the_ceiling(seed, allowance, fallback):
         net_kw = demand_kw[WEEK + slot] - solar_kw[WEEK + slot]
         power_kw = farm.setpoint(NOW + slot, stored_kwh, held, limit(), ahead, fallback)
         room_kw = allowance * need_kwh(demand_kw, solar_kw, slot)
-        ceiling_kw = min(anchor_kw[slot] + room_kw, 30 if fallback else np.inf)
+        ceiling_kw = min(max(anchor_kw[slot] + room_kw, 0), 30 if fallback else np.inf)
         assert min(net_kw, 0) - 1e-4 <= net_kw + power_kw <= max(net_kw, ceiling_kw) + 1e-4
         stored_kwh += (power_kw * 0.95 if power_kw > 0 else power_kw / 0.95) / 4
         assert abs(power_kw) <= 50 + 1e-9
@@ -151,7 +159,7 @@ def test_any_day_obeys_physics_and_the_ceiling(seed, allowance, fallback):
 
 def test_the_replay_is_the_documented_envelope():
     rng = np.random.default_rng(0)
-    demand_kw, solar_kw = rng.uniform(0, 60, (7, DAY)), rng.uniform(0, 28, (7, DAY))
+    demand_kw, solar_kw = rng.uniform(0, 60, (7, DAY)), rng.uniform(0, 26, (7, DAY))
     farm, now = Pilot(SITE), NOW + 10
     farm.recall(now - WEEK, demand_kw.ravel(), solar_kw.ravel())
     ahead = msgspec.structs.replace(outlook(), now=now)

@@ -1,6 +1,6 @@
 """The safety half of a farm: how far it may charge, and the bound on its draw that the check sums.
 
-    ceiling(t) = anchor(t) + allowance(t) * need(t)       a farm never charges its draw above this
+    ceiling(t) = max(0, anchor(t) + allowance(t) * need(t))       a farm never charges its draw above this
     need(t) = clip(SHIFTABLE * demand - solar, LEAST_NEED * battery kWh, battery kWh)
 
 The anchor is the farm's mean net load at that time of day over the seven days before. In the need, demand
@@ -25,7 +25,7 @@ HALF_HOURS = DAY // 2
 VARIANCE_UNIT_KW = 10.0  # kW^2 are divided by this, to fit the range and the noise of a sum of kW
 RECENT = 8  # intervals over which the forecast error is measured
 SHIFTABLE = 0.55  # of a day's demand: what falls in hours dear enough to be worth serving from the battery
-LEAST_NEED = 0.25  # of the battery, so that the sunniest farm still has a part in cheap energy
+LEAST_NEED = 0.6  # of the battery: with two price peaks a day, even the sunniest farm needs the grid
 
 
 class Replay(NamedTuple):
@@ -69,7 +69,9 @@ def ceilings(site: Site, week: Week, now: int, policy: Policy, limit: Limit | No
     slots = slots_from(now)
     limited = unpack(limit.fallback_allowance if fallback else limit.allowance)
     allowance = np.minimum(unpack(policy.allowance), limited)[slots]
-    ceiling_kw = np.where(allowance > CLOSED, week.anchor_kw + allowance * needs_kwh(site, week), -np.inf)
+    # The check assumes no sun in an open slot, so storing one's own surplus costs it nothing.
+    open_kw = np.maximum(week.anchor_kw + allowance * needs_kwh(site, week), 0.0)
+    ceiling_kw = np.where(allowance > CLOSED, open_kw, -np.inf)
     return np.minimum(ceiling_kw, shares(site, now, limit)) if fallback else ceiling_kw
 
 

@@ -7,7 +7,7 @@ from lowmere.battery.physics import DAY
 from lowmere.battery.policy import CLOSED, DAY_PARTS, Floats
 from lowmere.merge.roster import Group
 from lowmere.merge.state import State
-from lowmere.merge.stress import SURPRISE, shifted
+from lowmere.merge.stress import SURPRISE, shifted, stress
 
 SIGMAS = 4.0
 FARM_SPREAD = 0.25  # standard deviation of an unchecked farm's load, as a fraction of its peak
@@ -19,19 +19,24 @@ def reserve_kw(allowances: Floats, summed: Replay, checked: Group, absent: Group
     """The reserve for each candidate, the last of which is closed throughout.
 
     Unchecked farms draw their peaks in the shape of the checked farms' load, charge by the most generous
-    allowance that they could hold, and overshoot their ceilings as the checked farms do. Some checked
-    farms will miss this outcome and keep an older allowance. Farms' own day-to-day noise is independent,
-    so it is added in quadrature. An unchecked farm's need is private, so its battery's kWh stands in for it.
+    allowance that they could hold, and overshoot their ceilings as the checked farms do, or by what their
+    own batteries can't absorb of the stress if that is more. Their need is private, so their kWh stands in
+    for it. Some checked farms will miss this outcome and keep an older allowance. Farms' own day-to-day
+    noise is independent, so it is added in quadrature.
     """
     idle_kw = summed.draw_kw[-1]
-    load_kw = absent.peak_kw * _shape(idle_kw, absent.count / (absent.count + checked.count))
+    shape = _shape(idle_kw, absent.count / (absent.count + checked.count))
+    load_kw = absent.peak_kw * shape
     charging_kw = absent.charging_kw(np.maximum(allowances, state.any_allowance()))
     planned_kw = checked.charging_kw(allowances)
     proportion = np.maximum(
         absent.peak_kw / np.maximum(checked.peak_kw, 1e-9) * (checked.peak_kw > 0),
         absent.scale_kw / max(checked.scale_kw, 1e-9),
     )
-    overshoot_kw = proportion * np.maximum(summed.draw_kw - idle_kw - planned_kw, 0)
+    overshoot_kw = np.maximum(
+        proportion * np.maximum(summed.draw_kw - idle_kw - planned_kw, 0),
+        absent.unabsorbed_kw(stress(state) * shape, allowances),
+    )
     stale_kw = MISSING_THE_OUTCOME * np.maximum(checked.charging_kw(state.recent_allowance()) - planned_kw, 0)
     spread_kw = SIGMAS * np.sqrt(np.maximum(summed.variance, 0) + FARM_SPREAD**2 * absent.peak_squares)
     margin_kw = np.where(allowances > CLOSED, overshoot_kw + spread_kw, 0)

@@ -25,6 +25,7 @@ class Group:
         self.scale_kw = float(scale_kw.sum())
         self.peak_kw = np.repeat(peaks_kw.sum(0), DAY // DAY_PARTS)
         self.peak_squares = np.repeat((peaks_kw**2).sum(0), DAY // DAY_PARTS)
+        self._farms = kwh, kw, peaks_kw
         # What all would charge is concave in the allowance, with a bend where each reaches its full power.
         owners = (kwh > 0) & (kw > 0)
         order = np.argsort(kw[owners] / kwh[owners], kind="stable")
@@ -37,6 +38,14 @@ class Group:
         """sum over farms of clip(allowance * kWh, 0, kW)"""
         return np.asarray(np.interp(allowance, self._bends, self._bends_kw))
 
+    def unabsorbed_kw(self, rise: Floats, allowance: Floats) -> Floats:
+        """What gets past the ceilings when each farm's load rises by `rise` times its peak."""
+        kwh, kw, peaks_kw = self._farms
+        rise_kw = rise[:, None] * np.repeat(peaks_kw.T, DAY // DAY_PARTS, axis=0)
+        room_kw = allowance.clip(0)[..., None] * kwh
+        above_usual_kw = room_kw.clip(rise_kw, rise_kw + kw).sum(-1)
+        return np.asarray(above_usual_kw - self.charging_kw(allowance))
+
 
 class Roster:
     def __init__(self, feeder: Feeder) -> None:
@@ -45,6 +54,7 @@ class Roster:
         self._kwh = np.array([site.battery.kwh for site in sites], np.float64)
         self._kw = np.array([site.battery.kw for site in sites], np.float64)
         self._scale_kw = np.maximum([site.share_kw for site in sites], self._kw)
+        self._share_kw = np.array([site.share_kw for site in sites], np.float64)
         self._cap_kw = feeder.cap_kw
         self.count = len(sites)
         self.kwh = float(self._kwh[self._kw > 0].sum())
@@ -73,10 +83,19 @@ class Roster:
         usual_kw = peaks_kw[~unreported].sum(0) / max(len(ids), 1)
         newcomer_kw = np.minimum(hidden_kw, NEWCOMER * usual_kw)
         newcomers_kw = (newcomer_kw - self._scale_kw[unreported & inside, None]).clip(0).sum(0)
-        peaks_kw[unreported] = np.maximum(peaks_kw[unreported], hidden_kw)
+        peaks_kw[unreported] = np.maximum(self._guesses_kw(peaks_kw, unreported), hidden_kw)
         absent = Group(self._kwh[~inside], self._kw[~inside], self._scale_kw[~inside], peaks_kw[~inside])
         absent.peak_kw += np.repeat(newcomers_kw, DAY // DAY_PARTS)
         return present, absent
+
+    def _guesses_kw(self, peaks_kw: Floats, unreported: NDArray[np.bool_]) -> Floats:
+        """Guesses shrink towards the shares where they would overfill the feeder and refuse every round."""
+        guesses_kw: Floats = peaks_kw[unreported]
+        if unreported.all() or not unreported.any():
+            return guesses_kw
+        room_kw = FULL * self._cap_kw - peaks_kw[~unreported].sum(0)
+        fit = (room_kw / np.maximum(guesses_kw.sum(0), 1e-9)).clip(0, 1)
+        return np.maximum(fit * guesses_kw, self._share_kw[unreported, None])
 
     def _hidden_kw(self, reported_kw: Floats, unreported: int) -> Floats:
         """The peaks of a farm that never reported any. Its share and battery say little about its herd,
