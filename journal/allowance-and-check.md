@@ -6,14 +6,14 @@ the sum.
 
 **Choice.** Safety is kept apart from economics.
 
-- A farm never charges above `anchor(t) + allowance(t) * battery kWh`. The anchor is a fixed formula of
+- A farm never charges above `anchor(t) + allowance(t) * need(t)`. Anchor and need are fixed formulas of
   readings at least a day old.
 - The check sums each farm's **envelope**: its draw on its last seven days with a battery that is always
   hungry (`battery/allowance.py`). That bounds every plan and state of charge, rises with the allowance, and
   is separate for each slot.
 - Where charging is allowed, the envelope assumes no sun and raised demand (`merge/stress.py`). Ceilings
   absorb most of that, so the margin is large only where the feeder is really exposed.
-- The reserve (`merge/reserve.py`) covers unchecked farms in any state open to them, checked farms that miss
+- The reserve (`merge/reserve.py`, `reserve.md`) covers unchecked farms in any state open to them, checked farms that miss
   the outcome, and four standard deviations of farms' own noise.
 - Each round checks a ladder of four allowances and a retreat. The limit is read from the ladder under every
   rule, so `fedavg` and `penalty`, which restrain nothing, are refused on a congested feeder and it stays safe.
@@ -46,6 +46,47 @@ The margin for surprise and shift costs 2.5% of the `window` saving. Leaving it 
 `drift` either, with milking an hour earlier and a cold spell (peak 0.996, against 0.993 with it). So these
 runs don't show that it is needed. It stays, as slack for fleets with fewer or smaller batteries.
 
+## Sizing the allowance by need
+
+The allowance first went by battery kWh, and sunny farms with large batteries took cheap energy that they
+could not use. Formulas were screened on a quarter of the `window` farms, with the check's stress and a flat
+2% for the rest of the margin (saving a day, scaled to the fleet), then run in the harness on 150 farms.
+
+| need, at most the battery's kWh | `window` | `market` | `drift` |
+|---|---|---|---|
+| the battery's kWh | 18,330 | 9,905 | 24,885 |
+| 0.55 demand - solar, at least 0.25 of the battery (8bee138) | 18,685 | 9,402 | 24,659 |
+| at least 0.5, and own surplus may always be stored | 18,658 | 9,863 | |
+| **at least 0.6, likewise** (chosen) | 18,616 | 9,899 | 24,679 |
+| 0.45 demand - 0.5 solar, at least 0.5, likewise | 18,595 | 9,874 | |
+| 0.8 demand - 2 solar, at least 0.25 | 18,620 | | 24,722 |
+
+I committed the second row after measuring `window` alone, and it cost `market` 5%: sunny farms there still
+need the grid at night. The chosen row gains 1.6% on `window` and loses 0.8% on `drift`, which had more to
+spare. Solar over three days instead of six gained 0.1%. Raising each anchor by half or all of the stress,
+so that small batteries absorb more of it, gained nothing (18,683 and 18,609 against 18,685).
+
+## Where the cap goes
+
+Mean unused kW in the cheap hours of `window`, 900 farms, 4% unchecked, at 8bee138's need. Each MW is about
+0.017 of the optimum.
+
+| stress | four sigma | rest of the reserve | batteries already full | ladder's spacing | noise |
+|---|---|---|---|---|---|
+| 1,287 | 504 | 390 | 366 | 154 | 53 |
+
+So the stress was attacked. The test is a routine that runs an hour late from 20:00, with no warning, on a
+fleet with half its batteries removed, and on one with batteries at 40% of their size (four days each).
+
+| stress | saving | peak / cap | breaches |
+|---|---|---|---|
+| hypot(surprise, lift) + error | 19,463 and 18,080 | 0.958 and 0.961 | 0 |
+| **hypot(surprise + error, lift)** (chosen) | 20,423 and 18,622 | 0.959 and 0.962 | 0 |
+| the same, with half the lift for a late routine and a two-sided error | 21,253 and 18,854 | 1.013 and 1.012 | 5 and 1 |
+
+I reasoned that a late milking announces itself, because its start is late too. That holds for a real clock
+change, but the margin would then rest on when the change comes, and it breached on the ordinary fleet too.
+
 ## Harder fleets
 
 96 runs of 336 rounds at d0a90c1: three kinds of fleet, with 6, 12, 40 and 150 farms, under eight conditions.
@@ -64,4 +105,4 @@ after the margin without a sum was halved, had none either (0.90).
   29% (`window`), 53% (`market`) and 75% (`drift`) of what a farm on a 12-farm feeder did.
 - A farm that lies inside its masked draw is caught only if the sum becomes implausible.
 - A temporary cap above the nominal one goes unused.
-- Only this one reserve was built; no other was measured against it.
+- `window` is still well short of 0.97. Most of what is left is the price of surviving a shifted routine.
