@@ -33,6 +33,25 @@ planner is already near what these forecasts allow.
 One core: training 2.2 ms, a setpoint 0.16 ms, the check's replay 0.05 ms, a cold compile 4.5 s. Proposing
 and deciding take 2.8 ms together for 900 farms and 21 ms for 10,000.
 
+## Against a direct policy
+
+The rival (ddd5bbb, removed in 72be55a) has two levels of charge, one to buy up to and one to discharge down
+to. Each is linear in local features: the price's rank in the coming day, the usual load in dearer hours after
+wear, the usual surplus, and cheaper hours soon. It starts from a sensible rule, not from idle, obeys the same
+allowance, and has six parameters trained in the same way. Saving at f11b667, 150 farms, one run each:
+
+| | window | market | drift |
+|---|---|---|---|
+| direct, untrained | 18,089 | 8,324 | 17,087 |
+| direct, trained by the default rule's vote | 18,127 | 8,601 | 23,209 |
+| direct, trained by a weighted mean | 17,982 | 9,068 | 23,410 |
+| planner, untrained | 19,003 | 9,905 | 24,882 |
+| **planner, trained** (chosen) | 19,021 | 9,963 | 24,910 |
+
+Learning together matters far more to the direct policy (up to 37%), and at its best it still ends 5% to 9%
+below the planner. Its whole run takes under a third of the time. Only this one set of features was tried,
+and on `drift` two of its parameters ended at their bounds, so a richer one might come closer.
+
 ## Tried
 
 - **On equal prices, act now or later?** Later lost 2.0% of the `window` saving (127,122 against 129,717).
@@ -41,7 +60,7 @@ and deciding take 2.8 ms together for 900 farms and 21 ms for 10,000.
   1.9% of the saving (0.1% on `market`). I guessed that trimming the steps to their 15-85% range would stop
   that. It didn't (1.7%): honest steps are mostly noise, and a steady push wins in the end. Letting the
   parameters fade by 2% a round held them within 0.71 and the loss to 1.5%. The rest may be the false peaks,
-  which inflate the reserve; that was not measured apart.
+  which inflate the reserve. It was: see `liars.md`, where a vote replaces the trimming and the fade.
 - **Relief** (discharging where load alone is over the cap) was first planned at the day's best price. On a
   flat tariff that is a tie, and a test found the batteries empty when they were needed. It is now planned
   at 10% more.
@@ -53,6 +72,5 @@ the optimum is lost inside the farms. Cheap energy goes by battery size, so sunn
 take more than they need, spill 4 MWh of solar a day and discharge 4.5 MWh at night. Most of the rest is
 unused cap: 1.5 to 4.4 MW during the cheap hours.
 
-Not tried: sizing the allowance by need or by kW, a direct policy, and a congestion price. A price alone
-would not help, because the check assumes that every battery is hungry and so can't hand on what one
-declines. Stuck meter values count as true readings.
+That was the state before the allowance was sized by need (`allowance-and-check.md`). A congestion price
+didn't help (`merge-rules.md`).
