@@ -22,7 +22,8 @@ Saving at f11b667, 150 farms of which 15 lie, with the harness in `policy.md`. O
 | no learning; peaks at the most that is accepted | 12,867 | | |
 
 Hostile updates cost the default at most 0.5% of the saving, which is about what learning had added. Against
-the mean, the push drove five parameters to their bounds on `window`, and by luck that cost nothing there.
+the mean, the push drove five parameters to their bounds on `window`, yet that cost nothing there and 0.1% on
+`market`, where the mean still beat the vote. The vote stays because it bounds any push, and only one was tried.
 So my guess that the steps caused the earlier loss was wrong: **it was the false peaks**.
 
 ## False peaks are not solved
