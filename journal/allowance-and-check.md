@@ -17,7 +17,7 @@ the sum.
   the outcome, and four standard deviations of farms' own noise.
 - Each round checks a ladder of four allowances and a retreat. The limit is read from the ladder under every
   rule, so `fedavg` and `penalty`, which restrain nothing, are refused on a congested feeder and it stays safe.
-- Fallback gets 60% of the headroom less 5% of the cap, inside the share, for seven days. A farm with no
+- Fallback got 60% of the headroom for seven days; `hard-fleets.md` says why it now gets less. A farm with no
   limit, or an older one, doesn't charge.
 
 The envelope is a mean over the seven days, not a bound on each. The stress and the four standard deviations

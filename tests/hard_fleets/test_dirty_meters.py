@@ -115,3 +115,8 @@ def test_a_farm_does_not_charge_on_top_of_load_that_its_meter_hides(reading_kw):
     assert pilot(demand_kw, solar_kw).setpoint(NOW, 0.0, STARTING_POLICY, LIMIT, OUTLOOK, False) > 0
     demand_kw[-4:] = reading_kw
     assert pilot(demand_kw, solar_kw).setpoint(NOW, 0.0, STARTING_POLICY, LIMIT, OUTLOOK, False) == 0
+
+
+def test_a_farm_that_shows_no_demand_buys_no_energy():
+    farm = pilot(np.zeros(WEEK + 1), np.zeros(WEEK + 1))
+    assert farm.setpoint(NOW, 0.0, STARTING_POLICY, LIMIT, OUTLOOK, False) == 0

@@ -71,10 +71,12 @@ def _span(intervals, kw, first, count):  # type: ignore[no-untyped-def]
 
 @numba.njit(cache=True)
 def _hides_load(intervals, kw, interval):  # type: ignore[no-untyped-def]
-    """Dead or stuck, at under half of what the farm has drawn at this time of day."""
-    demand, _ = _span(intervals, kw, interval - STUCK + 1, STUCK)
+    """Dead for a day, or dead or stuck at under half of what the farm has drawn at this time of day."""
+    demand, _ = _span(intervals, kw, interval - DAY + 1, DAY)
     if _alive(demand)[-1]:
         return False
+    if not (demand > 0).any():
+        return True  # The plan would buy energy for load that is only assumed.
     for day in range(1, WEEK_DAYS + 1):
         place = (interval - day * DAY) % KEPT
         if intervals[place] == interval - day * DAY and kw[0, place] > max(2 * demand[-1], 0.0):

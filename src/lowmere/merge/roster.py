@@ -95,7 +95,8 @@ class Roster:
             return guesses_kw
         room_kw = FULL * self._cap_kw - peaks_kw[~unreported].sum(0)
         fit = (room_kw / np.maximum(guesses_kw.sum(0), 1e-9)).clip(0, 1)
-        return np.maximum(fit * guesses_kw, self._share_kw[unreported, None])
+        fitted_kw: Floats = np.maximum(fit * guesses_kw, self._share_kw[unreported, None])
+        return fitted_kw
 
     def _hidden_kw(self, reported_kw: Floats, unreported: int) -> Floats:
         """The peaks of a farm that never reported any. Its share and battery say little about its herd,
