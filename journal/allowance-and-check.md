@@ -66,6 +66,10 @@ need the grid at night. The chosen row gains 1.6% on `window` and loses 0.8% on 
 spare. Solar over three days instead of six gained 0.1%. Raising each anchor by half or all of the stress,
 so that small batteries absorb more of it, gained nothing (18,683 and 18,609 against 18,685).
 
+`lowmere study` at d8dc527, 900 farms, seed 11, practice faults, by an outside scorer: 0.896 (`window`), 0.980
+(`market`) and 0.982 (`drift`) of the optimum, with no breach. The same `window` fleet got 0.907 at b1e3b94,
+with the least need at 0.25. That drop is larger than the screening predicted, and was not taken apart.
+
 ## Where the cap goes
 
 Mean unused kW in the cheap hours of `window`, 900 farms, 4% unchecked, at 8bee138's need. Each MW is about
@@ -105,4 +109,4 @@ after the margin without a sum was halved, had none either (0.90).
   29% (`window`), 53% (`market`) and 75% (`drift`) of what a farm on a 12-farm feeder did.
 - A farm that lies inside its masked draw is caught only if the sum becomes implausible.
 - A temporary cap above the nominal one goes unused.
-- `window` is still well short of 0.97. Most of what is left is the price of surviving a shifted routine.
+- `window` is still well short of 0.97. The largest margin is the price of surviving a shifted routine.
