@@ -24,14 +24,14 @@ Intervals in breach, and in brackets the worst excess as a part of the nominal c
 | `largest-never-heard` | 21 (0.07) | 2 (0.01) | unreported farms fill the feeder | 0 |
 | `cold-on-the-peak` (+25% at once, 600 farms) | 1 (0.01) | | surprise 0.18 | 0 |
 | `few-batteries-cold-and-dark-noon` (+30%, 600 farms) | 2 (0.01) | | surprise 0.18 | 0 |
-| `cap-as-a-quarter-drops-out` (to 60%, no notice) | 3 (0.05) | 0 | **none** | **3 (0.04)** |
+| `cap-as-a-quarter-drops-out` (to 60%, no notice) | 3 (0.05) | 0 | **none** | **3 (0.05)** |
 
 The first three fixes went in together, so which one cured which case is reasoning, not measurement.
 
 ## The fixes
 
 - **Firm cap** (`merge/limit.py`). Fallback charges only where the feeder would stay under half its nominal
-  cap, and under any cap already announced.
+  cap, and under any cap already announced, with no sun.
 - **One-day life.** A limit lapses after a day, not seven, because an outlook sees a day ahead. The farm
   then only discharges.
 - **Relief.** When deaf farms may charge through a cap, the hearing farms spend their energy on cancelling

@@ -132,11 +132,21 @@ def test_plain_averaging_is_published_on_a_roomy_feeder():
     assert world.run(1).decisions[0].policy
 
 
-@pytest.mark.parametrize("who", ["half", "largest", "everyone"])
+@pytest.mark.parametrize("who", ["half", "largest"])
 def test_silent_farms(who):
     world = World().run(18)
-    silent = {"half": range(0, 24, 2), "largest": np.argsort(-world.size)[:4], "everyone": range(24)}[who]
+    silent = {"half": range(0, 24, 2), "largest": np.argsort(-world.size)[:4]}[who]
     world.run(HOURS - 18, silent).assert_safe_and_still_charging()
+
+
+def test_with_everyone_silent_farms_charge_under_the_firm_cap_for_a_day_and_then_stop():
+    world = World().run(18).run(24, silent=range(24))
+    world.assert_safe_and_still_charging()
+    world.run(HOURS - 42, silent=range(24))
+    powers_kw, fallback = np.array(world.powers_kw), slice(22 * 4, None)
+    assert world.draw_kw()[fallback][powers_kw[fallback] > 0].max() <= 0.5 * world.cap_kw
+    assert powers_kw[42 * 4 :].max() <= 0
+    assert (world.draw_kw() <= world.cap_kw).all()
 
 
 @pytest.mark.parametrize("shift", [-4, 4])

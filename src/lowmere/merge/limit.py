@@ -55,7 +55,9 @@ def checked_limit(
     if offset_kw.sum() / INTERVALS_PER_HOUR > 0.1 * HELD * present.kwh:
         over_kw = offset_kw
     relief = _part(over_kw, heard_kw)
-    return _limit(outlook, safe, heard_kw + idle_reserve_kw - deaf_kw, relief, present.kwh + absent.kwh)
+    # A farm in fallback may store all its surplus, so the sun can't be counted on.
+    load_kw = np.maximum(heard_kw, summed.demand_kw) + idle_reserve_kw - deaf_kw
+    return _limit(outlook, safe, load_kw, relief, present.kwh + absent.kwh)
 
 
 def unchecked_limit(outlook: Outlook, everyone: Group, state: State) -> Limit:
