@@ -123,8 +123,12 @@ class FarmMachine:
         self.pilot.observe(interval, reading.demand_kw, reading.solar_kw)
         if not math.isfinite(reading.stored_kwh):
             return Dispatch(0.0, self.version, fallback)
+        limit = self._limit
+        if limit and self._has_missed_this_round(moment):
+            # The round may have brought a lower cap. The version stays, but within fallback's allowance.
+            limit = replace(limit, allowance=limit.fallback_allowance)
         battery_kw = self.pilot.setpoint(
-            interval, reading.stored_kwh, self._policy, self._limit, self._outlook, fallback
+            interval, reading.stored_kwh, self._policy, limit, self._outlook, fallback
         )
         self._stored_kwh = stored_after(self._site.battery, reading.stored_kwh, battery_kw)
         return Dispatch(battery_kw, self.version, fallback)
@@ -210,6 +214,15 @@ class FarmMachine:
         if outcome.feeder_id != self._identity.card.feeder_id:
             raise Malformed(f"the outcome is for feeder {outcome.feeder_id}")
         return outcome
+
+    def _has_missed_this_round(self, moment: Moment) -> bool:
+        """A round that has just opened is not missed: its outcome takes a few minutes."""
+        assert self.outcome
+        ended_s = self.outcome.start_s + self.outcome.length_s
+        just_opened = (
+            self._open_round == self.outcome.round + 1 and moment.now_s < ended_s + self.outcome.length_s / 4
+        )
+        return moment.now_s >= ended_s and not just_opened
 
     def _is_current(self, round: int, base_version: int) -> bool:
         return round > self.heard_round and base_version == self.version
