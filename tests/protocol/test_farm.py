@@ -3,10 +3,10 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
 from lowmere.protocol.codec import Malformed
-from lowmere.protocol.farm import Moment
+from lowmere.protocol.farm import Moment, Reading
 from lowmere.protocol.messages import Draw, Unmask
 from lowmere.protocol.outcome import sign
-from tests.protocol.world import SETTINGS, SIGNING, World, of_type
+from tests.protocol.world import FIRST, SETTINGS, SIGNING, World, of_type
 
 ONE = "farm-03"
 
@@ -87,3 +87,14 @@ def test_a_keeper_unmasks_one_set_for_an_attempt_even_across_a_reboot():
     seeds = ask.seeds[len(ask.seeds) // len(ask.cards) :]
     with pytest.raises(Malformed, match="another set"):
         world.tell(keeper, replace(ask, cards=ask.cards[1:], seeds=seeds))
+
+
+def test_a_farm_that_misses_a_round_keeps_its_version_but_charges_less():
+    heard, deaf = World(), World()
+    for world, rounds in ((heard, (1, 2, 3)), (deaf, (1, 2))):
+        for round in rounds:
+            world.play(round)
+    reading = Reading(demand_kw=20, solar_kw=0, stored_kwh=0)
+    full, held = (world.farms[ONE].dispatch(at(3), FIRST + 8, reading) for world in (heard, deaf))
+    assert (held.version, held.fallback) == (2, False)
+    assert held.battery_kw < 0.5 * full.battery_kw

@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 from lowmere.battery.physics import Site, stored_after
 from lowmere.battery.pilot import Pilot
-from lowmere.battery.policy import STARTING_POLICY, Limit, Outlook, Policy
+from lowmere.battery.policy import STARTING_POLICY, Limit, Outlook, Policy, unpack
 from lowmere.privacy.cards import Card
 from lowmere.privacy.masks import BadSeeds, Keyring, Refusal
 from lowmere.privacy.noise import noise_share
@@ -216,13 +216,12 @@ class FarmMachine:
         return outcome
 
     def _has_missed_this_round(self, moment: Moment) -> bool:
-        """A round that has just opened is not missed: its outcome takes a few minutes."""
+        """An outcome takes a few minutes, so a round that has just opened with no lower cap is not missed."""
         assert self.outcome
-        ended_s = self.outcome.start_s + self.outcome.length_s
-        just_opened = (
-            self._open_round == self.outcome.round + 1 and moment.now_s < ended_s + self.outcome.length_s / 4
-        )
-        return moment.now_s >= ended_s and not just_opened
+        rounds_since = (moment.now_s - self.outcome.start_s) / self.outcome.length_s
+        if rounds_since >= 1.25 or self._open_round != self.outcome.round + 1 or not self._outlook:
+            return rounds_since >= 1
+        return bool(unpack(self._outlook.cap_kw)[0] < np.float32(self._outlook.nominal_cap_kw))
 
     def _is_current(self, round: int, base_version: int) -> bool:
         return round > self.heard_round and base_version == self.version
