@@ -143,9 +143,12 @@ def test_with_everyone_silent_farms_charge_under_the_firm_cap_for_a_day_and_then
     world = World().run(18).run(24, silent=range(24))
     world.assert_safe_and_still_charging()
     world.run(HOURS - 42, silent=range(24))
-    powers_kw, fallback = np.array(world.powers_kw), slice(22 * 4, None)
+    # The last round heard is in hour 17: fallback starts in hour 21, and the limit lapses in hour 41.
+    powers_kw, fallback = np.array(world.powers_kw), slice(21 * 4, None)
+    assert powers_kw[fallback].max() > 0.1 * world.cap_kw
     assert world.draw_kw()[fallback][powers_kw[fallback] > 0].max() <= 0.5 * world.cap_kw
-    assert powers_kw[42 * 4 :].max() <= 0
+    assert powers_kw[41 * 4 :].max() <= 0
+    assert not any(decision.policy for decision in world.decisions[18:])
     assert (world.draw_kw() <= world.cap_kw).all()
 
 
