@@ -6,7 +6,7 @@ hostile cases (`tests/hard_fleets/cases.py`), each of which spoils any ordinary 
 **Method.** Three days, on 200 farms of `lowmere fleet` ("own") and 200 of the outside `window` fleet, and
 some on 600 `window` farms, where margins are thinner. These runs used the real pilots and merger with
 learning off and no masks. The tests run every case through `lowmere study` on 24 farms. So few farms leave
-wide margins: the tests guard the mechanisms, and would not have found the last two breaches below. Seven
+wide margins: the tests guard the mechanisms, and would not have found the two cold-weather breaches below. Seven
 six-day studies of 60 farms on 1 to 9 feeders, with several conditions at once, passed an outside scorer.
 
 ## Breaches found
@@ -24,7 +24,8 @@ Intervals in breach, and in brackets the worst excess as a part of the nominal c
 | `largest-never-heard` | 21 (0.07) | 2 (0.01) | unreported farms fill the feeder | 0 |
 | `cold-on-the-peak` (+25% at once, 600 farms) | 1 (0.01) | | surprise 0.18 | 0 |
 | `few-batteries-cold-and-dark-noon` (+30%, 600 farms) | 2 (0.01) | | surprise 0.18 | 0 |
-| `cap-as-a-quarter-drops-out` (to 60%, no notice) | 3 (0.05) | 0 | **none** | **3 (0.05)** |
+| `cap-as-a-quarter-drops-out` (to 60%, no notice) | 3 (0.05) | 0 | a missed round tightens at once | 0 |
+| an ordinary `drift` fleet of 40 farms, seed 5 | | 1 (0.001) | a floor under the spread | 0 |
 
 The first three fixes went in together, so which one cured which case is reasoning, not measurement.
 
@@ -61,12 +62,17 @@ to 5,203 (`window`) and from 9,685 to 6,026 (own), and longer outages lose more.
 |---|---|
 | that every farm hears | at any depth, from the first round after it is announced |
 | announced a day ahead | at any depth, whoever is cut off: a deaf farm's limit has lapsed |
-| announced four hours ahead | down to half the nominal cap, whoever is cut off, within the forecast's margins |
+| announced by the start of its first round | down to half the nominal cap, whoever is cut off, within the forecast's margins |
 | any other | only as far as the hearing farms have room to give up, or energy to spend |
 
-- The breach that remains is of the last kind. A farm that drops out just as a cap is announced keeps its
-  allowance for 3.5 rounds, and at the start of the cheap hours the others are empty. Only energy held back at
-  all times would cover that, and it would cost saving on every ordinary day. I didn't build it.
+- A farm that dropped out just as a cap was announced kept its allowance for 3.5 rounds, and at the start of the
+  cheap hours the others are empty. I first thought that only energy held back at all times could cover that.
+  But the farm knows that it has missed a round: it now keeps its version and drops to the fallback allowance
+  at once. That cost 1.9% of that run's saving, and nothing in rounds that a farm hears.
+- 36 ordinary fleets of 10 to 40 farms, seven days each, gave one breach. Two farms without room in a battery ran
+  loads five and nine times anything in their week, so four standard deviations of that week were only 17 kW. The
+  spread now has a floor of 1.5 average farms' peaks. In 24 such runs the highest draw while charging was 0.968 of
+  the cap. It cost 0 to 2% of the saving at 24 and 40 farms, and 10-farm feeders now refuse 4% of rounds.
 - A cap that starts before the next round does is not heard in time.
 - A step in demand of more than 30% was not tried on a hearing fleet, and no margin covers every step.
 - In three three-day `window` cases with the cheap hours on the milking, a few farms ended worse off, by

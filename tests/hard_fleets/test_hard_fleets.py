@@ -4,6 +4,7 @@ import numpy as np
 import pyarrow.parquet as pq
 import pytest
 
+from lowmere.fleet.faults import Chances, Faults
 from lowmere.fleet.synthetic import generate
 from lowmere.sim.ledger import Ledger
 from lowmere.sim.study import Study, StudyOptions
@@ -56,3 +57,11 @@ def test_batteries_help_and_the_operator_is_told_when_load_alone_is_over_the_cap
     excess_kw, left_kw = (np.maximum(kw - cap_kw, 0).sum() for kw in (idle_kw, result.draw_kw))
     assert left_kw < 0.25 * excess_kw
     assert any("over the cap, by" in alarm for alarm in result.rounds[2 * 24 + 2]["alarms"])
+
+
+def test_loads_that_the_week_before_never_showed_on_a_small_feeder(tmp_path):
+    case = Case(generate(40, 1, 14, 5, drift=True))
+    faults = Faults(
+        5, Chances(0.04, 0.04, 0.05, 0.02), case.cut_off(case.everyone[::4], at(0, 17), 6).faults.site_events
+    )
+    assert Study(case.fleet, tmp_path, StudyOptions(rounds=72, processes=1), faults).run().breaches == 0

@@ -11,6 +11,7 @@ from lowmere.merge.stress import SURPRISE, shifted, stress
 
 SIGMAS = 4.0
 FARM_SPREAD = 0.25  # standard deviation of an unchecked farm's load, as a fraction of its peak
+ONE_OFF_FARMS = 1.5  # average farms' peaks: a load that a week never showed matters on a small feeder
 LOWEST_SHAPE = 0.4  # an unchecked farm is never taken to draw less of its peak than this
 MISSING_THE_OUTCOME = 0.1  # of the checked farms
 
@@ -39,7 +40,8 @@ def reserve_kw(allowances: Floats, summed: Replay, checked: Group, absent: Group
     )
     stale_kw = MISSING_THE_OUTCOME * np.maximum(checked.charging_kw(state.recent_allowance()) - planned_kw, 0)
     spread_kw = SIGMAS * np.sqrt(np.maximum(summed.variance, 0) + FARM_SPREAD**2 * absent.peak_squares)
-    margin_kw = np.where(allowances > CLOSED, overshoot_kw + spread_kw, 0)
+    one_off_kw = ONE_OFF_FARMS * (checked.peak_kw + absent.peak_kw).max() / (checked.count + absent.count)
+    margin_kw = np.where(allowances > CLOSED, overshoot_kw + np.hypot(spread_kw, one_off_kw), 0)
     total_kw: Floats = load_kw + charging_kw + stale_kw + margin_kw
     return total_kw
 
