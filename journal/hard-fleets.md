@@ -72,7 +72,7 @@ to 5,203 (`window`) and from 9,685 to 6,026 (own), and longer outages lose more.
 - 36 ordinary fleets of 10 to 40 farms, seven days each, gave one breach. Two farms without room in a battery ran
   loads five and nine times anything in their week, so four standard deviations of that week were only 17 kW. The
   spread now has a floor of 1.5 average farms' peaks. In 24 such runs the highest draw while charging was 0.968 of
-  the cap. It cost 0 to 2% of the saving at 24 and 40 farms, and 10-farm feeders now refuse 4% of rounds.
+  the cap. It cost 0 to 2% of the saving at 24 and 40 farms.
 - A cap that starts before the next round does is not heard in time.
 - A step in demand of more than 30% was not tried on a hearing fleet, and no margin covers every step.
 - In three three-day `window` cases with the cheap hours on the milking, a few farms ended worse off, by
