@@ -1,6 +1,7 @@
 """`lowmere replica` and `lowmere farm` as a deployment runs them: on the wall clock, with no simulator."""
 
 import contextlib
+import json
 import secrets
 import subprocess
 import sys
@@ -31,6 +32,13 @@ def start(stack: contextlib.ExitStack, command: str, config: Path) -> None:
     stack.callback(process.terminate)
 
 
+def status(config: Path) -> tuple[int, dict]:
+    done = subprocess.run(
+        [Path(sys.executable).parent / "lowmere", "status", config, "--json"], capture_output=True
+    )
+    return done.returncode, json.loads(done.stdout)
+
+
 def saved_version(config: Path) -> int:
     saved = Disk(config.parent / "data").load()
     return decode(saved.outcome.body, Outcome).version if saved.outcome else 0
@@ -45,7 +53,10 @@ def test_one_replica_and_eight_farms_publish_and_save_a_version(tmp_path):
     with contextlib.ExitStack() as stack:
         server = Server("only", LOOPBACK, stack.enter_context(claim_ports()), workers=1)
         founding = Founding(settings, (Feeder("feeder", 400, sites),))
-        start(stack, "replica", write_replica(tmp_path / "only", keys, founding, server, [server], LOOPBACK))
+        replica = write_replica(tmp_path / "only", keys, founding, server, [server], LOOPBACK)
+        code, health = status(replica)
+        assert (code, health["replicas"][0]["state"]) == (3, "silent")
+        start(stack, "replica", replica)
         configs = [
             write_farm(tmp_path / site.site_id, keys, "feeder", site, [server], secrets.token_bytes(32))
             for site in sites
@@ -57,3 +68,6 @@ def test_one_replica_and_eight_farms_publish_and_save_a_version(tmp_path):
         while not all(map(saved_version, configs)):
             assert time.monotonic() < deadline
             time.sleep(0.2)
+        _, health = status(replica)
+        assert health["running"]
+        assert health["feeders"][0]["version"] >= saved_version(configs[0]) - 1 >= 0

@@ -6,6 +6,7 @@ import sys
 import typer
 
 from lowmere.cli.fleet import fleet
+from lowmere.cli.health import recover, status
 from lowmere.cli.report import compare, report
 from lowmere.cli.run import farm, replica
 from lowmere.cli.simulate import simulate, study
@@ -16,7 +17,7 @@ app = typer.Typer(
     add_completion=False,
     pretty_exceptions_enable=False,
 )
-for command in (fleet, simulate, study, report, compare, replica, farm):
+for command in (fleet, simulate, study, report, compare, replica, farm, status, recover):
     app.command()(command)
 
 

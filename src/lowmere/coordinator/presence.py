@@ -3,6 +3,7 @@
 Workers write a beat instead of holding a lease, since etcd renews every lease when its leader changes.
 """
 
+import asyncio
 import time
 from dataclasses import dataclass
 
@@ -41,17 +42,30 @@ class _Sighting:
 
 
 class Presence:
-    def __init__(self, client: Client, seat: Seat) -> None:
-        self._client, self._seat = client, seat
+    def __init__(self, client: Client) -> None:
+        self._client = client
+        self._seat: Seat | None = None
         self._sightings: dict[str, _Sighting] = {}
 
-    async def beat(self, deadline_s: float) -> View | None:
+    async def beat(self, seat: Seat, deadline_s: float) -> View | None:
         """None if the cluster has no settings yet."""
-        mine = Put(
-            f"{layout.WORKERS}{self._seat.replica}/{self._seat.index}", encode(Beat(self._seat, time.time()))
-        )
+        self._seat = seat
+        mine = Put(f"{layout.WORKERS}{seat.replica}/{seat.index}", encode(Beat(seat, time.time())))
+        return await self._look([mine], deadline_s)
+
+    async def watch(self) -> View | None:
+        """The view of an onlooker, who waits as long as a worker would to see who is dead."""
+        view = await self._look([], None)
+        for _ in range(DEAD_AFTER_BEATS):
+            await asyncio.sleep(view.settings.timings.beat_s if view else 0)
+            view = await self._look([], None)
+        return view
+
+    async def _look(self, writes: list[Put], deadline_s: float | None) -> View | None:
         gets = [Get(layout.SETTINGS), Get(layout.FEEDERS), under(layout.WORKERS), under(layout.OWNERS)]
-        _, settings, sizes, beats, owners = (await self._client.txn((), [mine, *gets], (), deadline_s)).items
+        *_, settings, sizes, beats, owners = (
+            await self._client.txn((), [*writes, *gets], (), deadline_s)
+        ).items
         if not settings:
             return None
         return View(

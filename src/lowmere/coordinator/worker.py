@@ -38,7 +38,7 @@ class Worker:
         self._key = Ed25519PrivateKey.from_private_bytes(Path(config.signing_key).read_bytes())
         self._enrolment_key = bytes.fromhex(config.enrolment_key)
         self._client = Client(config.member.local_client_url, config.member.tls.client())
-        self._presence = Presence(self._client, self._seat)
+        self._presence = Presence(self._client)
         self._tenures: dict[str, tuple[Owner, asyncio.Task[None]]] = {}
         self._view: View | None = None
         self._view_asked_s = self._view_got_s = 0.0
@@ -66,7 +66,7 @@ class Worker:
     async def _turn(self, tasks: asyncio.TaskGroup) -> None:
         asked_s = time.monotonic()
         try:
-            view = await self._presence.beat(max(2 * self._timings.beat_s, 0.5))
+            view = await self._presence.beat(self._seat, max(2 * self._timings.beat_s, 0.5))
             if view is None:
                 await found(self._client, decode(Path(self._config.founding).read_bytes(), Founding))
                 return

@@ -89,6 +89,12 @@ async def read_evidence(
     return [decode(zlib.decompress(item.value), Evidence) for item in items]
 
 
+async def read_last_evidence(client: Client, feeder_id: str) -> Evidence | None:
+    (tips,) = await client.read(Get(FeederKeys(feeder_id).tip))
+    last = await read_evidence(client, feeder_id, decode(tips[0].value, _Tip).decided_round) if tips else []
+    return last[-1] if last else None
+
+
 async def persist(request: Callable[[float], Awaitable[T]]) -> T:
     """Try until the store answers: impatiently at first, in case the leader died with our request."""
     wait_s = 0.5
