@@ -34,6 +34,7 @@ def simulate(
     farms_per_process: Annotated[
         int | None, typer.Option(min=1, help="Pack farms together.", show_default="1, if memory allows")
     ] = None,
+    history: Annotated[bool, typer.Option(help="Record what `lowmere verify` needs.")] = True,
 ) -> None:
     """Run real replicas and farms on this machine, with simulated time and batteries."""
     from lowmere.fleet.faults import NO_FAULTS, read_faults
@@ -42,7 +43,7 @@ def simulate(
 
     farms = read_fleet(fleet)
     planned = read_faults(faults, farms, replicas) if faults else NO_FAULTS
-    options = Options(rounds, replicas, rule, seed, upload_window, farms_per_process)
+    options = Options(rounds, replicas, rule, seed, upload_window, farms_per_process, history)
     simulation = Simulation(farms, out, options, planned)
     typer.echo(
         f"Starting {_count(replicas, 'replica')} and {_count(len(farms.site_ids), 'farm')} on "

@@ -35,6 +35,7 @@ class Assign(Cue, frozen=True):
     now_s: float
     fault_seed: int
     farms: tuple[Brief, ...]
+    history: str | None  # the folder to record in
 
 
 class Standing(Cue, frozen=True):

@@ -17,6 +17,7 @@ from lowmere.fleet.faults import Faults
 from lowmere.protocol.settings import Timings
 from lowmere.sim import cues
 from lowmere.sim.cluster import Cluster
+from lowmere.sim.last_look import last_look
 from lowmere.sim.run_folder import LOGS, RunFolder
 from lowmere.sim.scenario import first_interval_of, tariff_days, temporary_caps
 from lowmere.sim.stage import Stage
@@ -82,6 +83,13 @@ class Director:
                 while self._is_up and not await self._collect(self._decided):
                     await asyncio.sleep(LOOK_S)
 
+    async def record_store(self) -> None:
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(REJOIN * self._timings.grace_s):
+                if self._is_up:
+                    look = partial(last_look, feeder_ids=self._decided)
+                    self._run.add_store(await persist(lambda _: self._cluster.ask(look)))
+
     @property
     def _is_up(self) -> bool:
         return self._cluster.has_majority and not self._stuck
@@ -101,6 +109,7 @@ class Director:
             elif self._stuck:
                 self._stuck = not await self._cluster.voters()
             return
+        await self.strikes.trim_log(self._round)
         if self.strikes.undo(self._round):
             await self._await_voters()
         await self._await_farms(linked)
@@ -115,6 +124,7 @@ class Director:
     async def _await_voters(self) -> None:
         """Every replica that no fault holds, so that the next fault does not find one in mid-rejoin."""
         self._rejoining = False
+        await self.strikes.ambush_rejoins(self._round)
         began_s = time.monotonic()
         while self._cluster.has_majority:
             voters = await self._cluster.voters()

@@ -32,6 +32,7 @@ from lowmere.protocol.outcome import Outcome, policy_sha256
 from lowmere.sim import cues
 from lowmere.sim.clock import SimulatedClock
 from lowmere.sim.faulty_link import FaultyLink
+from lowmere.sim.history import History, Recorder
 from lowmere.sim.yard import Yard
 
 log = logging.getLogger(__name__)
@@ -40,7 +41,9 @@ NICENESS = 10  # Farms that starved the replicas would cause failovers that nobo
 
 
 class SimulatedFarm:
-    def __init__(self, brief: cues.Brief, assign: cues.Assign, director: cues.Channel) -> None:
+    def __init__(
+        self, brief: cues.Brief, assign: cues.Assign, director: cues.Channel, history: History
+    ) -> None:
         config = read_farm_config(Path(brief.config))
         self._site, self._director = config.site, director
         traces_kw = np.frombuffer(brief.demand_kw), np.frombuffer(brief.solar_kw)
@@ -49,8 +52,12 @@ class SimulatedFarm:
         self._version = 0
         self._connected = False
         self._clock = SimulatedClock(assign.now_s)
-        self._link = FaultyLink(config, dialler(config.tls.client()), assign.fault_seed, self._on_connected)
-        self.controller = Controller(config, self._clock, self._link.dial, self._on_saved)
+        self._recorder = Recorder(history, config, self._clock)
+        dial = self._recorder.below_faults(dialler(config.tls.client()))
+        self._link = FaultyLink(config, dial, assign.fault_seed, self._on_connected)
+        self.controller = Controller(
+            config, self._clock, self._recorder.above_faults(self._link.dial), self._on_saved
+        )
         self._yard.give_history(self.controller.machine.pilot)
 
     def begin(self, begin: cues.Begin, index: int) -> None:
@@ -64,7 +71,7 @@ class SimulatedFarm:
 
     def _dispatch(self, interval: int, reading: Reading) -> Dispatch:
         self._clock.set(interval * INTERVAL_S)
-        return self.controller.dispatch(interval, reading)
+        return self._recorder.dispatched(interval, reading, self.controller.dispatch(interval, reading))
 
     def _on_saved(self, outcome: Outcome) -> None:
         held_s = time.time()
@@ -90,7 +97,8 @@ async def host(address: str, index: int) -> None:
     assign = await director.receive()
     if not isinstance(assign, cues.Assign):
         return
-    farms = [SimulatedFarm(brief, assign, director) for brief in assign.farms]
+    history = History(assign.history, index)
+    farms = [SimulatedFarm(brief, assign, director, history) for brief in assign.farms]
     async with asyncio.TaskGroup() as tasks:
         links = [tasks.create_task(farm.controller.link.run()) for farm in farms]
         while cue := await director.receive():

@@ -18,13 +18,15 @@ from lowmere.protocol.codec import decode, encode
 from lowmere.protocol.farm import Dispatch
 from lowmere.protocol.records import Evidence
 from lowmere.sim.cues import Adoption
+from lowmere.sim.history import HISTORY_FOLDER, STORE
+from lowmere.sim.last_look import Stored
 from lowmere.sim.scenario import first_interval_of
 
 MANIFEST = "run.json"  # Written first, so it also marks a folder as a run's.
 EVIDENCE = "evidence.bin"  # each round's Evidence: 4 bytes of length, then its compressed encoding
 LOGS = "logs"
 NODES = "nodes"  # the replicas' and farms' own folders, while the run lasts
-_CONTENTS = ("dispatch.parquet", "rounds.parquet", "adoptions.parquet", EVIDENCE, LOGS, NODES)
+_CONTENTS = ("dispatch.parquet", "rounds.parquet", "adoptions.parquet", EVIDENCE, LOGS, NODES, HISTORY_FOLDER)
 
 _ROUNDS = pa.schema(
     {
@@ -82,6 +84,10 @@ class RunFolder:
         with (self.path / EVIDENCE).open("ab") as file:
             file.write(len(data).to_bytes(4) + data)
         self._rounds.append(_row(evidence, began_s))
+
+    def add_store(self, stored: dict[str, Stored]) -> None:
+        (self.path / HISTORY_FOLDER).mkdir(exist_ok=True)
+        (self.path / HISTORY_FOLDER / STORE).write_bytes(encode(stored))
 
     def rounds(self) -> pa.Table:
         table = pa.Table.from_pylist(self._rounds, _ROUNDS)

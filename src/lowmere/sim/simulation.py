@@ -19,12 +19,13 @@ from lowmere.clock import INTERVAL_S
 from lowmere.coop.folders import write_farm
 from lowmere.coop.keys import CoopKeys
 from lowmere.errors import UserError
-from lowmere.fleet.faults import NO_FAULTS, Faults
+from lowmere.fleet.faults import CUTTING, NO_FAULTS, Faults
 from lowmere.fleet.folder import Fleet
 from lowmere.protocol.settings import Settings, Timings
 from lowmere.sim import cues
 from lowmere.sim.cluster import MAX_WORKERS, running_cluster
 from lowmere.sim.director import Director
+from lowmere.sim.history import HISTORY_FOLDER
 from lowmere.sim.ports import LOOPBACK
 from lowmere.sim.processes import ProcessGroup
 from lowmere.sim.run_folder import LOGS, NODES, RunFolder
@@ -50,6 +51,7 @@ class Options:
     seed: int = 0
     upload_window_s: float | None = None
     farms_per_process: int | None = None
+    history: bool = True
 
 
 @dataclass(frozen=True)
@@ -107,6 +109,8 @@ class Simulation:
                 await director.run_round(round)
                 on_round(round)
             await director.finish()
+            if self._options.history:
+                await director.record_store()
         return director
 
     async def _set_up(self, stack: contextlib.AsyncExitStack) -> Director:
@@ -126,7 +130,7 @@ class Simulation:
                 address,
                 replicas=options.replicas,
                 workers=_workers(len(fleet.feeders), options.replicas),
-                proxied=any(event.do == "isolate" for event in self._faults.replica_events),
+                proxied=any(event.do in CUTTING for event in self._faults.replica_events),
             )
         )
         for row, site_id in enumerate(fleet.site_ids):
@@ -141,7 +145,8 @@ class Simulation:
         return Director(self._run, self._faults, self.timings, stage, cluster)
 
     def _assignment(self, host: int) -> cues.Assign:
-        return cues.Assign(self._epoch_s - 1, self._faults.seed, self._briefs(self.hosts[host]))
+        history = str(self._run.path / HISTORY_FOLDER) if self._options.history else None
+        return cues.Assign(self._epoch_s - 1, self._faults.seed, self._briefs(self.hosts[host]), history)
 
     def _briefs(self, site_ids: Sequence[str]) -> tuple[cues.Brief, ...]:
         fleet = self._fleet
