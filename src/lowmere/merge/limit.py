@@ -60,12 +60,15 @@ def checked_limit(
     return _limit(outlook, safe, load_kw, relief, present.kwh + absent.kwh)
 
 
-def unchecked_limit(outlook: Outlook, everyone: Group, state: State) -> Limit:
-    """Without a sum, the limit comes from public figures and reported peaks alone."""
+def unchecked_limit(outlook: Outlook, everyone: Group, state: State, alarmed: bool) -> Limit:
+    """Without a sum, the limit comes from public figures and reported peaks alone. After an implausible
+    one it is nowhere looser than the last, so that spoiling a sum gains nobody anything."""
     cap_kw, load_kw = caps_kw(outlook), unchecked_load_kw(everyone, state)
     headroom = np.minimum((cap_kw - load_kw) / max(everyone.kwh, 1.0), OPEN)
     # Nobody is known to be listening, so leave room for half to keep a more generous allowance.
     headroom -= np.maximum(state.any_allowance() - headroom, 0) / 2
+    if alarmed and state.allowances:
+        headroom = np.minimum(headroom, unpack(state.allowances[-1]))
     relief = _part(everyone.peak_kw - RELIEF_FROM * cap_kw, everyone.peak_kw)
     return _limit(outlook, np.where(headroom > 0, headroom, CLOSED), load_kw, relief, everyone.kwh)
 

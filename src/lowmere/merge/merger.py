@@ -102,6 +102,12 @@ class Merger:
         verdict = replace(decision.verdict, reason="published with the check switched off", alarms=())
         return Decision(proposal.candidates[0], limit, decision.state, verdict)
 
+    def is_plausible(
+        self, proposal: Proposal, outlook: Outlook, checked: Sequence[str], summed_kw: Floats
+    ) -> bool:
+        present, _ = self._roster.split(load_state(proposal.state).peaks, checked)
+        return not self._doubt(summed_kw, proposal, present, outlook)
+
     def _decide(
         self,
         proposal: Proposal,
@@ -194,7 +200,7 @@ class Merger:
     ) -> Decision:
         _, everyone = self._roster.split(state.peaks, ())
         cap_kw, load_kw = caps_kw(outlook), unchecked_load_kw(everyone, state)
-        limit = unchecked_limit(outlook, everyone, state)
+        limit = unchecked_limit(outlook, everyone, state, alarmed=bool(alarms))
         alarms += _overload("reported peaks are", everyone.peak_kw, cap_kw)
         verdict = _verdict(np.zeros(DAY), load_kw + everyone.charging_kw(unpack(limit.allowance)), cap_kw)
         verdict = replace(verdict, reason=reason, summed_kw=b"", alarms=alarms)

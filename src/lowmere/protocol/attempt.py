@@ -1,12 +1,18 @@
 """One attempt at the private sum. It lives in memory: a new owner starts another, with new masks."""
 
+import itertools
+from collections import Counter
+from collections.abc import Callable
+
 import numpy as np
-from numpy.typing import NDArray
 
 from lowmere.battery.congestion import sum_length
+from lowmere.battery.policy import Floats
 from lowmere.privacy.cards import Card
 from lowmere.privacy.masks import MaskedSum
 from lowmere.protocol.messages import Check, Draw, Masks, Reason, Unmask
+
+WITNESSES = 2  # keepers of one group whose word is taken, for a total or against a farm
 
 
 class Attempt:
@@ -21,7 +27,7 @@ class Attempt:
         self._group_of = {site_id: i for i, group in enumerate(self._groups) for site_id in group}
         self._sum = MaskedSum(self._length, self._groups)
         self._cards: dict[str, Card] = {}
-        self._answers: dict[int, bytes] = {}
+        self._totals: dict[str, bytes] = {}
         self._accusations: dict[str, set[str]] = {}
 
     @property
@@ -50,24 +56,29 @@ class Attempt:
             return None
         if len(masks.total) != 4 * self._length:
             return "malformed"
-        self._answers.setdefault(self._group_of[site_id], masks.total)
+        self._totals.setdefault(site_id, masks.total)
         return None
 
     def unanswered(self) -> list[str]:
         """The members of every group of which none has answered."""
-        return [site_id for site_id, group in self._group_of.items() if group not in self._answers]
+        return [site_id for group in self._groups if not self._votes(group) for site_id in group]
+
+    def awaited(self) -> list[str]:
+        """Keepers that haven't spoken, in groups whose total is not yet borne out."""
+        doubtful = [g for g in self._groups if max(self._votes(g).values(), default=0) < WITNESSES]
+        spoken = self._totals.keys() | self._accusations.keys()
+        return [site_id for group in doubtful for site_id in group if site_id not in spoken]
 
     def silent(self) -> list[str]:
         """Those of the unanswered that haven't said why."""
         return [site_id for site_id in self.unanswered() if site_id not in self._accusations]
 
     def spoilers(self) -> set[str]:
-        """Farms whose seeds no member of some group could open. One honest member's answer clears them."""
+        """Farms whose seeds a group could not open. One keeper's word can neither bar nor clear a farm."""
         spoilers: set[str] = set()
-        for number, group in enumerate(self._groups):
-            accusations = [self._accusations[keeper] for keeper in group if keeper in self._accusations]
-            if accusations and number not in self._answers:
-                spoilers |= set.intersection(*accusations)
+        for group in (group for group in self._groups if not self._votes(group)):
+            accused = Counter(site_id for keeper in group for site_id in self._accusations.get(keeper, ()))
+            spoilers |= {site_id for site_id, count in accused.items() if count >= WITNESSES}
         return spoilers
 
     def questions(self, keepers: list[str]) -> dict[str, Unmask]:
@@ -80,5 +91,18 @@ class Attempt:
             for keeper in keepers
         }
 
-    def reveal(self) -> NDArray[np.float64]:
-        return self._sum.reveal([self._answers[group] for group in range(len(self._groups))])
+    def reveal(self, is_plausible: Callable[[Floats], bool]) -> tuple[Floats, set[str]]:
+        """The sum, and the keepers whose totals were wrong. Each group votes; plausibility breaks a tie."""
+        tallies = [self._votes(group) for group in self._groups]
+        leaders = [[total for total in votes if votes[total] == max(votes.values())] for votes in tallies]
+        choices = list(itertools.product(*leaders))
+        if len(choices) > 1:
+            plausible = [totals for totals in choices if is_plausible(self._sum.reveal(totals))]
+            if len(plausible) != 1:  # Nobody can be blamed, and the highest sum is the safest.
+                return max(map(self._sum.reveal, plausible or choices), key=np.sum), set()
+            choices = plausible
+        wrong = {keeper for keeper, total in self._totals.items() if total not in choices[0]}
+        return self._sum.reveal(choices[0]), wrong
+
+    def _votes(self, group: list[str]) -> Counter[bytes]:
+        return Counter(self._totals[keeper] for keeper in group if keeper in self._totals)

@@ -1,9 +1,12 @@
 """Which farms are connected, and which are worth waiting for. Nothing here bears on safety."""
 
 import math
+from collections import Counter
 from collections.abc import Iterable
 
 from lowmere.privacy.cards import Card
+
+STIRS_PER_FARM = 4  # from one check to the next: enough to join, draw, unmask and upload
 
 
 class Attendance:
@@ -13,14 +16,18 @@ class Attendance:
         # Until when each farm is waited for. A new owner expects its predecessor's farms to find it.
         self._awaited = dict.fromkeys(expected, math.inf)
         self._stirred_s = now
+        self._stirs: Counter[str] = Counter()
 
     def joined(self, now: float, card: Card) -> None:
         self.present[card.site_id] = card
         self.heard(now, card.site_id)
 
     def heard(self, now: float, site_id: str) -> None:
+        """Waiting goes on while farms keep arriving, so that a large feeder needs no longer settings."""
         self._awaited[site_id] = math.inf
-        self.stir(now)
+        self._stirs[site_id] += 1
+        if self._stirs[site_id] <= STIRS_PER_FARM:  # or one that chatters could keep everyone waiting
+            self._stirred_s = now
 
     def left(self, now: float, site_id: str) -> None:
         self.present.pop(site_id, None)
@@ -28,8 +35,9 @@ class Attendance:
             self._awaited[site_id] = now + self._grace_s
 
     def stir(self, now: float) -> None:
-        """Waiting goes on while farms keep arriving, so that a large feeder needs no longer settings."""
+        """A new wait begins."""
         self._stirred_s = now
+        self._stirs.clear()
 
     def awaited(self) -> set[str]:
         return set(self._awaited)

@@ -8,6 +8,7 @@ import math
 from collections import Counter
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
+from functools import partial
 from typing import NamedTuple
 
 import numpy as np
@@ -128,10 +129,13 @@ class RoundMachine:
         if attempt and not attempt.closed and not attempt.has_draw_of(card.site_id):
             attempt.missing.add(card.site_id)
             self._send(to, attempt.check)
-        if attempt and attempt.asked and card.site_id in attempt.unanswered():
+        if attempt and attempt.asked and card.site_id in attempt.awaited():
             self._ask(attempt, to)
 
     def received(self, now: float, site_id: str, message: Update | Draw | Masks) -> None:
+        if site_id not in self.terms.site_ids:  # taken off the roster since it connected
+            self.reject(site_id, Rejected(message.round, "unknown", "not on the roster"))
+            return
         self.attendance.heard(now, site_id)
         if isinstance(message, Update):
             reason = self._take_update(now, site_id, message)
@@ -166,7 +170,7 @@ class RoundMachine:
             return "late"
         self._unstored[site_id] = update.contribution
         self._batch_s = min(self._batch_s, now + BATCH_S)
-        if len(log.contributions) + len(self._unstored) >= len(self.terms.site_ids):
+        if self._all_in(log):
             self._all_in_s = now
         return None
 
@@ -211,8 +215,7 @@ class RoundMachine:
         return Opened(round, self._version, settings.start_of(round), settings.round_s, outlook, deadline_s)
 
     def _collect(self, now: float, log: RoundLog) -> Accepted | Sealed | None:
-        all_in = len(log.contributions) + len(self._unstored) >= len(self.terms.site_ids)
-        if self._coming or all_in or self._reached(now, self._closes_s(log)):
+        if self._coming or self._all_in(log) or self._reached(now, self._closes_s(log)):
             self._sealing = True
         if self._unstored and (self._sealing or self._reached(now, self._batch_s)):
             self._batch_s = math.inf
@@ -223,7 +226,7 @@ class RoundMachine:
         opened, merger = log.opened, self.terms.merger
         return Proposed(
             opened.round,
-            merger.propose(self._merge_state(), self._policy, opened.outlook, self._counted(log)),
+            merger.propose(self._merge_state(), self._policy, opened.outlook, log.contributions),
         )
 
     def _start_check(self, now: float, log: RoundLog, proposal: Proposal) -> Attempted | Decided | None:
@@ -251,7 +254,12 @@ class RoundMachine:
 
     def _finish_check(self, now: float, log: RoundLog, proposal: Proposal, attempt: Attempt) -> Entry | None:
         if not attempt.unanswered():
-            return self._decide(now, log, proposal, attempt.sites, attempt.reveal())
+            if self.attendance.present.keys() & attempt.awaited() and not self._reached(now, attempt.ends_s):
+                return None
+            judge = partial(self.terms.merger.is_plausible, proposal, log.opened.outlook, attempt.sites)
+            summed_kw, wrong_keepers = attempt.reveal(judge)
+            self._suspects |= wrong_keepers
+            return self._decide(now, log, proposal, attempt.sites, summed_kw)
         if attempt.silent() and not self._reached(now, attempt.ends_s):
             return None
         self._failed_keepers.update(attempt.silent())
@@ -286,7 +294,7 @@ class RoundMachine:
             policy_sha256=policy_sha256(new) if new else None,
             limit=decision.limit,
             verdict=decision.verdict,
-            counted=tuple(sorted(self._counted(log))),
+            counted=tuple(sorted(log.contributions)),
             weights=proposal.weights,
             checked=checked,
             attempts=log.attempts,
@@ -308,6 +316,7 @@ class RoundMachine:
                     self._coming = None
                 self._sealing, self._all_in_s = False, math.inf
                 self._attempts_here, self._failed_keepers = 0, set()
+                self.attendance.give_up_on(self.attendance.awaited() - self.terms.site_ids)
                 self._send(list(everyone), self._announcement(now, log))
             case Accepted():
                 for site_id, contribution in entry.contributions.items():
@@ -377,8 +386,10 @@ class RoundMachine:
     def _send(self, site_ids: Sequence[str], message: ToFarm) -> None:
         self._outbox.append(Send(site_ids, message))
 
-    def _counted(self, log: RoundLog) -> dict[str, Contribution]:
-        return {site: each for site, each in log.contributions.items() if site in self.terms.site_ids}
+    def _all_in(self, log: RoundLog) -> bool:
+        """A count alone won't do, since an earlier owner may have had another roster."""
+        roster, stored, unstored = self.terms.site_ids, log.contributions, self._unstored
+        return len(stored) + len(unstored) >= len(roster) and roster <= stored.keys() | unstored.keys()
 
     def _logs(self) -> list[RoundLog]:
         return [log for log in (self._last, self._log) if log]
