@@ -28,10 +28,11 @@ class Controller:
         clock: Clock,
         dial: Dial | None = None,
         on_saved: Callable[[Outcome], None] = lambda outcome: None,
+        disk: Disk | None = None,
     ) -> None:
         self._clock, self._on_saved = clock, on_saved
         self._identity = config.identity()
-        self._disk = Disk(Path(config.data_dir))
+        self._disk = disk or Disk(Path(config.data_dir))
         try:
             self.machine = FarmMachine(config.site, self._identity, self._disk.load())
         except Malformed as error:

@@ -21,10 +21,18 @@ Fraction = Annotated[float, Meta(ge=0, le=1)]
 Rounds = Annotated[int, Meta(ge=1, le=10**9)]
 Replica = Annotated[int, Meta(ge=0, le=10**9)] | Literal["owner", "store_leader", "all"]
 Phase = Literal["collect", "merge", "check", "publish"]
-ReplicaAction = Literal["kill", "pause", "isolate", "wipe", "rollback"]
-SiteAction = Literal["cut_off", "lie"]
+ReplicaAction = Literal[
+    "kill", "pause", "isolate", "wipe", "rollback", "mute", "deafen", "kill_worker", "kill_store"
+]
+SiteAction = Literal["cut_off", "lie", "crash", "lose_keepers"]
+MidRejoin = Literal["supervisor", "store", "voter"]
+FarmDisk = Literal["kept", "old", "empty", "corrupt"]
+
+STOPPING: frozenset[ReplicaAction] = frozenset({"kill", "wipe", "rollback"})
+CUTTING: frozenset[ReplicaAction] = frozenset({"isolate", "mute", "deafen"})
 
 LYING_REWARD = 1e9
+OLD_DISK_ROUNDS = 3  # the age of the disk that a rollback or a crash brings back
 
 
 class Chances(Struct, frozen=True, forbid_unknown_fields=True):
@@ -45,6 +53,8 @@ class Event(Struct, frozen=True):
     phase: Phase = "collect"
     rounds: int = 1
     committed: bool | None = None  # In "publish": is the outcome stored yet? None leaves it to the seed.
+    mid_rejoin: MidRejoin | None = None  # what is killed once the replica is back as a learner
+    by_snapshot: bool = False  # The others' log moves on so far meanwhile that it can't be replayed.
 
 
 class SiteEvent(Struct, frozen=True):
@@ -52,6 +62,7 @@ class SiteEvent(Struct, frozen=True):
     do: SiteAction
     sites: frozenset[str]
     rounds: int = 1
+    disk: FarmDisk = "kept"  # what a crash leaves
 
 
 class SiteFaults(Struct, frozen=True):
@@ -61,6 +72,9 @@ class SiteFaults(Struct, frozen=True):
     stale_base: bool = False
     cut_off: bool = False
     lie: bool = False
+    crash: FarmDisk | None = None
+    copy_disk: bool = False  # for a later crash to bring back
+    lose_keepers: bool = False
 
 
 class Faults(Struct, frozen=True):
@@ -71,22 +85,34 @@ class Faults(Struct, frozen=True):
 
     def for_site(self, site_id: str, round: int) -> SiteFaults:
         late, reconnect, duplicate, stale_base = _draws(f"chance {self.seed} {round} {site_id}")
-        under_way = {
-            event.do
+        events = [
+            event
             for event in self.site_events
             if event.round <= round < event.round + event.rounds and site_id in event.sites
-        }
+        ]
+        under_way, crashes = {each.do for each in events}, [each for each in events if each.do == "crash"]
         return SiteFaults(
             late=late < self.chances.late,
             reconnect=reconnect < self.chances.reconnect,
             duplicate=duplicate < self.chances.duplicate,
             stale_base=stale_base < self.chances.stale_base,
-            cut_off="cut_off" in under_way,
+            cut_off="cut_off" in under_way or any(each.round < round for each in crashes),
             lie="lie" in under_way,
+            crash=next((each.disk for each in crashes if each.round == round), None),
+            copy_disk=any(
+                each.disk == "old" and copy_round(each) == round and site_id in each.sites
+                for each in self.site_events
+            ),
+            lose_keepers="lose_keepers" in under_way,
         )
 
 
 NO_FAULTS = Faults()
+
+
+def copy_round(event: Event | SiteEvent) -> int:
+    """An old disk is the one from the start of this round."""
+    return max(event.round - OLD_DISK_ROUNDS, 1)
 
 
 def lie(contribution: Contribution, site_id: str, round: int) -> Contribution:
@@ -108,6 +134,9 @@ class _Entry(Struct, forbid_unknown_fields=True):
     phase: Phase = "collect"
     rounds: Rounds = 1
     committed: bool | None = None
+    mid_rejoin: MidRejoin | None = None
+    by_snapshot: bool = False
+    disk: FarmDisk | None = None
 
 
 class _File(Struct, forbid_unknown_fields=True):
@@ -122,14 +151,14 @@ def read_faults(path: Path | str, fleet: Fleet, replicas: int | None) -> Faults:
     site_events, replica_events = [], []
     for index, entry in enumerate(file.events):
         where = f"{path}, at events[{index}]"
-        if entry.do == "cut_off" or entry.do == "lie":
+        _check_options(where, entry)
+        if entry.do == "cut_off" or entry.do == "lie" or entry.do == "crash" or entry.do == "lose_keepers":
             sites = _sites(where, entry, fleet, f"sites {file.seed} {index}")
-            site_events.append(SiteEvent(entry.round, entry.do, sites, entry.rounds))
+            site_events.append(SiteEvent(entry.round, entry.do, sites, entry.rounds, entry.disk or "kept"))
         else:
             replica = _replica(where, entry, replicas)
-            replica_events.append(
-                Event(entry.round, entry.do, replica, entry.phase, entry.rounds, entry.committed)
-            )
+            options = entry.committed, entry.mid_rejoin, entry.by_snapshot
+            replica_events.append(Event(entry.round, entry.do, replica, entry.phase, entry.rounds, *options))
     replica_events.sort(key=lambda event: event.round)
     return Faults(file.seed, file.sites, tuple(site_events), tuple(replica_events))
 
@@ -142,6 +171,14 @@ def _parse(path: Path) -> _File:
     except (ValueError, RecursionError, msgspec.ValidationError) as error:
         problem, _, key_path = str(error).partition(" - at `$.")
         raise BadInput(f"{path}, at {key_path.rstrip('`') or 'the top level'}: {problem}") from None
+
+
+def _check_options(where: str, entry: _Entry) -> None:
+    if entry.disk and entry.do != "crash":
+        raise BadInput(f"{where}.disk: only a crash takes a disk")
+    for key in ("mid_rejoin", "by_snapshot"):
+        if getattr(entry, key) and (entry.do not in STOPPING or entry.replica == "all"):
+            raise BadInput(f"{where}.{key}: only for a kill, wipe or rollback of one replica")
 
 
 def _replica(where: str, entry: _Entry, replicas: int | None) -> Replica:
@@ -157,6 +194,8 @@ def _replica(where: str, entry: _Entry, replicas: int | None) -> Replica:
 def _sites(where: str, entry: _Entry, fleet: Fleet, salt: str) -> frozenset[str]:
     if entry.replica is not None:
         raise BadInput(f"{where}.replica: {entry.do} hits sites, not a replica")
+    if entry.sites is None and entry.do == "lose_keepers":
+        return frozenset(fleet.site_ids)
     if entry.sites is None:
         raise BadInput(f"{where}.sites: {entry.do} needs a fraction or a list of site ids")
     if isinstance(entry.sites, list):

@@ -6,7 +6,7 @@ import shutil
 import signal
 from collections.abc import AsyncIterator, Awaitable, Callable, Collection
 from pathlib import Path
-from typing import TypeVar
+from typing import Literal, TypeVar
 
 from msgspec.structs import replace
 
@@ -14,7 +14,7 @@ from lowmere.config import read_config, write_config
 from lowmere.coop.folders import Server, write_replica
 from lowmere.coop.keys import CoopKeys
 from lowmere.coordinator.config import ReplicaConfig, read_replica_config
-from lowmere.fleet.faults import ReplicaAction
+from lowmere.fleet.faults import STOPPING, ReplicaAction
 from lowmere.sim.ports import BLOCK, LOOPBACK, claim_ports
 from lowmere.sim.processes import ProcessGroup
 from lowmere.sim.switchboard import Switchboard
@@ -24,10 +24,15 @@ from lowmere.store.config import Peer
 from lowmere.store.report import Link, Status
 
 T = TypeVar("T")
+Part = Literal["supervisor", "store", "worker"]
 
 MAX_WORKERS = 8
 _BEHIND_PROXY = BLOCK - 4  # The store's three ports move to the end of the replica's block.
-_STOPPING: frozenset[ReplicaAction] = frozenset({"kill", "wipe", "rollback"})
+_COMMAND_WORDS: dict[Part, str] = {
+    "supervisor": "lowmere.sim.replica_host",
+    "store": "--tls-min-version=TLS1.3",
+    "worker": "--multiprocessing-fork",
+}
 
 
 class Replica:
@@ -45,13 +50,22 @@ class Replica:
     def suffer(self, faults: Collection[ReplicaAction]) -> None:
         """From now on, these faults and no others."""
         self.faults = frozenset(faults)
-        if self.faults & _STOPPING:
+        if self.faults & STOPPING:
             self.stop()
             return
         self.group = self.group or ProcessGroup(
             "lowmere.sim.replica_host", *self._arguments, log=self._logs / f"{self.member.name}.log"
         )
         self.group.signal(signal.SIGSTOP if "pause" in self.faults else signal.SIGCONT)
+
+    def kill_only(self, part: Part) -> None:
+        """The replica must start its store member or its workers again by itself."""
+        if not self.group:
+            return
+        self.group.kill_those_with(_COMMAND_WORDS[part])
+        if part == "supervisor":  # which a service manager would start again
+            self.stop()
+            self.suffer(self.faults)
 
     def stop(self) -> None:
         if self.group:

@@ -29,6 +29,7 @@ class Brief(Struct, frozen=True):
     first_interval: int
     demand_kw: bytes
     solar_kw: bytes
+    resume: tuple[int, float] | None = None  # in mid-run: the next interval, and the battery's charge
 
 
 class Assign(Cue, frozen=True):
@@ -70,6 +71,7 @@ class Hour(Struct, frozen=True, array_like=True):
     site_id: str
     dispatches: tuple[Dispatch, ...]
     adoptions: tuple[Adoption, ...]
+    disk_lost: bool = False  # and nothing has been saved since
 
 
 class RanHour(Cue, frozen=True):

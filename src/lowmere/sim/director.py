@@ -71,7 +71,7 @@ class Director:
         for answer in await self._stage.tell_hosts(lambda _: cues.RunHour(first)):
             assert isinstance(answer, cues.RanHour)
             for hour in answer.hours:
-                self._run.add_hour(hour.site_id, round, hour.dispatches)
+                self._run.add_hour(hour.site_id, round, hour.dispatches, hour.disk_lost)
                 self._run.add_adoptions(hour.site_id, hour.adoptions)
 
     async def finish(self) -> None:

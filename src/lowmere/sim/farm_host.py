@@ -23,6 +23,7 @@ from lowmere.clock import INTERVAL_S
 from lowmere.farm.config import read_farm_config
 from lowmere.farm.controller import Controller
 from lowmere.farm.wire import dialler
+from lowmere.fleet.faults import FarmDisk
 from lowmere.logs import log_to_stderr
 from lowmere.privacy.cards import mask_public_key, sign_card
 from lowmere.protocol.codec import encode
@@ -31,6 +32,7 @@ from lowmere.protocol.messages import Pong, to_farm
 from lowmere.protocol.outcome import Outcome, policy_sha256
 from lowmere.sim import cues
 from lowmere.sim.clock import SimulatedClock
+from lowmere.sim.crashing_disk import CrashingDisk
 from lowmere.sim.faulty_link import FaultyLink
 from lowmere.sim.history import History, Recorder
 from lowmere.sim.yard import Yard
@@ -48,6 +50,8 @@ class SimulatedFarm:
         self._site, self._director = config.site, director
         traces_kw = np.frombuffer(brief.demand_kw), np.frombuffer(brief.solar_kw)
         self._yard = Yard(config.site.battery, brief.first_interval, *traces_kw)
+        if brief.resume:
+            self._yard.resume(*brief.resume)
         self._adoptions: list[cues.Adoption] = []
         self._version = 0
         self._connected = False
@@ -55,26 +59,53 @@ class SimulatedFarm:
         self._recorder = Recorder(history, config, self._clock)
         dial = self._recorder.below_faults(dialler(config.tls.client()))
         self._link = FaultyLink(config, dial, assign.fault_seed, self._on_connected)
-        self.controller = Controller(
-            config, self._clock, self._recorder.above_faults(self._link.dial), self._on_saved
-        )
-        self._yard.give_history(self.controller.machine.pilot)
+        seed = f"{assign.fault_seed} {config.site.site_id}"
+        self._config, self._disk = config, CrashingDisk(Path(config.data_dir), seed, self._on_crash)
+        self._disk_lost = False
+        self._boot()
+
+    def start(self, tasks: asyncio.TaskGroup) -> None:
+        self._tasks, self._task = tasks, tasks.create_task(self.controller.link.run())
+
+    def stop(self) -> None:
+        self._task.cancel()
 
     def begin(self, begin: cues.Begin, index: int) -> None:
         self._clock.set(begin.now_s)
         self._link.begin(begin.round, begin.faults[index])
+        self._disk.begin(begin.faults[index])
 
     def run_hour(self, first_interval: int) -> cues.Hour:
+        self._disk.crash_if_due()  # The round gave it nothing to save.
         dispatches = self._yard.run_hour(first_interval, self._dispatch)
         adoptions, self._adoptions = tuple(self._adoptions), []
-        return cues.Hour(self._site.site_id, dispatches, adoptions)
+        return cues.Hour(self._site.site_id, dispatches, adoptions, self._disk_lost)
+
+    def _boot(self) -> None:
+        dial = self._recorder.above_faults(self._link.dial)
+        self.controller = Controller(self._config, self._clock, dial, self._on_saved, self._disk)
+        self._yard.give_history(self.controller.machine.pilot)
+
+    def _on_crash(self, left: FarmDisk) -> None:
+        """Other farms may share the process, so the controller is dropped, and a new one reads the disk."""
+        self.stop()
+        self._link.unplug()
+        self._recorder.booted()
+        self._boot()
+        self.start(self._tasks)
+        machine = self.controller.machine
+        if machine.outcome and machine.version > self._version:
+            self._on_saved(machine.outcome)
+        self._version = machine.version
+        self._disk_lost = not machine.outcome and (self._disk_lost or left != "kept")
+        self._report()
 
     def _dispatch(self, interval: int, reading: Reading) -> Dispatch:
         self._clock.set(interval * INTERVAL_S)
         return self._recorder.dispatched(interval, reading, self.controller.dispatch(interval, reading))
 
     def _on_saved(self, outcome: Outcome) -> None:
-        held_s = time.time()
+        held_s, self._disk_lost = time.time(), False
         if outcome.version != self._version:
             self._version = outcome.version
             self._adoptions.append(cues.Adoption(outcome.version, policy_sha256(outcome.policy), held_s))
@@ -86,7 +117,7 @@ class SimulatedFarm:
             self._report()
 
     def _report(self) -> None:
-        heard_round = self.controller.machine.heard_round
+        heard_round = max(self.controller.machine.heard_round, self._link.unplugged_round)
         self._director.send(cues.Standing(self._site.site_id, self._connected, heard_round))
 
 
@@ -100,7 +131,8 @@ async def host(address: str, index: int) -> None:
     history = History(assign.history, index)
     farms = [SimulatedFarm(brief, assign, director, history) for brief in assign.farms]
     async with asyncio.TaskGroup() as tasks:
-        links = [tasks.create_task(farm.controller.link.run()) for farm in farms]
+        for farm in farms:
+            farm.start(tasks)
         while cue := await director.receive():
             if isinstance(cue, cues.Begin):
                 for position, farm in enumerate(farms):
@@ -108,8 +140,8 @@ async def host(address: str, index: int) -> None:
                 director.send(cues.Begun())
             elif isinstance(cue, cues.RunHour):
                 director.send(cues.RanHour(tuple(farm.run_hour(cue.first_interval) for farm in farms)))
-        for link in links:
-            link.cancel()
+        for farm in farms:
+            farm.stop()
 
 
 def _rehearse() -> None:

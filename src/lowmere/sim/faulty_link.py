@@ -21,6 +21,8 @@ class FaultyLink:
     ) -> None:
         self._replicas, self._dial, self._on_connected = config.replicas, dial, on_connected
         self._misbehaviour = Misbehaviour(config.site.site_id, seed)
+        self.unplugged_round = 0  # the last whose outcome it can't hear, though it began with a link
+        self._round = 0
         self._hello: Hello | None = None
         self._plugged_in = asyncio.Event()
         self._plugged_in.set()
@@ -28,6 +30,7 @@ class FaultyLink:
         self._strays: set[asyncio.Task[None]] = set()
 
     def begin(self, round: int, faults: SiteFaults) -> None:
+        self._round = round
         self._misbehaviour.begin(round, faults)
         if not faults.cut_off:
             self._plugged_in.set()
@@ -35,6 +38,11 @@ class FaultyLink:
         self._plugged_in.clear()
         if self._plug and not self._plug.expired():
             self._plug.reschedule(0)
+
+    def unplug(self) -> None:
+        """No new connection until the next round."""
+        self.unplugged_round = self._round
+        self._plugged_in.clear()
 
     @contextlib.asynccontextmanager
     async def dial(self, address: str) -> AsyncIterator[Wire]:
@@ -57,6 +65,9 @@ class FaultyLink:
         message = await wire.receive()
         if isinstance(message, Welcome):
             self._on_connected(True)
+        if self._misbehaviour.vanishes_at(message):
+            self.unplug()
+            raise ConnectionResetError("lost by the faults file")
         if held := self._misbehaviour.released_by(message):
             await self._deliver(wire, address, held)
         self._maybe_drop(message)

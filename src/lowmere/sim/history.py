@@ -120,13 +120,17 @@ class History:
 
 
 class Recorder:
-    """One farm, from one boot. Make it just before the controller, which reads the same disk."""
+    """One farm. Make it, or call `booted`, just before a controller, which reads the same disk."""
 
     def __init__(self, history: History, config: FarmConfig, clock: Clock) -> None:
         self._history, self._clock, self._site_id = history, clock, config.site.site_id
         self._disk = Disk(Path(config.data_dir))
         self._connections = count()
-        history.add(Booted(*self._stamp(), clock.now_s(), config.cluster_key, self._on_disk()))
+        self._cluster_key = config.cluster_key
+        self.booted()
+
+    def booted(self) -> None:
+        self._history.add(Booted(*self._stamp(), self._clock.now_s(), self._cluster_key, self._on_disk()))
 
     def below_faults(self, dial: Dial) -> Dial:
         @asynccontextmanager

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from lowmere.fleet.faults import SiteFaults, lie
 from lowmere.protocol.codec import decode
-from lowmere.protocol.messages import Check, Draw, FromFarm, Open, Signed, ToFarm, Update
+from lowmere.protocol.messages import Check, Draw, FromFarm, Open, Signed, ToFarm, Unmask, Update
 from lowmere.protocol.outcome import Outcome
 
 
@@ -18,6 +18,7 @@ class Misbehaviour:
         self._drop_at: type | None = None
         self._repeat: type | None = None
         self._held: Update | None = None
+        self._doomed = (0, 0)  # the round and attempt in which this keeper vanishes
 
     def begin(self, round: int, faults: SiteFaults) -> None:
         self._round, self._faults = round, faults
@@ -54,6 +55,13 @@ class Misbehaviour:
         due = type(message) is self._drop_at
         self._drop_at = None if due else self._drop_at
         return due
+
+    def vanishes_at(self, message: ToFarm) -> bool:
+        """The first group of a round's first check is lost, with its draws in the sum."""
+        if self._faults.lose_keepers and isinstance(message, Check) and message.attempt == 1:
+            in_group = any(card.site_id == self._site_id for card in message.keepers[0])
+            self._doomed = (message.round, message.attempt) if in_group else (0, 0)
+        return isinstance(message, Unmask) and (message.round, message.attempt) == self._doomed
 
     def _spoilt(self, update: Update) -> Update:
         if self._faults.lie:

@@ -51,6 +51,12 @@ class ProcessGroup:
         with contextlib.suppress(ProcessLookupError):
             os.killpg(self._leader.pid, number)
 
+    def kill_those_with(self, argument: str) -> None:
+        for pid in self.pids():
+            with contextlib.suppress(psutil.NoSuchProcess):
+                if argument in (member := psutil.Process(pid)).cmdline():
+                    member.kill()
+
     def kill(self) -> None:
         """Returns once every member has let go of its ports and files."""
         self.signal(signal.SIGKILL)

@@ -27,6 +27,7 @@ EVIDENCE = "evidence.bin"  # each round's Evidence: 4 bytes of length, then its 
 LOGS = "logs"
 NODES = "nodes"  # the replicas' and farms' own folders, while the run lasts
 _CONTENTS = ("dispatch.parquet", "rounds.parquet", "adoptions.parquet", EVIDENCE, LOGS, NODES, HISTORY_FOLDER)
+_NO_VERSION = -1
 
 _ROUNDS = pa.schema(
     {
@@ -72,9 +73,13 @@ class RunFolder:
         except OSError as error:
             raise UserError(f"{path} can't be written: {error.strerror}") from None
 
-    def add_hour(self, site_id: str, round: int, dispatches: Sequence[Dispatch]) -> None:
+    def add_hour(
+        self, site_id: str, round: int, dispatches: Sequence[Dispatch], disk_lost: bool = False
+    ) -> None:
         cells = self.fleet.row(site_id), slice((round - 1) * INTERVALS_PER_HOUR, round * INTERVALS_PER_HOUR)
         self.battery_kw[cells], self._version[cells], self.fallback[cells] = zip(*dispatches, strict=True)
+        if disk_lost:
+            self._version[cells] = _NO_VERSION
 
     def add_adoptions(self, site_id: str, adoptions: Sequence[Adoption]) -> None:
         self._adoptions.setdefault(site_id, []).extend(adoptions)
@@ -114,7 +119,7 @@ class RunFolder:
                 "site_id": pa.array(self.fleet.site_ids).take(np.repeat(np.arange(sites), intervals)),
                 "time": pa.array(np.tile(times_ms, sites), pa.timestamp("ms", "UTC")),
                 "battery_kw": self.battery_kw.ravel(),
-                "version": self._version.ravel(),
+                "version": pa.array(self._version.ravel(), mask=self._version.ravel() == _NO_VERSION),
                 "mode": pa.array(["policy", "fallback"]).take(self.fallback.ravel().astype(np.int8)),
             }
         )

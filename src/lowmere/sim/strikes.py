@@ -5,13 +5,18 @@ import random
 import time
 from typing import NamedTuple
 
-from lowmere.fleet.faults import Event, Faults
-from lowmere.sim.cluster import Cluster, Replica
+from lowmere.fleet.faults import Event, Faults, ReplicaAction, copy_round
+from lowmere.sim.cluster import Cluster, Part, Replica
 from lowmere.sim.cues import Point
+from lowmere.store.client import Client, Put
+from lowmere.store.feeder_log import persist
 
-ROLLBACK_ROUNDS = 3  # the age of the disk that a rollback brings back
 ELECTION_S = 10.0
+LEARNER_S = 60.0  # how long a replica may take to come back as a learner
+KEPT_ENTRIES = 5000  # of its log, which etcd keeps behind a snapshot
+FILLER_WRITERS = 32
 
+_PARTS: dict[ReplicaAction, Part] = {"kill_worker": "worker", "kill_store": "store"}
 _POINTS = {"collect": Point.COLLECT, "merge": Point.MERGE, "check": Point.CHECK}
 
 
@@ -35,13 +40,15 @@ class Strikes:
         self._active: list[tuple[Event, list[Replica]]] = []
         self._copies: set[int] = set()  # the rounds at whose start the disks were copied
         self._owner = cluster.replicas[0]  # the last known
+        self._ended: list[tuple[Event, list[Replica]]] = []  # and their replicas have yet to rejoin
+        self._log_is_trimmed = False
 
     def next_point(self, round: int) -> Point | None:
         return min((point for event, point in self._pending if event.round == round), default=None)
 
     async def copy_disks(self, round: int) -> None:
         """Every replica's, since nobody knows yet who will be the owner or the leader."""
-        wanted = {_copy_round(event) for event, _ in self._pending if event.do == "rollback"}
+        wanted = {copy_round(event) for event, _ in self._pending if event.do == "rollback"}
         for replica in self._cluster.replicas:
             for old in self._copies - wanted:
                 replica.forget_copy(old)
@@ -63,24 +70,64 @@ class Strikes:
                 if event.do == "wipe":
                     victim.wipe()
                 elif event.do == "rollback":
-                    victim.roll_back(_copy_round(event))
+                    victim.roll_back(copy_round(event))
+                elif event.do in _PARTS:
+                    victim.kill_only(_PARTS[event.do])
             numbers, point = [victim.number for victim in victims], reached.name.lower() if reached else None
             self.history.append(Strike(round, event.do, numbers, point, event.rounds, struck_s))
 
     def undo(self, round: float) -> bool:
         """Those whose time is up when `round` starts. Says whether there were any."""
-        before = len(self._active)
-        self._active = [(event, hit) for event, hit in self._active if event.round + event.rounds > round]
-        if len(self._active) < before:
+        self._ended = [(event, hit) for event, hit in self._active if event.round + event.rounds <= round]
+        self._active = [each for each in self._active if each not in self._ended]
+        if self._ended:
             self._enforce()
-        return len(self._active) < before
+        return bool(self._ended)
+
+    async def trim_log(self, round: int) -> None:
+        """Once is enough: every rejoin starts empty, so from now on each needs a snapshot."""
+        if self._log_is_trimmed or not any(event.by_snapshot for event, _ in self._active):
+            return
+        began_s, entries = time.time(), KEPT_ENTRIES + self._cluster.replicas[0].member.snapshot_entries
+
+        async def fill() -> None:
+            for _ in range(entries // FILLER_WRITERS + 1):
+                await persist(lambda _: self._cluster.ask(_write_filler))
+
+        await asyncio.gather(*(fill() for _ in range(FILLER_WRITERS)))
+        self._log_is_trimmed = True
+        self.history.append(Strike(round, "trim_log", [], None, 0, began_s))
+
+    async def ambush_rejoins(self, round: int) -> None:
+        """A rejoin that is over too soon to be seen is left alone, and so is not in the history."""
+        while self._ended:
+            event, (learner, *_) = self._ended.pop()
+            if not event.mid_rejoin or not self._cluster.has_majority:
+                continue
+            victim = await self._leader() if event.mid_rejoin == "voter" else learner
+            if await self._becomes_learner(learner):
+                victim.kill_only("store" if event.mid_rejoin == "store" else "supervisor")
+                do = f"kill_{event.mid_rejoin}"
+                self.history.append(Strike(round, do, [victim.number], "mid_rejoin", 0, time.time()))
+
+    async def _becomes_learner(self, replica: Replica) -> bool:
+        ends_s, member = time.monotonic() + LEARNER_S, replica.member
+        while not replica.faults and time.monotonic() < ends_s:
+            status = (await self._cluster.link.survey([replica.peer], member.cluster_id)).get(member.name)
+            if status and status.state in ("catching_up", "voting"):
+                return status.state == "catching_up"
+            await asyncio.sleep(0.01)
+        return False
 
     def _enforce(self) -> None:
         replicas = self._cluster.replicas
         faults = {each: {event.do for event, hit in self._active if each in hit} for each in replicas}
-        self._cluster.switchboard.isolate(each.number for each in replicas if "isolate" in faults[each])
+        self._cluster.switchboard.cut(
+            mute=(each.number for each in replicas if faults[each] & {"isolate", "mute"}),
+            deaf=(each.number for each in replicas if faults[each] & {"isolate", "deafen"}),
+        )
         for replica in replicas:
-            replica.suffer(faults[replica])
+            replica.suffer(faults[replica] - _PARTS.keys())
 
     async def _victims(self, event: Event) -> list[Replica]:
         if event.replica == "all":
@@ -102,12 +149,12 @@ class Strikes:
         return self._owner
 
 
+async def _write_filler(client: Client) -> None:
+    await client.txn([], [Put("filler", b"")])
+
+
 def _point_of(event: Event, draw: random.Random) -> Point:
     if event.phase != "publish":
         return _POINTS[event.phase]
     committed = draw.choice((False, True)) if event.committed is None else event.committed
     return Point.AFTER_COMMIT if committed else Point.BEFORE_COMMIT
-
-
-def _copy_round(event: Event) -> int:
-    return max(event.round - ROLLBACK_ROUNDS, 1)

@@ -23,10 +23,11 @@ class Switchboard:
 
     def __init__(self, pids_of: Callable[[int], Iterable[int]]) -> None:
         self._pids_of = pids_of
-        self._isolated: frozenset[int] = frozenset()
+        self._mute: frozenset[int] = frozenset()
+        self._deaf: frozenset[int] = frozenset()
         self._changed = asyncio.Event()
         self._servers: list[asyncio.Server] = []
-        self._isolated_ports: set[tuple[int, int]] = set()  # of connections that isolated replicas made
+        self._callers: dict[tuple[int, int], int] = {}  # by ports, for calls from replicas that are cut off
         self._looked_s = -math.inf
         self._looking = asyncio.Lock()
 
@@ -34,9 +35,9 @@ class Switchboard:
         relay = partial(self._relay, replica, to_port)
         self._servers.append(await asyncio.start_server(relay, LOOPBACK, port))
 
-    def isolate(self, replicas: Iterable[int]) -> None:
-        """These and no others."""
-        self._isolated, self._looked_s = frozenset(replicas), -math.inf
+    def cut(self, mute: Iterable[int], deaf: Iterable[int]) -> None:
+        """Hold back what the mute send and what is sent to the deaf, and nothing else."""
+        self._mute, self._deaf, self._looked_s = frozenset(mute), frozenset(deaf), -math.inf
         self._changed.set()
         self._changed = asyncio.Event()
 
@@ -53,36 +54,43 @@ class Switchboard:
                 return
             call = _Call(callee, (caller[1], writer.get_extra_info("sockname")[1]), time.monotonic())
             far_reader, far_writer = await asyncio.open_connection(LOOPBACK, port)
-            await asyncio.gather(self._copy(reader, far_writer, call), self._copy(far_reader, writer, call))
+            await asyncio.gather(
+                self._copy(reader, far_writer, call, is_reply=False),
+                self._copy(far_reader, writer, call, is_reply=True),
+            )
 
-    async def _copy(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter, call: _Call) -> None:
+    async def _copy(
+        self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter, call: _Call, *, is_reply: bool
+    ) -> None:
         with contextlib.closing(writer), contextlib.suppress(OSError):
             while True:
                 data = await reader.read(2**16)
-                await self._until_whole(call)
+                await self._until_whole(call, is_reply)
                 if not data or writer.is_closing():
                     return
                 writer.write(data)
                 await writer.drain()
 
-    async def _until_whole(self, call: _Call) -> None:
-        while self._isolated:
+    async def _until_whole(self, call: _Call, is_reply: bool) -> None:
+        while self._mute or self._deaf:
             changed = self._changed
-            if call.callee in self._isolated or await self._is_from_isolated(call):
+            callees, callers = (self._mute, self._deaf) if is_reply else (self._deaf, self._mute)
+            if call.callee in callees or await self._caller(call) in callers:
                 await changed.wait()
             elif not changed.is_set():
                 return
 
-    async def _is_from_isolated(self, call: _Call) -> bool:
+    async def _caller(self, call: _Call) -> int | None:
         """A look at /proc is slow on a busy machine, so one serves every call that came before it."""
         if self._looked_s < call.accepted_s:
             async with self._looking:
                 while self._looked_s < call.accepted_s:
-                    began_s, isolated = time.monotonic(), self._isolated
-                    pids = [pid for replica in isolated for pid in self._pids_of(replica)]
-                    self._isolated_ports = await asyncio.to_thread(_connections_of, pids)
-                    self._looked_s = began_s if isolated == self._isolated else -math.inf
-        return call.ports in self._isolated_ports
+                    began_s, changed, callers = time.monotonic(), self._changed, {}
+                    for replica in self._mute | self._deaf:
+                        ports = await asyncio.to_thread(_connections_of, self._pids_of(replica))
+                        callers.update(dict.fromkeys(ports, replica))
+                    self._callers, self._looked_s = callers, -math.inf if changed.is_set() else began_s
+        return self._callers.get(call.ports)
 
 
 def _connections_of(pids: Iterable[int]) -> set[tuple[int, int]]:

@@ -1,0 +1,82 @@
+"""Run a synthetic fleet on the real cluster under seeded random faults, and check every promise."""
+
+import argparse
+import json
+import subprocess
+import sys
+import time
+from collections import Counter
+from pathlib import Path
+
+import pyarrow.parquet as pq
+
+from lowmere.fleet.faults import read_faults
+from lowmere.fleet.folder import read_fleet, write_fleet
+from lowmere.fleet.random_faults import random_faults
+from lowmere.fleet.synthetic import generate
+from lowmere.sim.simulation import Options, Simulation
+
+
+def parse() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(
+        "benchmarks/soak", description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
+    )
+    parser.add_argument("out", type=Path, help="gets fleet/, faults.json and run/")
+    parser.add_argument("--farms", type=int, default=900, help="on one feeder")
+    parser.add_argument("--rounds", type=int, default=64, help="about half of them bring a fault")
+    parser.add_argument("--replicas", type=int, default=3, choices=(3, 5), help="in the cluster")
+    parser.add_argument("--upload-window", type=float, help="seconds")
+    parser.add_argument("--farms-per-process", type=int, default=30, help="packed together")
+    parser.add_argument("--seed", type=int, default=0, help="of the fleet, the faults and the farms")
+    return parser.parse_args()
+
+
+def simulate(given: argparse.Namespace) -> None:
+    out = given.out
+    write_fleet(generate(given.farms, 1, days=8 + given.rounds // 24, seed=given.seed), out / "fleet")
+    planned = random_faults(given.seed, given.rounds, given.replicas)
+    (out / "faults.json").write_text(json.dumps(planned, indent=2) + "\n")
+    fleet, began_s = read_fleet(out / "fleet"), time.monotonic()
+    options = Options(
+        given.rounds, given.replicas, "default", given.seed, given.upload_window, given.farms_per_process
+    )
+    Simulation(fleet, out / "run", options, read_faults(out / "faults.json", fleet, given.replicas)).run(
+        lambda round: print(f"round {round} after {time.monotonic() - began_s:.0f} s", file=sys.stderr)
+    )
+
+
+def report(out: Path) -> bool:
+    """Says whether every wait ended, no cap was breached, and only outages cost a round."""
+    run = json.loads((out / "run/run.json").read_text())
+    events = json.loads((out / "faults.json").read_text())["events"]
+    rows = {row["round"]: row for row in pq.read_table(out / "run/rounds.parquet").to_pylist()}
+    kinds = Counter(
+        "kill_all" if len(each["replicas"]) > 1 else each["do"] for each in run["strikes"] if each["replicas"]
+    )
+    kinds.update(f"{each['do']} {each.get('disk', '')}".strip() for each in events if "replica" not in each)
+    outages = [range(e["round"], e["round"] + e["rounds"]) for e in events if e.get("replica") == "all"]
+    lost = [n for n in range(1, run["rounds"] + 1) if n not in rows or rows[n]["outcome"] != "published"]
+    others = [n for n in lost if not any(n in outage for outage in outages)]
+    print(
+        f"Rounds      {run['rounds']} on {run['replicas']} replicas; breaches: {run['summary']['breaches']}"
+    )
+    print(f"Faults      {kinds.total()}: {', '.join(f'{n} {kind}' for kind, n in sorted(kinds.items()))}")
+    print(f"Lost        {len(lost) - len(others)} rounds with every replica down, and {len(others)} others")
+    for round in others:
+        print(f"Lost        round {round}: {rows[round]['reason'] if round in rows else 'never decided'}")
+    for note in run["notes"]:
+        print(f"Gave up     {note}")
+    return not (run["notes"] or run["summary"]["breaches"] or others)
+
+
+def main() -> None:
+    given = parse()
+    simulate(given)
+    healed = report(given.out)
+    sys.stdout.flush()
+    verify = [Path(sys.executable).with_name("lowmere"), "verify", given.out / "run"]
+    sys.exit(subprocess.run(verify, check=False).returncode or not healed)
+
+
+if __name__ == "__main__":
+    main()
