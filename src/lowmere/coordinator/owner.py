@@ -8,12 +8,13 @@ import time
 from collections.abc import Awaitable, Callable
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from msgspec.structs import replace
 
 from lowmere.clock import INTERVAL_S, Clock
 from lowmere.coordinator.gateway import Connection, frame
 from lowmere.privacy.cards import Card
-from lowmere.protocol.messages import Ack, Hello, Ping, Pong, Rejected
-from lowmere.protocol.records import Decided, Entry
+from lowmere.protocol.messages import Ack, Hello, Open, Ping, Pong, Rejected
+from lowmere.protocol.records import Decided, Entry, Opened
 from lowmere.protocol.round import RoundMachine, Terms
 from lowmere.protocol.settings import outlook_at
 from lowmere.store.catalogue import Facts, read_facts
@@ -110,6 +111,9 @@ class Owner:
             await self._log.append(entry, machine.terms.settings)
             if self._probe:
                 await self._probe(self.feeder_id, entry, True)
+            if isinstance(entry, Opened):
+                for site_id in sorted(self._connections.keys() - machine.terms.site_ids):
+                    self._connections[site_id].close()
             machine.stored(self._now(), entry)
             self._stir(machine)
             if isinstance(entry, Decided):
@@ -141,9 +145,14 @@ class Owner:
 
     def _stir(self, machine: RoundMachine) -> None:
         for site_ids, message in machine.outbox():
+            if isinstance(message, Open):
+                # Farms judge their clocks by this, and `_now` ignores a suspend or a clock that is set right.
+                message = replace(message, sent_s=time.time())
             framed = frame(message)
             for site_id in site_ids:
-                if connection := self._connections.get(site_id):
+                if (connection := self._connections.get(site_id)) and isinstance(message, Rejected):
+                    connection.reject(message)
+                elif connection:
                     connection.write(framed)
         self._stirred.set()
 

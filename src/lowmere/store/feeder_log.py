@@ -33,12 +33,13 @@ class FeederLog:
         self._tip, self._tip_revision = _Tip(), 0
 
     async def load(self) -> tuple[Head | None, list[Entry]]:
-        """The last decided round and what follows it. The fence keeps both reads consistent."""
+        """The last decided round, what follows it, and the round before, whose receipts may be asked for
+        again. The fence keeps both reads consistent."""
         keys = self._keys
         tips, heads = await persist(lambda wait_s: self._read(wait_s, Get(keys.tip), Get(keys.head)))
         if tips:
             self._tip, self._tip_revision = decode(tips[0].value, _Tip), tips[0].revision
-        recent = Get(keys.entry(self._tip.decided_round), keys.entry(LAST))
+        recent = Get(keys.entry(max(self._tip.decided_round - 1, 0)), keys.entry(LAST))
         (items,) = await persist(lambda wait_s: self._read(wait_s, recent))
         entries = [decode(item.value, cast(type[Entry], Entry)) for item in items]
         return decode(heads[0].value, Head) if heads else None, entries
