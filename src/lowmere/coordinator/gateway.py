@@ -2,27 +2,29 @@
 
 import asyncio
 import contextlib
-import socket
+import logging
+import math
 import ssl
 import struct
 import time
 from collections import Counter
 from collections.abc import Awaitable, Callable
+from functools import partial
 
-from aiohttp import WSCloseCode, WSMsgType, web
+from aiohttp import WSCloseCode, WSMsgType, hdrs, web
 
+from lowmere.coordinator.door import Door
 from lowmere.protocol.codec import Malformed, encode
 from lowmere.protocol.messages import MAX_FARM_MESSAGE_BYTES, FromFarm, Rejected, ToFarm, from_farm
+from lowmere.protocol.round import SUSPECT
 from lowmere.trust.tls import common_name
 
-# Farms are let in a few at a time, or a storm of reconnects would fill the event loop and silence our beats.
-HANDSHAKES_PER_BATCH = 8
-BATCH_S = 0.02  # the longest wait for a batch to finish, so that slow farms don't hold up the rest
-MAX_HANDSHAKES = 512
-HANDSHAKE_S = 20.0
-CONNECTIONS_PER_FARM = 4
+log = logging.getLogger(__name__)
+
 MESSAGES_PER_SECOND = 256
+BYTES_PER_MESSAGE = 8192  # A longer message counts as several.
 MAX_UNSENT_BYTES = 2**20  # already waiting when we have more to say
+COMPLAINT_S = 600.0  # between lines in the log about one farm
 
 
 def frame(message: ToFarm) -> bytes:
@@ -35,21 +37,48 @@ def frame(message: ToFarm) -> bytes:
     return struct.pack("!BBQ", 0x82, 127, len(data)) + data
 
 
+class Complaints:
+    """Names farms that misbehave in the log, but too seldom for them to fill it."""
+
+    def __init__(self) -> None:
+        self._logged_s: dict[str, float] = {}
+        self._unlogged: Counter[str] = Counter()
+
+    def add(self, site_id: str, what: str) -> None:
+        if time.monotonic() < self._logged_s.get(site_id, -math.inf) + COMPLAINT_S:
+            self._unlogged[site_id] += 1
+            return
+        self._logged_s[site_id], more = time.monotonic(), self._unlogged.pop(site_id, 0)
+        log.warning("farm %s misbehaved: %r (and %d times since it was last named)", site_id, what, more)
+
+
 class Connection:
-    def __init__(self, site_id: str, websocket: web.WebSocketResponse, transport: asyncio.Transport) -> None:
+    def __init__(
+        self,
+        site_id: str,
+        websocket: web.WebSocketResponse,
+        transport: asyncio.Transport,
+        complaints: Complaints,
+    ) -> None:
         self.site_id = site_id  # from its certificate
-        self._websocket, self._transport = websocket, transport
+        self._websocket, self._transport, self._complaints = websocket, transport, complaints
         self._messages, self._counted_since_s = 0, time.monotonic()
 
     async def receive(self) -> FromFarm | Rejected | None:
         """The next message, or the answer that it deserves if it can't be read, or None at the end."""
-        await self._throttle()
-        message = await self._websocket.receive()
+        while True:
+            await self._throttle()
+            message = await self._websocket.receive()
+            if message.type is WSMsgType.PING:
+                self.write(struct.pack("!BB", 0x8A, len(message.data)) + message.data)
+            elif message.type is not WSMsgType.PONG:
+                break
         if message.type is WSMsgType.ERROR:
-            too_big = getattr(message.data, "code", None) == WSCloseCode.MESSAGE_TOO_BIG
-            return Rejected(0, "oversized" if too_big else "malformed")
+            code = getattr(message.data, "code", None)  # Without one, the network failed and not the farm.
+            return code and Rejected(0, "oversized" if code == WSCloseCode.MESSAGE_TOO_BIG else "malformed")
         if message.type not in (WSMsgType.BINARY, WSMsgType.TEXT):
             return None
+        self._messages += len(message.data) // BYTES_PER_MESSAGE
         if len(message.data) > MAX_FARM_MESSAGE_BYTES:
             return Rejected(0, "oversized", f"at most {MAX_FARM_MESSAGE_BYTES} bytes")
         if message.type is WSMsgType.TEXT:
@@ -58,6 +87,11 @@ class Connection:
             return from_farm(message.data)
         except Malformed as error:
             return Rejected(0, "malformed", str(error))
+
+    def reject(self, answer: Rejected) -> None:
+        if answer.reason in SUSPECT or answer.reason == "unknown":
+            self._complaints.add(self.site_id, f"{answer.reason}: {answer.detail}")
+        self.write(frame(answer))
 
     def write(self, framed: bytes) -> None:
         """Never waits. A farm that doesn't read is dropped, and catches up when it connects again."""
@@ -73,63 +107,57 @@ class Connection:
 
     async def _throttle(self) -> None:
         self._messages += 1
-        if self._messages % MESSAGES_PER_SECOND == 0:
+        if self._messages >= MESSAGES_PER_SECOND:
             await asyncio.sleep(self._counted_since_s + 1 - time.monotonic())
-            self._counted_since_s = time.monotonic()
+            self._messages, self._counted_since_s = 0, time.monotonic()
 
 
 async def serve(
     host: str, port: int, tls: ssl.SSLContext, converse: Callable[[Connection], Awaitable[None]]
 ) -> None:
-    open_by_farm: Counter[str] = Counter()
+    complaints = Complaints()
+
+    def turn_away(request: web.BaseRequest) -> web.Response:
+        if transport := request.transport:
+            if certificate := transport.get_extra_info("peercert"):
+                complaints.add(common_name(certificate), "malformed: not a request for a plain WebSocket")
+            transport.abort()
+        return web.Response(status=400)
+
+    class Http(web.RequestHandler):
+        def handle_error(
+            self,
+            request: web.BaseRequest,
+            status: int = 500,
+            exc: BaseException | None = None,
+            message: str | None = None,
+        ) -> web.StreamResponse:
+            """aiohttp would log a traceback for each bad request, and no name."""
+            return turn_away(request) if status < 500 else super().handle_error(request, status, exc, message)
 
     async def handle(request: web.BaseRequest) -> web.StreamResponse:
-        transport = request.transport
-        if transport is None:
-            return web.Response(status=400)
-        site_id = common_name(transport.get_extra_info("peercert"))
-        if open_by_farm[site_id] >= CONNECTIONS_PER_FARM:
-            transport.abort()
-            return web.Response(status=429)
         # A little over the limit still gets a typed answer; far over it, the connection is closed.
-        websocket = web.WebSocketResponse(max_msg_size=4 * MAX_FARM_MESSAGE_BYTES, compress=False, timeout=1)
-        open_by_farm[site_id] += 1
-        try:
-            with contextlib.suppress(ConnectionError):
-                await websocket.prepare(request)
-                await converse(Connection(site_id, websocket, transport))
-        finally:
-            open_by_farm[site_id] -= 1
+        websocket = web.WebSocketResponse(
+            max_msg_size=4 * MAX_FARM_MESSAGE_BYTES + 1, compress=False, timeout=1, autoping=False
+        )
+        transport = request.transport
+        certificate = transport and transport.get_extra_info("peercert")
+        if not transport or not certificate or not _is_plain(request, websocket):
+            return turn_away(request)
+        with contextlib.suppress(ConnectionError):
+            await websocket.prepare(request)
+            await converse(Connection(common_name(certificate), websocket, transport, complaints))
         return websocket if websocket.prepared else web.Response(status=400)
 
-    loop, server = asyncio.get_running_loop(), web.Server(handle, access_log=None, keepalive_timeout=5)
-    room = asyncio.Semaphore(MAX_HANDSHAKES)
-
-    async def shake_hands(accepted: socket.socket) -> None:
-        try:
-            await loop.connect_accepted_socket(server, accepted, ssl=tls, ssl_handshake_timeout=HANDSHAKE_S)
-        except (OSError, TimeoutError):
-            accepted.close()
-        finally:
-            room.release()
-
-    with socket.create_server((host, port), backlog=16384) as listener:
-        listener.setblocking(False)
-        async with asyncio.TaskGroup() as handshakes:
-            while True:
-                batch = []
-                for _ in range(HANDSHAKES_PER_BATCH):
-                    await room.acquire()
-                    batch.append(handshakes.create_task(shake_hands(await _accept(listener))))
-                await asyncio.wait(batch, timeout=BATCH_S)
+    loop, server = asyncio.get_running_loop(), web.Server(handle)
+    http = partial(Http, server, loop=loop, access_log=None, keepalive_timeout=5)  # type: ignore[arg-type]
+    await Door(tls, http).serve(host, port)
 
 
-async def _accept(listener: socket.socket) -> socket.socket:
-    while True:
-        try:
-            try:
-                return listener.accept()[0]
-            except BlockingIOError:
-                return (await asyncio.get_running_loop().sock_accept(listener))[0]
-        except OSError:  # Out of file descriptors, most likely. Farms wait in the backlog meanwhile.
-            await asyncio.sleep(0.1)
+def _is_plain(request: web.BaseRequest, websocket: web.WebSocketResponse) -> bool:
+    if request.body_exists or hdrs.SEC_WEBSOCKET_PROTOCOL in request.headers:
+        return False
+    try:
+        return websocket.can_prepare(request).ok
+    except ValueError:  # a key that is not ASCII
+        return False

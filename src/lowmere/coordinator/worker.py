@@ -114,21 +114,21 @@ class Worker:
         except TimeoutError:
             return
         if not isinstance(hello, Hello):
-            connection.write(
-                frame(hello if isinstance(hello, Rejected) else Rejected(0, "unexpected", "say Hello"))
-            )
+            if hello:
+                connection.reject(
+                    hello if isinstance(hello, Rejected) else Rejected(0, "unexpected", "say Hello")
+                )
             return
         card = hello.card
         if card.site_id != connection.site_id or not card.is_signed_by(self._enrolment_key):
-            log.warning("farm %s showed a card that is not its own", connection.site_id)
-            connection.write(frame(Rejected(0, "unknown", "the card does not match the certificate")))
+            connection.reject(Rejected(0, "unknown", "the card does not match the certificate"))
             return
         owner = await self._find_owner(hello)
         if not owner or not owner.machine:
             seat = self._live_owner(card.feeder_id)
             connection.write(frame(Redirect(seat.address if seat and seat != self._seat else None)))
         elif card.site_id not in owner.machine.terms.site_ids:
-            connection.write(frame(Rejected(0, "unknown", f"not on the roster of feeder {card.feeder_id}")))
+            connection.reject(Rejected(0, "unknown", f"not on the roster of feeder {card.feeder_id}"))
         else:
             connection.write(frame(Welcome(self._standby(card.feeder_id), self._timings.patience_s)))
             await owner.attend(owner.machine, connection, card)

@@ -45,7 +45,7 @@ def dialler(tls: ssl.SSLContext) -> Dial:
                 websocket = await session.ws_connect(
                     f"wss://{address}/", ssl=tls, max_msg_size=MAX_COORDINATOR_MESSAGE_BYTES
                 )
-            except aiohttp.ClientError as error:
+            except (aiohttp.ClientError, ValueError) as error:  # A Redirect can hold any address.
                 raise ConnectionError(str(error)) from None
             yield _WebSocket(websocket)
 

@@ -33,6 +33,7 @@ from lowmere.protocol.messages import (
     mask_context,
 )
 from lowmere.protocol.outcome import Outcome, verify
+from lowmere.protocol.screen import screen_check, screen_outcome, screen_outlook
 
 # From the start of the last round heard: that round, two missed ones, and half of a third to be sure of it.
 CONTACT_ROUNDS = 3.5
@@ -139,8 +140,10 @@ class FarmMachine:
         try:
             match message:
                 case Open():
+                    screen_outlook(message.outlook)
                     return self._train(message)
                 case Check():
+                    screen_check(message)
                     return self._evaluate(message)
                 case Unmask():
                     return self._keep(message)
@@ -213,6 +216,7 @@ class FarmMachine:
         outcome = verify(signed, self._cluster_key)
         if outcome.feeder_id != self._identity.card.feeder_id:
             raise Malformed(f"the outcome is for feeder {outcome.feeder_id}")
+        screen_outcome(outcome)
         return outcome
 
     def _has_missed_this_round(self, moment: Moment) -> bool:

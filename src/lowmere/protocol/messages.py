@@ -34,7 +34,8 @@ class Hello(Message, frozen=True):
 
 class Welcome(Message, frozen=True):
     standby: Address | None  # where the feeder goes if this replica fails
-    patience_s: float  # how long a silence may last, when a message is due, before the farm asks why
+    # how long a silence may last, when a message is due, before the farm asks why
+    patience_s: Annotated[float, Meta(gt=0, le=86400)]
 
 
 class Redirect(Message, frozen=True):
