@@ -16,7 +16,7 @@ from collections.abc import AsyncIterator, Callable, Iterator
 from contextlib import asynccontextmanager, suppress
 from itertools import count
 from pathlib import Path
-from typing import cast
+from typing import Any, cast
 
 from msgspec import Struct
 
@@ -67,7 +67,7 @@ class Sent(Event, frozen=True):
 
 class Received(Event, frozen=True):
     connection: int
-    message: bytes | str  # or the name of a large one
+    message: Any  # its bytes, or the name of a large one; msgspec has no such union
 
 
 class Heard(Event, frozen=True):

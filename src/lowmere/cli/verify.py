@@ -1,0 +1,34 @@
+"""`lowmere verify`."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+
+def verify(
+    run: Annotated[Path, typer.Argument(help="A run folder from `lowmere simulate`.")],
+    fleet: Annotated[
+        Path | None, typer.Option(help="Its fleet folder.", show_default="the run's own")
+    ] = None,
+    processes: Annotated[int | None, typer.Option(min=1, show_default="cores")] = None,
+) -> None:
+    """Check a run's recorded history against each promise. Exits with 1 if any is broken."""
+    from lowmere.fleet.folder import read_fleet
+    from lowmere.verify.inquiry import verify_run
+    from lowmere.verify.promises import PROMISES, Claim
+
+    tally = verify_run(run, read_fleet(fleet) if fleet else None, processes)
+    for promise, text in PROMISES.items():
+        claims = [claim for claim in Claim if claim.promise == promise and tally.checked[claim]]
+        verdict = "BROKEN" if any(tally.broken[claim] for claim in claims) else "kept"
+        typer.echo(f"{promise:<4}{verdict if claims else 'untested':<9}{text}")
+        for claim in claims:
+            but = f", but not {tally.broken[claim]:,} of them" if tally.broken[claim] else ""
+            typer.echo(f"{tally.checked[claim]:>16,} {claim.text}{but}")
+            for example in tally.examples.get(claim, ()):
+                typer.echo(f"{'':>19}! {example}")
+    for index, (note, count) in enumerate(sorted(tally.notes.items())):
+        typer.echo(f"{'' if index else 'Notes':<5}{count:>11,} {note}")
+    if tally.broken:
+        raise typer.Exit(1)

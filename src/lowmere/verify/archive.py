@@ -1,0 +1,86 @@
+"""What a run left on disk, and its fleet."""
+
+import json
+import zlib
+from contextlib import suppress
+from functools import cache
+from pathlib import Path
+
+import numpy as np
+
+from lowmere.battery.physics import DAY, INTERVALS_PER_HOUR
+from lowmere.battery.policy import Floats
+from lowmere.errors import UserError
+from lowmere.fleet.folder import Fleet, read_fleet
+from lowmere.protocol.codec import Malformed, decode
+from lowmere.protocol.messages import Signed, ToFarm, to_farm
+from lowmere.protocol.outcome import Outcome
+from lowmere.protocol.records import Evidence
+from lowmere.sim.history import HISTORY_FOLDER, LARGE, STORE, name_of
+from lowmere.sim.last_look import Stored
+from lowmere.sim.run_folder import MANIFEST, stored_evidence
+from lowmere.sim.scenario import first_interval_of
+
+
+class Lost(Exception):
+    """A power cut took a large message that the history names."""
+
+
+class Archive:
+    def __init__(self, run: Path, fleet: Fleet | None) -> None:
+        try:
+            manifest = json.loads((run / MANIFEST).read_text())
+        except (OSError, ValueError):
+            raise UserError(f"{run} is not a run folder; `lowmere simulate` makes one") from None
+        self._folder = run / HISTORY_FOLDER
+        self.hosts = sorted(self._folder.glob("host-*"))
+        if not self.hosts:
+            raise UserError(f"{run} has no history; `lowmere simulate` records one unless told not to")
+        if fleet is None and not manifest.get("fleet"):
+            raise UserError(f"{run} does not name its fleet; give it with --fleet")
+        self.fleet = fleet or read_fleet(manifest["fleet"])
+        self.seed: int = manifest["seed"]
+        self.rule: str = manifest["rule"]
+        self.rounds: int = manifest["rounds"]
+        self.first_interval = first_interval_of(self.fleet, 1)
+        self.evidence: dict[str, dict[int, Evidence]] = {each.feeder_id: {} for each in self.fleet.feeders}
+        with suppress(zlib.error):  # A run that was killed may end in half a record.
+            for evidence in stored_evidence(run):
+                self.evidence[evidence.feeder_id][evidence.round] = evidence
+        self.checked = {
+            (feeder_id, round): frozenset(evidence.checked)
+            for feeder_id, rounds in self.evidence.items()
+            for round, evidence in rounds.items()
+        }
+        store = self._folder / STORE
+        self.store = decode(store.read_bytes(), dict[str, Stored]) if store.exists() else {}
+        self.large = cache(self.read_large)
+        self.outcome = cache(self._outcome)
+
+    def read_large(self, name: str) -> ToFarm:
+        with suppress(OSError):
+            if name_of(data := (self._folder / LARGE / name).read_bytes()) == name:
+                return to_farm(data)
+        raise Lost
+
+    def start_of(self, round: int) -> int:
+        return self.first_interval + (round - 1) * INTERVALS_PER_HOUR
+
+    def round_at(self, interval: int) -> int:
+        return (interval - self.first_interval) // INTERVALS_PER_HOUR + 1
+
+    def caps_kw(self, feeder_id: str, nominal_kw: float, round: int) -> Floats:
+        """By slot, for the day from this round's start, as far as it was announced by then."""
+        now = self.start_of(round)
+        intervals, cap_kw = now + np.arange(DAY), np.full(DAY, np.inf)
+        for cap in self.fleet.caps:
+            if cap.feeder_id == feeder_id and cap.announced <= now:
+                during = (cap.start <= intervals) & (intervals < cap.end)
+                cap_kw[during] = np.minimum(cap_kw[during], cap.cap_kw)
+        return np.roll(np.where(np.isfinite(cap_kw), cap_kw, nominal_kw), now % DAY)
+
+    def _outcome(self, name: str) -> Outcome:
+        signed = self.large(name)
+        if not isinstance(signed, Signed):
+            raise Malformed(f"{name} is not an outcome")
+        return decode(signed.body, Outcome)

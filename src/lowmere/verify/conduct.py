@@ -1,0 +1,72 @@
+"""P4, at one farm from one boot: what its battery did, given what it had heard and acknowledged."""
+
+import math
+
+from lowmere.battery.physics import DAY, INTERVALS_PER_HOUR, Site
+from lowmere.battery.policy import CLOSED, unpack
+from lowmere.clock import INTERVAL_S
+from lowmere.protocol.outcome import Outcome
+from lowmere.sim.history import Dispatched
+from lowmere.verify.meter import Meter
+from lowmere.verify.promises import Claim, Tally
+
+CONTACT_ROUNDS = 3.5
+WAIT_ROUNDS = 0.25  # for the outcome of a round whose opening it has heard
+SLACK_KW = 0.01
+
+
+class Conduct:
+    def __init__(self, site: Site, meter: Meter, on_disk: Outcome | None, tally: Tally) -> None:
+        self.outcome = on_disk
+        self.in_contact = False  # It has acknowledged an outcome since it booted.
+        self.open_round = 0
+        self.wrong_clock = False
+        self._site, self._meter, self._tally = site, meter, tally
+
+    def judge(self, event: Dispatched, highest_version: int) -> None:
+        """`highest_version` was acknowledged in this boot or an earlier one."""
+        expect, (battery_kw, version, fallback) = self._tally.expect, event.dispatch
+        where = f"{event.site_id}, interval {event.interval}"
+        held = self.outcome.version if self.outcome else 0
+        # A farm that has lost its disk can't run what it once acknowledged. Fallback is then its only choice.
+        newest = version == held and (fallback or version >= highest_version)
+        example = "{}: ran {}, held {}, acknowledged {}"
+        expect(Claim.RUNS_ACKNOWLEDGED, newest, example, where, version, held, highest_version)
+        silence = self._rounds_of_silence(event.interval)
+        due = not self.in_contact or silence >= CONTACT_ROUNDS
+        expect(
+            Claim.FALLBACK, fallback == due, "{}: fallback is {} after {} rounds", where, fallback, silence
+        )
+        if self.wrong_clock:
+            self._meter.discard(event.interval)
+            expect(Claim.WRONG_CLOCK, battery_kw == 0, "{}: {:.1f} kW", where, battery_kw)
+            return
+        if battery_kw > 0:
+            draw_kw = self._meter.net_kw(event.interval) + battery_kw
+            most_kw = self._meter.ceiling_kw(event.interval, self._allowance(event.interval, due))
+            example = "{}: charged to {:.2f} kW, over {:.2f}"
+            expect(Claim.CEILING, draw_kw <= most_kw + SLACK_KW, example, where, draw_kw, most_kw)
+        if due:
+            self._judge_share(event, where)
+
+    def _judge_share(self, event: Dispatched, where: str) -> None:
+        battery, net_kw = self._site.battery, self._meter.net_kw(event.interval)
+        scale = unpack(self.outcome.limit.share_scale)[event.interval % DAY] if self.outcome else 1.0
+        reach_kw = min(battery.kw, event.reading.stored_kwh * battery.efficiency * INTERVALS_PER_HOUR)
+        most_kw = 0.0 if math.isnan(net_kw) else max(scale * self._site.share_kw - net_kw, -reach_kw)
+        battery_kw, example = event.dispatch.battery_kw, "{}: battery at {:.2f} kW, over {:.2f}"
+        self._tally.expect(Claim.SHARE, battery_kw <= most_kw + SLACK_KW, example, where, battery_kw, most_kw)
+
+    def _allowance(self, interval: int, fallback: bool) -> float:
+        outcome, slot = self.outcome, interval % DAY
+        if outcome is None or interval - outcome.limit.issued >= DAY:
+            return CLOSED
+        waiting = self.open_round == outcome.round + 1
+        missed = self._rounds_of_silence(interval) >= 1 + WAIT_ROUNDS * waiting
+        limit = outcome.limit.fallback_allowance if fallback or missed else outcome.limit.allowance
+        return float(min(unpack(outcome.policy.allowance)[slot], unpack(limit)[slot]))
+
+    def _rounds_of_silence(self, interval: int) -> float:
+        if self.outcome is None:
+            return math.inf
+        return (interval * INTERVAL_S - self.outcome.start_s) / self.outcome.length_s

@@ -1,0 +1,90 @@
+"""The whole check: hear every farm, in as many processes as help, then judge each feeder."""
+
+import gc
+import multiprocessing
+import os
+from collections import defaultdict
+from collections.abc import Iterable, Sequence
+from concurrent.futures import ProcessPoolExecutor
+from pathlib import Path
+from typing import NamedTuple
+
+import numpy as np
+
+from lowmere.battery.physics import INTERVALS_PER_HOUR
+from lowmere.fleet.folder import Fleet
+from lowmere.sim.history import AnyEvent, read_events
+from lowmere.sim.ledger import Ledger
+from lowmere.verify.archive import Archive
+from lowmere.verify.promises import Claim, Tally
+from lowmere.verify.sums import Sums
+from lowmere.verify.testimony import Testimony
+from lowmere.verify.updates import Updates
+from lowmere.verify.versions import Versions
+from lowmere.verify.witness import Witness
+
+_shared: list[Archive] = []  # with forked processes, to which the traces are too large to send
+
+
+class Hearing(NamedTuple):
+    tally: Tally
+    feeders: defaultdict[str, Testimony]
+    site_ids: set[str]
+
+
+def verify_run(run: Path, fleet: Fleet | None = None, processes: int | None = None) -> Tally:
+    archive = Archive(run, fleet)
+    tally, feeders, site_ids = _hear_everyone(archive, processes or len(os.sched_getaffinity(0)))
+    for site_id in set(archive.fleet.site_ids) - site_ids:
+        tally.notes["farms with no history at all"] += 1
+        Witness(archive, site_id, feeders[archive.fleet.feeder_of(site_id).feeder_id], tally).testify(())
+    for feeder in archive.fleet.feeders:
+        feeder_id, testimony = feeder.feeder_id, feeders[feeder.feeder_id]
+        Versions(archive, feeder_id, testimony, tally).judge()
+        updates, sums = Updates(archive, feeder_id, testimony, tally), Sums(archive, feeder, testimony, tally)
+        sums.judge_sets()
+        for _, evidence in sorted(archive.evidence[feeder_id].items()):
+            sums.judge(evidence, updates.judge(evidence))
+    _judge_draws(archive, [feeders[feeder.feeder_id] for feeder in archive.fleet.feeders], tally)
+    return tally
+
+
+def _hear_everyone(archive: Archive, processes: int) -> Hearing:
+    batches = min(len(archive.hosts), 2 * processes)
+    whole = Hearing(Tally(), defaultdict(Testimony), set())
+    _shared[:] = [archive]
+    try:
+        with ProcessPoolExecutor(min(processes, batches), multiprocessing.get_context("fork")) as pool:
+            for part in pool.map(_hear, (archive.hosts[start::batches] for start in range(batches))):
+                whole.tally.add(part.tally)
+                whole.site_ids.update(part.site_ids)
+                for feeder_id, testimony in part.feeders.items():
+                    whole.feeders[feeder_id].add(testimony)
+    finally:
+        _shared.clear()
+    return whole
+
+
+def _hear(hosts: Iterable[Path]) -> Hearing:
+    gc.freeze()  # Or the collector would write to, and so copy, all that is shared.
+    archive, hearing = _shared[0], Hearing(Tally(), defaultdict(Testimony), set())
+    for host in hosts:
+        farms: defaultdict[str, list[AnyEvent]] = defaultdict(list)
+        for event in read_events(host):
+            farms[event.site_id].append(event)
+        for site_id, events in farms.items():
+            testimony = hearing.feeders[archive.fleet.feeder_of(site_id).feeder_id]
+            Witness(archive, site_id, testimony, hearing.tally).testify(events)
+        hearing.site_ids.update(farms)
+    return hearing
+
+
+def _judge_draws(archive: Archive, feeders: Sequence[Testimony], tally: Tally) -> None:
+    ledger = Ledger(archive.fleet, archive.rounds * INTERVALS_PER_HOUR)
+    draw_kw = ledger.idle_kw + np.array([each.battery_kw for each in feeders])
+    for (row, column), breached in np.ndenumerate(ledger.breached(draw_kw)):
+        where = archive.fleet.feeders[row].feeder_id, column // INTERVALS_PER_HOUR + 1
+        figures = draw_kw[row, column], ledger.cap_kw[row, column]
+        tally.expect(
+            Claim.NO_BREACH, not breached, "feeder {}, round {}: {:.0f} of {:.0f} kW", *where, *figures
+        )

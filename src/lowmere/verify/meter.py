@@ -1,0 +1,71 @@
+"""One farm's ceiling and envelope, from its traces and the equations in docs/merge.md.
+
+The one thing borrowed from the farm's own code is `Readings`, which mends a faulty meter's week.
+"""
+
+from collections.abc import Sequence
+
+import numpy as np
+
+from lowmere.battery.physics import DAY, INTERVALS_PER_HOUR
+from lowmere.battery.policy import CLOSED, Floats, Policy, unpack
+from lowmere.battery.readings import Readings, Week
+from lowmere.fleet.folder import Fleet
+
+
+class Meter:
+    def __init__(self, fleet: Fleet, site_id: str) -> None:
+        self._site, row = fleet.site(site_id), fleet.row(site_id)
+        self._first, self._demand_kw, self._solar_kw = (
+            fleet.first_interval,
+            fleet.demand_kw[row],
+            fleet.solar_kw[row],
+        )
+        self._readings = Readings(float(max(self._site.share_kw, self._site.battery.kw)))
+        self._end = self._first  # Everything before it has been recorded.
+
+    def net_kw(self, interval: int) -> float:
+        """NaN where the meter gives nothing that can be trusted."""
+        self._read_until(interval + 1)
+        demand_kw, solar_kw = self._readings.at(interval)
+        return demand_kw - solar_kw
+
+    def discard(self, interval: int) -> None:
+        self._read_until(interval + 1)
+        self._readings.record(interval, np.full(1, np.nan), np.full(1, np.nan))
+
+    def ceiling_kw(self, interval: int, allowance: float) -> float:
+        if allowance <= CLOSED:
+            return -np.inf
+        week = self._week_before(interval)
+        return max(0.0, float(week.anchor_kw[0] + allowance * self._need_kwh(week)[0]))
+
+    def envelopes_kw(self, now: int, policies: Sequence[Policy]) -> Floats:
+        """Policy x slot."""
+        week = self._week_before(now)
+        slots = (now + np.arange(DAY)) % DAY  # of the week's columns
+        allowance = np.array([unpack(policy.allowance) for policy in policies])[:, slots]
+        stress = np.array([unpack(policy.stress) for policy in policies])[:, None, slots]
+        ceiling_kw = np.maximum(week.anchor_kw + allowance * self._need_kwh(week), 0)[:, None]
+        idle_kw = week.demand_kw - week.solar_kw
+        high_kw = np.maximum((1 + stress) * week.demand_kw, idle_kw)
+        hungry_kw = np.maximum(high_kw, np.minimum(ceiling_kw, high_kw + self._site.battery.kw))
+        envelopes_kw = np.empty_like(allowance)
+        envelopes_kw[:, slots] = np.where(allowance > CLOSED, hungry_kw.mean(1), idle_kw.mean(0))
+        return envelopes_kw
+
+    def _need_kwh(self, week: Week) -> Floats:
+        """For each of the week's columns, over the six days that start there."""
+        total_kwh = np.append(0, (0.55 * week.demand_kw - week.solar_kw).cumsum()) / INTERVALS_PER_HOUR
+        daily_kwh: Floats = (total_kwh[6 * DAY : 7 * DAY] - total_kwh[:DAY]) / 6
+        return np.minimum(np.maximum(daily_kwh, 0.6 * self._site.battery.kwh), self._site.battery.kwh)
+
+    def _week_before(self, now: int) -> Week:
+        self._read_until(now)
+        return self._readings.week_before(now)
+
+    def _read_until(self, end: int) -> None:
+        if end > self._end:
+            span = slice(self._end - self._first, end - self._first)
+            self._readings.record(self._end, self._demand_kw[span], self._solar_kw[span])
+            self._end = end

@@ -1,0 +1,89 @@
+"""Every promise, as claims that a history can show to be false, and the tally of how they fared."""
+
+from collections import Counter
+from dataclasses import dataclass, field
+from enum import Enum
+
+EXAMPLES = 3  # kept of each broken claim
+
+PROMISES = {
+    "P1": "a published version is stored, and its number has one meaning",
+    "P2": "an accepted update counts once, in its own round",
+    "P3": "only what passed the check is published",
+    "P4": "farms never go back, and fall back on time",
+    "P5": "raw readings stay on the farm",
+    "P6": "nothing confirmed is lost",
+    "Cap": "batteries cause no breach",
+}
+
+
+class Claim(Enum):
+    SIGNED = "P1", "outcomes received bear the cluster's signature"
+    ONE_OUTCOME = "P1", "rounds have one outcome"
+    ONE_POLICY = "P1", "versions have one policy"
+    STORED_FIRST = "P1", "outcomes received are the ones that the store holds"
+    ONE_OPENING = "P1", "rounds and attempts are the same for all farms"
+    BASE = "P1", "rounds build on the last published version"
+
+    RECEIPT = "P2", "receipts are for one update, sent in time on the round's base"
+    RECEIPT_COUNTS = "P2", "updates with a receipt are counted"
+    COUNTED_ONCE = "P2", "counted updates were sent in time, and count once"
+    LATE_DROPPED = "P2", "late, stale or rejected updates are left out"
+    MERGE = "P2", "merges are recomputed from the accepted updates"
+
+    DRAW = "P3", "draws are the farm's own envelope plus its noise"
+    CANDIDATE = "P3", "published policies are made of checked candidates"
+    SUM = "P3", "checked sums are recomputed from the traces"
+    UNDER_CAP = "P3", "published sums and their reserves are under the cap"
+    RESERVE = "P3", "reserves hold the unchecked farms' peaks and charging"
+    WHOLE_FEEDER = "P3", "published versions fit with unchecked farms' true envelopes"
+    REFUSAL = "P3", "refusals keep the previous version"
+
+    NEVER_BACK = "P4", "acknowledgements never go back, through reboots too"
+    RUNS_ACKNOWLEDGED = "P4", "dispatches run the newest version acknowledged"
+    FALLBACK = "P4", "dispatches are in fallback exactly when they should be"
+    SHARE = "P4", "dispatches in fallback keep to the share"
+    CEILING = "P4", "charges stay under the allowance and the limit"
+    WRONG_CLOCK = "P4", "dispatches on a wrong clock are idle"
+
+    SUMMARIES = "P5", "updates hold only a step, two scalars and six peaks"
+    MASKED = "P5", "draws are under three fresh masks"
+    SAME_DRAW = "P5", "draws sent again are the same"
+    ONE_SET = "P5", "attempts are unmasked for one set of farms"
+    KEEPER = "P5", "keepers' answers are for 8 farms or more, and never go back"
+
+    SAVED_FIRST = "P6", "acknowledgements and keepers' answers are on the disk first"
+    EVIDENCE_KEPT = "P6", "rounds' evidence is in the store at the end, unchanged"
+    VERSION_KEPT = "P6", "versions are in the store at the end"
+    HEAD_KEPT = "P6", "feeders end at or after the last outcome that a farm heard"
+
+    NO_BREACH = "Cap", "feeder intervals have no breach"
+
+    def __init__(self, promise: str, text: str) -> None:
+        self.promise, self.text = promise, text
+
+
+@dataclass
+class Tally:
+    checked: Counter[Claim] = field(default_factory=Counter)
+    broken: Counter[Claim] = field(default_factory=Counter)
+    examples: dict[Claim, list[str]] = field(default_factory=dict)
+    notes: Counter[str] = field(default_factory=Counter)  # what was met, or could not be checked
+
+    def expect(self, claim: Claim, holds: object, example: str, *values: object) -> bool:
+        """`example` is only formatted with `values` if the claim is broken."""
+        self.checked[claim] += 1
+        if not holds:
+            self.broken[claim] += 1
+            self._keep(claim, [example.format(*values)])
+        return bool(holds)
+
+    def add(self, other: "Tally") -> None:
+        self.checked += other.checked
+        self.broken += other.broken
+        self.notes += other.notes
+        for claim, examples in other.examples.items():
+            self._keep(claim, examples)
+
+    def _keep(self, claim: Claim, examples: list[str]) -> None:
+        self.examples[claim] = [*self.examples.get(claim, []), *examples][:EXAMPLES]

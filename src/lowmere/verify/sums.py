@@ -1,0 +1,122 @@
+"""P3, for one feeder: each published version against the sum that its farms' traces really make."""
+
+from collections import Counter
+
+import numpy as np
+from numpy.typing import NDArray
+
+from lowmere.battery.physics import DAY
+from lowmere.battery.policy import CLOSED, DAY_PARTS, Floats, Policy, unpack
+from lowmere.merge.feeder import Feeder
+from lowmere.protocol.messages import Check
+from lowmere.protocol.records import Evidence
+from lowmere.verify.archive import Archive
+from lowmere.verify.promises import Claim, Tally
+from lowmere.verify.testimony import Testimony
+from lowmere.verify.unmasking import STEP_KW
+from lowmere.verify.updates import Choices
+from lowmere.verify.witness import name_of_set
+
+MAX_PEAK = 15  # times the larger of a farm's share and its battery's kW: a higher report is ignored
+LOWEST_SHAPE = 0.4
+FLOAT32 = 1e-6  # of the cap
+
+
+class Sums:
+    def __init__(self, archive: Archive, feeder: Feeder, testimony: Testimony, tally: Tally) -> None:
+        self._archive, self._feeder, self._testimony, self._tally = archive, feeder, testimony, tally
+        self._peaks_kw = {site.site_id: np.zeros(DAY_PARTS) for site in feeder.sites}  # at least
+        self._slack_kw = FLOAT32 * feeder.cap_kw + 2 * STEP_KW
+
+    def judge_sets(self) -> None:
+        """P5: two sets for one attempt would give away the farms that differ."""
+        for round, told in self._testimony.rounds.items():
+            for attempt, sets in Counter(attempt for attempt, _ in told.sets).items():
+                self._expect(Claim.ONE_SET, sets == 1, round, f"{sets} sets for attempt {attempt}")
+
+    def judge(self, evidence: Evidence, counted: Choices) -> None:
+        """Rounds must come in order, since reported peaks are remembered."""
+        self._remember_peaks(counted)
+        if not evidence.policy:
+            return
+        round, verdict = evidence.round, evidence.verdict
+        summed_kw, reserve_kw = unpack(verdict.summed_kw), unpack(verdict.reserve_kw)
+        if not len(summed_kw) == len(reserve_kw) == DAY:
+            self._expect(Claim.UNDER_CAP, False, round, "published with no sum")
+            return
+        cap_kw = self._archive.caps_kw(self._feeder.feeder_id, self._feeder.cap_kw, round)
+        self._expect_under(Claim.UNDER_CAP, round, summed_kw + reserve_kw, cap_kw)
+        told, is_open = self._testimony.rounds[round], unpack(evidence.policy.allowance) > CLOSED
+        # In a closed slot no battery charges, so whatever is drawn there is not the version's doing.
+        self._expect_under(Claim.WHOLE_FEEDER, round, (summed_kw + told.unchecked_kw) * is_open, cap_kw)
+        idle_kw = self._judge_sum(evidence, evidence.policy, summed_kw)
+        self._expect_under(Claim.RESERVE, round, self._least_reserve_kw(evidence, idle_kw), reserve_kw)
+
+    def _judge_sum(self, evidence: Evidence, policy: Policy, summed_kw: Floats) -> Floats | None:
+        """Returns the checked farms' idle draw, if it can be known."""
+        round, told = evidence.round, self._testimony.rounds[evidence.round]
+        blind = sum(self._testimony.may_have_lost(site_id, round) for site_id in evidence.checked)
+        if 0 < len(evidence.checked) - told.drew <= blind:
+            self._tally.notes["sums not recomputed, for a lost history"] += 1
+            return None
+        names = [name for attempt, name in told.checks if attempt == evidence.attempts]
+        check = self._archive.large(names[0]) if names else None
+        rows = _rows(policy, check) if isinstance(check, Check) else None
+        self._expect(Claim.CANDIDATE, rows is not None, round, "no farm was asked to check it")
+        other_sets = {name for attempt, name in told.sets if attempt == evidence.attempts} - {
+            name_of_set(evidence.checked)
+        }
+        if rows is None or other_sets or told.drew != len(evidence.checked) or not told.drew:
+            example = f"{len(evidence.checked)} farms were checked, but {told.drew} of them drew"
+            self._expect(Claim.SUM, False, round, example + " and keepers saw another set" * bool(other_sets))
+            return None
+        drawn_kw = np.asarray(told.drawn_kw)
+        # Where candidates are alike in a slot, only their noise differs, and any of them will do.
+        error_kw = np.where(rows, np.abs(drawn_kw - summed_kw), np.inf).min(0).max()
+        self._expect(Claim.SUM, error_kw <= self._slack_kw, round, f"out by {error_kw:.2f} kW")
+        idle_kw: Floats = drawn_kw[-1]
+        return idle_kw
+
+    def _least_reserve_kw(self, evidence: Evidence, idle_kw: Floats | None) -> Floats:
+        """The terms `load` and `charge`. The others are margins, which are never negative."""
+        checked = self._archive.checked[self._feeder.feeder_id, evidence.round]
+        absent = [peaks_kw for site_id, peaks_kw in self._peaks_kw.items() if site_id not in checked]
+        shape = np.full((DAY_PARTS, DAY // DAY_PARTS), LOWEST_SHAPE)
+        if idle_kw is not None:
+            parts_kw = idle_kw.reshape(shape.shape)
+            shape = np.maximum(shape, parts_kw / np.maximum(parts_kw.max(1, keepdims=True), 1e-9))
+        shape += (1 - shape) * len(absent) / len(self._peaks_kw)
+        load_kw: Floats = (sum(absent, np.zeros(DAY_PARTS))[:, None] * shape).ravel()
+        return load_kw + self._testimony.rounds[evidence.round].charging_kw
+
+    def _remember_peaks(self, counted: Choices) -> None:
+        for site_id, contributions in counted.items():
+            if site_id not in self._peaks_kw:
+                continue
+            site = self._archive.fleet.site(site_id)
+            if len(contributions) != 1:
+                self._peaks_kw[site_id] = np.zeros(DAY_PARTS)
+            elif contributions[0].peaks:
+                peaks_kw = unpack(contributions[0].peaks)
+                if peaks_kw.min() >= 0 and peaks_kw.max() <= MAX_PEAK * max(site.share_kw, site.battery.kw):
+                    self._peaks_kw[site_id] = peaks_kw
+
+    def _expect_under(self, claim: Claim, round: int, value_kw: Floats, most_kw: Floats) -> None:
+        slot = int((value_kw - most_kw).argmax())
+        example = f"{value_kw[slot]:.1f} kW against {most_kw[slot]:.1f} in slot {slot}"
+        self._expect(claim, value_kw[slot] <= most_kw[slot] + self._slack_kw, round, example)
+
+    def _expect(self, claim: Claim, holds: object, round: int, example: str) -> None:
+        self._tally.expect(claim, holds, "feeder {}, round {}: {}", self._feeder.feeder_id, round, example)
+
+
+def _rows(policy: Policy, check: Check) -> NDArray[np.bool_] | None:
+    """Candidate x slot: where the policy is that candidate. None if in some slot it is none of them."""
+    rows = np.array(
+        [
+            (unpack(each.allowance) == unpack(policy.allowance))
+            & ((each.parameters, each.stress, each.price) == (policy.parameters, policy.stress, policy.price))
+            for each in check.candidates
+        ]
+    )
+    return rows if rows.any(0).all() else None
