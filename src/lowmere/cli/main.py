@@ -10,6 +10,7 @@ from lowmere.cli.health import recover, status
 from lowmere.cli.report import compare, report
 from lowmere.cli.run import farm, replica
 from lowmere.cli.simulate import simulate, study
+from lowmere.cli.verify import verify
 
 app = typer.Typer(
     help="Farms on one feeder learn together how to run their batteries, under a checked cap.",
@@ -17,7 +18,7 @@ app = typer.Typer(
     add_completion=False,
     pretty_exceptions_enable=False,
 )
-for command in (fleet, simulate, study, report, compare, replica, farm, status, recover):
+for command in (fleet, simulate, study, report, verify, compare, replica, farm, status, recover):
     app.command()(command)
 
 
