@@ -11,6 +11,7 @@ import pytest
 from lowmere.battery.policy import Contribution
 from lowmere.fleet.faults import NO_FAULTS, Event, Faults, SiteFaults, lie, read_faults
 from lowmere.fleet.folder import BadInput
+from lowmere.fleet.random_faults import random_faults
 from lowmere.fleet.synthetic import generate
 
 FLEET = generate(sites=200, days=8)
@@ -106,6 +107,9 @@ def test_another_process_draws_the_same_faults(read):
                 (KILL, "replica", True),
                 (KILL, "replica", "leader"),
                 (KILL, "sites", 0.5),
+                (KILL, "disk", "old"),
+                (KILL | {"do": "pause"}, "mid_rejoin", "voter"),
+                (KILL | {"replica": "all"}, "by_snapshot", True),
                 (CUT_OFF, "sites", 30),
                 (CUT_OFF, "replica", 0),
             ]
@@ -115,6 +119,17 @@ def test_another_process_draws_the_same_faults(read):
 def test_a_bad_key_is_named(read, content, where):
     with pytest.raises(BadInput, match=f"faults.json, {where}"):
         read(content)
+
+
+@pytest.mark.parametrize("replicas", [3, 5])
+def test_random_faults_hit_a_minority_or_restart_everything_together(read, replicas):
+    events = read(random_faults(seed=0, rounds=400, replicas=replicas), replicas).replica_events
+    assert events == read(random_faults(seed=0, rounds=400, replicas=replicas), replicas).replica_events
+    assert len({(event.do, event.phase) for event in events}) > 30
+    for round in range(1, 401):
+        now = [event for event in events if event.round <= round < event.round + event.rounds]
+        assert sum(event.replica != "all" for event in now) <= replicas // 2
+        assert len({(event.round, event.rounds) for event in now}) <= 1
 
 
 def test_a_liar_claims_the_best_score_for_three_kinds_of_hostile_step():

@@ -138,9 +138,14 @@ class Director:
             await self._stage.until(lambda: False, LOOK_S)
 
     async def _await_farms(self, linked: set[str]) -> None:
-        connected = self._stage.connected
-        if not await self._stage.until(lambda: linked <= connected, STRAGGLERS * self._timings.grace_s):
-            self._note(f"{len(linked - connected)} farms did not connect")
+        stage = self._stage
+
+        def missing() -> list[str]:
+            """A farm that is to crash in this round may already have done so, while catching up."""
+            return [each for each in linked - stage.connected if stage.heard_round[each] < self._round]
+
+        if not await stage.until(lambda: not missing(), STRAGGLERS * self._timings.grace_s):
+            self._note(f"{len(missing())} farms did not connect")
 
     async def _await_outcomes(self, linked: set[str]) -> None:
         if self._rejoining:
