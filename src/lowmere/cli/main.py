@@ -5,6 +5,7 @@ import sys
 
 import typer
 
+from lowmere.cli.apart import direct, part
 from lowmere.cli.fleet import fleet
 from lowmere.cli.health import recover, status
 from lowmere.cli.report import compare, report
@@ -18,7 +19,20 @@ app = typer.Typer(
     add_completion=False,
     pretty_exceptions_enable=False,
 )
-for command in (fleet, simulate, study, report, verify, compare, replica, farm, status, recover):
+for command in (
+    fleet,
+    simulate,
+    direct,
+    part,
+    study,
+    report,
+    verify,
+    compare,
+    replica,
+    farm,
+    status,
+    recover,
+):
     app.command()(command)
 
 

@@ -50,9 +50,7 @@ def simulate(
         f"{_count(len(farms.feeders), 'feeder')}, for {_count(simulation.rounds, 'round')}."
     )
     result = _run_with_progress(simulation.run, simulation.rounds, out)
-    _print(
-        [*_figures(result.summary), *_faults(result, planned, simulation.rounds), ("Run folder", str(out))]
-    )
+    print_result(result, planned, simulation.rounds, out)
 
 
 def study(
@@ -74,6 +72,10 @@ def study(
     planned = read_faults(faults, farms, None) if faults else NO_FAULTS
     experiment = Study(farms, out, StudyOptions(rounds, rule, seed, check, processes), planned)
     _print([*_figures(_run_with_progress(experiment.run, experiment.rounds, out)), ("Run folder", str(out))])
+
+
+def print_result(result: "Result", faults: "Faults", rounds: int, out: Path) -> None:
+    _print([*_figures(result.summary), *_faults(result, faults, rounds), ("Run folder", str(out))])
 
 
 def _print(lines: list[tuple[str, str]]) -> None:

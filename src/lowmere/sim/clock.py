@@ -1,6 +1,9 @@
 """The feeder's time of day in a simulation. It stands still until the director moves it."""
 
 import asyncio
+import time
+
+from lowmere.clock import INTERVAL_S
 
 
 class SimulatedClock:
@@ -20,5 +23,20 @@ class SimulatedClock:
         return self._now_s
 
     async def sleep_until(self, unix_s: float) -> None:
-        while self._now_s < unix_s:
+        while self.now_s() < unix_s:
             await self._moved.wait()
+
+
+class MachineClock(SimulatedClock):
+    """Out by as many intervals as this machine's wall clock is, so that the error has its effect."""
+
+    _true_less_monotonic_s: float | None = None
+
+    def compare(self, true_wall_s: float) -> None:
+        self._true_less_monotonic_s = true_wall_s - time.monotonic()
+
+    def now_s(self) -> float:
+        if self._true_less_monotonic_s is None:
+            return self._now_s
+        error_s = time.time() - time.monotonic() - self._true_less_monotonic_s
+        return self._now_s + INTERVAL_S * round(error_s / INTERVAL_S)

@@ -106,6 +106,7 @@ class WorkerHello(Cue, frozen=True):
 class Tick(Cue, frozen=True):
     now_s: float
     trap: Trap | None
+    wall_s: float | None = None  # the director's, if it may be on another machine
 
 
 class Held(Cue, frozen=True):

@@ -13,7 +13,7 @@ from lowmere.coordinator.replica import run_replica
 from lowmere.coordinator.worker import Worker
 from lowmere.logs import log_to_stderr
 from lowmere.protocol.records import Accepted, Decided, Entry, Sealed, Summed
-from lowmere.sim.clock import SimulatedClock
+from lowmere.sim.clock import MachineClock
 from lowmere.sim.cues import Channel, Held, Point, Release, Tick, WorkerHello
 
 # By the kind of entry, and whether it is stored yet.
@@ -28,15 +28,20 @@ POINTS: dict[tuple[type[Entry], bool], Point] = {
 
 class Directed:
     def __init__(self, director: Channel, tick: Tick) -> None:
-        self.clock = SimulatedClock(tick.now_s)
-        self._director, self._trap = director, tick.trap
-        self._released = asyncio.Event()
+        self.clock = MachineClock(tick.now_s)
+        self._director, self._released = director, asyncio.Event()
+        self._obey(tick)
+
+    def _obey(self, tick: Tick) -> None:
+        self._trap = tick.trap
+        if tick.wall_s is not None:
+            self.clock.compare(tick.wall_s)
+        self.clock.set(tick.now_s)
 
     async def follow(self) -> None:
         while cue := await self._director.receive():
             if isinstance(cue, Tick):
-                self._trap = cue.trap
-                self.clock.set(cue.now_s)
+                self._obey(cue)
             elif isinstance(cue, Release):
                 self._released.set()
 

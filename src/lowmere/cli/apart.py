@@ -1,0 +1,84 @@
+"""`lowmere direct` and `lowmere part`: a simulation on separate machines."""
+
+from enum import StrEnum
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from lowmere.cli.simulate import FaultsFile, FleetFolder, Out, Rounds, Rule, Seed, print_result
+
+
+class Role(StrEnum):
+    REPLICA = "replica"
+    FARMS = "farms"
+
+
+def direct(
+    fleet: FleetFolder,
+    out: Out,
+    listen: Annotated[str, typer.Option(help="HOST:PORT for the parts. The next port is used too.")],
+    replica: Annotated[list[str], typer.Option(help="HOST:PORT of each replica: its first of 3 + workers.")],
+    farm_parts: Annotated[int, typer.Option(min=1, help="How many parts share the farms.")] = 1,
+    farms_per_process: Annotated[int, typer.Option(min=1, help="Pack farms together.")] = 1,
+    workers: Annotated[int, typer.Option(min=1, max=64, help="On each replica.")] = 1,
+    faults: FaultsFile = None,
+    rounds: Rounds = None,
+    rule: Rule = "default",
+    seed: Seed = 0,
+    history: Annotated[bool, typer.Option(help="Record what `lowmere verify` needs.")] = True,
+    upload_window: Annotated[float, typer.Option(min=0.01, help="Real seconds for uploads.")] = 2.0,
+    check_window: Annotated[float, typer.Option(min=0.01, help="The longest wait for draws.")] = 60.0,
+    grace: Annotated[float, typer.Option(min=0.01, help="How long a farm may keep the others.")] = 2.0,
+    patience: Annotated[float, typer.Option(min=0.01, help="A farm's wait for what is due.")] = 1.0,
+    beat: Annotated[float, typer.Option(min=0.01, help="Between a worker's signs of life.")] = 0.25,
+    shortest_round: Annotated[float, typer.Option(min=0, help="Real seconds that an hour lasts.")] = 0.0,
+    longest_round: Annotated[float, typer.Option(min=0.01, help="Then move on with no outcome.")] = 60.0,
+) -> None:
+    """Pace a simulation whose replicas and farms are started with `lowmere part`, on any machines."""
+    from lowmere.coop.folders import Server
+    from lowmere.fleet.faults import NO_FAULTS, read_faults
+    from lowmere.fleet.folder import read_fleet
+    from lowmere.logs import log_to_stderr
+    from lowmere.protocol.settings import Timings
+    from lowmere.sim.apart.director import Pace
+    from lowmere.sim.apart.simulation import Direction, Layout, Plan
+
+    if check_window < grace:
+        raise typer.BadParameter("it must be at least --grace", param_hint="--check-window")
+    servers = tuple(
+        Server(f"replica-{number}", *_address(each, "--replica"), workers)
+        for number, each in enumerate(replica)
+    )
+    layout = Layout(*_address(listen, "--listen"), servers, farm_parts, farms_per_process)
+    farms = read_fleet(fleet)
+    planned = read_faults(faults, farms, len(servers)) if faults else NO_FAULTS
+    timings = Timings(upload_window, check_window, grace, patience, beat)
+    plan = Plan(rounds or farms.rounds, rule, seed, history, timings, Pace(shortest_round, longest_round))
+    log_to_stderr("director")
+    print_result(Direction(farms, out, layout, plan, planned).run(), planned, plan.rounds, out)
+
+
+def part(
+    role: Role,
+    number: Annotated[int, typer.Argument(min=0, help="Which replica, or which share of the farms.")],
+    director: Annotated[str, typer.Option(help="HOST:PORT of `lowmere direct`.")],
+    data: Annotated[Path, typer.Option(help="The folder for configs and saved state.")],
+    records: Annotated[Path, typer.Option(help="The folder for logs and history, best on another disk.")],
+) -> None:
+    """Run one replica, or a share of the farms, for `lowmere direct`. After a crash, run it again."""
+    import asyncio
+
+    from lowmere.logs import log_to_stderr
+    from lowmere.sim.apart.parts import Part
+
+    log_to_stderr(f"{role} {number}")
+    mine = Part(*_address(director, "--director"), number, data, records)
+    asyncio.run(mine.run_replica() if role is Role.REPLICA else mine.run_farms())
+
+
+def _address(text: str, option: str) -> tuple[str, int]:
+    host, _, port = text.rpartition(":")
+    if not host or not port.isdecimal() or not 0 < int(port) < 2**16:
+        raise typer.BadParameter(f"{text!r} must look like HOST:PORT", param_hint=option)
+    return host, int(port)

@@ -1,0 +1,128 @@
+"""Stepping simulated time when the faults come from outside, unannounced.
+
+The director can't know whether an outcome is coming, so each round has a limit, and then time moves on.
+"""
+
+import asyncio
+import logging
+import time
+from dataclasses import dataclass
+
+from lowmere.battery.physics import INTERVALS_PER_HOUR
+from lowmere.clock import INTERVAL_S
+from lowmere.coop.folders import Server
+from lowmere.fleet.faults import Faults
+from lowmere.protocol.farm import Dispatch
+from lowmere.protocol.settings import Timings
+from lowmere.sim import cues
+from lowmere.sim.cluster import Cluster, Replica
+from lowmere.sim.director import LOOK_S, Director
+from lowmere.sim.run_folder import RunFolder
+from lowmere.sim.scenario import first_interval_of
+from lowmere.sim.stage import Stage
+from lowmere.store.report import Status
+
+log = logging.getLogger(__name__)
+
+
+@dataclass(frozen=True)
+class Pace:
+    shortest_s: float
+    longest_s: float  # the wait for an outcome
+
+
+class WatchedCluster(Cluster):
+    """Replicas that we neither start nor strike. Those that last said they were voting are sound."""
+
+    def __init__(self, servers: list[Server], replicas: list[Replica]) -> None:
+        super().__init__(servers, replicas)
+        self._voters: dict[Replica, Status] = {}
+
+    @property
+    def sound(self) -> list[Replica]:
+        return list(self._voters)
+
+    async def voters(self) -> dict[Replica, Status]:
+        return self._voters
+
+    async def watch(self) -> None:
+        members = [replica.member for replica in self.replicas]
+        while True:
+            found = await self.link.survey([member.me for member in members], members[0].cluster_id)
+            statuses = {replica: found.get(replica.member.name) for replica in self.replicas}
+            voters = {replica: each for replica, each in statuses.items() if each and each.state == "voting"}
+            if voters.keys() != self._voters.keys():
+                log.info("voting: %s", ", ".join(each.name for each in voters.values()) or "nobody")
+            self._voters = voters
+            await asyncio.sleep(LOOK_S)
+
+
+class PacingDirector(Director):
+    def __init__(
+        self, run: RunFolder, faults: Faults, timings: Timings, stage: Stage, cluster: Cluster, *, pace: Pace
+    ) -> None:
+        super().__init__(run, faults, timings, stage, cluster)
+        self.hours_run = 0  # or being run
+        self._pace = pace
+        self._versions = dict.fromkeys(run.fleet.site_ids, 0)  # the last that each farm reported
+
+    async def run_round(self, round: int) -> None:
+        self._round, began_s = round, time.monotonic()
+        first = first_interval_of(self._fleet, round)
+        faults = {site_id: self._faults.for_site(site_id, round) for site_id in self._fleet.site_ids}
+        await self._stage.tell_hosts(
+            lambda sites: cues.Begin(round, first * INTERVAL_S, tuple(faults[site_id] for site_id in sites))
+        )
+        self._tick()
+        await self._await_outcomes({site_id for site_id, each in faults.items() if not each.cut_off})
+        log.info(
+            "round %d: %d of %d feeders decided, %d farms heard, %.1f s",
+            round,
+            sum(last >= round for last in self._decided.values()),
+            len(self._decided),
+            sum(heard >= round for heard in self._stage.heard_round.values()),
+            time.monotonic() - began_s,
+        )
+        await asyncio.sleep(began_s + self._pace.shortest_s - time.monotonic())
+        await self._run_hour(first)
+
+    async def _await_voters(self) -> None:
+        await self._stage.until(lambda: self._cluster.sound == self._cluster.replicas, None)
+
+    async def _await_outcomes(self, linked: set[str]) -> None:
+        stage, round, waiting = self._stage, self._round, list(linked)
+
+        def all_saved() -> bool:
+            while waiting and stage.heard_round[waiting[-1]] >= round:
+                waiting.pop()
+            return not waiting
+
+        ends_s = time.monotonic() + self._pace.longest_s
+        while undecided := [each for each, last in self._decided.items() if last < round]:
+            if time.monotonic() > ends_s:
+                self._note(f"no outcome for feeder {undecided[0]} within {self._pace.longest_s:.0f} s")
+                return
+            if all_saved():
+                await asyncio.sleep(LOOK_S)
+            else:
+                await stage.until(all_saved, self._timings.grace_s / 2)
+            await self._collect(undecided)
+        await stage.until(all_saved, self._timings.grace_s)
+
+    async def _run_hour(self, first_interval: int) -> None:
+        self.hours_run = self._round
+        down = set(self._versions)
+        for answer in await self._stage.tell_hosts(lambda _: cues.RunHour(first_interval)):
+            assert isinstance(answer, cues.RanHour)
+            for hour in answer.hours:
+                down.discard(hour.site_id)
+                self._run.add_hour(hour.site_id, self._round, hour.dispatches, hour.disk_lost)
+                # A farm that has restarted reports its version again.
+                last = self._versions[hour.site_id]
+                self._run.add_adoptions(
+                    hour.site_id, [each for each in hour.adoptions if each.version != last]
+                )
+                self._versions[hour.site_id] = hour.dispatches[-1].version
+        for site_id in down:
+            idle = Dispatch(0.0, self._versions[site_id], fallback=True)
+            self._run.add_hour(site_id, self._round, [idle] * INTERVALS_PER_HOUR)

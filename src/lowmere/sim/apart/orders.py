@@ -1,0 +1,97 @@
+"""What the director and a part say to each other. It is all data: a part writes its own configs."""
+
+import asyncio
+from typing import cast
+
+from msgspec import Struct
+
+from lowmere.battery.physics import Site
+from lowmere.coop.folders import Server
+from lowmere.protocol.codec import Malformed, decode, encode
+from lowmere.store.catalogue import Founding
+
+
+class Order(Struct, frozen=True, array_like=True, tag=True):
+    pass
+
+
+class ReplicaHello(Order, frozen=True):
+    number: int
+
+
+class FarmsHello(Order, frozen=True):
+    number: int
+    disk_id: str  # new whenever the records start again from nothing
+
+
+class Coop(Struct, frozen=True):
+    run_id: str
+    keys: dict[str, bytes]  # the files of CoopKeys
+    servers: tuple[Server, ...]
+    stage_port: int
+
+
+class BeReplica(Order, frozen=True):
+    coop: Coop
+    founding: Founding
+    is_new: bool  # Once the cluster runs, an empty disk must join it and not found another.
+
+
+class Enrolment(Struct, frozen=True, array_like=True):
+    row: int
+    feeder_id: str
+    site: Site
+
+
+class BeFarms(Order, frozen=True):
+    coop: Coop
+    seed: int
+    first_host: int
+    end_host: int
+    farms: tuple[Enrolment, ...]
+    shipped_bytes: dict[str, int]  # of each history file on this disk
+
+
+class Chunk(Order, frozen=True):
+    name: str
+    data: bytes
+
+
+class Refusal(Order, frozen=True):
+    reason: str
+
+
+class End(Order, frozen=True):
+    pass
+
+
+AnyOrder = ReplicaHello | FarmsHello | BeReplica | BeFarms | Chunk | Refusal | End
+
+
+class Line:
+    def __init__(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        self._reader, self._writer = reader, writer
+
+    def send(self, order: AnyOrder) -> None:
+        if not self._writer.is_closing():
+            data = encode(order)
+            self._writer.write(len(data).to_bytes(4) + data)
+
+    async def drain(self) -> None:
+        await self._writer.drain()
+
+    async def receive(self) -> AnyOrder | None:
+        """None once the other end has gone."""
+        try:
+            size = int.from_bytes(await self._reader.readexactly(4))
+            return decode(await self._reader.readexactly(size), cast(type[AnyOrder], AnyOrder))
+        except (asyncio.IncompleteReadError, OSError, Malformed):
+            return None
+
+    def close(self) -> None:
+        self._writer.close()
+
+
+def farm_folder(row: int) -> str:
+    """Within a farms part's folder, which is where its hosts run."""
+    return f"farm-{row}"
