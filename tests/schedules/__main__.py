@@ -1,0 +1,32 @@
+"""python -m tests.schedules [--first SEED] [--count N] [--jobs N] [--trace]"""
+
+import argparse
+import os
+import sys
+import time
+
+from tests.schedules.schedule import Schedule
+from tests.schedules.sweep import describe, sweep
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description="Run seeded schedules, and check each against the promises.")
+    parser.add_argument("--first", type=int, default=0, help="the first seed")
+    parser.add_argument("--count", type=int, default=10_000)
+    parser.add_argument("--jobs", type=int, default=os.cpu_count())
+    parser.add_argument("--trace", action="store_true", help="run the first seed alone, and print its events")
+    options = parser.parse_args()
+    if options.trace:
+        options.count = options.jobs = 1
+        for index, (now_s, event) in enumerate(Schedule(options.first).run()):
+            print(f"{index:5} {now_s:8.3f} {describe(event)}")
+    started_s = time.monotonic()
+    failures, tally = sweep(range(options.first, options.first + options.count), options.jobs)
+    for name, count in sorted(tally.items()):
+        print(f"{count:10,} {name}")
+    print(*failures, f"{len(failures)} failed, in {time.monotonic() - started_s:.0f} s", sep="\n")
+    return bool(failures)
+
+
+if __name__ == "__main__":
+    sys.exit(main())

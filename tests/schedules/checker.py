@@ -1,0 +1,247 @@
+"""Holds a history against the promises. It reads events in order, so "before" needs no clock."""
+
+from collections import defaultdict
+from dataclasses import dataclass, field
+
+import numpy as np
+
+from lowmere.battery.physics import DAY
+from lowmere.battery.policy import STARTING_POLICY, Contribution, Policy, unpack
+from lowmere.merge.rules import rule_named
+from lowmere.protocol.codec import decode
+from lowmere.protocol.farm import Saved
+from lowmere.protocol.messages import Ack, Check, Draw, Masks, Open, Receipt, Rejected, Signed, Unmask, Update
+from lowmere.protocol.outcome import Outcome, policy_sha256
+from lowmere.protocol.records import Accepted, Attempted, Decided, Evidence, Opened, Sealed, Summed
+from tests.schedules import history as events
+from tests.schedules import workload
+
+FEWEST_IN_A_SUM = 8
+FALLBACK_AFTER_S = 3.5 * 3600
+NOISE_TAIL = 30
+
+
+class Breach(Exception):
+    """Its text starts with the promise that was broken."""
+
+
+def require(kept: object, breach: str) -> None:
+    if not kept:
+        raise Breach(breach)
+
+
+@dataclass
+class Round:
+    opened: Opened
+    accepted: dict[str, Contribution] = field(default_factory=dict)
+    sealed: bool = False
+    attempts: dict[int, int] = field(default_factory=dict)  # and whose each is
+    sums: dict[int, tuple[str, ...]] = field(default_factory=dict)
+    noise_kw: float = 0.0
+    decided: Decided | None = None
+
+
+@dataclass
+class Farm:
+    updates: set[Update] = field(default_factory=set)
+    acknowledged: Ack = field(default_factory=lambda: Ack(0, 0))
+    outcomes_saved: set[int] = field(default_factory=set)
+    # Since it booted:
+    saved: Saved | None = None
+    draws: dict[tuple[int, int], Draw] = field(default_factory=dict)
+
+
+def check(history: events.History) -> None:
+    checker = Checker()
+    for index, (now_s, event) in enumerate(history):
+        try:
+            checker.see(event)
+        except Breach as breach:
+            raise Breach(f"{breach} (event {index}, at {now_s:.3f} s)") from None
+
+
+class Checker:
+    def __init__(self) -> None:
+        self._fence = self._calm_from = 0
+        self._rounds: dict[int, Round] = {}
+        self._farms: defaultdict[str, Farm] = defaultdict(Farm)
+        self._outcomes: dict[Signed, Outcome] = {}
+        self._version, self._policy = 0, STARTING_POLICY
+        self._rosters: list[frozenset[str]] = []
+
+    def see(self, event: object) -> None:
+        match event:
+            case events.OwnerSaid():
+                self._owner_said(event)
+            case events.FarmSaid(site_id, message):
+                self._farm_said(self._farms[site_id], message)
+            case events.Dispatched():
+                self._dispatched(self._farms[event.site_id], event)
+            case events.FarmSaved(site_id, saved):
+                self._farm_saved(self._farms[site_id], saved)
+            case events.Committed(fence, entry):
+                require(fence == self._fence, "P6: an owner stored an entry after it was replaced")
+                self._committed(entry)
+            case events.Booted(site_id):
+                farm = self._farms[site_id]
+                farm.saved, farm.draws = None, {}
+            case events.TookOver(fence):
+                self._fence = fence
+            case events.Enrolled(roster):
+                self._rosters.append(roster)
+            case events.FaultsStopped(round):
+                self._calm_from = round
+            case events.Raised(trace):
+                raise Breach(f"raised: {trace}")
+            case events.Ended(versions):
+                self._ended(versions)
+
+    # The store.
+
+    def _committed(self, entry: object) -> None:
+        last = self._rounds[max(self._rounds)] if self._rounds else None
+        if isinstance(entry, Opened):
+            require(not last or entry.round > last.opened.round, "P1: a round was opened again")
+            require(not last or last.decided, "P6: a round was abandoned with its updates")
+            require(entry.base_version == self._version, "P1: a round's base is not the active version")
+            self._rounds[entry.round] = Round(entry)
+            return
+        require(last and last.opened.round == entry.round and not last.decided, "P1: a past round changed")
+        match entry:
+            case Accepted():
+                self._accepted(last, entry)
+            case Sealed():
+                last.sealed = True
+            case Attempted():
+                require(entry.attempt not in last.attempts, "P5: an attempt's number was used twice")
+                last.attempts[entry.attempt] = self._fence
+            case Summed():
+                require(last.sums.setdefault(entry.attempt, entry.sites) == entry.sites, "P5: two sets")
+            case Decided():
+                self._decided(last, entry)
+
+    def _accepted(self, round: Round, entry: Accepted) -> None:
+        require(not round.sealed, "P2: a late update was accepted")
+        for site_id, contribution in entry.contributions.items():
+            update = Update(entry.round, round.opened.base_version, contribution)
+            require(site_id not in round.accepted, "P2: a farm was accepted twice in one round")
+            require(update in self._farms[site_id].updates, "P2: an update was not made for this round")
+            round.accepted[site_id] = contribution
+
+    def _decided(self, round: Round, entry: Decided) -> None:
+        outcome, evidence = decode(entry.head.outcome.body, Outcome), entry.evidence
+        require(evidence.counted == tuple(sorted(round.accepted)), "P2: counted is not what was accepted")
+        require(len(unpack(evidence.weights)) == len(round.accepted), "P2: not one weight for each update")
+        require(not evidence.suspects, "liveness: an honest farm is a suspect")
+        if evidence.version is not None:
+            require(evidence.version == entry.round, "P1: a version does not bear its round's number")
+            self._merged(round, outcome.policy)
+            self._under_the_cap(round, evidence, outcome.policy)
+            self._version, self._policy = evidence.version, evidence.policy
+        active = (outcome.version, outcome.policy) == (self._version, self._policy)
+        require(active, "P3: an outcome does not carry the active version")
+        round.decided, self._outcomes[entry.head.outcome] = entry, outcome
+
+    def _merged(self, round: Round, policy: Policy) -> None:
+        expected = unpack(self._policy.parameters)
+        if updates := [round.accepted[site_id] for site_id in sorted(round.accepted)]:
+            rule, steps = rule_named("default"), np.array([unpack(each.step) for each in updates])
+            weights = rule.weigh(*np.array([(each.reward, each.violation) for each in updates]).T)
+            expected = rule.learn(expected, steps, weights)
+        merged = np.allclose(unpack(policy.parameters), expected, rtol=0, atol=1e-6)
+        require(merged, "P2: the parameters are not the merge of the accepted updates")
+
+    def _under_the_cap(self, round: Round, evidence: Evidence, policy: Policy) -> None:
+        """Every farm replays the published policy here, whether or not it was checked."""
+        require(round.sums.get(evidence.attempts) == evidence.checked, "P3: published with no stored sum")
+        draws_kw = {site_id: workload.replay_kw(site_id, (policy,))[:DAY] for site_id in workload.SITES}
+        noise_kw = unpack(evidence.verdict.summed_kw) - sum(draws_kw[each] for each in evidence.checked)
+        right = noise_kw.min() > -0.01 and noise_kw.max() < NOISE_TAIL * round.noise_kw
+        require(right, "P3: the sum is not the checked farms' draws and their noise")
+        on_the_feeder = frozenset.intersection(*self._rosters) | set(evidence.checked)
+        outlook = round.opened.outlook
+        cap_kw = np.roll(unpack(outlook.cap_kw), outlook.now % DAY)
+        require((sum(draws_kw[each] for each in on_the_feeder) <= cap_kw).all(), "P3: published over the cap")
+
+    # Owners.
+
+    def _owner_said(self, said: events.OwnerSaid) -> None:
+        message = said.message
+        if isinstance(message, Signed):
+            require(message in self._outcomes, "P1: an outcome was sent before it was stored")
+            return
+        if isinstance(message, Rejected):
+            self._rejected(said, message)
+            return
+        round = self._rounds.get(message.round)
+        require(round, "P1: a round was announced before it was stored")
+        match message:
+            case Open():
+                require(message.base_version == round.opened.base_version, "P2: announced on another base")
+            case Receipt():
+                stored = round.accepted.get(said.site_id)
+                same = stored and Update(0, 0, stored).digest() == message.digest
+                require(same, "P6: a receipt is for an update that is not stored")
+            case Check():
+                require(round.attempts.get(message.attempt) == said.fence, "P5: a check is not stored")
+                round.noise_kw = message.noise_kw
+            case Unmask():
+                sites = tuple(card.site_id for card in message.cards)
+                require(round.sums.get(message.attempt) == sites, "P5: unmasking a set that is not stored")
+                require(len(sites) >= FEWEST_IN_A_SUM, "P5: a sum is of too few farms")
+
+    def _rejected(self, said: events.OwnerSaid, answer: Rejected) -> None:
+        """An exact repeat gets its receipt from the present owner, until the round after next."""
+        update = said.last_heard
+        if isinstance(update, Update) and said.fence == self._fence and answer.reason != "unknown":
+            counts = self._rounds[update.round].accepted.get(said.site_id) == update.contribution
+            require(not counts or max(self._rounds) > update.round + 1, "P2: a counted update was rejected")
+
+    # Farms.
+
+    def _farm_saved(self, farm: Farm, saved: Saved) -> None:
+        """A keeper's save carries along whatever outcome the farm booted with."""
+        farm.saved = saved
+        if saved.outcome:
+            require(saved.outcome in self._outcomes, "P1: a farm saved an outcome that is not stored")
+            farm.outcomes_saved.add(self._outcomes[saved.outcome].round)
+
+    def _farm_said(self, farm: Farm, message: object) -> None:
+        match message:
+            case Update():
+                behind = message.base_version < farm.acknowledged.version
+                require(not behind, "P6: a farm answered before it had caught up")
+                farm.updates.add(message)
+            case Draw():
+                first = farm.draws.setdefault((message.round, message.attempt), message)
+                require(message == first, "P5: a farm gave two draws for one attempt")
+                readable = np.abs(np.frombuffer(message.masked, "<i4") / 2**31) < 0.01
+                require(readable.mean() < 0.2, "P5: a draw is not masked")
+            case Masks():
+                kept = farm.saved and farm.saved.kept[:2] == (message.round, message.attempt)
+                require(kept, "P5: a keeper answered before it had saved the set")
+            case Ack():
+                require(message.round in farm.outcomes_saved, "P4: acknowledged before it was saved")
+                require(message.round >= farm.acknowledged.round, "P4: a farm went back to an older outcome")
+                farm.acknowledged = message
+
+    def _dispatched(self, farm: Farm, event: events.Dispatched) -> None:
+        if event.dispatch.fallback:
+            return
+        require(farm.saved and farm.saved.outcome, "P4: out of fallback with no outcome since booting")
+        outcome = self._outcomes[farm.saved.outcome]
+        require(event.dispatch.version == outcome.version, "P4: a farm runs a version that it has not saved")
+        require(outcome.version >= farm.acknowledged.version, "P4: a farm went back to an older version")
+        require(event.feeder_s < outcome.start_s + FALLBACK_AFTER_S, "P4: a cut-off farm is not in fallback")
+
+    def _ended(self, versions: dict[int, str]) -> None:
+        published = {each.version: each.policy for each in self._outcomes.values() if each.version}
+        digests = {version: policy_sha256(policy) for version, policy in published.items()}
+        require(versions == digests, "P1: the store has lost or changed a version")
+        roster, last = tuple(sorted(self._rosters[-1])), self._rounds.get(self._calm_from + 2)
+        require(last and last.decided, "liveness: the third round without faults was not decided")
+        evidence = last.decided.evidence
+        require(evidence.version, f"liveness: the third round without faults: {evidence.verdict.reason}")
+        require(evidence.counted == evidence.checked == roster, "liveness: a farm is still left out")
+        heard = all(self._farms[site_id].acknowledged.version == evidence.version for site_id in roster)
+        require(heard, "liveness: a farm has not acknowledged the last version")

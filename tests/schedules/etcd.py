@@ -1,0 +1,83 @@
+"""A model of etcd's transactions: each is atomic, at some moment after it was sent, or never."""
+
+import asyncio
+from collections.abc import Callable, Sequence
+
+from lowmere.store.client import Condition, Delete, Get, Item, Operation, Put, Result, StoreUnavailable
+from tests.schedules.faults import Faults
+
+
+class Etcd:
+    def __init__(self) -> None:
+        self.items: dict[str, Item] = {}
+        self._revision = 0
+
+    def revision_of(self, key: str) -> int:
+        return self.items[key].revision if key in self.items else 0
+
+    def put(self, key: str, value: bytes) -> int:
+        return self.apply((), [Put(key, value)], ()).revision
+
+    def apply(
+        self, conditions: Sequence[Condition], then: Sequence[Operation], otherwise: Sequence[Operation]
+    ) -> Result:
+        succeeded = all(self.revision_of(each.key) == each.revision for each in conditions)
+        operations = then if succeeded else otherwise
+        self._revision += any(not isinstance(each, Get) for each in operations)
+        return Result(succeeded, [self._do(each) for each in operations], self._revision)
+
+    def _do(self, operation: Operation) -> list[Item]:
+        if isinstance(operation, Put):
+            self.items[operation.key] = Item(operation.key, operation.value, self._revision)
+            return []
+        end = operation.end or operation.key + "\0"
+        keys = sorted(key for key in self.items if operation.key <= key < end)
+        if isinstance(operation, Delete):
+            for key in keys:
+                del self.items[key]
+            return []
+        return [self.items[key] for key in keys[: operation.limit or None]]
+
+
+class Client:
+    """Stands in for `lowmere.store.client.Client`. A request outlives its deadline, and its sender."""
+
+    def __init__(
+        self,
+        etcd: Etcd,
+        faults: Faults,
+        can_send: Callable[[], bool],
+        on_commit: Callable[[Sequence[Operation]], None],
+    ) -> None:
+        self._etcd, self._faults, self._can_send, self._on_commit = etcd, faults, can_send, on_commit
+
+    async def txn(
+        self,
+        conditions: Sequence[Condition],
+        then: Sequence[Operation],
+        otherwise: Sequence[Operation] = (),
+        deadline_s: float = 1.0,
+    ) -> Result:
+        loop = asyncio.get_running_loop()
+        answer: asyncio.Future[Result] = loop.create_future()
+        there_s, back_s = self._faults.transaction_delays_s()
+
+        def reply(result: Result | None) -> None:
+            if not answer.done():
+                answer.set_result(result)
+
+        def arrive() -> None:
+            result = self._etcd.apply(conditions, then, otherwise)
+            if result.succeeded:
+                self._on_commit(then)
+            if back_s is not None:
+                loop.call_later(back_s, reply, result)
+
+        if self._can_send() and there_s is not None:
+            loop.call_later(there_s, arrive)
+        deadline = loop.call_later(deadline_s, reply, None)
+        result = await answer
+        deadline.cancel()
+        if result is None:
+            raise StoreUnavailable("no answer")
+        return result

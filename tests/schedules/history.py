@@ -1,0 +1,62 @@
+"""What happened, in order. It is all that the checker sees. An owner is known by its fence."""
+
+from typing import NamedTuple
+
+from lowmere.protocol.farm import Dispatch, Saved
+from lowmere.protocol.messages import FromFarm, ToFarm
+from lowmere.protocol.records import Entry
+
+
+class TookOver(NamedTuple):
+    fence: int
+
+
+class Enrolled(NamedTuple):
+    roster: frozenset[str]
+
+
+class Committed(NamedTuple):
+    fence: int
+    entry: Entry
+
+
+class OwnerSaid(NamedTuple):
+    fence: int
+    site_id: str
+    message: ToFarm
+    last_heard: FromFarm | None  # on that connection
+
+
+class Booted(NamedTuple):
+    site_id: str
+
+
+class FarmSaved(NamedTuple):
+    site_id: str
+    saved: Saved
+
+
+class FarmSaid(NamedTuple):
+    site_id: str
+    message: FromFarm
+
+
+class Dispatched(NamedTuple):
+    site_id: str
+    feeder_s: float
+    dispatch: Dispatch
+
+
+class Raised(NamedTuple):
+    trace: str
+
+
+class FaultsStopped(NamedTuple):
+    round: int
+
+
+class Ended(NamedTuple):
+    versions: dict[int, str]  # each one's SHA-256, as the store has it
+
+
+History = list[tuple[float, NamedTuple]]

@@ -1,0 +1,214 @@
+"""The real `Owner` and `FarmMachine`, with what stands between them and the world replaced."""
+
+import asyncio
+import zlib
+from collections.abc import Callable, Sequence
+from typing import TYPE_CHECKING
+
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from msgspec.structs import replace
+
+from lowmere.coordinator.gateway import frame
+from lowmere.coordinator.owner import Owner
+from lowmere.protocol.codec import Malformed, decode, encode
+from lowmere.protocol.farm import FarmMachine, Moment, Reading, Saved
+from lowmere.protocol.messages import (
+    Check,
+    FromFarm,
+    Open,
+    Signed,
+    ToFarm,
+    Unmask,
+    Update,
+    from_farm,
+    to_farm,
+)
+from lowmere.protocol.records import Decided, Entry, Evidence, Head
+from lowmere.store.client import Operation, Put
+from tests.schedules import workload
+from tests.schedules.etcd import Client
+from tests.schedules.history import Booted, Committed, Dispatched, FarmSaid, FarmSaved, OwnerSaid
+
+if TYPE_CHECKING:
+    from tests.schedules.schedule import Schedule
+
+KEY = Ed25519PrivateKey.from_private_bytes(workload.SIGNING)
+
+
+class Tenure:
+    """One owner. It can crash before any transaction and before any message to any farm."""
+
+    def __init__(self, schedule: "Schedule", fence: int) -> None:
+        self.fence, self.alive, self.cut_off_until_s = fence, True, 0.0
+        self._schedule, self._faults = schedule, schedule.faults
+        client = Client(schedule.etcd, schedule.faults, self._can_reach_the_store, self._committed)
+        self.owner = Owner(workload.FEEDER_ID, fence, client, KEY, schedule.clock, self._probe)
+        self._task = schedule.spawn(self.owner.run())
+
+    def survives(self) -> bool:
+        if self.alive and self._faults.strikes("owner crashes"):
+            self.stop()
+        return self.alive
+
+    def stop(self) -> None:
+        self.alive = False
+        self._task.cancel()
+        self._schedule.replace_soon(self)
+
+    def _can_reach_the_store(self) -> bool:
+        return self.survives() and (self._faults.stopped or self._schedule.now_s >= self.cut_off_until_s)
+
+    async def _probe(self, feeder_id: str, entry: Entry, is_stored: bool) -> None:
+        if self._faults.strikes("owner is usurped"):
+            self._schedule.replace_soon(self)
+        if self._faults.strikes("owner stalls"):
+            await asyncio.sleep(self._schedule.spell_s())
+
+    def _committed(self, operations: Sequence[Operation]) -> None:
+        puts = {each.key.split("/")[2]: each.value for each in operations if isinstance(each, Put)}
+        if "log" in puts:
+            self._schedule.record(Committed(self.fence, decode(puts["log"], Entry)))
+        if "head" in puts:
+            head, evidence = decode(puts["head"], Head), decode(zlib.decompress(puts["evidence"]), Evidence)
+            self._schedule.record(Committed(self.fence, Decided(evidence.round, head, evidence)))
+
+
+class Connection:
+    """Stands in for `gateway.Connection`. It is worse than TCP: it loses, repeats and reorders."""
+
+    def __init__(self, schedule: "Schedule", tenure: Tenure, farm: "Farm") -> None:
+        self.site_id = farm.site_id
+        self._schedule, self._tenure, self._farm = schedule, tenure, farm
+        self._inbox: asyncio.Queue[FromFarm | None] = asyncio.Queue()
+        self._last_heard: FromFarm | None = None
+        self._closed = False
+        self._latency_s, self._due_s = 10 ** schedule.rng.uniform(-3, -1), 0.0
+
+    async def receive(self) -> FromFarm | None:
+        message = None if self._closed else await self._inbox.get()
+        self._last_heard = message if self._tenure.alive else None
+        return self._last_heard
+
+    def write(self, framed: bytes) -> None:
+        if not self._closed and self._tenure.survives():
+            message = to_farm(framed[{126: 4, 127: 10}.get(framed[1], 2) :])
+            self._schedule.record(OwnerSaid(self._tenure.fence, self.site_id, message, self._last_heard))
+            self._carry(self._farm.hear, self, message)
+
+    def reject(self, answer: ToFarm) -> None:
+        self.write(frame(answer))
+
+    def close(self) -> None:
+        """What the owner has sent may still arrive, until the farm notices."""
+        if not self._closed:
+            self._closed = True
+            self._inbox.put_nowait(None)
+            self._schedule.later(self._schedule.rng.uniform(0, 0.3), self._farm.lose, self)
+
+    def send(self, message: FromFarm) -> None:
+        self._carry(self._inbox.put_nowait, from_farm(encode(message)))
+
+    def _carry(self, deliver: Callable, *arguments: object) -> None:
+        now_s = self._schedule.now_s
+        self._due_s = max(now_s + self._latency_s, self._due_s + 1e-6)
+        for delay_s in self._schedule.faults.message_delays_s():
+            self._schedule.later(self._due_s - now_s + delay_s, deliver, *arguments)
+
+
+class Farm:
+    """Does what `Controller` does with a reaction, and can crash before the save, the reply, or after."""
+
+    def __init__(self, schedule: "Schedule", site_id: str) -> None:
+        self.site_id, self.cut_off_until_s = site_id, 0.0
+        self._schedule, self._faults = schedule, schedule.faults
+        self._saves = [Saved()]
+        self._said: list[FromFarm] = []
+        self._connection: Connection | None = None
+        self._boot()
+        self._redial()
+
+    def crash(self) -> None:
+        self._saves.append(self._saves[self._faults.disk_after_crash(len(self._saves))])
+        self.disconnect()
+        self._boot()
+
+    def disconnect(self) -> None:
+        """The owner may take a while to notice."""
+        if connection := self._connection:
+            self._schedule.later(self._schedule.spell_s(), connection.close)
+            self.lose(connection)
+
+    def lose(self, connection: Connection) -> None:
+        if connection is self._connection:
+            self._connection = None
+            self._redial()
+
+    def dispatch(self) -> None:
+        moment = self._moment()
+        dispatch = self._machine.dispatch(moment, int(moment.now_s // 900), Reading(20.0, 0.0, 50.0))
+        self._schedule.record(Dispatched(self.site_id, moment.now_s, dispatch))
+
+    def hear(self, connection: Connection, message: ToFarm) -> None:
+        if connection is not self._connection or not isinstance(message, Open | Check | Unmask | Signed):
+            return
+        try:
+            save, reply = self._machine.received(message)
+        except Malformed:
+            if isinstance(message, Unmask):  # A keeper rightly refuses one that has been overtaken.
+                return
+            raise
+        if save and not (self._survives() and self._save(save)):
+            return
+        if reply and self._survives():
+            self._reply(connection, reply)
+            self._survives()
+
+    def _save(self, save: Saved) -> bool:
+        if self._faults.strikes("farm's save fails"):
+            return False
+        self._saves.append(save)
+        self._schedule.record(FarmSaved(self.site_id, save))
+        self._machine.saved(self._moment(), save)
+        self.dispatch()
+        return True
+
+    def _reply(self, connection: Connection, reply: FromFarm) -> None:
+        self._schedule.record(FarmSaid(self.site_id, reply))
+        self._said.append(reply)
+        connection.send(reply)
+        if self._faults.strikes("farm sends an old message"):
+            connection.send(self._schedule.rng.choice(self._said[-16:]))
+        if isinstance(reply, Update) and self._faults.strikes("farm changes its update"):
+            self._reply(connection, replace(reply, contribution=workload.contribution(self._schedule.rng)))
+
+    def _survives(self) -> bool:
+        if crashes := self._faults.strikes("farm crashes"):
+            self.crash()
+        return not crashes
+
+    def _boot(self) -> None:
+        site_id = self.site_id
+        self._machine = FarmMachine(workload.SITES[site_id], workload.identity(site_id), self._saves[-1])
+        self._machine.pilot = workload.QuickPilot(site_id, self._schedule.rng)
+        self._schedule.record(Booted(site_id))
+        self.dispatch()
+
+    def _redial(self) -> None:
+        self._schedule.later(self._schedule.rng.uniform(0, 0.6), self._dial)
+
+    def _dial(self) -> None:
+        schedule = self._schedule
+        reachable = self._faults.stopped or schedule.now_s >= self.cut_off_until_s
+        if not reachable or not (tenure := schedule.admit(self.site_id, self._machine.rebooted)):
+            self._redial()
+            return
+        self._connection = Connection(schedule, tenure, self)
+        schedule.spawn(self._be_attended(tenure, self._connection))
+
+    async def _be_attended(self, tenure: Tenure, connection: Connection) -> None:
+        if tenure.alive and (machine := tenure.owner.machine):
+            await tenure.owner.attend(machine, connection, workload.identity(self.site_id).card)
+        connection.close()
+
+    def _moment(self) -> Moment:
+        return Moment(self._schedule.clock.now_s(), self._schedule.clock.uptime_s())

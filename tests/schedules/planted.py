@@ -1,0 +1,165 @@
+"""Bugs to plant, each with the words by which the checker must name it."""
+
+import asyncio
+import math
+from collections.abc import Callable
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from lowmere.merge import merger
+from lowmere.privacy import masks
+from lowmere.protocol import farm
+from lowmere.protocol.farm import FarmMachine, Moment, Reaction
+from lowmere.protocol.messages import Masks, Signed, Unmask
+from lowmere.protocol.records import Attempted, Opened, RoundLog
+from lowmere.protocol.round import RoundMachine
+from lowmere.store.feeder_log import FeederLog
+from tests.schedules.etcd import Etcd
+from tests.schedules.schedule import KEYS, Schedule
+
+PLANTED: dict[str, tuple[Callable[[pytest.MonkeyPatch], None], str]] = {}
+
+
+def around(owner: object, name: str, breach: str) -> Callable:
+    """The decorated function is called instead of `owner.name`, with the original first."""
+
+    def register(bug: Callable) -> Callable:
+        def plant(patch: pytest.MonkeyPatch) -> None:
+            original = getattr(owner, name)
+            patch.setattr(owner, name, lambda *arguments: bug(original, *arguments))
+
+        PLANTED[bug.__name__] = plant, breach
+        return bug
+
+    return register
+
+
+@around(Etcd, "apply", "P6: an owner stored an entry after it was replaced")
+def no_fence(apply, etcd, conditions, *branches):
+    return apply(etcd, [each for each in conditions if each.key != KEYS.owner], *branches)
+
+
+@around(Etcd, "apply", "P1: a past round changed")
+def no_guard_against_a_late_copy_of_a_transaction(apply, etcd, conditions, *branches):
+    return apply(etcd, [each for each in conditions if each.key != KEYS.tip], *branches)
+
+
+def _unawaited(kind: str) -> Callable:
+    async def append_without_waiting(append, log, entry, settings):
+        if earlier := vars(log).pop("pending", None):
+            await earlier
+        if type(entry).__name__ == kind:
+            log.pending = asyncio.ensure_future(append(log, entry, settings))
+        else:
+            await append(log, entry, settings)
+
+    append_without_waiting.__name__ = f"speaks_before_{kind.lower()}_is_stored"
+    return append_without_waiting
+
+
+around(FeederLog, "append", "P1: an outcome was sent before it was stored")(_unawaited("Decided"))
+around(FeederLog, "append", "P6: a receipt is for an update that is not stored")(_unawaited("Accepted"))
+around(FeederLog, "append", "P5: unmasking a set that is not stored")(_unawaited("Summed"))
+
+
+@around(FeederLog, "load", "P2: counted is not what was accepted")
+async def a_new_owner_forgets_the_updates(load, log):
+    head, entries = await load(log)
+    sealed = {entry.round for entry in entries if type(entry).__name__ == "Sealed"}
+    return head, [each for each in entries if not (hasattr(each, "contributions") and each.round in sealed)]
+
+
+@around(FeederLog, "load", "P2: a counted update was rejected")
+async def a_new_owner_forgets_the_round_before(load, log):
+    head, entries = await load(log)
+    return head, [entry for entry in entries if entry.round >= log._tip.decided_round]
+
+
+@around(RoundMachine, "_take_update", "P2: a farm was accepted twice")
+def no_deduplication(take, machine, now, site_id, update):
+    if (log := machine._log) and not machine._sealing and not log.sealed and update.round == log.opened.round:
+        log.contributions.pop(site_id, None)
+    return take(machine, now, site_id, update)
+
+
+@around(RoundMachine, "_take_update", "P2: an update was not made for this round")
+def an_old_update_counts_in_a_new_round(take, machine, now, site_id, update):
+    if machine._log:
+        update = replace(update, round=machine._log.opened.round, base_version=machine._version)
+    return take(machine, now, site_id, update)
+
+
+@around(RoundMachine, "_merge", "P2: not one weight for each update")
+def the_present_roster_decides_who_counts(merge, machine, log):
+    kept = {site_id: each for site_id, each in log.contributions.items() if site_id in machine.terms.site_ids}
+    return merge(machine, RoundLog(log.opened, kept))
+
+
+@around(merger, "reserve_kw", "P3: published over the cap")
+def no_reserve(reserve_kw, *arguments):
+    return 0 * reserve_kw(*arguments)
+
+
+@around(masks.MaskedSum, "reveal", "P3: the sum is not the checked farms' draws")
+def the_sum_is_a_little_low(reveal, *arguments):
+    return 0.99 * reveal(*arguments)
+
+
+@around(FarmMachine, "received", "P4: acknowledged before it was saved")
+def no_save_before_acknowledging(received, machine, message):
+    reaction = received(machine, message)
+    if not (reaction.save and isinstance(message, Signed)):
+        return reaction
+    machine.saved(Moment(0, 0), reaction.save)
+    return Reaction(reply=reaction.reply)
+
+
+@around(FarmMachine, "_adopt", "P4: a farm went back")
+def a_farm_takes_any_outcome(adopt, machine, signed):
+    outcome, machine.outcome = machine.outcome, None
+    reaction = adopt(machine, signed)
+    machine.outcome = outcome
+    return reaction
+
+
+@around(Schedule, "admit", "P4: a farm went back")
+def a_replaced_owner_answers_a_rebooted_farm(admit, schedule, site_id, rebooted):
+    return admit(schedule, site_id, False)
+
+
+PLANTED["no_fallback"] = (
+    lambda patch: patch.setattr(farm, "CONTACT_ROUNDS", math.inf),
+    "P4: a cut-off farm is not in fallback",
+)
+
+
+@around(masks._Masks, "expand", "P5: a draw is not masked")
+def no_mask(expand, *arguments):
+    return np.zeros_like(expand(*arguments))
+
+
+@around(RoundLog, "apply", "P5: an attempt's number was used twice")
+def attempts_are_not_counted(apply, log, entry):
+    return None if isinstance(entry, Attempted) else apply(log, entry)
+
+
+@around(FarmMachine, "received", "P5: a keeper answered before it had saved")
+def a_keeper_saves_nothing(received, machine, message):
+    reaction = received(machine, message)
+    return Reaction(reply=reaction.reply) if isinstance(message, Unmask) else reaction
+
+
+@around(RoundMachine, "stored", "liveness")
+def attempts_run_out_for_good(stored, machine, now, entry):
+    attempts = machine._attempts_here
+    stored(machine, now, entry)
+    if isinstance(entry, Opened):
+        machine._attempts_here = attempts
+
+
+@around(RoundMachine, "_take_answer", "raised")
+def a_draw_is_assumed_to_have_a_check(take, machine, site_id, answer):
+    assert machine._attempt or isinstance(answer, Masks)
+    return take(machine, site_id, answer)

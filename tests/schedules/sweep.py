@@ -1,0 +1,77 @@
+"""Many schedules: which failed, and a tally of what they went through."""
+
+import math
+import multiprocessing
+import time
+from collections import Counter
+from collections.abc import Iterable
+
+from msgspec import Struct
+
+from lowmere.privacy.cards import Card
+from lowmere.protocol.records import Decided
+from tests.schedules.checker import Breach, check
+from tests.schedules.history import Committed, History, OwnerSaid, TookOver
+from tests.schedules.schedule import Schedule
+
+
+def attempt(seed: int) -> tuple[str | None, Counter[str]]:
+    schedule = Schedule(seed)
+    history = schedule.run()
+    tally = Counter({f"fault: {kind}": count for kind, count in schedule.faults.struck.items()})
+    tally += _tally(history)
+    try:
+        check(history)
+    except Breach as breach:
+        return f"{breach}. Seed {seed}: python -m tests.schedules --first {seed} --trace", tally
+    return None, tally
+
+
+def sweep(seeds: Iterable[int], jobs: int, limit_s: float = math.inf) -> tuple[list[str], Counter[str]]:
+    failures, total, until_s = [], Counter(), time.monotonic() + limit_s
+    with multiprocessing.get_context("spawn").Pool(jobs) as pool:
+        for failure, tally in pool.imap(attempt, seeds, chunksize=5):
+            failures += [failure] if failure else []
+            total += tally
+            if time.monotonic() > until_s:
+                break
+    return failures, total
+
+
+def describe(value: object) -> str:
+    """Without bytes, which are long, and among which are masks that no seed decides."""
+    if isinstance(value, bytes):
+        return "..."
+    if isinstance(value, Card):
+        return value.site_id
+    if isinstance(value, Struct):
+        return _fields(value, value.__struct_fields__)
+    if hasattr(value, "_fields"):
+        return _fields(value, value._fields)
+    if isinstance(value, dict | frozenset):
+        return str(sorted(value))
+    return f"[{', '.join(map(describe, value))}]" if isinstance(value, tuple) else str(value)
+
+
+def _fields(value: object, names: Iterable[str]) -> str:
+    shown = [name for name in names if name not in ("outlook", "candidates", "last_heard")]
+    fields = {name: getattr(value, name) for name in shown}
+    text = ", ".join(f"{name}={describe(each)}" for name, each in fields.items() if type(each) is not bytes)
+    return f"{type(value).__name__}({text})"
+
+
+def _tally(history: History) -> Counter[str]:
+    tally, fence, last = Counter(schedules=1), 0, "nothing"
+    for _, event in history:
+        match event:
+            case TookOver():
+                tally[f"takeover after {last}"] += bool(fence)
+                fence = event.fence
+            case OwnerSaid():
+                tally["messages from a replaced owner"] += event.fence != fence
+            case Committed(_, entry):
+                last = type(entry).__name__
+                if isinstance(entry, Decided):
+                    summed = "on its sum" if entry.evidence.checked else "with no sum"
+                    tally["rounds published" if entry.evidence.version else f"rounds refused {summed}"] += 1
+    return tally

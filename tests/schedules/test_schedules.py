@@ -1,0 +1,66 @@
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from lowmere.protocol.messages import Open
+from tests.schedules.faults import BLOWS, CHANCES
+from tests.schedules.history import OwnerSaid
+from tests.schedules.planted import PLANTED
+from tests.schedules.schedule import Schedule
+from tests.schedules.sweep import attempt, sweep
+
+SURE_SEEDS = 100  # These run however slow the machine is.
+MORE_S = 50
+
+
+def test_as_many_schedules_as_fit_in_a_minute_keep_every_promise():
+    jobs = min(len(os.sched_getaffinity(0)), 6)
+    failures, tally = sweep(range(SURE_SEEDS), jobs)
+    failures += sweep(range(SURE_SEEDS, 10_000), jobs, MORE_S)[0]
+    assert not failures, "\n".join(failures[:10])
+    entries = ("Opened", "Accepted", "Sealed", "Proposed", "Attempted", "Summed", "Decided")
+    expected = [f"fault: {kind}" for kind in (*CHANCES, *BLOWS, "old disk", "empty disk")]
+    expected += [f"takeover after {entry}" for entry in entries]
+    expected += ["messages from a replaced owner", "rounds refused on its sum", "rounds refused with no sum"]
+    assert [name for name in expected if not tally[name]] == []
+
+
+@pytest.mark.parametrize("bug", PLANTED)
+def test_a_planted_bug_is_caught_and_its_seed_is_given(bug, monkeypatch):
+    plant, breach = PLANTED[bug]
+    plant(monkeypatch)
+    for seed in range(2000):
+        failure, _ = attempt(seed)
+        if failure and failure.startswith(breach):
+            assert f"--first {seed} " in failure
+            print(f"caught at seed {seed}")
+            return
+    pytest.fail("no schedule caught it")
+
+
+def test_a_seed_gives_the_same_events_in_any_process():
+    def trace(hash_seed: str) -> list[str]:
+        command = [sys.executable, "-m", "tests.schedules", "--first", "3", "--trace"]
+        environment, root = os.environ | {"PYTHONHASHSEED": hash_seed}, Path(__file__).parents[2]
+        output = subprocess.run(
+            command, env=environment, cwd=root, capture_output=True, text=True, check=True
+        )
+        return output.stdout.splitlines()[:-1]
+
+    first = trace("1")
+    assert len(first) > 500
+    assert first == trace("2")
+
+
+def test_farms_are_told_the_wall_clock_as_it_is_now_and_not_as_it_was_at_the_takeover():
+    """Or after a suspend, every farm would think its own clock wrong, and idle for the whole tenure."""
+    schedule = Schedule(0)
+    schedule.faults.stopped = True
+    schedule.faults.blows = lambda until_s: []
+    schedule.later(5, setattr, schedule.clock, "wall_less_monotonic_s", 5000)
+    said = [(now_s, event.message) for now_s, event in schedule.run() if isinstance(event, OwnerSaid)]
+    offsets_s = {round(each.sent_s - now_s) for now_s, each in said if isinstance(each, Open) and now_s > 5}
+    assert offsets_s == {5000}
