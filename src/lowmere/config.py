@@ -18,7 +18,7 @@ class BadConfig(UserError):
 def read_config(path: Path, kind: type[T]) -> T:
     try:
         return msgspec.toml.decode(path.read_bytes(), type=kind)
-    except (OSError, msgspec.DecodeError, UnicodeDecodeError) as error:
+    except (OSError, msgspec.DecodeError, ValueError, RecursionError) as error:
         raise BadConfig(f"{path}: {str(error).replace('`$.', '`')}") from None
 
 

@@ -288,7 +288,7 @@ class Supervisor:
             order = msgspec.json.decode(await request.read(), type=Order)
             async with self._turn_lock:
                 await self._obey(order)
-        except (msgspec.DecodeError, SetupError, OSError) as error:
+        except (msgspec.DecodeError, RecursionError, UnicodeDecodeError, SetupError, OSError) as error:
             return web.Response(status=400, text=str(error))
         return await self._answer(request)
 

@@ -60,7 +60,7 @@ def read_log(wal_dir: Path) -> Log | None:
     """None if there is no log, or if it is damaged."""
     try:
         return _read_log(segments(wal_dir))
-    except (ValueError, IndexError, StopIteration):
+    except (ValueError, IndexError, StopIteration, AttributeError, RecursionError):
         return None
 
 

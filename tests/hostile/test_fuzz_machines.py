@@ -1,0 +1,147 @@
+"""Hostile messages that get past the decoder, into the two machines and the merge."""
+
+import copy
+
+import numpy as np
+import pytest
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+from lowmere.battery.physics import DAY
+from lowmere.battery.policy import MAX_STEP, flaw, unpack
+from lowmere.merge.merger import Merger
+from lowmere.merge.rules import rule_names
+from lowmere.protocol.codec import Malformed, decode, encode
+from lowmere.protocol.farm import Reading
+from lowmere.protocol.messages import Check, Draw, Masks, Open, Signed, Unmask, Update, from_farm, to_farm
+from lowmere.protocol.outcome import Outcome, sign
+from lowmere.protocol.screen import screen_outcome
+from tests.hostile.mutate import encoded_mutant, mutant, tries
+from tests.protocol.world import FIRST, SIGNING, World, of_type
+
+BAD = "farm-03"
+PER_MESSAGE = 100
+
+
+def decoded(decoder, data: bytes, kinds) -> list:
+    try:
+        message = decoder(data)
+    except Malformed:
+        return []
+    return [message] if isinstance(message, kinds) else []
+
+
+def test_whatever_a_farm_adds_to_its_honest_messages_changes_no_outcome(record_property):
+    clean, world = World(), World()
+    inputs = tries("additions", 6000, record_property)
+
+    def network(site, message):
+        if site != BAD:
+            return [message]
+        originals = [message] * 4 + world.said[BAD][-8:]  # so that there are replays too
+        extra = [
+            encoded_mutant(rng, rng.choice(originals), 0.1)
+            for _, rng in zip(range(PER_MESSAGE), inputs, strict=False)
+        ]
+        network.is_spent = not extra
+        return [
+            message,
+            *(each for data in extra for each in decoded(from_farm, data, Update | Draw | Masks)),
+        ]
+
+    world.network, network.is_spent, round = network, False, 0
+    while not network.is_spent:
+        round += 1
+        world.play(round), clean.play(round)
+        assert world.head == clean.head
+        assert set(world.evidence[-1].suspects) <= {BAD}
+        for each in world, clean:
+            each.entries.clear()
+            for heard in each.heard.values():
+                heard.clear()
+
+
+def test_a_farm_that_only_lies_stops_no_round_and_gets_no_honest_farm_named(record_property):
+    world = World()
+    for round, rng in enumerate(tries("lies", 40, record_property), 1):
+
+        def network(site, message, rng=rng):
+            if site != BAD or rng.random() < 0.4:
+                return [message]
+            return decoded(from_farm, encoded_mutant(rng, message, 0), Update | Draw | Masks)
+
+        world.network = network
+        evidence = world.play(round)
+        assert set(evidence.suspects) <= {BAD}
+        assert set(evidence.counted) >= world.sites.keys() - {BAD}
+        assert all(farm.heard_round == round for farm in world.farms.values())
+        world.entries.clear()
+
+
+@pytest.mark.parametrize("rule", rule_names())
+def test_extreme_updates_and_sums_give_a_sound_outcome_and_a_bounded_step(rule, record_property):
+    world = World()
+    sums = []
+    decide = world.terms.merger.decide
+    world.terms.merger.decide = lambda *arguments: sums.append(arguments[-1]) or decide(*arguments)
+    policy = world.play(1).policy
+    outlook = of_type(world.heard[BAD], Open)[0].outlook
+    honest = {site: of_type(said, Update)[0].contribution for site, said in world.said.items()}
+    merger, state = Merger(world.terms.feeder, rule, world.terms.noise_kw), b""
+    for rng in tries(f"merge {rule}", 60, record_property):
+        reports = {site: mutant(rng, each) if rng.random() < 0.5 else each for site, each in honest.items()}
+        proposal = merger.propose(state, policy, outlook, {s: c for s, c in reports.items() if not flaw(c)})
+        summed_kw = hostile_sum(rng, sums[0], proposal.candidates)
+        decision = merger.decide(proposal, policy, outlook, tuple(honest)[rng.randrange(4) :], summed_kw)
+        new = decision.policy or policy
+        screen_outcome(Outcome("feeder", 1, 0, 1, 1, new, decision.limit))
+        assert np.abs(unpack(new.parameters) - unpack(policy.parameters)).max() <= MAX_STEP + 1e-6
+        assert not decision.policy or decision.verdict.checked_peak_kw <= decision.verdict.cap_kw
+        state, policy = decision.state, new
+
+
+def hostile_sum(rng, honest_kw, candidates):
+    """Anything that words modulo 2**32 can hold, but mostly near enough to the truth to be believed."""
+    draws, tail = honest_kw[: -DAY - 2].reshape(-1, DAY), honest_kw[-DAY - 2 :]
+    rows = [draws[0]] * (len(candidates) + bool(candidates[0].price) - len(draws))
+    summed_kw = np.concatenate([*rows, *draws, tail])
+    start = rng.choice([rng.randrange(len(summed_kw)), len(summed_kw) - rng.randrange(1, DAY + 3)])
+    value = rng.choice([0, 1 / 256, -1 / 256, -30, 600, 2**23, -(2**23)])
+    summed_kw[start : start + rng.choice([1, 2, DAY, 10 * DAY])] = value
+    return summed_kw
+
+
+@pytest.mark.parametrize("kind", [Open, Check, Unmask, Signed, Outcome])
+def test_nothing_that_a_coordinator_says_crashes_a_farm_or_overdrives_its_battery(kind, record_property):
+    world, key = World(), Ed25519PrivateKey.from_private_bytes(SIGNING)
+    world.play(1)
+    keeper = next(site for site, heard in world.heard.items() if of_type(heard, Unmask))
+    ready, world.heard[keeper] = copy.copy(world.farms[keeper]), []
+    world.play(2)
+    heard = [each for each in world.heard[keeper] if isinstance(each, Open | Check | Unmask | Signed)]
+    (original,) = of_type(heard, Signed if kind is Outcome else kind)
+    for message in heard[: heard.index(original)]:
+        hear(ready, message, world)
+    for rng in tries(kind.__name__, 300, record_property):
+        farm = copy.copy(ready)
+        if kind is Outcome:  # from a replica that has the signing key
+            data = encode(sign(mutant(rng, decode(original.body, Outcome)), key))
+        else:
+            data = encoded_mutant(rng, original, 0.1)
+        for message in decoded(to_farm, data, Open | Check | Unmask | Signed):
+            hear(farm, message, world)
+            if kind is Signed and message != original:
+                assert farm.heard_round == 1
+            if kind is Open:
+                hear(farm, of_type(heard, Check)[0], world)
+        battery_kw = farm.dispatch(world.moment, FIRST + 4, Reading(20, 0, rng.choice([0, 50, 100])))[0]
+        assert abs(battery_kw) <= 50 + 1e-6
+
+
+def hear(farm, message, world: World) -> None:
+    try:
+        save, reply = farm.received(message)
+    except Malformed:
+        return
+    encode(reply)
+    if save:
+        farm.saved(world.moment, save)
