@@ -17,6 +17,7 @@ CHANCES = {
     "farm crashes": 0.04,
     "farm's save fails": 0.1,
     "farm sends an old message": 0.15,
+    "farm retries its updates": 0.8,
     "farm changes its update": 0.15,
 }
 # These strike at random times instead.

@@ -204,6 +204,9 @@ class Farm:
             return
         self._connection = Connection(schedule, tenure, self)
         schedule.spawn(self._be_attended(tenure, self._connection))
+        if self._faults.strikes("farm retries its updates"):
+            for update in [each for each in self._said if isinstance(each, Update)][-3:]:
+                self._connection.send(update)
 
     async def _be_attended(self, tenure: Tenure, connection: Connection) -> None:
         if tenure.alive and (machine := tenure.owner.machine):
