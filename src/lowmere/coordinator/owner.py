@@ -10,7 +10,7 @@ from collections.abc import Awaitable, Callable
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
-from lowmere.clock import INTERVAL_S, Clock
+from lowmere.clock import INTERVAL_S, MAX_SKEW_S, Clock
 from lowmere.coordinator.gateway import Connection, frame
 from lowmere.privacy.cards import Card
 from lowmere.protocol.messages import Ack, Hello, Open, Ping, Pong, Rejected
@@ -37,7 +37,10 @@ class Owner:
         key: Ed25519PrivateKey,
         clock: Clock,
         probe: Probe | None,
+        *,
+        compare_clocks: Callable[[], Awaitable[None]] | None = None,
     ) -> None:
+        """`compare_clocks` returns only if the other replicas agree with our clock as it is now."""
         self.feeder_id, self.fence = feeder_id, fence
         self.machine: RoundMachine | None = None
         self.loaded = asyncio.Event()  # or has given up
@@ -47,6 +50,7 @@ class Owner:
         self._terms: tuple[tuple[int, int], Terms] | None = None
         self._stirred = asyncio.Event()
         self._wall_less_monotonic_s = time.time() - time.monotonic()
+        self._compare_clocks, self._jump_s = compare_clocks, 0.0
 
     async def run(self) -> None:
         """Until another owner takes over, or we are cancelled."""
@@ -128,11 +132,19 @@ class Owner:
             self._stirred.set()
 
     async def _begin(self, machine: RoundMachine) -> None:
+        await self._doubt_a_jump()
         now_s = self._clock.now_s()
         facts = await self._facts()
         terms = self._terms_of(facts)
         outlook = outlook_at(int(now_s // INTERVAL_S), terms.feeder.cap_kw, facts.tariff, facts.caps)
         machine.begin(facts.settings.round_at(now_s), outlook, terms)
+
+    async def _doubt_a_jump(self) -> None:
+        """A round that is opened early can't be undone, and no earlier one can follow it."""
+        while self._compare_clocks and abs((jump_s := time.time() - self._now()) - self._jump_s) > MAX_SKEW_S:
+            log.warning("our clock has jumped, so feeder %s waits for the others' clocks", self.feeder_id)
+            await self._compare_clocks()
+            self._jump_s = jump_s
 
     async def _facts(self) -> Facts:
         interval = int(self._clock.now_s() // INTERVAL_S)

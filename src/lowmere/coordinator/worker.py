@@ -89,10 +89,25 @@ class Worker:
                 continue
             if fence := await self._presence.assign(feeder_id, view.fences.get(feeder_id, 0), seat):
                 log.info("took feeder %s", feeder_id)
-                owner = Owner(feeder_id, fence, self._client, self._key, self._clock, self._probe)
+                owner = Owner(
+                    feeder_id,
+                    fence,
+                    self._client,
+                    self._key,
+                    self._clock,
+                    self._probe,
+                    compare_clocks=self._compare_clocks,
+                )
                 self._tenures[feeder_id] = owner, tasks.create_task(owner.run())
         if self._tenures and (move := placement.handover(view.sizes, view.owners, view.live, self._seat)):
             await self._hand_over(*move)
+
+    async def _compare_clocks(self) -> None:
+        """By then every live worker has been seen afresh, and if we are outvoted our tenures have ended."""
+        for _ in range(DEAD_AFTER_BEATS + 1):
+            since_s = time.monotonic()
+            while self._view_got_s < since_s:
+                await self._news.wait()
 
     async def _hand_over(self, feeder_id: str, taker: Seat) -> None:
         """Only between rounds, so that it costs the farms nothing but a new connection."""
