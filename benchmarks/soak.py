@@ -46,7 +46,7 @@ def simulate(given: argparse.Namespace) -> None:
 
 
 def report(out: Path) -> bool:
-    """Says whether every wait ended, no cap was breached, and only outages cost a round."""
+    """Says whether every wait ended, nothing raised, no cap was breached, and only outages cost a round."""
     run = json.loads((out / "run/run.json").read_text())
     events = json.loads((out / "faults.json").read_text())["events"]
     rows = {row["round"]: row for row in pq.read_table(out / "run/rounds.parquet").to_pylist()}
@@ -66,7 +66,10 @@ def report(out: Path) -> bool:
         print(f"Lost        round {round}: {rows[round]['reason'] if round in rows else 'never decided'}")
     for note in run["notes"]:
         print(f"Gave up     {note}")
-    return not (run["notes"] or run["summary"]["breaches"] or others)
+    raised = [log for log in (out / "run/logs").iterdir() if b"Traceback" in log.read_bytes()]
+    for log in raised:
+        print(f"Traceback   in {log}")
+    return not (run["notes"] or run["summary"]["breaches"] or others or raised)
 
 
 def main() -> None:

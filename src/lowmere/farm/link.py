@@ -101,7 +101,8 @@ class Link:
             ):
                 asked_s = now_s
                 try:
-                    await asyncio.wait_for(wire.send(Ping()), self._patience_s)
+                    async with asyncio.timeout(self._patience_s):  # `wait_for` can swallow our cancellation.
+                        await wire.send(Ping())
                 except OSError:
                     break
         deadline.reschedule(0)
