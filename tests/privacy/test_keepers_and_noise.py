@@ -37,4 +37,4 @@ def test_noise_is_never_negative_and_its_sum_has_the_size_asked_for(farms):
 
 
 def test_default_noise_shrinks_with_small_feeders_and_does_not_grow_with_large_ones():
-    assert [noise_for(cap_kw) for cap_kw in (450, 45_000, 500_000)] == pytest.approx([1, 100, 100])
+    assert [noise_for(cap_kw) for cap_kw in (450, 45_000, 500_000)] == pytest.approx([6.75, 200, 200])

@@ -27,6 +27,9 @@ from lowmere.battery.prices import prices
 from lowmere.battery.readings import Readings, Week
 from lowmere.battery.training import learn
 
+# Peaks are rounded to a power of this, in kW. An exact one would move each day by a seventh of a reading.
+PEAK_GRAIN = 1.1
+
 
 class Pilot:
     def __init__(self, site: Site) -> None:
@@ -120,8 +123,9 @@ class Pilot:
 
 def _peaks_kw(week: Week, now: int) -> Floats:
     by_slot_kw = np.roll(week.demand_kw.mean(0), now % DAY)
-    peaks_kw: Floats = by_slot_kw.reshape(DAY_PARTS, -1).max(1)
-    return peaks_kw.clip(min=0.0)
+    peaks_kw = by_slot_kw.reshape(DAY_PARTS, -1).max(1)
+    powers = np.round(np.log(peaks_kw.clip(min=1.0)) / math.log(PEAK_GRAIN))
+    return np.where(peaks_kw > 0, PEAK_GRAIN**powers, 0.0)
 
 
 def _relief(limit: Limit | None, now: int, fallback: bool) -> Floats:

@@ -3,8 +3,9 @@
 import numpy as np
 from numpy.typing import NDArray
 
-FULL_NOISE_KW = 100.0
-FULL_NOISE_CAP_KW = 45_000.0
+# Chosen by attacking the sum: see docs/security.md.
+FULL_NOISE_KW = 200.0
+MOST_OF_CAP = 0.015
 
 
 def noise_share(rng: np.random.Generator, length: int, noise_kw: float, farms: int) -> NDArray[np.float64]:
@@ -19,4 +20,4 @@ def noise_share(rng: np.random.Generator, length: int, noise_kw: float, farms: i
 def noise_for(cap_kw: float) -> float:
     """The default noise. It has one farm to hide, so a larger feeder needs no more; a smaller one
     can't spare as much of its cap."""
-    return FULL_NOISE_KW * min(1.0, cap_kw / FULL_NOISE_CAP_KW)
+    return min(FULL_NOISE_KW, MOST_OF_CAP * cap_kw)

@@ -1,0 +1,119 @@
+"""Run a study, and keep all that the replicas were sent. Checks are missed and retried on purpose.
+
+For the first two thirds of the run, each farm misses one check in twenty and one farm is cut off for a
+quarter of the run. In the last third only the two targets miss checks, one in three each, which is the
+attacker's best case. Throughout, every third check is opened, lost, and retried without one target.
+"""
+
+import tempfile
+from dataclasses import dataclass, field, replace
+from pathlib import Path
+
+import numpy as np
+
+from lowmere.battery.policy import unpack
+from lowmere.fleet.faults import Faults, SiteEvent
+from lowmere.fleet.folder import Fleet
+from lowmere.merge.merger import Merger
+from lowmere.privacy.masks import STEPS_PER_KW
+from lowmere.protocol.attempt import Attempt
+from lowmere.protocol.messages import Check, Draw, Masks, Unmask, Update
+from lowmere.sim.study import Study, StudyOptions
+
+MISSED, TARGET_MISSED, RETRY_EVERY = 0.05, 1 / 3, 3
+
+
+@dataclass
+class Seen:
+    """Farms are numbered by their rows in the fleet, and rounds from 0."""
+
+    targets: dict[str, int]
+    noise_kw: float
+    updates: np.ndarray  # farm x round x (steps, reward, violation, peaks); NaN where there was none
+    rounds: list[int] = field(default_factory=list)  # of each sum that could be opened
+    sets: list[np.ndarray] = field(default_factory=list)  # who was in it
+    sums_kw: list[np.ndarray] = field(default_factory=list)
+    draws_kw: dict[tuple[int, int], np.ndarray] = field(default_factory=dict)  # by target and round, as sent
+
+
+class Tap:
+    """Stands between a round's owner and its farms."""
+
+    def __init__(self, owner, fleet: Fleet, seen: Seen) -> None:
+        self._owner, self._fleet, self._seen = owner, fleet, seen
+        self._rng = np.random.default_rng(0)
+        self._attempt: Attempt | None = None
+        self._missing = np.zeros(len(fleet.site_ids), bool)
+
+    def __getattr__(self, name: str):
+        return getattr(self._owner, name)
+
+    def outbox(self):
+        sends = self._owner.outbox()
+        for _, message in sends:
+            if isinstance(message, Check) and not (self._attempt and message == self._attempt.check):
+                self._attempt = Attempt(message, set(), 0.0)
+                self._choose_missing(message)
+            elif isinstance(message, Unmask):
+                self._attempt.asked = True
+        return sends
+
+    def received(self, now: float, site_id: str, message: Update | Draw | Masks) -> None:
+        row = self._fleet.row(site_id)
+        if isinstance(message, Update):
+            told = message.contribution
+            values = [*unpack(told.step), told.reward, told.violation, *unpack(told.peaks)]
+            self._seen.updates[row, message.round - 1, : len(values)] = values
+        elif isinstance(message, Draw):
+            if row in self._seen.targets.values():
+                self._seen.draws_kw[row, message.round - 1] = (
+                    np.frombuffer(message.masked, "<i4") / STEPS_PER_KW
+                )
+            if self._missing[row]:
+                return
+            self._attempt.add_draw(self._owner.attendance.present[site_id], message)
+        else:
+            self._open(site_id, message)
+            if message.attempt == 1 and message.round % RETRY_EVERY == 0:
+                return
+        self._owner.received(now, site_id, message)
+
+    def _choose_missing(self, check: Check) -> None:
+        targets = [self._seen.targets["largest"], self._seen.targets["middling"]]
+        if check.attempt > 1:
+            self._missing[targets[check.round // RETRY_EVERY % 2]] = True
+        elif check.round <= self._fleet.rounds * 2 // 3:
+            self._missing = self._rng.random(len(self._missing)) < MISSED
+        else:
+            self._missing[:] = False
+            self._missing[targets] = self._rng.random(2) < TARGET_MISSED
+
+    def _open(self, site_id: str, masks: Masks) -> None:
+        attempt, seen = self._attempt, self._seen
+        if attempt.unanswered() and not attempt.add_masks(site_id, masks) and not attempt.unanswered():
+            seen.rounds.append(masks.round - 1)
+            seen.sets.append(np.isin(self._fleet.site_ids, attempt.sites))
+            seen.sums_kw.append(attempt.reveal(lambda _: True)[0])
+
+
+def eavesdrop(fleet: Fleet, noise_kw: float | None = None, processes: int | None = None) -> Seen:
+    """`fleet` has one feeder. `noise_kw` replaces its default noise."""
+    by_size = np.argsort(np.nanmean(fleet.demand_kw, 1)).tolist()
+    middle = len(by_size) // 2
+    targets = {"largest": by_size[-1], "middling": by_size[middle], "cut off": by_size[middle - 1]}
+    absent = frozenset([fleet.site_ids[targets["cut off"]]])
+    faults = Faults(site_events=(SiteEvent(fleet.rounds // 4, "cut_off", absent, fleet.rounds // 4),))
+    with tempfile.TemporaryDirectory() as folder:
+        study = Study(fleet, Path(folder) / "run", StudyOptions(processes=processes), faults)
+        ((feeder_id, owner),) = study._owners.items()
+        set_noise(study, noise_kw)
+        seen = Seen(targets, owner.terms.noise_kw, np.full((len(by_size), fleet.rounds, 14), np.nan))
+        study._owners[feeder_id] = Tap(owner, fleet, seen)
+        study.run()
+    return seen
+
+
+def set_noise(study: Study, noise_kw: float | None) -> None:
+    for owner in study._owners.values() if noise_kw is not None else ():
+        merger = Merger(owner.terms.feeder, noise_kw=noise_kw)
+        owner.terms = replace(owner.terms, noise_kw=noise_kw, merger=merger)

@@ -1,0 +1,77 @@
+"""Try to rebuild farms' readings from all that the replicas see. docs/security.md explains the figures."""
+
+import argparse
+import tempfile
+from pathlib import Path
+
+import numpy as np
+
+from benchmarks.eavesdrop import Seen, eavesdrop, set_noise
+from benchmarks.rebuild import Attacker
+from lowmere.battery.physics import INTERVALS_PER_HOUR
+from lowmere.fleet.folder import Fleet
+from lowmere.fleet.synthetic import HISTORY_DAYS, generate
+from lowmere.report.yardsticks import planning_alone
+from lowmere.sim.ledger import Ledger
+from lowmere.sim.study import Study, StudyOptions
+
+ATTACKS = ("draws", "sums", "retries", "scalars", "peaks")
+SAMPLE = 60  # farms whose median is the typical one
+
+
+def figures(attacker: Attacker, seen: Seen, farm: int) -> dict[str, float]:
+    tried = ATTACKS if farm in seen.targets.values() else ATTACKS[1:]
+    clues = {name: getattr(attacker, f"from_{name}")(farm) for name in tried}
+    every = [row for rows in clues.values() for row in rows]
+    return {name: attacker.recovered(farm, clues.get(name, [])) for name in ATTACKS} | {
+        "all": attacker.recovered(farm, every),
+        "day to day": attacker.recovered(farm, every, day_to_day=True),
+        # The same number of clues, about the wrong times: what so generous a fit finds by luck.
+        "luck": attacker.recovered(farm, [np.roll(row, 24 * 4 * 3 + 37) for row in every]),
+    }
+
+
+def print_attacks(fleet: Fleet, seen: Seen) -> None:
+    attacker = Attacker(fleet, seen)
+    others = [farm for farm in range(len(fleet.site_ids)) if farm not in seen.targets.values()][:SAMPLE]
+    print(f"\n{len(fleet.site_ids)} farms, {len(seen.rounds)} sums, noise of {seen.noise_kw:.1f} kW")
+    groups = {"typical": others} | {name: [farm] for name, farm in seen.targets.items()}
+    for name, farms in groups.items():
+        found = [figures(attacker, seen, farm) for farm in farms]
+        cells = [f"{key} {np.median([each[key] for each in found]):.1%}" for key in found[0]]
+        exact = np.median([attacker.exact_leaks(farm) for farm in farms])
+        print(f"  {name:9}", ", ".join(cells) + f", exact {exact:.0f}", flush=True)
+
+
+def print_cost(fleet: Fleet, noise_kw: float, processes: int | None) -> None:
+    """With no checks missed, so that the noise is the only difference."""
+    ledger = Ledger(fleet, fleet.rounds * INTERVALS_PER_HOUR)
+    cells = [f"planning alone {ledger.savings(planning_alone(ledger)).sum():.0f}"]
+    for each_kw in (0.0, noise_kw):
+        with tempfile.TemporaryDirectory() as folder:
+            study = Study(fleet, Path(folder) / "run", StudyOptions(processes=processes))
+            set_noise(study, each_kw)
+            cells.append(f"noise of {each_kw:.1f} kW {study.run().saving:.0f}")
+    print("  saving:  ", ", ".join(cells), flush=True)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser("benchmarks/privacy", description=__doc__)
+    parser.add_argument("--farms", type=int, nargs="+", default=[30, 100, 900])
+    parser.add_argument("--days", type=int, default=30, help="to eavesdrop for")
+    parser.add_argument("--cost-days", type=int, default=4, help="over which to price the noise")
+    parser.add_argument("--noise-kw", type=float, help="instead of the default")
+    parser.add_argument("--seed", type=int, default=0)
+    parser.add_argument("--processes", type=int)
+    options = parser.parse_args()
+    print("Variance of a farm's readings recovered, of what public facts leave")
+    for farms in options.farms:
+        fleet = generate(farms, days=HISTORY_DAYS + options.days, seed=options.seed)
+        seen = eavesdrop(fleet, options.noise_kw, options.processes)
+        print_attacks(fleet, seen)
+        shorter = generate(farms, days=HISTORY_DAYS + options.cost_days, seed=options.seed)
+        print_cost(shorter, seen.noise_kw, options.processes)
+
+
+if __name__ == "__main__":
+    main()

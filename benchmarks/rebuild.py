@@ -1,0 +1,134 @@
+"""Attacks on what `eavesdrop` kept. Each gives clues to one farm's readings: rows of a value per interval."""
+
+import numpy as np
+
+from benchmarks.eavesdrop import Seen
+from lowmere.battery.allowance import HALF_HOURS, WEEK_DAYS
+from lowmere.battery.physics import DAY
+from lowmere.battery.policy import DAY_PARTS
+from lowmere.fleet.folder import HISTORY, Fleet
+
+# Where things lie in a draw or a sum, under the default rule.
+OPEN_ROWS, CLOSED_ROW = slice(0, 4 * DAY), slice(4 * DAY, 5 * DAY)
+VARIANCE, DEMAND, RECENT = slice(5 * DAY, 5 * DAY + HALF_HOURS), slice(5 * DAY + HALF_HOURS, -2), -2
+PEAKS = slice(-DAY_PARTS, None)
+# The attacker's guess of how far a farm strays from the feeder's shape, as fractions of its peak.
+ROUTINE_SPREAD, DAILY_SPREAD = 0.15, 0.1
+
+
+class Attacker:
+    def __init__(self, fleet: Fleet, seen: Seen) -> None:
+        self._seen, self._days = seen, fleet.rounds // 24
+        self._rounds, self._sets, self._sums_kw = map(np.array, (seen.rounds, seen.sets, seen.sums_kw))
+        self._demand_kw = np.nan_to_num(fleet.demand_kw)
+        self._net_kw = np.nan_to_num(fleet.demand_kw - fleet.solar_kw)[:, HISTORY:]
+        self._metered = np.isfinite(fleet.demand_kw[:, HISTORY:])
+        feeder = [np.nansum(kw[:, HISTORY:], 0) for kw in (fleet.demand_kw, fleet.solar_kw)]
+        self._public = np.array([np.ones_like(feeder[0]), *feeder, *map(self._routine, feeder)])
+        self._size_kw = np.nanmean(seen.updates[:, :, PEAKS].max(2), 1)
+        halves_kw = np.repeat(self._sums_kw[:, DEMAND], 2, axis=1)
+        self._regressed = [*self._regress(self._sums_kw[:, CLOSED_ROW]), *self._regress(halves_kw)]
+
+    def recovered(self, farm: int, clues: list[np.ndarray], day_to_day: bool = False) -> float:
+        """Of the variance that public facts leave, the part that the clues explain.
+
+        Both fits see the true readings, so they know the farm's size and how far to trust each clue.
+        No real attacker does. With `day_to_day`, the farm's mean day counts as public too.
+        """
+        true_kw, metered = self._net_kw[farm], self._metered[farm]
+        known = [*self._public, *([self._routine(true_kw)] if day_to_day else [])]
+
+        def left(rows: list[np.ndarray]) -> float:
+            columns = np.nan_to_num(rows).T[metered]
+            columns /= np.maximum(np.abs(columns).max(0), 1e-12)
+            return np.var(true_kw[metered] - columns @ np.linalg.lstsq(columns, true_kw[metered])[0])
+
+        return float(1 - left(known + clues) / left(known))
+
+    def from_draws(self, farm: int) -> list[np.ndarray]:
+        """Read a target's own messages as if they had no masks."""
+        none = np.full(self._sums_kw.shape[1], np.nan)
+        draws_kw = np.array([self._seen.draws_kw.get((farm, r), none) for r in range(24 * self._days)])
+        hours = np.arange(len(draws_kw))
+        means_kw = draws_kw[:, CLOSED_ROW].reshape(len(hours), 24, 4)
+        before_kw, after_kw = means_kw[hours, hours % 24], np.roll(means_kw, -1, 0)[hours, hours % 24]
+        routine_kw = np.tile(np.nanmedian(draws_kw[:, CLOSED_ROW], 0), self._days)
+        recent_kw = np.repeat(np.roll(draws_kw[:, RECENT], -1), 4)
+        return [routine_kw, (after_kw - before_kw).ravel(), recent_kw]
+
+    def from_sums(self, farm: int) -> list[np.ndarray]:
+        return [each[farm] for each in self._regressed]
+
+    def from_retries(self, farm: int) -> list[np.ndarray]:
+        """Subtract sums of one round that differ by this farm alone. Here the open rows compare too."""
+        differ = self._sets[:-1] ^ self._sets[1:]
+        pairs = np.flatnonzero((np.diff(self._rounds) == 0) & differ[:, farm] & (differ.sum(1) == 1))
+        if not len(pairs):
+            return []
+        own_kw = self._sums_kw[pairs] - self._sums_kw[pairs + 1]
+        mean_kw = own_kw.mean(0)
+        by_slot = [mean_kw[OPEN_ROWS].reshape(-1, DAY).mean(0), mean_kw[CLOSED_ROW]]
+        by_slot += [np.repeat(mean_kw[part], 2) for part in (VARIANCE, DEMAND)]
+        recent_kw = np.zeros(24 * self._days)
+        for hours_ago in (1, 2):
+            recent_kw[self._rounds[pairs] - hours_ago] = own_kw[:, RECENT] - own_kw[:, RECENT + 1]
+        return [*(np.tile(row, self._days) for row in by_slot), np.repeat(recent_kw, 4)]
+
+    def from_scalars(self, farm: int) -> list[np.ndarray]:
+        """Steps, rewards and violations cover the last day, so an hour shows as it enters and leaves."""
+        updates = self._seen.updates[farm]
+        rows = [np.abs(updates[:, 0]), updates[:, 6], updates[:, 7]]
+        changes = [np.roll(row, -lag - 1) - np.roll(row, -lag) for row in rows for lag in (0, 24)]
+        return [np.repeat(row, 4) for row in changes]
+
+    def from_peaks(self, farm: int) -> list[np.ndarray]:
+        """A peak moves just after the hour that it lies in, which gives that hour away."""
+        peak_kw, moved_kw = self._peak_moves_kw(farm)
+        habit_kw = peak_kw * self._routine(np.repeat(np.abs(moved_kw) > 0, 4))[::4]
+        return [np.repeat(row, 4) for row in (peak_kw, moved_kw, habit_kw)]
+
+    def exact_leaks(self, farm: int) -> int:
+        """How often a peak's move is, to 5 W, a reading less the one a week before, and over 0.1 kW."""
+        _, moved_kw = self._peak_moves_kw(farm)
+        true_kw = (self._demand_kw[farm, HISTORY:] - self._demand_kw[farm, :-HISTORY]).reshape(-1, 4)
+        return int(
+            ((np.abs(true_kw - WEEK_DAYS * moved_kw[:, None]) < 0.005) & (np.abs(true_kw) > 0.1)).sum()
+        )
+
+    def _peak_moves_kw(self, farm: int) -> tuple[np.ndarray, np.ndarray]:
+        peaks_kw = self._seen.updates[farm, :, PEAKS]
+        hours = np.arange(len(peaks_kw))
+        parts = hours % 24 * DAY_PARTS // 24
+        return peaks_kw[hours, parts], np.roll(peaks_kw, -1, 0)[hours, parts] - peaks_kw[hours, parts]
+
+    def _regress(self, sums_kw: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
+        """Every farm's routine and its day-to-day changes, by Gaussian-process regression on who was in
+        each sum. A slot's mean over a week holds for 24 rounds, until a new reading displaces one."""
+        routine_kw, daily_kw = np.zeros((2, len(self._size_kw), self._days, DAY))
+        for hour in range(24):
+            slots = slice(4 * hour, 4 * hour + 4)
+            newest, sets, least_kw, noise_kw = self._least((self._rounds - 1 - hour) // 24, sums_kw[:, slots])
+            sizes_kw = sets * self._size_kw
+            total_kw, shared = sizes_kw.sum(1), sizes_kw @ sizes_kw.T
+            age = newest[:, None] - np.arange(-WEEK_DAYS, self._days)
+            in_week = ((age >= 0) & (age < WEEK_DAYS)) / WEEK_DAYS
+            covariance = shared * (ROUTINE_SPREAD**2 + DAILY_SPREAD**2 * in_week @ in_week.T)
+            covariance += (newest[:, None] == newest) * np.outer(total_kw, total_kw)  # the feeder's shape
+            covariance += np.diag(noise_kw**2 + 0.01)
+            weights = np.linalg.solve(covariance, least_kw - noise_kw[:, None])
+            routine_kw[:, :, slots] = (sizes_kw.T @ weights)[:, None]
+            by_day = in_week[:, WEEK_DAYS:, None] * weights[:, None]
+            daily_kw[:, :, slots] = np.tensordot(sizes_kw, by_day, (0, 0))
+        return routine_kw.reshape(len(routine_kw), -1), daily_kw.reshape(len(daily_kw), -1)
+
+    def _least(self, newest: np.ndarray, sums_kw: np.ndarray) -> tuple[np.ndarray, ...]:
+        """The least of k sums of the same farms and readings has a kth of the noise."""
+        alike: dict[tuple[int, bytes], list[int]] = {}
+        for index, (day, present) in enumerate(zip(newest, self._sets, strict=True)):
+            alike.setdefault((day, present.tobytes()), []).append(index)
+        first, counts = np.array([(group[0], len(group)) for group in alike.values()]).T
+        least_kw = np.array([sums_kw[group].min(0) for group in alike.values()])
+        return newest[first], self._sets[first], least_kw, self._seen.noise_kw / counts
+
+    def _routine(self, values: np.ndarray) -> np.ndarray:
+        return np.tile(values.reshape(-1, DAY).mean(0), self._days)
