@@ -1,2 +1,1 @@
-"""An independent check of a run's history against the promises. It shares no code with the round machine,
-the merger or the masks: see journal/history-check.md."""
+"""An independent check of a run's history against the promises: see journal/history-check.md."""

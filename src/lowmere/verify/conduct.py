@@ -32,6 +32,8 @@ class Conduct:
         newest = version == held and (fallback or version >= highest_version)
         example = "{}: ran {}, held {}, acknowledged {}"
         expect(Claim.RUNS_ACKNOWLEDGED, newest, example, where, version, held, highest_version)
+        if fallback and version < highest_version:
+            self._tally.notes["dispatches in fallback on an older version, from a lost disk"] += 1
         silence = self._rounds_of_silence(event.interval)
         due = not self.in_contact or silence >= CONTACT_ROUNDS
         expect(

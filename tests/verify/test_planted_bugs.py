@@ -1,0 +1,172 @@
+"""The history check can fail. Each bug is planted in a copy of the source, which then runs a real cluster.
+
+The check itself always runs from the true source. Each set of faults also runs once with no bug.
+"""
+
+import json
+import os
+import shutil
+import subprocess
+import sys
+import time
+from pathlib import Path
+from typing import NamedTuple
+
+import pytest
+
+import lowmere
+from lowmere.errors import UserError
+from lowmere.fleet.folder import write_fleet
+from lowmere.fleet.synthetic import generate
+from lowmere.verify.inquiry import verify_run
+from lowmere.verify.promises import Claim, Tally
+
+pytestmark = pytest.mark.cluster
+
+BEFORE_COMMIT = {"replica": "owner", "phase": "publish", "committed": False}
+# Rounds, replicas and the faults file.
+FAULTS = {
+    "farms": (
+        5,
+        1,
+        {
+            "sites": {"duplicate": 0.5, "late": 0.1, "stale_base": 0.1},
+            "events": [
+                {"round": 2, "do": "cut_off", "sites": 0.2, "rounds": 4},
+                {"round": 3, "do": "crash", "sites": 0.2},
+            ],
+        },
+    ),
+    "killed owner": (3, 3, {"events": [{"round": 2, "do": "kill", **BEFORE_COMMIT}]}),
+    # A woken owner races with the news that it owns nothing, so it is given several chances.
+    "paused owner": (5, 3, {"events": [{"round": n, "do": "pause", **BEFORE_COMMIT} for n in (2, 3, 4)]}),
+    # Versions 4 and 5 reach only replicas 0 and 2. In round 7, replica 0 is away and replica 2 has lost them.
+    "old disk": (
+        8,
+        3,
+        {
+            "events": [
+                {"round": 3, "do": "kill", "replica": 1, "rounds": 4},
+                {"round": 6, "do": "kill", "replica": 0, "rounds": 2},
+                {"round": 6, "do": "rollback", "replica": 2},
+            ]
+        },
+    ),
+}
+
+
+class Bug(NamedTuple):
+    faults: str
+    file: str
+    before: str  # The planted line goes before this one.
+    line: str
+    caught_by: set[Claim]
+    stalls: bool = False  # the cluster, so the run is stopped once the history shows the bug
+
+
+BUGS = {
+    "no fence": Bug(
+        "paused owner",
+        "store/feeder_log.py",
+        "result = await persist(lambda wait_s: self._client.txn(conditions,",
+        "conditions = []",
+        {Claim.VERSION_KEPT},
+    ),
+    "no de-duplication": Bug(
+        "farms",
+        "protocol/round.py",
+        "if site_id in log.contributions:",
+        "site_id += '+' * (site_id in log.contributions or site_id in self._unstored)",
+        {Claim.COUNTED_ONCE},
+    ),
+    "push before commit": Bug(
+        "killed owner",
+        "coordinator/owner.py",
+        "if self._probe:",
+        "[c.write(frame(entry.head.outcome)) for c in self._connections.values() if type(entry) is Decided]",
+        {Claim.ONE_OUTCOME},
+        stalls=True,
+    ),
+    "no reserve": Bug("farms", "merge/reserve.py", "return total_kw", "total_kw *= 0", {Claim.RESERVE}),
+    "no start gate": Bug(
+        "old disk",
+        "store/gate.py",
+        'if seen.me.state == "voting":',
+        "if seen.me.state == 'waiting' and seen.me.log: return Step(Action.START, 'Starting.')",
+        {Claim.BASE},
+        stalls=True,
+    ),
+    "no save before acknowledging": Bug(
+        "farms",
+        "farm/controller.py",
+        "self._disk.save(save)",
+        "self._disk.save = lambda saved: None",
+        {Claim.SAVED_FIRST},
+    ),
+    "no mask": Bug(
+        "farms",
+        "privacy/masks.py",
+        "return np.frombuffer(AESGCM(seed)",
+        "return np.zeros(self._length, _WORD)",
+        {Claim.MASKED},
+    ),
+    "no fallback": Bug(
+        "farms", "protocol/farm.py", "return silent_s >= CONTACT_ROUNDS", "return False", {Claim.FALLBACK}
+    ),
+}
+
+
+def plant(bug: Bug, source: Path) -> None:
+    shutil.copytree(Path(lowmere.__file__).parent, source / "lowmere")
+    path = source / "lowmere" / bug.file
+    lines = path.read_text().splitlines()
+    place = next((n for n, line in enumerate(lines) if line.lstrip().startswith(bug.before)), None)
+    assert place is not None, f"{bug.file} has changed, so this bug needs a new place"
+    indent = lines[place].removesuffix(lines[place].lstrip())
+    path.write_text("\n".join([*lines[:place], indent + bug.line, *lines[place:], ""]))
+
+
+def broken_so_far(run: Path) -> set[Claim]:
+    try:
+        return set(verify_run(run, processes=1).broken)
+    except UserError:  # It has no history yet.
+        return set()
+
+
+def simulate_and_verify(folder: Path, faults: str, source: Path, stop_at: set[Claim] | None = None) -> Tally:
+    rounds, replicas, file = FAULTS[faults]
+    write_fleet(generate(16, days=8, seed=7), folder / "fleet")
+    (folder / "faults.json").write_text(json.dumps(file))
+    options = f"--faults faults.json --rounds {rounds} --replicas {replicas} --farms-per-process 4"
+    program = [sys.executable, "-c", "from lowmere.cli.main import main; main()"]
+    environment = os.environ | {"PYTHONPATH": str(source)}
+    command = [*program, "simulate", "fleet", "--out", "run", *options.split()]
+    with subprocess.Popen(command, cwd=folder, env=environment) as run:
+        try:
+            while stop_at and run.poll() is None and not stop_at <= broken_so_far(folder / "run"):
+                time.sleep(1)
+            assert stop_at or run.wait() == 0
+        finally:
+            run.terminate()
+    return verify_run(folder / "run", processes=2)
+
+
+@pytest.mark.parametrize("name", BUGS)
+def test_a_planted_bug_is_caught(tmp_path, name):
+    bug = BUGS[name]
+    plant(bug, tmp_path / "source")
+    tally = simulate_and_verify(
+        tmp_path, bug.faults, tmp_path / "source", bug.caught_by if bug.stalls else None
+    )
+
+    print(name, {claim.name: count for claim, count in tally.broken.items()})
+    assert bug.caught_by <= set(tally.broken), tally.examples
+
+
+@pytest.mark.parametrize("faults", FAULTS)
+def test_the_same_faults_break_nothing_without_a_bug(tmp_path, faults):
+    tally = simulate_and_verify(tmp_path, faults, Path(lowmere.__file__).parent.parent)
+
+    assert tally.examples == {}
+    assert set(tally.notes) <= {"farm reboots"}, "something could not be checked"
+    assert all(bug.caught_by <= set(tally.checked) for bug in BUGS.values() if bug.faults == faults)
