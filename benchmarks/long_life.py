@@ -114,7 +114,7 @@ def main() -> None:
     faults = Faults(0, Chances(reconnect=given.reconnecting))
     with tempfile.TemporaryDirectory() as folder:
         gauge = Gauge(Path(folder), given.rounds, given.samples)
-        options = Options(given.rounds, upload_window_s=30)  # A round closes as soon as all farms are in.
+        options = Options(given.rounds, upload_window_s=30, history=False)  # Rounds close when all are in.
         summary = Simulation(fleet, Path(folder), options, faults).run(gauge.on_round).summary
         print_keys(gauge.items)
         forgotten = forgotten_versions(Path(folder), gauge.items)

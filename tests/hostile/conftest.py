@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import re
 import secrets
 import subprocess
 import sys
@@ -120,5 +121,9 @@ def target(running: Target, record_property) -> Iterator[Target]:
     assert grown_mib < 200
     assert not set(asyncio.run(running.next_version()).suspects) & set(HONEST)
     assert running.worker == worker
-    complaints = [line for line in running.log[len(log) :].splitlines() if " INFO " not in line]
-    assert len(complaints) <= 3, complaints[:30]
+    named = re.findall(r"farm (\S+) misbehaved", running.log)
+    assert len(named) == len(set(named) - set(HONEST))
+    noise = [
+        line for line in running.log[len(log) :].splitlines() if not re.search(" INFO |misbehaved", line)
+    ]
+    assert len(noise) <= 3, noise[:30]
