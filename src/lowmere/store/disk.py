@@ -8,6 +8,7 @@ kept-N/        data from before a recovery. It may hold writes that the recovery
 etcd.log
 """
 
+import contextlib
 import os
 import shutil
 from pathlib import Path
@@ -17,6 +18,8 @@ from msgspec import Struct
 
 from lowmere.store import wal
 from lowmere.store.config import MemberConfig, SetupError
+
+LEAST_FREE_BYTES = 200 * 10**6  # etcd sets aside two log files of 64 MB before it starts
 
 
 class _Owner(Struct, frozen=True):
@@ -61,6 +64,16 @@ class Disk:
     def forget_log(self) -> None:
         """File times are too coarse to show the last writes of a member that has just stopped."""
         self._cached = (None, None)
+
+    def lack_of_room(self) -> str | None:
+        """For the operator, since etcd can't write its own complaint to a full disk."""
+        with contextlib.suppress(OSError):
+            if (free_bytes := shutil.disk_usage(self.root).free) < LEAST_FREE_BYTES:
+                return (
+                    f"etcd failed, and the disk of {self.root} has only {free_bytes // 10**6} MB free. "
+                    "Make room, but delete nothing in that folder; etcd then starts by itself."
+                )
+        return None
 
     def is_new(self) -> bool:
         """Marked by the operator, and never part of an election. A new member's log starts in term 1."""

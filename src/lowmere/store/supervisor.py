@@ -172,6 +172,7 @@ class Supervisor:
             self._say(sentence)
 
     def _count_failure(self, sentence: str) -> None:
+        sentence = self._disk.lack_of_room() or sentence
         self._failures, self._failure = self._failures + 1, sentence
         backoff_s = MAX_BACKOFF_S if self._failures >= MAX_FAILURES else 0.2 * self._failures
         self._retry_s = time.monotonic() + backoff_s
