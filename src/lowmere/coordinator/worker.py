@@ -26,6 +26,16 @@ log = logging.getLogger(__name__)
 HELLO_S = 10.0
 # Long enough to sit out an election, and for a standby to notice that the owner is gone.
 PATIENCE_BEATS = 2 * DEAD_AFTER_BEATS
+RETAKE_S = 5.0
+
+
+async def _run_apart(owner: Owner) -> None:
+    """A fault in one feeder, such as in a merge rule from another package, must not stop the others."""
+    try:
+        await owner.run()
+    except Exception:
+        log.exception("feeder %s has failed, and will be loaded again", owner.feeder_id)
+        await asyncio.sleep(RETAKE_S)
 
 
 class Worker:
@@ -98,7 +108,7 @@ class Worker:
                     self._probe,
                     compare_clocks=self._compare_clocks,
                 )
-                self._tenures[feeder_id] = owner, tasks.create_task(owner.run())
+                self._tenures[feeder_id] = owner, tasks.create_task(_run_apart(owner))
         if self._tenures and (move := placement.handover(view.sizes, view.owners, view.live, self._seat)):
             await self._hand_over(*move)
 

@@ -1,0 +1,40 @@
+import asyncio
+import random
+
+from msgspec.structs import replace
+
+from lowmere.coop.folders import Server, write_replica
+from lowmere.coop.keys import CoopKeys
+from lowmere.coordinator.config import read_replica_config
+from lowmere.coordinator.worker import Worker
+from lowmere.protocol.records import Decided
+from lowmere.protocol.settings import Timings
+from lowmere.sim.clock import SimulatedClock
+from lowmere.sim.ports import LOOPBACK, claim_ports
+from lowmere.store.catalogue import Founding
+from tests.coordinator.test_clock_jump import SETTINGS, Store
+from tests.schedules import workload
+
+
+async def test_an_error_in_one_feeder_does_not_stop_the_workers_other_feeders(monkeypatch, tmp_path):
+    store, decided = Store(), asyncio.Event()
+    monkeypatch.setattr("lowmere.coordinator.worker.Client", lambda *_: store)
+    roster = workload.roster(random.Random(0))
+    settings = replace(SETTINGS, timings=Timings(upload_window_s=0.2, grace_s=0.1, beat_s=0.01))
+    founding = Founding(settings, (replace(roster, feeder_id="bad"), replace(roster, feeder_id="good")))
+
+    async def probe(feeder_id, entry, stored):
+        if feeder_id == "bad":
+            raise ZeroDivisionError
+        if stored and isinstance(entry, Decided):
+            decided.set()
+
+    with claim_ports() as port:
+        server = Server("a", LOOPBACK, port, 1)
+        path = write_replica(tmp_path / "a", CoopKeys.create(), founding, server, [server], LOOPBACK)
+        worker = Worker(read_replica_config(path), 0, SimulatedClock(settings.epoch_s), probe)
+        tasks = [asyncio.create_task(worker.run()), asyncio.create_task(decided.wait())]
+        done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+        tasks[0].cancel()
+        await asyncio.wait(tasks[:1])
+    assert done == {tasks[1]}
