@@ -64,7 +64,7 @@ class PacingDirector(Director):
         super().__init__(run, faults, timings, stage, cluster)
         self.hours_run = 0  # or being run
         self._pace = pace
-        self._versions = dict.fromkeys(run.fleet.site_ids, 0)  # the last that each farm reported
+        self._versions = dict.fromkeys(run.fleet.site_ids, 0)  # the highest that each farm has reported
 
     async def run_round(self, round: int) -> None:
         self._round, began_s = round, time.monotonic()
@@ -116,13 +116,15 @@ class PacingDirector(Director):
             assert isinstance(answer, cues.RanHour)
             for hour in answer.hours:
                 down.discard(hour.site_id)
-                self._run.add_hour(hour.site_id, self._round, hour.dispatches, hour.disk_lost)
-                # A farm that has restarted reports its version again.
-                last = self._versions[hour.site_id]
-                self._run.add_adoptions(
-                    hour.site_id, [each for each in hour.adoptions if each.version != last]
-                )
-                self._versions[hour.site_id] = hour.dispatches[-1].version
+                self._file(hour)
         for site_id in down:
             idle = Dispatch(0.0, self._versions[site_id], fallback=True)
             self._run.add_hour(site_id, self._round, [idle] * INTERVALS_PER_HOUR)
+
+    def _file(self, hour: cues.Hour) -> None:
+        last, version = self._versions[hour.site_id], hour.dispatches[-1].version
+        was_replaced = version == 0 < last
+        self._run.add_hour(hour.site_id, self._round, hour.dispatches, hour.disk_lost or was_replaced)
+        # A farm that has restarted reports its version again.
+        self._run.add_adoptions(hour.site_id, [each for each in hour.adoptions if each.version != last])
+        self._versions[hour.site_id] = max(last, version)
