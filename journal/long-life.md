@@ -24,7 +24,7 @@ tariff a day for the whole cluster.
 - **Too few beats**, which also go by real seconds. So one replica ran with its beat at 1 ms: from 14,000 to 75,000
   beats (ten hours' worth), the worker stayed at 128.68 MiB, etcd between 52 and 55, and its file under 2.7.
 - **The data folder had not levelled off.** etcd keeps five old log segments of 61 MiB. With 720 MB more written
-  to one replica, the folder stayed between 360 and 540 MiB larger than the file.
+  to one replica, the folder stayed between 360 and 500 MiB larger than the file.
 
 ## The worker creeps, with reconnects
 
