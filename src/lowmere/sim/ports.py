@@ -11,13 +11,20 @@ from lowmere.errors import UserError
 LOOPBACK = "127.0.0.1"
 BLOCK = 16
 _LOWEST = 10_000
+_FEWEST_BLOCKS = 64
+
+
+def blocks_below(ephemeral: int) -> range:
+    """Where a machine leaves no room below its first ephemeral port, we have to take our chance."""
+    end = ephemeral if ephemeral >= _LOWEST + _FEWEST_BLOCKS * BLOCK else 2 * _LOWEST
+    return range(_LOWEST, end - BLOCK, BLOCK)
 
 
 @contextlib.contextmanager
 def claim_ports() -> Iterator[int]:
     """The first of BLOCK - 1 free ports. We listen on the one before, which keeps other simulations off."""
     ephemeral = int(Path("/proc/sys/net/ipv4/ip_local_port_range").read_text().split()[0])
-    blocks = range(_LOWEST, max(ephemeral, 2 * _LOWEST) - BLOCK, BLOCK)
+    blocks = blocks_below(ephemeral)
     for first in random.sample(blocks, len(blocks)):
         with contextlib.ExitStack() as claim:
             try:
