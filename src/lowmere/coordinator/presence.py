@@ -22,6 +22,7 @@ DEAD_AFTER_BEATS = 5  # of our own that got through, so that an outage of the st
 class Beat(Struct, frozen=True):
     seat: Seat
     wall_s: float
+    has_given_up: bool = False  # On a slow disk its beats are stored, yet it never hears so in time.
 
 
 @dataclass(frozen=True)
@@ -38,6 +39,7 @@ class _Sighting:
     revision: int
     seat: Seat
     offset_s: float | None  # its clock less ours; unknown until we have seen it beat
+    has_given_up: bool
     missed: int = 0
 
 
@@ -47,10 +49,12 @@ class Presence:
         self._seat: Seat | None = None
         self._sightings: dict[str, _Sighting] = {}
 
-    async def beat(self, seat: Seat, deadline_s: float) -> View | None:
+    async def beat(self, seat: Seat, deadline_s: float, *, has_given_up: bool) -> View | None:
         """None if the cluster has no settings yet."""
         self._seat = seat
-        mine = Put(f"{layout.WORKERS}{seat.replica}/{seat.index}", encode(Beat(seat, time.time())))
+        mine = Put(
+            f"{layout.WORKERS}{seat.replica}/{seat.index}", encode(Beat(seat, time.time(), has_given_up))
+        )
         return await self._look([mine], deadline_s)
 
     async def watch(self) -> View | None:
@@ -90,14 +94,15 @@ class Presence:
                 continue
             beat = decode(item.value, Beat)
             offset_s = beat.wall_s - time.time() if last or beat.seat == self._seat else None
-            self._sightings[item.key] = _Sighting(item.revision, beat.seat, offset_s)
+            self._sightings[item.key] = _Sighting(item.revision, beat.seat, offset_s, beat.has_given_up)
         alive = [each for each in self._sightings.values() if each.missed < DEAD_AFTER_BEATS]
         clocks = {each.seat.replica: each.offset_s for each in alive if each.offset_s is not None}
         # Until we know the others' clocks, we can't tell whether ours is the wrong one.
         replicas = len({each.seat.replica for each in alive})
+        working = [each for each in alive if not each.has_given_up]
         return frozenset(
             each.seat
-            for each in alive
+            for each in working
             if each.offset_s is None
             or 2 * sum(abs(each.offset_s - other_s) < MAX_SKEW_S for other_s in clocks.values()) > replicas
         )

@@ -75,8 +75,10 @@ class Worker:
 
     async def _turn(self, tasks: asyncio.TaskGroup) -> None:
         asked_s = time.monotonic()
+        has_given_up = self._view is None and self._view_got_s > 0
         try:
-            view = await self._presence.beat(self._seat, max(2 * self._timings.beat_s, 0.5))
+            deadline_s = max(2 * self._timings.beat_s, 0.5)
+            view = await self._presence.beat(self._seat, deadline_s, has_given_up=has_given_up)
             if view is None:
                 await found(self._client, decode(Path(self._config.founding).read_bytes(), Founding))
                 return
