@@ -40,11 +40,11 @@ to a negative number and pass the check. 1/256 kW holds 8.4 GW.
 99.7 kW and a standard deviation of 99.9 kW. Folded normal noise of the same spread added 3,970 kW. The
 tail is the cost: the largest of 500 values had a median of 662 kW, 1.5% of a 45 MW cap. The default is
 100 kW from 45 MW up, since it has one farm to hide however large the feeder, and in proportion to the cap
-below that. This is a starting point; what it hides has not been measured here.
+below that. That was a starting point, and `privacy-attacks.md` has since raised it.
 
 ## What it doesn't cover
 
-- Small feeders get little noise: 1 kW on 450 kW. Sums over changing sets there say a good deal about one
+- Small feeders get little noise. Sums over changing sets there say a good deal about one
   farm. Below 8 farms there is no sum at all.
 - Repeated checks over the same readings average the noise out, and absent farms add none.
 - Replicas with one accomplice in each of the three groups can read every farm. A farm checks that keepers
