@@ -31,6 +31,7 @@ from lowmere.store.client import Client
 from lowmere.store.feeder_log import persist, read_evidence
 
 HONEST = tuple(f"farm-{number}" for number in range(8))
+NAMING = re.compile(r"farm (\S+) misbehaved")
 TIMINGS = Timings(upload_window_s=0.3, grace_s=0.5, check_window_s=5, patience_s=2)
 
 
@@ -121,9 +122,8 @@ def target(running: Target, record_property) -> Iterator[Target]:
     assert grown_mib < 200
     assert not set(asyncio.run(running.next_version()).suspects) & set(HONEST)
     assert running.worker == worker
-    named = re.findall(r"farm (\S+) misbehaved", running.log)
-    assert len(named) == len(set(named) - set(HONEST))
-    noise = [
-        line for line in running.log[len(log) :].splitlines() if not re.search(" INFO |misbehaved", line)
-    ]
+    named = NAMING.findall(running.log)
+    assert len(named) == len(set(named) & running.farms.keys() - set(HONEST)), named[:30]
+    lines = running.log[len(log) :].splitlines()
+    noise = [line for line in lines if " INFO " not in line and not NAMING.search(line)]
     assert len(noise) <= 3, noise[:30]

@@ -101,8 +101,8 @@ def test_garbage_in_a_masked_draw_refuses_the_round_tightens_the_limit_and_raise
     evidence = world.play(2)
     assert evidence.version is None
     assert "implausible" in evidence.verdict.alarms[0]
-    change = unpack(evidence.limit.allowance) - unpack(before.limit.allowance)
-    assert change.min() < change.max() <= 0
+    assert (unpack(evidence.limit.allowance) < unpack(before.limit.allowance)).all()
+    assert (unpack(evidence.limit.fallback_allowance) <= unpack(before.limit.fallback_allowance)).all()
     assert all(farm.outcome.limit == evidence.limit for farm in world.farms.values())
 
 
