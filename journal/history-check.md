@@ -52,7 +52,7 @@ moved on, so the next owner got no draws and refused the round, which gave it tw
 missing gate also stall the cluster for minutes, so those runs are stopped once the history shows the breach, and
 are judged on a claim that an unfinished history can show. Without a fence, only the last look at the store
 showed anything: the woken owner overwrote a version, and no farm was listening to it. It won its race with its own
-worker in one pause of three, so that test depends on timing.
+worker in one pause of three, so that test and its control now delay the worker's news by 2 s.
 
 ## Runs checked
 

@@ -38,7 +38,6 @@ FAULTS = {
         },
     ),
     "killed owner": (3, 3, {"events": [{"round": 2, "do": "kill", **BEFORE_COMMIT}]}),
-    # A woken owner races with the news that it owns nothing, so it is given several chances.
     "paused owner": (5, 3, {"events": [{"round": n, "do": "pause", **BEFORE_COMMIT} for n in (2, 3, 4)]}),
     # Versions 4 and 5 reach only replicas 0 and 2. In round 7, replica 0 is away and replica 2 has lost them.
     "old disk": (
@@ -116,8 +115,23 @@ BUGS = {
 }
 
 
-def plant(bug: Bug, source: Path) -> None:
+# No bug in itself: a woken worker may always hear late that it owns nothing. It settles the race.
+SLOW_NEWS = Bug(
+    "paused owner",
+    "coordinator/worker.py",
+    "self._tenures.pop(feeder_id)[1].cancel()",
+    "return asyncio.get_running_loop().call_later(2, self._tenures.pop(feeder_id)[1].cancel)",
+    set(),
+)
+
+
+def copy_source(faults: str, source: Path) -> None:
     shutil.copytree(Path(lowmere.__file__).parent, source / "lowmere")
+    if faults == SLOW_NEWS.faults:
+        plant(SLOW_NEWS, source)
+
+
+def plant(bug: Bug, source: Path) -> None:
     path = source / "lowmere" / bug.file
     lines = path.read_text().splitlines()
     place = next((n for n, line in enumerate(lines) if line.lstrip().startswith(bug.before)), None)
@@ -154,6 +168,7 @@ def simulate_and_verify(folder: Path, faults: str, source: Path, stop_at: set[Cl
 @pytest.mark.parametrize("name", BUGS)
 def test_a_planted_bug_is_caught(tmp_path, name):
     bug = BUGS[name]
+    copy_source(bug.faults, tmp_path / "source")
     plant(bug, tmp_path / "source")
     tally = simulate_and_verify(
         tmp_path, bug.faults, tmp_path / "source", bug.caught_by if bug.stalls else None
@@ -165,7 +180,8 @@ def test_a_planted_bug_is_caught(tmp_path, name):
 
 @pytest.mark.parametrize("faults", FAULTS)
 def test_the_same_faults_break_nothing_without_a_bug(tmp_path, faults):
-    tally = simulate_and_verify(tmp_path, faults, Path(lowmere.__file__).parent.parent)
+    copy_source(faults, tmp_path / "source")
+    tally = simulate_and_verify(tmp_path, faults, tmp_path / "source")
 
     assert tally.examples == {}
     assert set(tally.notes) <= {"farm reboots"}, "something could not be checked"
