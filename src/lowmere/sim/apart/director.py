@@ -8,6 +8,8 @@ import logging
 import time
 from dataclasses import dataclass
 
+from msgspec.structs import replace
+
 from lowmere.battery.physics import INTERVALS_PER_HOUR
 from lowmere.clock import INTERVAL_S
 from lowmere.coop.folders import Server
@@ -126,5 +128,12 @@ class PacingDirector(Director):
         was_replaced = version == 0 < last
         self._run.add_hour(hour.site_id, self._round, hour.dispatches, hour.disk_lost or was_replaced)
         # A farm that has restarted reports its version again.
-        self._run.add_adoptions(hour.site_id, [each for each in hour.adoptions if each.version != last])
+        adoptions = [on_our_clock(each) for each in hour.adoptions if each.version != last]
+        self._run.add_adoptions(hour.site_id, adoptions)
         self._versions[hour.site_id] = max(last, version)
+
+
+def on_our_clock(adoption: cues.Adoption) -> cues.Adoption:
+    """It happened in this round, so if it seems whole intervals away, the farm's wall clock is wrong."""
+    error_s = INTERVAL_S * round((adoption.held_s - time.time()) / INTERVAL_S)
+    return replace(adoption, held_s=adoption.held_s - error_s)
