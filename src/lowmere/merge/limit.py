@@ -20,6 +20,7 @@ from lowmere.merge.stress import shifted
 FIRM = 0.5  # of the nominal cap: the deepest cut that needs nobody to hear of it
 FALLBACK_PART = 0.6  # of the allowance; the rest is for load that grows while nobody can be told
 FALLBACK_SPARE = 0.05  # of the nominal cap
+ALARMED_PART = 0.9  # of the last allowance, after each implausible sum
 RELIEF_FROM = 0.98  # of the cap
 RELIEF_GAIN = 2.0  # times the excess is asked for, since some batteries are empty
 MAX_LEVEL = 1.25  # a higher ratio of recent to usual demand is a shifted routine, not weather
@@ -62,13 +63,13 @@ def checked_limit(
 
 def unchecked_limit(outlook: Outlook, everyone: Group, state: State, alarmed: bool) -> Limit:
     """Without a sum, the limit comes from public figures and reported peaks alone. After an implausible
-    one it is nowhere looser than the last, so that spoiling a sum gains nobody anything."""
+    one it is tighter than the last wherever that was open, so spoiling a sum gains nobody anything."""
     cap_kw, load_kw = caps_kw(outlook), unchecked_load_kw(everyone, state)
     headroom = np.minimum((cap_kw - load_kw) / max(everyone.kwh, 1.0), OPEN)
     # Nobody is known to be listening, so leave room for half to keep a more generous allowance.
     headroom -= np.maximum(state.any_allowance() - headroom, 0) / 2
     if alarmed and state.allowances:
-        headroom = np.minimum(headroom, unpack(state.allowances[-1]))
+        headroom = np.minimum(headroom, ALARMED_PART * unpack(state.allowances[-1]))
     relief = _part(everyone.peak_kw - RELIEF_FROM * cap_kw, everyone.peak_kw)
     return _limit(outlook, np.where(headroom > 0, headroom, CLOSED), load_kw, relief, everyone.kwh)
 
