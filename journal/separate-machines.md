@@ -37,3 +37,38 @@ Run 1, on a working copy just before 82c8dc4:
 
 68 rounds: 63 published and 5 refused. `lowmere verify` found every promise kept, over 55,032 receipts and 243,600
 dispatches. An outside scorer found no fault and no breach, with a peak of 95.7% of the cap.
+
+Run 2, with replicas at e839a24 and the rest at 285ab4e:
+
+| fault | what happened |
+|---|---|
+| clock: the owner, an hour fast; then the next owner, an hour slow | replaced within a second; those rounds took 5.2 s and 4.9 s; the first owned again once set right |
+| clock: a replica that owned nothing, fast and then slow | no round was slower |
+| clock: 300 farms, fast and then slow | they took part in every round, stood idle, and moved again within two rounds of being set right |
+| slow disk (0.5 s an fsync): the owner | replaced after 5 s; that round took 9.1 s |
+| the same, on the next owner | **nobody took the feeder** until the disk was fast again, 14 s later; see below |
+| slower disks (0.05 s an fsync): all replicas | rounds took 2.3 to 2.5 s, once the last fault's had ended |
+| cut one way: nothing leaves a replica that owns nothing | one round took 2.9 s |
+| cut one way: nothing reaches the owner | replaced after 2 s; that round took 8.1 s and was refused; the next reached all |
+| power: all replicas and all farms; only two replicas return | no rounds, as designed. `lowmere status` named the third, and said to start it or else run `lowmere recover` |
+| the third returns | a quorum after 4 s, but the first published round only after 28 s; see below |
+| a replica starts on a disk that is kept full | the others ran rounds; `status` said that the disk was full; it voted 7 s after room was made |
+| a machine of 300 farms is replaced by an empty one | three rounds reached 600; all 900 heard 4 s after its part had started |
+| by mistake, one replica's part started twice | each displaced the other twice a second, to the end of the run; rounds took 2.3 s |
+
+105 rounds: 100 published and 5 refused. `lowmere verify` found every promise kept, over 88,209 receipts and 374,400
+dispatches. The outside scorer found no breach (peak 97.2%), but **two faults**: "a farm saved an older version" and
+"a version was held before uploads were due". It orders adoptions by `held_s`, and 1,800 of those came from the wrong
+clocks. With whole hours taken out of them it found none. The director now does that as it files them (2b12543).
+
+**The 28 s** is not explained by a measurement. A replica lost power 10 s into it. Probably most of it is the farms: one that has
+just booted has not been told the run's patience of 1 s, uses 5 s, and so waits up to 10 s between attempts.
+
+## What was fixed
+
+- **An owner on a slow disk kept its feeder and did not serve it** (18cede0). It heard no answer in time, and sent its
+  farms away. The others had a quorum, and must have seen its late beats. A beat now says that its worker has given up.
+- **`status` did not name a full disk** (e839a24). It pointed to etcd's log, which is on that disk.
+- **An owner whose clock jumped could open the round for that time** (f676edf), if it looked before its next beat. No
+  earlier round can follow, so a jump of a year would stop the feeder for a year. Found by reading, and shown by a test.
+  My first fix ended the tenure, but the worker could take it again on sightings from before the jump. It now waits six beats.
