@@ -72,3 +72,22 @@ just booted has not been told the run's patience of 1 s, uses 5 s, and so waits 
 - **An owner whose clock jumped could open the round for that time** (f676edf), if it looked before its next beat. No
   earlier round can follow, so a jump of a year would stop the feeder for a year. Found by reading, and shown by a test.
   My first fix ended the tenure, but the worker could take it again on sightings from before the jump. It now waits six beats.
+
+## After the fixes
+
+Runs 3 and 4, with replicas at 18cede0, and in run 4 the director at 2b12543:
+
+| fault | what happened |
+|---|---|
+| slow disk: the owner, three times | replaced in 2 to 4 s each time; those rounds took 7.1, 8.2 and 8.2 s, and the rest 2.3 s |
+| the owner's machine is replaced by an empty one | that round took 6.0 s; the new one voted 3 s after its part had started |
+| clock: 300 farms, fast and then slow | they stood idle, and the outside scorer found no fault |
+
+All 52 rounds were published. `lowmere verify` found every promise kept, and the scorer no fault and no breach.
+
+## Not tried
+
+- Five replicas, several feeders or several workers on separate machines; `lowmere recover` there; a farm's slow disk.
+- A farm whose wrong clock also shifts its meter's intervals.
+- From the code: rounds stop if every replica's disk is too slow to answer a beat within two beats (0.5 s at least),
+  or if one of three replicas is down and the other two disagree about the time. A lone replica believes its own clock.
