@@ -58,7 +58,8 @@ had its log trimmed, so that later rejoins needed a snapshot. The check covered 
 draws and 8.1 million dispatches. A round that a replica fault or lost keepers hit took 6.3 s to decide at the median,
 and 28 s at worst. The others took 3.3 s and 31 s; they include the first round after everything was killed.
 No published round had fewer than 666 updates counted or 659 farms checked. At `8d47933` the fewest checked was 468
-(seed 16, round 36), and one hour took 46 s (seed 17, round 39); I did not find out why for either.
+(seed 16, round 36), and one hour took 46 s (seed 17, round 39). Both came after a paused owner;
+I did not find the cause.
 
 ## Failures
 
@@ -77,7 +78,9 @@ No published round had fewer than 666 updates counted or 659 farms checked. At `
    every 2 s while the other replicas ran the rounds. On those machines outgoing connections start at port 16,384, and
    the simulator chose ports up to 20,000; every port that failed was between the two. Fixed in `add6a37`, with
    `tests/sim/test_ports.py`. I don't know why the first column never met it; its machines' range was not noted.
-   A real replica needs its ports outside that range too.
+   A real replica needs its ports outside that range too. Seeds 25, 27 and 35, which had met it, ran again at
+   `add6a37`, each alone on a machine, with no traceback. They were stopped after 50 to 53 of their 56 rounds for lack
+   of time, and so were not verified. The other 18 were not run again.
 
 ## Not covered
 
