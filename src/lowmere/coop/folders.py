@@ -57,6 +57,7 @@ def write_replica(
         peers=tuple(each.peer() for each in servers),
         tls=TlsFiles("replica.crt", "replica.key", "replicas.crt"),
         listen_host=listen_host,
+        threads=server.workers,
     )
     config = ReplicaConfig(
         host=server.host,

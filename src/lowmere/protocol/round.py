@@ -41,7 +41,7 @@ from lowmere.protocol.records import (
 )
 from lowmere.protocol.settings import Settings
 
-BATCH_S = 0.1  # Updates wait this long for company, since a transaction costs far more than an update.
+BATCH_S = 0.25  # Updates wait this long for company, since a transaction costs far more than an update.
 MAX_ATTEMPTS = 3  # by one owner in one round
 KEEPER_S_PER_FARM = 0.002  # A new keeper agrees a key with every farm, on a small computer.
 BARRED_ROUNDS = 24  # for a farm that has spoilt a sum

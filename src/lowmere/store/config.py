@@ -38,6 +38,7 @@ class MemberConfig(Struct, frozen=True, forbid_unknown_fields=True):
     etcd: str | None = None
     listen_client_port: int | None = None
     listen_supervisor_port: int | None = None
+    threads: int = 1  # that run etcd's code at once. Idle ones spin whenever a heartbeat wakes them.
     heartbeat_ms: int = 50
     election_ms: int = 500
     compaction_s: int = 30  # how long superseded values are kept
@@ -51,8 +52,8 @@ class MemberConfig(Struct, frozen=True, forbid_unknown_fields=True):
             raise ValueError(f"name {self.name!r} is not among the peers")
         if not 0 < 5 * self.heartbeat_ms <= self.election_ms:
             raise ValueError("election_ms must be at least 5 times heartbeat_ms")
-        if min(self.compaction_s, self.snapshot_entries) < 1:
-            raise ValueError("compaction_s and snapshot_entries must be positive")
+        if min(self.threads, self.compaction_s, self.snapshot_entries) < 1:
+            raise ValueError("threads, compaction_s and snapshot_entries must be positive")
 
     @property
     def me(self) -> Peer:

@@ -70,7 +70,8 @@ class Etcd:
                 stdin=subprocess.DEVNULL,
                 stdout=log,
                 stderr=log,
-                env={key: value for key, value in os.environ.items() if not _steers_etcd(key)},
+                env={key: value for key, value in os.environ.items() if not _steers_etcd(key)}
+                | {"GOMAXPROCS": str(config.threads)},
                 preexec_fn=die_with_parent,
             )
         self.pid = self._process.pid

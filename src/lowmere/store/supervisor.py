@@ -35,7 +35,7 @@ __all__ = [
 
 logger = logging.getLogger(__name__)
 
-VOTING_TURN_S = 0.25
+VOTING_TURN_S = 0.5
 WAITING_TURN_S = 0.1
 MAX_FAILURES = 4  # in a row, after which etcd is tried only now and then
 MAX_BACKOFF_S = 10.0
