@@ -12,7 +12,18 @@ from lowmere.merge.merger import Merger
 from lowmere.merge.rules import rule_names
 from lowmere.protocol.codec import Malformed, decode, encode
 from lowmere.protocol.farm import Reading
-from lowmere.protocol.messages import Check, Draw, Masks, Open, Signed, Unmask, Update, from_farm, to_farm
+from lowmere.protocol.messages import (
+    Check,
+    Draw,
+    Instruction,
+    Masks,
+    Open,
+    Signed,
+    Unmask,
+    Update,
+    from_farm,
+    to_farm,
+)
 from lowmere.protocol.outcome import Outcome, sign
 from lowmere.protocol.screen import screen_outcome
 from tests.hostile.mutate import encoded_mutant, mutant, tries
@@ -117,7 +128,7 @@ def test_nothing_that_a_coordinator_says_crashes_a_farm_or_overdrives_its_batter
     keeper = next(site for site, heard in world.heard.items() if of_type(heard, Unmask))
     ready, world.heard[keeper] = copy.copy(world.farms[keeper]), []
     world.play(2)
-    heard = [each for each in world.heard[keeper] if isinstance(each, Open | Check | Unmask | Signed)]
+    heard = [each for each in world.heard[keeper] if isinstance(each, Instruction)]
     (original,) = of_type(heard, Signed if kind is Outcome else kind)
     for message in heard[: heard.index(original)]:
         hear(ready, message, world)
@@ -127,7 +138,7 @@ def test_nothing_that_a_coordinator_says_crashes_a_farm_or_overdrives_its_batter
             data = encode(sign(mutant(rng, decode(original.body, Outcome)), key))
         else:
             data = encoded_mutant(rng, original, 0.1)
-        for message in decoded(to_farm, data, Open | Check | Unmask | Signed):
+        for message in decoded(to_farm, data, Instruction):
             hear(farm, message, world)
             if kind is Signed and message != original:
                 assert farm.heard_round == 1

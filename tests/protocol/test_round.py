@@ -5,7 +5,7 @@ import pytest
 from msgspec.structs import replace
 
 from lowmere.battery.policy import pack, unpack
-from lowmere.protocol.messages import Check, Draw, Masks, Receipt, Rejected, Signed, Unmask, Update
+from lowmere.protocol.messages import Check, Draw, Masks, Meet, Receipt, Rejected, Signed, Unmask, Update
 from lowmere.protocol.records import Accepted, Attempted, Decided, Opened, Proposed, Sealed, Summed
 from tests.protocol.world import World, of_type
 
@@ -164,3 +164,12 @@ def test_a_farm_whose_seeds_are_junk_is_named_and_left_out_of_the_next_attempt()
     evidence = world.play(1)
     assert (evidence.attempts, evidence.suspects, len(evidence.checked)) == (2, (ONE,), 11)
     assert world.play(2).attempts == 1
+
+
+def test_new_keepers_meet_every_farm_before_the_check_and_only_once():
+    world = World(farms=20)
+    keepers = {keeper for group in world.run(1, until=Attempted).keepers for keeper in group}
+    world.play()
+    world.play(2)
+    met = {site: [len(m.cards) for m in of_type(heard, Meet)] for site, heard in world.heard.items()}
+    assert met == {site: [20] if site in keepers else [] for site in world.sites}

@@ -12,7 +12,14 @@ from lowmere.merge.feeder import Feeder
 from lowmere.privacy.cards import mask_public_key, sign_card
 from lowmere.protocol.codec import encode
 from lowmere.protocol.farm import FarmMachine, Identity, Moment, Saved
-from lowmere.protocol.messages import Check, Draw, Masks, Open, Signed, Unmask, Update, from_farm, to_farm
+from lowmere.protocol.messages import (
+    Draw,
+    Instruction,
+    Masks,
+    Update,
+    from_farm,
+    to_farm,
+)
 from lowmere.protocol.records import Decided, Entry, Evidence, Head
 from lowmere.protocol.round import RoundMachine, Terms
 from lowmere.protocol.settings import Prices, Settings, Timings, outlook_at
@@ -105,7 +112,7 @@ class World:
 
     def tell(self, site_id: str, message):
         self.heard[site_id].append(message)
-        if not isinstance(message, Open | Check | Unmask | Signed):
+        if not isinstance(message, Instruction):
             return None
         save, reply = self.farms[site_id].received(message)
         if save:

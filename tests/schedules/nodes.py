@@ -13,10 +13,8 @@ from lowmere.coordinator.owner import Owner
 from lowmere.protocol.codec import Malformed, decode, encode
 from lowmere.protocol.farm import FarmMachine, Moment, Reading, Saved
 from lowmere.protocol.messages import (
-    Check,
     FromFarm,
-    Open,
-    Signed,
+    Instruction,
     ToFarm,
     Unmask,
     Update,
@@ -149,7 +147,7 @@ class Farm:
         self._schedule.record(Dispatched(self.site_id, moment.now_s, dispatch))
 
     def hear(self, connection: Connection, message: ToFarm) -> None:
-        if connection is not self._connection or not isinstance(message, Open | Check | Unmask | Signed):
+        if connection is not self._connection or not isinstance(message, Instruction):
             return
         try:
             save, reply = self._machine.received(message)

@@ -15,7 +15,17 @@ from lowmere.farm.link import Link
 from lowmere.farm.wire import Dial, dialler
 from lowmere.protocol.codec import Malformed
 from lowmere.protocol.farm import Dispatch, FarmMachine, Moment, Reading, Saved
-from lowmere.protocol.messages import Check, FromFarm, Hello, Open, Receipt, Rejected, Signed, ToFarm, Unmask
+from lowmere.protocol.messages import (
+    Check,
+    FromFarm,
+    Hello,
+    Instruction,
+    Open,
+    Receipt,
+    Rejected,
+    Signed,
+    ToFarm,
+)
 from lowmere.protocol.outcome import Outcome
 
 log = logging.getLogger(__name__)
@@ -73,7 +83,7 @@ class Controller:
                 self._quiet_until_s = -math.inf
             case Rejected():
                 log.info("round %d: rejected as %s: %s", message.round, message.reason, message.detail)
-        return self._react(message) if isinstance(message, Open | Check | Unmask | Signed) else None
+        return self._react(message) if isinstance(message, Instruction) else None
 
     def is_owed_a_message(self) -> bool:
         if self._open is None:
@@ -89,7 +99,7 @@ class Controller:
         if abs(self._skew_s) > MAX_SKEW_S:
             log.error("our clock is %+.0f s from the coordinator's, so the battery stays idle", self._skew_s)
 
-    def _react(self, message: Open | Check | Unmask | Signed) -> FromFarm | None:
+    def _react(self, message: Instruction) -> FromFarm | None:
         before = self.machine.heard_round
         try:
             save, reply = self.machine.received(message)

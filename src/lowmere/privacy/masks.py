@@ -105,6 +105,11 @@ class Keyring:
             raise BadSeeds(bad)
         return total.tobytes()
 
+    def meet(self, cards: Sequence[Card]) -> None:
+        """Do ahead of time the slow part of `unmask`."""
+        for card in cards:
+            self._keys(card)
+
     def _keys(self, card: Card) -> _PairKeys:
         keys = self._agreed.get(card)
         if keys is None:

@@ -25,7 +25,9 @@ from lowmere.protocol.messages import (
     Check,
     Draw,
     FromFarm,
+    Instruction,
     Masks,
+    Meet,
     Open,
     Signed,
     Unmask,
@@ -134,7 +136,7 @@ class FarmMachine:
         self._stored_kwh = stored_after(self._site.battery, reading.stored_kwh, battery_kw)
         return Dispatch(battery_kw, self.version, fallback)
 
-    def received(self, message: Open | Check | Unmask | Signed) -> Reaction:
+    def received(self, message: Instruction) -> Reaction:
         """Raises Malformed, and changes nothing, if the message is forged or would put privacy at risk."""
         self._verified = None
         try:
@@ -142,6 +144,9 @@ class FarmMachine:
                 case Open():
                     screen_outlook(message.outlook)
                     return self._train(message)
+                case Meet():
+                    self._keyring.meet(message.cards)
+                    return Reaction()
                 case Check():
                     screen_check(message)
                     return self._evaluate(message)

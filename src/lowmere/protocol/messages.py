@@ -86,6 +86,12 @@ class Receipt(Message, frozen=True):
     digest: bytes
 
 
+class Meet(Message, frozen=True):
+    """To a likely keeper, while updates come in: agree keys with these farms now, so that no check waits."""
+
+    cards: tuple[Card, ...]
+
+
 class Check(Message, frozen=True):
     round: Number
     attempt: Number
@@ -137,7 +143,8 @@ class Ack(Message, frozen=True):
 
 
 FromFarm = Hello | Ping | Update | Draw | Masks | Ack
-ToFarm = Welcome | Redirect | Pong | Rejected | Open | Receipt | Check | Unmask | Signed
+Instruction = Open | Meet | Check | Unmask | Signed  # what a farm's machine acts on
+ToFarm = Welcome | Redirect | Pong | Rejected | Receipt | Instruction
 
 
 def from_farm(data: bytes) -> FromFarm:

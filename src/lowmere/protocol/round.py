@@ -24,7 +24,18 @@ from lowmere.privacy.keepers import MIN_SUM, draw_keepers
 from lowmere.privacy.noise import noise_for
 from lowmere.protocol.attempt import Attempt
 from lowmere.protocol.attendance import Attendance
-from lowmere.protocol.messages import Check, Draw, Masks, Open, Reason, Receipt, Rejected, ToFarm, Update
+from lowmere.protocol.messages import (
+    Check,
+    Draw,
+    Masks,
+    Meet,
+    Open,
+    Reason,
+    Receipt,
+    Rejected,
+    ToFarm,
+    Update,
+)
 from lowmere.protocol.outcome import Outcome, policy_sha256, sign, verify
 from lowmere.protocol.records import (
     Accepted,
@@ -89,6 +100,7 @@ class RoundMachine:
         self._attempts_here = 0
         self._keeper_cards: tuple[tuple[Card, ...], ...] = ()
         self._failed_keepers: set[str] = set()
+        self._introduced: set[str] = set()
         self._barred: dict[str, int] = {}  # from the sum, until this round; they are reserved for instead
         self._rejected: Counter[str] = Counter()
         self._suspects: set[str] = set()
@@ -239,7 +251,7 @@ class RoundMachine:
             if not self._reached(now, min(self.attendance.wait_until(absent), self._last_call_s(log))):
                 return None
             return self._decide(now, log, proposal, (), None)
-        keepers = draw_keepers(self.terms.feeder.feeder_id, int(log.opened.start_s // 86400), eligible)
+        keepers = self._keepers(log, eligible)
         self._keeper_cards = tuple(tuple(self.attendance.present[k] for k in group) for group in keepers)
         return Attempted(log.opened.round, log.attempts + 1, keepers)
 
@@ -318,6 +330,7 @@ class RoundMachine:
                 self._attempts_here, self._failed_keepers = 0, set()
                 self.attendance.give_up_on(self.attendance.awaited() - self.terms.site_ids)
                 self._send(list(everyone), self._announcement(now, log))
+                self._introduce_keepers(log)
             case Accepted():
                 for site_id, contribution in entry.contributions.items():
                     del self._unstored[site_id]
@@ -356,6 +369,16 @@ class RoundMachine:
         for log in self._logs():
             if log.opened.round == outcome.round:
                 log.decided = True
+
+    def _keepers(self, log: RoundLog, eligible: Iterable[str]) -> tuple[tuple[str, ...], ...]:
+        return draw_keepers(self.terms.feeder.feeder_id, int(log.opened.start_s // 86400), eligible)
+
+    def _introduce_keepers(self, log: RoundLog) -> None:
+        present = self.attendance.present
+        keepers = {keeper for group in self._keepers(log, present) for keeper in group}
+        if new := sorted(keepers - self._introduced):
+            self._send(new, Meet(tuple(present.values())))
+        self._introduced = keepers
 
     def _new_attempt(self, now: float, log: RoundLog, entry: Attempted) -> Attempt:
         assert log.proposal

@@ -26,12 +26,18 @@ from lowmere.farm.disk import Disk
 from lowmere.farm.wire import Dial, Wire
 from lowmere.protocol.codec import decode, encode
 from lowmere.protocol.farm import Dispatch, Reading
-from lowmere.protocol.messages import Ack, Check, FromFarm, Masks, Open, Signed, ToFarm, Unmask
+from lowmere.protocol.messages import (
+    Ack,
+    FromFarm,
+    Instruction,
+    Masks,
+    ToFarm,
+)
 
 HISTORY_FOLDER = "history"
 LARGE = "large"
 STORE = "store"
-Large = Open | Check | Unmask | Signed
+Large = Instruction
 _MARKER = b"\xf0LM\x0f"
 
 

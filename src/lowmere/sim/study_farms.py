@@ -15,7 +15,7 @@ from lowmere.fleet.faults import SiteFaults
 from lowmere.fleet.folder import Fleet
 from lowmere.protocol.codec import encode
 from lowmere.protocol.farm import Dispatch, FarmMachine, Identity, Moment, Reading, Saved
-from lowmere.protocol.messages import Check, FromFarm, Open, Signed, ToFarm, Unmask, to_farm
+from lowmere.protocol.messages import FromFarm, Instruction, ToFarm, to_farm
 from lowmere.sim.misbehaviour import Misbehaviour
 from lowmere.sim.yard import Yard
 
@@ -44,7 +44,7 @@ class StudyFarm:
             sent.append(held)
         if self.misbehaviour.drops_at(message):
             return False
-        if not isinstance(message, Open | Check | Unmask | Signed):
+        if not isinstance(message, Instruction):
             return True
         save, reply = self._machine.received(message)
         if save:
