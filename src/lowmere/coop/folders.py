@@ -1,6 +1,7 @@
 """The folder that each replica and each farm runs from. It can be copied to another machine whole."""
 
 import hashlib
+import zlib
 from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
@@ -30,6 +31,10 @@ class Server:
     @property
     def farm_port(self) -> int:
         return self.port + 3
+
+    def door_for(self, site_id: str) -> str:
+        """Where a farm asks for its owner. One worker alone would take minutes to send a large fleet on."""
+        return f"{self.host}:{self.farm_port + zlib.crc32(site_id.encode()) % self.workers}"
 
     def peer(self) -> Peer:
         return Peer(self.name, *(f"https://{self.host}:{self.port + offset}" for offset in range(3)))
@@ -85,7 +90,7 @@ def write_farm(
     write_secret(folder / "secret", secret)
     config = FarmConfig(
         feeder_id=feeder_id,
-        replicas=tuple(f"{server.host}:{server.farm_port}" for server in servers),
+        replicas=tuple(server.door_for(site.site_id) for server in servers),
         data_dir="data",
         secret="secret",
         card_signature=sign_card(
