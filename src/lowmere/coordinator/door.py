@@ -13,7 +13,8 @@ from lowmere.trust.tls import common_name
 
 # Farms are let in a few at a time, or a storm of reconnects would fill the event loop and silence our beats.
 HANDSHAKES_PER_BATCH = 8
-BATCH_S = 0.02  # the longest wait for a batch to finish, so that slow farms don't hold up the rest
+BATCH_S = 0.02  # the longest wait between batches, however busy we are
+BREATH_S = 0.002  # A sleep this long that takes twice as long shows that the event loop is busy.
 MAX_HANDSHAKES = 512
 HANDSHAKE_S = 20.0
 CROWDED_HANDSHAKE_S = 2.0  # for the address with the most handshakes, while others wait for room
@@ -26,6 +27,15 @@ SWEEP_S = 5.0
 class _Handshake(NamedTuple):
     address: str
     began_s: float
+
+
+async def _lull() -> None:
+    """Our own load sets the pace. Waiting for a batch to finish would let its slowest farm set it."""
+    latest_s = time.monotonic() + BATCH_S
+    while (began_s := time.monotonic()) < latest_s:
+        await asyncio.sleep(BREATH_S)
+        if time.monotonic() < began_s + 2 * BREATH_S:
+            return
 
 
 class Door:
@@ -46,8 +56,9 @@ class Door:
                 tasks.create_task(self._queue_up(listener))
                 tasks.create_task(self._sweep())
                 while True:
-                    batch = [await self._admit(tasks) for _ in range(HANDSHAKES_PER_BATCH)]
-                    await asyncio.wait(batch, timeout=BATCH_S)
+                    for _ in range(HANDSHAKES_PER_BATCH):
+                        await self._admit(tasks)
+                    await _lull()
 
     async def _queue_up(self, listener: socket.socket) -> None:
         """At once, since the kernel's backlog would serve a flood and a farm in order of arrival."""
@@ -78,7 +89,7 @@ class Door:
         self._room += 1
         return accepted
 
-    async def _admit(self, tasks: asyncio.TaskGroup) -> asyncio.Task[None]:
+    async def _admit(self, tasks: asyncio.TaskGroup) -> None:
         while not self._waiting:
             self._knocked.clear()
             await self._knocked.wait()
@@ -88,7 +99,6 @@ class Door:
         task = tasks.create_task(self._shake_hands(self._take(address)))
         self._handshakes[task] = _Handshake(address, time.monotonic())
         task.add_done_callback(lambda done: self._handshakes.pop(done, None))
-        return task
 
     def _made_room(self) -> bool:
         """An address with one handshake keeps it: that may be a farm on a slow line."""

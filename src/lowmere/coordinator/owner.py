@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from lowmere.clock import INTERVAL_S, MAX_SKEW_S, Clock
 from lowmere.coordinator.gateway import Connection, frame
 from lowmere.privacy.cards import Card
-from lowmere.protocol.messages import Ack, Hello, Open, Ping, Pong, Rejected
+from lowmere.protocol.messages import Ack, Hello, Open, Ping, Pong, Rejected, Welcome
 from lowmere.protocol.records import Decided, Entry, Opened
 from lowmere.protocol.round import RoundMachine, Terms
 from lowmere.protocol.settings import outlook_at
@@ -43,6 +43,7 @@ class Owner:
         """`compare_clocks` returns only if the other replicas agree with our clock as it is now."""
         self.feeder_id, self.fence = feeder_id, fence
         self.machine: RoundMachine | None = None
+        self.welcome: Welcome | None = None
         self.loaded = asyncio.Event()  # or has given up
         self._client, self._key, self._clock, self._probe = client, key, clock, probe
         self._log = FeederLog(client, feeder_id, fence)
@@ -98,6 +99,13 @@ class Owner:
                 del self._connections[site_id]
                 machine.attendance.left(self._now(), site_id)
                 self._stirred.set()
+
+    def announce(self, welcome: Welcome) -> None:
+        """Farms that are already here must hear of a new standby too."""
+        if welcome != self.welcome:
+            self.welcome, framed = welcome, frame(welcome)
+            for connection in self._connections.values():
+                connection.write(framed)
 
     async def _drive(self, machine: RoundMachine) -> None:
         while True:

@@ -23,6 +23,7 @@ class Beat(Struct, frozen=True):
     seat: Seat
     wall_s: float
     has_given_up: bool = False  # On a slow disk its beats are stored, yet it never hears so in time.
+    standbys: dict[str, Seat] = {}  # for its feeders
 
 
 @dataclass(frozen=True)
@@ -32,14 +33,15 @@ class View:
     live: frozenset[Seat]  # and with a clock that can be trusted
     owners: dict[str, Seat]
     fences: dict[str, int]
+    standbys: dict[str, Seat]  # where each feeder's owner last said that its farms should go
+    missed: dict[Seat, int]  # our beats since each worker's last
 
 
 @dataclass
 class _Sighting:
     revision: int
-    seat: Seat
+    beat: Beat
     offset_s: float | None  # its clock less ours; unknown until we have seen it beat
-    has_given_up: bool
     missed: int = 0
 
 
@@ -49,12 +51,13 @@ class Presence:
         self._seat: Seat | None = None
         self._sightings: dict[str, _Sighting] = {}
 
-    async def beat(self, seat: Seat, deadline_s: float, *, has_given_up: bool) -> View | None:
+    async def beat(
+        self, seat: Seat, deadline_s: float, standbys: dict[str, Seat], *, has_given_up: bool
+    ) -> View | None:
         """None if the cluster has no settings yet."""
         self._seat = seat
-        mine = Put(
-            f"{layout.WORKERS}{seat.replica}/{seat.index}", encode(Beat(seat, time.time(), has_given_up))
-        )
+        beat = Beat(seat, time.time(), has_given_up, standbys)
+        mine = Put(f"{layout.WORKERS}{seat.replica}/{seat.index}", encode(beat))
         return await self._look([mine], deadline_s)
 
     async def watch(self) -> View | None:
@@ -72,12 +75,21 @@ class Presence:
         ).items
         if not settings:
             return None
+        live = self._live(beats)
+        seats = {layout.feeder_of(item.key): decode(item.value, Seat) for item in owners}
         return View(
             decode(settings[0].value, Settings),
             decode(sizes[0].value, dict[str, int]),
-            self._live(beats),
-            {layout.feeder_of(item.key): decode(item.value, Seat) for item in owners},
+            live,
+            seats,
             {layout.feeder_of(item.key): item.revision for item in owners},
+            {
+                feeder_id: standby
+                for each in self._sightings.values()
+                for feeder_id, standby in each.beat.standbys.items()
+                if seats.get(feeder_id) == each.beat.seat
+            },
+            {each.beat.seat: each.missed for each in self._sightings.values()},
         )
 
     async def assign(self, feeder_id: str, fence: int, seat: Seat) -> int | None:
@@ -94,14 +106,14 @@ class Presence:
                 continue
             beat = decode(item.value, Beat)
             offset_s = beat.wall_s - time.time() if last or beat.seat == self._seat else None
-            self._sightings[item.key] = _Sighting(item.revision, beat.seat, offset_s, beat.has_given_up)
+            self._sightings[item.key] = _Sighting(item.revision, beat, offset_s)
         alive = [each for each in self._sightings.values() if each.missed < DEAD_AFTER_BEATS]
-        clocks = {each.seat.replica: each.offset_s for each in alive if each.offset_s is not None}
+        clocks = {each.beat.seat.replica: each.offset_s for each in alive if each.offset_s is not None}
         # Until we know the others' clocks, we can't tell whether ours is the wrong one.
-        replicas = len({each.seat.replica for each in alive})
-        working = [each for each in alive if not each.has_given_up]
+        replicas = len({each.beat.seat.replica for each in alive})
+        working = [each for each in alive if not each.beat.has_given_up]
         return frozenset(
-            each.seat
+            each.beat.seat
             for each in working
             if each.offset_s is None
             or 2 * sum(abs(each.offset_s - other_s) < MAX_SKEW_S for other_s in clocks.values()) > replicas

@@ -4,6 +4,7 @@ import asyncio
 import logging
 import secrets
 import time
+from collections import defaultdict
 from pathlib import Path
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
@@ -27,6 +28,7 @@ HELLO_S = 10.0
 # Long enough to sit out an election, and for a standby to notice that the owner is gone.
 PATIENCE_BEATS = 2 * DEAD_AFTER_BEATS
 RETAKE_S = 5.0
+DESERTED_AFTER_BEATS = 2  # are enough for a takeover, if most of the feeder's farms have come to ask for one
 
 
 async def _run_apart(owner: Owner) -> None:
@@ -52,7 +54,9 @@ class Worker:
         self._tenures: dict[str, tuple[Owner, asyncio.Task[None]]] = {}
         self._view: View | None = None
         self._view_asked_s = self._view_got_s = 0.0
-        self._standbys: dict[str, Seat] | None = None
+        self._alive_s: dict[Seat, float] = {}  # Each has beaten since then.
+        self._stranded: defaultdict[str, set[str]] = defaultdict(set)  # farms that wait here, by feeder
+        self._standbys: dict[str, Seat] = {}
         self._timings = Timings(beat_s=0.25)  # until the store has been read
         self._news = asyncio.Event()
 
@@ -78,13 +82,22 @@ class Worker:
         has_given_up = self._view is None and self._view_got_s > 0
         try:
             deadline_s = max(2 * self._timings.beat_s, 0.5)
-            view = await self._presence.beat(self._seat, deadline_s, has_given_up=has_given_up)
+            view = await self._presence.beat(
+                self._seat, deadline_s, self._standbys, has_given_up=has_given_up
+            )
             if view is None:
                 await found(self._client, decode(Path(self._config.founding).read_bytes(), Founding))
                 return
-            self._view, self._standbys, self._timings = view, None, view.settings.timings
+            self._view, self._timings = view, view.settings.timings
+            self._alive_s = {
+                seat: self._alive_s.get(seat, 0.0) if missed else self._view_asked_s
+                for seat, missed in view.missed.items()
+            }
             self._view_asked_s, self._view_got_s = asked_s, time.monotonic()
+            for owner, _ in self._tenures.values():  # Only now that the other workers can know it too.
+                self._announce_standby(owner)
             await self._take_and_leave(view, tasks)
+            self._choose_standbys(view)
         except StoreUnavailable as error:
             if self._view and time.monotonic() - self._view_got_s > PATIENCE_BEATS * self._timings.beat_s:
                 log.warning("no quorum here, so sending the farms elsewhere: %s", error)
@@ -96,8 +109,10 @@ class Worker:
         for feeder_id, (owner, task) in list(self._tenures.items()):
             if task.done() or view.fences.get(feeder_id) != owner.fence or self._seat not in view.live:
                 self._leave(feeder_id)
-        for feeder_id, seat in placement.place(view.sizes, view.owners, view.live).items():
-            if seat != self._seat or feeder_id in self._tenures:
+        heirs = {each: seat for each, seat in view.standbys.items() if view.owners[each] not in view.live}
+        owners = view.owners | {each: seat for each, seat in heirs.items() if seat in view.live}
+        for feeder_id, seat in placement.place(view.sizes, owners, view.live).items():
+            if feeder_id in self._tenures or not (seat == self._seat or self._is_deserted(view, feeder_id)):
                 continue
             if fence := await self._presence.assign(feeder_id, view.fences.get(feeder_id, 0), seat):
                 log.info("took feeder %s", feeder_id)
@@ -111,8 +126,28 @@ class Worker:
                     compare_clocks=self._compare_clocks,
                 )
                 self._tenures[feeder_id] = owner, tasks.create_task(_run_apart(owner))
+                self._choose_standbys(view)
+                self._announce_standby(owner)
         if self._tenures and (move := placement.handover(view.sizes, view.owners, view.live, self._seat)):
             await self._hand_over(*move)
+
+    def _is_deserted(self, view: View, feeder_id: str) -> bool:
+        """Neither sign is enough alone: beats are late on a busy machine, and farms may lie."""
+        owner = view.owners.get(feeder_id)
+        overdue = owner in view.live and view.missed[owner] >= DESERTED_AFTER_BEATS
+        most_are_here = 2 * len(self._stranded[feeder_id]) > view.sizes[feeder_id]
+        return overdue and most_are_here and self._seat in view.live
+
+    def _choose_standbys(self, view: View) -> None:
+        owners = view.owners | dict.fromkeys(self._tenures, self._seat)
+        chosen = (
+            placement.standbys(view.sizes, owners, view.live, self._seat.replica) if self._tenures else {}
+        )
+        self._standbys = {feeder_id: seat for feeder_id, seat in chosen.items() if feeder_id in self._tenures}
+
+    def _announce_standby(self, owner: Owner) -> None:
+        seat = self._standbys.get(owner.feeder_id)
+        owner.announce(Welcome(seat.address if seat else None, self._timings.patience_s))
 
     async def _compare_clocks(self) -> None:
         """By then every live worker has been seen afresh, and if we are outvoted our tenures have ended."""
@@ -150,40 +185,39 @@ class Worker:
         if card.site_id != connection.site_id or not card.is_signed_by(self._enrolment_key):
             connection.reject(Rejected(0, "unknown", "the card does not match the certificate"))
             return
-        owner = await self._find_owner(hello)
-        if not owner or not owner.machine:
-            seat = self._live_owner(card.feeder_id)
-            connection.write(frame(Redirect(seat.address if seat and seat != self._seat else None)))
+        hello_s = time.monotonic()
+        owner = await self._find_owner(hello, hello_s)
+        if not owner or not owner.machine or not owner.welcome:
+            connection.write(frame(Redirect(self._elsewhere(hello, hello_s))))
         elif card.site_id not in owner.machine.terms.site_ids:
             connection.reject(Rejected(0, "unknown", f"not on the roster of feeder {card.feeder_id}"))
         else:
-            connection.write(frame(Welcome(self._standby(card.feeder_id), self._timings.patience_s)))
+            connection.write(frame(owner.welcome))
             await owner.attend(owner.machine, connection, card)
 
-    async def _find_owner(self, hello: Hello) -> Owner | None:
+    async def _find_owner(self, hello: Hello, hello_s: float) -> Owner | None:
         """Our tenure of the farm's feeder. A farm that has lost its owner may wait here for the takeover."""
-        feeder_id, hello_s = hello.card.feeder_id, time.monotonic()
-        while time.monotonic() < hello_s + PATIENCE_BEATS * self._timings.beat_s:
-            owner, seat = self._owner_of(feeder_id), self._live_owner(feeder_id)
+        feeder_id, site_id = hello.card.feeder_id, hello.card.site_id
+        while time.monotonic() < hello_s + (PATIENCE_BEATS + DEAD_AFTER_BEATS) * self._timings.beat_s:
+            owner = self._owner_of(feeder_id)
             if owner and not owner.loaded.is_set():
                 await owner.loaded.wait()
                 continue
             # A rebooted farm can't tell an old version from the newest, so first prove that we still own.
             if owner and (not hello.rebooted or self._view_asked_s > hello_s):
                 return owner
-            if not self._view or (seat and seat != self._seat and seat.address != hello.lost):
+            if not self._view or self._elsewhere(hello, hello_s):
                 break
-            await self._news.wait()
+            self._stranded[feeder_id].add(site_id)
+            try:
+                await self._news.wait()
+            finally:
+                self._stranded[feeder_id].discard(site_id)
         return None
 
-    def _live_owner(self, feeder_id: str) -> Seat | None:
-        seat = self._view.owners.get(feeder_id) if self._view else None
-        return seat if self._view and seat in self._view.live else None
-
-    def _standby(self, feeder_id: str) -> str | None:
-        if self._view and self._standbys is None:
-            view = self._view
-            owners = view.owners | dict.fromkeys(self._tenures, self._seat)
-            self._standbys = placement.standbys(view.sizes, owners, view.live, self._seat.replica)
-        seat = (self._standbys or {}).get(feeder_id)
-        return seat.address if seat else None
+    def _elsewhere(self, hello: Hello, hello_s: float) -> str | None:
+        """The owner's address. If the farm has just lost it, only once we know that it is still there."""
+        seat = self._view.owners.get(hello.card.feeder_id) if self._view else None
+        if not self._view or seat not in self._view.live or seat == self._seat:
+            return None
+        return seat.address if seat.address != hello.lost or self._alive_s[seat] > hello_s else None

@@ -1,12 +1,12 @@
 """Staying connected to whichever worker owns the feeder."""
 
 import asyncio
+import contextlib
 import logging
-import math
 import random
 import time
 from collections.abc import Sequence
-from typing import Protocol
+from typing import NoReturn, Protocol
 
 from lowmere.farm.wire import Dial, Wire
 from lowmere.protocol.codec import Malformed
@@ -16,6 +16,10 @@ log = logging.getLogger(__name__)
 
 IDLE_PING_S = 60.0  # keeps a router's mapping alive between rounds
 MAX_CONNECT_S = 120.0
+# In patiences. A guess may be a paused replica. But a busy owner or standby shakes hands in turn, and
+# giving up our place there would only add to its work.
+GUESS_WAIT, TURN_WAIT = 2, 8
+GUESSES_PER_DOUBLING = 3  # that time out, after which our own line may be what is slow
 
 
 class Speaker(Protocol):
@@ -33,55 +37,82 @@ class Link:
         self._random = random.Random()  # Not the module's, which forked farms would share.
         self._next: list[str] = []  # addresses to try, best first
         self._lost: str | None = None
+        self._named: str | None = None  # by a replica, as the owner or the standby
         self._failures = self._timeouts = 0
         self._heard_s = 0.0
 
     async def run(self) -> None:
+        was_sent_on = False
         while True:
             self._next = self._next or self._random.sample(self._replicas, len(self._replicas))
             address = self._next.pop(0)
+            is_sent_on = False
             try:
-                await self._converse(address)
+                is_sent_on = await self._converse(address)
             except (OSError, Malformed) as error:
                 if self.owner:
                     log.info("lost %s: %s", address, error or "silence")
                 if isinstance(error, TimeoutError):
-                    self._timeouts += 1
+                    self._timeouts += not self.owner
                     self._next = [other for other in self._next if other != address]
             finally:
                 self.owner = None
             # At once after one failure, since a round may be waiting; then ever more slowly.
-            self._failures += 1
-            await asyncio.sleep(
-                self._random.uniform(0, self._patience_s * min(2.0 ** min(self._failures - 6, 1), 2))
-            )
+            if was_sent_on or not is_sent_on:
+                self._failures += 1
+                longest_s = self._patience_s * 2.0 ** min(self._failures - 6, 1)
+                await asyncio.sleep(self._random.uniform(0, longest_s))
+            was_sent_on = is_sent_on
 
-    async def _converse(self, address: str) -> None:
-        # A busy owner shakes hands in turn, and giving up our place would only add to its work.
-        connect_s = min(4 * self._patience_s * 2 ** min(self._timeouts, 8), MAX_CONNECT_S)
-        async with asyncio.timeout(connect_s) as deadline, self._dial(address) as wire:
+    async def _converse(self, address: str) -> bool:
+        """Says whether we were sent on to the owner."""
+        turn_s = self._wait_s(TURN_WAIT, self._timeouts)
+        guess_s = self._wait_s(GUESS_WAIT, self._timeouts // GUESSES_PER_DOUBLING)
+        async with (
+            asyncio.timeout(turn_s if address == self._named else guess_s) as deadline,
+            self._dial(address) as wire,
+        ):
+            deadline.reschedule(asyncio.get_running_loop().time() + turn_s)
             await wire.send(self._speaker.hello(self._lost))
             answer = await wire.receive()
-            if isinstance(answer, Redirect) and answer.owner:
-                self._next = [answer.owner, *(other for other in self._next if other != answer.owner)]
-                self._lost = answer.owner
+            if isinstance(answer, Redirect):
+                self._follow(answer)
+                return answer.owner is not None
             if isinstance(answer, Rejected):
                 log.error("%s turned us away: %s", address, answer.detail)
             if not isinstance(answer, Welcome):
-                return
+                return False
             deadline.reschedule(None)
             self.owner = self._lost = address
-            self._next = [address, answer.standby] if answer.standby else [address]
-            self._patience_s, self._failures, self._timeouts = answer.patience_s, 0, 0
+            self._failures = self._timeouts = 0
+            self._heed(answer)
             watch = asyncio.create_task(self._watch(wire, deadline))
             try:
                 await self._listen(wire)
             finally:
                 watch.cancel()
 
-    async def _listen(self, wire: Wire) -> None:
+    def _wait_s(self, patiences: int, doublings: int) -> float:
+        return min(patiences * self._patience_s * 2.0 ** min(doublings, 8), MAX_CONNECT_S)
+
+    def _follow(self, redirect: Redirect) -> None:
+        self._named = redirect.owner
+        if redirect.owner:
+            self._next = [redirect.owner, *(other for other in self._next if other != redirect.owner)]
+            self._lost = redirect.owner
+        else:  # Our line works and nobody is busy as the owner, so longer waits would gain nothing.
+            self._timeouts = 0
+
+    def _heed(self, welcome: Welcome) -> None:
+        self._next = [address for address in (self.owner, welcome.standby) if address]
+        self._named, self._patience_s = welcome.standby, welcome.patience_s
+
+    async def _listen(self, wire: Wire) -> NoReturn:
         while True:
             message = await wire.receive()
+            if isinstance(message, Welcome):
+                self._heed(message)
+                continue
             reply = self._speaker.hear(message)
             self._heard_s = time.monotonic()
             if reply:
@@ -89,20 +120,17 @@ class Link:
 
     async def _watch(self, wire: Wire, deadline: asyncio.Timeout) -> None:
         """A paused replica closes nothing, so ask when it is silent, and leave if it stays so."""
-        self._heard_s, asked_s = time.monotonic(), -math.inf
-        while True:
-            await asyncio.sleep(self._patience_s / 4)
-            now_s = time.monotonic()
-            if asked_s > self._heard_s:
-                if now_s - asked_s > self._patience_s:
-                    break
-            elif now_s - self._heard_s > (
-                self._patience_s if self._speaker.is_owed_a_message() else IDLE_PING_S
-            ):
-                asked_s = now_s
-                try:
-                    async with asyncio.timeout(self._patience_s):  # `wait_for` can swallow our cancellation.
-                        await wire.send(Ping())
-                except OSError:
+        self._heard_s = time.monotonic()
+        with contextlib.suppress(OSError):
+            while True:
+                heard_s, now_s = self._heard_s, time.monotonic()
+                due_s = heard_s + (self._patience_s if self._speaker.is_owed_a_message() else IDLE_PING_S)
+                if now_s < due_s:
+                    await asyncio.sleep(min(max(due_s - now_s, 0.002), self._patience_s / 4))
+                    continue
+                async with asyncio.timeout(self._patience_s):  # `wait_for` can swallow our cancellation.
+                    await wire.send(Ping())
+                await asyncio.sleep(self._patience_s)
+                if self._heard_s == heard_s:
                     break
         deadline.reschedule(0)

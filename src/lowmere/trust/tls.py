@@ -29,6 +29,8 @@ class TlsFiles(Struct, frozen=True, forbid_unknown_fields=True):
     def _context(self, side: int) -> ssl.SSLContext:
         context = ssl.SSLContext(side)
         context.minimum_version = ssl.TLSVersion.TLSv1_3
+        # As strong as our certificates. Some systems would choose P-384, at several times the cost.
+        context.set_ecdh_curve("prime256v1")
         context.verify_mode = ssl.CERT_REQUIRED
         context.load_cert_chain(self.certificate, self.key)
         context.load_verify_locations(self.trusted)
