@@ -4,6 +4,7 @@ import argparse
 import os
 import tempfile
 import time
+from dataclasses import dataclass
 from pathlib import Path
 
 import numpy as np
@@ -13,6 +14,7 @@ import pyarrow.parquet as pq
 from lowmere.fleet.faults import Chances, Faults
 from lowmere.fleet.synthetic import generate
 from lowmere.sim.simulation import Options, Simulation
+from lowmere.sim.summary import Summary
 
 MIB = 2**20
 
@@ -43,9 +45,12 @@ class Meter:
         if round == self._rounds:
             for name, processes in (parts | {"director": [psutil.Process()]}).items():
                 self.memory_mib[name] = sum(process.memory_full_info().pss for process in processes) / MIB
+            # Resident, since a proportional size would fall as more farm processes shared the libraries.
+            workers = [each for each in parts["replicas"] if "--multiprocessing-fork" in each.cmdline()]
+            self.memory_mib["workers"] = sum(worker.memory_info().rss for worker in workers) / MIB
 
 
-def parse() -> argparse.Namespace:
+def parse(words: list[str] | None = None) -> argparse.Namespace:
     parser = argparse.ArgumentParser(
         "benchmarks/round", description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
     )
@@ -59,14 +64,23 @@ def parse() -> argparse.Namespace:
     parser.add_argument("--upload-window", type=float, help="seconds")
     parser.add_argument("--farms-per-process", type=int, help="1 if memory allows")
     parser.add_argument("--seed", type=int, default=0, help="of the fleet, the faults and the farms")
-    arguments = parser.parse_args()
+    arguments = parser.parse_args(words)
     if arguments.rounds < 2:
         parser.error("--rounds must be at least 2")
     return arguments
 
 
-def main() -> None:
-    given = parse()
+@dataclass(frozen=True)
+class Measured:
+    summary: Summary
+    length_s: float  # of the median round, from its opening to the decision
+    upload_window_s: float
+    each_ms: dict[str, float]  # a round
+    memory_mib: dict[str, float]
+    report: str
+
+
+def measure(given: argparse.Namespace) -> Measured:
     fleet = generate(given.farms, given.feeders, days=8 + given.rounds // 24, seed=given.seed)
     faults = Faults(given.seed, Chances(late=given.unreliable, reconnect=given.unreliable))
     options = Options(
@@ -79,14 +93,15 @@ def main() -> None:
         rounds = pq.read_table(Path(folder) / "rounds.parquet")
     each_ms = {name: 1000 * spent_s / (given.rounds - 1) for name, spent_s in meter.spent_s.items()}
     memory, offered = meter.memory_mib, given.farms * given.rounds
-    print(
+    length_s, window_s = float(np.median(rounds["length_s"])), simulation.timings.upload_window_s
+    report = (
         f"{given.farms} farms in {len(simulation.hosts)} processes, {given.feeders} feeder(s), "
         f"{given.replicas} replica(s), {len(os.sched_getaffinity(0))} cores\n"
         f"rounds           {summary.published} published, {summary.refused} refused, "
         f"{summary.missed} missed; {np.sum(rounds['updates_counted'].to_numpy()) / offered:.1%} counted, "
         f"{np.sum(rounds['sites_checked'].to_numpy()) / offered:.1%} checked; {summary.breaches} breaches\n"
-        f"round length     {np.median(rounds['length_s']):.3f} s to the decision, with an upload window of "
-        f"{simulation.timings.upload_window_s:g} s; {each_ms['wall'] / 1000:.3f} s a simulated hour\n"
+        f"round length     {length_s:.3f} s to the decision, with an upload window of "
+        f"{window_s:g} s; {each_ms['wall'] / 1000:.3f} s a simulated hour\n"
         f"coordinator CPU  {each_ms['replicas']:.0f} ms a round ({each_ms['etcd']:.0f} ms in etcd), "
         f"{each_ms['replicas'] / given.farms:.3f} ms a farm\n"
         f"farm CPU         {each_ms['farms'] / given.farms:.1f} ms a round each\n"
@@ -94,8 +109,11 @@ def main() -> None:
         f"farms {memory['farms']:.0f} MiB, director {memory['director']:.0f} MiB"
     )
     if summary.turnaround_p50_s is not None:
-        print(f"turnaround       p50 {summary.turnaround_p50_s:.3f} s, p99 {summary.turnaround_p99_s:.3f} s")
+        report += (
+            f"\nturnaround       p50 {summary.turnaround_p50_s:.3f} s, p99 {summary.turnaround_p99_s:.3f} s"
+        )
+    return Measured(summary, length_s, window_s, each_ms, memory, report)
 
 
 if __name__ == "__main__":
-    main()
+    print(measure(parse()).report)

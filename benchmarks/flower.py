@@ -1,0 +1,98 @@
+"""Flower and Lowmere, one after the other on this machine, at the same size.
+
+Flower's two programs run in an environment of their own, which is made on first use.
+"""
+
+import argparse
+import json
+import os
+import subprocess
+import sys
+import venv
+from pathlib import Path
+
+import numpy as np
+import round as lowmere_round
+
+HERE = Path(__file__).resolve().parent
+REQUIREMENT = "flwr==1.42.0"
+ENVIRONMENT = HERE.parent / "out" / "flower-1.42.0"
+SETTINGS = {
+    "FLWR_TELEMETRY_ENABLED": "0",
+    "FLWR_DISABLE_UPDATE_CHECK": "1",
+    "FLWR_HOME": str(ENVIRONMENT / "home"),
+    "FLWR_LOG_LEVEL": "ERROR",  # or each client logs each message
+}
+
+DIFFERENCES = """\
+Flower, plain    Timed from sending 64 parameters until the updates are averaged and 672 values from each
+                 client are summed: two exchanges over gRPC streams, with the server on one core. Clients
+                 compute nothing, and none is late or reconnects. No TLS, storage, replicas or private sum.
+Flower, SecAgg+  One private sum of 2,688 values, with new keys, over pipes. No client drops out. It needs no
+                 keepers and adds no noise. Its time grows faster than the number of shares.
+Lowmere          Timed from the updates' deadline until each farm has saved the signed outcome: the check,
+                 the keepers' answers and the outcome. Training and uploading come before that, and are in
+                 the round's length. Mutual TLS, three replicas with etcd, real replays, a private sum, 5% of
+                 farms late and 5% reconnecting. The owner is one event loop but is not pinned, and etcd has
+                 other cores. Its quantiles are over farms and rounds; Flower's are over rounds."""
+
+
+def install() -> None:
+    done = ENVIRONMENT / "installed"
+    if not done.exists():
+        print(f"Installing {REQUIREMENT} in {ENVIRONMENT}", file=sys.stderr)
+        venv.create(ENVIRONMENT, clear=True, with_pip=True)
+        pip = [ENVIRONMENT / "bin" / "pip", "--quiet", "--disable-pip-version-check"]
+        subprocess.run([*pip, "install", REQUIREMENT], check=True)
+        done.touch()
+
+
+def run_flower(program: str, *arguments: int):
+    command = [ENVIRONMENT / "bin" / "python", HERE / program, *map(str, arguments)]
+    return json.loads(subprocess.check_output(command, env=os.environ | SETTINGS))
+
+
+def row(name: str, p50_s: float, p99_s: float, note: str) -> str:
+    return f"{name:<17}{p50_s:>8.3f}{p99_s:>8.3f}   {note}"
+
+
+def plain_row(given: argparse.Namespace) -> str:
+    rounds_s = run_flower("flower_plain.py", given.farms, given.rounds, given.threads)
+    note = f"{given.rounds} rounds after one to warm up; the fastest took {min(rounds_s):.3f} s"
+    return row("Flower, plain", *np.quantile(rounds_s, [0.5, 0.99]), note)
+
+
+def secagg_row(given: argparse.Namespace) -> str:
+    took = run_flower("flower_secagg.py", given.farms, given.shares)
+    note = f"one round with {given.shares} shares, {took['server_s']:.1f} s of it in the server"
+    return row("Flower, SecAgg+", took["round_s"], took["round_s"], note)
+
+
+def parse() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(
+        "benchmarks/flower", description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
+    )
+    parser.add_argument("farms", type=int, nargs="?", default=900, help="and as many Flower clients")
+    parser.add_argument("--rounds", type=int, default=24, help="of Lowmere and of plain Flower")
+    parser.add_argument("--threads", type=int, default=16, help="in which Flower's server awaits clients")
+    parser.add_argument("--shares", type=int, default=11, help="of each SecAgg+ key; 0 leaves SecAgg+ out")
+    parser.add_argument("--seed", type=int, default=0, help="of Lowmere's fleet and faults")
+    return parser.parse_args()
+
+
+def main() -> None:
+    given = parse()
+    install()
+    rows = [plain_row(given), *([secagg_row(given)] if given.shares else [])]
+    ours = lowmere_round.measure(
+        lowmere_round.parse([str(given.farms), f"--rounds={given.rounds}", f"--seed={given.seed}"])
+    )
+    if not ours.summary.published:
+        sys.exit(ours.report)
+    note = f"{given.rounds} rounds, the first included; {ours.length_s:.3f} s from opening to decision"
+    rows.append(row("Lowmere", ours.summary.turnaround_p50_s, ours.summary.turnaround_p99_s, note))
+    print(ours.report, "", DIFFERENCES, "", f"{'seconds':<17}{'p50':>8}{'p99':>8}", *rows, sep="\n")
+
+
+if __name__ == "__main__":
+    main()
