@@ -3,10 +3,15 @@
 import asyncio
 import contextlib
 import gc
+import itertools
 from types import SimpleNamespace
 
+from lowmere.farm import link
 from lowmere.farm.link import Link
-from lowmere.protocol.messages import Ping, Welcome
+from lowmere.protocol.messages import Ping, Redirect, Welcome
+from tests.schedules.loop import JumpingLoop
+
+PATIENCE_S = 1.0
 
 
 class BreaksAtPing:
@@ -44,3 +49,67 @@ def test_a_connection_that_breaks_during_a_ping_leaves_no_watcher_behind():
 
     asyncio.run(connect_five_times())
     assert errors == []
+
+
+class Scripted:
+    """Says these things, and then nothing, as a paused replica does."""
+
+    def __init__(self, *messages):
+        self._messages = list(messages)
+
+    async def send(self, message):
+        pass
+
+    async def receive(self):
+        return self._messages.pop(0) if self._messages else await asyncio.Future()
+
+
+def dials(answer, count):
+    """When and where a farm dials, in virtual time. `answer` gives None for a handshake that hangs."""
+    made, enough = [], asyncio.Event()
+
+    @contextlib.asynccontextmanager
+    async def dial(address):
+        made.append((asyncio.get_running_loop().time(), address))
+        if len(made) == count:
+            enough.set()
+        yield answer(address) or await asyncio.Future()
+
+    async def run():
+        speaker = SimpleNamespace(hello=lambda lost: None, is_owed_a_message=lambda: True)
+        running = asyncio.create_task(Link(["a", "b", "c"], dial, speaker, PATIENCE_S).run())
+        await enough.wait()
+        running.cancel()
+
+    with asyncio.Runner(loop_factory=JumpingLoop) as runner:
+        runner.run(run())
+    return [(address, then_s - at_s) for (at_s, address), (then_s, _) in itertools.pairwise(made)]
+
+
+def test_a_paused_replica_costs_no_more_each_time_while_the_others_have_no_owner():
+    made = dials(lambda address: None if address == "a" else Scripted(Redirect(None)), 60)
+    assert 0 < max(spent_s for address, spent_s in made if address == "a") <= 4 * PATIENCE_S
+
+
+def test_a_line_too_slow_for_any_handshake_is_given_ever_longer():
+    made = dials(lambda address: None, 16)
+    assert made[-1][1] > 16 * PATIENCE_S
+
+
+def test_a_farm_that_has_backed_off_still_follows_a_redirect_at_once():
+    answers = itertools.chain([Redirect(None)] * 10, [Redirect("owner")], itertools.repeat(Redirect(None)))
+    made = dials(lambda address: Scripted(next(answers)), 13)
+    assert made[10][1] == 0
+    assert made[11][0] == "owner"
+
+
+def test_replicas_that_name_each_other_are_not_dialled_without_pause():
+    made = dials(lambda address: Scripted(Redirect("a" if address == "b" else "b")), 40)
+    assert all(spent_s > 0 for _, spent_s in made[1:])
+
+
+def test_a_silent_owner_is_left_for_the_standby_that_it_named_last(monkeypatch):
+    monkeypatch.setattr(link, "time", SimpleNamespace(monotonic=lambda: asyncio.get_running_loop().time()))
+    made = dials(lambda address: Scripted(Welcome("old", PATIENCE_S), Welcome("new", PATIENCE_S)), 3)
+    assert made[0][1] < 2.1 * PATIENCE_S
+    assert made[1][0] == "new"

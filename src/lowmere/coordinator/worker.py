@@ -71,8 +71,6 @@ class Worker:
                 )
                 while True:
                     await self._turn(tasks)
-                    self._news.set()
-                    self._news = asyncio.Event()
                     await asyncio.sleep(self._timings.beat_s)
         finally:
             await self._client.close()
@@ -104,6 +102,9 @@ class Worker:
                 self._view = None
                 for feeder_id in list(self._tenures):
                     self._leave(feeder_id)
+        finally:
+            self._news.set()
+            self._news = asyncio.Event()
 
     async def _take_and_leave(self, view: View, tasks: asyncio.TaskGroup) -> None:
         for feeder_id, (owner, task) in list(self._tenures.items()):
@@ -114,7 +115,7 @@ class Worker:
         for feeder_id, seat in placement.place(view.sizes, owners, view.live).items():
             if feeder_id in self._tenures or not (seat == self._seat or self._is_deserted(view, feeder_id)):
                 continue
-            if fence := await self._presence.assign(feeder_id, view.fences.get(feeder_id, 0), seat):
+            if fence := await self._presence.assign(feeder_id, view.fences.get(feeder_id, 0), self._seat):
                 log.info("took feeder %s", feeder_id)
                 owner = Owner(
                     feeder_id,

@@ -1,0 +1,129 @@
+"""Who takes a silent owner's feeder, and when. The test lets one worker's beats through, one at a time."""
+
+import asyncio
+import random
+import time
+
+import pytest
+from msgspec.structs import replace
+
+from lowmere.coop.folders import Server, write_replica
+from lowmere.coop.keys import CoopKeys, public_key
+from lowmere.coordinator.config import read_replica_config
+from lowmere.coordinator.placement import Seat
+from lowmere.coordinator.presence import DEAD_AFTER_BEATS, Beat
+from lowmere.coordinator.worker import DESERTED_AFTER_BEATS, Worker
+from lowmere.protocol.codec import decode, encode
+from lowmere.protocol.messages import Hello, Redirect, to_farm
+from lowmere.protocol.settings import Timings
+from lowmere.sim.clock import SimulatedClock
+from lowmere.sim.ports import LOOPBACK
+from lowmere.store import layout
+from lowmere.store.catalogue import Founding, found
+from tests.coordinator.test_clock_jump import OWNER_KEY, SETTINGS
+from tests.schedules import workload
+from tests.schedules.etcd import Etcd
+
+ROSTER = workload.roster(random.Random(0))
+OWNER, THIRD = Seat("y", 0, "y:1", "y"), Seat("z", 0, "z:1", "z")
+
+
+class Farm:
+    def __init__(self, site_id):
+        self.site_id, self.heard = site_id, []
+        self._unsaid = [Hello(workload.identity(site_id).card, False, OWNER.address)]
+
+    async def receive(self):
+        return self._unsaid.pop() if self._unsaid else await asyncio.Future()
+
+    def write(self, framed):
+        self.heard.append(framed)
+
+    def close(self):
+        pass
+
+
+class Scene(Etcd):
+    def __init__(self):
+        super().__init__()
+        self.worker, self.tasks = None, []
+
+    async def txn(self, conditions, then, otherwise=(), deadline_s=1.0):
+        return self.apply(conditions, then, otherwise)
+
+    async def read(self, *gets, deadline_s=1.0):
+        return self.apply((), gets, ()).items
+
+    def create_task(self, coroutine):
+        self.tasks.append(asyncio.create_task(coroutine))
+        return self.tasks[-1]
+
+    async def arrive(self, count):
+        farms = [Farm(site.site_id) for site in ROSTER.sites[:count]]
+        for farm in farms:
+            self.create_task(self.worker._converse(farm))
+        await settle()
+        return farms
+
+    async def beats(self, count, *others, standby=None):
+        """Returns the replica that owns the feeder afterwards."""
+        for _ in range(count):
+            for seat in others:
+                standbys = {workload.FEEDER_ID: standby} if standby and seat == OWNER else {}
+                self.put(
+                    f"{layout.WORKERS}{seat.replica}/0", encode(Beat(seat, time.time(), False, standbys))
+                )
+            await self.worker._turn(self)
+            await settle()
+        return decode(self.items[OWNER_KEY].value, Seat).replica
+
+
+async def settle():
+    for _ in range(20):
+        await asyncio.sleep(0)
+
+
+@pytest.fixture
+async def scene(monkeypatch, tmp_path):
+    scene, server = Scene(), Server("a", LOOPBACK, 1, 1)
+    founding = Founding(replace(SETTINGS, timings=Timings(beat_s=60)), (ROSTER,))
+    config = read_replica_config(
+        write_replica(tmp_path / "a", CoopKeys.create(), founding, server, [server], LOOPBACK)
+    )
+    config = replace(config, enrolment_key=public_key(workload.ENROLMENT).hex())
+    monkeypatch.setattr("lowmere.coordinator.worker.Client", lambda *_: scene)
+    await found(scene, founding)
+    scene.put(OWNER_KEY, encode(OWNER))
+    scene.worker = Worker(config, 0, SimulatedClock(SETTINGS.epoch_s))
+    assert await scene.beats(3, OWNER, THIRD) == "y"
+    yield scene
+    for task in scene.tasks:
+        task.cancel()
+    await asyncio.gather(*scene.tasks, return_exceptions=True)
+
+
+async def test_most_of_the_farms_hasten_a_takeover(scene):
+    await scene.arrive(len(ROSTER.sites) // 2 + 1)
+    assert await scene.beats(DESERTED_AFTER_BEATS - 1, THIRD) == "y"
+    assert await scene.beats(1, THIRD) == "a"
+
+
+async def test_half_of_the_farms_do_not(scene):
+    farms = await scene.arrive(len(ROSTER.sites) // 2)
+    assert await scene.beats(DEAD_AFTER_BEATS - 1, THIRD) == "y"
+    assert not any(farm.heard for farm in farms)
+    assert await scene.beats(1, THIRD) == "a"
+
+
+async def test_farms_are_sent_back_only_by_a_beat_that_is_surely_later_than_their_hello(scene):
+    farms = await scene.arrive(len(ROSTER.sites))
+    await scene.beats(1, OWNER, THIRD)
+    assert not any(farm.heard for farm in farms)
+    assert await scene.beats(1, OWNER, THIRD) == "y"
+    assert {to_farm(farm.heard[0][2:]) for farm in farms} == {Redirect(OWNER.address)}
+
+
+async def test_the_feeder_is_left_to_the_standby_that_its_farms_were_told_of_while_that_lives(scene):
+    await scene.beats(1, OWNER, THIRD, standby=THIRD)
+    assert await scene.beats(2 * DEAD_AFTER_BEATS, THIRD) == "y"
+    assert await scene.beats(DEAD_AFTER_BEATS) == "a"
