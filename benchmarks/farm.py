@@ -41,7 +41,7 @@ from lowmere.store.feeder_log import persist, read_evidence
 
 LOWMERE = Path(sys.executable).parent / "lowmere"
 HISTORY_DAYS = 14
-START_S = 15  # for everyone to connect
+START_S = 20  # for the first start to compile, and everyone to connect
 IDLE_S = 10
 CROWD_PROCESSES = 8
 
@@ -52,6 +52,7 @@ class Watched:
     def __init__(self, role: str, config: Path, environment: dict[str, str]) -> None:
         self.role, self._config, self._environment = role, config, environment
         self._sent_bytes = self._received_bytes = 0
+        self._starting_bytes = 0
         self.samples: list[tuple[float, int, int]] = []
 
     async def start(self, stack: contextlib.AsyncExitStack, port: int) -> None:
@@ -76,6 +77,11 @@ class Watched:
                 self._received_bytes += len(data) * (not sent)
                 sink.write(data)
 
+    def weigh_with_compiler(self) -> None:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            family_bytes = sum(each.memory_info().rss for each in (self._process, *self._process.children()))
+            self._starting_bytes = max(self._starting_bytes, family_bytes)
+
     def sample(self) -> None:
         cpu_clock = ~self._process.pid << 3 | 2  # Linux's, in nanoseconds where psutil has hundredths.
         self.samples.append((time.clock_gettime(cpu_clock), self._sent_bytes, self._received_bytes))
@@ -83,6 +89,7 @@ class Watched:
     def row(self) -> str:
         status = Path(f"/proc/{self._process.pid}/status").read_text().split()
         now_mb, peak_mb = (int(status[status.index(key) + 1]) * 1024 / 1e6 for key in ("VmRSS:", "VmHWM:"))
+        peak_mb = max(peak_mb, self._starting_bytes / 1e6)
         idle, *rounds = np.diff(self.samples, axis=0)
         cpu_s, sent_bytes, received_bytes = np.median(rounds, axis=0)
         return (
@@ -161,6 +168,10 @@ async def measure(folder: Path, stack: contextlib.AsyncExitStack, given: argpars
     store = Client(member.local_client_url, member.tls.client())
     stack.push_async_callback(store.close)
     await persist(lambda _: put_tariff(store, tariff_days(fleet)))
+    while time.time() < settings.epoch_s - IDLE_S - 0.5:
+        for farm in watched:
+            farm.weigh_with_compiler()
+        await asyncio.sleep(0.1)
     for moment_s in (settings.epoch_s - IDLE_S, *map(settings.start_of, range(1, given.rounds + 2))):
         await WallClock().sleep_until(moment_s - 0.1)
         for farm in watched:

@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import os
 import secrets
 import subprocess
 import sys
@@ -71,3 +72,17 @@ def test_one_replica_and_eight_farms_publish_and_save_a_version(tmp_path):
         _, health = status(replica)
         assert health["running"]
         assert health["feeders"][0]["version"] >= saved_version(configs[0]) - 1 >= 0
+
+
+def test_a_farms_first_start_compiles_before_it_reads_its_config_and_reports_a_bad_one(tmp_path):
+    (tmp_path / "farm.toml").write_text("feeder_id = 1")
+    done = subprocess.run(
+        [Path(sys.executable).parent / "lowmere", "farm", tmp_path / "farm.toml"],
+        env=os.environ | {"NUMBA_CACHE_DIR": str(tmp_path / "cache")},
+        capture_output=True,
+        text=True,
+    )
+    assert done.returncode == 2
+    assert done.stderr.startswith("lowmere: ") and "feeder_id" in done.stderr
+    cached_modules = {path.name.split(".")[0] for path in (tmp_path / "cache").rglob("*.nbi")}
+    assert cached_modules >= {"allowance", "congestion", "planner", "readings", "training"}

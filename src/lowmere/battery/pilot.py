@@ -4,6 +4,7 @@ import math
 from collections.abc import Sequence
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import ArrayLike
 
 from lowmere.battery import allowance
@@ -143,5 +144,5 @@ def warm_up() -> None:
     limit = Limit(now, pack(OPEN * ones), pack(OPEN * ones), pack(ones), pack(0 * ones))
     outlook = Outlook(now, now, pack(ones), pack(ones), 1.0, pack(ones))
     pilot.train(STARTING_POLICY, limit, outlook, 1.0, np.random.default_rng(0))
-    pilot.replay([STARTING_POLICY], STARTING_POLICY, limit, outlook, 1.0)
+    pilot.replay([replace(STARTING_POLICY, price=pack(ones))], STARTING_POLICY, limit, outlook, 1.0)
     pilot.setpoint(now, 1.0, STARTING_POLICY, limit, outlook, False)

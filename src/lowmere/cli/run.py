@@ -1,5 +1,7 @@
 """The two long-running programs."""
 
+import os
+import sys
 from pathlib import Path
 from typing import Annotated
 
@@ -22,18 +24,5 @@ def replica(config: Config) -> None:
 
 def farm(config: Config) -> None:
     """Run one farm's controller."""
-    import uvloop
-
-    from lowmere.clock import WallClock
-    from lowmere.config import BadConfig
-    from lowmere.farm.config import read_farm_config
-    from lowmere.farm.controller import Controller
-    from lowmere.farm.drivers import TraceDriver
-
-    settings = read_farm_config(config)
-    if not settings.trace:
-        raise BadConfig(f"{config}: set `trace` to a CSV file of time, demand_kw and solar_kw")
-    log_to_stderr(settings.site.site_id)
-    uvloop.run(
-        Controller(settings, WallClock()).run(TraceDriver(Path(settings.trace), settings.site.battery))
-    )
+    # In this process's place, which sheds the memory that the command line's libraries hold.
+    os.execv(sys.executable, [sys.executable, "-Pm", "lowmere.farm", str(config)])
