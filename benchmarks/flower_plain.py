@@ -49,6 +49,13 @@ def host_clients(address, clients, listening):
             threads.submit(start_client, server_address=address, client=IdleClient().to_client())
 
 
+def confine(core):
+    """The server has a thread for each client, and is faster the less they interrupt each other."""
+    os.sched_setaffinity(0, [core])
+    os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
+    sys.setswitchinterval(0.1)
+
+
 def serve(address, clients, threads, listening):
     """What `start_server` does, but for its limit of 1,000 streams."""
     strategy = FedAvg(
@@ -86,7 +93,7 @@ def main(clients, rounds, threads):
     listening = fork.Event()
     for share in np.array_split(range(clients), min(clients, max(len(client_cores), 1))):
         fork.Process(target=host_clients, args=(address, len(share), listening), daemon=True).start()
-    os.sched_setaffinity(0, [server_core])  # Its threads then don't pass the interpreter between cores.
+    confine(server_core)
     server, listener = serve(address, clients, threads, listening)
     try:
         time_round(server, 1, clients)  # to warm up
