@@ -1,3 +1,5 @@
+import pytest
+
 from lowmere.farm.disk import Disk
 from lowmere.protocol.farm import Saved
 
@@ -16,3 +18,20 @@ def test_any_damaged_byte_makes_an_empty_disk_not_a_wrong_one(tmp_path):
         for damaged in (good[:at], good[:at] + bytes([good[at] ^ 1]) + good[at + 1 :]):
             (tmp_path / "saved").write_bytes(damaged)
             assert Disk(tmp_path).load() == Saved()
+
+
+@pytest.mark.parametrize("earlier", [1, 2, 3])
+def test_a_save_torn_at_any_byte_leaves_the_one_before(tmp_path, earlier):
+    disk, path = Disk(tmp_path), tmp_path / "saved"
+    for number in range(earlier):
+        disk.save(Saved(kept=(number, 0, b"before")))
+    old, before = path.read_bytes(), disk.load()
+    disk.save(SAVED)
+    new = path.read_bytes()
+    changed = [at for at in range(len(new)) if new[at : at + 1] != (old[at : at + 1] or b"\0")]
+    for at in changed:
+        path.write_bytes(new[:at] + old[at:])
+        assert Disk(tmp_path).load() == before
+    path.write_bytes(new)
+    assert changed
+    assert Disk(tmp_path).load() == SAVED != before

@@ -1,43 +1,91 @@
-"""The farm's saved state. A crash leaves the old file or the new one, never a mixture."""
+"""The farm's saved state. A crash leaves the old state or the new one, never a mixture.
 
+The file has two slots, and a save overwrites the older in place. Renaming a new file instead would wait
+twice for the file system's journal.
+"""
+
+import errno
 import hashlib
 import logging
 import os
+import struct
 from pathlib import Path
+from typing import NamedTuple
 
 from lowmere.protocol.codec import Malformed, decode, encode
 from lowmere.protocol.farm import Saved
 
 log = logging.getLogger(__name__)
 
+SLOT_BYTES = 32 * 2**10
+_CHECKSUM_BYTES = 32
+_HEADER = struct.Struct("<QI")  # after the checksum: the save's number, and the length of what follows
+
+
+class _Slot(NamedTuple):
+    number: int
+    offset: int
+    data: bytes
+
 
 class Disk:
     def __init__(self, folder: Path) -> None:
         folder.mkdir(parents=True, exist_ok=True)
         self._path = folder / "saved"
+        self._is_synced = False  # Until we have synced the file, what we read may not be on the disk.
 
     def load(self) -> Saved:
-        """A damaged file counts as an empty disk: all of it can be heard again."""
+        """A damaged file counts as an old or empty disk: all of it can be heard again."""
         try:
-            data = self._path.read_bytes()
-            if hashlib.sha256(data[32:]).digest() != data[:32]:
-                raise Malformed("its checksum is wrong")
-            return decode(data[32:], Saved)
-        except FileNotFoundError:
-            return Saved()
+            if newest := self._newest():
+                return decode(newest.data, Saved)
+            if self._path.exists():
+                raise Malformed("neither slot's checksum is right")
         except (OSError, Malformed) as error:
             log.error("ignoring %s: %s", self._path, error)
-            return Saved()
+        return Saved()
 
     def save(self, saved: Saved) -> None:
-        data, draft = encode(saved), self._path.with_suffix(".draft")
-        with draft.open("wb") as file:
-            file.write(hashlib.sha256(data).digest() + data)
+        newest, data = self._newest(), encode(saved)
+        body = _HEADER.pack(newest.number + 1 if newest else 0, len(data)) + data
+        if _CHECKSUM_BYTES + len(body) > SLOT_BYTES:
+            raise OSError(errno.EFBIG, f"{len(data)} bytes don't fit in a slot")
+        was_synced, self._is_synced = self._is_synced and newest is not None, False
+        with os.fdopen(os.open(self._path, os.O_WRONLY | os.O_CREAT, 0o600), "wb") as file:
+            if newest and not was_synced:
+                os.fdatasync(file.fileno())
+            file.seek(offset_after(newest))
+            file.write(hashlib.sha256(body).digest() + body)
             file.flush()
-            os.fsync(file.fileno())
-        draft.replace(self._path)
+            os.fdatasync(file.fileno())
+        if not was_synced:
+            self._sync_folder()
+        self._is_synced = True
+
+    def _newest(self) -> _Slot | None:
+        try:
+            contents = self._path.read_bytes()
+        except FileNotFoundError:
+            return None
+        return max(filter(None, (_slot(contents, offset) for offset in (0, SLOT_BYTES))), default=None)
+
+    def _sync_folder(self) -> None:
         folder = os.open(self._path.parent, os.O_RDONLY)
         try:
             os.fsync(folder)
         finally:
             os.close(folder)
+
+
+def offset_after(newest: _Slot | None) -> int:
+    return SLOT_BYTES - newest.offset if newest else 0
+
+
+def _slot(contents: bytes, offset: int) -> _Slot | None:
+    start = offset + _CHECKSUM_BYTES
+    if len(contents) < start + _HEADER.size:
+        return None
+    number, length = _HEADER.unpack_from(contents, start)
+    body = contents[start : start + _HEADER.size + length]
+    is_whole = hashlib.sha256(body).digest() == contents[offset:start]
+    return _Slot(number, offset, body[_HEADER.size :]) if is_whole else None

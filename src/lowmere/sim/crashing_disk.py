@@ -7,7 +7,7 @@ import resource
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
-from lowmere.farm.disk import Disk
+from lowmere.farm.disk import SLOT_BYTES, Disk, offset_after
 from lowmere.fleet.faults import FarmDisk, SiteFaults
 from lowmere.protocol.codec import encode
 from lowmere.protocol.farm import Saved
@@ -31,7 +31,8 @@ class CrashingDisk(Disk):
         if not self._due:
             return super().save(saved)
         # Half of the crashes tear the write. The others come after it, and before the farm answers.
-        with contextlib.suppress(OSError), _files_end_at(self._draw.randrange(2 * len(encode(saved)))):
+        end = offset_after(self._newest()) + self._draw.randrange(2 * len(encode(saved)))
+        with contextlib.suppress(OSError), _files_end_at(end):
             super().save(saved)
         self.crash_if_due()
         raise asyncio.CancelledError
@@ -52,7 +53,10 @@ class CrashingDisk(Disk):
 
     def _spoilt(self) -> bytes:
         data = bytearray(self._contents() or b"\0")
-        data[self._draw.randrange(len(data))] ^= 1 << self._draw.randrange(8)
+        if newest := self._newest():  # Always the newest save, and half of the time the one before too.
+            for offset in (newest.offset, SLOT_BYTES - newest.offset)[: self._draw.choice((1, 2))]:
+                if (place := offset + self._draw.randrange(len(newest.data))) < len(data):
+                    data[place] ^= 1 << self._draw.randrange(8)
         return bytes(data)
 
 
