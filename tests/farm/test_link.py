@@ -6,6 +6,8 @@ import gc
 import itertools
 from types import SimpleNamespace
 
+import pytest
+
 from lowmere.farm import link
 from lowmere.farm.link import Link
 from lowmere.protocol.messages import Ping, Redirect, Welcome
@@ -55,13 +57,16 @@ class Scripted:
     """Says these things, and then nothing, as a paused replica does."""
 
     def __init__(self, *messages):
-        self._messages = list(messages)
+        self._messages, self.sent_s = list(messages), []
 
     async def send(self, message):
-        pass
+        self.sent_s.append(asyncio.get_running_loop().time())
 
     async def receive(self):
-        return self._messages.pop(0) if self._messages else await asyncio.Future()
+        message = self._messages.pop(0) if self._messages else await asyncio.Future()
+        if isinstance(message, OSError):
+            raise message
+        return message
 
 
 def dials(answer, count):
@@ -108,8 +113,25 @@ def test_replicas_that_name_each_other_are_not_dialled_without_pause():
     assert all(spent_s > 0 for _, spent_s in made[1:])
 
 
-def test_a_silent_owner_is_left_for_the_standby_that_it_named_last(monkeypatch):
+@pytest.fixture
+def virtual_time(monkeypatch):
     monkeypatch.setattr(link, "time", SimpleNamespace(monotonic=lambda: asyncio.get_running_loop().time()))
-    made = dials(lambda address: Scripted(Welcome("old", PATIENCE_S), Welcome("new", PATIENCE_S)), 3)
-    assert made[0][1] < 2.1 * PATIENCE_S
+
+
+def test_the_standby_named_last_is_dialled_while_the_owner_is_silent_and_greeted_after(virtual_time):
+    owner, standby = (
+        Scripted(Welcome("old", PATIENCE_S), Welcome("new", PATIENCE_S)),
+        Scripted(Redirect(None)),
+    )
+    wires = iter([owner, standby])
+    made = dials(lambda address: next(wires, None), 3)
+    assert made[0][1] < 1.5 * PATIENCE_S
     assert made[1][0] == "new"
+    assert 2 * PATIENCE_S <= standby.sent_s[0] < 2.1 * PATIENCE_S
+
+
+def test_an_owner_that_pauses_just_after_our_handshake_is_soon_left(virtual_time):
+    wires = iter([Scripted(Welcome("standby", PATIENCE_S), ConnectionResetError()), Scripted()])
+    made = dials(lambda address: next(wires, None), 3)
+    assert made[0][0] == made[1][0]
+    assert made[1][1] < 2.1 * PATIENCE_S

@@ -8,6 +8,7 @@ import time
 from collections.abc import Sequence
 from typing import NoReturn, Protocol
 
+from lowmere.farm.spare import Spare
 from lowmere.farm.wire import Dial, Wire
 from lowmere.protocol.codec import Malformed
 from lowmere.protocol.messages import FromFarm, Hello, Ping, Redirect, Rejected, ToFarm, Welcome
@@ -38,10 +39,17 @@ class Link:
         self._next: list[str] = []  # addresses to try, best first
         self._lost: str | None = None
         self._named: str | None = None  # by a replica, as the owner or the standby
+        self._spare: Spare | None = None
         self._failures = self._timeouts = 0
         self._heard_s = 0.0
 
     async def run(self) -> None:
+        try:
+            await self._keep_dialling()
+        finally:
+            self._drop_spare()
+
+    async def _keep_dialling(self) -> NoReturn:
         was_sent_on = False
         while True:
             self._next = self._next or self._random.sample(self._replicas, len(self._replicas))
@@ -70,9 +78,11 @@ class Link:
         guess_s = self._wait_s(GUESS_WAIT, self._timeouts // GUESSES_PER_DOUBLING)
         async with (
             asyncio.timeout(turn_s if address == self._named else guess_s) as deadline,
-            self._dial(address) as wire,
+            self._connect(address) as wire,
         ):
-            deadline.reschedule(asyncio.get_running_loop().time() + turn_s)
+            # An owner answers at once. Any other may keep us until it knows what has become of the owner.
+            answer_s = guess_s if address == self._lost else turn_s
+            deadline.reschedule(asyncio.get_running_loop().time() + answer_s)
             await wire.send(self._speaker.hello(self._lost))
             answer = await wire.receive()
             if isinstance(answer, Redirect):
@@ -91,6 +101,18 @@ class Link:
                 await self._listen(wire)
             finally:
                 watch.cancel()
+
+    def _connect(self, address: str) -> contextlib.AbstractAsyncContextManager[Wire]:
+        if self._spare and self._spare.address == address:
+            spare, self._spare = self._spare, None
+            return spare.use()
+        self._drop_spare()
+        return self._dial(address)
+
+    def _drop_spare(self) -> None:
+        if self._spare:
+            self._spare.close()
+            self._spare = None
 
     def _wait_s(self, patiences: int, doublings: int) -> float:
         return min(patiences * self._patience_s * 2.0 ** min(doublings, 8), MAX_CONNECT_S)
@@ -123,14 +145,25 @@ class Link:
         self._heard_s = time.monotonic()
         with contextlib.suppress(OSError):
             while True:
-                heard_s, now_s = self._heard_s, time.monotonic()
-                due_s = heard_s + (self._patience_s if self._speaker.is_owed_a_message() else IDLE_PING_S)
+                now_s = time.monotonic()
+                due_s = self._heard_s + (
+                    self._patience_s if self._speaker.is_owed_a_message() else IDLE_PING_S
+                )
                 if now_s < due_s:
                     await asyncio.sleep(min(max(due_s - now_s, 0.002), self._patience_s / 4))
-                    continue
-                async with asyncio.timeout(self._patience_s):  # `wait_for` can swallow our cancellation.
-                    await wire.send(Ping())
-                await asyncio.sleep(self._patience_s)
-                if self._heard_s == heard_s:
+                elif not await self._answers_a_ping(wire):
                     break
         deadline.reschedule(0)
+
+    async def _answers_a_ping(self, wire: Wire) -> bool:
+        heard_s = self._heard_s
+        async with asyncio.timeout(self._patience_s):  # `wait_for` can swallow our cancellation.
+            await wire.send(Ping())
+        for _ in range(4):
+            await asyncio.sleep(self._patience_s / 4)
+            if self._heard_s != heard_s:
+                self._drop_spare()
+                return True
+            if self._named and not self._spare:
+                self._spare = Spare(self._dial, self._named)
+        return False

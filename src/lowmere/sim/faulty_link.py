@@ -24,9 +24,10 @@ class FaultyLink:
         self.unplugged_round = 0  # the last whose outcome it can't hear, though it began with a link
         self._round = 0
         self._hello: Hello | None = None
+        self._welcomed_at: str | None = None
         self._plugged_in = asyncio.Event()
         self._plugged_in.set()
-        self._plug: asyncio.Timeout | None = None
+        self._plugs: set[asyncio.Timeout] = set()
         self._strays: set[asyncio.Task[None]] = set()
 
     def begin(self, round: int, faults: SiteFaults) -> None:
@@ -36,8 +37,9 @@ class FaultyLink:
             self._plugged_in.set()
             return
         self._plugged_in.clear()
-        if self._plug and not self._plug.expired():
-            self._plug.reschedule(0)
+        for plug in self._plugs:
+            if not plug.expired():
+                plug.reschedule(0)
 
     def unplug(self) -> None:
         """No new connection until the next round."""
@@ -47,12 +49,15 @@ class FaultyLink:
     @contextlib.asynccontextmanager
     async def dial(self, address: str) -> AsyncIterator[Wire]:
         await self._plugged_in.wait()
-        try:
-            async with asyncio.timeout(None) as self._plug, self._dial(address) as wire:
-                yield _Tapped(self, wire, address)
-        finally:
-            self._plug = None
-            self._on_connected(False)
+        async with asyncio.timeout(None) as plug:
+            self._plugs.add(plug)
+            try:
+                async with self._dial(address) as wire:
+                    yield _Tapped(self, wire, address)
+            finally:
+                self._plugs.remove(plug)
+                if self._welcomed_at == address:  # and not just a spare
+                    self._on_connected(False)
 
     async def send(self, wire: Wire, address: str, message: FromFarm) -> None:
         if isinstance(message, Hello):
@@ -64,6 +69,7 @@ class FaultyLink:
     async def receive(self, wire: Wire, address: str) -> ToFarm:
         message = await wire.receive()
         if isinstance(message, Welcome):
+            self._welcomed_at = address
             self._on_connected(True)
         if self._misbehaviour.vanishes_at(message):
             self.unplug()
