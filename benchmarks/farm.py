@@ -144,7 +144,7 @@ def choose(fleet: Fleet, configs: dict[str, Path], empty_cache: Path) -> list[Wa
 
 
 async def measure(folder: Path, stack: contextlib.AsyncExitStack, given: argparse.Namespace) -> None:
-    fleet = generate(given.farms, 1, days=HISTORY_DAYS + 2, seed=given.seed, market=given.market)
+    fleet = generate(given.farms, 1, days=HISTORY_DAYS + 2, seed=given.seed)
     fleet = dataclasses.replace(
         fleet, first_interval=int(time.time() // INTERVAL_S // DAY - HISTORY_DAYS) * DAY
     )
@@ -199,7 +199,6 @@ def parse() -> argparse.Namespace:
     parser.add_argument("farms", type=int, nargs="?", default=900, help="on the feeder; at least 12")
     parser.add_argument("--rounds", type=int, default=5, help="at least 3, since the first is not ordinary")
     parser.add_argument("--round-s", type=float, default=5.0, help="longer on a machine with few cores")
-    parser.add_argument("--market", action="store_true", help="prices that add a plan to each check")
     parser.add_argument("--seed", type=int, default=0, help="of the fleet")
     return parser.parse_args()
 

@@ -28,7 +28,7 @@ DIFFERENCES = """\
 Flower, plain    Timed from sending 64 parameters until the updates are averaged and 672 values from each
                  client are summed: two exchanges over gRPC streams, with the server on one core. Clients
                  compute nothing, and none is late or reconnects. No TLS, storage, replicas or private sum.
-Flower, SecAgg+  One private sum of 2,688 values, with new keys, over pipes. No client drops out. It needs no
+Flower, SecAgg+  One private sum of 672 values, with new keys, over pipes. No client drops out. It needs no
                  keepers and adds no noise. Its time grows faster than the number of shares.
 Lowmere          Timed from the updates' deadline until each farm has saved the signed outcome: the check,
                  the keepers' answers and the outcome. Training and uploading come before that, and are in

@@ -71,7 +71,6 @@ def serve(address, clients, threads, listening):
     listening.set()
     if not server.client_manager().wait_for(clients, WAIT_S):
         sys.exit(f"only {server.client_manager().num_available()} of {clients} clients connected")
-    gc.freeze()  # Or a full collection would be Flower's worst round.
     return server, listener
 
 
@@ -91,6 +90,7 @@ def main(clients, rounds, threads):
     os.sched_setaffinity(0, client_cores or [server_core])
     fork = multiprocessing.get_context("fork")
     listening = fork.Event()
+    gc.disable()  # In the clients too. Or a full collection would be Flower's worst round.
     for share in np.array_split(range(clients), min(clients, max(len(client_cores), 1))):
         fork.Process(target=host_clients, args=(address, len(share), listening), daemon=True).start()
     confine(server_core)

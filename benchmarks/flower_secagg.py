@@ -26,7 +26,7 @@ from flwr.server.workflow import DefaultWorkflow, SecAggPlusWorkflow
 from flwr.server.workflow.constant import MAIN_PARAMS_RECORD
 from flwr.supercore.task_identity import TaskIdentity
 
-DRAW_VALUES = 4 * 672  # a week of quarter-hours for each of four candidates
+DRAW_VALUES = 672
 MAX_WEIGHT = 1
 
 
