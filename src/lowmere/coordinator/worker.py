@@ -84,7 +84,8 @@ class Worker:
                 self._seat, deadline_s, self._standbys, has_given_up=has_given_up
             )
             if view is None:
-                await found(self._client, decode(Path(self._config.founding).read_bytes(), Founding))
+                if self._seat.index == 0:  # Every founder's copy of the rosters stays in etcd's memory.
+                    await found(self._client, decode(Path(self._config.founding).read_bytes(), Founding))
                 return
             self._view, self._timings = view, view.settings.timings
             self._alive_s = {
