@@ -172,4 +172,4 @@ def test_new_keepers_meet_every_farm_before_the_check_and_only_once():
     world.play()
     world.play(2)
     met = {site: [len(m.cards) for m in of_type(heard, Meet)] for site, heard in world.heard.items()}
-    assert met == {site: [20] if site in keepers else [] for site in world.sites}
+    assert met == {site: [9, 20] if site in keepers else [9] for site in world.sites}

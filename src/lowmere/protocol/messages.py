@@ -87,8 +87,9 @@ class Receipt(Message, frozen=True):
 
 
 class Meet(Message, frozen=True):
-    """To a likely keeper, while updates come in: agree keys with these farms now, so that no check waits."""
+    """The keepers are likely to change: agree keys with these farms now, so that the check needn't wait."""
 
+    round: Number
     cards: tuple[Card, ...]
 
 

@@ -377,7 +377,8 @@ class RoundMachine:
         present = self.attendance.present
         keepers = {keeper for group in self._keepers(log, present) for keeper in group}
         if new := sorted(keepers - self._introduced):
-            self._send(new, Meet(tuple(present.values())))
+            self._send(list(present), Meet(log.opened.round, tuple(present[keeper] for keeper in new)))
+            self._send(new, Meet(log.opened.round, tuple(present.values())))
         self._introduced = keepers
 
     def _new_attempt(self, now: float, log: RoundLog, entry: Attempted) -> Attempt:

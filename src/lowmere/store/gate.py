@@ -23,7 +23,7 @@ from lowmere.store.report import Status
 STUCK_PATIENCE_S = 2.0
 COPYING_PATIENCE_S = 120.0
 
-RECOVER = "run `lowmere recover`, which goes on from the most advanced log that is left"
+RECOVER = "run the recovery (`lowmere recover`), which goes on from the most advanced log that is left"
 
 
 class Action(Enum):
