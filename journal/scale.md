@@ -24,7 +24,7 @@ to the end of a later one. Memory is their summed PSS. Each row is one run.
 
 **One door was too few.** Farms knew only each replica's first worker, which sent them on. Those five workers spent
 about 100 s of CPU each, with their queues full at 10,000, while 35 others idled; they also own the largest feeders.
-Round 1 began 135 s after the cluster formed. Each farm now gets one worker of each replica, by a hash of its name
+Round 1 began 133 s after the cluster formed. Each farm now gets one worker of each replica, by a hash of its name
 (26cd24d): 26 s, with the cheaper handshakes of 7fab413 included. Listing all 40 workers in every farm was not built,
 since a farm could then wait for the same dead machine several times running. The cost: a replica can't be given
 fewer workers than the farms' configs were written for, or some farms lose that replica as a first contact.
