@@ -8,15 +8,20 @@ import time
 from dataclasses import dataclass
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from lowmere.clock import MAX_SKEW_S
 from lowmere.coordinator.placement import Seat
 from lowmere.protocol.codec import decode, encode
-from lowmere.protocol.settings import Settings
+from lowmere.protocol.settings import Settings, Timings
 from lowmere.store import layout
 from lowmere.store.client import Client, Get, Item, Put, RevisionIs, under
 
 DEAD_AFTER_BEATS = 5  # of our own that got through, so that an outage of the store kills nobody
+
+# An owner's event loop is busy for longer with a larger feeder. Taking that for death would only hand the
+# same load, and all the farms' handshakes, to the next worker.
+BEAT_S_PER_FARM = 0.0001
 
 
 class Beat(Struct, frozen=True):
@@ -35,6 +40,12 @@ class View:
     fences: dict[str, int]
     standbys: dict[str, Seat]  # where each feeder's owner last said that its farms should go
     missed: dict[Seat, int]  # our beats since each worker's last
+
+    @property
+    def timings(self) -> Timings:
+        """As set, but with a beat that the largest feeder's owner can keep."""
+        timings, farms = self.settings.timings, max(self.sizes.values(), default=0)
+        return replace(timings, beat_s=max(timings.beat_s, BEAT_S_PER_FARM * farms))
 
 
 @dataclass
@@ -64,7 +75,7 @@ class Presence:
         """The view of an onlooker, who waits as long as a worker would to see who is dead."""
         view = await self._look([], None)
         for _ in range(DEAD_AFTER_BEATS):
-            await asyncio.sleep(view.settings.timings.beat_s if view else 0)
+            await asyncio.sleep(view.timings.beat_s if view else 0)
             view = await self._look([], None)
         return view
 

@@ -87,7 +87,7 @@ class Worker:
                 if self._seat.index == 0:  # Every founder's copy of the rosters stays in etcd's memory.
                     await found(self._client, decode(Path(self._config.founding).read_bytes(), Founding))
                 return
-            self._view, self._timings = view, view.settings.timings
+            self._view, self._timings = view, view.timings
             self._alive_s = {
                 seat: self._alive_s.get(seat, 0.0) if missed else self._view_asked_s
                 for seat, missed in view.missed.items()
