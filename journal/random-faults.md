@@ -87,3 +87,41 @@ I did not find the cause.
 - Cuts are between replicas only, and hold back bytes above TCP. A farm is either linked or not.
 - A crashed farm's process lives on, and nothing here loses unsynced writes.
 - No liars and no temporary caps, and only one feeder.
+
+## An independent check after the speed work
+
+At `8f2065c`, seeds 16 (3 replicas) and 17 (5) ran once more as above, at 900 farms. They ran side by side on one
+32-core machine that had other work too (load average 11 to 91). `7baef23` came later, and was not checked.
+
+| | seed 16 | seed 17 |
+|---|---|---|
+| faults | 51 | 45 |
+| rounds published, of 56; the other two had every replica down | 54 | 54 |
+| promises broken, breaches, waits that ran out, tracebacks | 0 | 0 |
+| receipts; draws; farm reboots | 45,944; 58,384; 369 | 45,446; 59,388; 351 |
+| fewest updates counted, and farms checked, in a published round | 709, 761 | 734, 810 |
+| longest round to decide; longest hour | 8.5 s; 15 s | 10.0 s; 13 s |
+| the round that was slow | 36: 864 checked (was 468) | 39: 6 s (was 46 s) |
+| turnaround, p50 and p99 | 0.44 s, 5.7 s | 0.36 s, 5.6 s |
+
+The slow rounds did not recur. That is one run of each, so it supports [their explanation](failover.md) without proving it.
+`python -m tests.schedules` failed none of 10,000, with 62,573 rounds and 26,530 takeovers.
+
+**An outside scorer fails both runs**, with "a farm ran an older version". All 80 such steps back came in a round that
+gave farms an old disk, and every dispatch on an older version was in fallback. That is the edge of P4 in
+[the guarantees](../docs/guarantees.md). In seed 16 it also says "a farm saved an older version", of one row. That farm lost its
+disk in round 44 and got an old one in round 45, and the simulator logged the version that it booted with as an adoption.
+
+**The farm's two slots (`ecacced`)** were reviewed too. These are the findings at `8f2065c`.
+
+- A torn save is as strict as before: it tore 200 of 400 saves, against 198. A disk with only one slot came back empty
+  in 199 of 400.
+- **A corrupt disk is a weaker fault than before.** It used to destroy the last acknowledged save in 400 trials of 400,
+  and now does in 305. In the two runs, 102 of 369 corrupt disks still held it. The bit is often flipped in the save
+  that the crash interrupted, which nobody had acknowledged.
+- `lowmere verify` only notes a disk that has gone back, whatever the fault was. Counted apart from it, all 54 crashes
+  with the disk kept left the acknowledged save or a newer one.
+- In a model of the page cache, with crashes and with power cuts that keep any subset of the unsynced sectors, none of
+  500 histories lost an acknowledged save. **With failed syncs as well, 97 of 500 did**, at fault rates far above real ones.
+  A slot whose sync failed still reads as the newest, so the next save overwrites the only durable one.
+- A file that can't be read now fails every save. Before, the next save replaced it.
