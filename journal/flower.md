@@ -85,3 +85,6 @@ CPU is about twice its target of 0.5 ms. A third is etcd's, which takes 0.3 s a 
 injected, the feeder changed owner seven times in 190 s, about every 30 s, and only round 1 was decided before we
 stopped the run. The owner was at 100% of a core and logged that etcd did not answer within 0.5 s. Our guess,
 not tested: handshakes starve its beats, and each takeover brings 10,000 more.
+
+Later: with a beat that grows with the largest feeder (7baef23), the same run of 10,000 farms published all three rounds, with a
+p99 of 4.95 s.

@@ -63,3 +63,9 @@ cause. In the last pair the host was short of CPU, so both are slow, and it does
 
 In a run on a busy machine just before that change, every round but the first had reached all farms within 0.39 s. The first took 0.77 s: it is
 where each forked farm first runs the check's code and creates its file. In a short run, that round is the p99.
+
+## What the slots broke
+
+An independent review found two faults in ecacced. After a failed sync, the failed slot still read as the newest, so the next
+save overwrote the only safe one; a failed slot is now marked invalid. And I had weakened the simulator's corrupt disk while adapting it:
+the acknowledged save survived 102 of 369 corruptions. It now spoils every slot.

@@ -1,3 +1,6 @@
+import errno
+import os
+
 import pytest
 
 from lowmere.farm.disk import Disk
@@ -35,3 +38,18 @@ def test_a_save_torn_at_any_byte_leaves_the_one_before(tmp_path, earlier):
     path.write_bytes(new)
     assert changed
     assert Disk(tmp_path).load() == SAVED != before
+
+
+def test_a_save_that_could_not_be_synced_does_not_cost_the_last_safe_one(tmp_path, monkeypatch):
+    def fail(_):
+        raise OSError(errno.EIO, "the disk failed")
+
+    disk = Disk(tmp_path)
+    disk.save(SAVED)
+    safe = (tmp_path / "saved").read_bytes()
+    with monkeypatch.context() as patch, pytest.raises(OSError, match="the disk failed"):
+        patch.setattr(os, "fdatasync", fail)
+        disk.save(Saved(kept=(4, 1, b"unsynced")))
+    assert Disk(tmp_path).load() == SAVED
+    Disk(tmp_path).save(Saved(kept=(5, 1, b"next")))
+    assert (tmp_path / "saved").read_bytes().startswith(safe)

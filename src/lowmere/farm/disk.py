@@ -46,7 +46,7 @@ class Disk:
         return Saved()
 
     def save(self, saved: Saved) -> None:
-        newest, data = self._newest(), encode(saved)
+        newest, data = self._newest_if_readable(), encode(saved)
         body = _HEADER.pack(newest.number + 1 if newest else 0, len(data)) + data
         if _CHECKSUM_BYTES + len(body) > SLOT_BYTES:
             raise OSError(errno.EFBIG, f"{len(data)} bytes don't fit in a slot")
@@ -57,7 +57,12 @@ class Disk:
             file.seek(offset_after(newest))
             file.write(hashlib.sha256(body).digest() + body)
             file.flush()
-            os.fdatasync(file.fileno())
+            try:
+                os.fdatasync(file.fileno())
+            except OSError:
+                # It would still read as the newest, and the next save would overwrite the only safe slot.
+                os.pwrite(file.fileno(), bytes(_CHECKSUM_BYTES), offset_after(newest))
+                raise
         if not was_synced:
             self._sync_folder()
         self._is_synced = True
@@ -68,6 +73,16 @@ class Disk:
         except FileNotFoundError:
             return None
         return max(filter(None, (_slot(contents, offset) for offset in (0, SLOT_BYTES))), default=None)
+
+    def _newest_if_readable(self) -> _Slot | None:
+        """A file that can't be read is of no use after a reboot, so it makes way for a new one."""
+        try:
+            return self._newest()
+        except OSError as error:
+            if error.errno != errno.EIO:
+                raise
+            self._path.unlink()
+            return None
 
     def _sync_folder(self) -> None:
         folder = os.open(self._path.parent, os.O_RDONLY)

@@ -12,6 +12,8 @@ from lowmere.fleet.faults import FarmDisk, SiteFaults
 from lowmere.protocol.codec import encode
 from lowmere.protocol.farm import Saved
 
+SMALLEST_SAVE_BYTES = 64
+
 
 class CrashingDisk(Disk):
     """`on_crash` is called once the disk is as the crash leaves it."""
@@ -53,10 +55,10 @@ class CrashingDisk(Disk):
 
     def _spoilt(self) -> bytes:
         data = bytearray(self._contents() or b"\0")
-        if newest := self._newest():  # Always the newest save, and half of the time the one before too.
-            for offset in (newest.offset, SLOT_BYTES - newest.offset)[: self._draw.choice((1, 2))]:
-                if (place := offset + self._draw.randrange(len(newest.data))) < len(data):
-                    data[place] ^= 1 << self._draw.randrange(8)
+        for offset in range(0, len(data), SLOT_BYTES):  # Within its checksum's reach, so no slot survives.
+            data[offset + self._draw.randrange(min(len(data) - offset, SMALLEST_SAVE_BYTES))] ^= (
+                1 << self._draw.randrange(8)
+            )
         return bytes(data)
 
 
