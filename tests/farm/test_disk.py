@@ -53,3 +53,14 @@ def test_a_save_that_could_not_be_synced_does_not_cost_the_last_safe_one(tmp_pat
     assert Disk(tmp_path).load() == SAVED
     Disk(tmp_path).save(Saved(kept=(5, 1, b"next")))
     assert (tmp_path / "saved").read_bytes().startswith(safe)
+
+
+def test_the_first_save_after_a_start_makes_the_newest_slot_safe_before_touching_the_other(
+    tmp_path, monkeypatch
+):
+    Disk(tmp_path).save(SAVED)
+    slot, steps = (tmp_path / "saved").read_bytes(), []
+    monkeypatch.setattr(os, "pwrite", lambda _, data, offset: steps.append((data, offset)))
+    monkeypatch.setattr(os, "fdatasync", lambda _: steps.append((tmp_path / "saved").stat().st_size))
+    Disk(tmp_path).save(Saved())
+    assert steps[:2] == [(slot, 0), len(slot)]

@@ -46,16 +46,18 @@ class Disk:
         return Saved()
 
     def save(self, saved: Saved) -> None:
-        newest, data = self._newest_if_readable(), encode(saved)
-        body = _HEADER.pack(newest.number + 1 if newest else 0, len(data)) + data
-        if _CHECKSUM_BYTES + len(body) > SLOT_BYTES:
+        newest, data = self._newest(), encode(saved)
+        slot = _slot_bytes(newest.number + 1 if newest else 0, data)
+        if len(slot) > SLOT_BYTES:
             raise OSError(errno.EFBIG, f"{len(data)} bytes don't fit in a slot")
         was_synced, self._is_synced = self._is_synced and newest is not None, False
         with os.fdopen(os.open(self._path, os.O_WRONLY | os.O_CREAT, 0o600), "wb") as file:
             if newest and not was_synced:
+                # Written again first, since after a failed sync the kernel takes those pages for clean.
+                os.pwrite(file.fileno(), _slot_bytes(newest.number, newest.data), newest.offset)
                 os.fdatasync(file.fileno())
             file.seek(offset_after(newest))
-            file.write(hashlib.sha256(body).digest() + body)
+            file.write(slot)
             file.flush()
             try:
                 os.fdatasync(file.fileno())
@@ -74,16 +76,6 @@ class Disk:
             return None
         return max(filter(None, (_slot(contents, offset) for offset in (0, SLOT_BYTES))), default=None)
 
-    def _newest_if_readable(self) -> _Slot | None:
-        """A file that can't be read is of no use after a reboot, so it makes way for a new one."""
-        try:
-            return self._newest()
-        except OSError as error:
-            if error.errno != errno.EIO:
-                raise
-            self._path.unlink()
-            return None
-
     def _sync_folder(self) -> None:
         folder = os.open(self._path.parent, os.O_RDONLY)
         try:
@@ -94,6 +86,11 @@ class Disk:
 
 def offset_after(newest: _Slot | None) -> int:
     return SLOT_BYTES - newest.offset if newest else 0
+
+
+def _slot_bytes(number: int, data: bytes) -> bytes:
+    body = _HEADER.pack(number, len(data)) + data
+    return hashlib.sha256(body).digest() + body
 
 
 def _slot(contents: bytes, offset: int) -> _Slot | None:
