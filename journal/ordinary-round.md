@@ -71,5 +71,5 @@ save overwrote the only safe one; a failed slot is now marked invalid. And I had
 the acknowledged save survived 102 of 369 corruptions. It now spoils every slot.
 
 A second review found the first fix incomplete: a model of a failing disk still lost 18 saves in 500 histories, down from 97. The sync
-that precedes a first save could fail too, so the newest slot is now written again before it. I had also made an unreadable file give
+that precedes a first save could fail too, so the newest slot is now written again before it: 0 of 500. I had also made an unreadable file give
 way to a new one, which could lose a save to one passing read error. That is undone: such a farm saves nothing, and falls back.
