@@ -43,6 +43,7 @@ lint: setup
 	$(BIN)/lint-imports
 
 test: lint
+	scripts/install-test-tools
 	$(BIN)/pytest -q -n auto --maxprocesses 8 -m "not cluster"
 	$(BIN)/pytest -q -n $$(( ($$(nproc) + 7) / 8 )) -m cluster
 
