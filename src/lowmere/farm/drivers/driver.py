@@ -1,0 +1,44 @@
+"""What every driver does, and what it is told about its farm."""
+
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any, NamedTuple, Protocol
+
+from lowmere.battery.physics import Site
+from lowmere.clock import Clock
+
+
+class Sample(NamedTuple):
+    """The farm at this moment. A figure is NaN if its device is silent, or what it last said is stale."""
+
+    grid_kw: float  # the draw at the farm's meter, with the battery and solar behind it; import is positive
+    solar_kw: float
+    battery_kw: float  # charging is positive
+    stored_kwh: float
+    trouble: str = ""  # why a figure is NaN, for the installer
+
+
+class Driver(Protocol):
+    """Each method raises OSError, with a sentence for the installer, if it can't do its work."""
+
+    async def read(self) -> Sample: ...
+
+    async def command(self, battery_kw: float, hold_s: float) -> None:
+        """Run the battery at `battery_kw`. The device must stop by itself after `hold_s`."""
+
+    async def close(self) -> None:
+        """Stop the battery, if it was commanded, and hang up."""
+
+
+class Farm(NamedTuple):
+    site: Site
+    folder: Path  # where relative paths in the config start
+    shadow: bool  # If so, the driver writes nothing, not even a zero.
+    clock: Clock
+
+
+class Kind(NamedTuple):
+    """A kind of driver. `make` does no networking: a driver connects when it is first used."""
+
+    config: type  # a msgspec.Struct, read from the [driver] table
+    make: Callable[[Any, Farm], Driver]
