@@ -59,7 +59,9 @@ class _Guarded:
         self._driver, self._shadow = driver, shadow
 
     async def read(self) -> Sample:
-        return await _in_time(self._driver.read())
+        sample = await _in_time(self._driver.read())
+        # Solar inverters sleep at night, when batteries charge. The meter sees the whole draw without them.
+        return sample._replace(solar_kw=0.0) if math.isnan(sample.solar_kw) else sample
 
     async def command(self, battery_kw: float, hold_s: float) -> None:
         if not (math.isfinite(battery_kw) and 0 < hold_s < math.inf):

@@ -2,10 +2,16 @@
 
 from collections.abc import Callable
 from pathlib import Path
-from typing import Any, NamedTuple, Protocol
+from typing import Annotated, Any, Literal, NamedTuple, Protocol
+
+from msgspec import Meta
 
 from lowmere.battery.physics import Site
 from lowmere.clock import Clock
+
+Host = Annotated[str, Meta(pattern=r"^([0-9a-fA-F:]*:[0-9a-fA-F:]*|[-\w]{1,63}(\.[-\w]{1,63})*)$")]
+Port = Annotated[int, Meta(ge=1, le=65535)]
+Sign = Literal[1, -1]  # -1 if the device counts the other way from a Sample
 
 
 class Sample(NamedTuple):
@@ -15,7 +21,7 @@ class Sample(NamedTuple):
     solar_kw: float
     battery_kw: float  # charging is positive
     stored_kwh: float
-    trouble: str = ""  # why a figure is NaN, for the installer
+    trouble: str = ""  # which device is silent and why, for the installer
 
 
 class Driver(Protocol):

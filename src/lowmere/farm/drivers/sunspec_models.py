@@ -1,0 +1,84 @@
+"""The few SunSpec points that Lowmere uses, and how their registers become numbers.
+
+Names and offsets are those of the SunSpec Alliance's model definitions. Offset 0 is the model's id.
+"""
+
+import math
+import struct
+from typing import NamedTuple
+
+
+class Type(NamedTuple):
+    format: str
+    size: int  # registers
+    not_implemented: float
+
+
+INT16 = Type(">h", 1, -0x8000)
+UINT16 = Type(">H", 1, 0xFFFF)
+INT32 = Type(">i", 2, -0x8000_0000)
+UINT32 = Type(">I", 2, 0xFFFF_FFFF)
+FLOAT32 = Type(">f", 2, math.nan)
+
+
+class Point(NamedTuple):
+    name: str
+    offset: int
+    type: Type
+    scale_offset: int | None = None  # of the power of ten that the value is multiplied by
+
+    @property
+    def end(self) -> int:
+        """How many of the model's registers hold the value and its scale factor."""
+        return max(self.offset + self.type.size, (self.scale_offset or 0) + 1)
+
+    def held(self, model: list[int]) -> list[int]:
+        return model[self.offset : self.offset + self.type.size]
+
+    def value(self, model: list[int]) -> float:
+        """NaN if the device doesn't implement the point."""
+        (raw,) = struct.unpack(self.type.format, struct.pack(f">{self.type.size}H", *self.held(model)))
+        if raw == self.type.not_implemented or not math.isfinite(raw):
+            return math.nan
+        return float(raw * self.scale(model))
+
+    def scale(self, model: list[int]) -> float:
+        if self.scale_offset is None:
+            return 1
+        exponent = Point("scale factor", self.scale_offset, INT16).value(model)
+        return 10**exponent if -10 <= exponent <= 10 else math.nan
+
+    def registers(self, value: float, model: list[int]) -> list[int]:
+        """Rounded toward zero, so that a coarse scale factor never asks for more power than was allowed."""
+        try:
+            packed = struct.pack(self.type.format, int(round(value / self.scale(model), 6)))
+        except (struct.error, ValueError):
+            raise OSError(f"can't hold {value:g} in {self.name}") from None
+        return list(struct.unpack(f">{self.type.size}H", packed))
+
+
+# Each table gives the point by model id, the preferred model first.
+METER_W = {
+    **dict.fromkeys((201, 202, 203, 204), Point("W", 18, INT16, 22)),
+    **dict.fromkeys((211, 212, 213, 214), Point("W", 28, FLOAT32)),
+}
+INVERTER_W = {  # generation is positive
+    701: Point("W", 10, INT16, 116),
+    **dict.fromkeys((101, 102, 103), Point("W", 14, INT16, 15)),
+    **dict.fromkeys((111, 112, 113), Point("W", 22, FLOAT32)),
+}
+BATTERY_W = {**INVERTER_W, 802: Point("W", 47, INT16, 63)}
+STORED_PERCENT = {
+    713: Point("SoC", 4, UINT16, 8),
+    802: Point("SoC", 11, UINT16, 56),
+    124: Point("ChaState", 8, UINT16, 22),
+}
+
+CONTROLS = 704
+ENABLED = Point("WSetEna", 22, UINT16)
+IN_WATTS = Point("WSetMod", 23, UINT16)
+SETPOINT_W = Point("WSet", 24, INT32, 55)  # charging is negative
+REVERT_W = Point("WSetRvrt", 26, INT32, 55)
+ENABLED_AFTER_REVERT = Point("WSetEnaRvrt", 30, UINT16)
+REVERT_AFTER_S = Point("WSetRvrtTms", 31, UINT32)
+REVERT_LEFT_S = Point("WSetRvrtRem", 33, UINT32)
