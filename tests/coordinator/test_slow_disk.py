@@ -50,7 +50,7 @@ async def test_an_owner_that_hears_no_answers_is_replaced_and_later_takes_its_tu
         return decode(etcd.items[OWNER_KEY].value, Seat).replica
 
     with claim_ports() as port:
-        servers = [Server(name, LOOPBACK, port + 4 * number, 1) for number, name in enumerate(members)]
+        servers = [Server(name, LOOPBACK, port + 5 * number, 1) for number, name in enumerate(members)]
         workers = []
         for server in servers:
             path = write_replica(tmp_path / server.name, keys, founding, server, servers, LOOPBACK)

@@ -1,5 +1,6 @@
 """The `lowmere` program. Commands import what they need when they run, so that a farm loads little."""
 
+import json
 import os
 import sys
 
@@ -8,6 +9,7 @@ import typer
 from lowmere.cli.apart import direct, part
 from lowmere.cli.fleet import fleet
 from lowmere.cli.health import recover, status
+from lowmere.cli.operators import changes, operators
 from lowmere.cli.report import compare, report
 from lowmere.cli.run import farm, replica
 from lowmere.cli.simulate import simulate, study
@@ -32,8 +34,10 @@ for command in (
     farm,
     status,
     recover,
+    changes,
 ):
     app.command()(command)
+app.add_typer(operators, name="operators")
 
 
 def main() -> None:
@@ -45,4 +49,6 @@ def main() -> None:
         app()
     except UserError as error:
         print(f"lowmere: {error}", file=sys.stderr)
-        sys.exit(2)
+        if "--json" in sys.argv:
+            print(json.dumps({"error": str(error)}))
+        sys.exit(error.exit_code)

@@ -9,7 +9,7 @@ from pathlib import Path
 from lowmere.battery.physics import Site
 from lowmere.config import write_config
 from lowmere.coop.keys import CoopKeys, public_key
-from lowmere.coordinator.config import ReplicaConfig, read_replica_config
+from lowmere.coordinator.config import ApiConfig, ReplicaConfig, read_replica_config
 from lowmere.farm.config import FarmConfig
 from lowmere.privacy.cards import mask_public_key, sign_card
 from lowmere.protocol.codec import encode
@@ -21,7 +21,7 @@ from lowmere.trust.tls import TlsFiles
 
 @dataclass(frozen=True)
 class Server:
-    """A replica's machine. It uses `port` and the next two for the store, and those after for workers."""
+    """A replica's machine. Its ports, from `port` on: three for the store, the API's, and the workers'."""
 
     name: str
     host: str
@@ -29,8 +29,16 @@ class Server:
     workers: int
 
     @property
-    def farm_port(self) -> int:
+    def api_port(self) -> int:
         return self.port + 3
+
+    @property
+    def api_url(self) -> str:
+        return f"https://{self.host}:{self.api_port}"
+
+    @property
+    def farm_port(self) -> int:
+        return self.port + 4
 
     def door_for(self, site_id: str) -> str:
         """Where a farm asks for its owner. One worker alone would take minutes to send a large fleet on."""
@@ -72,6 +80,7 @@ def write_replica(
         enrolment_key=public_key(keys.enrolment).hex(),
         founding="founding",
         farm_tls=TlsFiles("replica.crt", "replica.key", "farms.crt"),
+        api=ApiConfig(listen_host, server.api_port, "replica.crt", "replica.key"),
         member=member,
     )
     path = folder / "replica.toml"

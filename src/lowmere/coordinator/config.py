@@ -1,5 +1,6 @@
 """A replica's config. Relative paths start from the config's folder."""
 
+import ssl
 from pathlib import Path
 from typing import Annotated
 
@@ -11,6 +12,28 @@ from lowmere.store.supervisor import MemberConfig
 from lowmere.trust.tls import TlsFiles
 
 
+class ApiConfig(Struct, frozen=True, forbid_unknown_fields=True):
+    """The operator's API and page. Without a certificate it is plain HTTP, and only for this machine."""
+
+    listen_host: str
+    port: Annotated[int, Meta(ge=1, le=65535)]
+    certificate: str | None = None
+    key: str | None = None
+
+    def __post_init__(self) -> None:
+        if bool(self.certificate) != bool(self.key):
+            raise ValueError("certificate and key go together")
+        if not self.certificate and self.listen_host not in ("127.0.0.1", "::1"):
+            raise ValueError("listen_host must be 127.0.0.1 unless certificate and key are set")
+
+    def tls(self) -> ssl.SSLContext | None:
+        if not self.certificate:
+            return None
+        context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
+        context.load_cert_chain(self.certificate, self.key)
+        return context
+
+
 class ReplicaConfig(Struct, frozen=True, forbid_unknown_fields=True):
     host: str  # as farms reach it
     farm_port: Annotated[int, Meta(ge=1, le=65535)]  # worker n listens on this port plus n
@@ -19,16 +42,20 @@ class ReplicaConfig(Struct, frozen=True, forbid_unknown_fields=True):
     enrolment_key: Hex  # public
     founding: str  # path of the settings and rosters that a new cluster starts with
     farm_tls: TlsFiles
+    api: ApiConfig
     member: MemberConfig
 
 
 def read_replica_config(path: Path) -> ReplicaConfig:
     config, folder = read_config(path, ReplicaConfig), path.resolve().parent
-    member = config.member
+    member, api = config.member, config.api
+    if api.certificate and api.key:
+        api = replace(api, certificate=str(folder / api.certificate), key=str(folder / api.key))
     return replace(
         config,
         signing_key=str(folder / config.signing_key),
         founding=str(folder / config.founding),
         farm_tls=config.farm_tls.within(folder),
+        api=api,
         member=replace(member, data_dir=str(folder / member.data_dir), tls=member.tls.within(folder)),
     )

@@ -1,4 +1,4 @@
-"""A replica: one etcd member under its supervisor, and workers that are started again if they die."""
+"""A replica: an etcd member under its supervisor; workers and the API, started again if they die."""
 
 import asyncio
 import contextlib
@@ -8,11 +8,13 @@ import os
 import resource
 import signal
 from collections.abc import Callable, Coroutine
+from functools import partial
 from multiprocessing.process import BaseProcess
 
 import uvloop
 
 from lowmere.clock import WallClock
+from lowmere.coordinator.api.server import Api
 from lowmere.coordinator.config import ReplicaConfig
 from lowmere.coordinator.worker import Worker
 from lowmere.logs import log_to_stderr
@@ -22,53 +24,62 @@ log = logging.getLogger(__name__)
 
 RESTART_S = 0.5
 
-# The body of a worker process. It must be picklable.
+# The bodies of a worker's process and of the API's. They must be picklable.
 Work = Callable[[ReplicaConfig, int], Coroutine[None, None, None]]
+Serve = Callable[[ReplicaConfig], Coroutine[None, None, None]]
+Body = Callable[[], Coroutine[None, None, None]]
 
 
 async def work_on_wall_clock(config: ReplicaConfig, index: int) -> None:
     await Worker(config, index, WallClock()).run()
 
 
-def run_replica(config: ReplicaConfig, work: Work = work_on_wall_clock) -> None:
+async def serve_on_wall_clock(config: ReplicaConfig) -> None:
+    await Api(config, WallClock()).run()
+
+
+def run_replica(
+    config: ReplicaConfig, work: Work = work_on_wall_clock, serve: Serve = serve_on_wall_clock
+) -> None:
     """Until SIGTERM or SIGINT."""
     most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))  # one for each farm
     with contextlib.suppress(asyncio.CancelledError, KeyboardInterrupt):
-        asyncio.run(_replica(config, work))
+        asyncio.run(_replica(config, work, serve))
 
 
-async def _replica(config: ReplicaConfig, work: Work) -> None:
+async def _replica(config: ReplicaConfig, work: Work, serve: Serve) -> None:
     _cancel_on(signal.SIGTERM)
     async with asyncio.TaskGroup() as tasks:
         tasks.create_task(Supervisor(config.member).run())
         for index in range(config.workers):
-            tasks.create_task(_keep_running(config, index, work))
+            tasks.create_task(_keep_running(f"{config.member.name}/{index}", partial(work, config, index)))
+        tasks.create_task(_keep_running(f"{config.member.name}/api", partial(serve, config)))
 
 
-async def _keep_running(config: ReplicaConfig, index: int, work: Work) -> None:
+async def _keep_running(name: str, body: Body) -> None:
     while True:
-        process = multiprocessing.get_context("spawn").Process(target=_worker, args=(config, index, work))
+        process = multiprocessing.get_context("spawn").Process(target=_child, args=(name, body))
         process.start()
         try:
             await _end_of(process)
         finally:
-            process.kill()  # A worker holds nothing that needs saving.
+            process.kill()  # It holds nothing that needs saving.
             process.join()
-        log.error("worker %d ended with code %s; starting it again", index, process.exitcode)
+        log.error("%s ended with code %s; starting it again", name, process.exitcode)
         process.close()
         await asyncio.sleep(RESTART_S)
 
 
-def _worker(config: ReplicaConfig, index: int, work: Work) -> None:
+def _child(name: str, body: Body) -> None:
     signal.signal(signal.SIGINT, signal.SIG_IGN)
-    log_to_stderr(f"{config.member.name}/{index}")
+    log_to_stderr(name)
 
     async def live_and_die_with_parent() -> None:
         parent = multiprocessing.parent_process()
         assert parent
         asyncio.get_running_loop().add_reader(parent.sentinel, os._exit, 1)
-        await work(config, index)
+        await body()
 
     uvloop.run(live_and_die_with_parent())
 

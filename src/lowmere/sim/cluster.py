@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from lowmere.config import read_config, write_config
 from lowmere.coop.folders import Server, write_replica
 from lowmere.coop.keys import CoopKeys
-from lowmere.coordinator.config import ReplicaConfig, read_replica_config
+from lowmere.coordinator.config import ApiConfig, ReplicaConfig, read_replica_config
 from lowmere.fleet.faults import STOPPING, ReplicaAction
 from lowmere.sim.ports import BLOCK, LOOPBACK, claim_ports
 from lowmere.sim.processes import ProcessGroup
@@ -157,6 +157,7 @@ async def running_cluster(
         members = []
         for number, server in enumerate(servers):
             config = write_replica(folder / server.name, keys, founding, server, servers, LOOPBACK)
+            _serve_plain_http(config, server)
             if proxied:
                 _move_behind_proxy(config, server)
             members.append(Replica(number, config, director, logs))
@@ -165,11 +166,16 @@ async def running_cluster(
         await stack.enter_async_context(cluster.link)
         stack.callback(cluster.switchboard.close)
         for replica, server in zip(members, servers, strict=True):
-            for port in range(server.port, server.farm_port) if proxied else ():
+            for port in range(server.port, server.api_port) if proxied else ():
                 await cluster.switchboard.forward(replica.number, port, port + _BEHIND_PROXY)
             stack.callback(replica.stop)
             replica.suffer(())
         yield cluster
+
+
+def _serve_plain_http(path: Path, server: Server) -> None:
+    """No browser would trust a certificate that was made for one run."""
+    write_config(path, replace(read_config(path, ReplicaConfig), api=ApiConfig(LOOPBACK, server.api_port)))
 
 
 def _move_behind_proxy(path: Path, server: Server) -> None:

@@ -12,6 +12,7 @@ from lowmere.protocol.codec import decode, encode
 from lowmere.protocol.settings import Prices, Settings, TemporaryCap
 from lowmere.store import layout
 from lowmere.store.client import Client, Get, Put, RevisionIs
+from lowmere.store.operators import Operator
 
 _WRITE_DEADLINE_S = 10.0
 _DAYS_PER_WRITE = 100
@@ -22,6 +23,7 @@ class Founding(Struct, frozen=True):
 
     settings: Settings
     feeders: tuple[Feeder, ...]
+    operators: tuple[Operator, ...] = ()
 
 
 @dataclass(frozen=True)
@@ -46,9 +48,8 @@ async def found(client: Client, founding: Founding) -> None:
         if not (await client.txn(unfounded, [roster], deadline_s=_WRITE_DEADLINE_S)).succeeded:
             return
     sizes = {feeder.feeder_id: len(feeder.sites) for feeder in founding.feeders}
-    await client.txn(
-        unfounded, [Put(layout.FEEDERS, encode(sizes)), Put(layout.SETTINGS, encode(founding.settings))]
-    )
+    last = {layout.FEEDERS: sizes, layout.OPERATORS: founding.operators, layout.SETTINGS: founding.settings}
+    await client.txn(unfounded, [Put(key, encode(value)) for key, value in last.items()])
 
 
 async def put_tariff(client: Client, days: Sequence[Prices]) -> None:

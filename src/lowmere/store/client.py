@@ -57,6 +57,7 @@ class Get(Struct, frozen=True):
     key: str
     end: str | None = None
     limit: int = 0
+    descending: bool = False
 
 
 class Delete(Struct, frozen=True):
@@ -192,7 +193,8 @@ def _request(operation: Operation) -> dict[str, object]:
         return {"request_put": {"key": operation.key.encode(), "value": operation.value}}
     span = {"key": operation.key.encode(), "range_end": (operation.end or "").encode()}
     if isinstance(operation, Get):
-        return {"request_range": {**span, "limit": operation.limit}}
+        order = {"sort_order": "DESCEND"} if operation.descending else {}
+        return {"request_range": {**span, **order, "limit": operation.limit}}
     return {"request_delete_range": span}
 
 

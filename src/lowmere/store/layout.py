@@ -5,8 +5,15 @@ feeders               how many farms each feeder has
 roster/F              Feeder: its cap and its farms' public facts
 caps/F                its temporary caps
 tariff/DAY            Prices
+orders/F              what the operator has told its owner to do
+operators             who may use the API
+changes/TIME          who changed what; kept for ever
+notice                empty; its revision tells workers that something was changed
+gap                   the first round after the last restore or recovery
 workers/W             a worker's latest sign of life
 owners/F              the worker that runs the feeder; the key's revision is its fence
+progress/F            its round so far, and how many farms are missing; for show, and can be lost
+roll/F                which farms those are; likewise
 tip/F                 names the last entry of the feeder's log
 log/F/ROUND/N         the entries of recent rounds
 head/F                the last outcome and the merge rule's state
@@ -19,8 +26,15 @@ from urllib.parse import quote, unquote
 ROOT = "/lowmere/"
 SETTINGS = ROOT + "settings"
 FEEDERS = ROOT + "feeders"
+OPERATORS = ROOT + "operators"
+CHANGES = ROOT + "changes/"
+NOTICE = ROOT + "notice"
+GAP = ROOT + "gap"
 WORKERS = ROOT + "workers/"
 OWNERS = ROOT + "owners/"
+ORDERS = ROOT + "orders/"
+PROGRESS = ROOT + "progress/"
+TIPS = ROOT + "tip/"
 LAST = 10**10 - 1  # No number in a key is higher.
 
 
@@ -28,8 +42,9 @@ def tariff(day: int) -> str:
     return f"{ROOT}tariff/{day:010}"
 
 
-def feeder_of(owner_key: str) -> str:
-    return unquote(owner_key.removeprefix(OWNERS))
+def feeder_of(key: str) -> str:
+    """Of a key that ends in a feeder's name."""
+    return unquote(key.rpartition("/")[2])
 
 
 class FeederKeys:
@@ -37,8 +52,11 @@ class FeederKeys:
         self._name = name = quote(feeder_id, safe="")
         self.roster = f"{ROOT}roster/{name}"
         self.caps = f"{ROOT}caps/{name}"
+        self.orders = ORDERS + name
         self.owner = OWNERS + name
-        self.tip = f"{ROOT}tip/{name}"
+        self.progress = PROGRESS + name
+        self.roll = f"{ROOT}roll/{name}"
+        self.tip = TIPS + name
         self.head = f"{ROOT}head/{name}"
 
     def entry(self, round: int, number: int = 0) -> str:

@@ -1,0 +1,112 @@
+"""How commands reach the operator's API, and print what it says."""
+
+import contextlib
+import http.client
+import ssl
+from pathlib import Path
+from typing import Annotated, Any, TypeVar
+from urllib.parse import quote, urlsplit
+
+import msgspec
+import typer
+
+from lowmere.errors import Denied, Unavailable, UserError
+
+T = TypeVar("T")
+
+OPERATOR_TOML = Path("operator.toml")
+OperatorToml = Annotated[
+    Path, typer.Option("--config", envvar="LOWMERE_OPERATOR", help="Your operator.toml.", dir_okay=False)
+]
+Json = Annotated[bool, typer.Option("--json", help="Print JSON, for programs.")]
+CONNECT_S = 3.0
+ANSWER_S = 120.0
+
+
+def ask(config: Path, method: str, path: str, body: object = None, *, into: type[T]) -> T:
+    """`into=bytes` gives the answer as it came. A body of bytes is sent as it is, and any other as JSON."""
+    from lowmere.coop.operator import read_operator_config
+
+    operator = read_operator_config(config)
+    try:
+        tls = ssl.create_default_context(cafile=operator.trusted)
+    except OSError as error:
+        raise UserError(f"{config}: `trusted`: {error}") from None
+    data = body if body is None or isinstance(body, bytes) else msgspec.json.encode(body)
+    headers = {"Authorization": f"Bearer {operator.token}", "Content-Type": "application/json"}
+    failures = []
+    for url in operator.replicas:
+        try:
+            with contextlib.closing(_connect(url, tls)) as connection:
+                # A paused replica accepts connections, and one without a quorum can't say what it stored.
+                if method != "GET" and not _has_quorum(connection, headers):
+                    raise ConnectionError("it has no quorum")
+                status, answer = _exchange(connection, method, path, data, headers)
+        except (OSError, http.client.HTTPException) as error:
+            failures.append(f"{url}: {error}")
+            continue
+        if status == 200:
+            return answer if into is bytes else msgspec.json.decode(answer, type=into)  # type: ignore[return-value]
+        if status < 500:
+            raise (Denied if status in (401, 403) else UserError)(_error(answer))
+        failures.append(f"{url}: {_error(answer)}")
+    raise Unavailable("no replica could answer, and nothing was changed.\n  " + "\n  ".join(failures))
+
+
+def segment(name: str) -> str:
+    """A name as part of a path."""
+    return quote(name, safe="")
+
+
+def show(result: Any, json: bool, text: str) -> None:
+    typer.echo(msgspec.json.encode(result) if json else text)
+
+
+def order(config: Path, json: bool, method: str, path: str, body: object = None) -> None:
+    """Make a change whose answer is one sentence."""
+    done = ask(config, method, path, body, into=dict[str, Any])
+    show(done, json, done["message"])
+
+
+def _connect(url: str, tls: ssl.SSLContext) -> http.client.HTTPConnection:
+    scheme, address, *_ = urlsplit(url)
+    if scheme == "http":
+        return http.client.HTTPConnection(address, timeout=CONNECT_S)
+    return http.client.HTTPSConnection(address, timeout=CONNECT_S, context=tls)
+
+
+def _has_quorum(connection: http.client.HTTPConnection, headers: dict[str, str]) -> bool:
+    connection.request("GET", "/api/v1/operators", headers=headers)
+    response = connection.getresponse()
+    response.read()
+    return response.status < 500
+
+
+def _exchange(
+    connection: http.client.HTTPConnection,
+    method: str,
+    path: str,
+    data: bytes | None,
+    headers: dict[str, str],
+) -> tuple[int, bytes]:
+    """A change that was sent is never sent again, since it may have been made."""
+    unknown = "the change may or may not have been made; see `lowmere changes`"
+    try:
+        connection.request(method, path, data, headers)
+        connection.sock.settimeout(ANSWER_S)
+        response = connection.getresponse()
+        status, answer = response.status, response.read()
+    except (OSError, http.client.HTTPException) as error:
+        if method == "GET":
+            raise
+        raise Unavailable(f"{error}: {unknown}") from None
+    if status >= 500 and method != "GET":
+        raise Unavailable(f"{_error(answer)}: {unknown}")
+    return status, answer
+
+
+def _error(answer: bytes) -> str:
+    try:
+        return msgspec.json.decode(answer, type=dict[str, str])["error"]
+    except (msgspec.DecodeError, KeyError):
+        return answer[:200].decode(errors="replace")

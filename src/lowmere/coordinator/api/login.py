@@ -1,0 +1,66 @@
+"""Who is asking."""
+
+import contextlib
+import hmac
+from pathlib import Path
+
+from aiohttp import web
+
+from lowmere.protocol.codec import Malformed, decode, encode
+from lowmere.store.client import Client, StoreUnavailable
+from lowmere.store.operators import Operator, Role, read_operators, token_sha256
+
+COOKIE = "lowmere"  # good for reading only, so another site can't make a browser change things
+
+
+def bearer_token(request: web.Request) -> str:
+    return request.headers.get("Authorization", "").removeprefix("Bearer ")
+
+
+def cookie_for(digest: str) -> str:
+    """Not the token itself, since a browser sends its cookies to every port of a host."""
+    return token_sha256(f"page {digest}")
+
+
+class Logins:
+    """Health matters most when there is no quorum, so reading then goes by the last operators seen."""
+
+    def __init__(self, client: Client, copy: Path) -> None:
+        self._client, self._copy = client, copy
+        self._known: tuple[Operator, ...] = ()
+        with contextlib.suppress(OSError, Malformed):
+            self._known = decode(copy.read_bytes(), tuple[Operator, ...])
+
+    async def name(self, request: web.Request, role: Role) -> str:
+        token = bearer_token(request)
+        cookie = request.cookies.get(COOKIE, "") if (request.method, role) == ("GET", "viewer") else ""
+        if not token and not cookie:
+            raise web.HTTPUnauthorized(text="send a token as `Authorization: Bearer TOKEN`")
+        try:
+            await self.refresh()
+        except StoreUnavailable:
+            if role != "viewer" or not self._known:
+                raise
+        shown = (cookie_for(token_sha256(token)) if token else cookie).encode(errors="replace")
+        found = next(
+            (
+                each
+                for each in self._known
+                if hmac.compare_digest(cookie_for(each.token_sha256).encode(), shown)
+            ),
+            None,
+        )
+        if not found:
+            raise web.HTTPUnauthorized(text="this token is not known, or has been removed")
+        if role == "operator" and found.role != role:
+            raise web.HTTPForbidden(text=f"{found.name} is a viewer, and may only look")
+        return found.name
+
+    async def refresh(self) -> None:
+        operators, revision = await read_operators(self._client)
+        if not revision:
+            raise StoreUnavailable("the cluster is still being founded")
+        if operators != self._known:
+            self._known = operators
+            with contextlib.suppress(OSError):
+                self._copy.write_bytes(encode(operators))

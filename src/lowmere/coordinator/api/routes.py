@@ -1,0 +1,93 @@
+"""How a route is declared. Its signature is used both to check requests and to describe the API."""
+
+import inspect
+from collections.abc import Awaitable, Callable
+from dataclasses import dataclass
+from functools import partial
+from typing import Any, TypeVar, get_type_hints
+
+import msgspec
+from aiohttp import web
+from msgspec import Struct
+
+from lowmere.clock import Clock
+from lowmere.coordinator.config import ReplicaConfig
+from lowmere.errors import UserError
+from lowmere.store.client import Client
+from lowmere.store.operators import Role
+
+Handler = TypeVar("Handler", bound=Callable[..., Awaitable[Any]])
+
+
+class NotFound(UserError):
+    pass
+
+
+class Conflict(UserError):
+    """The request is well formed, but the cluster's state rules it out."""
+
+
+class Done(Struct, frozen=True):
+    """The change is stored by a majority, with who made it."""
+
+    message: str
+
+
+class Failure(Struct, frozen=True):
+    error: str
+
+
+@dataclass(frozen=True)
+class Call:
+    who: str  # empty on a route that needs no login
+    client: Client
+    config: ReplicaConfig
+    clock: Clock
+    request: web.Request
+
+
+class Route:
+    def __init__(
+        self, method: str, path: str, role: Role | None, handler: Callable[..., Awaitable[Any]]
+    ) -> None:
+        self.method, self.path, self.role, self.handler = method, path, role, handler
+        self.types = get_type_hints(handler, include_extras=True)
+        _, *parameters = inspect.signature(handler).parameters.values()
+        self.parameters = [each for each in parameters if each.name != "body"]
+
+    async def answer(self, call: Call) -> Any:
+        request, arguments = call.request, {}
+        given = {**request.query, **request.match_info}
+        for parameter in self.parameters:
+            if (name := parameter.name) in given:
+                arguments[name] = _checked(
+                    name, partial(msgspec.convert, given[name], self.types[name], strict=False)
+                )
+            elif parameter.default is parameter.empty:
+                raise UserError(f"`{name}` is missing")
+        if "body" in self.types:
+            data = await request.read() or b"{}"
+            arguments["body"] = _checked("body", partial(msgspec.json.decode, data, type=self.types["body"]))
+        return await self.handler(call, **arguments)
+
+
+def _checked(name: str, parse: Callable[[], Any]) -> Any:
+    try:
+        return parse()
+    except (msgspec.DecodeError, ValueError, RecursionError) as error:
+        raise UserError(f"bad {name}: {str(error).replace('`$.', '`')}") from None
+
+
+class Routes(list[Route]):
+    def get(self, path: str, role: Role | None) -> Callable[[Handler], Handler]:
+        return partial(self._add, "GET", path, role)
+
+    def post(self, path: str, role: Role | None) -> Callable[[Handler], Handler]:
+        return partial(self._add, "POST", path, role)
+
+    def delete(self, path: str, role: Role | None) -> Callable[[Handler], Handler]:
+        return partial(self._add, "DELETE", path, role)
+
+    def _add(self, method: str, path: str, role: Role | None, handler: Handler) -> Handler:
+        self.append(Route(method, path, role, handler))
+        return handler

@@ -1,0 +1,83 @@
+"""The process that serves the operator's API and page. It is apart from the workers, so it slows no round."""
+
+import asyncio
+import contextlib
+from functools import partial
+from pathlib import Path
+
+import msgspec
+from aiohttp import web
+
+from lowmere.clock import Clock
+from lowmere.coordinator.api import (
+    operators,
+    page,
+)
+from lowmere.coordinator.api.login import Logins
+from lowmere.coordinator.api.openapi import describe
+from lowmere.coordinator.api.routes import Call, Conflict, Failure, NotFound, Route
+from lowmere.coordinator.config import ReplicaConfig
+from lowmere.errors import UserError
+from lowmere.store.client import Client, StoreUnavailable
+
+ROUTES = [
+    *operators.routes,
+    *page.routes,
+]
+MAX_BODY_BYTES = 16 * 2**20
+MAX_STRANGERS_BODY_BYTES = 64 * 2**10
+STORE_DEADLINE_S = 2.0
+REFRESH_S = 5.0
+
+
+class Api:
+    """Make it inside a running loop."""
+
+    def __init__(self, config: ReplicaConfig, clock: Clock) -> None:
+        self._config, self._clock = config, clock
+        self._client = Client(config.member.local_client_url, config.member.tls.client(), STORE_DEADLINE_S)
+        self._logins = Logins(self._client, Path(config.member.data_dir) / "operators")
+
+    async def run(self) -> None:
+        api, app = self._config.api, web.Application(client_max_size=MAX_STRANGERS_BODY_BYTES)
+        for route in ROUTES:
+            app.router.add_route(route.method, route.path, partial(self._handle, route))
+        app.router.add_get("/api/v1/openapi.json", _description)
+        runner = web.AppRunner(app, access_log=None, keepalive_timeout=30, shutdown_timeout=1)
+        await runner.setup()
+        try:
+            await web.TCPSite(runner, api.listen_host, api.port, ssl_context=api.tls()).start()
+            while True:
+                with contextlib.suppress(StoreUnavailable):
+                    await self._logins.refresh()
+                await asyncio.sleep(REFRESH_S)
+        finally:
+            await runner.cleanup()
+            await self._client.close()
+
+    async def _handle(self, route: Route, request: web.Request) -> web.StreamResponse:
+        try:
+            who = await self._logins.name(request, route.role) if route.role else ""
+            if route.role == "operator":
+                request = request.clone(client_max_size=MAX_BODY_BYTES)
+            answer = await route.answer(Call(who, self._client, self._config, self._clock, request))
+        except web.HTTPClientError as error:
+            return _json(Failure(error.text or error.reason), error.status)
+        except UserError as error:
+            return _json(Failure(str(error)), {NotFound: 404, Conflict: 409}.get(type(error), 400))
+        except StoreUnavailable as error:
+            return _json(Failure(f"this replica has no quorum: {error}"), 503)
+        return answer if isinstance(answer, web.StreamResponse) else _json(answer)
+
+
+async def _description(request: web.Request) -> web.Response:
+    return _json(describe(ROUTES))
+
+
+def _json(answer: object, status: int = 200) -> web.Response:
+    return web.Response(
+        body=msgspec.json.encode(answer),
+        status=status,
+        content_type="application/json",
+        headers={"Cache-Control": "no-store", "X-Content-Type-Options": "nosniff"},
+    )

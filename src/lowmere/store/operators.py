@@ -1,0 +1,35 @@
+"""Who may use the operator's API. The store holds only the digests of their tokens."""
+
+import hashlib
+import secrets
+from typing import Literal
+
+from msgspec import Struct
+
+from lowmere.protocol.codec import decode
+from lowmere.store import layout
+from lowmere.store.client import Client, Get
+
+Role = Literal["viewer", "operator"]
+
+
+class Operator(Struct, frozen=True):
+    name: str
+    role: Role
+    token_sha256: str
+
+
+def new_operator(name: str, role: Role) -> tuple[Operator, str]:
+    """And their token. It is random and long, so a fast hash is enough."""
+    token = secrets.token_hex(24)
+    return Operator(name, role, token_sha256(token)), token
+
+
+def token_sha256(token: str) -> str:
+    return hashlib.sha256(token.encode(errors="replace")).hexdigest()
+
+
+async def read_operators(client: Client) -> tuple[tuple[Operator, ...], int]:
+    """And the key's revision, which is 0 until the cluster is founded."""
+    (items,) = await client.read(Get(layout.OPERATORS))
+    return (decode(items[0].value, tuple[Operator, ...]), items[0].revision) if items else ((), 0)
