@@ -2,11 +2,16 @@
 
 import asyncio
 import time
+from datetime import UTC, datetime
 from typing import Protocol
 
 INTERVAL_S = 900
 # Machines whose clocks differ by more than this don't trust each other's idea of the time of day.
 MAX_SKEW_S = 120.0
+
+
+def time_at(interval: int) -> datetime:
+    return datetime.fromtimestamp(interval * INTERVAL_S, UTC)
 
 
 class Clock(Protocol):

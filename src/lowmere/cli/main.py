@@ -7,12 +7,15 @@ import sys
 import typer
 
 from lowmere.cli.apart import direct, part
+from lowmere.cli.caps import caps
 from lowmere.cli.fleet import fleet
 from lowmere.cli.health import recover, status
 from lowmere.cli.operators import changes, operators
 from lowmere.cli.report import compare, report
+from lowmere.cli.rounds import go_back, pause, resume, rounds, to_share, why
 from lowmere.cli.run import farm, replica
 from lowmere.cli.simulate import simulate, study
+from lowmere.cli.tariff import tariff
 from lowmere.cli.verify import verify
 
 app = typer.Typer(
@@ -34,9 +37,17 @@ for command in (
     farm,
     status,
     recover,
+    rounds,
+    why,
+    pause,
+    to_share,
+    resume,
+    go_back,
     changes,
 ):
     app.command()(command)
+app.add_typer(tariff, name="tariff")
+app.add_typer(caps, name="caps")
 app.add_typer(operators, name="operators")
 
 

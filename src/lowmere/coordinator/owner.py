@@ -44,12 +44,14 @@ class Owner:
         self.feeder_id, self.fence = feeder_id, fence
         self.machine: RoundMachine | None = None
         self.welcome: Welcome | None = None
+        self.acknowledged: dict[str, int] = {}  # the last round, by farm; only for show
         self.loaded = asyncio.Event()  # or has given up
         self._client, self._key, self._clock, self._probe = client, key, clock, probe
         self._log = FeederLog(client, feeder_id, fence)
         self._connections: dict[str, Connection] = {}
         self._terms: tuple[tuple[int, int], Terms] | None = None
         self._stirred = asyncio.Event()
+        self._has_news = False
         self._wall_less_monotonic_s = time.time() - time.monotonic()
         self._compare_clocks, self._jump_s = compare_clocks, 0.0
 
@@ -57,7 +59,10 @@ class Owner:
         """Until another owner takes over, or we are cancelled."""
         try:
             head, entries = await self._log.load()
-            machine = RoundMachine(self._now(), self._terms_of(await self._facts()), self._key, head, entries)
+            facts = await self._facts()
+            terms, first_round = self._terms_of(facts), facts.gap.first_round
+            machine = RoundMachine(self._now(), terms, self._key, head, entries, first_round)
+            await self._heed(machine)
             await self._begin(machine)
             self.machine = machine
             self.loaded.set()
@@ -65,7 +70,7 @@ class Owner:
                 tasks.create_task(self._follow_clock(machine))
                 tasks.create_task(self._drive(machine))
         except* Fenced:
-            log.info("feeder %s has another owner", self.feeder_id)
+            log.info("feeder %s has another owner, or newer orders", self.feeder_id)
         finally:
             self.machine = None
             self.loaded.set()
@@ -86,6 +91,7 @@ class Owner:
                     case Ping():
                         connection.write(frame(Pong()))
                     case Ack():
+                        self.acknowledged[site_id] = message.round
                         continue
                     case Rejected():
                         machine.reject(site_id, message)
@@ -107,8 +113,24 @@ class Owner:
             for connection in self._connections.values():
                 connection.write(framed)
 
+    def in_touch(self) -> set[str]:
+        return self.machine.attendance.in_touch(self._now()) if self.machine else set()
+
+    def notice(self) -> None:
+        """The operator has changed something."""
+        self._has_news = True
+        self._stirred.set()
+
+    async def _heed(self, machine: RoundMachine) -> None:
+        """Only between entries, so that each is stored under the orders that it was made under."""
+        self._has_news = False
+        machine.heed(await self._log.orders())
+        self._stir(machine)
+
     async def _drive(self, machine: RoundMachine) -> None:
         while True:
+            while self._has_news:
+                await self._heed(machine)
             self._stirred.clear()
             entry = machine.advance(self._now())
             if entry is None:

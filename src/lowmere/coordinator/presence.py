@@ -40,6 +40,7 @@ class View:
     fences: dict[str, int]
     standbys: dict[str, Seat]  # where each feeder's owner last said that its farms should go
     missed: dict[Seat, int]  # our beats since each worker's last
+    notice: int = 0  # changes whenever the operator changes anything
 
     @property
     def timings(self) -> Timings:
@@ -81,8 +82,8 @@ class Presence:
 
     async def _look(self, writes: list[Put], deadline_s: float | None) -> View | None:
         gets = [Get(layout.SETTINGS), Get(layout.FEEDERS), under(layout.WORKERS), under(layout.OWNERS)]
-        *_, settings, sizes, beats, owners = (
-            await self._client.txn((), [*writes, *gets], (), deadline_s)
+        *_, notices, settings, sizes, beats, owners = (
+            await self._client.txn((), [*writes, Get(layout.NOTICE), *gets], (), deadline_s)
         ).items
         if not settings:
             return None
@@ -101,6 +102,7 @@ class Presence:
                 if seats.get(feeder_id) == each.beat.seat
             },
             {each.beat.seat: each.missed for each in self._sightings.values()},
+            notices[0].revision if notices else 0,
         )
 
     async def assign(self, feeder_id: str, fence: int, seat: Seat) -> int | None:

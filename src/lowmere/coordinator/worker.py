@@ -16,11 +16,14 @@ from lowmere.coordinator.gateway import Connection, frame
 from lowmere.coordinator.owner import Owner, Probe
 from lowmere.coordinator.placement import Seat
 from lowmere.coordinator.presence import DEAD_AFTER_BEATS, Presence, View
+from lowmere.coordinator.progress import record_progress
 from lowmere.protocol.codec import decode
 from lowmere.protocol.messages import Hello, Redirect, Rejected, Welcome
 from lowmere.protocol.settings import Timings
 from lowmere.store.catalogue import Founding, found
 from lowmere.store.client import Client, StoreUnavailable
+from lowmere.store.disk import Disk
+from lowmere.store.gap import mark_recovery
 
 log = logging.getLogger(__name__)
 
@@ -51,6 +54,7 @@ class Worker:
         self._enrolment_key = bytes.fromhex(config.enrolment_key)
         self._client = Client(config.member.local_client_url, config.member.tls.client())
         self._presence = Presence(self._client)
+        self._disk, self._marked_era = Disk(config.member), 0
         self._tenures: dict[str, tuple[Owner, asyncio.Task[None]]] = {}
         self._view: View | None = None
         self._view_asked_s = self._view_got_s = 0.0
@@ -69,6 +73,9 @@ class Worker:
                         config.member.listen_host, self._port, config.farm_tls.server(), self._converse
                     )
                 )
+                tasks.create_task(
+                    record_progress(self._client, lambda: [owner for owner, _ in self._tenures.values()])
+                )
                 while True:
                     await self._turn(tasks)
                     await asyncio.sleep(self._timings.beat_s)
@@ -84,9 +91,13 @@ class Worker:
                 self._seat, deadline_s, self._standbys, has_given_up=has_given_up
             )
             if view is None:
-                if self._seat.index == 0:  # Every founder's copy of the rosters stays in etcd's memory.
+                # Every founder's copy of the rosters stays in etcd's memory. A later era awaits a restore.
+                if self._seat.index == 0 and not self._disk.era():
                     await found(self._client, decode(Path(self._config.founding).read_bytes(), Founding))
                 return
+            if self._view and view.notice != self._view.notice:
+                for owner, _ in self._tenures.values():
+                    owner.notice()
             self._view, self._timings = view, view.timings
             self._alive_s = {
                 seat: self._alive_s.get(seat, 0.0) if missed else self._view_asked_s
@@ -111,6 +122,11 @@ class Worker:
         for feeder_id, (owner, task) in list(self._tenures.items()):
             if task.done() or view.fences.get(feeder_id) != owner.fence or self._seat not in view.live:
                 self._leave(feeder_id)
+        # Read after the beat, so it is the era of the store that answered. A live worker's clock is sound.
+        if self._seat in view.live and (era := self._disk.era()) > self._marked_era:
+            await mark_recovery(self._client, era, view.settings, self._clock.now_s())
+            self._marked_era = era
+            return
         heirs = {each: seat for each, seat in view.standbys.items() if view.owners[each] not in view.live}
         owners = view.owners | {each: seat for each, seat in heirs.items() if seat in view.live}
         for feeder_id, seat in placement.place(view.sizes, owners, view.live).items():

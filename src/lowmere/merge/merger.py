@@ -23,7 +23,7 @@ from lowmere.battery.policy import (
 )
 from lowmere.merge import ladder
 from lowmere.merge.feeder import Feeder
-from lowmere.merge.limit import caps_kw, checked_limit, expected_load_kw, unchecked_limit
+from lowmere.merge.limit import FIRM, caps_kw, checked_limit, expected_load_kw, unchecked_limit
 from lowmere.merge.reserve import reserve_kw, unchecked_load_kw
 from lowmere.merge.roster import Group, Roster
 from lowmere.merge.rules import Finding, rule_named
@@ -72,14 +72,23 @@ class Merger:
         return b""
 
     def propose(
-        self, state: bytes, active: Policy, outlook: Outlook, contributions: Mapping[str, Contribution]
+        self,
+        state: bytes,
+        active: Policy,
+        outlook: Outlook,
+        contributions: Mapping[str, Contribution],
+        earlier: Policy | None = None,
     ) -> Proposal:
+        """An `earlier` policy is offered in place of the rule's, with lower rungs for where it fails."""
         before = load_state(state)
         known = replace(before, peaks=self._roster.remember(before.peaks, contributions))
         parameters, weights = self._merge(active, [contributions[i] for i in sorted(contributions)])
         rungs = ladder.rungs(self._aim(known, outlook), outlook.nominal_cap_kw, self._roster.count, self._kwh)
         own, price = self._rule.steer(rungs, _recalled(known))
         priced = b"" if price is None else pack(np.nan_to_num(price, posinf=0, neginf=0))
+        if earlier:
+            parameters, priced, was = earlier.parameters, earlier.price, unpack(earlier.allowance)
+            own = np.array([was, *np.minimum(was, rungs), np.full(DAY, CLOSED)])
         # The ladder is checked under every rule, because the limit is read from it.
         steered = np.array_equal(own, rungs)
         allowances = [*([] if steered else own), *rungs, np.full(DAY, CLOSED)]
@@ -101,6 +110,12 @@ class Merger:
         limit = Limit(outlook.now, wide_open, wide_open, decision.limit.share_scale, pack(np.zeros(DAY)))
         verdict = replace(decision.verdict, reason="published with the check switched off", alarms=())
         return Decision(proposal.candidates[0], limit, decision.state, verdict)
+
+    def after_gap(self, proposal: Proposal, outlook: Outlook) -> Proposal:
+        """The store has lost outcomes, so farms may hold any limit that could have been issued."""
+        fallback = FIRM * outlook.nominal_cap_kw / self._kwh
+        lost = Limit(outlook.now, pack(np.full(DAY, OPEN)), pack(np.full(DAY, fallback)), b"", b"")
+        return replace(proposal, state=dump_state(load_state(proposal.state).after(lost)))
 
     def is_plausible(
         self, proposal: Proposal, outlook: Outlook, checked: Sequence[str], summed_kw: Floats

@@ -24,7 +24,9 @@ from lowmere.protocol.messages import (
     Ack,
     Check,
     Draw,
+    FallBack,
     FromFarm,
+    Held,
     Instruction,
     Masks,
     Meet,
@@ -93,6 +95,7 @@ class FarmMachine:
         self._cluster_key = Ed25519PublicKey.from_public_bytes(identity.cluster_key)
         self._outlook = saved.outlook
         self._open_round = 0
+        self._held_through = -1  # the last round that the operator wants spent in fallback
         self._stored_kwh = site.battery.kwh / 2
         self._heard_uptime_s: float | None = None
         self._verified: Outcome | None = None  # and being saved
@@ -114,9 +117,13 @@ class FarmMachine:
     def rebooted(self) -> bool:
         return self._heard_uptime_s is None
 
+    @property
+    def is_sent_to_share(self) -> bool:
+        return self.heard_round <= self._held_through
+
     def in_fallback(self, moment: Moment) -> bool:
         """Either clock is enough, so that one that is set back can't keep the farm on an old policy."""
-        if self.outcome is None or self._heard_uptime_s is None:
+        if self.outcome is None or self._heard_uptime_s is None or self.is_sent_to_share:
             return True
         silent_s = max(moment.now_s - self.outcome.start_s, moment.uptime_s - self._heard_uptime_s)
         return silent_s >= CONTACT_ROUNDS * self.outcome.length_s
@@ -154,6 +161,9 @@ class FarmMachine:
                     return self._keep(message)
                 case Signed():
                     return self._adopt(message)
+                case FallBack():
+                    self._held_through = max(self._held_through, message.round)
+                    return Reaction()
         except Refusal as refusal:
             raise Malformed(str(refusal)) from None
 
@@ -166,6 +176,8 @@ class FarmMachine:
         if opened.round < max(self._open_round, self.heard_round):
             return Reaction()
         self._open_round, self._outlook = opened.round, opened.outlook
+        if self._saved.outcome and opened.round > self.heard_round and opened.base_version < self.version:
+            return Reaction(reply=Held(opened.round, self._saved.outcome))
         if opened.seconds_left is None or not self._is_current(opened.round, opened.base_version):
             return Reaction()
         if not self._update or self._update.round != opened.round:

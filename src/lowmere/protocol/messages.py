@@ -136,6 +136,12 @@ class Signed(Message, frozen=True):
     signature: bytes
 
 
+class FallBack(Message, frozen=True):
+    """The operator's order: stay in fallback until an outcome of a later round. It can only tighten."""
+
+    round: Number
+
+
 class Ack(Message, frozen=True):
     """The outcome of this round, and so this version, is on the farm's disk."""
 
@@ -143,8 +149,15 @@ class Ack(Message, frozen=True):
     version: Number
 
 
-FromFarm = Hello | Ping | Update | Draw | Masks | Ack
-Instruction = Open | Meet | Check | Unmask | Signed  # what a farm's machine acts on
+class Held(Message, frozen=True):
+    """In place of an update: the farm's version is newer than the round's base, so the store has lost it."""
+
+    round: Number
+    outcome: Signed
+
+
+FromFarm = Hello | Ping | Update | Draw | Masks | Ack | Held
+Instruction = Open | Meet | Check | Unmask | Signed | FallBack  # what a farm's machine acts on
 ToFarm = Welcome | Redirect | Pong | Rejected | Receipt | Instruction
 
 

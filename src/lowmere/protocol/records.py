@@ -68,6 +68,8 @@ class Evidence(Struct, frozen=True):
     suspects: tuple[str, ...]  # farms that sent something that no honest farm sends
     uploads_due_s: float
     decided_s: float
+    nominal_cap_kw: float = 0.0
+    median_reward: float = 0.0  # of the counted updates
 
 
 class Head(Struct, frozen=True):

@@ -27,6 +27,8 @@ from lowmere.protocol.attendance import Attendance
 from lowmere.protocol.messages import (
     Check,
     Draw,
+    FallBack,
+    Held,
     Masks,
     Meet,
     Open,
@@ -36,7 +38,8 @@ from lowmere.protocol.messages import (
     ToFarm,
     Update,
 )
-from lowmere.protocol.outcome import Outcome, policy_sha256, sign, verify
+from lowmere.protocol.orders import Orders
+from lowmere.protocol.outcome import Outcome, lost_outcome, policy_sha256, sign, verify
 from lowmere.protocol.records import (
     Accepted,
     Attempted,
@@ -82,13 +85,21 @@ class Terms:
 
 class RoundMachine:
     def __init__(
-        self, now: float, terms: Terms, key: Ed25519PrivateKey, head: Head | None, entries: Iterable[Entry]
+        self,
+        now: float,
+        terms: Terms,
+        key: Ed25519PrivateKey,
+        head: Head | None,
+        entries: Iterable[Entry],
+        first_round: int = 1,
     ) -> None:
-        """`head` and `entries` are what earlier owners stored: the last decided round, and any after it."""
+        """`head` and `entries` are what earlier owners stored: the last decided round, and any after it.
+        Rounds before `first_round` may have been run and then lost from the store."""
         self.terms = terms
         self.wake_s = math.inf  # when `advance` is next due, if nothing happens before
         self._key, self._head = key, head
-        self._version, self._policy = 0, STARTING_POLICY
+        self._version, self._policy, self._decided_round = 0, STARTING_POLICY, 0
+        self._orders = Orders()
         self._log: RoundLog | None = None
         self._last: RoundLog | None = None
         self._coming: tuple[int, Outlook, Terms] | None = None
@@ -104,8 +115,11 @@ class RoundMachine:
         self._barred: dict[str, int] = {}  # from the sum, until this round; they are reserved for instead
         self._rejected: Counter[str] = Counter()
         self._suspects: set[str] = set()
+        self._first_round = first_round
+        self._lost: Outcome | None = None  # a version that farms hold and the store doesn't
         for entry in entries:
-            self._apply(entry)
+            if entry.round >= first_round:
+                self._apply(entry)
         if head:
             self._adopt(head)
         seen = [site for log in self._logs() for site in (*log.contributions, *log.summed)]
@@ -121,19 +135,31 @@ class RoundMachine:
         if round > self.round:
             self._coming = round, outlook, terms
 
+    def heed(self, orders: Orders) -> None:
+        if orders != self._orders:
+            self._orders = orders
+            self._hold(list(self.attendance.present))
+
     @property
     def round(self) -> int:
-        return self._coming[0] if self._coming else self._log.opened.round if self._log else 0
+        if self._coming:
+            return self._coming[0]
+        return self._log.opened.round if self._log else self._first_round - 1
 
     @property
     def idle(self) -> bool:
         return not self._coming and (not self._log or self._log.decided)
+
+    def progress(self) -> tuple[list[RoundLog], Attempt | None]:
+        """For onlookers: the last two rounds, and the check that is going on."""
+        return self._logs(), self._attempt
 
     def joined(self, now: float, card: Card) -> None:
         """Bring the farm up to date, wherever the round has got to."""
         to, log, attempt = [card.site_id], self._log, self._attempt
         self.attendance.joined(now, card)
         self._returning.discard(card.site_id)
+        self._hold(to)
         if self._head:
             self._send(to, self._head.outcome)
         if log:
@@ -144,13 +170,15 @@ class RoundMachine:
         if attempt and attempt.asked and card.site_id in attempt.awaited():
             self._ask(attempt, to)
 
-    def received(self, now: float, site_id: str, message: Update | Draw | Masks) -> None:
+    def received(self, now: float, site_id: str, message: Update | Held | Draw | Masks) -> None:
         if site_id not in self.terms.site_ids:  # taken off the roster since it connected
             self.reject(site_id, Rejected(message.round, "unknown", "not on the roster"))
             return
         self.attendance.heard(now, site_id)
         if isinstance(message, Update):
             reason = self._take_update(now, site_id, message)
+        elif isinstance(message, Held):
+            reason = self._take_held(message)
         else:
             reason = self._take_answer(site_id, message)
         if reason:
@@ -186,6 +214,14 @@ class RoundMachine:
             self._all_in_s = now
         return None
 
+    def _take_held(self, held: Held) -> Reason | None:
+        """The round will be refused, and its outcome will name the farm's version, which passed its check."""
+        lost = lost_outcome(held, self._key.public_key(), self.terms.feeder.feeder_id, self._version)
+        if not lost or not self._log or lost.round >= self._log.opened.round:
+            return "stale"
+        self._lost = max(self._lost or lost, lost, key=lambda each: each.version)
+        return None
+
     def _take_answer(self, site_id: str, answer: Draw | Masks) -> Reason | None:
         attempt = self._attempt
         if not attempt or (answer.round, answer.attempt) != (attempt.check.round, attempt.check.attempt):
@@ -209,7 +245,7 @@ class RoundMachine:
             return self._collect(now, log)
         if not log.proposal:
             return self._merge(log)
-        if self._coming:
+        if self._coming or self._lost:
             return self._decide(now, log, log.proposal, (), None)
         if not self._attempt:
             return self._start_check(now, log, log.proposal) if gathered else None
@@ -235,11 +271,15 @@ class RoundMachine:
         return Sealed(log.opened.round, min(log.opened.deadline_s, self._all_in_s)) if self._sealing else None
 
     def _merge(self, log: RoundLog) -> Proposed:
-        opened, merger = log.opened, self.terms.merger
-        return Proposed(
-            opened.round,
-            merger.propose(self._merge_state(), self._policy, opened.outlook, log.contributions),
+        opened, back = log.opened, self._orders.going_back(self._version)
+        proposal = self.terms.merger.propose(
+            self._merge_state(),
+            self._policy,
+            opened.outlook,
+            log.contributions,
+            back.policy if back else None,
         )
+        return Proposed(opened.round, proposal)
 
     def _start_check(self, now: float, log: RoundLog, proposal: Proposal) -> Attempted | Decided | None:
         present = self.attendance.present.keys()
@@ -290,9 +330,16 @@ class RoundMachine:
     ) -> Decided:
         assert log.sealed
         opened, feeder_id = log.opened, self.terms.feeder.feeder_id
+        if self._lost or self._first_round > max(self._decided_round, 1):
+            proposal = self.terms.merger.after_gap(proposal, opened.outlook)
         decision = self.terms.merger.decide(proposal, self._policy, opened.outlook, checked, summed_kw)
+        decision = self._orders.applied(decision, proposal, self._version)
         new = decision.policy
         version, policy = (opened.round, new) if new else (self._version, self._policy)
+        if self._lost:
+            version, policy = self._lost.version, self._lost.policy
+            reason = f"farms hold version {version}, which the store had lost; going on from it"
+            decision = replace(decision, verdict=replace(decision.verdict, reason=reason))
         outcome = Outcome(
             feeder_id, opened.round, opened.start_s, opened.length_s, version, policy, decision.limit
         )
@@ -314,6 +361,8 @@ class RoundMachine:
             suspects=tuple(sorted(self._suspects)),
             uploads_due_s=log.sealed.uploads_due_s,
             decided_s=now,
+            nominal_cap_kw=opened.outlook.nominal_cap_kw,
+            median_reward=float(np.median([each.reward for each in log.contributions.values()] or 0)),
         )
         self._rejected, self._suspects = Counter(), set()
         return Decided(opened.round, Head(sign(outcome, self._key), decision.state), evidence)
@@ -348,6 +397,7 @@ class RoundMachine:
             case Decided():
                 self._attempt = None
                 self._adopt(entry.head)
+                self._hold(list(everyone))
                 self._send(list(everyone), entry.head.outcome)
 
     def outbox(self) -> list[Send]:
@@ -366,6 +416,9 @@ class RoundMachine:
     def _adopt(self, head: Head) -> None:
         outcome = verify(head.outcome, self._key.public_key())
         self._head, self._version, self._policy = head, outcome.version, outcome.policy
+        self._decided_round = outcome.round
+        if self._lost and self._lost.version <= outcome.version:
+            self._lost = None
         for log in self._logs():
             if log.opened.round == outcome.round:
                 log.decided = True
@@ -402,6 +455,11 @@ class RoundMachine:
         return Open(
             opened.round, opened.base_version, opened.outlook, opened.start_s + opened.length_s, now, left_s
         )
+
+    def _hold(self, site_ids: list[str]) -> None:
+        """This goes before any outcome, which would otherwise bring a farm out of fallback."""
+        if round := self._orders.falls_back_through(self._decided_round):
+            self._send(site_ids, FallBack(round))
 
     def _ask(self, attempt: Attempt, keepers: list[str]) -> None:
         for keeper, question in attempt.questions(keepers).items():

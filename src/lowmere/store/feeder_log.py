@@ -8,16 +8,18 @@ from typing import TypeVar, cast
 from msgspec import Struct
 
 from lowmere.protocol.codec import decode, encode
+from lowmere.protocol.orders import Orders
 from lowmere.protocol.records import Decided, Entry, Evidence, Head, Opened
 from lowmere.protocol.settings import Settings
 from lowmere.store.client import Client, Delete, Get, Item, Operation, Put, RevisionIs, StoreUnavailable
 from lowmere.store.layout import LAST, FeederKeys
+from lowmere.store.orders import orders_in
 
 T = TypeVar("T")
 
 
 class Fenced(Exception):
-    """Another owner has taken the feeder. Nothing more from this one can be stored."""
+    """Another owner has taken the feeder, or an order has overtaken this one. It can store nothing more."""
 
 
 class _Tip(Struct, frozen=True, array_like=True):
@@ -31,6 +33,7 @@ class FeederLog:
     def __init__(self, client: Client, feeder_id: str, fence: int) -> None:
         self._client, self._keys, self._fence = client, FeederKeys(feeder_id), fence
         self._tip, self._tip_revision = _Tip(), 0
+        self._orders_revision = 0
 
     async def load(self) -> tuple[Head | None, list[Entry]]:
         """The last decided round, what follows it, and the round before, whose receipts may be asked for
@@ -44,6 +47,12 @@ class FeederLog:
         entries = [decode(item.value, cast(type[Entry], Entry)) for item in items]
         return decode(heads[0].value, Head) if heads else None, entries
 
+    async def orders(self) -> Orders:
+        """An outcome is stored only if these still stand, so none can follow a confirmed pause."""
+        (items,) = await persist(lambda wait_s: self._read(wait_s, Get(self._keys.orders)))
+        orders, self._orders_revision = orders_in(items)
+        return orders
+
     async def append(self, entry: Entry, settings: Settings) -> None:
         """Returns once a majority has stored the entry, however long that takes."""
         keys, last = self._keys, self._tip
@@ -53,6 +62,8 @@ class FeederLog:
         writes = [Put(keys.tip, encode(tip)), *self._writes(entry, number, settings)]
         # The fence stops an old owner. The tip stops a delayed copy of our own earlier transaction.
         conditions = [RevisionIs(keys.owner, self._fence), RevisionIs(keys.tip, self._tip_revision)]
+        if isinstance(entry, Decided):
+            conditions.append(RevisionIs(keys.orders, self._orders_revision))
         result = await persist(lambda wait_s: self._client.txn(conditions, writes, [Get(keys.tip)], wait_s))
         if result.succeeded:
             self._tip, self._tip_revision = tip, result.revision
@@ -87,6 +98,12 @@ async def read_evidence(
 ) -> list[Evidence]:
     keys = FeederKeys(feeder_id)
     (items,) = await client.read(Get(keys.evidence(first_round), keys.evidence(LAST), limit))
+    return [decode(zlib.decompress(item.value), Evidence) for item in items]
+
+
+async def read_newest_evidence(client: Client, feeder_id: str, limit: int) -> list[Evidence]:
+    keys = FeederKeys(feeder_id)
+    (items,) = await client.read(Get(keys.evidence(0), keys.evidence(LAST), limit, descending=True))
     return [decode(zlib.decompress(item.value), Evidence) for item in items]
 
 

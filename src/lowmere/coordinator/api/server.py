@@ -10,8 +10,12 @@ from aiohttp import web
 
 from lowmere.clock import Clock
 from lowmere.coordinator.api import (
+    caps,
     operators,
+    orders,
     page,
+    rounds,
+    tariff,
 )
 from lowmere.coordinator.api.login import Logins
 from lowmere.coordinator.api.openapi import describe
@@ -21,7 +25,11 @@ from lowmere.errors import UserError
 from lowmere.store.client import Client, StoreUnavailable
 
 ROUTES = [
+    *caps.routes,
     *operators.routes,
+    *orders.routes,
+    *rounds.routes,
+    *tariff.routes,
     *page.routes,
 ]
 MAX_BODY_BYTES = 16 * 2**20

@@ -1,0 +1,96 @@
+"""`lowmere rounds` and `lowmere why`, and the orders that steer rounds."""
+
+from typing import Annotated, Any
+
+import typer
+
+from lowmere.cli.remote import OPERATOR_TOML, Json, OperatorToml, ask, order, segment, show
+from lowmere.errors import UserError
+
+OneOrAll = Annotated[str | None, typer.Argument(help="Every feeder, if left out.", show_default=False)]
+WORST_SLOTS = 8
+
+
+def rounds(
+    feeder: str,
+    last: Annotated[int, typer.Option(min=1, help="How many to show.")] = 24,
+    config: OperatorToml = OPERATOR_TOML,
+    json: Json = False,
+) -> None:
+    """Show how a feeder's latest rounds ended, newest first."""
+    found = ask(config, "GET", f"{feeder_path(feeder)}/rounds?limit={last}", into=list[dict[str, Any]])
+    lines = [
+        f"{each['round']:>6}  {each['start'][:19]}Z  {each['outcome']:<9}  {each['version']:>7}  "
+        f"{each['updates_counted']:>7}  {each['sites_checked']:>7}  {each['reason']}"
+        for each in found
+    ]
+    heading = f"{'round':>6}  {'start':<20}  outcome    version  updates  checked  reason"
+    show(found, json, "\n".join([heading, *lines]) if found else "No round has been decided yet.")
+
+
+def why(
+    feeder: str,
+    round: Annotated[int | None, typer.Argument(help="The latest, if left out.", show_default=False)] = None,
+    config: OperatorToml = OPERATOR_TOML,
+    json: Json = False,
+) -> None:
+    """Explain how a round ended. Exits with 1 if it was refused."""
+    if round is None:
+        if not (
+            latest := ask(config, "GET", f"{feeder_path(feeder)}/rounds?limit=1", into=list[dict[str, Any]])
+        ):
+            raise UserError(f"no round of {feeder} has been decided yet")
+        round = latest[0]["round"]
+    found = ask(config, "GET", f"{feeder_path(feeder)}/rounds/{round}", into=dict[str, Any])
+    show(found, json, "\n".join(_explanation(found)))
+    raise typer.Exit(int(found["outcome"] == "refused"))
+
+
+def _explanation(found: dict[str, Any]) -> list[str]:
+    lines = [
+        f"Round {found['round']} was {found['outcome']}: {found['reason']}.",
+        f"Version {found['version']} is active. {found['updates_counted']} updates were counted, "
+        f"and {found['sites_checked']} farms were checked.",
+        *(f"  ! {alarm}" for alarm in found["alarms"]),
+    ]
+    if found["suspects"]:
+        lines.append(f"Bad messages came from {', '.join(found['suspects'][:20])}.")
+    if not found["summed_kw"]:
+        return [*lines, "There was no usable sum. One needs at least 8 farms, and their keepers' answers."]
+    slots = list(enumerate(zip(found["summed_kw"], found["reserve_kw"], found["caps_kw"], strict=True)))
+    worst = sorted(slots, key=lambda each: each[1][2] - each[1][0] - each[1][1])[:WORST_SLOTS]
+    lines += ["With the least to spare, in kW:", "    UTC   checked   reserve       cap     spare"]
+    for slot, (summed_kw, reserve_kw, cap_kw) in sorted(worst):
+        figures = summed_kw, reserve_kw, cap_kw, cap_kw - summed_kw - reserve_kw
+        lines.append(f"  {slot // 4:02}:{slot % 4 * 15:02}" + "".join(f"{kw:10.0f}" for kw in figures))
+    return lines
+
+
+def pause(feeder: OneOrAll = None, config: OperatorToml = OPERATOR_TOML, json: Json = False) -> None:
+    """Publish no more versions. Rounds are still checked, and can still tighten the active one."""
+    order(config, json, "POST", "/api/v1/pause", {"feeder_id": feeder})
+
+
+def to_share(feeder: OneOrAll = None, config: OperatorToml = OPERATOR_TOML, json: Json = False) -> None:
+    """Send every farm to its share, at once."""
+    order(config, json, "POST", "/api/v1/to-share", {"feeder_id": feeder})
+
+
+def resume(feeder: OneOrAll = None, config: OperatorToml = OPERATOR_TOML, json: Json = False) -> None:
+    """Undo `pause` and `to-share`."""
+    order(config, json, "POST", "/api/v1/resume", {"feeder_id": feeder})
+
+
+def go_back(
+    feeder: str,
+    version: int,
+    pause: Annotated[bool, typer.Option("--pause", help="Publish nothing after it.")] = False,
+    config: OperatorToml = OPERATOR_TOML,
+    json: Json = False,
+) -> None:
+    """Make an earlier policy the next version, through the check."""
+    order(config, json, "POST", f"{feeder_path(feeder)}/go-back", {"version": version, "pause": pause})
+
+
+def feeder_path(feeder: str) -> str:
+    return f"/api/v1/feeders/{segment(feeder)}"

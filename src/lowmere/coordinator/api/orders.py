@@ -1,0 +1,89 @@
+"""Pausing, sending farms to their shares, and going back to an earlier policy."""
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from lowmere.battery.policy import STARTING_POLICY
+from lowmere.coordinator.api.feeders import named_feeders
+from lowmere.coordinator.api.rounds import evidence_of
+from lowmere.coordinator.api.routes import Call, Done, NotFound, Routes
+from lowmere.protocol.codec import decode, encode
+from lowmere.protocol.messages import Number
+from lowmere.protocol.orders import GoBack
+from lowmere.protocol.outcome import Outcome
+from lowmere.protocol.records import Head
+from lowmere.store.changes import change
+from lowmere.store.client import Get, Put, RevisionIs
+from lowmere.store.layout import FeederKeys
+from lowmere.store.orders import orders_in
+
+routes = Routes()
+
+
+class Feeders(Struct, frozen=True, forbid_unknown_fields=True):
+    feeder_id: str | None = None  # None: every feeder
+
+    def __str__(self) -> str:
+        return self.feeder_id or "every feeder"
+
+
+class Earlier(Struct, frozen=True, forbid_unknown_fields=True):
+    version: Number
+    pause: bool = False  # so that it stays
+
+
+@routes.post("/api/v1/pause", role="operator")
+async def pause(call: Call, body: Feeders) -> Done:
+    """Publish no more versions. Rounds are still checked, and can still tighten the active one."""
+    await _order(call, body, f"paused publishing on {body}", paused=True)
+    return Done(f"Publishing is paused on {body}. `lowmere resume` undoes this.")
+
+
+@routes.post("/api/v1/to-share", role="operator")
+async def to_share(call: Call, body: Feeders) -> Done:
+    """Put every farm in fallback, inside its share, without waiting for a round."""
+    await _order(call, body, f"sent the farms of {body} to their shares", to_share=True)
+    return Done(f"The farms of {body} are being sent to their shares. `lowmere resume` undoes this.")
+
+
+@routes.post("/api/v1/resume", role="operator")
+async def resume(call: Call, body: Feeders) -> Done:
+    """End a pause, and let farms leave their shares."""
+    await _order(call, body, f"resumed {body}", paused=False, to_share=False)
+    return Done(f"From the next outcome, {body} runs as usual.")
+
+
+@routes.post("/api/v1/feeders/{feeder_id}/go-back", role="operator")
+async def go_back(call: Call, feeder_id: str, body: Earlier) -> Done:
+    """Make an earlier policy the next version.
+
+    It goes through the check, and its allowance is cut in any slot where it no longer passes.
+    """
+    await named_feeders(call.client, feeder_id)
+    keys, version = FeederKeys(feeder_id), body.version
+    policy = (await evidence_of(call.client, feeder_id, version)).policy if version else STARTING_POLICY
+    if not policy:
+        raise NotFound(f"round {version} was refused, so there is no version {version}")
+    what = f"sent {feeder_id} back to version {version}" + " and paused it" * body.pause
+    while True:
+        stored, heads = await call.client.read(Get(keys.orders), Get(keys.head))
+        orders, revision = orders_in(stored)
+        active = decode(decode(heads[0].value, Head).outcome.body, Outcome).version if heads else 0
+        orders = replace(orders, go_back=GoBack(version, policy, active), paused=orders.paused or body.pause)
+        unchanged = [
+            RevisionIs(keys.orders, revision),
+            RevisionIs(keys.head, heads[0].revision if heads else 0),
+        ]
+        if await change(call.client, call.who, what, unchanged, [Put(keys.orders, encode(orders))]):
+            then = "It will stay until `lowmere resume`." if orders.paused else "Learning goes on from there."
+            return Done(f"The next version of {feeder_id} will be version {version}, checked afresh. {then}")
+
+
+async def _order(call: Call, feeders: Feeders, what: str, **changed: bool) -> None:
+    keys = [FeederKeys(each).orders for each in await named_feeders(call.client, feeders.feeder_id)]
+    while True:
+        found = dict(zip(keys, map(orders_in, await call.client.read(*map(Get, keys))), strict=True))
+        unchanged = [RevisionIs(key, revision) for key, (_, revision) in found.items()]
+        writes = [Put(key, encode(replace(orders, **changed))) for key, (orders, _) in found.items()]
+        if await change(call.client, call.who, what, unchanged, writes):
+            return

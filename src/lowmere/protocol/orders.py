@@ -1,0 +1,45 @@
+"""What the operator has told a feeder's owner to do. No order can get a policy past the check."""
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from lowmere.battery.policy import Policy
+from lowmere.merge.merger import Decision, Proposal
+
+
+class GoBack(Struct, frozen=True):
+    version: int
+    policy: Policy
+    replaces: int  # the version that was active when this was asked for
+
+
+class Orders(Struct, frozen=True):
+    paused: bool = False  # Rounds are still checked, and still send their limits.
+    to_share: bool = False
+    share_through: int = 0  # a round that opened before a sudden cap was known
+    go_back: GoBack | None = None
+
+    def going_back(self, active_version: int) -> GoBack | None:
+        return self.go_back if self.go_back and active_version <= self.go_back.replaces else None
+
+    def falls_back_through(self, decided_round: int) -> int | None:
+        """The last round whose outcome must not bring a farm out of fallback, if that is still news."""
+        through = max(self.share_through, decided_round if self.to_share else 0)
+        return through if through >= max(decided_round, 1) else None
+
+    def applied(self, decision: Decision, proposal: Proposal, active_version: int) -> Decision:
+        """Going back works during a pause too, so that the earlier policy can be made to stay."""
+        back, first = self.going_back(active_version), proposal.candidates[0]
+        if not decision.policy or not (back or self.paused):
+            return decision
+        if not back:
+            return _explained(decision, None, "publishing is paused")
+        if (first.parameters, first.allowance) != (back.policy.parameters, back.policy.allowance):
+            return _explained(decision, None, f"held back, to go back to version {back.version} next")
+        cut = "" if decision.policy.allowance == first.allowance else ", cut where it no longer passes"
+        return _explained(decision, decision.policy, f"back to version {back.version}{cut}")
+
+
+def _explained(decision: Decision, policy: Policy | None, why: str) -> Decision:
+    verdict = replace(decision.verdict, reason=f"{why}; {decision.verdict.reason}")
+    return replace(decision, policy=policy, verdict=verdict)

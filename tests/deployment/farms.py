@@ -1,0 +1,47 @@
+"""Real controllers on real sockets, in a thread of the test's process, so that it can look inside them."""
+
+import asyncio
+import contextlib
+import secrets
+import threading
+import time
+from collections.abc import Iterator
+
+import numpy as np
+
+from lowmere.battery.physics import DAY
+from lowmere.clock import INTERVAL_S, WallClock
+from lowmere.coop.folders import write_farm
+from lowmere.farm.config import read_farm_config
+from lowmere.farm.controller import Controller
+from lowmere.protocol.farm import Moment
+from tests.deployment.coop import FEEDER, Coop
+
+
+def in_fallback(farms: list[Controller]) -> set[bool]:
+    return {farm.machine.in_fallback(Moment(time.time(), WallClock().uptime_s())) for farm in farms}
+
+
+@contextlib.contextmanager
+def running_farms(coop: Coop) -> Iterator[list[Controller]]:
+    farms, stop = [], threading.Event()
+    for site in FEEDER.sites:
+        folder, secret = coop.folder / site.site_id, secrets.token_bytes(32)
+        path = write_farm(folder, coop.keys, FEEDER.feeder_id, site, coop.servers, secret)
+        farms.append(Controller(read_farm_config(path), WallClock()))
+        first, demand_kw = int(time.time() // INTERVAL_S) - 8 * DAY, np.full(8 * DAY + 8, 20.0)
+        farms[-1].machine.pilot.recall(first, demand_kw, 0 * demand_kw)
+
+    async def run() -> None:
+        links = [asyncio.create_task(farm.link.run()) for farm in farms]
+        await asyncio.to_thread(stop.wait)
+        for link in links:
+            link.cancel()
+
+    thread = threading.Thread(target=asyncio.run, args=(run(),))
+    thread.start()
+    try:
+        yield farms
+    finally:
+        stop.set()
+        thread.join()

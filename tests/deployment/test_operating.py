@@ -1,0 +1,166 @@
+"""The operator's commands and API, against real replicas and farms."""
+
+import asyncio
+import json
+import ssl
+import urllib.error
+import urllib.request
+from datetime import UTC, datetime, timedelta
+
+import pytest
+
+from lowmere.battery.policy import unpack
+from lowmere.coordinator.api.server import ROUTES
+from lowmere.coordinator.config import read_replica_config
+from lowmere.protocol.codec import encode
+from lowmere.protocol.orders import Orders
+from lowmere.protocol.records import Decided
+from lowmere.store.client import Client, Put
+from lowmere.store.feeder_log import FeederLog, Fenced
+from lowmere.store.layout import FeederKeys
+from tests.deployment.coop import eventually, running_coop
+from tests.deployment.farms import in_fallback, running_farms
+from tests.protocol.world import SETTINGS, World
+
+pytestmark = pytest.mark.cluster
+
+
+def request(coop, method: str, path: str, token: str = "", body: bytes | None = None) -> tuple[int, bytes]:
+    headers = {"Authorization": f"Bearer {token}"} if token else {}
+    asked = urllib.request.Request(coop.servers[0].api_url + path, body, headers, method=method)
+    try:
+        with urllib.request.urlopen(asked, context=ssl.create_default_context(cafile=coop.trusted)) as answer:
+            return answer.status, answer.read()
+    except urllib.error.HTTPError as error:
+        return error.code, error.read()
+
+
+def latest(coop) -> dict:
+    return eventually(lambda: coop.ask("rounds", "feeder", "--last", 1))[0]
+
+
+def round_after(coop, round: int) -> dict:
+    return eventually(lambda: (found := latest(coop))["round"] > round and found)
+
+
+def test_orders_steer_the_rounds_and_outlive_a_replica(tmp_path):
+    with running_coop(tmp_path, replicas=3) as coop, running_farms(coop) as farms:
+        first = eventually(lambda: (found := latest(coop))["outcome"] == "published" and found)
+        coop.ask("pause")
+        paused = latest(coop)
+        coop.replicas[0].terminate()
+        eventually(lambda: "paused" in round_after(coop, paused["round"])["reason"])
+        assert latest(coop)["version"] == paused["version"]
+        why = coop.run("why", "feeder")
+        assert (why.returncode, "refused" in why.stdout) == (1, True)
+
+        coop.ask("go-back", "feeder", first["version"])
+        back = eventually(lambda: (found := latest(coop))["version"] > paused["version"] and found)
+        back = coop.ask("why", "feeder", back["version"])
+        assert back["reason"].startswith(f"back to version {first['version']}")
+        assert back["parameters"] == first["parameters"]
+        assert len(back["summed_kw"]) == 96
+        eventually(lambda: {farm.machine.version for farm in farms} == {back["version"]})
+
+        eventually(lambda: in_fallback(farms) == {False})
+        coop.ask("to-share", "feeder")
+        eventually(lambda: all(farm.machine.is_sent_to_share for farm in farms))
+        round_after(coop, latest(coop)["round"] + 1)
+        assert in_fallback(farms) == {True}
+        coop.ask("resume")
+        eventually(lambda: in_fallback(farms) == {False} and farms[0].machine.version > back["version"])
+
+        coop.ask("caps", "add", "feeder", 450)
+        eventually(lambda: unpack(farms[0].machine.outcome.limit.share_scale).max() == 0.75)
+        assert latest(coop)["cap_kw"] == 450
+        coop.ask("caps", "cancel", "feeder", coop.ask("caps", "list", "feeder")[0]["id"])
+        eventually(lambda: latest(coop)["cap_kw"] == 600)
+
+        made = coop.ask("changes")
+        assert {each["who"] for each in made} == {"engineer"}
+        verbs = [each["what"].split()[0] for each in reversed(made)]
+        assert verbs == ["paused", "sent", "sent", "resumed", "capped", "cancelled"]
+
+        coop.replicas[1].terminate()
+        coop.replicas[1].wait()
+        assert coop.run("pause").returncode == 3
+
+
+def test_an_owner_that_has_not_heard_of_an_order_can_store_no_outcome(coop):
+    async def race() -> None:
+        member, keys = read_replica_config(coop.configs[0]).member, FeederKeys("raced")
+        client = Client(member.local_client_url, member.tls.client(), 10)
+        log = FeederLog(client, "raced", fence=0)
+        decided = World().run(1, until=Decided)
+        await log.orders()
+        await client.txn((), [Put(keys.orders, encode(Orders(paused=True)))])
+        with pytest.raises(Fenced):
+            await log.append(decided, SETTINGS)
+        assert (await log.orders()).paused
+        await log.append(decided, SETTINGS)
+        await client.close()
+
+    asyncio.run(race())
+
+
+def test_a_tariff_is_loaded_whole_or_not_at_all(coop):
+    today = datetime.now(UTC).replace(hour=0, minute=0, second=0, microsecond=0) + timedelta(days=1)
+    hours = [(today + timedelta(hours=hour)).isoformat() for hour in range(4)]
+
+    def load(*rows: str):
+        (coop.folder / "tariff.csv").write_text("\n".join(["time,import_price,export_price", *rows]))
+        return coop.run("tariff", "load", "tariff.csv")
+
+    assert load(f"{hours[0]},0.3,0.05", f"{hours[1]},-0.1,0").returncode == 0
+    assert load(f"{hours[1]},0.2,0").returncode == 0
+    before = coop.ask("tariff", "show")
+    assert [each["import_price"] for each in before] == [0.3] * 4 + [0.2] + [-0.1] * 3
+    for bad, words in [
+        (f"{hours[3]},dear,0", "row 3"),
+        (f"{hours[3]},nan,0", "row 3"),
+        (f"{hours[3]},1", "row 3"),
+        (f"{hours[2]},1,0", "twice"),
+        (f"{hours[3].replace(':00:00', ':07:00')},1,0", "quarter"),
+    ]:
+        done = load(f"{hours[2]},1,0", bad)
+        assert (done.returncode, words in done.stderr) == (2, True), done.stderr
+    assert coop.ask("tariff", "show") == before
+
+
+def test_bad_commands_get_a_sentence_and_change_nothing(coop):
+    for command in [
+        ("pause", "nowhere"),
+        ("go-back", "feeder", 99999),
+        ("why", "feeder", 99999),
+        ("caps", "add", "feeder", 601),
+        ("caps", "add", "feeder", "nan"),
+        ("caps", "add", "feeder", 100, "--end", "2001-01-01"),
+        ("caps", "add", "feeder", 100, "--start", "soon"),
+        ("caps", "cancel", "feeder", "abc"),
+        ("operators", "remove", "engineer"),
+    ]:
+        done = coop.run(*command, "--json")
+        assert (done.returncode, list(json.loads(done.stdout))) == (2, ["error"]), (command, done.stderr)
+    assert coop.ask("changes") == []
+
+
+def test_every_route_is_described_and_guarded_and_survives_garbage(coop):
+    viewer = coop.ask("operators", "add", "ann", "--viewer")["token"]
+    described = json.loads(request(coop, "GET", "/api/v1/openapi.json")[1])["paths"]
+    for route in ROUTES:
+        assert described[route.path][route.method.lower()]["summary"]
+        path = "/".join("feeder" if "{" in part else part for part in route.path.split("/"))
+        if route.role:
+            assert request(coop, route.method, path)[0] == 401
+            assert request(coop, route.method, path, "0" * 48)[0] == 401
+        if route.role == "operator":
+            assert request(coop, route.method, path, viewer)[0] == 403
+        if route.method == "POST":
+            for garbage in b"\xff", b"[" * 9999, b'{"feeder": 1e999}', b"7":
+                assert 400 <= request(coop, "POST", path, coop.token, garbage)[0] < 500, (path, garbage)
+    assert request(coop, "GET", "/api/v1/changes", viewer)[0] == 200
+    coop.ask("operators", "remove", "ann")
+    assert request(coop, "GET", "/api/v1/changes", viewer)[0] == 401
+    assert len(coop.ask("changes")) == 2
+    coop.operator.write_text(coop.operator.read_text().replace(coop.token, viewer))
+    assert coop.run("pause").returncode == 4

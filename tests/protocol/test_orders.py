@@ -1,0 +1,84 @@
+import numpy as np
+from msgspec.structs import replace
+
+from lowmere.battery.physics import DAY
+from lowmere.battery.policy import OPEN, pack, unpack
+from lowmere.protocol.messages import Draw
+from lowmere.protocol.orders import GoBack, Orders
+from lowmere.protocol.records import Decided, Proposed
+from tests.protocol.world import World
+
+
+def in_fallback(world: World) -> set[bool]:
+    return {farm.in_fallback(world.moment) for farm in world.farms.values()}
+
+
+def test_a_pause_stops_even_the_round_in_progress_but_farms_stay_in_contact():
+    world = World()
+    world.play(1)
+    world.run(2, until=Proposed)
+    world.owner.heed(Orders(paused=True))
+    paused = [world.play(), *(world.play(round) for round in range(3, 8))]
+    assert all(each.version is None and "paused" in each.verdict.reason and each.checked for each in paused)
+    assert in_fallback(world) == {False}
+    assert {farm.version for farm in world.farms.values()} == {1}
+    world.owner.heed(Orders())
+    assert world.play(8).version == 8
+
+
+def test_farms_go_to_their_shares_between_rounds_and_stay_there_through_outcomes_and_reboots():
+    world = World()
+    world.play(1)
+    assert in_fallback(world) == {False}
+    world.owner.heed(Orders(to_share=True))
+    world.deliver()
+    assert in_fallback(world) == {True}
+    world.play(2)
+    assert in_fallback(world) == {True}
+    world.farms["farm-03"] = world.boot("farm-03")
+    world.owner.joined(world.now, world.identities["farm-03"].card)
+    world.deliver()
+    assert world.farms["farm-03"].heard_round == 2
+    assert in_fallback(world) == {True}
+    world.owner.heed(Orders())
+    world.play(3)
+    assert in_fallback(world) == {False}
+
+
+def test_a_sudden_cap_holds_farms_only_through_the_round_that_did_not_know_of_it():
+    world = World()
+    world.play(1)
+    world.owner.heed(Orders(share_through=2))
+    world.play(2)
+    assert in_fallback(world) == {True}
+    world.play(3)
+    assert in_fallback(world) == {False}
+
+
+def test_an_earlier_policy_comes_back_once_under_a_new_number_even_in_a_pause():
+    world = World()
+    first = world.play(1).policy
+    earlier = replace(first, parameters=pack([0.7] * 6), allowance=pack(unpack(first.allowance) - 0.05))
+    world.play(2)
+    world.run(3, until=Proposed)
+    world.owner.heed(Orders(paused=True, go_back=GoBack(1, earlier, replaces=2)))
+    assert world.play().version is None  # Its candidates were made before the order.
+    back = world.play(4)
+    assert back.version == 4
+    assert (back.policy.parameters, back.policy.allowance) == (earlier.parameters, earlier.allowance)
+    assert world.play(5).version is None
+
+
+def test_an_earlier_policy_that_no_longer_fits_is_cut_and_one_that_cannot_be_checked_waits():
+    world = World()
+    reckless = replace(world.play(1).policy, allowance=pack(np.full(DAY, OPEN)))
+    world.owner.heed(Orders(go_back=GoBack(1, reckless, replaces=1)))
+    world.network = lambda site, message: [] if isinstance(message, Draw) else [message]
+    assert world.play(2).version is None
+    world.network = lambda site, message: [message]
+    world.run(3, until=Decided)
+    back = world.evidence[-1]
+    assert back.version == 3
+    assert "cut" in back.verdict.reason
+    assert unpack(back.policy.allowance).max() < OPEN
+    assert back.verdict.checked_peak_kw <= back.verdict.cap_kw
