@@ -155,7 +155,7 @@ def test_every_route_is_described_and_guarded_and_survives_garbage(coop):
             assert request(coop, route.method, path, "0" * 48)[0] == 401
         if route.role == "operator":
             assert request(coop, route.method, path, viewer)[0] == 403
-        if route.method == "POST":
+        if route.method == "POST" and route.role != "viewer":  # Logging in takes no body.
             for garbage in b"\xff", b"[" * 9999, b'{"feeder": 1e999}', b"7":
                 assert 400 <= request(coop, "POST", path, coop.token, garbage)[0] < 500, (path, garbage)
     assert request(coop, "GET", "/api/v1/changes", viewer)[0] == 200
