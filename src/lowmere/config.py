@@ -1,5 +1,7 @@
 """Reading a TOML config into its type."""
 
+import contextlib
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Annotated, TypeVar
 
@@ -20,6 +22,15 @@ def read_config(path: Path, kind: type[T]) -> T:
         return msgspec.toml.decode(path.read_bytes(), type=kind)
     except (OSError, msgspec.DecodeError, ValueError, RecursionError) as error:
         raise BadConfig(f"{path}: {str(error).replace('`$.', '`')}") from None
+
+
+@contextlib.contextmanager
+def naming(path: Path) -> Iterator[None]:
+    """Checks of a config name the key; this adds the file."""
+    try:
+        yield
+    except BadConfig as error:
+        raise BadConfig(f"{path}: {error}") from None
 
 
 def write_config(path: Path, config: object) -> None:

@@ -16,6 +16,7 @@ from pathlib import Path
 import msgspec
 
 from lowmere.store.client import Client, Put, RevisionIs, StoreUnavailable, under
+from lowmere.store.lineup import Lineup
 from lowmere.store.members import Admin, Membership
 from lowmere.store.report import Link
 from lowmere.store.supervisor import MemberConfig, Peer, Status, mark_new_cluster
@@ -54,7 +55,7 @@ class Cluster:
         self.root, self.all = root, range(size)
         self.processes: dict[int, subprocess.Popen[bytes]] = {}
         self.clients = [Client(peer.client_url, self.tls.client()) for peer in self.peers]
-        self.admins = [Admin(client, self.peers) for client in self.clients]
+        self.admins = [Admin(client, Lineup(0, self.peers)) for client in self.clients]
         self.link = Link(self.tls, 1.0)
         self.confirmed: dict[str, bytes] = {}
         self._keys = itertools.count()

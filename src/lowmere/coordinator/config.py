@@ -57,5 +57,10 @@ def read_replica_config(path: Path) -> ReplicaConfig:
         founding=str(folder / config.founding),
         farm_tls=config.farm_tls.within(folder),
         api=api,
-        member=replace(member, data_dir=str(folder / member.data_dir), tls=member.tls.within(folder)),
+        member=replace(
+            member,
+            data_dir=str(folder / member.data_dir),
+            lineup_file=str(folder / member.lineup_file),
+            tls=member.tls.within(folder),
+        ),
     )

@@ -1,7 +1,7 @@
 """Which worker should own which feeder. Every worker works this out alone, from the same stored facts."""
 
 from collections import Counter
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Iterable, Mapping
 
 from msgspec import Struct
 
@@ -62,3 +62,13 @@ def _loads(sizes: Mapping[str, int], placed: Mapping[str, Seat]) -> Counter[Seat
     for feeder, seat in placed.items():
         load[seat] += sizes[feeder]
     return load
+
+
+def addresses(seats: Iterable[Seat]) -> tuple[tuple[str, ...], ...]:
+    """By replica. One that has moved, and has fewer workers now, leaves seats behind at its old host."""
+    replicas: dict[str, list[str]] = {}
+    for seat in sorted(seats, key=lambda seat: (seat.replica, seat.index)):
+        found = replicas.setdefault(seat.replica, [])
+        if not found or found[0].rpartition(":")[0] == seat.address.rpartition(":")[0]:
+            found.append(seat.address)
+    return tuple(map(tuple, replicas.values()))

@@ -12,7 +12,8 @@ import struct
 from pathlib import Path
 from typing import NamedTuple
 
-from lowmere.protocol.codec import Malformed, decode, encode
+from lowmere.errors import UserError
+from lowmere.protocol.codec import Malformed, NewerFormat, decode, encode
 from lowmere.protocol.farm import Saved
 
 log = logging.getLogger(__name__)
@@ -35,12 +36,17 @@ class Disk:
         self._is_synced = False  # Until we have synced the file, what we read may not be on the disk.
 
     def load(self) -> Saved:
-        """A damaged file counts as an old or empty disk: all of it can be heard again."""
+        """A damaged file counts as an old or empty disk: all of it can be heard again.
+
+        A later Lowmere's file does not, and raises UserError.
+        """
         try:
             if newest := self._newest():
                 return decode(newest.data, Saved)
             if self._path.exists():
                 raise Malformed("neither slot's checksum is right")
+        except NewerFormat as error:
+            raise UserError(f"{self._path} is {error}") from None
         except (OSError, Malformed) as error:
             log.error("ignoring %s: %s", self._path, error)
         return Saved()

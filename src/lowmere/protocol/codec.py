@@ -1,9 +1,14 @@
-"""The bytes of everything sent or stored: one byte of format version, then MessagePack."""
+"""The bytes of everything sent or stored: one byte of format version, then MessagePack.
+
+What an operator may have to read is JSON instead, with the version in its field `format`.
+"""
 
 from functools import cache
 from typing import Any, TypeVar
 
 import msgspec
+
+from lowmere.errors import UserError
 
 FORMAT = 1
 
@@ -14,11 +19,24 @@ class Malformed(Exception):
     """The other side's error: these bytes are not what they should be."""
 
 
+class NewerFormat(Malformed, UserError):
+    """Not damage, so never a reason to start afresh."""
+
+    def __init__(self, format: int) -> None:
+        super().__init__(f"written in format {format}, but this Lowmere reads format {FORMAT}: upgrade it")
+
+
+class _Versioned(msgspec.Struct):
+    format: int = 1  # Its first JSON did not say so.
+
+
 def encode(value: object) -> bytes:
     return bytes([FORMAT]) + msgspec.msgpack.encode(value)
 
 
 def decode(data: bytes, kind: type[T]) -> T:
+    if data[:1] > bytes([FORMAT]):
+        raise NewerFormat(data[0])
     if data[:1] != bytes([FORMAT]):
         raise Malformed(f"format {data[:1].hex() or 'missing'}; this program reads format {FORMAT:02x}")
     try:
@@ -26,6 +44,19 @@ def decode(data: bytes, kind: type[T]) -> T:
     except (msgspec.DecodeError, RecursionError, UnicodeDecodeError) as error:
         raise Malformed(str(error)[:200]) from None
     return value
+
+
+def encode_json(value: msgspec.Struct) -> bytes:
+    return msgspec.json.encode({"format": FORMAT, **msgspec.to_builtins(value)})
+
+
+def decode_json(data: bytes, kind: type[T]) -> T:
+    try:
+        if (format := msgspec.json.decode(data, type=_Versioned).format) > FORMAT:
+            raise NewerFormat(format)
+        return msgspec.json.decode(data, type=kind)
+    except (msgspec.DecodeError, RecursionError, UnicodeDecodeError) as error:
+        raise Malformed(str(error)[:200]) from None
 
 
 @cache

@@ -31,9 +31,11 @@ class MemberConfig(Struct, frozen=True, forbid_unknown_fields=True):
     name: str
     cluster_id: str
     data_dir: str
-    peers: tuple[Peer, ...]  # this replica too
+    peers: tuple[Peer, ...]  # when this replica was set up, itself too; see lineup.py for later changes
     tls: TlsFiles
     listen_host: str
+    is_founder: bool = True  # False for a replica that was added later, or replaces another
+    lineup_file: str = "lineup.json"
     listen_peer_port: int | None = None  # each defaults to the port of this replica's URL in `peers`
     etcd: str | None = None
     listen_client_port: int | None = None
@@ -46,7 +48,7 @@ class MemberConfig(Struct, frozen=True, forbid_unknown_fields=True):
 
     def __post_init__(self) -> None:
         names = {peer.name for peer in self.peers}
-        if len(self.peers) not in (1, 3, 5) or len(names) != len(self.peers):
+        if (self.is_founder and len(self.peers) not in (1, 3, 5)) or len(names) != len(self.peers):
             raise ValueError("peers must list 1, 3 or 5 replicas, each with a name of its own")
         if self.name not in names:
             raise ValueError(f"name {self.name!r} is not among the peers")

@@ -9,13 +9,13 @@ etcd.log
 """
 
 import contextlib
-import os
 import shutil
 from pathlib import Path
 
-import msgspec
 from msgspec import Struct
 
+from lowmere.files import sync_folder, write_atomically
+from lowmere.protocol.codec import Malformed, NewerFormat, decode_json, encode_json
 from lowmere.store import wal
 from lowmere.store.config import MemberConfig, SetupError
 
@@ -39,10 +39,12 @@ class Disk:
         self._cached: tuple[object, wal.Log | None] = (None, None)
 
     def era(self) -> int:
-        """Raises SetupError if the disk is another replica's."""
+        """Raises SetupError if the disk is another replica's, or a later Lowmere's."""
         try:
-            owner = msgspec.json.decode(self._owner.read_bytes(), type=_Owner)
-        except (FileNotFoundError, msgspec.DecodeError):
+            owner = decode_json(self._owner.read_bytes(), _Owner)
+        except NewerFormat as error:
+            raise SetupError(f"{self._owner}: {error}") from None
+        except (FileNotFoundError, Malformed):
             return 0
         if (owner.cluster_id, owner.name) != (self._config.cluster_id, self._config.name):
             raise SetupError(
@@ -52,7 +54,7 @@ class Disk:
         return owner.era
 
     def set_era(self, era: int) -> None:
-        self._write(self._owner, msgspec.json.encode(_Owner(self._config.cluster_id, self._config.name, era)))
+        self._write(self._owner, encode_json(_Owner(self._config.cluster_id, self._config.name, era)))
 
     def log(self) -> wal.Log | None:
         stats = [file.stat() for file in wal.segments(self.wal_dir)[-1:]]
@@ -101,21 +103,9 @@ class Disk:
             else:
                 taken = [int(path.name[5:]) for path in self.root.glob("kept-*") if path.name[5:].isdigit()]
                 self.etcd_dir.rename(self.root / f"kept-{max(taken, default=0) + 1}")
-            self._sync_root()  # The old log must never be seen with the new era.
+            sync_folder(self.root)  # The old log must never be seen with the new era.
         self.set_era(new_era)
 
     def _write(self, path: Path, data: bytes) -> None:
         self.root.mkdir(mode=0o700, parents=True, exist_ok=True)
-        with path.with_suffix(".new").open("wb") as file:
-            file.write(data)
-            file.flush()
-            os.fsync(file.fileno())
-        path.with_suffix(".new").replace(path)
-        self._sync_root()
-
-    def _sync_root(self) -> None:
-        folder = os.open(self.root, os.O_RDONLY)
-        try:
-            os.fsync(folder)
-        finally:
-            os.close(folder)
+        write_atomically(path, data)

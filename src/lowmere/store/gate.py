@@ -8,7 +8,8 @@ no disk is trusted, and a stopped member has only three ways in:
   They can elect nobody without that log's vote, so nobody who lacks a confirmed write.
 - Every replica is marked as new and none has been in an election: found the cluster.
 
-The voters are always all the replicas or all but one, so their quorum is a majority of the replicas.
+The voters are always all the replicas or all but one, so among 3 or 5 their quorum is a majority of
+the replicas. A replica is added only while all the others vote, and then counts as that one.
 """
 
 from collections.abc import Iterable, Mapping
@@ -36,6 +37,7 @@ class Action(Enum):
     REMOVE = auto()
     JOIN = auto()  # be added as a learner, set the disk aside and start empty
     PROMOTE = auto()
+    SETTLE_IN = auto()  # record that all the others know of this new replica
     HOLD_SEAT = auto()  # add a voter that never starts, in an absent replica's name
 
 
@@ -55,9 +57,16 @@ class Observation(Struct, frozen=True):
     learner_id: int = 0  # the id that our running member joined with
     caught_up: bool = False  # it has applied all that was committed when it joined
     is_mute: bool = False  # it has never answered a client, and has not been restarted for that yet
+    is_in_lineup: bool = True  # under this name and at this address
 
 
 def decide(seen: Observation) -> Step:
+    if not seen.is_in_lineup:
+        return Step(
+            Action.WAIT if seen.me.state == "waiting" else Action.STOP,
+            "Not known to be one of the cluster's replicas. A new one waits for `lowmere replicas add`, "
+            "or to reach the others; one that has been replaced can be switched off.",
+        )
     if seen.me.state == "voting":
         return Step(Action.WAIT, "Voting.")
     if seen.membership is None:
@@ -86,6 +95,11 @@ def _rejoin(seen: Observation, membership: Membership) -> Step:
     for member in membership.members:
         if member.id == membership.leaving:
             return Step(Action.REMOVE, f"Removing the old member of {member.name}.", member)
+    for member in membership.members:
+        if member.is_former and member.is_learner:  # etcd has room for only one learner.
+            return Step(Action.MARK_LEAVING, f"Ending the rejoin of the replaced {member.name}.", member)
+    if membership.newcomer == seen.me.name:
+        return _settle_in(seen)
     mine = membership.named(seen.me.name)
     if mine is None:
         return Step(Action.JOIN, "Joining as a learner, with an empty disk.")
@@ -94,13 +108,23 @@ def _rejoin(seen: Observation, membership: Membership) -> Step:
     return Step(Action.MARK_LEAVING, "Leaving the cluster, to catch up before voting again.", mine)
 
 
+def _settle_in(seen: Observation) -> Step:
+    """A replica that had not heard of us could restart the store without asking for our log."""
+    aware = {name for name, each in seen.others.items() if each.lineup and each.lineup.named(seen.me.name)}
+    if unaware := set(seen.names) - aware - {seen.me.name}:
+        return Step(Action.WAIT, f"Waiting for {_list(unaware)} to learn of this new replica.")
+    return Step(Action.SETTLE_IN, "All the others know of this new replica.")
+
+
 def _make_room(seen: Observation, name: str, learner: Member | None) -> Step:
     """Another replica is outside the voters. If it is stuck, put it back among them as a voter that is down.
 
     That voter has a new id and has promised nothing, so it is safe, and it leaves the quorum's size as it is.
+    Among four it would raise the quorum to three, with only two running.
     """
     may_be_copying = name in seen.others and not seen.others[name].is_failing
-    if seen.blocked_s < (COPYING_PATIENCE_S if may_be_copying else STUCK_PATIENCE_S):
+    patience_s = COPYING_PATIENCE_S if may_be_copying else STUCK_PATIENCE_S
+    if seen.blocked_s < patience_s or len(seen.names) % 2 == 0:
         return Step(Action.WAIT, f"Waiting for {name} to finish rejoining, as only one may at a time.")
     if learner:
         return Step(Action.MARK_LEAVING, f"Ending the stalled rejoin of {name}.", learner)
@@ -151,9 +175,10 @@ def _restart(me: Status, everyone: list[Status]) -> Step:
         )
     # While a change of members is undecided, only those who vote either way can be counted on.
     sure = _holders(everyone, best.era, best.log.voters & best.log.committed_voters)
-    sure = [status for status in sure if not status.is_failing]
     maybe = _holders(everyone, best.era, best.log.voters | best.log.committed_voters)
-    majority = len(everyone) // 2 + 1
+    majority = max((len(everyone) + 1) // 2, *_quorums(best))
+    # A disk from when the cluster was smaller would settle for a quorum that leaves out the best log.
+    sure = [status for status in sure if not status.is_failing and min(_quorums(status)) >= majority]
     if len(sure) < majority:
         lost = _list(status.name for status in everyone if status not in sure)
         return Step(Action.WAIT, f"No quorum, and no working voter on {lost}. Repair that, or {RECOVER}.")
@@ -181,6 +206,12 @@ def _fill_majority(me: Status, everyone: list[Status], voters: list[Status], maj
     if me in chosen:
         return Step(Action.START, "No quorum, and this log is among the most advanced: starting with it.")
     return Step(Action.WAIT, f"Waiting for {_list(status.name for status in chosen)} to restore the quorum.")
+
+
+def _quorums(status: Status) -> list[int]:
+    """How many votes this log needs, whichever way an undecided change of members goes."""
+    assert status.log
+    return [len(voters) // 2 + 1 for voters in (status.log.voters, status.log.committed_voters)]
 
 
 def _holders(everyone: list[Status], era: int, ids: frozenset[int]) -> list[Status]:

@@ -2,27 +2,54 @@
 
 from msgspec import Struct, field
 
-from lowmere.store.client import Client, Get, Put, RevisionIs, StoreUnavailable
+from lowmere.protocol.codec import decode, encode
+from lowmere.store.client import (
+    Client,
+    Condition,
+    Delete,
+    Get,
+    Item,
+    Operation,
+    Put,
+    RevisionIs,
+    StoreUnavailable,
+    ValueIs,
+)
 from lowmere.store.config import Peer
+from lowmere.store.lineup import Lineup, newest
 
 # The id of the only member that may be removed. etcd can't make a removal conditional, so this key does:
 # it changes only once that member is gone, and ids are never reused, so a delayed removal does nothing.
 LEAVING_KEY = "/lowmere/members/leaving"
+LINEUP_KEY = "/lowmere/members/lineup"  # absent until the first change
+NEWCOMER_KEY = "/lowmere/members/newcomer"  # the replica that was just added, until all the others know of it
 
 
 class Member(Struct, frozen=True):
     id: int
     name: str
     is_learner: bool
+    peer_url: str = ""
+    is_former: bool = False  # at an address that its replica has left
 
 
 class Membership(Struct, frozen=True):
     members: tuple[Member, ...]
     leaving: int
     leaving_revision: int
+    lineup: Lineup | None = None  # that the members are named after
+    newcomer: str = ""
 
     def named(self, name: str) -> Member | None:
         return next((member for member in self.members if member.name == name), None)
+
+    def change_to(self, lineup: Lineup, newcomer: str) -> tuple[list[Condition], list[Operation]]:
+        """It moves the leaving key's revision, so no change and no departure can rest on the same view."""
+        return [RevisionIs(LEAVING_KEY, self.leaving_revision)], [
+            Put(LEAVING_KEY, b"%d" % self.leaving),
+            Put(LINEUP_KEY, encode(lineup)),
+            *([Put(NEWCOMER_KEY, newcomer.encode())] if newcomer else []),
+        ]
 
 
 class _Header(Struct, frozen=True):
@@ -50,21 +77,29 @@ class _Members(Struct):
 
 
 class Admin:
-    def __init__(self, client: Client, peers: tuple[Peer, ...]) -> None:
-        self.client = client
-        self._names = {peer.peer_url: peer.name for peer in peers}
+    def __init__(self, client: Client, lineup: Lineup) -> None:
+        self.client, self._lineup = client, lineup
 
     async def progress(self, deadline_s: float | None = None) -> Progress:
         return await self.client.call("maintenance/status", {}, Progress, deadline_s)
 
-    async def confirm_quorum(self) -> None:
-        await self.client.read(Get(LEAVING_KEY))
+    async def lineup(self) -> Lineup:
+        """The stored one, unless ours is newer. It needs a quorum."""
+        [stored] = await self.client.read(Get(LINEUP_KEY))
+        return self._newest(stored)
 
     async def membership(self) -> Membership:
         # The key first: any removal that the list misses has changed its revision, or is the one it names.
-        [items] = await self.client.read(Get(LEAVING_KEY))
-        members = await self._members("list", {"linearizable": True})
-        return Membership(members, *((int(items[0].value), items[0].revision) if items else (0, 0)))
+        items, stored, newcomers = await self.client.read(*map(Get, (LEAVING_KEY, LINEUP_KEY, NEWCOMER_KEY)))
+        lineup = self._newest(stored)
+        members = await self._members("list", {"linearizable": True}, lineup)
+        leaving, revision = (int(items[0].value), items[0].revision) if items else (0, 0)
+        return Membership(
+            members, leaving, revision, lineup, newcomers[0].value.decode() if newcomers else ""
+        )
+
+    async def settle_in(self, newcomer: str) -> None:
+        await self.client.txn([ValueIs(NEWCOMER_KEY, newcomer.encode())], [Delete(NEWCOMER_KEY)])
 
     async def mark_leaving(self, member_id: int, seen: Membership) -> None:
         """Does nothing if another supervisor got there first."""
@@ -80,8 +115,18 @@ class Admin:
     async def promote(self, member_id: int) -> None:
         await self._members("promote", {"ID": member_id})
 
-    async def _members(self, verb: str, request: object) -> tuple[Member, ...]:
-        reply = await self.client.call(f"cluster/member/{verb}", request, _Members)
-        if strangers := {member.peer_urls[0] for member in reply.members} - self._names.keys():
-            raise StoreUnavailable(f"the cluster has a member at {min(strangers)}, which is not in peers")
-        return tuple(Member(m.id, self._names[m.peer_urls[0]], m.is_learner) for m in reply.members)
+    def _newest(self, stored: list[Item]) -> Lineup:
+        return newest(self._lineup, *(decode(item.value, Lineup) for item in stored))
+
+    async def _members(self, verb: str, request: object, lineup: Lineup | None = None) -> tuple[Member, ...]:
+        """Those at former addresses come first, so that a replica with two members removes that one."""
+        lineup = lineup or self._lineup
+        peers = {peer.peer_url: peer for peer in (*lineup.former, *lineup.peers)}
+        members = []
+        for each in (await self.client.call(f"cluster/member/{verb}", request, _Members)).members:
+            if (peer := peers.get(each.peer_urls[0])) is None:
+                raise StoreUnavailable(
+                    f"the cluster has a member at {each.peer_urls[0]}, which is not in peers"
+                )
+            members.append(Member(each.id, peer.name, each.is_learner, peer.peer_url, peer in lineup.former))
+        return tuple(sorted(members, key=lambda member: not member.is_former))

@@ -31,7 +31,8 @@ def find_etcd(configured: str | None = None) -> str:
         flaws.append(f"{program} {flaw}.")
     raise SetupError(
         f"{' '.join(flaws) or 'No etcd was found.'} Lowmere needs etcd 3.5.{OLDEST_PATCH} or a later 3.5: "
-        "run `make setup`, or put one on the PATH."
+        "put one on the PATH or name it in `member.etcd`. On Debian, `scripts/install-etcd /usr/local/bin` "
+        "from Lowmere's source fetches one."
     )
 
 
@@ -54,8 +55,11 @@ def _flaw(program: str) -> str | None:
 class Etcd:
     """Start it from a thread that outlives it: the kernel kills it when that thread ends."""
 
-    def __init__(self, program: str, config: MemberConfig, disk: Disk, members: Iterable[str] | None) -> None:
-        """`members` names the cluster to join. With None, a disk without a log founds a new one."""
+    def __init__(
+        self, program: str, config: MemberConfig, disk: Disk, peer_urls: Iterable[str], is_new: bool
+    ) -> None:
+        """`peer_urls` are those of the cluster's members. If it is new, a disk without a log founds it."""
+        flags = _flags(config, disk, peer_urls, is_new)
         self.log_path = disk.root / "etcd.log"
         prctl, parent = ctypes.CDLL(None).prctl, os.getpid()
 
@@ -66,7 +70,7 @@ class Etcd:
 
         with self.log_path.open("ab") as log:
             self._process = subprocess.Popen(
-                [program, *(f"--{flag}={value}" for flag, value in _flags(config, disk, members).items())],
+                [program, *(f"--{flag}={value}" for flag, value in flags.items())],
                 stdin=subprocess.DEVNULL,
                 stdout=log,
                 stderr=log,
@@ -101,8 +105,11 @@ def _steers_etcd(variable: str) -> bool:
     return variable.startswith("ETCD_") or variable.upper().endswith("_PROXY")
 
 
-def _flags(config: MemberConfig, disk: Disk, members: Iterable[str] | None) -> dict[str, object]:
-    peers = config.peers if members is None else map(config.peer, members)
+def _flags(config: MemberConfig, disk: Disk, peer_urls: Iterable[str], is_new: bool) -> dict[str, object]:
+    # The others tell etcd their real names themselves.
+    names = {
+        url: config.name if url == config.me.peer_url else f"other/{n}" for n, url in enumerate(peer_urls)
+    }
     host = f"[{config.listen_host}]" if ":" in config.listen_host else config.listen_host
     tls = {
         "cert-file": config.tls.certificate,
@@ -117,8 +124,8 @@ def _flags(config: MemberConfig, disk: Disk, members: Iterable[str] | None) -> d
         "listen-client-urls": f"https://{host}:{config.client_port}",
         "initial-advertise-peer-urls": config.me.peer_url,
         "advertise-client-urls": config.me.client_url,
-        "initial-cluster": ",".join(f"{peer.name}={peer.peer_url}" for peer in peers),
-        "initial-cluster-state": "new" if members is None else "existing",
+        "initial-cluster": ",".join(f"{name}={url}" for url, name in names.items()),
+        "initial-cluster-state": "new" if is_new else "existing",
         "initial-cluster-token": config.cluster_id,
         **tls,
         **{f"peer-{flag}": value for flag, value in tls.items()},

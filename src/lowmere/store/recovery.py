@@ -11,6 +11,7 @@ from lowmere.store.client import StoreUnavailable
 from lowmere.store.config import MemberConfig, Peer, SetupError
 from lowmere.store.disk import Disk
 from lowmere.store.gate import rank
+from lowmere.store.lineup import Lineup, read_lineup
 from lowmere.store.report import Link, Status
 
 STEP_DEADLINE_S = 20.0
@@ -50,29 +51,32 @@ async def recover(config: MemberConfig) -> str:
     without data: that keeps the old cluster from living on. If it is interrupted, run it again.
     """
     async with Link(config.tls, 2 * config.deadline_s) as link:
-        found = await link.survey(config.peers, config.cluster_id)
-    _check(config, list(found.values()))
+        lineup, found = await link.survey_lineup(read_lineup(config), config.cluster_id)
+    peers = {peer.name: peer for peer in lineup.peers}
+    _check(lineup, list(found.values()))
     async with Link(config.tls, STEP_DEADLINE_S) as link:
-        halted = await asyncio.gather(*(link.ask(config.peer(name), Halt()) for name in found))
-        source = config.peer(_source(halted).name)
+        halted = await asyncio.gather(*(link.ask(peers[name], Halt()) for name in found))
+        source = peers[_source(halted).name]
         era = max(status.era for status in halted) + 1
         term = max(status.log.term for status in halted if status.log) + 1
-        peer_urls = {secrets.randbits(63): peer.peer_url for peer in config.peers if peer != source}
+        peer_urls = {secrets.randbits(63): peer.peer_url for peer in lineup.peers if peer != source}
         await link.ask(source, Lead(era, term, peer_urls))
         await _await_members(link, source, set(peer_urls))
-        followers = [config.peer(name) for name in found if name != source.name]
+        followers = [peers[name] for name in found if name != source.name]
         await asyncio.gather(*(link.ask(peer, Follow(era)) for peer in followers))
     return source.name
 
 
-def _check(config: MemberConfig, found: list[Status]) -> None:
+def _check(lineup: Lineup, found: list[Status]) -> None:
     if any(status.state == "voting" for status in found):
         raise SetupError("The store has a quorum, so it needs no recovery.")
-    if len(found) <= len(config.peers) // 2:
+    if len(found) <= len(lineup.peers) // 2:
         raise SetupError(
-            f"Only {len(found)} of {len(config.peers)} replicas answer, and recovery needs a majority. "
+            f"Only {len(found)} of {len(lineup.peers)} replicas answer, and recovery needs a majority. "
             "Start replacements for the lost ones; their disks may be empty."
         )
+    if behind := [each.name for each in found if each.lineup and each.lineup.number != lineup.number]:
+        raise SetupError(f"{behind[0]} has not yet heard of the last change of replicas. Try again.")
     _source(found)
 
 

@@ -1,15 +1,18 @@
 """What a supervisor tells the other supervisors and the operator, and how to ask."""
 
 import asyncio
+import logging
 from collections.abc import Iterable
+from functools import cache
 from typing import Literal, Self
 
 import aiohttp
-import msgspec
 from msgspec import Struct
 
+from lowmere.protocol.codec import Malformed, NewerFormat, decode_json, encode_json
 from lowmere.store.client import StoreUnavailable
 from lowmere.store.config import Peer
+from lowmere.store.lineup import Lineup, newest
 from lowmere.store.wal import Log
 from lowmere.trust.tls import TlsFiles
 
@@ -30,6 +33,14 @@ class Status(Struct, frozen=True):
     is_failing: bool = False  # etcd keeps exiting, so nobody should count on it
     era: int = 0
     log: Log | None = None  # not read while voting
+    lineup: Lineup | None = None  # the newest that it has saved
+    software: str = ""
+    expires_s: float = 0.0  # its certificate
+
+
+@cache  # It is asked ten times a second.
+def _complain(sentence: str) -> None:
+    logging.getLogger(__name__).error(sentence)
 
 
 class Link:
@@ -47,7 +58,7 @@ class Link:
         await self._session.close()
 
     async def fetch(self, url: str, order: Struct | None = None) -> bytes:
-        method, body = ("GET", None) if order is None else ("POST", msgspec.json.encode(order))
+        method, body = ("GET", None) if order is None else ("POST", encode_json(order))
         try:
             async with self._session.request(method, url, data=body) as response:
                 answer = await response.read()
@@ -60,8 +71,11 @@ class Link:
     async def ask(self, peer: Peer, order: Struct | None = None) -> Status:
         answer = await self.fetch(f"{peer.supervisor_url}/{'status' if order is None else 'order'}", order)
         try:
-            return msgspec.json.decode(answer, type=Status)
-        except msgspec.DecodeError as error:
+            return decode_json(answer, Status)
+        except NewerFormat as error:
+            _complain(sentence := f"the answer of {peer.name} is {error}")
+            raise StoreUnavailable(sentence) from None
+        except Malformed as error:
             raise StoreUnavailable(f"{peer.supervisor_url} is not a supervisor: {error}") from None
 
     async def survey(self, peers: Iterable[Peer], cluster_id: str) -> dict[str, Status]:
@@ -78,6 +92,14 @@ class Link:
 
         await asyncio.gather(*map(ask_one, peers))
         return found
+
+    async def survey_lineup(self, lineup: Lineup, cluster_id: str) -> tuple[Lineup, dict[str, Status]]:
+        """The newest lineup that can be found from this one, and a survey of it."""
+        while True:
+            found = await self.survey(lineup.peers, cluster_id)
+            if (newer := newest(lineup, *(each.lineup for each in found.values()))) is lineup:
+                return lineup, found
+            lineup = newer
 
 
 async def status(peer: Peer, tls: TlsFiles, deadline_s: float = 2.0) -> Status:

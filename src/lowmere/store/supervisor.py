@@ -6,20 +6,24 @@ import logging
 import time
 from collections.abc import Iterable
 from dataclasses import dataclass
+from importlib.metadata import version
+from typing import cast
 
-import msgspec
 from aiohttp import web
 from msgspec.structs import replace
 
+from lowmere.protocol.codec import Malformed, decode_json, encode_json
 from lowmere.store import wal
 from lowmere.store.client import BadRequest, Client, StoreUnavailable
 from lowmere.store.config import MemberConfig, Peer, SetupError
 from lowmere.store.disk import Disk
 from lowmere.store.gate import Action, Observation, Step, blocker, decide
+from lowmere.store.lineup import UNKNOWN, Lineup, newest, read_lineup, save_lineup
 from lowmere.store.members import Admin, Membership
 from lowmere.store.process import Etcd, find_etcd
 from lowmere.store.recovery import HALT_S, Follow, Halt, Lead, Order, mark_new_cluster, recover
 from lowmere.store.report import Link, State, Status, status
+from lowmere.trust.checks import expiry_s
 from lowmere.trust.tls import TlsFiles
 
 __all__ = [
@@ -55,9 +59,20 @@ class Supervisor:
         self._config = config
         self._program = find_etcd(config.etcd)
         self._disk = Disk(config)
-        self.status = Status(config.name, config.cluster_id, "waiting", "Starting.", era=self._disk.era())
+        self._lineup = read_lineup(config)
+        self.status = Status(
+            config.name,
+            config.cluster_id,
+            "waiting",
+            "Starting.",
+            era=self._disk.era(),
+            lineup=self._lineup,
+            software=version("lowmere"),
+            expires_s=expiry_s(config.tls.certificate),
+        )
         self._turn_lock = asyncio.Lock()
-        self._admins: dict[str, Admin] = {}
+        self._tls = config.tls.client()
+        self._clients: dict[str, Client] = {}  # by URL
         self._etcd: Etcd | None = None
         self._sponsor = ""  # the replica through which we last reached a quorum
         self._blocker = ""
@@ -70,13 +85,10 @@ class Supervisor:
 
     async def run(self) -> None:
         """Until cancelled. etcd stops with it, and dies with this process."""
-        config, tls = self._config, self._config.tls.client()
+        config = self._config
         async with contextlib.AsyncExitStack() as stack:
             link = await stack.enter_async_context(Link(config.tls, config.deadline_s))
-            for peer in config.peers:
-                url = config.local_client_url if peer == config.me else peer.client_url
-                self._admins[peer.name] = Admin(Client(url, tls, config.deadline_s), config.peers)
-                stack.push_async_callback(self._admins[peer.name].client.close)
+            stack.push_async_callback(self._close_clients)
             await self._look_at_self()  # Others must never take "not read yet" for "empty".
             stack.push_async_callback((await self._serve(config.tls)).cleanup)
             stack.push_async_callback(self._stop, grace_s=1.0)
@@ -93,6 +105,9 @@ class Supervisor:
                 return WAITING_TURN_S
             began_s = time.monotonic()
             seen = await self._observe(link)
+            stored = seen.membership.lineup if seen.membership else None
+            if self._adopt(newest(self._lineup, stored, *(each.lineup for each in seen.others.values()))):
+                return 0.0  # We have asked the wrong replicas.
             if time.monotonic() - began_s > 10 * self._config.deadline_s:
                 return 0.0  # We were paused, and what we saw may no longer hold.
             step = decide(seen)
@@ -107,6 +122,31 @@ class Supervisor:
             self._count_failure(f"Can't run etcd: {error}. Check the disk.")
             return WAITING_TURN_S
         return 0.0
+
+    def _admin(self, name: str) -> Admin:
+        config = self._config
+        url = config.local_client_url if name == config.name else self._peer(name).client_url
+        if url not in self._clients:
+            self._clients[url] = Client(url, self._tls, config.deadline_s)
+        return Admin(self._clients[url], self._lineup)
+
+    async def _close_clients(self) -> None:
+        for client in self._clients.values():
+            await client.close()
+
+    def _peer(self, name: str) -> Peer:
+        return next(peer for peer in self._lineup.peers if peer.name == name)
+
+    def _adopt(self, lineup: Lineup) -> bool:
+        """Says whether it was news. The others rely on our having saved whatever we report."""
+        if lineup.number <= self._lineup.number:
+            return False
+        save_lineup(self._config, lineup)
+        self._lineup, self._sponsor, self.status = lineup, "", replace(self.status, lineup=lineup)
+        logger.info(
+            "%s: the replicas are %s", self._config.name, ", ".join(peer.name for peer in lineup.peers)
+        )
+        return True
 
     def _reason_to_hold(self) -> str | None:
         if time.monotonic() < self._halted_until_s:
@@ -140,14 +180,15 @@ class Supervisor:
         )
 
     async def _confirm_voting(self, etcd: Etcd) -> bool:
-        own = self._admins[self._config.name]
+        own = self._admin(self._config.name)
         with contextlib.suppress(OSError):
             etcd.trim_log()
         try:
-            await own.confirm_quorum()  # A learner refuses this.
+            lineup = await own.lineup()  # A learner refuses this.
             progress = await own.progress()
         except StoreUnavailable:
             return False
+        self._adopt(lineup)
         if self.status.state != "voting":
             self._disk.unmark()
         self._failures, self._learner = 0, None
@@ -179,17 +220,18 @@ class Supervisor:
         self._say(sentence)
 
     async def _observe(self, link: Link) -> Observation:
-        config = self._config
-        seen = Observation(tuple(peer.name for peer in config.peers), self.status, {})
+        config, peers = self._config, self._lineup.peers
+        is_in_lineup = self._lineup.number != UNKNOWN and self._lineup.includes(config.me)
+        seen = Observation(tuple(peer.name for peer in peers), self.status, {}, is_in_lineup=is_in_lineup)
         if self.status.state == "voting":
             self._sponsor = self._blocker = ""
             return seen
         # A survey waits for the slowest replica, so skip it while the way is clear.
         membership = await self._ask_membership([self._sponsor] if self._sponsor else [])
         others = {}
-        if membership is None or blocker(seen, membership):
+        if membership is None or blocker(seen, membership) or membership.newcomer == config.name:
             others = await link.survey(
-                (peer for peer in config.peers if peer != config.me), config.cluster_id
+                (peer for peer in peers if peer.name != config.name), config.cluster_id
             )
             sponsors = [name for name, each in others.items() if each.state == "voting"]
             membership = await self._ask_membership(n for n in sponsors if others[n].era >= self.status.era)
@@ -205,7 +247,7 @@ class Supervisor:
         seen = replace(seen, learner_id=learner.member_id)
         try:
             deadline_s = self._config.deadline_s / (1 if learner.was_restarted else 2)
-            progress = await self._admins[seen.me.name].progress(deadline_s)
+            progress = await self._admin(seen.me.name).progress(deadline_s)
         except StoreUnavailable:
             return replace(seen, is_mute=not learner.was_restarted and not learner.has_answered)
         learner.has_answered = True
@@ -214,7 +256,7 @@ class Supervisor:
     async def _ask_membership(self, names: Iterable[str]) -> Membership | None:
         for name in names:
             try:
-                membership = await self._admins[name].membership()
+                membership = await self._admin(name).membership()
             except StoreUnavailable as error:
                 logger.debug("%s: no membership from %s: %s", self._config.name, name, error)
             else:
@@ -225,23 +267,25 @@ class Supervisor:
 
     async def _act(self, step: Step, seen: Observation, link: Link) -> None:
         if step.action is Action.FOUND:
-            self._start(None)
+            self._start(is_new=True)
         elif step.action is Action.START:
-            self._start(seen.names)
+            self._start()
         elif step.action is Action.STOP:
             await self._stop()
         elif step.action is Action.RESTART and (learner := self._learner):
             await self._stop()
-            self._start(seen.names)
+            self._start()
             self._learner, learner.was_restarted = learner, True
         elif step.action is Action.JOIN:
-            await self._join(self._admins[self._sponsor], await link.ask(self._config.peer(self._sponsor)))
+            await self._join(self._admin(self._sponsor), await link.ask(self._peer(self._sponsor)))
         else:
-            await self._change_membership(step, seen, self._admins[self._sponsor])
+            await self._change_membership(step, seen, self._admin(self._sponsor))
 
     async def _change_membership(self, step: Step, seen: Observation, sponsor: Admin) -> None:
         if step.action is Action.HOLD_SEAT:
-            await sponsor.add(self._config.peer(step.name), as_learner=False)
+            await sponsor.add(self._peer(step.name), as_learner=False)
+        elif step.action is Action.SETTLE_IN:
+            await sponsor.settle_in(self._config.name)
         elif step.action is Action.MARK_LEAVING and step.member and seen.membership:
             await sponsor.mark_leaving(step.member.id, seen.membership)
         elif step.action is Action.REMOVE and step.member:
@@ -255,12 +299,13 @@ class Supervisor:
         # A majority of the replicas, not counting this one, has just committed our addition, and so holds
         # every confirmed write. Only now is this disk not needed.
         await asyncio.to_thread(self._disk.set_aside, sponsor_status.era)
-        self._start([member.name for member in members])
-        my_id = next(member.id for member in members if member.name == self._config.name)
+        self._start([member.peer_url for member in members])
+        my_id = next(member.id for member in members if member.peer_url == self._config.me.peer_url)
         self._learner = _Learner(my_id, catch_up_index)
 
-    def _start(self, members: Iterable[str] | None) -> None:
-        self._etcd = Etcd(self._program, self._config, self._disk, members)
+    def _start(self, peer_urls: Iterable[str] = (), is_new: bool = False) -> None:
+        peer_urls = peer_urls or [peer.peer_url for peer in self._lineup.peers]
+        self._etcd = Etcd(self._program, self._config, self._disk, peer_urls, is_new)
         self.status = replace(self.status, state="no_quorum", etcd_pid=self._etcd.pid)
 
     async def _stop(self, grace_s: float = 0.0) -> None:
@@ -282,14 +327,14 @@ class Supervisor:
         return runner
 
     async def _answer(self, _: web.Request) -> web.Response:
-        return web.Response(body=msgspec.json.encode(self.status), content_type="application/json")
+        return web.Response(body=encode_json(self.status), content_type="application/json")
 
     async def _take_order(self, request: web.Request) -> web.Response:
         try:
-            order = msgspec.json.decode(await request.read(), type=Order)
+            order = decode_json(await request.read(), cast(type[Order], Order))
             async with self._turn_lock:
                 await self._obey(order)
-        except (msgspec.DecodeError, RecursionError, UnicodeDecodeError, SetupError, OSError) as error:
+        except (Malformed, SetupError, OSError) as error:
             return web.Response(status=400, text=str(error))
         return await self._answer(request)
 
@@ -310,4 +355,4 @@ class Supervisor:
             raise SetupError("This replica has no log to recover from.")
         self._halted_until_s, self._sponsor = 0.0, ""
         self.status = replace(self.status, era=order.era, log=None)
-        self._start([peer.name for peer in self._config.peers])
+        self._start()

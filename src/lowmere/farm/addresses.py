@@ -1,0 +1,55 @@
+"""Where a farm asks for its owner: the replicas in its config, and any that it has been told of since."""
+
+import logging
+import random
+from collections.abc import Sequence
+from pathlib import Path
+
+from msgspec import Struct
+
+from lowmere.files import write_atomically
+from lowmere.protocol.codec import Malformed, decode_json, encode_json
+
+log = logging.getLogger(__name__)
+
+
+class _Learnt(Struct, frozen=True):
+    replicas: tuple[str, ...]
+
+
+class Addresses:
+    def __init__(self, configured: Sequence[str], folder: Path | None) -> None:
+        self._configured, self._path = tuple(configured), folder / "replicas.json" if folder else None
+        self._learnt = self._load()
+
+    def all(self) -> list[str]:
+        return list(dict.fromkeys(self._configured + self._learnt))
+
+    def learn(self, replicas: Sequence[Sequence[str]], chance: random.Random) -> None:
+        """One worker of each replica, and not the same one for every farm."""
+        known = self.all()
+        chosen = [
+            next((each for each in workers if each in known), None) or chance.choice(workers)
+            for workers in replicas
+            if workers
+        ]
+        # Only news replaces the list, since a cluster that has just started may know of fewer than we do.
+        if any(each not in known for each in chosen):
+            self._learnt = tuple(chosen)
+            self._save()
+
+    def _load(self) -> tuple[str, ...]:
+        try:
+            return decode_json(self._path.read_bytes(), _Learnt).replicas if self._path else ()
+        except FileNotFoundError:
+            return ()
+        except (OSError, Malformed) as error:
+            log.error("ignoring %s, which can be heard again: %s", self._path, error)
+            return ()
+
+    def _save(self) -> None:
+        try:
+            if self._path:
+                write_atomically(self._path, encode_json(_Learnt(self._learnt)))
+        except OSError as error:
+            log.error("can't keep the replicas' addresses: %s", error)
