@@ -1,0 +1,171 @@
+"""A farm's SunSpec devices on a pymodbus server: a battery inverter (unit 1), a meter (2) and solar (3).
+
+The registers are laid out and encoded by pysunspec2, from the SunSpec Alliance's own model definitions.
+Nothing here comes from the driver, so a wrong offset or type there fails a test.
+"""
+
+import asyncio
+import contextlib
+import math
+import struct
+import threading
+import time
+from functools import partial
+
+from pymodbus.constants import ExcCodes
+from pymodbus.server import ModbusTcpServer
+from pymodbus.simulator import DataType, SimData, SimDevice
+from sunspec2.device import Model
+
+from lowmere.sim.ports import LOOPBACK, claim_ports
+
+BATTERY, METER, SOLAR = 1, 2, 3
+
+
+class SunSpecFarm:
+    """`with SunSpecFarm() as farm:` serves from a thread. Set the public attributes at any time.
+
+    `timer` is "works", "missing" (not implemented) or "stuck" (takes a time, and never counts it down).
+    """
+
+    def __init__(self, battery=(701, 704, 713), meter=203, solar=103, base=40_000, timer="works"):
+        self.demand_kw, self.solar_kw, self.percent = 20.0, 0.0, 50.0
+        self.silent = set()  # units that take requests and never answer
+        self.ignores = set()  # points of model 704 that acknowledge a write and keep their value
+        self.writes = []  # the names of the points in each write
+        self.after_write = lambda: None
+        self._base, self._timer, self._reverts_s = base, timer, math.inf
+        self.chains = {  # each unit's models, by number
+            unit: {number: _model(number) for number in (1, *numbers)}
+            for unit, numbers in {BATTERY: battery, METER: [meter], SOLAR: [solar]}.items()
+        }
+        self.controls = self.chains[BATTERY].get(704, _model(704))
+        # As another master might leave them: switching on or reverting with these would charge.
+        left = {"WSetEna": 0, "WSetMod": 0, "WSet": -700, "WSetRvrt": -700, "WSetEnaRvrt": 1}
+        self.controls.set_dict(left if timer == "missing" else {**left, "WSetRvrtTms": 0, "WSetRvrtRem": 0})
+        self._lock = threading.RLock()
+
+    def __enter__(self):
+        self._claim = contextlib.ExitStack()
+        self.port = self._claim.enter_context(claim_ports())
+        self.start()
+        return self
+
+    def __exit__(self, *error):
+        with self._claim:
+            self.stop()
+
+    def start(self):
+        listening = threading.Event()
+        self._thread = threading.Thread(target=asyncio.run, args=(self._serve(listening),), daemon=True)
+        self._thread.start()
+        assert listening.wait(30), "the Modbus server did not start"
+
+    def stop(self):
+        if self._thread.is_alive():
+            self._end()
+            self._thread.join()
+
+    @property
+    def driver_table(self):
+        """The [driver] table of a farm's config."""
+        units = {"meter": {"unit": METER}, "solar": {"unit": SOLAR}}
+        return {"kind": "sunspec", "host": LOOPBACK, "port": self.port, **units}
+
+    @property
+    def battery_kw(self):
+        """What the setpoint register makes the battery do. Charging is positive."""
+        with self._lock:
+            self._run_timer()
+            in_force = self.controls.WSetEna.value == 1 and self.controls.WSetMod.value == 1
+            return -self.controls.WSet.cvalue / 1e3 if in_force else 0.0
+
+    @property
+    def reverts_in_s(self):
+        return self._reverts_s - time.monotonic()
+
+    async def _serve(self, listening):
+        ended = asyncio.Event()
+        self._end = partial(asyncio.get_running_loop().call_soon_threadsafe, ended.set)
+        devices = [
+            SimDevice(
+                unit,
+                SimData(self._base, values=self._registers(unit), datatype=DataType.REGISTERS),
+                action=partial(self._on_request, unit),
+            )
+            for unit in self.chains
+        ]
+        server = ModbusTcpServer(devices, address=(LOOPBACK, self.port))
+        await server.serve_forever(background=True)
+        listening.set()
+        await ended.wait()
+        await server.shutdown()
+
+    async def _on_request(self, unit, function_code, start, address, count, registers, values):
+        if unit in self.silent:
+            await asyncio.Event().wait()
+        with self._lock:
+            self._run_timer()
+            if values and not self._write(unit, address, values):
+                return ExcCodes.ILLEGAL_ADDRESS
+            fresh = self._registers(unit)
+            registers[: len(fresh)] = fresh
+        return None
+
+    def _write(self, unit, address, values):
+        offset, data = address - self._base - 2, struct.pack(f">{len(values)}H", *values)
+        for model in self.chains[unit].values():
+            if offset < model.len:
+                break
+            offset -= model.len
+        points = {name: p for name, p in model.points.items() if 0 <= p.offset - offset < len(values)}
+        self.writes.append(list(points))
+        whole = sum(point.len for point in points.values()) == len(values)
+        if model is not self.controls or not whole or not all(map(_is_writable, points.values())):
+            return False
+        for name in points.keys() - self.ignores:
+            points[name].set_mb(data[2 * (points[name].offset - offset) :])
+        # The strictest reading of the standard: only a write of the enable starts the timer again.
+        if "WSetEna" in points and self._timer == "works":
+            seconds = self.controls.WSetEna.value and self.controls.WSetRvrtTms.value
+            self._reverts_s = time.monotonic() + (seconds or math.inf)
+        self.after_write()
+        return True
+
+    def _run_timer(self):
+        controls, left_s = self.controls, self.reverts_in_s
+        if left_s <= 0:
+            controls.WSet.value, controls.WSetEna.value = controls.WSetRvrt.value, controls.WSetEnaRvrt.value
+            self._reverts_s = math.inf
+        if self._timer == "works":
+            controls.WSetRvrtRem.value = math.ceil(left_s) if 0 < left_s < math.inf else 0
+
+    def _registers(self, unit):
+        grid_kw = self.demand_kw - self.solar_kw + self.battery_kw
+        watts = 1e3 * {BATTERY: -self.battery_kw, METER: grid_kw, SOLAR: self.solar_kw}[unit]
+        for model in self.chains[unit].values():
+            for name, value in {"W": watts, "SoC": self.percent, "ChaState": self.percent}.items():
+                if point := model.points.get(name):
+                    _measure(point, value)
+        data = b"SunS" + b"".join(model.get_mb() for model in self.chains[unit].values()) + b"\xff\xff\0\0"
+        return list(struct.unpack(f">{len(data) // 2}H", data))
+
+
+def _model(number):
+    """Every point is "not implemented", but for the scale factors of those that we fill in."""
+    model = Model(number)
+    scales = {"W_SF": 1, "WSet_SF": 1, "Pct_SF": -1, "SoC_SF": -2, "ChaState_SF": -2}
+    model.set_dict({name: scale for name, scale in scales.items() if name in model.points})
+    return model
+
+
+def _measure(point, value):
+    """NaN, or a scale factor of None, makes the point "not implemented"."""
+    if math.isnan(value) or (point.sf and point.model.points[point.sf].value is None):
+        point.value = None if math.isnan(value) else 1
+    else:
+        point.cvalue = value
+
+
+def _is_writable(point):
+    return point.pdef.get("access") == "RW" and point.value is not None
