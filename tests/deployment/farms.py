@@ -23,9 +23,9 @@ def in_fallback(farms: list[Controller]) -> set[bool]:
 
 
 @contextlib.contextmanager
-def running_farms(coop: Coop) -> Iterator[list[Controller]]:
+def running_farms(coop: Coop, sites=FEEDER.sites) -> Iterator[list[Controller]]:
     farms, stop = [], threading.Event()
-    for site in FEEDER.sites:
+    for site in sites:
         folder, secret = coop.folder / site.site_id, secrets.token_bytes(32)
         path = write_farm(folder, coop.keys, FEEDER.feeder_id, site, coop.servers, secret)
         farms.append(Controller(read_farm_config(path), WallClock()))

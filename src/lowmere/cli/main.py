@@ -7,14 +7,19 @@ import sys
 import typer
 
 from lowmere.cli.apart import direct, part
+from lowmere.cli.backup import backup, restore
 from lowmere.cli.caps import caps
+from lowmere.cli.farm import farm
+from lowmere.cli.farms import farms, feeders
 from lowmere.cli.fleet import fleet
-from lowmere.cli.health import recover, status
+from lowmere.cli.health import recover
+from lowmere.cli.init import init
 from lowmere.cli.operators import changes, operators
 from lowmere.cli.report import compare, report
 from lowmere.cli.rounds import go_back, pause, resume, rounds, to_share, why
-from lowmere.cli.run import farm, replica
+from lowmere.cli.run import replica
 from lowmere.cli.simulate import simulate, study
+from lowmere.cli.status import status
 from lowmere.cli.tariff import tariff
 from lowmere.cli.verify import verify
 
@@ -33,8 +38,8 @@ for command in (
     report,
     verify,
     compare,
+    init,
     replica,
-    farm,
     status,
     recover,
     rounds,
@@ -44,8 +49,13 @@ for command in (
     resume,
     go_back,
     changes,
+    backup,
+    restore,
 ):
     app.command()(command)
+app.add_typer(farm, name="farm")
+app.add_typer(farms, name="farms")
+app.add_typer(feeders, name="feeders")
 app.add_typer(tariff, name="tariff")
 app.add_typer(caps, name="caps")
 app.add_typer(operators, name="operators")

@@ -9,21 +9,25 @@ import struct
 import time
 from collections import Counter
 from collections.abc import Awaitable, Callable
-from functools import partial
+from functools import cached_property, partial
+from typing import cast
 
 from aiohttp import WSCloseCode, WSMsgType, hdrs, web
+from cryptography import x509
+from cryptography.hazmat.primitives.asymmetric.ec import EllipticCurvePublicKey
 
 from lowmere.coordinator.door import Door
 from lowmere.protocol.codec import Malformed, encode
 from lowmere.protocol.messages import MAX_FARM_MESSAGE_BYTES, FromFarm, Rejected, ToFarm, from_farm
 from lowmere.protocol.round import SUSPECT
+from lowmere.trust.authority import fingerprint
 from lowmere.trust.tls import common_name
 
 log = logging.getLogger(__name__)
 
 MESSAGES_PER_SECOND = 256
 BYTES_PER_MESSAGE = 8192  # A longer message counts as several.
-MAX_UNSENT_BYTES = 2**20  # already waiting when we have more to say
+MAX_UNSENT_BYTES = 2 * 2**20  # already waiting when we have more to say
 COMPLAINT_S = 600.0  # between lines in the log about one farm
 
 
@@ -49,7 +53,8 @@ class Complaints:
             self._unlogged[site_id] += 1
             return
         self._logged_s[site_id], more = time.monotonic(), self._unlogged.pop(site_id, 0)
-        log.warning("farm %s misbehaved: %r (and %d times since it was last named)", site_id, what, more)
+        message = "farm %s misbehaved: %r (and %d times since it was last named)"
+        log.warning(message, site_id, what, more, extra={"farm": site_id})
 
 
 class Connection:
@@ -62,7 +67,17 @@ class Connection:
     ) -> None:
         self.site_id = site_id  # from its certificate
         self._websocket, self._transport, self._complaints = websocket, transport, complaints
+        self._certificate: bytes = transport.get_extra_info("ssl_object").getpeercert(binary_form=True)
         self._messages, self._counted_since_s = 0, time.monotonic()
+
+    @property
+    def key(self) -> EllipticCurvePublicKey:
+        """From its certificate. The farms' authority signs no other kind."""
+        return cast(EllipticCurvePublicKey, x509.load_der_x509_certificate(self._certificate).public_key())
+
+    @cached_property
+    def fingerprint(self) -> bytes:
+        return fingerprint(self.key)
 
     async def receive(self) -> FromFarm | Rejected | None:
         """The next message, or the answer that it deserves if it can't be read, or None at the end."""

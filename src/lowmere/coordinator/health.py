@@ -1,19 +1,18 @@
-"""Whether the cluster is running rounds, and if not, why not and what to do."""
+"""Whether the cluster is running rounds, and if not, why not and what to do.
 
-import asyncio
-import contextlib
+`lowmere status`, the page and the metrics all show this. It holds no figure of any one farm.
+"""
+
+from collections.abc import Iterator
 
 from msgspec import Struct
 
-from lowmere.coordinator.config import ReplicaConfig
-from lowmere.coordinator.placement import Seat
-from lowmere.coordinator.presence import Presence, View
-from lowmere.protocol.records import Evidence
-from lowmere.store.client import Client, StoreUnavailable
-from lowmere.store.feeder_log import read_last_evidence
-from lowmere.store.report import Link, Status
+from lowmere.coordinator.progress import RoundProgress
+from lowmere.store.gap import Gap
 
-DEADLINE_S = 3.0
+MANY_REFUSALS = 3
+MANY_IN_FALLBACK = 0.1  # of a feeder's farms. A few are always switched off.
+NO_QUORUM = "The store has no quorum, so no rounds run and farms fall back. See what each replica says."
 
 
 class ReplicaHealth(Struct, frozen=True):
@@ -21,83 +20,104 @@ class ReplicaHealth(Struct, frozen=True):
     state: str  # a supervisor's state, or "silent"
     sentence: str
     workers: int | None = None  # that are beating with a good clock; unknown without a quorum
+    is_leader: bool = False
+    software: str = ""
+    size_bytes: int = 0  # of its copy of the store
+    expires_s: float | None = None  # its certificate
+
+
+class OrdersInForce(Struct, frozen=True):
+    paused: bool
+    to_share: bool  # Farms that obey this are not counted as in fallback.
+    going_back: int | None  # to this version
+
+
+class LastRound(Struct, frozen=True):
+    round: int
+    start_s: float
+    age_s: float  # real seconds since it was decided
+    published: bool
+    reason: str
+    counted: int
+    checked: int
+    checked_peak_kw: float
+    cap_kw: float
+    alarms: tuple[str, ...]
+    suspects: tuple[str, ...]  # the first few
+    attempts: int
+    turnaround_s: float  # from when uploads were due until the decision
 
 
 class FeederHealth(Struct, frozen=True):
     feeder_id: str
     farms: int
     owner: str | None
-    round: int = 0  # the last one decided
-    version: int = 0  # the active one
-    checked: int = 0
-    reason: str = "no round has been decided"
-    alarms: tuple[str, ...] = ()
-    suspects: tuple[str, ...] = ()
+    version: int  # the active one
+    refusals: int  # in a row
+    overdue: bool  # Two rounds should have been decided since the last.
+    late: int
+    silent: int
+    in_fallback: int
+    orders: OrdersInForce
+    last: LastRound | None
+    progress: RoundProgress | None
+
+
+class FeederDetail(Struct, frozen=True):
+    """Fallback is worked out from what farms last acknowledged, since one that is in it can't tell us."""
+
+    feeder: FeederHealth
+    late: tuple[str, ...]
+    silent: tuple[str, ...]
+    in_fallback: tuple[str, ...]
 
 
 class Health(Struct, frozen=True):
     running: bool
+    quorum: bool
     problems: tuple[str, ...]
+    answered_by: str
+    now_s: float  # on the feeder's clock
     replicas: tuple[ReplicaHealth, ...]
     feeders: tuple[FeederHealth, ...] = ()
+    round: int = 0  # that `now_s` is in
+    round_s: float = 0.0
+    tariff_until_s: float | None = None  # Prices run from now until then with no gap.
 
 
-async def examine(config: ReplicaConfig) -> Health:
-    """It asks every replica, so it works from any of them, whether or not that one is running."""
-    member = config.member
-    async with Link(member.tls, DEADLINE_S) as link:
-        statuses = await link.survey(member.peers, member.cluster_id)
-    names = [peer.name for peer in member.peers]
-    for name in (name for name in names if name in statuses and statuses[name].state == "voting"):
-        client = Client(member.peer(name).client_url, member.tls.client(), DEADLINE_S)
-        async with contextlib.AsyncExitStack() as stack:
-            stack.push_async_callback(client.close)
-            with contextlib.suppress(StoreUnavailable):
-                if view := await Presence(client).watch():
-                    last = await asyncio.gather(*(read_last_evidence(client, each) for each in view.sizes))
-                    return _with_quorum(names, statuses, view, last)
-    replicas = tuple(_replica(name, statuses.get(name), None) for name in names)
-    problem = "The store has no quorum, so no rounds run and farms fall back. See what each replica says."
-    return Health(False, (problem,), replicas)
+def problems(health: Health, gap: Gap) -> Iterator[str]:
+    """Of a cluster that has a quorum. The gravest come first."""
+    replicas, feeders = health.replicas, health.feeders
+    if gap.is_restoring:
+        yield "A restore is under way, or was interrupted. If so, run `lowmere restore` again."
+    elif gap.first_round > max(health.round, 1):
+        yield f"Farms may hold versions that the store has lost, so rounds go on from {gap.first_round}."
+    for feeder in feeders:
+        if not feeder.owner:
+            yield f"{feeder.feeder_id} has no owner."
+        elif feeder.overdue:
+            yield f"{feeder.feeder_id}: rounds are not being decided. See the log of {feeder.owner}."
+    for replica in replicas:
+        if replica.state != "voting":
+            yield f"{replica.name}: {replica.sentence}"
+        elif not replica.workers:
+            yield f"{replica.name}: no worker is fit to own a feeder. Check its clock, its disk and its log."
+    for feeder in feeders:
+        yield from (f"{feeder.feeder_id}: {sentence}" for sentence in _troubles(feeder))
+    if health.tariff_until_s is None:
+        yield "There are no prices for now. Run `lowmere tariff load`."
+    if len(versions := sorted({replica.software for replica in replicas if replica.software})) > 1:
+        yield f"Replicas run different software ({', '.join(versions)}). Finish the upgrade."
 
 
-def _with_quorum(
-    names: list[str], statuses: dict[str, Status], view: View, last: list[Evidence | None]
-) -> Health:
-    replicas = tuple(_replica(name, statuses.get(name), view.live) for name in names)
-    feeders = tuple(_feeder(feeder_id, view, each) for feeder_id, each in zip(view.sizes, last, strict=True))
-    problems = [f"{each.name}: {each.sentence}" for each in replicas if each.state != "voting"]
-    problems += [
-        f"{each.name}: no worker is fit to own a feeder. Check its clock, its disk and its log."
-        for each in replicas
-        if each.state == "voting" and not each.workers
-    ]
-    problems += [f"{each.feeder_id} has no owner." for each in feeders if not each.owner]
-    problems += [f"{each.feeder_id}: {alarm}." for each in feeders for alarm in each.alarms]
-    return Health(all(each.owner for each in feeders), tuple(problems), replicas, feeders)
-
-
-def _replica(name: str, status: Status | None, live: frozenset[Seat] | None) -> ReplicaHealth:
-    workers = None if live is None else sum(seat.replica == name for seat in live)
-    if status is None:
-        sentence = "No answer. Start `lowmere replica` there, or check the network."
-        return ReplicaHealth(name, "silent", sentence, workers)
-    return ReplicaHealth(name, status.state, status.sentence, workers)
-
-
-def _feeder(feeder_id: str, view: View, last: Evidence | None) -> FeederHealth:
-    seat = view.owners.get(feeder_id)
-    owner = f"{seat.replica}/{seat.index}" if seat and seat in view.live else None
-    if last is None:
-        return FeederHealth(feeder_id, view.sizes[feeder_id], owner)
-    return FeederHealth(
-        feeder_id,
-        view.sizes[feeder_id],
-        owner,
-        last.round,
-        last.version or last.base_version,
-        len(last.checked),
-        last.verdict.reason,
-        last.verdict.alarms,
-        last.suspects,
-    )
+def _troubles(feeder: FeederHealth) -> Iterator[str]:
+    if feeder.last:
+        yield from (f"{alarm}." for alarm in feeder.last.alarms)
+    if feeder.orders.paused:
+        yield "publishing is paused, until `lowmere resume`."
+    if feeder.orders.to_share:
+        yield "farms are held to their shares, until `lowmere resume`."
+    if feeder.refusals >= MANY_REFUSALS and not feeder.orders.paused:
+        yield f"{feeder.refusals} rounds in a row were refused. See `lowmere why`."
+    if feeder.in_fallback > MANY_IN_FALLBACK * feeder.farms:
+        yield f"{feeder.in_fallback} of {feeder.farms} farms are in fallback."

@@ -12,8 +12,9 @@ from msgspec.structs import replace
 
 from lowmere.clock import INTERVAL_S, MAX_SKEW_S, Clock
 from lowmere.coordinator.gateway import Connection, frame
+from lowmere.coordinator.registrar import Registrar
 from lowmere.privacy.cards import Card
-from lowmere.protocol.messages import Ack, Hello, Open, Ping, Pong, Rejected, Welcome
+from lowmere.protocol.messages import Ack, Hello, Noted, Open, Ping, Pong, Rejected, Renew, Welcome
 from lowmere.protocol.records import Decided, Entry, Opened
 from lowmere.protocol.round import RoundMachine, Terms
 from lowmere.protocol.settings import outlook_at
@@ -42,6 +43,7 @@ class Owner:
     ) -> None:
         """`compare_clocks` returns only if the other replicas agree with our clock as it is now."""
         self.feeder_id, self.fence = feeder_id, fence
+        self.fields = {"feeder": feeder_id}  # of its lines in the log
         self.machine: RoundMachine | None = None
         self.welcome: Welcome | None = None
         self.acknowledged: dict[str, int] = {}  # the last round, by farm; only for show
@@ -49,6 +51,7 @@ class Owner:
         self._client, self._key, self._clock, self._probe = client, key, clock, probe
         self._log = FeederLog(client, feeder_id, fence)
         self._connections: dict[str, Connection] = {}
+        self.registrar = Registrar(client, feeder_id, self._connections)
         self._terms: tuple[tuple[int, int], Terms] | None = None
         self._stirred = asyncio.Event()
         self._has_news = False
@@ -69,8 +72,9 @@ class Owner:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._follow_clock(machine))
                 tasks.create_task(self._drive(machine))
+                tasks.create_task(self.registrar.free_shares())
         except* Fenced:
-            log.info("feeder %s has another owner, or newer orders", self.feeder_id)
+            log.info("feeder %s has another owner, or newer orders", self.feeder_id, extra=self.fields)
         finally:
             self.machine = None
             self.loaded.set()
@@ -95,8 +99,10 @@ class Owner:
                         continue
                     case Rejected():
                         machine.reject(site_id, message)
-                    case Hello():
-                        machine.reject(site_id, Rejected(0, "unexpected", "Hello"))
+                    case Noted():
+                        self.registrar.noted(site_id, message)
+                    case Hello() | Renew():
+                        machine.reject(site_id, Rejected(0, "unexpected", type(message).__name__))
                     case _:
                         machine.received(self._now(), site_id, message)
                 self._stir(machine)
@@ -131,6 +137,7 @@ class Owner:
         while True:
             while self._has_news:
                 await self._heed(machine)
+                await persist(self.registrar.refresh)
             self._stirred.clear()
             entry = machine.advance(self._now())
             if entry is None:
@@ -151,9 +158,9 @@ class Owner:
             machine.stored(self._now(), entry)
             self._stir(machine)
             if isinstance(entry, Decided):
-                log.info(
-                    "feeder %s, round %d: %s", self.feeder_id, entry.round, entry.evidence.verdict.reason
-                )
+                fields = {**self.fields, "round": entry.round, "version": entry.evidence.version}
+                reason = entry.evidence.verdict.reason
+                log.info("feeder %s, round %d: %s", self.feeder_id, entry.round, reason, extra=fields)
 
     async def _follow_clock(self, machine: RoundMachine) -> None:
         while True:
@@ -164,7 +171,9 @@ class Owner:
     async def _begin(self, machine: RoundMachine) -> None:
         await self._doubt_a_jump()
         now_s = self._clock.now_s()
+        self.registrar.round = machine.terms.settings.round_at(now_s)
         facts = await self._facts()
+        await persist(self.registrar.refresh)  # so that no farm hears this round's outcome before its listing
         terms = self._terms_of(facts)
         outlook = outlook_at(int(now_s // INTERVAL_S), terms.feeder.cap_kw, facts.tariff, facts.caps)
         machine.begin(facts.settings.round_at(now_s), outlook, terms)

@@ -3,8 +3,8 @@
 Workers write a beat instead of holding a lease, since etcd renews every lease when its leader changes.
 """
 
-import asyncio
 import time
+from collections.abc import Sequence
 from dataclasses import dataclass
 
 from msgspec import Struct
@@ -44,9 +44,13 @@ class View:
 
     @property
     def timings(self) -> Timings:
-        """As set, but with a beat that the largest feeder's owner can keep."""
-        timings, farms = self.settings.timings, max(self.sizes.values(), default=0)
-        return replace(timings, beat_s=max(timings.beat_s, BEAT_S_PER_FARM * farms))
+        return timings_for(self.settings, self.sizes)
+
+
+def timings_for(settings: Settings, sizes: dict[str, int]) -> Timings:
+    """As set, but with a beat that the largest feeder's owner can keep."""
+    timings, farms = settings.timings, max(sizes.values(), default=0)
+    return replace(timings, beat_s=max(timings.beat_s, BEAT_S_PER_FARM * farms))
 
 
 @dataclass
@@ -70,20 +74,9 @@ class Presence:
         self._seat = seat
         beat = Beat(seat, time.time(), has_given_up, standbys)
         mine = Put(f"{layout.WORKERS}{seat.replica}/{seat.index}", encode(beat))
-        return await self._look([mine], deadline_s)
-
-    async def watch(self) -> View | None:
-        """The view of an onlooker, who waits as long as a worker would to see who is dead."""
-        view = await self._look([], None)
-        for _ in range(DEAD_AFTER_BEATS):
-            await asyncio.sleep(view.timings.beat_s if view else 0)
-            view = await self._look([], None)
-        return view
-
-    async def _look(self, writes: list[Put], deadline_s: float | None) -> View | None:
         gets = [Get(layout.SETTINGS), Get(layout.FEEDERS), under(layout.WORKERS), under(layout.OWNERS)]
         *_, notices, settings, sizes, beats, owners = (
-            await self._client.txn((), [*writes, Get(layout.NOTICE), *gets], (), deadline_s)
+            await self._client.txn((), [mine, Get(layout.NOTICE), *gets], (), deadline_s)
         ).items
         if not settings:
             return None
@@ -121,13 +114,18 @@ class Presence:
             offset_s = beat.wall_s - time.time() if last or beat.seat == self._seat else None
             self._sightings[item.key] = _Sighting(item.revision, beat, offset_s)
         alive = [each for each in self._sightings.values() if each.missed < DEAD_AFTER_BEATS]
-        clocks = {each.beat.seat.replica: each.offset_s for each in alive if each.offset_s is not None}
-        # Until we know the others' clocks, we can't tell whether ours is the wrong one.
-        replicas = len({each.beat.seat.replica for each in alive})
-        working = [each for each in alive if not each.beat.has_given_up]
-        return frozenset(
-            each.beat.seat
-            for each in working
-            if each.offset_s is None
-            or 2 * sum(abs(each.offset_s - other_s) < MAX_SKEW_S for other_s in clocks.values()) > replicas
-        )
+        return fit_to_own([(each.beat, each.offset_s) for each in alive])
+
+
+def fit_to_own(alive: Sequence[tuple[Beat, float | None]]) -> frozenset[Seat]:
+    """Of these workers, each with its clock less ours, those whose clocks most replicas agree with."""
+    clocks = {beat.seat.replica: offset_s for beat, offset_s in alive if offset_s is not None}
+    # Until we know the others' clocks, we can't tell whether ours is the wrong one.
+    replicas = len({beat.seat.replica for beat, _ in alive})
+    working = [(beat.seat, offset_s) for beat, offset_s in alive if not beat.has_given_up]
+    return frozenset(
+        seat
+        for seat, offset_s in working
+        if offset_s is None
+        or 2 * sum(abs(offset_s - other_s) < MAX_SKEW_S for other_s in clocks.values()) > replicas
+    )

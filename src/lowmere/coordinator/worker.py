@@ -17,13 +17,16 @@ from lowmere.coordinator.owner import Owner, Probe
 from lowmere.coordinator.placement import Seat
 from lowmere.coordinator.presence import DEAD_AFTER_BEATS, Presence, View
 from lowmere.coordinator.progress import record_progress
+from lowmere.coordinator.registrar import refusal
 from lowmere.protocol.codec import decode
-from lowmere.protocol.messages import Hello, Redirect, Rejected, Welcome
+from lowmere.protocol.messages import Hello, Redirect, Rejected, Renew, Renewed, Welcome
 from lowmere.protocol.settings import Timings
 from lowmere.store.catalogue import Founding, found
 from lowmere.store.client import Client, StoreUnavailable
 from lowmere.store.disk import Disk
 from lowmere.store.gap import mark_recovery
+from lowmere.store.register import read_register
+from lowmere.trust.authority import certificate_pem
 
 log = logging.getLogger(__name__)
 
@@ -39,7 +42,7 @@ async def _run_apart(owner: Owner) -> None:
     try:
         await owner.run()
     except Exception:
-        log.exception("feeder %s has failed, and will be loaded again", owner.feeder_id)
+        log.exception("feeder %s has failed, and will be loaded again", owner.feeder_id, extra=owner.fields)
         await asyncio.sleep(RETAKE_S)
 
 
@@ -92,7 +95,7 @@ class Worker:
             )
             if view is None:
                 # Every founder's copy of the rosters stays in etcd's memory. A later era awaits a restore.
-                if self._seat.index == 0 and not self._disk.era():
+                if self._seat.index == 0 and self._config.member.is_founder and not self._disk.era():
                     await found(self._client, decode(Path(self._config.founding).read_bytes(), Founding))
                 return
             if self._view and view.notice != self._view.notice:
@@ -133,7 +136,7 @@ class Worker:
             if feeder_id in self._tenures or not (seat == self._seat or self._is_deserted(view, feeder_id)):
                 continue
             if fence := await self._presence.assign(feeder_id, view.fences.get(feeder_id, 0), self._seat):
-                log.info("took feeder %s", feeder_id)
+                log.info("took feeder %s", feeder_id, extra={"feeder": feeder_id})
                 owner = Owner(
                     feeder_id,
                     fence,
@@ -165,7 +168,8 @@ class Worker:
 
     def _announce_standby(self, owner: Owner) -> None:
         seat = self._standbys.get(owner.feeder_id)
-        owner.announce(Welcome(seat.address if seat else None, self._timings.patience_s))
+        replicas = placement.addresses(self._alive_s)
+        owner.announce(Welcome(seat.address if seat else None, self._timings.patience_s, replicas))
 
     async def _compare_clocks(self) -> None:
         """By then every live worker has been seen afresh, and if we are outvoted our tenures have ended."""
@@ -178,7 +182,7 @@ class Worker:
         """Only between rounds, so that it costs the farms nothing but a new connection."""
         owner = self._owner_of(feeder_id)
         if owner and owner.machine and owner.machine.idle:
-            log.info("handing feeder %s to %s", feeder_id, taker.address)
+            log.info("handing feeder %s to %s", feeder_id, taker.address, extra=owner.fields)
             await self._presence.assign(feeder_id, owner.fence, taker)
             self._leave(feeder_id)
 
@@ -193,7 +197,7 @@ class Worker:
             hello = await asyncio.wait_for(connection.receive(), HELLO_S)
         except TimeoutError:
             return
-        if not isinstance(hello, Hello):
+        if not isinstance(hello, Hello | Renew):
             if hello:
                 connection.reject(
                     hello if isinstance(hello, Rejected) else Rejected(0, "unexpected", "say Hello")
@@ -203,14 +207,35 @@ class Worker:
         if card.site_id != connection.site_id or not card.is_signed_by(self._enrolment_key):
             connection.reject(Rejected(0, "unknown", "the card does not match the certificate"))
             return
-        hello_s = time.monotonic()
-        owner = await self._find_owner(hello, hello_s)
+        try:
+            await (
+                self._admit(connection, hello) if isinstance(hello, Hello) else self._renew(connection, hello)
+            )
+        except StoreUnavailable:
+            connection.write(frame(Redirect(None)))
+
+    async def _renew(self, connection: Connection, renew: Renew) -> None:
+        if reason := refusal(await read_register(self._client, renew.card.feeder_id), connection):
+            connection.reject(Rejected(0, "unknown", reason))
+            return
+        certificate = self._config.farm_authority().sign(connection.site_id, connection.key)
+        connection.write(frame(Renewed(certificate_pem(certificate))))
+
+    async def _admit(self, connection: Connection, hello: Hello) -> None:
+        card, hello_s = hello.card, time.monotonic()
+        if owner := await self._find_owner(hello, hello_s):
+            await owner.registrar.catch_up(connection, hello)
         if not owner or not owner.machine or not owner.welcome:
             connection.write(frame(Redirect(self._elsewhere(hello, hello_s))))
+        elif reason := refusal(owner.registrar.register, connection):
+            connection.reject(Rejected(0, "unknown", reason))
         elif card.site_id not in owner.machine.terms.site_ids:
-            connection.reject(Rejected(0, "unknown", f"not on the roster of feeder {card.feeder_id}"))
+            connection.write(
+                frame(Rejected(0, "unknown", "this farm is new, and takes part from the next round"))
+            )
         else:
             connection.write(frame(owner.welcome))
+            owner.registrar.greet(connection, hello)
             await owner.attend(owner.machine, connection, card)
 
     async def _find_owner(self, hello: Hello, hello_s: float) -> Owner | None:

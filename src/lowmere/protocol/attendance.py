@@ -42,6 +42,10 @@ class Attendance:
     def awaited(self) -> set[str]:
         return set(self._awaited)
 
+    def in_touch(self, now: float) -> set[str]:
+        """A farm that has only just left counts, since most come straight back."""
+        return {site_id for site_id, until_s in self._awaited.items() if until_s > now}
+
     def wait_until(self, missing: Iterable[str]) -> float:
         """When to stop waiting for these farms, if nothing more is heard."""
         quiet_s, latest_s = self._stirred_s + self._grace_s, -math.inf

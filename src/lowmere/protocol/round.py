@@ -150,9 +150,9 @@ class RoundMachine:
     def idle(self) -> bool:
         return not self._coming and (not self._log or self._log.decided)
 
-    def progress(self) -> tuple[list[RoundLog], Attempt | None]:
-        """For onlookers: the last two rounds, and the check that is going on."""
-        return self._logs(), self._attempt
+    def progress(self) -> tuple[list[RoundLog], Attempt | None, int]:
+        """For onlookers: the last two rounds, the check that is going on, and the last round decided."""
+        return self._logs(), self._attempt, self._decided_round
 
     def joined(self, now: float, card: Card) -> None:
         """Bring the farm up to date, wherever the round has got to."""

@@ -118,6 +118,11 @@ class Client:
         """All at one revision."""
         return (await self.txn((), gets)).items
 
+    async def count(self, key: str, end: str) -> int:
+        """Of the keys in a range, without reading their values."""
+        request = {"key": key.encode(), "range_end": end.encode(), "count_only": True}
+        return (await self.call("kv/range", request, _Range)).count
+
     async def call(
         self, path: str, request: object, reply_type: type[Reply], deadline_s: float | None = None
     ) -> Reply:
@@ -150,6 +155,7 @@ class _Pair(Struct):
 
 class _Range(Struct):
     kvs: list[_Pair] = []
+    count: int = 0
 
 
 class _Response(Struct):

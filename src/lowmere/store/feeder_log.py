@@ -22,7 +22,7 @@ class Fenced(Exception):
     """Another owner has taken the feeder, or an order has overtaken this one. It can store nothing more."""
 
 
-class _Tip(Struct, frozen=True, array_like=True):
+class Tip(Struct, frozen=True, array_like=True):
     fence: int = 0
     round: int = 0
     number: int = 0
@@ -32,7 +32,7 @@ class _Tip(Struct, frozen=True, array_like=True):
 class FeederLog:
     def __init__(self, client: Client, feeder_id: str, fence: int) -> None:
         self._client, self._keys, self._fence = client, FeederKeys(feeder_id), fence
-        self._tip, self._tip_revision = _Tip(), 0
+        self._tip, self._tip_revision = Tip(), 0
         self._orders_revision = 0
 
     async def load(self) -> tuple[Head | None, list[Entry]]:
@@ -41,7 +41,7 @@ class FeederLog:
         keys = self._keys
         tips, heads = await persist(lambda wait_s: self._read(wait_s, Get(keys.tip), Get(keys.head)))
         if tips:
-            self._tip, self._tip_revision = decode(tips[0].value, _Tip), tips[0].revision
+            self._tip, self._tip_revision = decode(tips[0].value, Tip), tips[0].revision
         recent = Get(keys.entry(max(self._tip.decided_round - 1, 0)), keys.entry(LAST))
         (items,) = await persist(lambda wait_s: self._read(wait_s, recent))
         entries = [decode(item.value, cast(type[Entry], Entry)) for item in items]
@@ -58,7 +58,7 @@ class FeederLog:
         keys, last = self._keys, self._tip
         number = 0 if isinstance(entry, Opened) else last.number + 1
         decided_round = entry.round if isinstance(entry, Decided) else last.decided_round
-        tip = _Tip(self._fence, entry.round, number, decided_round)
+        tip = Tip(self._fence, entry.round, number, decided_round)
         writes = [Put(keys.tip, encode(tip)), *self._writes(entry, number, settings)]
         # The fence stops an old owner. The tip stops a delayed copy of our own earlier transaction.
         conditions = [RevisionIs(keys.owner, self._fence), RevisionIs(keys.tip, self._tip_revision)]
@@ -107,10 +107,10 @@ async def read_newest_evidence(client: Client, feeder_id: str, limit: int) -> li
     return [decode(zlib.decompress(item.value), Evidence) for item in items]
 
 
-async def read_last_evidence(client: Client, feeder_id: str) -> Evidence | None:
-    (tips,) = await client.read(Get(FeederKeys(feeder_id).tip))
-    last = await read_evidence(client, feeder_id, decode(tips[0].value, _Tip).decided_round) if tips else []
-    return last[-1] if last else None
+async def count_evidence(client: Client, feeder_id: str, first_round: int, last_round: int) -> int:
+    """How many of these rounds were decided, of those whose evidence is still kept."""
+    keys = FeederKeys(feeder_id)
+    return await client.count(keys.evidence(first_round), keys.evidence(last_round + 1))
 
 
 async def persist(request: Callable[[float], Awaitable[T]]) -> T:

@@ -3,6 +3,7 @@
 settings              Settings
 feeders               how many farms each feeder has
 roster/F              Feeder: its cap and its farms' public facts
+register/F            who may speak for its farms, their invitations, and shares that are still held
 caps/F                its temporary caps
 tariff/DAY            Prices
 orders/F              what the operator has told its owner to do
@@ -35,11 +36,16 @@ OWNERS = ROOT + "owners/"
 ORDERS = ROOT + "orders/"
 PROGRESS = ROOT + "progress/"
 TIPS = ROOT + "tip/"
+HEADS = ROOT + "head/"
+EVIDENCE = ROOT + "evidence/"
+VERSIONS = ROOT + "versions/"
+TARIFF = ROOT + "tariff/"
+CAPS = ROOT + "caps/"
 LAST = 10**10 - 1  # No number in a key is higher.
 
 
 def tariff(day: int) -> str:
-    return f"{ROOT}tariff/{day:010}"
+    return f"{TARIFF}{day:010}"
 
 
 def feeder_of(key: str) -> str:
@@ -51,19 +57,20 @@ class FeederKeys:
     def __init__(self, feeder_id: str) -> None:
         self._name = name = quote(feeder_id, safe="")
         self.roster = f"{ROOT}roster/{name}"
-        self.caps = f"{ROOT}caps/{name}"
+        self.register = f"{ROOT}register/{name}"
+        self.caps = CAPS + name
         self.orders = ORDERS + name
         self.owner = OWNERS + name
         self.progress = PROGRESS + name
         self.roll = f"{ROOT}roll/{name}"
         self.tip = TIPS + name
-        self.head = f"{ROOT}head/{name}"
+        self.head = HEADS + name
 
     def entry(self, round: int, number: int = 0) -> str:
         return f"{ROOT}log/{self._name}/{round:010}/{number:06}"
 
     def evidence(self, round: int) -> str:
-        return f"{ROOT}evidence/{self._name}/{round:010}"
+        return f"{EVIDENCE}{self._name}/{round:010}"
 
     def version(self, version: int) -> str:
-        return f"{ROOT}versions/{self._name}/{version:010}"
+        return f"{VERSIONS}{self._name}/{version:010}"

@@ -10,25 +10,34 @@ from aiohttp import web
 
 from lowmere.clock import Clock
 from lowmere.coordinator.api import (
+    backup,
     caps,
+    enrolment,
+    farms,
     operators,
     orders,
     page,
     rounds,
+    status,
     tariff,
 )
 from lowmere.coordinator.api.login import Logins
 from lowmere.coordinator.api.openapi import describe
 from lowmere.coordinator.api.routes import Call, Conflict, Failure, NotFound, Route
 from lowmere.coordinator.config import ReplicaConfig
+from lowmere.coordinator.monitor import Monitor
 from lowmere.errors import UserError
 from lowmere.store.client import Client, StoreUnavailable
 
 ROUTES = [
+    *backup.routes,
     *caps.routes,
+    *enrolment.routes,
+    *farms.routes,
     *operators.routes,
     *orders.routes,
     *rounds.routes,
+    *status.routes,
     *tariff.routes,
     *page.routes,
 ]
@@ -51,6 +60,7 @@ class Api:
         for route in ROUTES:
             app.router.add_route(route.method, route.path, partial(self._handle, route))
         app.router.add_get("/api/v1/openapi.json", _description)
+        app[status.MONITOR] = monitor = Monitor(self._config, self._clock)
         runner = web.AppRunner(app, access_log=None, keepalive_timeout=30, shutdown_timeout=1)
         await runner.setup()
         try:
@@ -61,6 +71,7 @@ class Api:
                 await asyncio.sleep(REFRESH_S)
         finally:
             await runner.cleanup()
+            await monitor.close()
             await self._client.close()
 
     async def _handle(self, route: Route, request: web.Request) -> web.StreamResponse:

@@ -1,0 +1,88 @@
+# Every replica reports on the whole cluster, so each rule folds their reports into one.
+# `page`: farms are falling back, or the cap is in doubt. `ticket`: it can wait until morning.
+# The waits suit hourly rounds.
+groups:
+  - name: lowmere-cluster
+    rules:
+      - alert: LowmereUnreachable
+        expr: absent(lowmere_quorum)
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: No replica can be scraped. Check the replicas, the network and the token.
+      - alert: LowmereNoQuorum
+        expr: max(lowmere_quorum) == 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: The store has no quorum, so no rounds run. See `lowmere status`.
+      - alert: LowmereReplicaOut
+        expr: min by (replica) (lowmere_replica_voting and on (instance) lowmere_quorum == 1) == 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.replica }} is not voting, or is cut off. See `lowmere status`."
+      - alert: LowmereNoWorkers
+        expr: max by (replica) (lowmere_replica_workers) == 0 and max by (replica) (lowmere_replica_voting) == 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.replica }} can own no feeder. Check its clock, its disk and its log."
+      - alert: LowmereStoreLarge
+        expr: max by (replica) (lowmere_replica_store_bytes) > 0.75 * 8 * 2^30
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The store on {{ $labels.replica }} is three quarters full. When it is full, rounds stop."
+      - alert: LowmereCertificateEnding
+        expr: min by (replica) (lowmere_replica_certificate_expiry_timestamp_seconds) - time() < 60 * 86400
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: "The certificate of {{ $labels.replica }} ends within 60 days. Run `lowmere replicas renew`."
+      - alert: LowmereTariffEnding
+        expr: max(lowmere_tariff_left_seconds) < 6 * 3600
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: Prices run out within six hours. Run `lowmere tariff load`.
+
+  - name: lowmere-feeders
+    rules:
+      - alert: LowmereFeederStopped
+        expr: max by (feeder) (lowmere_feeder_owned * (1 - lowmere_feeder_overdue)) == 0
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "No rounds are being decided on {{ $labels.feeder }}. See `lowmere status`."
+      - alert: LowmereFeederAlarm
+        expr: max by (feeder) (lowmere_last_round_alarms) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "The check on {{ $labels.feeder }} has raised an alarm. See `lowmere why`."
+      - alert: LowmereFarmsInFallback
+        expr: max by (feeder) (lowmere_feeder_farms_in_fallback / lowmere_feeder_farms) > 0.1
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the farms on {{ $labels.feeder }} are in fallback."
+      - alert: LowmereRefusalsInARow
+        expr: >-
+          max by (feeder) (lowmere_feeder_refusals_in_a_row) >= 3
+          unless max by (feeder) (max_over_time(lowmere_feeder_paused[90m])) == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} rounds in a row were refused on {{ $labels.feeder }}. See `lowmere why`."
+      - alert: LowmereOrderForgotten
+        expr: max by (feeder) (lowmere_feeder_paused + lowmere_feeder_to_share) > 0
+        for: 24h
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.feeder }} has been paused or held to its shares for a day. See `lowmere changes`."
+      - alert: LowmereSuspectFarms
+        expr: max by (feeder) (lowmere_last_round_has_suspects) == 1
+        for: 90m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Farms on {{ $labels.feeder }} keep sending bad messages. `lowmere status` names them."

@@ -1,0 +1,105 @@
+"""`lowmere status`."""
+
+import asyncio
+import contextlib
+from collections.abc import Iterator
+from datetime import UTC, datetime
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from lowmere.cli.remote import OPERATOR_TOML, Json, OperatorToml, ask, segment, show
+from lowmere.errors import Unavailable, UserError
+
+if TYPE_CHECKING:
+    from lowmere.coordinator.health import FeederDetail, FeederHealth, Health
+
+ReplicaToml = Annotated[
+    Path | None,
+    typer.Argument(
+        help="A replica's config, to ask without the API or a token.", exists=True, dir_okay=False
+    ),
+]
+
+
+def status(
+    replica: ReplicaToml = None,
+    feeder: Annotated[str | None, typer.Option(help="Name this feeder's late and missing farms.")] = None,
+    config: OperatorToml = OPERATOR_TOML,
+    json: Json = False,
+) -> None:
+    """Say whether rounds are running, and if not, why and what to do.
+
+    Exits with 0 if all is well, 1 if rounds run but something needs attention, and 3 if they don't run.
+    """
+    from lowmere.coordinator.health import FeederDetail
+
+    if feeder and replica:
+        raise UserError("--feeder asks the API, so give it no replica's config")
+    health = asyncio.run(_examine(replica)) if replica else _ask(config)
+    if feeder:
+        detail = ask(config, "GET", f"/api/v1/feeders/{segment(feeder)}", into=FeederDetail)
+        show(detail, json, "\n".join(_detail_lines(detail)))
+    else:
+        show(health, json, "\n".join(_lines(health)))
+    raise typer.Exit(3 if not health.running else 1 if health.problems else 0)
+
+
+def _ask(config: Path) -> "Health":
+    """A replica that is cut off sees no quorum though the others have one, so its word comes last."""
+    from lowmere.coordinator.health import Health
+
+    with contextlib.suppress(Unavailable):
+        return ask(config, "GET", "/api/v1/status?need_quorum=true", into=Health)
+    try:
+        return ask(config, "GET", "/api/v1/status", into=Health)
+    except Unavailable as error:
+        raise Unavailable(f"{error}\nOn a replica's machine, try `lowmere status replica.toml`.") from None
+
+
+async def _examine(replica: Path) -> "Health":
+    from lowmere.clock import WallClock
+    from lowmere.coordinator.config import read_replica_config
+    from lowmere.coordinator.monitor import Monitor
+
+    monitor = Monitor(read_replica_config(replica), WallClock())
+    try:
+        return await monitor.health()
+    finally:
+        await monitor.close()
+
+
+def _lines(health: "Health") -> Iterator[str]:
+    yield "Rounds are running." if health.running else "Rounds are NOT running."
+    yield from (f"  ! {problem}" for problem in health.problems)
+    for replica in health.replicas:
+        workers = "" if replica.workers is None else f" Workers: {replica.workers}."
+        software = f" Software: {replica.software}." if replica.software else ""
+        yield f"replica {replica.name}: {replica.sentence}{workers}{software}"
+    if health.tariff_until_s:
+        yield f"prices until {datetime.fromtimestamp(health.tariff_until_s, UTC):%Y-%m-%d %H:%M} UTC"
+    for feeder in health.feeders:
+        yield from _feeder_lines(feeder)
+
+
+def _feeder_lines(feeder: "FeederHealth") -> Iterator[str]:
+    back = "" if feeder.orders.going_back is None else f", going back to {feeder.orders.going_back}"
+    yield (
+        f"feeder {feeder.feeder_id} on {feeder.owner or 'no worker'}: version {feeder.version}{back}; "
+        f"{feeder.farms} farms, {feeder.late} late, {feeder.silent} silent, {feeder.in_fallback} in fallback"
+    )
+    if last := feeder.last:
+        age = f"{last.age_s:.0f} s" if last.age_s < 120 else f"{last.age_s / 60:.0f} min"
+        ending = "published" if last.published else "refused"
+        yield f"  round {last.round} was {ending} {age} ago, with {last.checked} farms checked: {last.reason}"
+        if last.suspects:
+            yield f"  bad messages came from {', '.join(last.suspects)}"
+    if (now := feeder.progress) and now.step != "decided":
+        yield f"  round {now.round} is {now.step}: {now.updates} updates and {now.draws} draws are in"
+
+
+def _detail_lines(detail: "FeederDetail") -> Iterator[str]:
+    yield from _feeder_lines(detail.feeder)
+    for what, farms in ("late", detail.late), ("silent", detail.silent), ("in fallback", detail.in_fallback):
+        yield f"{what}: {', '.join(farms) or 'none'}"

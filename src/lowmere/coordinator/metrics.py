@@ -1,0 +1,92 @@
+"""The cluster's health as Prometheus gauges. Labels name replicas and feeders, and never a farm."""
+
+from collections.abc import Callable, Iterator, Sequence
+from typing import TypeVar
+
+from prometheus_client import generate_latest
+from prometheus_client.core import GaugeMetricFamily
+from prometheus_client.registry import Collector
+
+from lowmere.coordinator.health import FeederHealth, Health, LastRound, ReplicaHealth
+
+T = TypeVar("T")
+Gauges = dict[str, tuple[str, Callable[[T], float | None]]]  # by name: what it means, and its value if any
+
+CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8"
+WATTS_PER_KW = 1000
+
+CLUSTER: Gauges[Health] = {
+    "quorum": ("1 if this replica can read from a quorum.", lambda health: health.quorum),
+    "running": ("1 if every feeder has an owner that decides its rounds.", lambda health: health.running),
+    "problems": ("How many problems `lowmere status` lists.", lambda health: len(health.problems)),
+    "tariff_left_seconds": (
+        "For how much longer prices are known.",
+        lambda health: (health.tariff_until_s or health.now_s) - health.now_s if health.quorum else None,
+    ),
+}
+REPLICA: Gauges[ReplicaHealth] = {
+    "voting": ("1 if it answers, has caught up and votes.", lambda replica: replica.state == "voting"),
+    "leader": ("1 if it leads the store.", lambda replica: replica.is_leader),
+    "workers": ("Workers that are fit to own a feeder.", lambda replica: replica.workers),
+    "store_bytes": ("The size of its copy of the store.", lambda replica: replica.size_bytes or None),
+    "certificate_expiry_timestamp_seconds": ("When its certificate ends.", lambda replica: replica.expires_s),
+}
+FEEDER: Gauges[FeederHealth] = {
+    "owned": ("1 if a live worker owns it.", lambda feeder: feeder.owner is not None),
+    "overdue": ("1 if two rounds should have been decided since the last.", lambda feeder: feeder.overdue),
+    "version": ("The active version.", lambda feeder: feeder.version),
+    "refusals_in_a_row": ("Rounds refused since the last version.", lambda feeder: feeder.refusals),
+    "paused": ("1 if the operator has paused publishing.", lambda feeder: feeder.orders.paused),
+    "to_share": ("1 if the operator holds farms to their shares.", lambda feeder: feeder.orders.to_share),
+    "farms": ("Farms on its roster.", lambda feeder: feeder.farms),
+    "farms_late": ("Farms in touch whose last update was not counted.", lambda feeder: feeder.late),
+    "farms_silent": ("Farms that are not in touch.", lambda feeder: feeder.silent),
+    "farms_in_fallback": ("Farms that have missed more than two rounds.", lambda feeder: feeder.in_fallback),
+}
+LAST_ROUND: Gauges[LastRound] = {
+    "number": ("The last round decided.", lambda last: last.round),
+    "age_seconds": ("Since it was decided.", lambda last: last.age_s),
+    "turnaround_seconds": ("From when uploads were due to the decision.", lambda last: last.turnaround_s),
+    "counted_farms": ("Farms whose updates were merged.", lambda last: last.counted),
+    "checked_farms": ("Farms in the private sum.", lambda last: last.checked),
+    "check_attempts": ("Attempts at the private sum.", lambda last: last.attempts),
+    "peak_watts": (
+        "Checked draw and reserve, where the least was to spare.",
+        lambda last: last.checked_peak_kw * WATTS_PER_KW,
+    ),
+    "cap_watts": ("The cap at that time of day.", lambda last: last.cap_kw * WATTS_PER_KW),
+    "alarms": ("Alarms that it raised.", lambda last: len(last.alarms)),
+    "has_suspects": ("1 if a farm sent what no honest farm sends.", lambda last: bool(last.suspects)),
+}
+
+
+def exposition(health: Health) -> bytes:
+    return generate_latest(_Collector(health))
+
+
+class _Collector(Collector):
+    def __init__(self, health: Health) -> None:
+        self._health = health
+
+    def collect(self) -> Iterator[GaugeMetricFamily]:
+        replicas, feeders = self._health.replicas, self._health.feeders
+        yield from _families("lowmere", CLUSTER, [], [([], self._health)])
+        yield from _families("lowmere_replica", REPLICA, ["replica"], [([r.name], r) for r in replicas])
+        yield from _families("lowmere_feeder", FEEDER, ["feeder"], [([f.feeder_id], f) for f in feeders])
+        lasts = [([feeder.feeder_id], feeder.last) for feeder in feeders if feeder.last]
+        yield from _families("lowmere_last_round", LAST_ROUND, ["feeder"], lasts)
+        software = GaugeMetricFamily("lowmere_replica_info", "Always 1.", labels=["replica", "software"])
+        for replica in (replica for replica in replicas if replica.software):
+            software.add_metric([replica.name, replica.software], 1)
+        yield software
+
+
+def _families(
+    prefix: str, gauges: Gauges[T], labels: list[str], rows: Sequence[tuple[list[str], T]]
+) -> Iterator[GaugeMetricFamily]:
+    for name, (meaning, value_of) in gauges.items():
+        family = GaugeMetricFamily(f"{prefix}_{name}", meaning, labels=labels)
+        for values, row in rows:
+            if (value := value_of(row)) is not None:
+                family.add_metric(values, value)
+        yield family

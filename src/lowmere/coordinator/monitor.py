@@ -1,0 +1,260 @@
+"""Reads the cluster's health. It does nothing until it is asked, and reads large records only once."""
+
+import asyncio
+import contextlib
+import math
+import time
+from collections.abc import Sequence
+from typing import NamedTuple, TypeVar
+
+from msgspec.structs import replace
+
+from lowmere.battery.physics import DAY
+from lowmere.battery.policy import unpack
+from lowmere.clock import INTERVAL_S, Clock
+from lowmere.coordinator.config import ReplicaConfig
+from lowmere.coordinator.health import (
+    NO_QUORUM,
+    FeederDetail,
+    FeederHealth,
+    Health,
+    LastRound,
+    OrdersInForce,
+    ReplicaHealth,
+    problems,
+)
+from lowmere.coordinator.onlooker import Onlooker
+from lowmere.coordinator.placement import Seat
+from lowmere.coordinator.presence import timings_for
+from lowmere.coordinator.progress import Progress, Roll
+from lowmere.merge.feeder import Feeder
+from lowmere.protocol.codec import decode
+from lowmere.protocol.farm import CONTACT_ROUNDS
+from lowmere.protocol.orders import Orders
+from lowmere.protocol.outcome import Outcome
+from lowmere.protocol.records import Head
+from lowmere.protocol.settings import Prices, Settings
+from lowmere.store import layout
+from lowmere.store.client import Client, Get, Item, StoreUnavailable, under
+from lowmere.store.feeder_log import Tip, count_evidence, read_evidence
+from lowmere.store.gap import Gap, gap_in
+from lowmere.store.lineup import current_peers
+from lowmere.store.report import Link, Status
+
+T = TypeVar("T")
+
+DEADLINE_S = 3.0
+FRESH_S = 1.0  # for how long one look serves everyone who asks
+MOST_SUSPECTS = 20
+
+
+class _Ending(NamedTuple):
+    """What is kept of a feeder's last evidence."""
+
+    last: LastRound
+    decided_s: float
+    version: int
+    refusals: int
+
+
+class Monitor:
+    """Make it inside a running loop. It asks every replica, so its own need not be running."""
+
+    def __init__(self, config: ReplicaConfig, clock: Clock) -> None:
+        self._member, self._clock = config.member, clock
+        self._link = Link(self._member.tls, self._member.deadline_s)
+        self._clients: dict[str, Client] = {}
+        self._stack = contextlib.AsyncExitStack()
+        self._stack.push_async_exit(self._link)
+        self._onlooker = Onlooker()
+        self._lock = asyncio.Lock()
+        self._health: Health | None = None
+        self._looked_s = -math.inf
+        self._source = self._member.local_client_url  # the member that last answered
+        self._endings: dict[str, _Ending] = {}
+        self._tariff: tuple[tuple[int, int], float | None] | None = None
+
+    async def close(self) -> None:
+        await self._stack.aclose()
+
+    async def health(self) -> Health:
+        async with self._lock:
+            if not self._health or time.monotonic() > self._looked_s + FRESH_S:
+                self._health, self._looked_s = await self._look(), time.monotonic()
+            return self._health
+
+    async def own_status(self) -> Status | None:
+        member = self._member
+        return (await self._link.survey([member.me], member.cluster_id)).get(member.name)
+
+    async def detail(self, feeder: FeederHealth) -> FeederDetail:
+        client, keys = self._client(self._source), layout.FeederKeys(feeder.feeder_id)
+        (stored,), rolls = await client.read(Get(layout.SETTINGS), Get(keys.roll))
+        settings = decode(stored.value, Settings)
+        roll = decode(rolls[0].value, Roll) if rolls else Roll(feeder.last.round if feeder.last else 0)
+        acknowledged = roll.behind
+        if self._means_fallback(settings, roll.round):
+            (rosters,) = await client.read(Get(keys.roster))
+            sites = [site for each in rosters for site in decode(each.value, Feeder).sites]
+            acknowledged = {site.site_id: roll.round for site in sites}
+        fallen = sorted(each for each, round in acknowledged.items() if self._means_fallback(settings, round))
+        feeder = replace(feeder, late=len(roll.late), silent=len(roll.silent), in_fallback=len(fallen))
+        return FeederDetail(feeder, roll.late, roll.silent, tuple(fallen))
+
+    async def _look(self) -> Health:
+        member = self._member
+        peers = current_peers(member)
+        statuses = await self._link.survey(peers, member.cluster_id)
+        replicas = tuple(_replica(peer.name, statuses.get(peer.name)) for peer in peers)
+        voters = {each.name for each in replicas if each.state == "voting"} or {member.name}
+        urls = [member.local_client_url] if member.name in voters else []
+        for url in urls + [peer.client_url for peer in peers if peer.name in voters - {member.name}]:
+            with contextlib.suppress(StoreUnavailable):
+                health, self._source = await self._with_quorum(self._client(url), replicas), url
+                return health
+        return Health(False, False, (NO_QUORUM,), member.name, self._clock.now_s(), replicas)
+
+    async def _with_quorum(self, client: Client, replicas: Sequence[ReplicaHealth]) -> Health:
+        settings, sizes, gap, notice = await _read_settings(client)
+        live = await self._onlooker.live(client, timings_for(settings, sizes).beat_s)
+        replicas = tuple(
+            replace(each, workers=sum(seat.replica == each.name for seat in live)) for each in replicas
+        )
+        feeders = await self._feeders(client, settings, sizes, live)
+        now_s = self._clock.now_s()
+        health = Health(
+            running=not gap.is_restoring and all(each.owner and not each.overdue for each in feeders),
+            quorum=True,
+            problems=(),
+            answered_by=self._member.name,
+            now_s=now_s,
+            replicas=replicas,
+            feeders=feeders,
+            round=settings.round_at(now_s),
+            round_s=settings.round_s,
+            tariff_until_s=await self._tariff_until_s(client, int(now_s // INTERVAL_S), notice),
+        )
+        return replace(health, problems=tuple(problems(health, gap)))
+
+    async def _feeders(
+        self, client: Client, settings: Settings, sizes: dict[str, int], live: frozenset[Seat]
+    ) -> tuple[FeederHealth, ...]:
+        items = await client.read(*map(under, (layout.OWNERS, layout.TIPS, layout.ORDERS, layout.PROGRESS)))
+        owners, tips = _by_feeder(items[0], Seat), _by_feeder(items[1], Tip)
+        orders, progresses = _by_feeder(items[2], Orders), _by_feeder(items[3], Progress)
+        timings, feeders = settings.timings, []
+        longest_s = 2 * settings.round_s + timings.upload_window_s + timings.check_window_s
+        for feeder_id, farms in sorted(sizes.items()):
+            seat, decided = owners.get(feeder_id), tips.get(feeder_id, Tip()).decided_round
+            ending = await self._ending(client, feeder_id, decided)
+            last = replace(ending.last, age_s=time.time() - ending.decided_s) if ending else None
+            version = ending.version if ending else 0
+            progress = progresses.get(feeder_id, Progress(None, 0, 0, {last.round if last else 0: farms}))
+            fallen = [n for each, n in progress.acknowledged.items() if self._means_fallback(settings, each)]
+            feeders.append(
+                FeederHealth(
+                    feeder_id=feeder_id,
+                    farms=farms,
+                    owner=f"{seat.replica}/{seat.index}" if seat and seat in live else None,
+                    version=version,
+                    refusals=ending.refusals if ending else 0,
+                    overdue=last is not None and last.age_s > longest_s,
+                    late=progress.late,
+                    silent=progress.silent,
+                    in_fallback=sum(fallen),
+                    orders=_in_force(orders.get(feeder_id, Orders()), version),
+                    last=last,
+                    progress=progress.round,
+                )
+            )
+        return tuple(feeders)
+
+    async def _ending(self, client: Client, feeder_id: str, round: int) -> _Ending | None:
+        known = self._endings.get(feeder_id)
+        if known and known.last.round == round:
+            return known
+        (heads,) = await client.read(Get(layout.FeederKeys(feeder_id).head))
+        if not heads:
+            return None
+        outcome = decode(decode(heads[0].value, Head).outcome.body, Outcome)
+        if not (found := await read_evidence(client, feeder_id, outcome.round, limit=1)):
+            return None
+        evidence, verdict = found[0], found[0].verdict
+        last = LastRound(
+            round=evidence.round,
+            start_s=evidence.start_s,
+            age_s=0.0,
+            published=evidence.version is not None,
+            reason=verdict.reason,
+            counted=len(evidence.counted),
+            checked=len(evidence.checked),
+            checked_peak_kw=verdict.checked_peak_kw,
+            cap_kw=verdict.cap_kw,
+            alarms=verdict.alarms,
+            suspects=evidence.suspects[:MOST_SUSPECTS],
+            attempts=evidence.attempts,
+            turnaround_s=evidence.decided_s - evidence.uploads_due_s,
+        )
+        version = evidence.version or outcome.version
+        refusals = 0 if last.published else await count_evidence(client, feeder_id, version + 1, last.round)
+        self._endings[feeder_id] = _Ending(last, evidence.decided_s, version, refusals)
+        return self._endings[feeder_id]
+
+    async def _tariff_until_s(self, client: Client, interval: int, notice: int) -> float | None:
+        if not self._tariff or self._tariff[0] != (interval, notice):
+            (days,) = await client.read(Get(layout.tariff(interval // DAY), layout.tariff(layout.LAST)))
+            end = _first_unpriced(interval, [decode(day.value, Prices) for day in days])
+            self._tariff = (interval, notice), end * INTERVAL_S if end > interval else None
+        return self._tariff[1]
+
+    def _means_fallback(self, settings: Settings, acknowledged_round: int) -> bool:
+        silent_s = self._clock.now_s() - settings.start_of(acknowledged_round)
+        return not acknowledged_round or silent_s >= CONTACT_ROUNDS * settings.round_s
+
+    def _client(self, url: str) -> Client:
+        if url not in self._clients:
+            self._clients[url] = Client(url, self._member.tls.client(), DEADLINE_S)
+            self._stack.push_async_callback(self._clients[url].close)
+        return self._clients[url]
+
+
+async def _read_settings(client: Client) -> tuple[Settings, dict[str, int], Gap, int]:
+    """And each feeder's size, the gap, and the revision of the operator's last change."""
+    keys = layout.SETTINGS, layout.FEEDERS, layout.GAP, layout.NOTICE
+    settings, sizes, gap, notice = await client.read(*map(Get, keys))
+    if not settings:
+        raise StoreUnavailable("the cluster is still being founded")
+    revision = notice[0].revision if notice else 0
+    return decode(settings[0].value, Settings), decode(sizes[0].value, dict[str, int]), gap_in(gap), revision
+
+
+def _by_feeder(items: Sequence[Item], kind: type[T]) -> dict[str, T]:
+    return {layout.feeder_of(item.key): decode(item.value, kind) for item in items}
+
+
+def _replica(name: str, status: Status | None) -> ReplicaHealth:
+    if status is None:
+        return ReplicaHealth(
+            name, "silent", "No answer. Start `lowmere replica` there, or check the network."
+        )
+    return ReplicaHealth(
+        name,
+        status.state,
+        status.sentence,
+        is_leader=status.is_leader,
+        software=status.software,
+        size_bytes=status.size_bytes,
+        expires_s=status.expires_s or None,
+    )
+
+
+def _in_force(orders: Orders, version: int) -> OrdersInForce:
+    back = orders.going_back(version)
+    return OrdersInForce(orders.paused, orders.to_share, back.version if back else None)
+
+
+def _first_unpriced(interval: int, days: Sequence[Prices]) -> int:
+    for day in days:
+        for number, price in enumerate(unpack(day.import_price).tolist(), day.first):
+            interval += number == interval and math.isfinite(price)
+    return interval
