@@ -49,7 +49,7 @@ def simulate(
         f"Starting {_count(replicas, 'replica')} and {_count(len(farms.site_ids), 'farm')} on "
         f"{_count(len(farms.feeders), 'feeder')}, for {_count(simulation.rounds, 'round')}."
     )
-    result = _run_with_progress(simulation.run, simulation.rounds, out)
+    result = _run_with_progress(simulation.run, simulation.rounds, out, on_start=lambda: print_page(out))
     print_result(result, planned, simulation.rounds, out)
 
 
@@ -74,6 +74,22 @@ def study(
     _print([*_figures(_run_with_progress(experiment.run, experiment.rounds, out)), ("Run folder", str(out))])
 
 
+def print_page(out: Path) -> None:
+    """The token follows a `#`, so a browser keeps it to itself until the page logs in with it."""
+    from lowmere.coop.operator import read_operator_config
+    from lowmere.sim.run_folder import OPERATOR
+
+    config = read_operator_config(out / OPERATOR)
+    first, *others = config.replicas
+    _print(
+        [
+            ("Page", f"{first}/#token={config.token}"),
+            *(("", f"or {url}") for url in others),
+            ("Commands", f"lowmere status --config {out / OPERATOR}"),
+        ]
+    )
+
+
 def print_result(result: "Result", faults: "Faults", rounds: int, out: Path) -> None:
     _print([*_figures(result.summary), *_faults(result, faults, rounds), ("Run folder", str(out))])
 
@@ -83,16 +99,23 @@ def _print(lines: list[tuple[str, str]]) -> None:
         typer.echo(f"{label:<12}{text}")
 
 
-def _run_with_progress(run: Callable[[Callable[[int], None]], T], total: int, out: Path) -> T:
+def _run_with_progress(
+    run: Callable[[Callable[[int], None]], T],
+    total: int,
+    out: Path,
+    on_start: Callable[[], None] = lambda: None,
+) -> T:
     from rich.console import Console
     from rich.progress import MofNCompleteColumn, Progress
 
-    console = Console(stderr=True)
+    console = Console(stderr=True, soft_wrap=True)  # An address must not be broken across lines.
     columns = *Progress.get_default_columns(), MofNCompleteColumn()
     with Progress(*columns, console=console, transient=True, disable=not console.is_terminal) as progress:
         bar = progress.add_task("Starting", total=total)
 
         def on_round(round: int) -> None:
+            if not round:
+                on_start()
             progress.update(bar, description="Rounds", completed=round)
             if not console.is_terminal and round and round % max(total // 8, 1) == 0:
                 typer.echo(f"Round {round} of {total}", err=True)

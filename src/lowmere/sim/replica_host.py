@@ -1,13 +1,15 @@
-"""A real replica, whose workers take the time of day from the director and can be held by it.
+"""A real replica, which takes the time of day from the director, and whose workers can be held by it.
 
 python -m lowmere.sim.replica_host DIRECTOR NUMBER CONFIG
 """
 
 import asyncio
 import sys
+from collections.abc import Callable, Coroutine
 from functools import partial
 from pathlib import Path
 
+from lowmere.coordinator.api.server import Api
 from lowmere.coordinator.config import ReplicaConfig, read_replica_config
 from lowmere.coordinator.replica import run_replica
 from lowmere.coordinator.worker import Worker
@@ -57,18 +59,29 @@ class Directed:
 
 
 async def work(address: str, replica: int, config: ReplicaConfig, index: int) -> None:
+    await _under_director(address, replica, lambda by: Worker(config, index, by.clock, by.probe).run())
+
+
+async def serve(address: str, replica: int, config: ReplicaConfig) -> None:
+    await _under_director(address, replica, lambda by: Api(config, by.clock).run())
+
+
+async def _under_director(
+    address: str, replica: int, body: Callable[[Directed], Coroutine[None, None, None]]
+) -> None:
     director = await Channel.connect(address)
     director.send(WorkerHello(replica))
     tick = await director.receive()
     if isinstance(tick, Tick):
         directed = Directed(director, tick)
         async with asyncio.TaskGroup() as tasks:
-            worker = tasks.create_task(Worker(config, index, directed.clock, directed.probe).run())
+            task = tasks.create_task(body(directed))
             await directed.follow()
-            worker.cancel()
+            task.cancel()
 
 
 if __name__ == "__main__":
     replica_config = read_replica_config(Path(sys.argv[3]))
     log_to_stderr(replica_config.member.name)
-    run_replica(replica_config, partial(work, sys.argv[1], int(sys.argv[2])))
+    place = sys.argv[1], int(sys.argv[2])
+    run_replica(replica_config, partial(work, *place), partial(serve, *place))

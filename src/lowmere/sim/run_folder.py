@@ -25,8 +25,18 @@ from lowmere.sim.scenario import first_interval_of
 MANIFEST = "run.json"  # Written first, so it also marks a folder as a run's.
 EVIDENCE = "evidence.bin"  # each round's Evidence: 4 bytes of length, then its compressed encoding
 LOGS = "logs"
+OPERATOR = "operator.toml"  # for the operator's commands, while the run lasts
 NODES = "nodes"  # the replicas' and farms' own folders, while the run lasts
-_CONTENTS = ("dispatch.parquet", "rounds.parquet", "adoptions.parquet", EVIDENCE, LOGS, NODES, HISTORY_FOLDER)
+_CONTENTS = (
+    "dispatch.parquet",
+    "rounds.parquet",
+    "adoptions.parquet",
+    EVIDENCE,
+    LOGS,
+    NODES,
+    OPERATOR,
+    HISTORY_FOLDER,
+)
 _NO_VERSION = -1
 
 _ROUNDS = pa.schema(

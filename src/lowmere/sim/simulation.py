@@ -18,6 +18,7 @@ import uvloop
 from lowmere.clock import INTERVAL_S
 from lowmere.coop.folders import write_farm
 from lowmere.coop.keys import CoopKeys
+from lowmere.coop.operator import write_operator
 from lowmere.errors import UserError
 from lowmere.fleet.faults import CUTTING, NO_FAULTS, Faults
 from lowmere.fleet.folder import Fleet
@@ -28,12 +29,13 @@ from lowmere.sim.director import Director
 from lowmere.sim.history import HISTORY_FOLDER
 from lowmere.sim.ports import LOOPBACK
 from lowmere.sim.processes import ProcessGroup
-from lowmere.sim.run_folder import LOGS, NODES, RunFolder
+from lowmere.sim.run_folder import LOGS, NODES, OPERATOR, RunFolder
 from lowmere.sim.scenario import check_request, farm_secret, first_interval_of
 from lowmere.sim.stage import Stage
 from lowmere.sim.strikes import Strike
 from lowmere.sim.summary import Summary, summarise
 from lowmere.store.catalogue import Founding
+from lowmere.store.operators import new_operator
 from lowmere.store.process import find_etcd
 
 FARMS_PER_CORE = 30  # beyond which the timings stretch
@@ -117,6 +119,8 @@ class Simulation:
         fleet, options, keys = self._fleet, self._options, CoopKeys.create()
         nodes, logs = self._run.path / NODES, self._run.path / LOGS
         logs.mkdir()
+        operator, token = new_operator("simulation", "operator")
+        settings = Settings(self._epoch_s, rule=options.rule, timings=self.timings)
         stage = Stage(self.hosts, self._assignment, self._epoch_s - 1)
         server = await asyncio.start_server(stage.serve, LOOPBACK, 0, backlog=4096)
         stack.callback(server.close)
@@ -126,13 +130,15 @@ class Simulation:
                 nodes,
                 logs,
                 keys,
-                Founding(Settings(self._epoch_s, rule=options.rule, timings=self.timings), fleet.feeders),
+                Founding(settings, fleet.feeders, (operator,)),
                 address,
                 replicas=options.replicas,
                 workers=_workers(len(fleet.feeders), options.replicas),
                 proxied=any(event.do in CUTTING for event in self._faults.replica_events),
             )
         )
+        urls = [f"http://{each.host}:{each.api_port}" for each in cluster.servers]
+        write_operator(self._run.path / OPERATOR, urls, token, None)
         for row, site_id in enumerate(fleet.site_ids):
             feeder_id, secret = fleet.feeder_of(site_id).feeder_id, farm_secret(options.seed, site_id)
             self._configs[site_id] = write_farm(

@@ -17,6 +17,7 @@ from lowmere.battery.physics import INTERVALS_PER_HOUR, stored_after
 from lowmere.clock import INTERVAL_S
 from lowmere.coop.folders import Server, write_replica
 from lowmere.coop.keys import CoopKeys
+from lowmere.coop.operator import write_operator
 from lowmere.errors import UserError
 from lowmere.fleet.faults import Faults
 from lowmere.fleet.folder import Fleet
@@ -28,11 +29,13 @@ from lowmere.sim.apart.office import Office
 from lowmere.sim.apart.stage import OpenStage
 from lowmere.sim.cluster import Replica
 from lowmere.sim.history import HISTORY_FOLDER
-from lowmere.sim.run_folder import LOGS, NODES, RunFolder
+from lowmere.sim.run_folder import LOGS, NODES, OPERATOR, RunFolder
 from lowmere.sim.scenario import check_request, first_interval_of
 from lowmere.sim.simulation import Result
 from lowmere.sim.summary import summarise
 from lowmere.store.catalogue import Founding
+from lowmere.store.operators import new_operator
+from lowmere.trust.authority import write_certificate
 
 SIGN_OFF_S = 60.0
 
@@ -73,12 +76,17 @@ class Direction:
         if self._hosts_per_part * (layout.farm_parts - 1) >= len(self._hosts):
             raise UserError(f"{len(self._hosts)} farm processes would leave one of the --farm-parts empty")
         epoch_s = first_interval_of(fleet, 1) * INTERVAL_S
-        self._founding = Founding(Settings(epoch_s, rule=plan.rule, timings=plan.timings), fleet.feeders)
+        operator, token = new_operator("simulation", "operator")
+        settings = Settings(epoch_s, rule=plan.rule, timings=plan.timings)
+        self._founding = Founding(settings, fleet.feeders, (operator,))
         manifest = {**vars(plan), **vars(layout), "replicas": len(layout.servers)}
         self._run = RunFolder(out.resolve(), fleet, plan.rounds, msgspec.to_builtins(manifest))
         (self._run.path / LOGS).mkdir()
         self._keys, folder = CoopKeys.create(), self._run.path / NODES / "keys"
         self._keys.save(folder)
+        trusted, urls = f"{NODES}/replicas.crt", [each.api_url for each in layout.servers]
+        write_certificate(self._run.path / trusted, self._keys.replicas.certificate)
+        write_operator(self._run.path / OPERATOR, urls, token, trusted)
         files = {path.name: path.read_bytes() for path in folder.iterdir()}
         self._coop = orders.Coop(secrets.token_hex(4), files, layout.servers, layout.port + 1)
         self._office = Office(self._replica_orders, self._farms_orders, self._run.path / HISTORY_FOLDER)

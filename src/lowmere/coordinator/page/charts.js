@@ -1,0 +1,112 @@
+// Charts as SVG, drawn at the width that they are shown at, so that their text keeps its size on a phone.
+
+import { svg } from "./dom.js";
+import { SLOT_S, clock, kw, whole } from "./format.js";
+
+const scale = (from, to, start, end) => (value) => start + ((value - from) / (to - from || 1)) * (end - start);
+const line = (kind, x1, y1, x2, y2) => svg(`line.${kind}`, { x1, y1, x2, y2 });
+const text = (x, y, anchor, words) => svg("text", { x, y, "text-anchor": anchor }, words);
+const chart = (width, height, label, ...parts) =>
+  svg("svg.chart", { width, height, role: "img", "aria-label": label }, parts);
+
+/** About `most` round numbers that span `low` to `high`. */
+function ticks(low, high, most) {
+  const rough = (high - low || 1) / most;
+  const power = 10 ** Math.floor(Math.log10(rough));
+  const step = power * [1, 2, 5, 10].find((factor) => factor * power >= rough);
+  const first = Math.floor(low / step);
+  const steps = Math.max(1, Math.ceil(high / step) - first);
+  return Array.from({ length: steps + 1 }, (_, index) => (first + index) * step);
+}
+
+export function gauge(fraction) {
+  const width = `${100 * Math.max(0, Math.min(fraction, 1))}%`;
+  return svg(fraction > 1 ? "svg.gauge.bad" : "svg.gauge", svg("rect", { width, height: "100%" }));
+}
+
+/** `slots` are consecutive: {start_s, draw_kw, reserve_kw, cap_kw, is_cut}. */
+export function dayChart(slots, now_s, width) {
+  const [left, top, bottom] = [50, 18, 236];
+  const total = (slot) => slot.draw_kw + slot.reserve_kw;
+  const levels = ticks(
+    Math.min(0, ...slots.map((slot) => slot.draw_kw)),
+    Math.max(...slots.map((slot) => Math.max(total(slot), 1.04 * slot.cap_kw))),
+    7,
+  );
+  const [from_s, to_s] = [slots[0].start_s, slots.at(-1).start_s + SLOT_S];
+  const x = scale(from_s, to_s, left, width);
+  const y = scale(levels[0], levels.at(-1), bottom, top);
+  const slotWidth = (width - left) / slots.length;
+
+  const bar = (kind, slot, one_kw, other_kw, gap = slotWidth > 5 ? 1 : 0) =>
+    svg(`rect.${kind}`, {
+      x: x(slot.start_s),
+      y: y(Math.max(one_kw, other_kw)),
+      width: slotWidth - gap,
+      height: Math.abs(y(one_kw) - y(other_kw)),
+      "shape-rendering": gap ? "auto" : "crispEdges",
+    });
+  const column = (slot) => {
+    const pointer = bar("slot", slot, levels[0], levels.at(-1));
+    const figures = `draw ${kw(slot.draw_kw)}, reserve ${kw(slot.reserve_kw)}, cap ${kw(slot.cap_kw)}`;
+    pointer.append(svg("title", `${clock(slot.start_s)}: ${figures}`));
+    return [
+      slot.is_cut && bar("cut", slot, levels[0], levels.at(-1), 0),
+      bar("draw", slot, 0, slot.draw_kw),
+      bar("reserve", slot, slot.draw_kw, total(slot)),
+      total(slot) > slot.cap_kw && bar("over", slot, slot.cap_kw, total(slot)),
+      pointer,
+    ];
+  };
+  const cap = slots.map((slot) => `${x(slot.start_s)},${y(slot.cap_kw)} ${x(slot.start_s + SLOT_S)},${y(slot.cap_kw)}`);
+  const labelled = slots.filter((slot) => slot.start_s % ((width > 520 ? 3 : 6) * 3600) === 0);
+  return chart(
+    width,
+    bottom + 20,
+    "The checked draw and the reserve against the cap, for each quarter-hour",
+    text(left - 8, 8, "end", "kW"),
+    levels.map((level) => [line("grid", left, y(level), width, y(level)), text(left - 8, y(level) + 4, "end", whole(level))]),
+    labelled.map((slot) => text(x(slot.start_s), bottom + 16, "middle", clock(slot.start_s))),
+    slots.map(column),
+    svg("polyline.cap", { points: cap.join(" ") }),
+    now_s >= from_s && now_s < to_s && [line("mark", x(now_s), top - 4, x(now_s), bottom), text(x(now_s), 8, "start", "now")],
+  );
+}
+
+/** `points` are [round, value], oldest first. */
+function trace(points, x, y) {
+  const [round, value] = points.at(-1);
+  return [
+    svg("polyline.trace", { points: points.map((point) => `${x(point[0])},${y(point[1])}`).join(" ") }),
+    svg("circle.draw", { cx: x(round), cy: y(value), r: 2.5 }),
+  ];
+}
+
+/** From zero, so that a small change looks small. */
+export function trendChart(points, label, width) {
+  const [left, bottom] = [36, 70];
+  const values = points.map((point) => point[1]);
+  const levels = ticks(Math.min(0, ...values), Math.max(0, ...values), 3);
+  const [first, last] = [points[0][0], points.at(-1)[0]];
+  const x = scale(first, last, left, width - 3);
+  const y = scale(levels[0], levels.at(-1), bottom, 8);
+  return chart(
+    width,
+    bottom + 18,
+    label,
+    levels.map((level) => [
+      line("grid", left, y(level), width, y(level)),
+      text(left - 6, y(level) + 4, "end", String(Number(level.toPrecision(3)))),
+    ]),
+    text(left, bottom + 14, "start", `round ${first}`),
+    text(width, bottom + 14, "end", String(last)),
+    trace(points, x, y),
+  );
+}
+
+/** Between -`reach` and `reach`, about a line at zero. */
+export function sparkline(points, reach, label, width) {
+  const x = scale(points[0][0], points.at(-1)[0], 0, width - 3);
+  const y = scale(-reach, reach, 25, 1);
+  return chart(width, 26, label, line("grid", 0, y(0), width, y(0)), trace(points, x, y));
+}

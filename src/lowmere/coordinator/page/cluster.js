@@ -1,0 +1,60 @@
+// The panels about the whole cluster.
+
+import { gauge } from "./charts.js";
+import { h, show } from "./dom.js";
+import { count, dayAndClock, percent, sentence, unixOf } from "./format.js";
+import { standing, worstFirst } from "./standing.js";
+
+const REPLICA_LEVELS = { voting: "good", catching_up: "warn" };
+
+export function showCluster(health) {
+  show("problems", health.quorum && health.problems.map((problem) => h("li.state.warn", problem)));
+  const voting = health.replicas.filter((replica) => replica.state === "voting").length;
+  show(
+    "replicas",
+    h("h2", "Replicas", h("small", `${voting} of ${health.replicas.length} voting`)),
+    h("ul.entries", health.replicas.map(replicaEntry)),
+  );
+}
+
+function replicaEntry({ name, state, sentence: said, workers, is_leader, software }) {
+  const isIdle = state === "voting" && workers === 0;
+  const level = isIdle ? "warn" : (REPLICA_LEVELS[state] ?? "bad");
+  const facts = [is_leader && "leader", workers !== null && count(workers, "worker"), software];
+  return h(
+    "li",
+    h("p.row", h("b", name), h(`span.state.${level}`, state.replace("_", " "))),
+    h("p.note", state === "voting" ? facts.filter(Boolean).join(" · ") : said),
+  );
+}
+
+export function showFeeders(feeders, shownId, filter) {
+  const amiss = feeders.filter((feeder) => ["bad", "warn"].includes(standing(feeder).level)).length;
+  show("feeder-counts", amiss ? `${amiss} of ${feeders.length} to look at` : feeders.length);
+  const matches = (feeder) => `${feeder.feeder_id} ${standing(feeder).words}`.toLowerCase().includes(filter);
+  const found = worstFirst(feeders.filter(matches));
+  show("feeders", found.length ? found.map((each) => feederEntry(each, shownId)) : h("p.note", "No feeder matches."));
+}
+
+function feederEntry(feeder, shownId) {
+  const { feeder_id, farms, last } = feeder;
+  const { level, words } = standing(feeder);
+  const load = last ? last.checked_peak_kw / last.cap_kw : 0;
+  const href = `#${new URLSearchParams({ feeder: feeder_id })}`;
+  return h(
+    "a",
+    feeder_id === shownId ? { href, "aria-current": "true" } : { href },
+    h("p.row", h("b", feeder_id), h(`span.state.${level}`, words)),
+    gauge(load),
+    h("p.row.note", h("span", count(farms, "farm")), last && h("span", `${percent(load)} of the cap`)),
+  );
+}
+
+export function showChanges(changes) {
+  const entry = ({ time, who, what }) => h("li", h("p", sentence(what)), h("p.note", `${who} · ${dayAndClock(unixOf(time))}`));
+  show(
+    "changes",
+    h("h2", "Recent changes"),
+    changes.length ? h("ul.entries", changes.map(entry)) : h("p.note", "No operator has changed anything."),
+  );
+}

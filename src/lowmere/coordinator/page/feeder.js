@@ -1,0 +1,175 @@
+// The panels about one feeder: its safety, its round, its farms and its outcomes.
+
+import { dayChart } from "./charts.js";
+import { h, roomIn, show } from "./dom.js";
+import { SLOT_S, clock, count, dayAndClock, duration, kw, percent, sentence, unixOf, whole } from "./format.js";
+import { standing } from "./standing.js";
+
+const DAY = 96; // slots
+const STEPS = { collecting: "collect", merging: "merge", checking: "check", unmasking: "unmask", decided: "decide" };
+const MOST_NAMES = 300;
+
+export function showFeeder(view, health) {
+  const slots = view.why ? daySlots(view) : [];
+  showHeading(view, health);
+  showSafety(view, isLatest(view) && slots.find((slot) => slot.is_unchecked));
+  showProgress(view.feeder, health);
+  showDay(view, slots, health);
+  showFarms(view);
+  showRounds(view);
+}
+
+const isLatest = ({ feeder, why }) => why?.round === feeder.last?.round;
+const link = (feeder, round) => `#${new URLSearchParams({ feeder: feeder.feeder_id, ...(round && { round }) })}`;
+
+function showHeading({ feeder, caps }, { now_s }) {
+  const { paused, to_share, going_back } = feeder.orders;
+  const capInWords = ({ cap_kw, start, end }) =>
+    `Cap of ${kw(cap_kw)}` +
+    (unixOf(start) > now_s ? ` from ${dayAndClock(unixOf(start))}` : "") +
+    ` until ${end ? dayAndClock(unixOf(end)) : "cancelled"}`;
+  const orders = [
+    paused && "Publishing paused",
+    to_share && "Farms sent to their shares",
+    going_back !== null && `Going back to version ${going_back}`,
+    ...caps.map(capInWords),
+  ];
+  show(
+    "heading",
+    h("h2", feeder.feeder_id),
+    h("span.note", `${count(feeder.farms, "farm")} · version ${feeder.version} · owner ${feeder.owner ?? "none"}`),
+    orders.filter(Boolean).map((order) => h("span.chip.warn", order)),
+  );
+}
+
+function showSafety({ feeder }, unchecked) {
+  const { last, version } = feeder;
+  let { level, words } = standing(feeder);
+  if (unchecked && level === "good") [level, words] = ["warn", "New cap not checked yet"];
+  show(
+    "safety",
+    h("h2", "Is the feeder safe?"),
+    h(`p.verdict.state.${level}`, words),
+    last?.alarms.map((alarm) => h("p.bad", sentence(alarm))),
+    last && h("p", `Round ${last.round} was ${last.published ? "published" : "refused"}. ${sentence(last.reason)}`),
+    last && !last.published && h("p", `Version ${version} stays active, within the refusal's limit.`),
+    last && h("p.note", `Decided ${duration(last.age_s)} ago, with ${whole(last.checked)} of ${count(feeder.farms, "farm")} checked.`),
+    !last && h("p", "No battery charges until the first outcome."),
+  );
+}
+
+function showProgress({ progress, farms }, { round_s }) {
+  if (!progress) return show("progress", h("h2", "Round in progress"), h("p.verdict.unknown", "None yet"));
+  const isOver = progress.step === "decided";
+  const reached = Object.keys(STEPS).indexOf(progress.step);
+  const step = (name, index) => h(index < reached || isOver ? "li.done" : index === reached ? "li.now" : "li", name);
+  const left_s = progress.deadline_s - Date.now() / 1000;
+  show(
+    "progress",
+    h("h2", "Round in progress"),
+    h("p.verdict", `Round ${progress.round}: ${progress.step}`),
+    h("ol.steps", Object.values(STEPS).map(step)),
+    h("p", `${count(progress.updates, "update")} and ${count(progress.draws, "masked draw")}, of ${whole(farms)}.`),
+    h("p.note", left_s > 0 && `This step has at most ${duration(left_s)} left. `, `A round starts every ${duration(round_s)}.`),
+  );
+}
+
+/** The day that a round was checked for. The latest round's also bears any cap that was set since. */
+function daySlots(view) {
+  const { why, caps } = view;
+  const first = Math.floor(unixOf(why.start) / SLOT_S);
+  const highest_kw = Math.max(...why.caps_kw);
+  return Array.from({ length: DAY }, (_, index) => {
+    const [start_s, slot] = [(first + index) * SLOT_S, (first + index) % DAY];
+    const holds = ({ start, end }) => isLatest(view) && unixOf(start) <= start_s && (!end || start_s < unixOf(end));
+    const temporary_kw = Math.min(...caps.filter(holds).map((cap) => cap.cap_kw));
+    return {
+      start_s,
+      draw_kw: why.summed_kw[slot] ?? 0,
+      reserve_kw: why.reserve_kw[slot],
+      cap_kw: Math.min(why.caps_kw[slot], temporary_kw),
+      is_cut: why.caps_kw[slot] < highest_kw || temporary_kw < Infinity,
+      is_unchecked: temporary_kw < why.caps_kw[slot] - 0.1, // The API rounds to a tenth.
+    };
+  });
+}
+
+function showDay(view, slots, { now_s }) {
+  const { feeder, why } = view;
+  if (!why) return show("day", h("h2", "The checked day"), h("p.note", "No round has been decided."));
+  const legend = [
+    why.summed_kw.length > 0 && h("li.draw", "Checked draw"),
+    h("li.reserve", why.summed_kw.length ? "Reserve" : "Reserve for every farm: there was no sum"),
+    h("li.cap", "Cap"),
+    slots.some((slot) => slot.is_cut) && h("li.cut", "Temporary cap"),
+    slots.some((slot) => slot.draw_kw + slot.reserve_kw > slot.cap_kw) && h("li.over", "Over the cap"),
+  ];
+  const back = !isLatest(view) && h("small", h("a.link", { href: link(feeder) }, "Back to the latest"));
+  show(
+    "day",
+    h("h2", "The checked day", h("small", `round ${why.round}, ${why.outcome}`), back),
+    h("ul.legend", legend),
+    dayChart(slots, now_s, roomIn("day")),
+    h(
+      "p.note",
+      why.outcome === "refused" && "No farm runs this refused candidate. ",
+      "The draw is a masked sum of farms' replays of their recent days, not a meter reading. ",
+      "The reserve is for error, and for farms that were not checked. Times are UTC.",
+    ),
+  );
+}
+
+function showFarms({ feeder, late, silent, in_fallback }) {
+  const fine = feeder.farms - new Set([...late, ...silent, ...in_fallback]).size;
+  const tally = (number, words, level) => h("li", h(number && level ? `b.${level}` : "b", whole(number)), h("span.note", words));
+  const group = (names, title, meaning) => {
+    const more = names.length > MOST_NAMES && ` and ${whole(names.length - MOST_NAMES)} more`;
+    const list = h("p.names.scroll", names.slice(0, MOST_NAMES).join(", "), more);
+    return h("li", h("h3", title, " ", h("span.note", meaning)), names.length ? list : h("p.note", "None."));
+  };
+  const suspects = feeder.last?.suspects ?? [];
+  show(
+    "farms",
+    h("h2", "Farms"),
+    h(
+      "ul.tally",
+      tally(fine, "in step"),
+      tally(late.length, "late", "warn"),
+      tally(silent.length, "silent", "warn"),
+      tally(in_fallback.length, "in fallback", "warn"),
+    ),
+    h(
+      "ul.entries",
+      group(late, "Late", "in touch, but missed the last uploads"),
+      group(silent, "Silent", "not heard from"),
+      group(in_fallback, "In fallback", "by what they last acknowledged"),
+      suspects.length > 0 && group(suspects, "Suspect", "sent what no honest farm sends"),
+    ),
+  );
+}
+
+function showRounds({ feeder, rounds, why }) {
+  const refused = rounds.filter((each) => each.outcome === "refused").length;
+  const mark = ({ round, outcome }) =>
+    h(`a.${outcome}`, { href: link(feeder, round), title: `Round ${round}: ${outcome}`, tabindex: -1 });
+  const row = (each) =>
+    h(
+      "tr",
+      each.round === why?.round ? { "aria-current": "true" } : {},
+      h("td", h("a.link", { href: link(feeder, each.round) }, each.round)),
+      h("td.roomy", clock(unixOf(each.start))),
+      h("td", h(each.outcome === "refused" ? "span.state.bad" : "span", each.outcome)),
+      h("td.roomy", whole(each.updates_counted)),
+      h("td.roomy", whole(each.sites_checked)),
+      h("td.roomy", percent(each.checked_peak_kw / each.cap_kw)),
+      h("td", sentence(each.reason), each.alarms.map((alarm) => h("p.bad", sentence(alarm)))),
+    );
+  const optional = (...names) => names.map((name) => h("th.roomy", name));
+  const head = [h("th", "Round"), optional("Start"), h("th", "Outcome"), optional("Updates", "Checked", "Of cap"), h("th", "Reason")];
+  show(
+    "rounds",
+    h("h2", "Rounds", h("small", `${rounds.length - refused} published, ${refused} refused`)),
+    h("div.strip", rounds.toReversed().map(mark)),
+    h("div.scroll", h("table", h("thead", h("tr", head)), h("tbody", rounds.map(row)))),
+  );
+}

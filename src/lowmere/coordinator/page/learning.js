@@ -1,0 +1,77 @@
+// Whether a feeder is learning. Only what was measured is said: the coordinator can't see farms' real savings.
+
+import { sparkline, trendChart } from "./charts.js";
+import { h, roomIn, show } from "./dom.js";
+import { count, signed, whole } from "./format.js";
+
+const RECENT = 24; // rounds: a whole day of hourly ones, since the reward follows the time of day
+const STILL = 0.01; // a tenth of the largest step that one round may take
+const LABELS_PX = 154; // beside each sparkline
+
+export function showLearning({ feeder, rounds }) {
+  const rewarded = rounds.filter((each) => each.updates_counted);
+  showAnswer(feeder, rounds.slice(0, RECENT), rewarded);
+  showSignals(rounds.filter((each) => each.parameters).toReversed(), rewarded.toReversed());
+}
+
+/** The widest range that any one parameter has covered. */
+function movement(published) {
+  const range = (name) => {
+    const values = published.map((each) => each.parameters[name]);
+    return Math.max(...values) - Math.min(...values);
+  };
+  return Math.max(...Object.keys(published[0].parameters).map(range));
+}
+
+function verdict({ orders }, recent, published) {
+  if (orders.paused) return ["warn", "Paused"];
+  if (recent.length < 2) return ["unknown", "Too early to say"];
+  if (!recent[0].updates_counted) return ["warn", "No updates are coming"];
+  if (!recent.slice(0, 3).some((each) => each.parameters)) return ["warn", "Nothing is published"];
+  if (published.length < 2) return ["unknown", "Too early to say"];
+  return movement(published) < STILL ? ["unknown", "Parameters are still"] : ["good", "Parameters are moving"];
+}
+
+function showAnswer(feeder, recent, rewarded) {
+  const published = recent.filter((each) => each.parameters);
+  const [level, words] = verdict(feeder, recent, published);
+  const mean = (some) => (some.reduce((sum, each) => sum + each.median_reward, 0) / some.length).toFixed(3);
+  const [newer, older] = [rewarded.slice(0, RECENT), rewarded.slice(RECENT)];
+  show(
+    "learning",
+    h("h2", "Is it learning?"),
+    h(`p.verdict.state.${level}`, words),
+    newer.length > 0 &&
+      h(
+        "p",
+        `Median reward: ${mean(newer)} over the last ${count(newer.length, "round")}`,
+        older.length === RECENT ? `, ${mean(older)} over the ${RECENT} before.` : ".",
+      ),
+    recent.length > 0 &&
+      h(
+        "p.note",
+        `${published.length} of the last ${count(recent.length, "round")} published. `,
+        `The latest counted ${whole(recent[0].updates_counted)} of ${count(feeder.farms, "farm")}.`,
+      ),
+  );
+}
+
+function showSignals(published, rewarded) {
+  const width = roomIn("signals");
+  const rewards = rewarded.map((each) => [each.round, each.median_reward]);
+  const reach = Math.max(0.1, ...published.flatMap((each) => Object.values(each.parameters).map(Math.abs)));
+  const parameter = (name) => {
+    const points = published.map((each) => [each.round, each.parameters[name]]);
+    const line = sparkline(points, reach, `${name}, by round`, width - LABELS_PX);
+    return h("li.parameter", h("span", name.replace("_", " ")), line, h("span", signed(points.at(-1)[1], 2)));
+  };
+  show(
+    "signals",
+    h("h2", "Learning signals"),
+    h("h3", "Median reward ", h("span.note", "yesterday's saving, in battery fills")),
+    rewards.length ? trendChart(rewards, "The farms' median reward, by round", width) : h("p.note", "No updates yet."),
+    h("p.note", "It also follows prices and weather, so a rise is no proof of learning."),
+    h("h3", "Parameters ", h("span.note", "from −1 to +1; they start at 0")),
+    published.length ? h("ul", Object.keys(published[0].parameters).map(parameter)) : h("p.note", "None published."),
+  );
+}

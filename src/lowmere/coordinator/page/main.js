@@ -1,0 +1,128 @@
+// Logging in, asking again and again, and saying so whenever what is shown can't be trusted.
+
+import { Refusal, ask, logIn, logOut, readChanges, readFeeder } from "./api.js";
+import { showChanges, showCluster, showFeeders } from "./cluster.js";
+import { byId, h, show } from "./dom.js";
+import { showFeeder } from "./feeder.js";
+import { dayAndClock, duration, sentence } from "./format.js";
+import { showLearning } from "./learning.js";
+import { worstFirst } from "./standing.js";
+
+const POLL_MS = 2000;
+const STALE_MS = 10_000; // A paused replica neither answers nor hangs up.
+
+let who = null; // while logged in
+let health = null; // the latest, with or without a quorum
+let picture = null; // the latest that was whole: {health, view, changes, time_ms}
+let failure = null; // of the latest try
+let answered_ms = 0;
+let turn = 0; // Only the newest refresh may show what it finds.
+
+const wanted = () => new URLSearchParams(location.hash.slice(1));
+
+async function refresh() {
+  const mine = ++turn;
+  const found = await look();
+  if (mine !== turn) return;
+  if (found.failure?.status === 401) return who ? location.reload() : showLogin();
+  failure = found.failure;
+  who = found.who ?? who;
+  if (found.health) [health, answered_ms] = [found.health, Date.now()];
+  if (found.changes) picture = { ...found, time_ms: Date.now() };
+  setTimeout(() => mine === turn && refresh(), POLL_MS);
+  render();
+}
+
+/** As much as could be had, and the failure that stopped the rest. */
+async function look() {
+  const found = {};
+  try {
+    found.who = who ?? (await ask("session")).name;
+    found.health = await ask("status");
+    if (!found.health.quorum) return found;
+    const ids = worstFirst(found.health.feeders).map((feeder) => feeder.feeder_id);
+    const id = [wanted().get("feeder"), picture?.view.feeder.feeder_id, ids[0]].find((each) => ids.includes(each));
+    const round = Number(wanted().get("round"));
+    [found.view, found.changes] = await Promise.all([readFeeder(id, round, picture?.view), readChanges()]);
+  } catch (error) {
+    found.failure = error;
+  }
+  return found;
+}
+
+function render() {
+  byId("login").hidden = true;
+  byId("room").hidden = false;
+  byId("room").classList.toggle("blank", !picture);
+  showFreshness();
+  if (health) showCluster(health);
+  if (!picture) return;
+  const { view, changes } = picture;
+  showFeeders(picture.health.feeders, view.feeder.feeder_id, byId("filter").value.trim().toLowerCase());
+  showFeeder(view, picture.health);
+  showLearning(view);
+  showChanges(changes);
+}
+
+function showFreshness() {
+  const isSilent = failure ? !(failure instanceof Refusal) : Date.now() - answered_ms > STALE_MS;
+  const [state, warning] = doubt(isSilent) ?? ["Live"];
+  const age = picture && ` What is greyed out is ${duration((Date.now() - picture.time_ms) / 1000)} old.`;
+  show("banner", warning && [warning, age]);
+  byId("room").classList.toggle("stale", Boolean(warning));
+  byId("room").classList.toggle("silent", isSilent);
+  document.title = warning ? `${state} · Lowmere` : "Lowmere";
+  show(
+    "masthead",
+    health && h("span", `${dayAndClock(health.now_s)} UTC`),
+    h(warning ? "span.state.bad" : "span.state.good", state, health && ` · ${health.answered_by}`),
+    who && h("span.unknown.roomy", who),
+  );
+}
+
+function doubt(isSilent) {
+  if (isSilent) return ["Stale", "This replica does not answer. Open the page on another."];
+  if (failure) return ["Stale", `${sentence(failure.message)} Open the page on another.`];
+  if (!health.quorum) return ["No quorum", health.problems.join(" ")];
+}
+
+function showLogin() {
+  byId("room").hidden = true;
+  byId("login").hidden = false;
+  byId("token").focus();
+}
+
+async function enter(token) {
+  try {
+    await logIn(token);
+  } catch (error) {
+    show("login-refusal", error instanceof Refusal ? sentence(error.message) : "This replica does not answer.");
+    return showLogin();
+  }
+  byId("login").reset();
+  return refresh();
+}
+
+/** `lowmere simulate` prints an address with the token in it. */
+function followAddress() {
+  const token = wanted().get("token");
+  if (!token) return refresh();
+  history.replaceState(null, "", location.pathname);
+  return enter(token);
+}
+
+byId("login").addEventListener("submit", (event) => {
+  event.preventDefault();
+  enter(byId("token").value.trim());
+});
+byId("logout").addEventListener("click", () =>
+  logOut().then(
+    () => location.reload(),
+    () => alert("You are still logged in, because this replica does not answer. Close the browser instead."),
+  ),
+);
+byId("filter").addEventListener("input", render);
+addEventListener("resize", () => health && render());
+addEventListener("hashchange", followAddress);
+setInterval(() => health && showFreshness(), 1000);
+followAddress();
