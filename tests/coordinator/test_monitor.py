@@ -1,0 +1,207 @@
+"""What owners write down for the operator, and what is made of it, on a model of the store."""
+
+import asyncio
+import random
+import time
+from types import SimpleNamespace
+
+import pytest
+from msgspec.structs import replace
+
+from lowmere.battery.physics import DAY
+from lowmere.battery.policy import pack
+from lowmere.clock import INTERVAL_S
+from lowmere.coop.folders import Server, write_replica
+from lowmere.coop.keys import CoopKeys
+from lowmere.coordinator.config import read_replica_config
+from lowmere.coordinator.monitor import Monitor
+from lowmere.coordinator.onlooker import Onlooker
+from lowmere.coordinator.owner import Owner
+from lowmere.coordinator.placement import Seat
+from lowmere.coordinator.presence import Beat
+from lowmere.coordinator.progress import Recorder
+from lowmere.protocol.codec import encode
+from lowmere.protocol.settings import Prices, Timings
+from lowmere.sim.clock import SimulatedClock
+from lowmere.sim.ports import LOOPBACK
+from lowmere.store import layout
+from lowmere.store.catalogue import Founding, found
+from lowmere.store.client import Get, Put
+from lowmere.store.report import Link, Status
+from tests.coordinator.test_clock_jump import OWNER_KEY, SETTINGS
+from tests.schedules import workload
+from tests.schedules.etcd import Etcd
+from tests.schedules.nodes import KEY
+
+ROSTER = workload.roster(random.Random(0))
+FARMS = tuple(sorted(site.site_id for site in ROSTER.sites))
+QUICK = replace(SETTINGS, timings=Timings(upload_window_s=0.01, grace_s=0.01, beat_s=60), evidence_rounds=50)
+SEATS = [Seat(name, 0, f"{name}:1", name) for name in "abc"]
+
+
+class Store(Etcd):
+    def __init__(self):
+        super().__init__()
+        self.operations = []
+
+    async def txn(self, conditions, then, otherwise=(), deadline_s=1.0):
+        self.operations += then
+        return self.apply(conditions, then, otherwise)
+
+    async def read(self, *gets):
+        return (await self.txn((), gets)).items
+
+    async def count(self, key, end):
+        return len(self.apply((), [Get(key, end)], ()).items[0])
+
+    async def close(self):
+        pass
+
+    def beat(self, seat, error_s=0.0):
+        self.put(f"{layout.WORKERS}{seat.replica}/0", encode(Beat(seat, time.time() + error_s)))
+
+
+class Scene:
+    """Real owners that no farm reaches, so every round is refused."""
+
+    def __init__(self, store, config):
+        self.store, self.clock, self.tasks = store, SimulatedClock(QUICK.epoch_s), []
+        self.monitor = Monitor(config, self.clock)
+
+    async def take_over(self):
+        fence = self.store.put(OWNER_KEY, encode(SEATS[0]))
+        self.owner = Owner(ROSTER.feeder_id, fence, self.store, KEY, self.clock, None)
+        self.recorder = Recorder(self.store, self.owner)
+        self.tasks.append(asyncio.create_task(self.owner.run()))
+        await self.owner.loaded.wait()
+
+    async def decide(self, round):
+        self.clock.set(QUICK.start_of(round))
+        while self.owner.machine.progress()[2] < round:
+            await asyncio.sleep(0.001)
+
+    async def feeder(self):
+        return (await self.monitor.health()).feeders[0]
+
+    async def in_fallback(self):
+        feeder = await self.feeder()
+        detail = await self.monitor.detail(feeder)
+        assert feeder == replace(detail.feeder, last=feeder.last)
+        return detail.in_fallback
+
+
+@pytest.fixture
+async def scene(monkeypatch, tmp_path):
+    store, server, founding = Store(), Server("a", LOOPBACK, 1, 1), Founding(QUICK, (ROSTER,))
+    path = write_replica(tmp_path / "a", CoopKeys.create(), founding, server, [server], LOOPBACK)
+
+    async def survey(*_):
+        return {"a": Status("a", "", "voting")}
+
+    monkeypatch.setattr(Link, "survey", survey)
+    monkeypatch.setattr("lowmere.coordinator.monitor.Client", lambda *_: store)
+    monkeypatch.setattr("lowmere.coordinator.monitor.FRESH_S", -1)
+    await found(store, founding)
+    store.beat(SEATS[0])
+    scene = Scene(store, read_replica_config(path))
+    await scene.take_over()
+    await scene.decide(1)
+    yield scene
+    for task in scene.tasks:
+        task.cancel()
+    await asyncio.gather(*scene.tasks, scene.monitor.close(), return_exceptions=True)
+
+
+async def test_rounds_that_were_never_run_are_not_refusals(scene):
+    for round in 2, 9:
+        await scene.decide(round)
+    health = await scene.monitor.health()
+    assert (health.feeders[0].refusals, health.feeders[0].last.round) == (3, 9)
+    assert any("3 rounds in a row were refused" in problem for problem in health.problems)
+
+
+async def test_a_feeder_whose_owner_decides_nothing_is_not_running(scene, monkeypatch):
+    assert (await scene.monitor.health()).running
+    later = SimpleNamespace(time=lambda: time.time() + 2 * QUICK.round_s + 200, monotonic=time.monotonic)
+    monkeypatch.setattr("lowmere.coordinator.monitor.time", later)
+    health = await scene.monitor.health()
+    assert not health.running and "rounds are not being decided" in health.problems[0]
+
+
+async def test_large_records_are_read_once_and_callers_share_a_look(scene, monkeypatch):
+    await scene.feeder()
+    scene.store.operations.clear()
+    await scene.feeder()
+    kinds = {each.key.split("/")[2] for each in scene.store.operations}
+    assert kinds and not kinds & {"evidence", "head", "roster", "roll", "tariff"}
+    monkeypatch.setattr("lowmere.coordinator.monitor.FRESH_S", 600)
+    scene.store.operations.clear()
+    await asyncio.gather(scene.feeder(), scene.feeder())
+    assert not scene.store.operations
+
+
+async def test_fallback_is_known_across_a_failover_and_comes_with_no_owner_at_all(scene):
+    gone, never, *others = FARMS
+    scene.owner.acknowledged |= dict.fromkeys([gone, *others], 1)
+    await scene.decide(3)
+    scene.owner.acknowledged |= dict.fromkeys(others, 3)
+    await scene.recorder.record()
+    await scene.take_over()
+    await scene.recorder.record()
+    for round, more, fallen in (4, 0.49, (never,)), (4, 0.5, (gone, never)), (6, 0.5, FARMS):
+        scene.clock._now_s = QUICK.start_of(round) + more * QUICK.round_s  # Without waking the owner.
+        assert await scene.in_fallback() == fallen
+
+
+async def test_a_farm_that_acknowledges_a_round_to_come_puts_no_other_behind(scene):
+    scene.owner.acknowledged |= dict.fromkeys(FARMS, 1) | {FARMS[0]: 2**31 - 1}
+    await scene.recorder.record()
+    assert await scene.in_fallback() == ()
+
+
+async def test_only_changes_are_written_and_only_by_the_present_owner(scene):
+    await scene.recorder.record()
+    assert (await scene.feeder()).silent == len(FARMS)
+    scene.store.operations.clear()
+    await scene.recorder.record()
+    assert not any(isinstance(each, Put) for each in scene.store.operations)
+    scene.store.put(OWNER_KEY, encode(SEATS[1]))
+    scene.owner.acknowledged |= dict.fromkeys(FARMS, 1)
+    await scene.recorder.record()
+    assert await scene.in_fallback() == FARMS
+
+
+async def test_the_tariff_reaches_as_far_as_its_first_gap(scene):
+    today = int(scene.clock.now_s() // INTERVAL_S) // DAY
+    assert (await scene.monitor.health()).tariff_until_s is None
+    for day, prices in enumerate([[1] * DAY, [1] * 10 + [float("nan")] + [1] * 85, [1] * DAY], today):
+        scene.store.put(layout.tariff(day), encode(Prices(day * DAY, pack(prices), pack(prices), 0)))
+    scene.store.put(layout.NOTICE, b"")
+    assert (await scene.monitor.health()).tariff_until_s == ((today + 1) * DAY + 10) * INTERVAL_S
+
+
+@pytest.mark.parametrize(
+    ("error_s", "beats", "is_live"),
+    [(0, True, True), (-60, True, True), (-600, True, False), (-60, False, False)],
+)
+async def test_an_onlooker_tells_a_slow_clock_from_a_wrong_one_and_from_death(
+    monkeypatch, error_s, beats, is_live
+):
+    store, waits, (*others, doubtful) = Store(), [], SEATS
+
+    async def sleep(wait_s):
+        waits.append(wait_s)
+        for seat in SEATS if beats else others:
+            store.beat(seat, error_s * (seat == doubtful))
+
+    clock = SimpleNamespace(time=time.time, monotonic=lambda: sum(waits))
+    monkeypatch.setattr("lowmere.coordinator.onlooker.time", clock)
+    monkeypatch.setattr("lowmere.coordinator.onlooker.asyncio", SimpleNamespace(sleep=sleep))
+    for seat in SEATS:
+        store.beat(seat, error_s * (seat == doubtful))
+    onlooker = Onlooker()
+    assert await onlooker.live(store, 5) == {*(SEATS if is_live else others)}
+    assert len(waits) == (0 if not error_s else 1 if beats else 5)
+    waited = len(waits)
+    assert await onlooker.live(store, 5) == {*(SEATS if is_live else others)}
+    assert len(waits) == waited

@@ -1,0 +1,27 @@
+import re
+import shutil
+import subprocess
+from pathlib import Path
+
+import pytest
+
+FOLDER = Path(__file__).parents[2] / "deploy/prometheus"
+
+
+@pytest.mark.parametrize(
+    "command", ["check rules alerts.yml", "test rules alerts_test.yml", "check config prometheus.yml"]
+)
+def test_promtool_passes(tmp_path, command):
+    shutil.copytree(FOLDER, tmp_path, dirs_exist_ok=True)
+    for supplied in "lowmere.token", "replicas.crt":
+        (tmp_path / supplied).touch()
+    done = subprocess.run(["promtool", *command.split()], cwd=tmp_path, capture_output=True, text=True)
+    assert done.returncode == 0, done.stdout + done.stderr
+
+
+def test_every_alert_is_seen_to_fire_and_is_documented():
+    alerts = set(re.findall(r"alert: (\w+)", (FOLDER / "alerts.yml").read_text()))
+    assert alerts == set(re.findall(r'alertname="(\w+)"', (FOLDER / "alerts_test.yml").read_text()))
+    assert alerts == set(
+        re.findall(r"`(Lowmere\w+)`", (FOLDER.parents[1] / "docs/monitoring.md").read_text())
+    )
