@@ -6,7 +6,7 @@ from typing import Annotated
 
 import typer
 
-from lowmere.cli.simulate import FaultsFile, FleetFolder, Out, Rounds, Rule, Seed, print_result
+from lowmere.cli.simulate import FaultsFile, FleetFolder, Out, Rounds, Rule, Seed, print_page, print_result
 
 
 class Role(StrEnum):
@@ -56,7 +56,9 @@ def direct(
     timings = Timings(upload_window, check_window, grace, patience, beat)
     plan = Plan(rounds or farms.rounds, rule, seed, history, timings, Pace(shortest_round, longest_round))
     log_to_stderr("director")
-    print_result(Direction(farms, out, layout, plan, planned).run(), planned, plan.rounds, out)
+    direction = Direction(farms, out, layout, plan, planned)
+    print_page(out)
+    print_result(direction.run(), planned, plan.rounds, out)
 
 
 def part(
