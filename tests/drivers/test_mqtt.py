@@ -122,6 +122,19 @@ async def test_a_command_expires_when_the_broker_dies_and_the_driver_comes_back_
         await until(lambda: farm.battery_kw == 30)
 
 
+async def test_readings_from_before_a_lost_connection_are_forgotten(broker, farm):
+    table = farm.driver_table
+    table["grid"]["stale_s"] = 900
+    async with opened(table) as driver:
+        await read_until(driver, all_heard)
+        farm.silent, farm.percent = {"meter"}, 25
+        await read_until(driver, lambda sample: sample.stored_kwh == 50)
+        broker.kill()
+        farm.percent = 75
+        broker.start()
+        assert math.isnan((await read_until(driver, lambda sample: sample.stored_kwh == 150)).grid_kw)
+
+
 async def test_a_frozen_broker_hangs_nothing_and_its_late_command_ends_in_a_zero(broker, farm):
     async with opened(farm.driver_table) as driver:
         await read_until(driver, all_heard)

@@ -152,6 +152,14 @@ async def test_a_setpoint_that_is_not_kept_is_an_error(farm):
             await driver.command(50, 60)
 
 
+async def test_a_command_that_fails_does_not_leave_the_last_one_running(farm):
+    async with opened(farm.driver_table) as driver:
+        await driver.command(50, 60)
+        with pytest.raises(OSError, match=r"can't hold .* in WSet"):
+            await driver.command(-1e9, 60)
+        assert farm.battery_kw == 0
+
+
 async def test_a_battery_without_model_704_is_read_but_not_commanded():
     with SunSpecFarm(battery=(103, 124)) as farm:
         driver = driver_for(farm.driver_table)
