@@ -14,6 +14,7 @@ from collections.abc import AsyncIterator, Callable
 from pathlib import Path
 
 import msgspec
+from msgspec.structs import replace
 
 from lowmere.store.client import Client, Put, RevisionIs, StoreUnavailable, under
 from lowmere.store.lineup import Lineup
@@ -24,6 +25,7 @@ from lowmere.trust.authority import Authority, write_certificate
 from lowmere.trust.tls import TlsFiles
 
 PATIENCE_S = 60
+SPARES = 5  # addresses for replicas that come later
 SUPERVISE = """
 import asyncio, logging, sys, msgspec
 from lowmere.store.supervisor import MemberConfig, Supervisor
@@ -46,12 +48,14 @@ class Cluster:
         write_certificate(root / "ca.crt", authority.certificate)
         authority.issue("replica", root / "replica", [host])
         self.tls = TlsFiles(str(root / "replica.crt"), str(root / "replica.key"), str(root / "ca.crt"))
-        urls = free_urls(host, 3 * size)
+        urls = free_urls(host, 3 * (size + SPARES))
+        self._spare_urls = urls[3 * size :]
         self.peers = tuple(Peer(f"r{i}", *urls[3 * i : 3 * i + 3]) for i in range(size))
         self.configs = [
             MemberConfig(peer.name, "test", str(root / peer.name), self.peers, self.tls, host, **settings)
             for peer in self.peers
         ]
+        self.configs = [replace(each, lineup_file=f"{each.data_dir}.lineup") for each in self.configs]
         self.root, self.all = root, range(size)
         self.processes: dict[int, subprocess.Popen[bytes]] = {}
         self.clients = [Client(peer.client_url, self.tls.client()) for peer in self.peers]
@@ -59,6 +63,21 @@ class Cluster:
         self.link = Link(self.tls, 1.0)
         self.confirmed: dict[str, bytes] = {}
         self._keys = itertools.count()
+        self.writers: list[asyncio.Task[None]] = []
+
+    def prepare(self, name: str = "") -> int:
+        """One more machine, not started: a new replica, or the replacement of the one named."""
+        i = len(self.peers)
+        peer = Peer(name or f"r{i}", *(self._spare_urls.pop() for _ in range(3)))
+        folder = str(self.root / f"r{i}")
+        peers = (*(each for each in self.peers if each.name != name), peer)
+        config = replace(self.configs[0], name=peer.name, peers=peers, is_founder=False)
+        self.configs.append(replace(config, data_dir=folder, lineup_file=f"{folder}.lineup"))
+        self.peers, self.all = (*self.peers, peer), range(i + 1)
+        self.clients.append(Client(peer.client_url, self.tls.client()))
+        self.admins.append(Admin(self.clients[i], Lineup(0, self.peers)))
+        self.writers.append(asyncio.create_task(self.load(i)))
+        return i
 
     def start(self, *replicas: int) -> None:
         for i in replicas:
@@ -96,7 +115,7 @@ class Cluster:
                 while True:
                     found = await self.link.survey([self.peers[i] for i in replicas], "test")
                     if len(found) == len(replicas) and all(map(wanted, found.values())):
-                        return [found[f"r{i}"] for i in replicas]
+                        return [found[self.peers[i].name] for i in replicas]
                     await asyncio.sleep(0.02)
         raise AssertionError(f"replicas {replicas} are stuck: {found}")
 
@@ -148,7 +167,8 @@ async def new_cluster(root: Path, size: int, **settings: int) -> AsyncIterator[C
     cluster = Cluster(root, size, **settings)
     for config in cluster.configs:
         mark_new_cluster(config)
-    writers = [asyncio.create_task(cluster.load(i)) for i in cluster.all]
+    writers = cluster.writers
+    writers += [asyncio.create_task(cluster.load(i)) for i in cluster.all]
     try:
         async with cluster.link:
             yield cluster

@@ -5,7 +5,9 @@ from hypothesis import given
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
+from lowmere.store.config import Peer
 from lowmere.store.gate import COPYING_PATIENCE_S, STUCK_PATIENCE_S, Action, Observation, Step, decide
+from lowmere.store.lineup import Lineup
 from lowmere.store.members import Member, Membership
 from lowmere.store.report import Status
 from lowmere.store.wal import Log
@@ -163,3 +165,45 @@ def test_a_mute_member_is_restarted_only_as_a_learner_that_has_its_snapshot() ->
     assert with_quorum(membership("bcde", "a"), copied, is_mute=True).action is Action.RESTART
     assert with_quorum(membership("bcde", "a"), copying, is_mute=True).action is Action.WAIT
     assert with_quorum(membership("abcde"), copied, is_mute=True).action is Action.WAIT
+
+
+def test_a_disk_from_a_smaller_cluster_is_passed_over() -> None:
+    """It would elect itself alone."""
+    assert doing(Action.START, replica("a", 8, size=1), replica("b", 9), replica("c", 7)) == "bc"
+
+
+@pytest.mark.parametrize(
+    ("voters", "replicas", "starters"), [(1, 2, "a"), (2, 2, "ab"), (3, 4, "ab"), (4, 4, "abc")]
+)
+def test_while_it_grows_exactly_a_quorum_of_the_voters_starts(
+    voters: int, replicas: int, starters: str
+) -> None:
+    everyone = [replica(name, 9 - IDS[name], size=voters) for name in NAMES[:replicas]]
+    assert doing(Action.START, *everyone) == starters
+
+
+def test_among_four_no_seat_is_held() -> None:
+    assert with_quorum(membership("abc"), names=tuple("abcd"), blocked_s=1e6).action is Action.WAIT
+
+
+def test_a_newcomer_joins_only_once_every_other_knows_of_it() -> None:
+    lineup = Lineup(1, tuple(Peer(name, *[f"https://{name}:1"] * 3) for name in NAMES))
+    aware = {name: replica(name, 9, 4, lineup=lineup) for name in "bcde"}
+    unaware = aware | {"e": replica("e", 9, 4, lineup=Lineup(0, lineup.peers[1:]))}
+    members = replace(membership("bcde"), newcomer="a")
+    assert with_quorum(members, others=aware).action is Action.SETTLE_IN
+    for others in (unaware, {name: aware[name] for name in "bcd"}):
+        assert with_quorum(members, others=others).sentence.startswith("Waiting for e to learn")
+
+
+def test_a_replica_outside_the_lineup_runs_nothing() -> None:
+    assert with_quorum(membership("bcde"), is_in_lineup=False).action is Action.WAIT
+    voting = replica("a", 9, 5, state="voting")
+    assert with_quorum(membership("abcde"), voting, is_in_lineup=False).action is Action.STOP
+
+
+def test_a_learner_left_by_a_replaced_machine_is_removed() -> None:
+    stray = Member(99, "e", is_learner=True, is_former=True)
+    members = replace(membership("abcde"), members=(stray, *membership("abcde").members))
+    step = with_quorum(members)
+    assert (step.action, step.member) == (Action.MARK_LEAVING, stray)

@@ -15,6 +15,7 @@ from lowmere.cli.fleet import fleet
 from lowmere.cli.health import recover
 from lowmere.cli.init import init
 from lowmere.cli.operators import changes, operators
+from lowmere.cli.replicas import replicas
 from lowmere.cli.report import compare, report
 from lowmere.cli.rounds import go_back, pause, resume, rounds, to_share, why
 from lowmere.cli.run import replica
@@ -56,6 +57,7 @@ for command in (
 app.add_typer(farm, name="farm")
 app.add_typer(farms, name="farms")
 app.add_typer(feeders, name="feeders")
+app.add_typer(replicas, name="replicas")
 app.add_typer(tariff, name="tariff")
 app.add_typer(caps, name="caps")
 app.add_typer(operators, name="operators")

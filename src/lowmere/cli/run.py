@@ -1,7 +1,5 @@
-"""The two long-running programs."""
+"""The program that a server runs."""
 
-import os
-import sys
 from pathlib import Path
 from typing import Annotated
 
@@ -14,15 +12,13 @@ Config = Annotated[Path, typer.Argument(help="Its TOML config.", exists=True, di
 
 def replica(config: Config) -> None:
     """Run one replica: an etcd member, its supervisor, and coordinator workers."""
+    from lowmere.config import naming
     from lowmere.coordinator.config import read_replica_config
+    from lowmere.coordinator.preflight import check_replica
     from lowmere.coordinator.replica import run_replica
 
     settings = read_replica_config(config)
+    with naming(config):
+        check_replica(settings)
     log_to_stderr(settings.member.name)
     run_replica(settings)
-
-
-def farm(config: Config) -> None:
-    """Run one farm's controller."""
-    # In this process's place, which sheds the memory that the command line's libraries hold.
-    os.execv(sys.executable, [sys.executable, "-Pm", "lowmere.farm", str(config)])

@@ -1,6 +1,7 @@
 """The folder that each replica and each farm runs from. It can be copied to another machine whole."""
 
 import hashlib
+import re
 import zlib
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -8,15 +9,19 @@ from pathlib import Path
 
 from lowmere.battery.physics import Site
 from lowmere.config import write_config
-from lowmere.coop.keys import CoopKeys, public_key
+from lowmere.coop.keys import CoopKeys
 from lowmere.coordinator.config import ApiConfig, ReplicaConfig, read_replica_config
+from lowmere.errors import UserError
 from lowmere.farm.config import FarmConfig
-from lowmere.privacy.cards import mask_public_key, sign_card
+from lowmere.privacy.cards import mask_public_key, public_key, sign_card
 from lowmere.protocol.codec import encode
 from lowmere.store.catalogue import Founding
 from lowmere.store.supervisor import MemberConfig, Peer, mark_new_cluster
 from lowmere.trust.authority import write_certificate, write_secret
 from lowmere.trust.tls import TlsFiles
+
+DEFAULT_PORT = 7400
+_SERVER = re.compile(r"([a-z0-9][a-z0-9_-]{0,31})=([A-Za-z0-9][A-Za-z0-9.-]{0,252})(?::(\d{1,5}))?")
 
 
 @dataclass(frozen=True)
@@ -27,6 +32,25 @@ class Server:
     host: str
     port: int
     workers: int
+
+    @classmethod
+    def parse(cls, text: str, workers: int) -> "Server":
+        """From NAME=HOST[:PORT]."""
+        if not (match := _SERVER.fullmatch(text)):
+            raise UserError(f"the replica {text!r} must look like north=10.0.0.1 or north=a.example.org:7400")
+        server = cls(match[1], match[2], int(match[3] or DEFAULT_PORT), workers)
+        if server.port < 1 or server.last_port > 65535:
+            raise UserError(f"the ports of replica {server.name} must lie between 1 and 65535")
+        return server
+
+    @property
+    def listen_host(self) -> str:
+        """Its host may be a name, or a router's address, so it listens everywhere unless it is local."""
+        return self.host if self.host.startswith("127.") else "0.0.0.0"
+
+    @property
+    def last_port(self) -> int:
+        return self.farm_port + self.workers - 1
 
     @property
     def api_port(self) -> int:
@@ -57,19 +81,40 @@ def write_replica(
     listen_host: str,
 ) -> Path:
     """For a new cluster. Returns the path of the config."""
+    path = _write_replica(folder, keys, server, [each.peer() for each in servers], listen_host, founding)
+    mark_new_cluster(read_replica_config(path).member)
+    return path
+
+
+def write_later_replica(folder: Path, keys: CoopKeys, server: Server, peers: Sequence[Peer]) -> Path:
+    """For one that is added or replaces another. It gets nothing that a cluster could be founded with."""
+    others = [peer for peer in peers if peer.name != server.name]
+    return _write_replica(folder, keys, server, [*others, server.peer()], server.listen_host, None)
+
+
+def _write_replica(
+    folder: Path,
+    keys: CoopKeys,
+    server: Server,
+    peers: Sequence[Peer],
+    listen_host: str,
+    founding: Founding | None,
+) -> Path:
     folder.mkdir(mode=0o700, parents=True)
     keys.replicas.issue(server.name, folder / "replica", hosts=[server.host, "127.0.0.1"])
     write_certificate(folder / "replicas.crt", keys.replicas.certificate)
-    write_certificate(folder / "farms.crt", keys.farms.certificate)
+    keys.farms.save(folder / "farms")
     write_secret(folder / "signing.key", keys.signing)
-    (folder / "founding").write_bytes(encode(founding))
+    if founding:
+        (folder / "founding").write_bytes(encode(founding))
     member = MemberConfig(
         name=server.name,
         cluster_id=hashlib.sha256(public_key(keys.signing)).hexdigest()[:16],
         data_dir="data",
-        peers=tuple(each.peer() for each in servers),
+        peers=tuple(peers),
         tls=TlsFiles("replica.crt", "replica.key", "replicas.crt"),
         listen_host=listen_host,
+        is_founder=founding is not None,
         threads=server.workers,
     )
     config = ReplicaConfig(
@@ -78,14 +123,14 @@ def write_replica(
         workers=server.workers,
         signing_key="signing.key",
         enrolment_key=public_key(keys.enrolment).hex(),
-        founding="founding",
+        founding="founding" if founding else None,
         farm_tls=TlsFiles("replica.crt", "replica.key", "farms.crt"),
+        farm_authority_key="farms.key",
         api=ApiConfig(listen_host, server.api_port, "replica.crt", "replica.key"),
         member=member,
     )
     path = folder / "replica.toml"
     write_config(path, config)
-    mark_new_cluster(read_replica_config(path).member)
     return path
 
 

@@ -4,11 +4,13 @@ import ssl
 from pathlib import Path
 from typing import Annotated
 
+from cryptography import x509
 from msgspec import Meta, Struct
 from msgspec.structs import replace
 
 from lowmere.config import Hex, read_config
 from lowmere.store.supervisor import MemberConfig
+from lowmere.trust.authority import Authority, load_key
 from lowmere.trust.tls import TlsFiles
 
 
@@ -40,10 +42,15 @@ class ReplicaConfig(Struct, frozen=True, forbid_unknown_fields=True):
     workers: Annotated[int, Meta(ge=1, le=64)]
     signing_key: str  # path
     enrolment_key: Hex  # public
-    founding: str  # path of the settings and rosters that a new cluster starts with
     farm_tls: TlsFiles
+    farm_authority_key: str  # path of the key behind farm_tls.trusted, for farms that join or renew
     api: ApiConfig
     member: MemberConfig
+    founding: str | None = None  # a founder's: path of the settings and rosters that the cluster starts with
+
+    def farm_authority(self) -> Authority:
+        certificate = x509.load_pem_x509_certificate(Path(self.farm_tls.trusted).read_bytes())
+        return Authority(load_key(Path(self.farm_authority_key)), certificate)
 
 
 def read_replica_config(path: Path) -> ReplicaConfig:
@@ -54,8 +61,9 @@ def read_replica_config(path: Path) -> ReplicaConfig:
     return replace(
         config,
         signing_key=str(folder / config.signing_key),
-        founding=str(folder / config.founding),
+        founding=config.founding and str(folder / config.founding),
         farm_tls=config.farm_tls.within(folder),
+        farm_authority_key=str(folder / config.farm_authority_key),
         api=api,
         member=replace(
             member,

@@ -95,7 +95,7 @@ class Worker:
             )
             if view is None:
                 # Every founder's copy of the rosters stays in etcd's memory. A later era awaits a restore.
-                if self._seat.index == 0 and self._config.member.is_founder and not self._disk.era():
+                if self._seat.index == 0 and self._config.founding and not self._disk.era():
                     await found(self._client, decode(Path(self._config.founding).read_bytes(), Founding))
                 return
             if self._view and view.notice != self._view.notice:

@@ -6,11 +6,13 @@ import logging
 import random
 import time
 from collections.abc import Sequence
+from pathlib import Path
 from typing import NoReturn, Protocol
 
+from lowmere.farm.addresses import Addresses
 from lowmere.farm.spare import Spare
 from lowmere.farm.wire import Dial, Wire
-from lowmere.protocol.codec import Malformed
+from lowmere.protocol.codec import Malformed, NewerFormat
 from lowmere.protocol.messages import FromFarm, Hello, Ping, Redirect, Rejected, ToFarm, Welcome
 
 log = logging.getLogger(__name__)
@@ -32,9 +34,19 @@ class Speaker(Protocol):
 
 
 class Link:
-    def __init__(self, replicas: Sequence[str], dial: Dial, speaker: Speaker, patience_s: float) -> None:
+    def __init__(
+        self,
+        replicas: Sequence[str],
+        dial: Dial,
+        speaker: Speaker,
+        patience_s: float,
+        folder: Path | None = None,
+    ) -> None:
+        """In `folder` it keeps the addresses of replicas that it learns of."""
         self.owner: str | None = None  # while connected
-        self._replicas, self._dial, self._speaker, self._patience_s = replicas, dial, speaker, patience_s
+        self.trouble = ""  # the last reason for not being so
+        self._addresses = Addresses(replicas, folder)
+        self._dial, self._speaker, self._patience_s = dial, speaker, patience_s
         self._random = random.Random()  # Not the module's, which forked farms would share.
         self._next: list[str] = []  # addresses to try, best first
         self._lost: str | None = None
@@ -52,12 +64,16 @@ class Link:
     async def _keep_dialling(self) -> NoReturn:
         was_sent_on = False
         while True:
-            self._next = self._next or self._random.sample(self._replicas, len(self._replicas))
+            replicas = self._addresses.all()
+            self._next = self._next or self._random.sample(replicas, len(replicas))
             address = self._next.pop(0)
             is_sent_on = False
             try:
                 is_sent_on = await self._converse(address)
+            except NewerFormat as error:
+                log.error("a message from %s is %s", address, error)
             except (OSError, Malformed) as error:
+                self.trouble = f"{address}: {str(error) or 'no answer'}"
                 if self.owner:
                     log.info("lost %s: %s", address, error or "silence")
                 if isinstance(error, TimeoutError):
@@ -89,7 +105,8 @@ class Link:
                 self._follow(answer)
                 return answer.owner is not None
             if isinstance(answer, Rejected):
-                log.error("%s turned us away: %s", address, answer.detail)
+                self.trouble = f"{address} turned us away: {answer.detail}"
+                log.error("%s", self.trouble)
             if not isinstance(answer, Welcome):
                 return False
             deadline.reschedule(None)
@@ -128,6 +145,7 @@ class Link:
     def _heed(self, welcome: Welcome) -> None:
         self._next = [address for address in (self.owner, welcome.standby) if address]
         self._named, self._patience_s = welcome.standby, welcome.patience_s
+        self._addresses.learn(welcome.replicas, self._random)
 
     async def _listen(self, wire: Wire) -> NoReturn:
         while True:

@@ -1,0 +1,106 @@
+"""What must be true of a replica's config and its machine before any process is started."""
+
+import contextlib
+import socket
+from pathlib import Path
+from urllib.parse import urlsplit
+
+from lowmere.config import BadConfig
+from lowmere.coordinator.config import ReplicaConfig
+from lowmere.protocol.codec import Malformed, decode
+from lowmere.store.catalogue import Founding
+from lowmere.store.config import MemberConfig, SetupError
+from lowmere.store.disk import Disk
+from lowmere.store.lineup import read_lineup
+from lowmere.store.process import find_etcd
+from lowmere.trust.checks import (
+    check_file,
+    check_folder,
+    check_issuer,
+    check_key,
+    check_pair,
+    check_tls,
+    hosts_of,
+)
+
+
+def check_replica(config: ReplicaConfig) -> None:
+    """Raises BadConfig, naming the key."""
+    _check_keys(config)
+    _check_store(config.member)
+    _check_ports(config)
+    if config.member.is_founder and not config.founding:
+        raise BadConfig("`founding` is missing, though `member.is_founder` is true")
+    if config.founding:
+        try:
+            decode(check_file("founding", config.founding), Founding)
+        except Malformed as error:
+            raise BadConfig(f"`founding`: {config.founding} can't be read: {error}") from None
+
+
+def _check_keys(config: ReplicaConfig) -> None:
+    member, api = config.member, config.api
+    check_file("signing_key", config.signing_key, size=32)
+    check_tls("member.tls", member.tls)
+    check_issuer("member.tls", member.tls)
+    check_tls("farm_tls", config.farm_tls)
+    check_key("farm_authority_key", config.farm_authority_key, config.farm_tls.trusted)
+    if api.certificate and api.key:
+        check_pair("api", api.certificate, api.key)
+    _check_host("host", config.host, config.farm_tls.certificate)
+    for url in (member.me.peer_url, member.me.client_url, member.me.supervisor_url):
+        _check_host("member.peers", urlsplit(url).hostname or "", member.tls.certificate)
+
+
+def _check_host(key: str, host: str, certificate: str) -> None:
+    if host.lower() not in (hosts := hosts_of(certificate)):
+        raise BadConfig(f"`{key}`: {certificate} is for {', '.join(sorted(hosts)) or 'no host'}, not {host}")
+
+
+def _check_store(member: MemberConfig) -> None:
+    check_folder("member.data_dir", member.data_dir)
+    check_folder("member.lineup_file", Path(member.lineup_file).parent)
+    for key, check in (
+        ("member.etcd", lambda: find_etcd(member.etcd)),
+        ("member.data_dir", Disk(member).era),
+        ("member.lineup_file", lambda: read_lineup(member)),
+    ):
+        try:
+            check()
+        except (SetupError, OSError) as error:
+            raise BadConfig(f"`{key}`: {error}") from None
+
+
+def _check_ports(config: ReplicaConfig) -> None:
+    member, host = config.member, ("member.listen_host", config.member.listen_host)
+    wanted = [
+        ("member.listen_peer_port" if member.listen_peer_port else "peer_url", host, member.peer_port),
+        (
+            "member.listen_client_port" if member.listen_client_port else "client_url",
+            host,
+            member.client_port,
+        ),
+        (
+            "member.listen_supervisor_port" if member.listen_supervisor_port else "supervisor_url",
+            host,
+            member.supervisor_port,
+        ),
+        ("api.port", ("api.listen_host", config.api.listen_host), config.api.port),
+        *(("farm_port", host, config.farm_port + index) for index in range(config.workers)),
+    ]
+    users: dict[int, str] = {}
+    for key, (host_key, address), port in wanted:
+        if users.setdefault(port, key) != key:
+            raise BadConfig(f"`{key}` and `{users[port]}` both use port {port}; each worker takes one")
+        _try_port(host_key, address, 0)
+        _try_port(key, address, port)
+
+
+def _try_port(key: str, host: str, port: int) -> None:
+    family = socket.AF_INET6 if ":" in host else socket.AF_INET
+    with contextlib.closing(socket.socket(family)) as trial:
+        trial.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        try:
+            trial.bind((host, port))
+        except (OSError, OverflowError, TypeError) as error:
+            raise BadConfig(f"`{key}`: can't listen on {host}{f':{port}' if port else ''}: {error}") from None

@@ -1,0 +1,91 @@
+"""Each way of spoiling a replica's folder is refused, by the name of its key."""
+
+import contextlib
+import re
+import socket
+from collections.abc import Callable, Iterator
+from datetime import timedelta
+from pathlib import Path
+
+import pytest
+
+from lowmere.config import BadConfig
+from lowmere.coop.folders import Server, write_replica
+from lowmere.coop.keys import CoopKeys
+from lowmere.coordinator.config import read_replica_config
+from lowmere.coordinator.preflight import check_replica
+from lowmere.protocol.settings import Settings
+from lowmere.sim.ports import LOOPBACK, claim_ports
+from lowmere.store.catalogue import Founding
+from lowmere.trust.authority import load_key, new_key, write_certificate, write_key
+
+KEYS = CoopKeys.create()
+Spoil = Callable[[Path], object]
+
+
+@pytest.fixture
+def config(tmp_path: Path) -> Iterator[Path]:
+    with claim_ports() as port:
+        server = Server("north", LOOPBACK, port, workers=2)
+        path = write_replica(tmp_path / "north", KEYS, Founding(Settings(0), ()), server, [server], LOOPBACK)
+        check_replica(read_replica_config(path))
+        yield path
+
+
+def edit(pattern: str, new: str) -> Spoil:
+    return lambda path: path.write_text(re.sub(pattern, new, path.read_text(), count=1, flags=re.M))
+
+
+def write(name: str, data: bytes) -> Spoil:
+    return lambda path: (path.parent / name).write_bytes(data)
+
+
+def expire(path: Path) -> None:
+    key = load_key(path.with_name("replica.key")).public_key()
+    write_certificate(
+        path.with_name("replica.crt"), KEYS.replicas.sign("north", key, [LOOPBACK], timedelta(hours=-1))
+    )
+
+
+def overlap(path: Path) -> None:
+    edit(r"^port = \d+", f"port = {read_replica_config(path).farm_port + 1}")(path)
+
+
+@pytest.mark.parametrize(
+    ("spoil", "said"),
+    [
+        (lambda path: path.with_name("signing.key").unlink(), "`signing_key`: can't read"),
+        (write("signing.key", b"short"), "`signing_key`.*5 bytes"),
+        (write("replica.crt", b"junk"), "`member.tls.certificate`.*not a certificate"),
+        (write("replica.key", b"junk"), "`member.tls.key`.*not a private key"),
+        (
+            lambda path: write_key(path.with_name("replica.key"), new_key()),
+            "`member.tls.key`.*not the key of",
+        ),
+        (lambda path: write_key(path.with_name("farms.key"), new_key()), "`farm_authority_key`.*not the key"),
+        (expire, "`member.tls.certificate`.*renew it"),
+        (edit('"replicas.crt"', '"farms.crt"'), "`member.tls.trusted`.*not the authority"),
+        (edit("^host = .*", 'host = "elsewhere"'), "`host`.*not elsewhere"),
+        (edit("^listen_host = .*", 'listen_host = "192.0.2.1"'), "`api.listen_host`: can't listen"),
+        (overlap, "`farm_port` and `api.port` both use"),
+        (edit("^farm_port = .*", "farm_port = 65535"), "`farm_port`: can't listen"),
+        (edit("^data_dir = .*", 'data_dir = "founding/data"'), "`member.data_dir`.*not a folder"),
+        (edit("^cluster_id = .*", 'cluster_id = "other"'), "`member.data_dir`.*holds the data of"),
+        (edit(r"^\[member\]", '[member]\netcd = "/missing"'), "`member.etcd`.*install-etcd"),
+        (write("founding", b"\x01junk"), "`founding`.*can't be read"),
+        (write("founding", b"\x02"), "`founding`.*format 2.*upgrade"),
+        (write("data/owner.json", b'{"format": 2}'), "`member.data_dir`.*format 2.*upgrade"),
+        (write("lineup.json", b'{"format": 2}'), "`member.lineup_file`.*format 2.*upgrade"),
+    ],
+)
+def test_it_names_the_key(config: Path, spoil: Spoil, said: str) -> None:
+    spoil(config)
+    with pytest.raises(BadConfig, match=said):
+        check_replica(read_replica_config(config))
+
+
+def test_a_port_in_use_is_named(config: Path) -> None:
+    settings = read_replica_config(config)
+    taken = socket.create_server((LOOPBACK, settings.farm_port + 1))
+    with contextlib.closing(taken), pytest.raises(BadConfig, match=r"`farm_port`.*already in use"):
+        check_replica(settings)

@@ -1,0 +1,121 @@
+"""The steps of docs/replicas.md, on real replicas, while farms take part in rounds."""
+
+import asyncio
+import contextlib
+import json
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from lowmere.clock import WallClock
+from lowmere.farm.config import read_farm_config
+from lowmere.farm.controller import Controller
+from lowmere.sim.ports import LOOPBACK, claim_ports
+from lowmere.trust.checks import expiry_s
+from tests.deployment.coop import SITES, Coop, eventually, running_coop
+from tests.deployment.farms import running_farms
+
+pytestmark = pytest.mark.cluster
+
+
+def settled(coop: Coop) -> dict[str, dict]:
+    return {each["name"]: each for each in coop.ask("replicas", "list", "--wait", 120)["replicas"]}
+
+
+def refused(coop: Coop, *arguments: object) -> str:
+    done = coop.run("replicas", *arguments)
+    assert done.returncode == 2, done.stdout + done.stderr
+    return done.stderr
+
+
+def start(coop: Coop, name: str) -> subprocess.Popen:
+    return coop.start("replica", coop.folder / "replicas" / name / "replica.toml")
+
+
+def stop(process: subprocess.Popen) -> None:
+    process.terminate()
+    process.wait()
+
+
+def add(coop: Coop, name: str, port: int) -> subprocess.Popen:
+    replica = f"{name}={LOOPBACK}:{port}"
+    assert coop.ask("replicas", "add", replica)["written"]
+    assert "does not answer" in refused(coop, "add", replica)
+    process = start(coop, name)
+    eventually(lambda: coop.run("replicas", "add", replica).returncode == 0)
+    assert name in settled(coop)
+    return process
+
+
+def await_a_version(farms: list[Controller]) -> None:
+    newest = max(farm.machine.version for farm in farms)
+    eventually(lambda: all(farm.machine.version > newest for farm in farms))
+
+
+async def owner_found_after_a_restart(config: Path) -> str | None:
+    link = Controller(read_farm_config(config), WallClock()).link
+    running = asyncio.create_task(link.run())
+    async with asyncio.timeout(120):
+        while not link.owner:
+            await asyncio.sleep(0.05)
+    running.cancel()
+    return link.owner
+
+
+def test_one_replica_grows_to_three_and_is_then_replaced_elsewhere(tmp_path: Path) -> None:
+    with contextlib.ExitStack() as stack:
+        ports = [stack.enter_context(claim_ports()) for _ in range(3)]
+        coop = stack.enter_context(running_coop(tmp_path))
+        coop.keys.save(tmp_path / "keys")
+        with running_farms(coop) as farms:
+            await_a_version(farms)
+            second = add(coop, "second", ports[0])
+            add(coop, "third", ports[1])
+            await_a_version(farms)
+
+            moved = f"replica-0={LOOPBACK}:{ports[2]}"
+            assert "still running" in refused(coop, "replace", moved)
+            stop(coop.replicas[0])
+            listed = coop.run("replicas", "list")
+            assert listed.returncode == 1 and "Stop no other replica until replica-0" in listed.stdout
+            eventually(lambda: coop.run("changes").returncode == 0)
+            assert "taken by third" in refused(coop, "replace", f"replica-0={LOOPBACK}:{ports[1]}")
+            (folder,) = coop.ask("replicas", "replace", moved)["written"]
+            assert not {"create", "founding"} & {path.name for path in Path(folder).rglob("*")}
+            start(coop, "replica-0")
+            assert len(settled(coop)) == 3
+
+            # A renewal ends as an upgrade does: with a restart.
+            certificate, _ = coop.ask("replicas", "renew", "second")["written"]
+            assert settled(coop)["second"]["expires_s"] < expiry_s(certificate)
+            stop(second)
+            start(coop, "second")
+            assert settled(coop)["second"]["expires_s"] == expiry_s(certificate)
+            await_a_version(farms)
+
+        # Its config names only the address that replica-0 has left.
+        assert asyncio.run(owner_found_after_a_restart(tmp_path / SITES[0].site_id / "farm.toml"))
+        made = [(each["who"], *each["what"].split()[:1]) for each in reversed(coop.ask("changes"))]
+        assert made == [("engineer", verb) for verb in ("added", "added", "replaced", "renewed")]
+
+
+def test_a_lost_quorum_comes_back_through_replacements_at_the_same_addresses(tmp_path: Path) -> None:
+    with running_coop(tmp_path, replicas=3) as coop:
+        coop.keys.save(tmp_path / "keys")
+        settled(coop)
+        coop.ask("operators", "add", "colleague")
+        eventually(
+            lambda: all(
+                b"colleague" in (each.parent / "data" / "operators").read_bytes() for each in coop.configs
+            )
+        )
+        for process in coop.replicas[1:]:
+            stop(process)
+        for name in ("replica-1", "replica-2"):
+            done = coop.run("replicas", "replace", name, "--json")
+            assert done.returncode == 1 and "missing from" in json.loads(done.stdout)["message"], done.stderr
+            start(coop, name)
+        eventually(lambda: coop.run("recover", coop.configs[0], "--yes").returncode == 0)
+        assert len(settled(coop)) == 3
+        assert "colleague" in {each["name"] for each in coop.ask("operators", "list")}
