@@ -1,4 +1,4 @@
-"""What a real `lowmere farm` costs, as one of a whole feeder, on the wall clock with short rounds."""
+"""What a real `lowmere farm run` costs, as one of a whole feeder, on the wall clock with short rounds."""
 
 import argparse
 import asyncio
@@ -25,9 +25,9 @@ from lowmere.config import write_config
 from lowmere.coop.folders import Server, write_farm, write_replica
 from lowmere.coop.keys import CoopKeys
 from lowmere.coordinator.config import read_replica_config
-from lowmere.farm.config import read_farm_config
-from lowmere.farm.controller import Controller
-from lowmere.farm.drivers import TraceDriver
+from lowmere.farm.config import driver_of, read_farm_config
+from lowmere.farm.logbook import Logbook
+from lowmere.farm.program import Program
 from lowmere.fleet.folder import Fleet
 from lowmere.fleet.synthetic import generate
 from lowmere.fleet.tables import time_of
@@ -42,12 +42,12 @@ from lowmere.store.feeder_log import persist, read_evidence
 LOWMERE = Path(sys.executable).parent / "lowmere"
 HISTORY_DAYS = 14
 START_S = 20  # for the first start to compile, and everyone to connect
-IDLE_S = 10
+IDLE_S = 12  # a whole number of samples
 CROWD_PROCESSES = 8
 
 
 class Watched:
-    """A `lowmere farm` process, which reaches the replica through a relay that counts its bytes."""
+    """A farm's own process, which reaches the replica through a relay that counts its bytes."""
 
     def __init__(self, role: str, config: Path, environment: dict[str, str]) -> None:
         self.role, self._config, self._environment = role, config, environment
@@ -68,7 +68,7 @@ class Watched:
         stack.callback(server.close)
         address = f"{LOOPBACK}:{server.sockets[0].getsockname()[1]}"
         write_config(self._config, replace(read_farm_config(self._config), replicas=(address,)))
-        self._process = psutil.Process(start(stack, "farm", self._config, self._environment))
+        self._process = psutil.Process(start(stack, "farm run", self._config, self._environment))
 
     async def _copy(self, source: asyncio.StreamReader, sink: asyncio.StreamWriter, *, sent: bool) -> None:
         with contextlib.closing(sink):
@@ -100,7 +100,7 @@ class Watched:
 
 def start(stack: contextlib.AsyncExitStack, command: str, config: Path, environment: dict[str, str]) -> int:
     log = stack.enter_context(config.with_name("log").open("w"))
-    process = subprocess.Popen([LOWMERE, command, config], stderr=log, env=os.environ | environment)
+    process = subprocess.Popen([LOWMERE, *command.split(), config], stderr=log, env=os.environ | environment)
     stack.enter_context(process)
     stack.callback(process.terminate)
     return process.pid
@@ -111,7 +111,7 @@ def run_crowd(paths: list[Path]) -> None:
 
     async def run(path: Path) -> None:
         config = read_farm_config(path)
-        await Controller(config, WallClock()).run(TraceDriver(Path(config.trace), config.site.battery))
+        await Program(config, lambda site: driver_of(path, config, WallClock(), site), WallClock()).run()
 
     async def run_all() -> None:
         await asyncio.gather(*map(run, paths))
@@ -125,7 +125,11 @@ def write_farms(folder: Path, fleet: Fleet, keys: CoopKeys, server: Server) -> d
     for row, site_id in enumerate(fleet.site_ids):
         feeder_id, secret = fleet.feeder_of(site_id).feeder_id, secrets.token_bytes(32)
         config = write_farm(folder / site_id, keys, feeder_id, fleet.site(site_id), [server], secret)
-        config.write_text('trace = "meter.csv"\n' + config.read_text())
+        config.write_text(config.read_text() + '[driver]\nkind = "trace"\npath = "meter.csv"\n')
+        history_kw = zip(fleet.demand_kw[row].tolist(), fleet.solar_kw[row].tolist(), strict=True)
+        Logbook(config.with_name("data")).add_history(
+            dict(enumerate(history_kw, fleet.first_interval)), False
+        )
         readings = map("{},{},{}".format, times, fleet.demand_kw[row].tolist(), fleet.solar_kw[row].tolist())
         config.with_name("meter.csv").write_text("\n".join(["time,demand_kw,solar_kw", *readings]))
         configs[site_id] = config

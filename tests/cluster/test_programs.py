@@ -1,4 +1,4 @@
-"""`lowmere replica` and `lowmere farm` as a deployment runs them: on the wall clock, with no simulator."""
+"""`lowmere replica` and `lowmere farm run` as a deployment runs them: on the wall clock, no simulator."""
 
 import contextlib
 import json
@@ -12,6 +12,7 @@ from pathlib import Path
 import pytest
 
 from lowmere.battery.physics import Battery, Site
+from lowmere.cli.farm import import_history
 from lowmere.coop.folders import Server, write_farm, write_replica
 from lowmere.coop.keys import CoopKeys
 from lowmere.farm.disk import Disk
@@ -28,7 +29,7 @@ pytestmark = pytest.mark.cluster
 
 def start(stack: contextlib.ExitStack, command: str, config: Path) -> None:
     process = stack.enter_context(
-        subprocess.Popen([Path(sys.executable).parent / "lowmere", command, config])
+        subprocess.Popen([Path(sys.executable).parent / "lowmere", *command.split(), config])
     )
     stack.callback(process.terminate)
 
@@ -63,8 +64,9 @@ def test_one_replica_and_eight_farms_publish_and_save_a_version(tmp_path):
             for site in sites
         ]
         for config in configs:
-            config.write_text('trace = "../meter.csv"\n' + config.read_text())
-            start(stack, "farm", config)
+            config.write_text(config.read_text() + '[driver]\nkind = "trace"\npath = "../meter.csv"\n')
+            import_history(config, tmp_path / "meter.csv")
+            start(stack, "farm run", config)
         deadline = time.monotonic() + 300
         while not all(map(saved_version, configs)):
             assert time.monotonic() < deadline
@@ -74,15 +76,14 @@ def test_one_replica_and_eight_farms_publish_and_save_a_version(tmp_path):
         assert health["feeders"][0]["version"] >= saved_version(configs[0]) - 1 >= 0
 
 
-def test_a_farms_first_start_compiles_before_it_reads_its_config_and_reports_a_bad_one(tmp_path):
-    (tmp_path / "farm.toml").write_text("feeder_id = 1")
+def test_a_farms_first_start_compiles_in_a_process_of_its_own(tmp_path):
     done = subprocess.run(
-        [Path(sys.executable).parent / "lowmere", "farm", tmp_path / "farm.toml"],
+        [sys.executable, "-m", "lowmere.farm", tmp_path / "missing.toml"],
         env=os.environ | {"NUMBA_CACHE_DIR": str(tmp_path / "cache")},
         capture_output=True,
         text=True,
     )
     assert done.returncode == 2
-    assert done.stderr.startswith("lowmere: ") and "feeder_id" in done.stderr
+    assert done.stderr.startswith("lowmere: ") and "missing.toml" in done.stderr
     cached_modules = {path.name.split(".")[0] for path in (tmp_path / "cache").rglob("*.nbi")}
     assert cached_modules >= {"allowance", "congestion", "planner", "readings", "training"}

@@ -46,12 +46,12 @@ def planned_kw(week: Week, plant: Plant, policy: Policy, outlook: Outlook, store
     if tariff is not None and plant.kwh > 0 and plant.kw > 0:
         terms = Terms(*congested(tariff, policy, outlook.now), np.full(DAY, np.inf), np.zeros(DAY))
         values = marginal_values(net_kw, terms, plant, unpack(policy.parameters), DAY)
-        draw_kw += _mean_power_kw(values, net_kw, terms, plant, stored_kwh)
+        draw_kw += mean_power_kw(values, net_kw, terms, plant, stored_kwh)
     return np.roll(draw_kw, outlook.now % DAY)
 
 
 @numba.njit(cache=True)
-def _mean_power_kw(values, net_kw, terms, plant, start_kwh):  # type: ignore[no-untyped-def]
+def mean_power_kw(values, net_kw, terms, plant, start_kwh):  # type: ignore[no-untyped-def]
     power_kw = np.zeros(DAY)
     for day_kw in net_kw:
         stored_kwh = start_kwh

@@ -2,13 +2,14 @@
 
 import math
 from collections.abc import Sequence
+from typing import NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
 from numpy.typing import ArrayLike
 
 from lowmere.battery import allowance
-from lowmere.battery.congestion import congested, planned_kw
+from lowmere.battery.congestion import congested, mean_power_kw, planned_kw
 from lowmere.battery.physics import DAY, INTERVALS_PER_HOUR, Battery, Site
 from lowmere.battery.planner import Plant, Terms, best_move, marginal_values, scenarios
 from lowmere.battery.policy import (
@@ -26,19 +27,45 @@ from lowmere.battery.policy import (
 )
 from lowmere.battery.prices import prices
 from lowmere.battery.readings import Readings, Week
+from lowmere.battery.steering import Aim
 from lowmere.battery.training import learn
 
 # Peaks are rounded to a power of this, in kW. An exact one would move each day by a seventh of a reading.
 PEAK_GRAIN = 1.1
 
 
+class Duty(NamedTuple):
+    """What a farm must obey at one moment."""
+
+    policy: Policy
+    limit: Limit | None
+    outlook: Outlook | None
+    fallback: bool
+
+
+class Forecast(NamedTuple):
+    import_price: Floats
+    load_kw: Floats
+    battery_kw: Floats
+    ceiling_kw: Floats
+
+
+class _Plan(NamedTuple):
+    net_kw: Floats  # scenario x interval
+    terms: Terms
+    values: Floats  # step x cell
+
+
 class Pilot:
     def __init__(self, site: Site) -> None:
+        self.refit(site)
+        self._readings = Readings(unknown_kw=float(max(site.share_kw, site.battery.kw)))
+
+    def refit(self, site: Site) -> None:
         battery = site.battery
         self._site = site
         self._plant = Plant(*map(float, (battery.kwh, battery.kw, battery.efficiency, battery.wear_per_kwh)))
         self._has_battery = battery.kwh > 0 and battery.kw > 0
-        self._readings = Readings(unknown_kw=float(max(site.share_kw, battery.kw)))
 
     def observe(self, interval: int, demand_kw: float, solar_kw: float) -> None:
         """NaN is a missing reading. The same interval again replaces the first."""
@@ -103,20 +130,54 @@ class Pilot:
             return 0.0
         plant, net_kw, stored_kwh = self._plant, demand_kw - solar_kw, self._within_battery(stored_kwh)
         power_kw = 0.0
-        if (tariff := prices(outlook, interval, DAY)) is not None:
-            week, parameters = self._readings.week_before(interval), unpack(policy.parameters)
-            ceiling_kw = allowance.ceilings(self._site, week, interval, policy, limit, fallback)
-            terms = Terms(
-                *congested(tariff, policy, interval), ceiling_kw, _relief(limit, interval, fallback)
-            )
-            net = scenarios(week.demand_kw, week.solar_kw, demand_kw, solar_kw, parameters)
-            cells = marginal_values(net, terms, plant, parameters, 1)[0]
-            power_kw = best_move(cells, stored_kwh, net_kw, terms, 0, plant)
+        if plan := self._plan(interval, demand_kw, solar_kw, Duty(policy, limit, outlook, fallback), 1):
+            power_kw = best_move(plan.values[0], stored_kwh, net_kw, plan.terms, 0, plant)
         if fallback and (over_kw := net_kw - allowance.shares(self._site, interval, limit)[0]) > 0:
             power_kw = min(
                 power_kw, -min(over_kw, plant.kw, stored_kwh * plant.efficiency * INTERVALS_PER_HOUR)
             )
         return float(power_kw)
+
+    def aim(self, interval: int, stored_kwh: float, load_kw: float, left: float, duty: Duty) -> Aim | None:
+        """As `setpoint`, for the live load and the part of the interval that is `left`.
+
+        None if the meter's readings can't be trusted.
+        """
+        demand_kw, solar_kw = self._readings.at(interval)
+        if math.isnan(demand_kw):
+            return None
+        share_kw = allowance.shares(self._site, interval, duty.limit)[0] if duty.fallback else math.inf
+        if not self._has_battery or not (plan := self._plan(interval, demand_kw, solar_kw, duty, 1)):
+            return Aim(0.0, -math.inf, float(share_kw))
+        # Moving some energy in part of an interval takes the power that moves more of it in a whole one.
+        plant, stored_kwh = self._plant._replace(kwh=self._plant.kwh / left), self._within_battery(stored_kwh)
+        power_kw = best_move(plan.values[0], stored_kwh / left, load_kw, plan.terms, 0, plant)
+        return Aim(power_kw, float(plan.terms.ceiling_kw[0]), float(share_kw))
+
+    def forecast(self, interval: int, stored_kwh: float, duty: Duty) -> Forecast | None:
+        """The day from `interval`, if the duty stays as it is."""
+        demand_kw, solar_kw = self._readings.at(interval)
+        if not self._has_battery or math.isnan(demand_kw):
+            return None
+        if not (plan := self._plan(interval, demand_kw, solar_kw, duty, DAY)):
+            return None
+        stored_kwh = self._within_battery(stored_kwh)
+        battery_kw = mean_power_kw(plan.values, plan.net_kw, plan.terms, self._plant, stored_kwh)
+        return Forecast(plan.terms.import_price, plan.net_kw.mean(0), battery_kw, plan.terms.ceiling_kw)
+
+    def metered_slots(self, now: int) -> int:
+        """Times of day with a reading in the week before `now`."""
+        return self._readings.week_before(now).known
+
+    def _plan(self, interval: int, demand_kw: float, solar_kw: float, duty: Duty, steps: int) -> _Plan | None:
+        policy, limit, outlook, fallback = duty
+        if (tariff := prices(outlook, interval, DAY)) is None:
+            return None
+        week, parameters = self._readings.week_before(interval), unpack(policy.parameters)
+        ceiling_kw = allowance.ceilings(self._site, week, interval, policy, limit, fallback)
+        terms = Terms(*congested(tariff, policy, interval), ceiling_kw, _relief(limit, interval, fallback))
+        net_kw = scenarios(week.demand_kw, week.solar_kw, demand_kw, solar_kw, parameters)
+        return _Plan(net_kw, terms, marginal_values(net_kw, terms, self._plant, parameters, steps))
 
     def _within_battery(self, stored_kwh: float) -> float:
         return min(max(float(stored_kwh), 0.0), self._plant.kwh)

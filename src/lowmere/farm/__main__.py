@@ -1,8 +1,14 @@
-"""The program that `lowmere farm CONFIG` becomes. It loads only what a controller needs."""
+"""The program that `lowmere farm run` becomes, with the folder claimed. It loads only what it needs."""
 
+import asyncio
+import contextlib
+import signal
 import subprocess
 import sys
+from functools import partial
 from pathlib import Path
+
+import uvloop
 
 from lowmere.errors import UserError
 from lowmere.logs import log_to_stderr
@@ -17,30 +23,30 @@ def _fill_planner_cache() -> None:
     subprocess.run([sys.executable, "-Pc", warm_up], check=False)
 
 
-def _run(config: Path) -> None:
+async def _run(path: Path) -> None:
     # Imported only now, so that we were small while the compiler ran.
-    import uvloop
-
     from lowmere.clock import WallClock
-    from lowmere.config import BadConfig
-    from lowmere.farm.config import read_farm_config
-    from lowmere.farm.controller import Controller
-    from lowmere.farm.drivers import TraceDriver
+    from lowmere.farm.config import driver_of, read_farm_config
+    from lowmere.farm.program import Program
 
-    settings = read_farm_config(config)
-    if not settings.trace:
-        raise BadConfig(f"{config}: set `trace` to a CSV file of time, demand_kw and solar_kw")
-    log_to_stderr(settings.site.site_id)
-    driver = TraceDriver(Path(settings.trace), settings.site.battery)
-    uvloop.run(Controller(settings, WallClock()).run(driver))
+    config, clock = read_farm_config(path), WallClock()
+    log_to_stderr(config.site.site_id)
+    running = asyncio.create_task(Program(config, partial(driver_of, path, config, clock), clock).run())
+    for number in (signal.SIGTERM, signal.SIGINT):
+        # Only once, or a second signal would interrupt the stopping of the battery.
+        asyncio.get_running_loop().add_signal_handler(
+            number, lambda: running.cancelling() or running.cancel()
+        )
+    with contextlib.suppress(asyncio.CancelledError):
+        await running
 
 
 if __name__ == "__main__":
+    for number in (signal.SIGTERM, signal.SIGINT):
+        signal.signal(number, lambda *_: sys.exit(0))  # which takes the compiler with us
     try:
         _fill_planner_cache()
-        _run(Path(sys.argv[1]))
+        uvloop.run(_run(Path(sys.argv[1])))
     except UserError as error:
         print(f"lowmere: {error}", file=sys.stderr)
         sys.exit(2)
-    except KeyboardInterrupt:
-        sys.exit(130)

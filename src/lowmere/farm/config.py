@@ -1,16 +1,21 @@
 """A farm controller's config. Relative paths start from the config's folder."""
 
+import re
+import tomllib
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, Any
 
 from msgspec import Meta, Struct
 from msgspec.structs import replace
 
-from lowmere.battery.physics import Site
-from lowmere.config import Hex, read_config
+from lowmere.battery.physics import Battery, Site
+from lowmere.clock import Clock
+from lowmere.config import BadConfig, Hex, naming, read_config
+from lowmere.farm.drivers import Driver, Farm, open_driver
 from lowmere.privacy.cards import Card, mask_public_key
 from lowmere.protocol.farm import Identity
 from lowmere.protocol.settings import Seconds
+from lowmere.trust.checks import check_file, check_folder, check_tls
 from lowmere.trust.tls import TlsFiles
 
 
@@ -22,10 +27,11 @@ class FarmConfig(Struct, frozen=True, forbid_unknown_fields=True):
     card_signature: Hex
     enrolment_key: Hex
     cluster_key: Hex
-    site: Site
+    site: Site  # as it joined; a later listing is kept in data_dir, and overrides this
     tls: TlsFiles
     patience_s: Seconds = 5.0  # until the coordinator says otherwise
-    trace: str | None = None  # path of a CSV file that stands in for the meter
+    shadow: bool = False  # compute everything, and command nothing
+    driver: dict[str, Any] | None = None  # see drivers/
 
     def identity(self) -> Identity:
         secret = Path(self.secret).read_bytes()
@@ -42,5 +48,43 @@ def read_farm_config(path: Path) -> FarmConfig:
         data_dir=str(folder / config.data_dir),
         secret=str(folder / config.secret),
         tls=config.tls.within(folder),
-        trace=config.trace and str(folder / config.trace),
     )
+
+
+def check_farm(path: Path, config: FarmConfig) -> None:
+    """All that could stop a controller later, or mislead it."""
+    with naming(path):
+        _check_site(tomllib.loads(path.read_text())["site"])
+        for address in config.replicas:
+            found = re.fullmatch(r"([\w.-]+|\[[0-9a-fA-F:.]+\]):([0-9]{1,5})", address)
+            if not found or not 0 < int(found[2]) < 2**16:
+                raise BadConfig(f"`replicas`: {address!r} is not host:port")
+        for key in ("enrolment_key", "cluster_key"):
+            if len(getattr(config, key)) != 64:
+                raise BadConfig(f"`{key}` must be 64 hex digits")
+        check_file("secret", config.secret, 32)
+        check_tls("tls", config.tls)
+        check_folder("data_dir", config.data_dir)
+        identity = config.identity()
+        if not identity.card.is_signed_by(identity.enrolment_key):
+            raise BadConfig(
+                "`card_signature` does not fit `site.site_id`, `feeder_id`, `secret` and `enrolment_key`"
+            )
+
+
+def _check_site(table: dict[str, Any]) -> None:
+    # Elsewhere a site may carry fields of a later format. Here a stray key may be a misplaced `shadow`.
+    for name, keys, kind in (("site", table, Site), ("site.battery", table["battery"], Battery)):
+        if stray := keys.keys() - set(kind.__struct_fields__):
+            raise BadConfig(
+                f"`{name}.{min(stray)}` is unknown; a key of no table goes at the top of the file"
+            )
+
+
+def driver_of(path: Path, config: FarmConfig, clock: Clock, site: Site) -> Driver:
+    with naming(path):
+        if config.driver is None:
+            raise BadConfig(
+                "`driver` is missing: add a [driver] table, which says how to reach the meter and battery"
+            )
+        return open_driver(config.driver, Farm(site, path.resolve().parent, config.shadow, clock))

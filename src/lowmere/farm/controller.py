@@ -1,4 +1,4 @@
-"""The farm controller: the farm machine, joined to its disk, its link, its clock and its battery."""
+"""The farm controller: the farm machine, joined to its disk, its link and its clock."""
 
 import asyncio
 import logging
@@ -7,16 +7,16 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
-from lowmere.clock import INTERVAL_S, MAX_SKEW_S, Clock
+from lowmere.clock import MAX_SKEW_S, Clock, WallClock
 from lowmere.farm.config import FarmConfig
 from lowmere.farm.disk import Disk
-from lowmere.farm.drivers import Driver
 from lowmere.farm.link import Link
 from lowmere.farm.wire import Dial, dialler
 from lowmere.protocol.codec import Malformed
 from lowmere.protocol.farm import Dispatch, FarmMachine, Moment, Reading, Saved
 from lowmere.protocol.messages import (
     Check,
+    FallBack,
     FromFarm,
     Hello,
     Instruction,
@@ -48,30 +48,36 @@ class Controller:
         except Malformed as error:
             log.error("ignoring the saved state: %s", error)
             self.machine = FarmMachine(config.site, self._identity, Saved())
-        self.link = Link(config.replicas, dial or dialler(config.tls.client()), self, config.patience_s)
+        self.link = Link(
+            config.replicas,
+            dial or dialler(config.tls.client()),
+            self,
+            config.patience_s,
+            Path(config.data_dir),
+        )
         self._open: Open | None = None
         self._quiet_until_s = -math.inf  # Once our update is in, nothing is due before the deadline.
         self._deadline_s = -math.inf
-        self._skew_s = 0.0
+        self._true_boot_s: float | None = None
+        self.news = asyncio.Event()  # set when what the battery must obey may have changed
 
-    async def run(self, driver: Driver) -> None:
-        first, demand_kw, solar_kw = driver.history(int(self._clock.now_s() // INTERVAL_S))
-        self.machine.pilot.recall(first, demand_kw, solar_kw)
-        async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(self.link.run())
-            while True:
-                interval = int(self._clock.now_s() // INTERVAL_S)
-                await driver.command(self.dispatch(interval, await driver.read(interval)).battery_kw)
-                await self._clock.sleep_until((interval + 1) * INTERVAL_S)
+    @property
+    def skew_s(self) -> float:
+        """From the coordinator's clock when it last spoke, and by as much as ours has been set since."""
+        return 0.0 if self._true_boot_s is None else _boot_s() - self._true_boot_s
+
+    @property
+    def clock_is_wrong(self) -> bool:
+        return abs(self.skew_s) > MAX_SKEW_S
 
     def dispatch(self, interval: int, reading: Reading) -> Dispatch:
-        if abs(self._skew_s) > MAX_SKEW_S:
+        if self.clock_is_wrong:
             # An allowance is for a time of day, and a reading filed under the wrong one spoils later checks.
             reading = Reading(math.nan, math.nan, reading.stored_kwh)
-        return self.machine.dispatch(self._moment(), interval, reading)
+        return self.machine.dispatch(self.moment(), interval, reading)
 
     def hello(self, lost: str | None) -> Hello:
-        return Hello(self._identity.card, self.machine.rebooted, lost)
+        return Hello(self._identity.card, self.machine.rebooted, lost, self.machine.site)
 
     def hear(self, message: ToFarm) -> FromFarm | None:
         match message:
@@ -83,6 +89,8 @@ class Controller:
                 self._quiet_until_s = -math.inf
             case Rejected():
                 log.info("round %d: rejected as %s: %s", message.round, message.reason, message.detail)
+        if isinstance(message, Open | Signed | FallBack):
+            self.news.set()
         return self._react(message) if isinstance(message, Instruction) else None
 
     def is_owed_a_message(self) -> bool:
@@ -95,9 +103,9 @@ class Controller:
     def _note(self, opened: Open) -> None:
         self._open, self._quiet_until_s = opened, -math.inf
         self._deadline_s = time.monotonic() + (opened.seconds_left or 0)
-        self._skew_s = time.time() - opened.sent_s
-        if abs(self._skew_s) > MAX_SKEW_S:
-            log.error("our clock is %+.0f s from the coordinator's, so the battery stays idle", self._skew_s)
+        self._true_boot_s = _boot_s() - (time.time() - opened.sent_s)
+        if self.clock_is_wrong:
+            log.error("our clock is %+.0f s from the coordinator's, so the battery stays idle", self.skew_s)
 
     def _react(self, message: Instruction) -> FromFarm | None:
         before = self.machine.heard_round
@@ -105,7 +113,7 @@ class Controller:
             save, reply = self.machine.received(message)
             if save:
                 self._disk.save(save)
-                self.machine.saved(self._moment(), save)
+                self.machine.saved(self.moment(), save)
         except (Malformed, OSError) as error:
             log.error("not answering a %s: %s", type(message).__name__, error)
             return None
@@ -113,5 +121,10 @@ class Controller:
             self._on_saved(self.machine.outcome)
         return reply
 
-    def _moment(self) -> Moment:
+    def moment(self) -> Moment:
         return Moment(self._clock.now_s(), self._clock.uptime_s())
+
+
+def _boot_s() -> float:
+    """When this machine started, by its clock. It moves only if the clock is set."""
+    return time.time() - WallClock().uptime_s()

@@ -14,7 +14,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from lowmere.battery.physics import Site, stored_after
-from lowmere.battery.pilot import Pilot
+from lowmere.battery.pilot import Duty, Pilot
 from lowmere.battery.policy import STARTING_POLICY, Limit, Outlook, Policy, unpack
 from lowmere.privacy.cards import Card
 from lowmere.privacy.masks import BadSeeds, Keyring, Refusal
@@ -28,8 +28,10 @@ from lowmere.protocol.messages import (
     FromFarm,
     Held,
     Instruction,
+    Listing,
     Masks,
     Meet,
+    Noted,
     Open,
     Signed,
     Unmask,
@@ -58,6 +60,8 @@ class Saved(Struct, frozen=True):
     outcome: Signed | None = None
     outlook: Outlook | None = None
     kept: tuple[int, int, bytes] = (0, 0, b"")  # the last round, attempt and set that it unmasked
+    site: Site | None = None  # the last listing, which overrides the config
+    refitted_round: int = 0  # the last whose limit may have been made for another battery
 
 
 class Reaction(NamedTuple):
@@ -88,9 +92,10 @@ class Dispatch(NamedTuple):
 
 class FarmMachine:
     def __init__(self, site: Site, identity: Identity, saved: Saved) -> None:
+        self.site = site = saved.site or site
         self.pilot = Pilot(site)
         self.outcome: Outcome | None = None
-        self._site, self._identity, self._saved = site, identity, saved
+        self._identity, self._saved = identity, saved
         self._keyring = Keyring(identity.secret, identity.card, identity.enrolment_key)
         self._cluster_key = Ed25519PublicKey.from_public_bytes(identity.cluster_key)
         self._outlook = saved.outlook
@@ -128,20 +133,27 @@ class FarmMachine:
         silent_s = max(moment.now_s - self.outcome.start_s, moment.uptime_s - self._heard_uptime_s)
         return silent_s >= CONTACT_ROUNDS * self.outcome.length_s
 
-    def dispatch(self, moment: Moment, interval: int, reading: Reading) -> Dispatch:
-        fallback = self.in_fallback(moment)
-        self.pilot.observe(interval, reading.demand_kw, reading.solar_kw)
-        if not math.isfinite(reading.stored_kwh):
-            return Dispatch(0.0, self.version, fallback)
+    def duty(self, moment: Moment) -> Duty:
         limit = self._limit
         if limit and self._has_missed_this_round(moment):
             # The round may have brought a lower cap. The version stays, but within fallback's allowance.
             limit = replace(limit, allowance=limit.fallback_allowance)
-        battery_kw = self.pilot.setpoint(
-            interval, reading.stored_kwh, self._policy, limit, self._outlook, fallback
-        )
-        self._stored_kwh = stored_after(self._site.battery, reading.stored_kwh, battery_kw)
-        return Dispatch(battery_kw, self.version, fallback)
+        return Duty(self._policy, limit, self._outlook, self.in_fallback(moment))
+
+    def observe(self, interval: int, reading: Reading) -> None:
+        """For a live loop, which steers by `duty` itself: the interval's means so far."""
+        self.pilot.observe(interval, reading.demand_kw, reading.solar_kw)
+        self._stored_kwh = reading.stored_kwh
+
+    def dispatch(self, moment: Moment, interval: int, reading: Reading) -> Dispatch:
+        """For a simulation, where an interval's load is steady and known at its start."""
+        duty = self.duty(moment)
+        self.pilot.observe(interval, reading.demand_kw, reading.solar_kw)
+        if not math.isfinite(reading.stored_kwh):
+            return Dispatch(0.0, self.version, duty.fallback)
+        battery_kw = self.pilot.setpoint(interval, reading.stored_kwh, *duty)
+        self._stored_kwh = stored_after(self.site.battery, reading.stored_kwh, battery_kw)
+        return Dispatch(battery_kw, self.version, duty.fallback)
 
     def received(self, message: Instruction) -> Reaction:
         """Raises Malformed, and changes nothing, if the message is forged or would put privacy at risk."""
@@ -164,6 +176,8 @@ class FarmMachine:
                 case FallBack():
                     self._held_through = max(self._held_through, message.round)
                     return Reaction()
+                case Listing():
+                    return self._note(message)
         except Refusal as refusal:
             raise Malformed(str(refusal)) from None
 
@@ -229,6 +243,16 @@ class FarmMachine:
         self._verified = outcome
         return Reaction(replace(self._saved, outcome=signed, outlook=self._outlook), ack)
 
+    def _note(self, listing: Listing) -> Reaction:
+        """It holds at once, and is part of every later save: no outcome is adopted without it."""
+        if listing.site.site_id != self.site.site_id:
+            raise Malformed(f"the listing is for farm {listing.site.site_id}")
+        if listing.site.battery != self.site.battery:
+            self._saved = replace(self._saved, refitted_round=listing.round)
+        self.site, self._saved = listing.site, replace(self._saved, site=listing.site)
+        self.pilot.refit(listing.site)
+        return Reaction(self._saved, Noted(listing.edition))
+
     def _verify(self, signed: Signed) -> Outcome:
         outcome = verify(signed, self._cluster_key)
         if outcome.feeder_id != self._identity.card.feeder_id:
@@ -258,4 +282,6 @@ class FarmMachine:
 
     @property
     def _limit(self) -> Limit | None:
-        return self.outcome.limit if self.outcome else None
+        """An allowance is per kWh of battery, so one that was checked for another battery is not used."""
+        is_ours = self.outcome and self.outcome.round > self._saved.refitted_round
+        return self.outcome.limit if self.outcome and is_ours else None

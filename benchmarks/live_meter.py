@@ -1,0 +1,108 @@
+"""Ways of holding the allowance, against a load that moves by the minute.
+
+Each farm's quarter-hours keep their means, but within them machines switch on and off every few minutes.
+"""
+
+import argparse
+import multiprocessing
+from collections import deque
+from functools import partial
+
+import numpy as np
+
+from lowmere.battery import steering
+from lowmere.battery.physics import DAY, stored_after
+from lowmere.battery.pilot import Duty, Pilot
+from lowmere.battery.policy import STARTING_POLICY, Limit, pack
+from lowmere.battery.steering import Flows, Helm, saving_per_h
+from lowmere.farm.loop import SAMPLE_S
+from lowmere.fleet.folder import HISTORY, Fleet
+from lowmere.fleet.synthetic import generate
+from lowmere.protocol.settings import outlook_at
+from lowmere.sim.scenario import tariff_days
+
+SAMPLES = round(900 / SAMPLE_S)
+WAYS = {  # the samples by which the meter lags, and the seconds over which the worst load counts
+    "simulated (steady load)": (0, 0),
+    "set once": (0, 0),
+    "back off only": (0, steering.STEADY_S),
+    "live": (0, steering.STEADY_S),
+    "live, meter 6 s late": (2, steering.STEADY_S),
+    "live, last sample only": (0, 0),
+    "the same, meter 6 s late": (2, 0),
+}
+
+
+def by_sample(mean_kw: float, rng: np.random.Generator, swing: float) -> np.ndarray:
+    is_on = (rng.integers(2) + (rng.random(15) < 0.25).cumsum()) % 2
+    factors = np.repeat(1 + swing * (2 * is_on - 1), SAMPLES // 15)
+    return mean_kw * factors / factors.mean()
+
+
+def run_farm(fleet: Fleet, given: argparse.Namespace, way: str, row: int) -> np.ndarray:
+    """For each interval: kW that charging put over the ceiling, kW exported, the saving, the share."""
+    site, rng = fleet.site(fleet.site_ids[row]), np.random.default_rng([given.seed, row])
+    lag, steering.STEADY_S = WAYS[way]
+    pilot, helm, battery, tariff = Pilot(site), Helm(), site.battery, tariff_days(fleet)
+    pilot.recall(fleet.first_interval, fleet.demand_kw[row, :HISTORY], fleet.solar_kw[row, :HISTORY])
+    allowance, ones = pack(np.full(DAY, given.allowance)), np.ones(DAY)
+    stored_kwh, power_kw, meter_kw, results = battery.kwh / 2, 0.0, deque(maxlen=lag + 1), []
+    for column in range(HISTORY, HISTORY + given.days * DAY):
+        interval, solar_kw = fleet.first_interval + column, fleet.solar_kw[row, column]
+        limit = Limit(interval, allowance, allowance, pack(ones), pack(0 * ones))
+        duty = Duty(STARTING_POLICY, limit, outlook_at(interval, 1, tariff, ()), False)
+        demands_kw = by_sample(fleet.demand_kw[row, column], rng, given.swing * (way != next(iter(WAYS))))
+        loads_kw, powers_kw = demands_kw - solar_kw, np.empty(SAMPLES)
+        pilot.observe(interval, demands_kw[0], solar_kw)
+        ceiling_kw = pilot.aim(interval, stored_kwh, loads_kw[0], 1.0, duty).ceiling_kw
+        if way in list(WAYS)[:2]:
+            powers_kw[:] = power_kw = pilot.setpoint(interval, stored_kwh, *duty)
+            stored_kwh = stored_after(battery, stored_kwh, power_kw)
+        for step in range(SAMPLES * (way not in list(WAYS)[:2])):
+            meter_kw.append(loads_kw[max(step - 1, 0)] + power_kw)
+            flows = Flows(meter_kw[0] - power_kw + solar_kw, solar_kw, power_kw)
+            helm.note(interval * 900 + step * SAMPLE_S, flows, 0.0)
+            pilot.observe(interval, *helm.tally.mean[:2])
+            if way == "back off only":
+                helm.tally = helm.tally._replace(mean=helm.tally.mean._replace(battery_kw=0.0))
+            aim = pilot.aim(interval, stored_kwh, helm.load_kw, helm.left, duty)
+            powers_kw[step] = power_kw = helm.steer(aim, battery, stored_kwh) if aim else 0.0
+            stored_kwh = stored_after(battery, stored_kwh, power_kw / SAMPLES)
+        pilot.observe(interval, demands_kw.mean(), solar_kw)
+        prices = fleet.import_price[column], fleet.export_price[column]
+        flows = map(Flows, demands_kw, [solar_kw] * SAMPLES, powers_kw)
+        saving = np.mean([saving_per_h(each, *prices, battery) for each in flows]) / 4
+        over_kw = (loads_kw + powers_kw).mean() - max(ceiling_kw, loads_kw.mean())
+        exported_kw = (-powers_kw - loads_kw.clip(0)).clip(0).mean()
+        results.append((max(over_kw, 0), exported_kw, saving, site.share_kw))
+    return np.array(results)
+
+
+def main(given: argparse.Namespace) -> None:
+    fleet = generate(given.farms, 1, days=HISTORY // DAY + given.days + 1, seed=given.seed)
+    print(
+        f"{'':<26}{'intervals over':>15}{'worst farm':>12}{'worst sum':>11}{'exported kWh':>14}{'saving':>8}"
+    )
+    with multiprocessing.Pool(given.processes) as pool:
+        for way in WAYS:
+            results = pool.map(partial(run_farm, fleet, given, way), range(given.farms))
+            over_kw, exported_kw, saving, share_kw = np.moveaxis(results, -1, 0)
+            print(
+                f"{way:<26}{(over_kw > 0.01 * share_kw).mean():>15.1%}{(over_kw / share_kw).max():>12.1%}"
+                f"{(over_kw.sum(0) / share_kw.sum(0)).max():>11.2%}{exported_kw.sum() / 4:>14.0f}"
+                f"{saving.sum():>8.1f}"
+            )
+    print("Over: the mean draw above both the ceiling and the load, as a part of the share; counted from 1%.")
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(
+        "benchmarks/live_meter", description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
+    )
+    parser.add_argument("--farms", type=int, default=12)
+    parser.add_argument("--days", type=int, default=2)
+    parser.add_argument("--allowance", type=float, default=0.1, help="kW for each kWh of need")
+    parser.add_argument("--swing", type=float, default=0.4, help="of the load, either way")
+    parser.add_argument("--processes", type=int, default=4)
+    parser.add_argument("--seed", type=int, default=0)
+    main(parser.parse_args())

@@ -1,0 +1,103 @@
+"""The commands that are run on a farm's own computer."""
+
+import os
+import sys
+import time
+from pathlib import Path
+from typing import Annotated, Literal
+
+import typer
+
+from lowmere.cli.join import join
+from lowmere.cli.remote import Json, show
+from lowmere.errors import UserError
+
+farm = typer.Typer(
+    help="On a farm's computer: run its controller, and see what it does.", no_args_is_help=True
+)
+
+Config = Annotated[Path, typer.Argument(help="The farm's farm.toml.")]
+SHOWN_MESSAGES = 6
+
+farm.command()(join)
+
+
+@farm.command()
+def run(config: Config) -> None:
+    """Run the farm's controller, until it is stopped."""
+    from lowmere.clock import WallClock
+    from lowmere.farm.config import check_farm, driver_of, read_farm_config
+    from lowmere.farm.status import claim
+
+    settings = read_farm_config(config)
+    check_farm(config, settings)
+    driver_of(config, settings, WallClock(), settings.site)
+    os.set_inheritable(claim(Path(settings.data_dir)), True)
+    # In this process's place, which sheds the memory that the command line's libraries hold.
+    os.execv(sys.executable, [sys.executable, "-Pm", "lowmere.farm", str(config)])
+
+
+@farm.command("import")
+def import_history(
+    config: Config,
+    csv: Annotated[Path, typer.Argument(help="The meter's history, with a first row of column names.")],
+    time_column: str = "time",
+    demand_column: Annotated[str, typer.Option(help="All that the farm used, sun included.")] = "demand_kw",
+    solar_column: Annotated[str | None, typer.Option(help="By default solar_kw, if there is one.")] = None,
+    unit: Annotated[
+        str | None, typer.Option(help="kW, kWh, W or Wh, if the columns' names don't say.")
+    ] = None,
+    timezone: Annotated[
+        str | None, typer.Option(help="Of times with no offset: UTC, Europe/Dublin...")
+    ] = None,
+    time_format: Annotated[str | None, typer.Option(help="If not ISO 8601: '%d/%m/%Y %H:%M'...")] = None,
+    stamp: Annotated[Literal["start", "end"], typer.Option(help="Which end of a row its time is.")] = "start",
+    replace: Annotated[bool, typer.Option("--replace", help="Overwrite an earlier import.")] = False,
+    json: Json = False,
+) -> None:
+    """Load a meter's history, all or nothing. Measured readings stay. A running controller picks it up."""
+    from msgspec.structs import asdict
+
+    from lowmere.cli.farm_text import moment
+    from lowmere.clock import INTERVAL_S
+    from lowmere.farm.config import read_farm_config
+    from lowmere.farm.logbook import Logbook
+    from lowmere.farm.meter_file import Layout, read_meter_file
+
+    logbook = Logbook(Path(read_farm_config(config).data_dir))
+    layout = Layout(time_column, demand_column, solar_column, unit, timezone, time_format, stamp == "end")
+    found, now = read_meter_file(csv, layout), time.time() // INTERVAL_S
+    if not (past := {interval: kw for interval, kw in found.readings.items() if interval < now}):
+        raise UserError(f"{csv} has no readings from before now; nothing was imported")
+    try:
+        done = logbook.add_history(past, replace)
+    except OSError as error:
+        raise UserError(f"{error}; nothing was imported") from None
+    first, end = min(past), max(past) + 1
+    counts = asdict(done) | {"missing": end - first - len(past), "in_future": len(found.readings) - len(past)}
+    mean_kw = sum(demand_kw for demand_kw, _ in past.values()) / len(past)
+    facts = {"start_s": first * INTERVAL_S, "end_s": end * INTERVAL_S, "step_s": found.step_s}
+    show(
+        counts | facts | {"mean_demand_kw": mean_kw, "has_solar": found.has_solar},
+        json,
+        f"{moment(first * INTERVAL_S)} to {moment(end * INTERVAL_S)}, a row every {found.step_s / 60:g} "
+        f"minutes, mean demand {mean_kw:.1f} kW, {'with' if found.has_solar else 'no'} solar.\n"
+        "Quarter-hours: "
+        + ", ".join(f"{count} {name.replace('_', ' ')}" for name, count in counts.items() if count),
+    )
+
+
+@farm.command()
+def status(
+    config: Config,
+    sent: Annotated[bool, typer.Option("--sent", help="List every message that has left the farm.")] = False,
+    json: Json = False,
+) -> None:
+    """Health, plan, saving, and what has left the farm. Exits 1 if it needs attention, 3 if not running."""
+    from lowmere.cli.farm_text import account_text
+    from lowmere.farm.account import give_account
+    from lowmere.farm.config import read_farm_config
+
+    account = give_account(read_farm_config(config), time.time(), None if sent else SHOWN_MESSAGES)
+    show(account, json, account_text(account))
+    raise typer.Exit(3 if not account.live else 1 if account.problems else 0)

@@ -1,0 +1,96 @@
+"""`lowmere farm status`, in words."""
+
+import time
+from collections.abc import Iterator
+from itertools import groupby
+from statistics import fmean
+from typing import Any
+
+from lowmere.clock import INTERVAL_S
+from lowmere.farm.account import Account
+from lowmere.farm.status import Live, Step
+
+IDLE_KW = 0.5
+_STATES = {
+    "running": "running",
+    "not answering": "NOT ANSWERING: it is starting, which can take minutes the first time, or has hung",
+    "stopped": "NOT RUNNING",
+}
+_MEANINGS = {
+    "Hello": "the farm's name, public key and public sizes",
+    "Ping": "nothing: 'are you there?'",
+    "Update": "a step for each learned parameter, two scores, and a rounded peak in kW for each four hours",
+    "Draw": "its draw under each candidate, masked so that only the feeder's sum can be read",
+    "Masks": "as a keeper, the sum of other farms' masks",
+    "Ack": "that it has saved a round's outcome",
+    "Renew": "its name and public key, to renew its certificate",
+    "Held": "the co-op's own signed outcome, given back after a restore",
+}
+
+
+def moment(unix_s: float, form: str = "%Y-%m-%d %H:%M %Z") -> str:
+    return time.strftime(form, time.localtime(unix_s))
+
+
+def account_text(account: Account) -> str:
+    lines = [f"{account.site_id} on {account.feeder_id}: {_STATES[account.state]}"]
+    if account.shadow:
+        lines.append(
+            "Shadow mode: the battery is not commanded. Its figures and the saving are make-believe."
+        )
+    lines += [f"  ! {problem}" for problem in account.problems]
+    if account.live:
+        lines += [*_now(account.live), *_plan(account.live.plan)]
+    if saving := account.saving:
+        lines.append("\nSaving against an idle battery, after wear (energy still stored counts as a cost)")
+        lines.append(f"  last day {saving.day:.2f}, last week {saving.week:.2f}, in all {saving.in_all:.2f}")
+        lines += _sent(account)
+    return "\n".join(lines)
+
+
+def _now(live: Live) -> Iterator[str]:
+    yield f"  link     {f'connected to {live.connected_to}' if live.connected_to else 'down'}"
+    policy = f"version {live.version}, as of round {live.round}" if live.round else "none heard yet"
+    yield f"  policy   {policy}" + (f"; in fallback, within {live.share_kw:g} kW" if live.fallback else "")
+    if live.load_kw is None or live.stored_kwh is None:
+        yield "  battery  idle, until the problems above are put right"
+        return
+    bound = "charging is closed" if live.ceiling_kw is None else f"may charge up to {live.ceiling_kw:.1f} kW"
+    yield f"  meter    {live.load_kw:.1f} kW without the battery; {bound}"
+    rate = f" at {abs(live.setpoint_kw):.1f} kW" if live.setpoint_kw else ""
+    yield f"  battery  {_action(live.setpoint_kw, 0)}{rate}, {live.stored_kwh:.1f} kWh stored"
+
+
+def _action(battery_kw: float, idle_kw: float = IDLE_KW) -> str:
+    return "charge" if battery_kw > idle_kw else "discharge" if battery_kw < -idle_kw else "idle"
+
+
+def _plan(plan: list[Step]) -> Iterator[str]:
+    if plan:
+        yield "\nPlan for the next day, if the load is as usual"
+    for action, group in groupby(plan, lambda step: _action(step.battery_kw)):
+        steps = list(group)
+        span = f"{moment(steps[0].start_s, '%a %H:%M')}-{moment(steps[-1].start_s + INTERVAL_S, '%H:%M')}"
+        rate = "" if action == "idle" else f"{abs(fmean(step.battery_kw for step in steps)):.1f} kW"
+        yield f"  {span}  {action:<10}{rate:>9}  price {fmean(step.import_price for step in steps):.3f}"
+
+
+def _sent(account: Account) -> Iterator[str]:
+    if not account.sent_totals:
+        yield "\nNo message has left the farm."
+        return
+    yield f"\nWhat has left the farm since {moment(min(total.since_s for total in account.sent_totals))}"
+    for total in account.sent_totals:
+        yield f"  {total.messages:>6} {total.kind:<7}{_MEANINGS.get(total.kind, '')}"
+    yield "\nThe latest messages (--sent lists them all)"
+    for sent in account.sent:
+        when = moment(sent.time_s, "%d %b %H:%M:%S")
+        yield f"  {when}  {sent.kind} to {sent.address}, {sent.size_bytes} bytes: {_plain(sent.contents)}"
+
+
+def _plain(value: Any) -> str:
+    if isinstance(value, dict):
+        return "(" + ", ".join(f"{name} {_plain(each)}" for name, each in value.items()) + ")"
+    if isinstance(value, list):
+        return "(" + ", ".join(map(_plain, value)) + ")"
+    return f"{value:.4g}" if isinstance(value, float) else str(value)

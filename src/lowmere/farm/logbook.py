@@ -1,0 +1,178 @@
+"""What a farm writes down: its readings, and every message that it sends. One SQLite file, which stays there.
+
+Imported readings have a table of their own, so an import can't touch what was measured.
+"""
+
+import contextlib
+import math
+import os
+import sqlite3
+from collections.abc import Iterable, Iterator, Mapping
+from pathlib import Path
+from typing import Any, NamedTuple
+
+import msgspec
+
+from lowmere.battery.physics import DAY
+from lowmere.battery.steering import Flows, Tally
+from lowmere.clock import INTERVAL_S
+from lowmere.errors import UserError
+
+FORMAT = 1
+ENOUGH_S = INTERVAL_S / 2  # of an interval, for its mean to count as a reading
+# Bounds in rows, not in age, so that a wrong clock deletes nothing.
+KEPT_READINGS = 5 * 366 * DAY
+KEPT_MESSAGES = 100_000  # two months
+LOCK_WAIT_S = 5.0
+
+Readings = dict[int, tuple[float, float]]  # interval: demand and solar in kW
+
+_SCHEMA = f"""
+BEGIN IMMEDIATE;
+CREATE TABLE IF NOT EXISTS measured (interval INTEGER PRIMARY KEY, began_s, covered_s,
+    demand_kw, solar_kw, battery_kw, saving, stored_kwh, shadow);
+CREATE TABLE IF NOT EXISTS imported (interval INTEGER PRIMARY KEY, demand_kw, solar_kw);
+CREATE TABLE IF NOT EXISTS sent (number INTEGER PRIMARY KEY, time_s, address, kind, size_bytes, contents);
+PRAGMA user_version = {FORMAT};
+COMMIT;
+"""
+# A clock that is set back meets old intervals again, and must not overwrite their readings.
+_MEASURE = f"""
+INSERT OR REPLACE INTO measured SELECT ?1, ?2, ?3, ?4, ?5, ?6, ?7, ?8, ?9 WHERE NOT EXISTS (
+    SELECT 1 FROM measured WHERE interval = ?1
+    AND (covered_s >= ?3 OR began_s != ?2 AND covered_s >= {ENOUGH_S}))
+"""
+
+
+class Entry(NamedTuple):
+    tally: Tally
+    stored_kwh: float
+    shadow: bool  # The battery's part in it is make-believe.
+
+
+class Sent(msgspec.Struct, frozen=True):
+    time_s: float
+    address: str
+    kind: str
+    size_bytes: int
+    contents: dict[str, Any]
+
+
+class Total(msgspec.Struct, frozen=True):
+    kind: str
+    messages: int
+    size_bytes: int
+    since_s: float
+
+
+class Imported(msgspec.Struct, frozen=True):
+    """Counts of intervals."""
+
+    added: int
+    replaced: int
+    unchanged: int
+    already_measured: int
+
+
+class Logbook:
+    """Every method raises OSError if the file is full, locked or damaged. Each is one transaction."""
+
+    def __init__(self, folder: Path) -> None:
+        self.path = folder / "logbook.sqlite"
+
+    def write(self, entries: Iterable[Entry], messages: Iterable[Sent]) -> None:
+        with self._open(write=True) as database:
+            for (interval, began_s, covered_s, mean, saving), *rest in entries:
+                database.execute(_MEASURE, (interval, began_s, covered_s, *mean, saving, *rest))
+                if interval % DAY == 0:
+                    _prune(database, "measured")
+            for sent in messages:
+                row = *msgspec.structs.astuple(sent)[:-1], msgspec.json.encode(sent.contents).decode()
+                database.execute("INSERT INTO sent VALUES (NULL, ?, ?, ?, ?, ?)", row)
+            database.execute(
+                "DELETE FROM sent WHERE number <= (SELECT max(number) FROM sent) - ?", [KEPT_MESSAGES]
+            )
+
+    def add_history(self, readings: Mapping[int, tuple[float, float]], replace: bool) -> Imported:
+        with self._open(write=True) as database:
+            span = min(readings), max(readings) + 1
+            measured, earlier = _measured(database, *span), _imported(database, *span)
+            new = {interval: kw for interval, kw in readings.items() if interval not in measured}
+            again = new.keys() & earlier.keys()
+            differing = sum(math.dist(new[interval], earlier[interval]) > 1e-6 for interval in again)
+            if differing and not replace:
+                raise UserError(
+                    f"{differing} quarter-hours differ from an earlier import, so nothing was imported; "
+                    "give --replace to overwrite those"
+                )
+            rows = ((interval, *kw) for interval, kw in new.items())
+            database.executemany("INSERT OR REPLACE INTO imported VALUES (?, ?, ?)", rows)
+            _prune(database, "imported")
+        return Imported(len(new) - len(again), differing, len(again) - differing, len(readings) - len(new))
+
+    def readings(self, first: int, end: int) -> Readings:
+        with self._open() as database:
+            return _imported(database, first, end) | _measured(database, first, end)
+
+    def last_entry(self, interval: int) -> Entry | None:
+        """Of this interval or an earlier one."""
+        with self._open() as database:
+            query = "SELECT * FROM measured WHERE interval <= ? ORDER BY interval DESC LIMIT 1"
+            row = database.execute(query, [interval]).fetchone()
+        return row and Entry(Tally(*row[:3], Flows(*row[3:6]), row[6]), row[7], bool(row[8]))  # type: ignore[call-arg]
+
+    def saving(self, first: int, shadow: bool) -> float:
+        with self._open() as database:
+            query = "SELECT total(saving) FROM measured WHERE interval >= ? AND shadow = ?"
+            return float(database.execute(query, [first, shadow]).fetchone()[0])
+
+    def messages(self, count: int | None) -> list[Sent]:
+        """The last `count` other than pings, or if None every one; oldest first."""
+        with self._open() as database:
+            query = "SELECT * FROM sent WHERE ?1 IS NULL OR kind != 'Ping' ORDER BY number DESC"
+            rows = database.execute(f"{query} LIMIT coalesce(?1, -1)", [count]).fetchall()
+        return [
+            Sent(time_s, address, kind, size_bytes, msgspec.json.decode(contents))
+            for _, time_s, address, kind, size_bytes, contents in reversed(rows)
+        ]
+
+    def totals(self) -> list[Total]:
+        with self._open() as database:
+            query = "SELECT kind, count(*), sum(size_bytes), min(time_s) FROM sent GROUP BY kind"
+            return [Total(*row) for row in database.execute(query)]
+
+    @contextlib.contextmanager
+    def _open(self, write: bool = False) -> Iterator[sqlite3.Connection]:
+        """A connection for each use, so that no failure outlasts its cause. Reading creates nothing."""
+        if write and not self.path.exists():
+            self.path.parent.mkdir(parents=True, exist_ok=True)
+            os.close(os.open(self.path, os.O_CREAT, 0o600))
+        name = self.path if self.path.exists() else ":memory:"
+        try:
+            with contextlib.closing(sqlite3.connect(name, LOCK_WAIT_S, isolation_level=None)) as database:
+                (found,) = database.execute("PRAGMA user_version").fetchone()
+                if found == 0:
+                    database.executescript(_SCHEMA)
+                elif found != FORMAT:
+                    raise OSError(f"{self.path} has format {found}; this program reads format {FORMAT}")
+                database.execute("BEGIN IMMEDIATE" if write else "BEGIN")
+                yield database
+                database.execute("COMMIT")
+        except sqlite3.Error as error:
+            raise OSError(f"{self.path}: {error}") from None
+
+
+def _measured(database: sqlite3.Connection, first: int, end: int) -> Readings:
+    query = "SELECT interval, demand_kw, solar_kw FROM measured WHERE interval >= ? AND interval < ?"
+    rows = database.execute(f"{query} AND covered_s >= {ENOUGH_S}", [first, end])
+    return {interval: (demand_kw, solar_kw) for interval, demand_kw, solar_kw in rows}
+
+
+def _imported(database: sqlite3.Connection, first: int, end: int) -> Readings:
+    rows = database.execute("SELECT * FROM imported WHERE interval >= ? AND interval < ?", [first, end])
+    return {interval: (demand_kw, solar_kw) for interval, demand_kw, solar_kw in rows}
+
+
+def _prune(database: sqlite3.Connection, table: str) -> None:
+    newest_surplus = f"SELECT interval FROM {table} ORDER BY interval DESC LIMIT 1 OFFSET {KEPT_READINGS}"
+    database.execute(f"DELETE FROM {table} WHERE interval <= ({newest_surplus})")

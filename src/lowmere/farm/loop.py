@@ -1,0 +1,163 @@
+"""The live loop: every few seconds, read the meter, decide, and command the battery for a little longer."""
+
+import asyncio
+import contextlib
+import logging
+import math
+
+from lowmere.battery.physics import stored_after
+from lowmere.battery.prices import prices
+from lowmere.battery.readings import MAX_READING_KW
+from lowmere.battery.steering import LONGEST_GAP_S, Aim, Flows, Helm, saving_per_h
+from lowmere.clock import INTERVAL_S, Clock
+from lowmere.farm.controller import Controller
+from lowmere.farm.drivers import Driver, Sample
+from lowmere.farm.logbook import Entry
+from lowmere.farm.scribe import Scribe
+from lowmere.protocol.farm import Reading
+
+log = logging.getLogger(__name__)
+
+SAMPLE_S = 3.0
+HOLD_S = 15.0  # after which the battery stops by itself, if we have died
+STUCK_RISE = 0.1  # of the battery's kW: a meter that shows nothing of this much more charging is stuck
+
+
+class Loop:
+    def __init__(
+        self, controller: Controller, driver: Driver, scribe: Scribe, clock: Clock, shadow: bool
+    ) -> None:
+        self.troubles: dict[str, str] = {}  # by part, in the last turn
+        self.flows: Flows | None = None  # in the last turn, if its sample was good
+        self.aim: Aim | None = None
+        self.setpoint_kw = 0.0
+        self.stored_kwh = controller.machine.site.battery.kwh / 2  # make-believe in shadow mode
+        self._controller, self._machine = controller, controller.machine
+        self._driver, self._scribe, self._clock, self._shadow = driver, scribe, clock, shadow
+        self._helm = Helm()
+        self._commanded_s = clock.uptime_s()
+        self._unmoved = math.nan, 0.0, 0.0  # the meter's figure, since when, and the battery's kW then
+        self._is_stuck = False
+        self._recalled: tuple[int, int] | None = None
+
+    async def resume(self) -> None:
+        """Take up the readings, and the interval in progress, from before a restart."""
+        interval, into_s = divmod(self._clock.now_s(), INTERVAL_S)
+        if last := await self._scribe.last_entry(int(interval)):
+            if last.tally.interval == interval and last.tally.covered_s <= into_s:
+                idle = last.tally._replace(mean=last.tally.mean._replace(battery_kw=0.0), saving=0.0)
+                self._helm.tally = last.tally if last.shadow == self._shadow else idle
+            self.stored_kwh = last.stored_kwh
+        await self.recall()
+
+    async def recall(self) -> None:
+        """Give the planner the logbook's readings, if an import or the clock may have changed them."""
+        now = int(self._clock.now_s() // INTERVAL_S)
+        if (state := (now, self._scribe.last_change_ns())) != self._recalled:
+            with contextlib.suppress(OSError):  # The planner keeps what it has, and we try again.
+                history = await self._scribe.history(now)
+                self._machine.pilot.recall(*history)
+                self._recalled = state
+
+    async def keep_recalling(self) -> None:
+        while True:
+            await asyncio.sleep(SAMPLE_S)
+            await self.recall()
+
+    async def run(self) -> None:
+        while True:
+            self._controller.news.clear()
+            await self.turn()
+            with contextlib.suppress(TimeoutError):
+                # Just after a multiple of SAMPLE_S, and so at the start of each interval.
+                async with asyncio.timeout(SAMPLE_S - self._clock.now_s() % SAMPLE_S + 0.01):
+                    await self._controller.news.wait()
+
+    async def stop(self) -> None:
+        """The driver zeroes the battery. If it can't, the last command runs out by itself."""
+        try:
+            await self._driver.close()
+        except Exception as error:
+            log.error("the battery may run for up to %g s more: %s", HOLD_S, error)
+
+    async def turn(self) -> None:
+        sample = await self._read()
+        troubles = self._troubles_in(sample)
+        self.flows = self.aim = None
+        if not troubles:
+            self.flows = self._flows_in(sample)
+            self.aim = self._aim(self.flows)
+            if not self.aim:
+                troubles["meter"] = "its readings are stuck, or too low to be true"
+        battery = self._machine.site.battery
+        battery_kw = self._helm.steer(self.aim, battery, self.stored_kwh) if self.aim else 0.0
+        troubles = await self._command(battery_kw) | troubles
+        for part in {*troubles, *self.troubles}:
+            if (part in troubles) != (part in self.troubles):
+                log.warning("the %s: %s", part, troubles.get(part, "all is well again"))
+        self.troubles = troubles
+
+    async def _read(self) -> Sample:
+        try:
+            sample = await self._driver.read()
+        except Exception as error:  # A driver may be anyone's.
+            sample = Sample(math.nan, math.nan, math.nan, math.nan, str(error) or repr(error))
+        return sample if self._machine.site.battery.kwh else sample._replace(battery_kw=0.0, stored_kwh=0.0)
+
+    async def _command(self, battery_kw: float) -> dict[str, str]:
+        """Returns the trouble, if any."""
+        battery, now_s = self._machine.site.battery, self._clock.uptime_s()
+        intervals = min(now_s - self._commanded_s, HOLD_S) / INTERVAL_S
+        was_kw, self.setpoint_kw, self._commanded_s = self.setpoint_kw, battery_kw, now_s
+        if self._shadow:
+            self.stored_kwh = stored_after(battery, self.stored_kwh, was_kw * intervals)
+        elif battery.kwh:
+            try:
+                await self._driver.command(battery_kw, HOLD_S)
+            except Exception as error:
+                return {"battery": f"it took no command: {str(error) or repr(error)}"}
+        return {}
+
+    def _troubles_in(self, sample: Sample) -> dict[str, str]:
+        troubles, silent = {}, f"silent: {sample.trouble}" if sample.trouble else "silent"
+        if not (abs(sample.grid_kw) < MAX_READING_KW and abs(sample.solar_kw) < MAX_READING_KW):
+            troubles["meter"] = silent
+        if not (abs(sample.battery_kw) < MAX_READING_KW and math.isfinite(sample.stored_kwh)):
+            troubles["battery"] = silent
+        if not troubles and self._meter_is_stuck(sample):
+            troubles["meter"] = f"stuck at {sample.grid_kw:g} kW, though the battery has drawn more"
+        if self._controller.clock_is_wrong:
+            troubles["clock"] = f"{self._controller.skew_s:+.0f} s from the coordinator's"
+        return troubles
+
+    def _meter_is_stuck(self, sample: Sample) -> bool:
+        """Behind such a meter all charging looks free."""
+        now_s = self._clock.uptime_s()
+        if sample.grid_kw != self._unmoved[0]:
+            self._unmoved, self._is_stuck = (sample.grid_kw, now_s, sample.battery_kw), False
+        _, since_s, battery_kw = self._unmoved
+        has_risen = sample.battery_kw > max(battery_kw, 0) + STUCK_RISE * self._machine.site.battery.kw
+        self._is_stuck |= has_risen and now_s - since_s >= LONGEST_GAP_S
+        return self._is_stuck
+
+    def _flows_in(self, sample: Sample) -> Flows:
+        demand_kw = sample.grid_kw - sample.battery_kw + sample.solar_kw
+        if not self._shadow:
+            self.stored_kwh = sample.stored_kwh
+        return Flows(demand_kw, sample.solar_kw, self.setpoint_kw if self._shadow else sample.battery_kw)
+
+    def _aim(self, flows: Flows) -> Aim | None:
+        machine, helm, moment = self._machine, self._helm, self._controller.moment()
+        duty, interval = machine.duty(moment), int(moment.now_s // INTERVAL_S)
+        tariff = prices(duty.outlook, interval, 1)
+        per_h = (
+            saving_per_h(flows, float(tariff[0][0]), float(tariff[1][0]), machine.site.battery)
+            if tariff
+            else 0
+        )
+        for tally in helm.note(moment.now_s, flows, per_h):
+            self._scribe.note(Entry(tally, self.stored_kwh, self._shadow))
+        machine.observe(
+            interval, Reading(helm.tally.mean.demand_kw, helm.tally.mean.solar_kw, self.stored_kwh)
+        )
+        return machine.pilot.aim(interval, self.stored_kwh, helm.load_kw, helm.left, duty)

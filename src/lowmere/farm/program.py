@@ -1,0 +1,105 @@
+"""A real farm, put together: the controller and its link, the live loop, the logbook and the status."""
+
+import asyncio
+import math
+from collections.abc import Callable
+from pathlib import Path
+
+from lowmere.battery.physics import DAY, Site
+from lowmere.battery.prices import prices
+from lowmere.clock import INTERVAL_S, Clock
+from lowmere.farm.config import FarmConfig
+from lowmere.farm.controller import Controller
+from lowmere.farm.drivers import Driver
+from lowmere.farm.logbook import LOCK_WAIT_S, Logbook
+from lowmere.farm.loop import Loop
+from lowmere.farm.refitting import RefittingDriver
+from lowmere.farm.renewal import keep_renewed
+from lowmere.farm.scribe import SEND_WAIT_S, Scribe
+from lowmere.farm.status import Live, Step, answering
+from lowmere.farm.wire import dialler
+
+
+class Program:
+    def __init__(self, config: FarmConfig, driver_for: Callable[[Site], Driver], clock: Clock) -> None:
+        self._config, self._clock = config, clock
+        self._scribe = Scribe(Logbook(Path(config.data_dir)), clock)
+        self._tls = config.tls.client()
+        self._dial = self._scribe.recording(dialler(self._tls))
+        self.controller = Controller(config, clock, self._dial)
+        driver = RefittingDriver(driver_for, self.controller.machine)
+        self.loop = Loop(self.controller, driver, self._scribe, clock, config.shadow)
+
+    async def run(self) -> None:
+        """Until cancelled."""
+        try:
+            await self.loop.resume()
+            async with answering(Path(self._config.data_dir), self.describe), asyncio.TaskGroup() as tasks:
+                tasks.create_task(self.controller.link.run())
+                tasks.create_task(keep_renewed(self._config, self._dial, self._tls))
+                tasks.create_task(self.loop.run())
+                tasks.create_task(self.loop.keep_recalling())
+                tasks.create_task(self._scribe.keep_writing())
+        finally:
+            await self.loop.stop()
+            await self._scribe.write(2 * LOCK_WAIT_S)
+
+    async def describe(self) -> Live:
+        await self._scribe.write(4 * SEND_WAIT_S)  # The asker reads the saving and the messages from there.
+        machine, loop = self.controller.machine, self.loop
+        return Live(
+            shadow=self._config.shadow,
+            connected_to=self.controller.link.owner,
+            version=machine.version,
+            round=machine.heard_round,
+            fallback=self._why_in_fallback(),
+            share_kw=machine.site.share_kw,
+            troubles=self._troubles(),
+            load_kw=loop.flows.load_kw if loop.flows else None,
+            setpoint_kw=loop.setpoint_kw,
+            stored_kwh=loop.stored_kwh if loop.flows else None,
+            ceiling_kw=_finite(loop.aim.ceiling_kw) if loop.aim else None,
+            plan=self._plan(),
+        )
+
+    def _why_in_fallback(self) -> str | None:
+        machine = self.controller.machine
+        if not machine.in_fallback(self.controller.moment()):
+            return None
+        if machine.is_sent_to_share:
+            return "the operator has sent every farm to its share"
+        if machine.rebooted:
+            return "it has heard no round's outcome since it started"
+        return f"it has heard no outcome since that of round {machine.heard_round}"
+
+    def _troubles(self) -> dict[str, str]:
+        link, machine, troubles = self.controller.link, self.controller.machine, dict(self.loop.troubles)
+        if not link.owner:
+            troubles["link"] = link.trouble or "not connected yet"
+        if self._scribe.trouble:
+            troubles["logbook"] = f"new readings and messages are only in memory: {self._scribe.trouble}"
+        if (known := machine.pilot.metered_slots(self._interval())) < DAY:
+            troubles["history"] = (
+                f"the last week has readings for {known} of the day's {DAY} quarter-hours, so the plan is "
+                "a guess; wait a day, or use `lowmere farm import`"
+            )
+        outlook = machine.duty(self.controller.moment()).outlook
+        if outlook and not prices(outlook, self._interval(), 1):
+            troubles["prices"] = "the co-op has sent none, so there is nothing to plan for"
+        return troubles
+
+    def _plan(self) -> list[Step]:
+        machine, now = self.controller.machine, self._interval()
+        duty = machine.duty(self.controller.moment())
+        forecast = machine.pilot.forecast(now, self.loop.stored_kwh, duty) if self.loop.aim else None
+        return [
+            Step((now + step) * INTERVAL_S, float(price), float(load), float(battery), _finite(ceiling))
+            for step, (price, load, battery, ceiling) in enumerate(zip(*forecast or (), strict=True))
+        ]
+
+    def _interval(self) -> int:
+        return int(self._clock.now_s() // INTERVAL_S)
+
+
+def _finite(value: float) -> float | None:
+    return float(value) if math.isfinite(value) else None

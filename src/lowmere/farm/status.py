@@ -1,0 +1,119 @@
+"""What a running controller says of itself, on a Unix socket in its data folder. That spares the disk."""
+
+import asyncio
+import contextlib
+import fcntl
+import logging
+import os
+import socket
+import time
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
+from pathlib import Path
+
+import msgspec
+from msgspec import Struct
+
+from lowmere.errors import UserError
+
+log = logging.getLogger(__name__)
+
+SOCKET = "status.socket"
+ANSWER_S = 10.0
+
+
+class Step(Struct, frozen=True):
+    """One interval of the plan."""
+
+    start_s: float
+    import_price: float
+    load_kw: float  # expected
+    battery_kw: float
+    ceiling_kw: float | None  # None where charging is closed
+
+
+class Live(Struct, frozen=True):
+    shadow: bool
+    connected_to: str | None
+    version: int
+    round: int  # the last whose outcome it heard
+    fallback: str | None  # why
+    share_kw: float
+    troubles: dict[str, str]  # by part: link, meter, battery, clock, history, prices, logbook
+    load_kw: float | None  # the draw with an idle battery
+    setpoint_kw: float
+    stored_kwh: float | None
+    ceiling_kw: float | None
+    plan: list[Step]
+
+
+def claim(folder: Path) -> int:
+    """The folder is this process's for as long as the returned file descriptor is open."""
+    folder.mkdir(mode=0o700, parents=True, exist_ok=True)
+    descriptor = os.open(folder, os.O_RDONLY)
+    for _ in range(10):  # `is_claimed` holds the lock for an instant.
+        with contextlib.suppress(BlockingIOError):
+            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            return descriptor
+        time.sleep(0.05)
+    os.close(descriptor)
+    raise UserError(f"another controller is running on {folder}")
+
+
+def is_claimed(folder: Path) -> bool:
+    try:
+        with _opened(folder) as descriptor:
+            fcntl.flock(descriptor, fcntl.LOCK_SH | fcntl.LOCK_NB)
+    except BlockingIOError:
+        return True
+    except FileNotFoundError:
+        pass
+    return False
+
+
+@contextlib.asynccontextmanager
+async def answering(folder: Path, describe: Callable[[], Awaitable[Live]]) -> AsyncIterator[None]:
+    """It reads nothing from whoever connects. If it can't listen, the farm runs without it."""
+
+    async def answer(_: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        with contextlib.closing(writer):
+            data = msgspec.json.encode(await describe())
+            if not writer.is_closing():
+                writer.write(data)
+
+    with contextlib.ExitStack() as stack:
+        try:
+            listener = stack.enter_context(socket.socket(socket.AF_UNIX))
+            (folder / SOCKET).unlink(missing_ok=True)
+            with _opened(folder) as descriptor:
+                listener.bind(_address(descriptor))
+            (folder / SOCKET).chmod(0o600)
+            stack.callback((await asyncio.start_unix_server(answer, sock=listener)).close)
+        except OSError as error:
+            log.error("`lowmere farm status` will get no answer: %s", error)
+        yield
+
+
+def ask(folder: Path) -> Live | None:
+    try:
+        with _opened(folder) as descriptor, socket.socket(socket.AF_UNIX) as client:
+            client.settimeout(ANSWER_S)
+            client.connect(_address(descriptor))
+            return msgspec.json.decode(b"".join(iter(lambda: client.recv(2**16), b"")), type=Live)
+    except PermissionError:
+        raise UserError(f"{folder} is another user's; run this as the controller's user") from None
+    except (OSError, msgspec.DecodeError):
+        return None
+
+
+def _address(folder_descriptor: int) -> str:
+    """A socket's path may have only 107 bytes, and the folder's may be longer."""
+    return f"/proc/self/fd/{folder_descriptor}/{SOCKET}"
+
+
+@contextlib.contextmanager
+def _opened(folder: Path) -> Iterator[int]:
+    descriptor = os.open(folder, os.O_RDONLY)
+    try:
+        yield descriptor
+    finally:
+        os.close(descriptor)

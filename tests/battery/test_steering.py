@@ -1,0 +1,81 @@
+import math
+
+import numpy as np
+from hypothesis import given, settings
+from hypothesis import strategies as st
+from pytest import approx
+
+from lowmere.battery.physics import Battery, stored_after
+from lowmere.battery.steering import Aim, Flows, Helm
+
+BATTERY = Battery(400.0, 50.0, 0.9, 0.0)
+START_S, STEP_S = 900.0 * 10**6, 3
+
+
+def between(low, high):
+    return st.floats(low, high)
+
+
+def minutes(low_kw, high_kw, changes=15):
+    """A load for each sample. It changes by the minute, and after the last change it stays."""
+    loads = st.lists(between(low_kw, high_kw), min_size=changes, max_size=changes)
+    return loads.map(lambda kw: np.repeat(kw + kw[-1:] * (15 - changes), 20))
+
+
+def play(loads_kw, aim: Aim, stored_kwh: float = 200.0, lag: int = 0):
+    """The battery's kW through an interval. Each change of load comes just after a sample."""
+    helm, powers_kw, meter_kw = Helm(), [0.0], [loads_kw[0]] * (lag + 1)
+    for step, load_kw in enumerate(loads_kw):
+        flows = Flows(meter_kw[-1 - lag] - powers_kw[-1], 0.0, powers_kw[-1])
+        helm.note(START_S + step * STEP_S, flows, 0.0)
+        powers_kw.append(helm.steer(aim, BATTERY, stored_kwh))
+        meter_kw.append(load_kw + powers_kw[-1])
+        stored_kwh = stored_after(BATTERY, stored_kwh, powers_kw[-1] * STEP_S / 900)
+    return np.array(powers_kw[1:])
+
+
+aims = st.builds(
+    Aim, between(-99, 99), between(0, 150) | st.just(-math.inf), between(0, 150) | st.just(math.inf)
+)
+
+
+@settings(deadline=None)
+@given(minutes(-80, 200), aims, between(0, 400))
+def test_no_command_charges_over_a_bound_or_exports_or_exceeds_the_battery_or_the_aim(loads_kw, aim, kwh):
+    powers_kw, seen_kw = play(loads_kw, aim, kwh), np.append(loads_kw[0], loads_kw[:-1])
+    draws_kw = seen_kw + powers_kw
+    assert (draws_kw[powers_kw > 0] <= min(aim.ceiling_kw, aim.share_kw) + 1e-9).all()
+    assert (draws_kw[powers_kw < 0] >= -1e-9).all()
+    assert (abs(powers_kw) <= BATTERY.kw).all() and (powers_kw <= max(aim.battery_kw, 0)).all()
+    assert -powers_kw.sum() * STEP_S / 3600 <= kwh + powers_kw.clip(0).sum() * STEP_S / 3600 + 1e-9
+
+
+@settings(deadline=None)
+@given(minutes(0, 100, changes=12), between(60, 100), between(0, 50))
+def test_the_mean_is_under_the_ceiling_wherever_an_idle_battery_would_be(loads_kw, ceiling_kw, wanted_kw):
+    """Given a load within the battery's reach of the ceiling, and a few minutes to make up for a jump."""
+    mean_kw = (loads_kw + play(loads_kw, Aim(wanted_kw, ceiling_kw, math.inf))).mean()
+    assert mean_kw <= max(ceiling_kw, loads_kw.mean()) + 0.1
+
+
+@settings(deadline=None)
+@given(minutes(0, 70, changes=12), between(30, 60), between(-50, 50))
+def test_in_fallback_the_mean_is_under_the_share(loads_kw, share_kw, wanted_kw):
+    assert (loads_kw + play(loads_kw, Aim(wanted_kw, 200, share_kw))).mean() <= share_kw + 0.1
+
+
+@settings(deadline=None)
+@given(between(0, 30), between(30, 70), st.integers(0, 4))
+def test_a_meter_that_lags_does_not_make_the_battery_swing(load_kw, ceiling_kw, lag):
+    powers_kw = play(np.full(300, load_kw), Aim(50, ceiling_kw, math.inf), lag=lag)
+    assert powers_kw == approx(min(ceiling_kw - load_kw, 50), abs=1e-6)
+
+
+def test_a_sample_is_split_at_the_end_of_an_interval_and_a_long_gap_counts_for_nothing():
+    helm = Helm()
+    helm.note(START_S - 100, Flows(99), 0)
+    helm.note(START_S - 12, Flows(99), 0)
+    helm.note(START_S - 2, Flows(10), 0)
+    ended, begun = helm.note(START_S + 3, Flows(40), 3600)
+    assert (ended.covered_s, ended.mean.demand_kw, ended.saving) == approx((12, 15, 2))
+    assert (begun.covered_s, begun.mean.demand_kw, begun.saving) == approx((3, 40, 3))

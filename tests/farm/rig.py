@@ -1,0 +1,94 @@
+"""A farm's real program between a meter, a battery, a clock and a coordinator that the test plays."""
+
+import math
+import time
+from pathlib import Path
+
+import numpy as np
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from msgspec.structs import replace
+
+from lowmere.battery.physics import DAY, Battery, Site, stored_after
+from lowmere.battery.policy import STARTING_POLICY, Limit, Outlook, pack
+from lowmere.coop.folders import Server, write_farm
+from lowmere.coop.keys import CoopKeys
+from lowmere.farm.config import read_farm_config
+from lowmere.farm.drivers import Sample
+from lowmere.farm.logbook import Logbook
+from lowmere.farm.loop import SAMPLE_S
+from lowmere.farm.program import Program
+from lowmere.protocol.messages import Open
+from lowmere.protocol.outcome import Outcome, sign
+
+NOW = 20_000 * DAY
+SITE = Site("dairy", 30.0, Battery(200.0, 50.0, 0.95, 0.03))
+KEYS = CoopKeys.create()
+USUAL_KW = 20.0
+CEILING_KW = USUAL_KW + 0.2 * 200  # with the allowance that `publish` gives by default
+CHEAP_FIRST = np.where(np.arange(DAY) < 8, 0.1, 0.3)
+
+
+def farm_toml(folder: Path) -> Path:
+    return write_farm(folder / "farm", KEYS, "feeder", SITE, [Server("only", "127.0.0.1", 1, 1)], bytes(32))
+
+
+def flat(value: float) -> bytes:
+    return pack(np.full(DAY, value))
+
+
+class Rig:
+    """It is the program's clock and its driver."""
+
+    def __init__(self, folder: Path, shadow: bool = False) -> None:
+        self.path = farm_toml(folder)
+        self.config = replace(read_farm_config(self.path), shadow=shadow)
+        self.logbook = Logbook(Path(self.config.data_dir))
+        week = range(NOW - 7 * DAY, NOW)
+        self.logbook.add_history({each: (USUAL_KW + (-1) ** each / 1000, 0.0) for each in week}, False)
+        self.time_s, self.load_kw, self.battery_kw, self.stored_kwh = NOW * 900.0, USUAL_KW, 0.0, 20.0
+        self.spoil = lambda sample: sample
+        self.commands: list[tuple[float, float]] = []
+        self.draws_kw: list[float] = []
+        self.is_closed = False
+
+    def now_s(self) -> float:
+        return self.time_s
+
+    uptime_s = now_s
+
+    async def read(self) -> Sample:
+        return self.spoil(Sample(self.load_kw + self.battery_kw, 0.0, self.battery_kw, self.stored_kwh))
+
+    async def command(self, battery_kw: float, hold_s: float) -> None:
+        assert math.isfinite(battery_kw)
+        self.commands.append((battery_kw, hold_s))
+        self.battery_kw = battery_kw
+
+    async def close(self) -> None:
+        self.is_closed = True
+
+    async def boot(self) -> None:
+        self.program = Program(self.config, lambda site: self, self)
+        await self.program.loop.resume()
+
+    def open(self, round: int, cap_kw: float = 1000, prices=CHEAP_FIRST, skew_s: float = 0):
+        now, bought = NOW + 4 * (round - 1), np.tile(prices, 3)
+        outlook = Outlook(now, NOW - DAY, pack(bought), pack(0 * bought), 1000.0, flat(cap_kw))
+        opened = Open(round, round - 1, outlook, (now + 4) * 900, time.time() - skew_s, 10)
+        return self.program.controller.hear(opened)
+
+    def publish(self, round: int = 1, allowance: float = 0.2, prices=CHEAP_FIRST) -> None:
+        now = NOW + 4 * (round - 1)
+        limit = Limit(now, flat(allowance), flat(min(allowance, 0.1)), flat(1), flat(0))
+        outcome = Outcome("feeder", round, now * 900, 3600, round, STARTING_POLICY, limit)
+        self.open(round, prices=prices)
+        self.program.controller.hear(sign(outcome, Ed25519PrivateKey.from_private_bytes(KEYS.signing)))
+
+    async def run(self, seconds: float, load_kw: float | None = None) -> None:
+        """A new load starts just after a sample, which is the worst moment."""
+        for _ in range(round(seconds / SAMPLE_S)):
+            await self.program.loop.turn()
+            self.load_kw = self.load_kw if load_kw is None else load_kw
+            self.draws_kw.append(self.load_kw + self.battery_kw)
+            self.stored_kwh = stored_after(SITE.battery, self.stored_kwh, self.battery_kw * SAMPLE_S / 900)
+            self.time_s += SAMPLE_S

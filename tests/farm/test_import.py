@@ -1,0 +1,133 @@
+import json
+from datetime import UTC, datetime, timedelta
+from zoneinfo import ZoneInfo
+
+import pytest
+from pytest import approx
+from typer.testing import CliRunner
+
+from lowmere.battery.steering import Flows, Tally
+from lowmere.cli.farm import farm
+from lowmere.errors import UserError
+from lowmere.farm import logbook
+from lowmere.farm.logbook import Entry, Logbook, Sent
+from tests.farm.rig import farm_toml
+
+DUBLIN = ZoneInfo("Europe/Dublin")
+START = datetime(2024, 6, 1, tzinfo=UTC)
+FIRST = int(START.timestamp() // 900)
+
+
+class Importer:
+    def __init__(self, folder) -> None:
+        self._config, self._csv = farm_toml(folder), folder / "meter.csv"
+        self.logbook = Logbook(self._config.with_name("data"))
+
+    def __call__(self, rows: str, *options: str, header: str = "time,demand_kw") -> dict:
+        self._csv.write_text(f"{header}\n{rows}")
+        arguments = ["import", str(self._config), str(self._csv), "--json", *options]
+        return json.loads(CliRunner().invoke(farm, arguments, catch_exceptions=False).stdout)
+
+    def demand_kw(self, first: int = FIRST) -> dict[int, float]:
+        return {interval - first: kw[0] for interval, kw in self.logbook.readings(0, 2**40).items()}
+
+
+@pytest.fixture
+def load(tmp_path):
+    return Importer(tmp_path)
+
+
+def rows(values, minutes=15, start=START, stamp=datetime.isoformat) -> str:
+    times = (start + timedelta(minutes=minutes * index) for index in range(len(values)))
+    return "\n".join(f"{stamp(time)},{value}" for time, value in zip(times, values, strict=True))
+
+
+@pytest.mark.parametrize(
+    ("values", "minutes", "options", "expected_kw"),
+    [
+        ([1, 2], 15, [], [1, 2]),
+        ([5, 10], 30, ["--unit", "kWh"], [10, 10, 20, 20]),
+        ([5000, 7000], 60, ["--unit", "Wh"], [5] * 4 + [7] * 4),
+        ([1000, 2000, 6000], 5, ["--unit", "W"], [3]),
+        ([3, 6, 9], 10, [], [4, 8]),
+    ],
+)
+def test_units_and_steps(load, values, minutes, options, expected_kw):
+    load(rows(values, minutes), *options)
+    assert load.demand_kw() == approx(dict(enumerate(expected_kw)))
+
+
+def test_another_countrys_file_stamped_at_the_end_and_newest_first(load):
+    text = "01.06.2024 03:00;0,5;4,5\n01.06.2024 02:30;1;3"
+    columns = ["--time-column", "Zeit", "--demand-column", "Last (kWh)", "--solar-column", "PV (kWh)"]
+    times = ["--timezone", "Europe/Berlin", "--time-format", "%d.%m.%Y %H:%M", "--stamp", "end"]
+    load(text, *columns, *times, header="\ufeffZeit;PV (kWh);Last (kWh)")
+    assert load.logbook.readings(0, 2**40) == dict(enumerate([(6, 2), (6, 2), (9, 1), (9, 1)], FIRST))
+
+
+@pytest.mark.parametrize("day", [(2024, 3, 31), (2024, 10, 27)], ids=["forward", "back"])
+@pytest.mark.parametrize("order", [1, -1])
+@pytest.mark.parametrize("form", ["%F %R", "%FT%R%z"])
+def test_a_change_of_the_clocks_loses_and_doubles_nothing(load, day, order, form):
+    start = datetime(*day, tzinfo=UTC)
+    lines = rows(range(16), start=start, stamp=lambda time: time.astimezone(DUBLIN).strftime(form))
+    load("\n".join(lines.splitlines()[::order]), "--timezone", "Europe/Dublin")
+    assert load.demand_kw(int(start.timestamp() // 900)) == {index: index for index in range(16)}
+
+
+def test_gaps_stay_gaps_and_the_future_is_left_out(load):
+    done = load(rows([1, "", "NaN", 4]) + "\n\n2024-06-01T01:30Z,7\n2900-01-01T00:00Z,9")
+    assert load.demand_kw() == {0: 1, 3: 4, 6: 7}
+    assert (done["added"], done["missing"], done["in_future"]) == (3, 4, 1)
+
+
+GOOD = rows([1, 2, 3, 4]) + "\n"
+
+
+@pytest.mark.parametrize(
+    ("text", "options", "complaint"),
+    [
+        (GOOD + "2024-06-01T01:00Z,lots", [], "row 6: 'lots' is not a number"),
+        (GOOD + "tomorrow,1", [], "row 6: 'tomorrow' is not a time"),
+        (GOOD + "2024-06-01T01:00Z", [], "row 6 has 1 cells"),
+        (GOOD + "2024-06-01T01:00Z,1,5", [], "row 6 has 3 cells"),
+        (GOOD + "2024-06-01T01:00Z,-3", [], "row 6: demand is below zero"),
+        (GOOD + "2024-06-01T01:00Z,inf", [], "row 6: no farm has"),
+        (GOOD + "2024-06-01T01:00,1", [], "row 6: .* give --timezone"),
+        (GOOD + "2024-06-01T01:15+01:00,1", [], "rows 3 and 6 are both for"),
+        (GOOD + "2024-06-01T00:50Z,1", [], "row 6 is 5 minutes after row 5"),
+        (GOOD + "2024-03-31T01:30,1", ["--timezone", "Europe/Dublin"], "row 6: the clocks skipped"),
+        (rows([1] * 20) + "\n" + rows([1] * 12, 30, START + timedelta(1)), [], "row 23 is 30 minutes"),
+        (rows([1, 2], 1440), [], "too coarse"),
+        (GOOD, ["--timezone", "Mars"], "Mars is unknown"),
+        (GOOD, ["--unit", "MW"], "--unit"),
+        (GOOD, ["--solar-column", "pv"], "`pv`, but has time, demand_kw"),
+        (rows(["", ""]), [], "no readings"),
+        ("", [], "at least two rows"),
+    ],
+)
+def test_a_bad_file_is_refused_whole_and_the_row_is_named(load, text, options, complaint):
+    with pytest.raises(UserError, match=complaint):
+        load(text, *options)
+    assert not load.demand_kw()
+
+
+def test_an_import_never_overwrites_what_was_measured_and_an_earlier_import_only_when_told(load):
+    tallies = [Tally(FIRST, 0, 900, Flows(50)), Tally(FIRST + 1, 0, 60, Flows(60))]
+    load.logbook.write([Entry(tally, 0, False) for tally in tallies], [])
+    assert load(rows([1, 2]))["already_measured"] == 1
+    assert load(rows([1, 2]))["unchanged"] == 1
+    with pytest.raises(UserError, match="--replace"):
+        load(rows([1, 3, 4]))
+    assert load.demand_kw() == {0: 50, 1: 2}
+    assert load(rows([1, 3, 4]), "--replace")["replaced"] == 1
+    assert load.demand_kw() == {0: 50, 1: 3, 2: 4}
+
+
+def test_the_logbook_keeps_only_its_newest_rows(load, monkeypatch):
+    monkeypatch.setattr(logbook, "KEPT_READINGS", 10)
+    monkeypatch.setattr(logbook, "KEPT_MESSAGES", 3)
+    entries = [Entry(Tally(FIRST - back, 0, 900, Flows(1)), 0, False) for back in range(30, -1, -1)]
+    load.logbook.write(entries, [Sent(time_s, "a:1", "Ping", 1, {}) for time_s in range(9)])
+    assert list(load.demand_kw()) == list(range(-9, 1))
+    assert [sent.time_s for sent in load.logbook.messages(None)] == [6, 7, 8]

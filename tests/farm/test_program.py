@@ -1,0 +1,124 @@
+"""`lowmere farm run` and `lowmere farm status`."""
+
+import contextlib
+import json
+import signal
+import time
+
+import numpy as np
+import pytest
+from typer.testing import CliRunner
+
+from lowmere.battery.policy import unpack
+from lowmere.cli.farm import farm, import_history
+from lowmere.clock import WallClock
+from lowmere.config import BadConfig
+from lowmere.coop.folders import write_farm
+from lowmere.farm.scribe import Scribe
+from lowmere.fleet.tables import time_of
+from lowmere.protocol.codec import encode
+from lowmere.protocol.messages import Ping
+from tests.deployment.coop import SITES, eventually, running_coop
+from tests.farm.rig import Rig, farm_toml
+
+DRIVER = '[driver]\nkind = "trace"\npath = "../meter.csv"\n'
+
+
+@pytest.mark.parametrize(
+    ("old", "new", "key"),
+    [
+        ("shadow = false", 'shadow = "yes"', "shadow"),
+        ("shadow = false", "shadw = true", "shadw"),
+        ("[site.battery]", "[site.battery]\nshadow = true", "site.battery.shadow"),
+        ("efficiency = 0.95", "efficiency = 95", "site.battery.efficiency"),
+        ("share_kw = 30.0", "share_kw = nan", "site.share_kw"),
+        ('site_id = "dairy"', 'site_id = "other"', "site.site_id"),
+        ("127.0.0.1:", "127.0.0.1/", "replicas"),
+        ('cluster_key = "', 'cluster_key = "' + "0" * 64, "cluster_key"),
+        ('secret = "secret"', 'secret = "farm.crt"', "secret"),
+        ('"farm.key"', '"gone.key"', "tls.key"),
+        ('data_dir = "data"', 'data_dir = "secret"', "data_dir"),
+        ("../meter.csv", "gone.csv", "driver.path"),
+        (DRIVER, "", "driver"),
+    ],
+)
+def test_a_bad_config_is_refused_before_anything_starts(tmp_path, monkeypatch, old, new, key):
+    monkeypatch.setattr("os.execv", lambda *_: None)
+    config = farm_toml(tmp_path)
+    (tmp_path / "meter.csv").write_text("time,demand_kw,solar_kw")
+    config.write_text((config.read_text() + DRIVER).replace(old, new))
+    with pytest.raises(BadConfig, match=f"farm.toml: .*`{key}`"):
+        CliRunner().invoke(farm, ["run", str(config)], catch_exceptions=False)
+
+
+async def test_an_update_is_on_record_in_plain_before_it_leaves(tmp_path, monkeypatch):
+    monkeypatch.setattr("lowmere.farm.scribe.SEND_WAIT_S", 60)
+    rig = Rig(tmp_path)
+    await rig.boot()
+    update, on_record = rig.open(1), []
+
+    class Wire:
+        async def send(self, message):
+            on_record[:] = rig.logbook.messages(None)
+
+    scribe = Scribe(rig.logbook, WallClock())
+    async with scribe.recording(lambda address: contextlib.nullcontext(Wire()))("host:1") as wire:
+        await wire.send(Ping())
+        await wire.send(update)
+    ping, sent = on_record
+    assert (ping.kind, sent.kind, sent.address, sent.size_bytes) == (
+        "Ping",
+        "Update",
+        "host:1",
+        len(encode(update)),
+    )
+    assert list(sent.contents["step"].values()) == unpack(update.contribution.step).tolist()
+    assert sent.contents["peaks"] == unpack(update.contribution.peaks).tolist() != []
+    assert set(sent.contents) == {"round", "base_version", *update.contribution.__struct_fields__}
+
+
+def status(config, *options: str):
+    done = CliRunner().invoke(farm, ["status", str(config), *options], catch_exceptions=False)
+    return done.exit_code, json.loads(done.stdout) if "--json" in options else done.stdout
+
+
+@pytest.mark.cluster
+def test_a_real_farm_joins_in_reports_and_survives_a_kill(tmp_path, monkeypatch):
+    folder, now = tmp_path / ("long" * 30), int(time.time() // 900)
+    with running_coop(folder) as coop:
+        config = write_farm(folder / "farm", coop.keys, "feeder", SITES[0], coop.servers, bytes(32))
+        config.write_text(config.read_text() + DRIVER)
+        lines = [f"{time_of(each)},{20 + np.sin(each)},0" for each in range(now - 700, now + 10)]
+        (folder / "meter.csv").write_text("\n".join(["time,demand_kw,solar_kw", *lines]))
+        assert status(config)[0] == 3
+        process = coop.start("farm", "run", config)
+        eventually(lambda: "history: " in status(config)[1], 300)
+        second = coop.run("farm", "run", config)
+        assert second.returncode == 2 and "another controller" in second.stderr
+
+        import_history(config, folder / "meter.csv")
+        eventually(
+            lambda: [each.split(":")[0] for each in status(config, "--json")[1]["problems"]] == ["prices"]
+        )
+        eventually(lambda: "Update to" in status(config, "--sent")[1])
+        code, account = status(config, "--json", "--sent")
+        assert (code, account["state"], account["sent"][0]["kind"]) == (1, "running", "Hello")
+        assert account["live"]["load_kw"] == pytest.approx(20, abs=1)
+
+        process.send_signal(signal.SIGSTOP)
+        with monkeypatch.context() as patch:
+            patch.setattr("lowmere.farm.status.ANSWER_S", 0.2)
+            patch.setattr("lowmere.farm.logbook.LOCK_WAIT_S", 0.2)
+            paused = status(config, "--json")
+        process.kill()
+        process.wait()
+        assert (paused[0], paused[1]["state"]) == (3, "not answering")
+        code, killed = status(config, "--json", "--sent")
+        assert (code, killed["state"]) == (3, "stopped")
+        assert killed["sent"][: len(account["sent"])] == account["sent"]
+
+        process = coop.start("farm", "run", config)
+        live = eventually(lambda: status(config, "--json")[1]["live"])
+        assert live["round"] >= account["live"]["round"] and "history" not in live["troubles"]
+        process.terminate()
+        assert process.wait(60) == 0
