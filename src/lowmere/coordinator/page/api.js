@@ -11,16 +11,17 @@ export class Refusal extends Error {
   }
 }
 
-export async function ask(path, options) {
+async function send(path, options) {
   const response = await fetch(`/api/v1/${path}`, { signal: AbortSignal.timeout(DEADLINE_MS), ...options });
-  if (response.ok) return options ? null : response.json();
+  if (response.ok) return response;
   const failure = await response.json().catch(() => ({ error: response.statusText }));
   throw new Refusal(response.status, failure.error);
 }
 
+export const ask = async (path) => (await send(path)).json();
 export const logIn = (token) =>
-  ask("session", { method: "POST", headers: { Authorization: `Bearer ${encodeURIComponent(token)}` } });
-export const logOut = () => ask("session", { method: "DELETE" });
+  send("session", { method: "POST", headers: { Authorization: `Bearer ${encodeURIComponent(token)}` } });
+export const logOut = () => send("session", { method: "DELETE" });
 export const readChanges = () => ask(`changes?limit=${CHANGES_SHOWN}`);
 
 /** All that is shown of one feeder. Rounds are costly to read, so those of `before` stay until one is added. */
@@ -28,9 +29,18 @@ export async function readFeeder(feederId, pickedRound, before) {
   const path = `feeders/${encodeURIComponent(feederId)}`;
   const [detail, caps] = await Promise.all([ask(path), ask(`${path}/caps`)]);
   const known = before?.feeder.feeder_id === feederId ? before : null;
-  const isCurrent = known && known.feeder.last?.round === detail.feeder.last?.round;
-  const rounds = isCurrent ? known.rounds : await ask(`${path}/rounds?limit=${ROUNDS_SHOWN}`);
-  const round = rounds.find((each) => each.round === pickedRound)?.round ?? detail.feeder.last?.round;
-  const why = round && (known?.why?.round === round ? known.why : await ask(`${path}/rounds/${round}`));
-  return { ...detail, caps, rounds, why };
+  const last = detail.feeder.last?.round;
+  if (!last) return { ...detail, caps, rounds: [] };
+  const rounds = known?.latest?.round === last ? known.rounds : await readRounds(path, last);
+  const explain = (round) =>
+    [known?.latest, known?.why].find((each) => each?.round === round) ?? ask(`${path}/rounds/${round}`);
+  const latest = await explain(last);
+  const why = rounds.some((each) => each.round === pickedRound) ? await explain(pickedRound) : latest;
+  return { ...detail, caps, rounds, latest, why };
+}
+
+/** The status is up to a second old. A round that it doesn't know of waits, or the panels would disagree. */
+async function readRounds(path, last) {
+  const rounds = await ask(`${path}/rounds?limit=${ROUNDS_SHOWN + 2}`);
+  return rounds.filter((each) => each.round <= last).slice(0, ROUNDS_SHOWN);
 }

@@ -3,7 +3,8 @@
 import { svg } from "./dom.js";
 import { SLOT_S, clock, kw, whole } from "./format.js";
 
-const scale = (from, to, start, end) => (value) => start + ((value - from) / (to - from || 1)) * (end - start);
+const scale = (from, to, start, end) => (value) =>
+  start + ((value - from) / (to - from || 1)) * (end - start);
 const line = (kind, x1, y1, x2, y2) => svg(`line.${kind}`, { x1, y1, x2, y2 });
 const text = (x, y, anchor, words) => svg("text", { x, y, "text-anchor": anchor }, words);
 const chart = (width, height, label, ...parts) =>
@@ -19,23 +20,16 @@ function ticks(low, high, most) {
   return Array.from({ length: steps + 1 }, (_, index) => (first + index) * step);
 }
 
-export function gauge(fraction) {
-  const width = `${100 * Math.max(0, Math.min(fraction, 1))}%`;
-  return svg(fraction > 1 ? "svg.gauge.bad" : "svg.gauge", svg("rect", { width, height: "100%" }));
-}
-
 /** `slots` are consecutive: {start_s, draw_kw, reserve_kw, cap_kw, is_cut}. */
 export function dayChart(slots, now_s, width) {
   const [left, top, bottom] = [50, 18, 236];
   const total = (slot) => slot.draw_kw + slot.reserve_kw;
-  const levels = ticks(
-    Math.min(0, ...slots.map((slot) => slot.draw_kw)),
-    Math.max(...slots.map((slot) => Math.max(total(slot), 1.04 * slot.cap_kw))),
-    7,
-  );
+  const low_kw = Math.min(0, ...slots.map((slot) => slot.draw_kw));
+  const high_kw = 1.06 * Math.max(...slots.map((slot) => Math.max(total(slot), slot.cap_kw)));
+  const levels = ticks(low_kw, high_kw, 8).filter((level) => level >= low_kw && level <= high_kw);
   const [from_s, to_s] = [slots[0].start_s, slots.at(-1).start_s + SLOT_S];
   const x = scale(from_s, to_s, left, width);
-  const y = scale(levels[0], levels.at(-1), bottom, top);
+  const y = scale(low_kw, high_kw, bottom, top);
   const slotWidth = (width - left) / slots.length;
 
   const bar = (kind, slot, one_kw, other_kw, gap = slotWidth > 5 ? 1 : 0) =>
@@ -47,29 +41,35 @@ export function dayChart(slots, now_s, width) {
       "shape-rendering": gap ? "auto" : "crispEdges",
     });
   const column = (slot) => {
-    const pointer = bar("slot", slot, levels[0], levels.at(-1));
+    const pointer = bar("slot", slot, low_kw, high_kw);
     const figures = `draw ${kw(slot.draw_kw)}, reserve ${kw(slot.reserve_kw)}, cap ${kw(slot.cap_kw)}`;
     pointer.append(svg("title", `${clock(slot.start_s)}: ${figures}`));
     return [
-      slot.is_cut && bar("cut", slot, levels[0], levels.at(-1), 0),
+      slot.is_cut && bar("cut", slot, low_kw, high_kw, 0),
       bar("draw", slot, 0, slot.draw_kw),
       bar("reserve", slot, slot.draw_kw, total(slot)),
       total(slot) > slot.cap_kw && bar("over", slot, slot.cap_kw, total(slot)),
       pointer,
     ];
   };
-  const cap = slots.map((slot) => `${x(slot.start_s)},${y(slot.cap_kw)} ${x(slot.start_s + SLOT_S)},${y(slot.cap_kw)}`);
+  const cap = slots.map(
+    (slot) => `${x(slot.start_s)},${y(slot.cap_kw)} ${x(slot.start_s + SLOT_S)},${y(slot.cap_kw)}`,
+  );
   const labelled = slots.filter((slot) => slot.start_s % ((width > 520 ? 3 : 6) * 3600) === 0);
   return chart(
     width,
     bottom + 20,
     "The checked draw and the reserve against the cap, for each quarter-hour",
     text(left - 8, 8, "end", "kW"),
-    levels.map((level) => [line("grid", left, y(level), width, y(level)), text(left - 8, y(level) + 4, "end", whole(level))]),
+    levels.map((level) => [
+      line("grid", left, y(level), width, y(level)),
+      text(left - 8, y(level) + 4, "end", whole(level)),
+    ]),
     labelled.map((slot) => text(x(slot.start_s), bottom + 16, "middle", clock(slot.start_s))),
     slots.map(column),
     svg("polyline.cap", { points: cap.join(" ") }),
-    now_s >= from_s && now_s < to_s && [line("mark", x(now_s), top - 4, x(now_s), bottom), text(x(now_s), 8, "start", "now")],
+    now_s >= from_s &&
+      now_s < to_s && [line("mark", x(now_s), top - 4, x(now_s), bottom), text(x(now_s), 8, "start", "now")],
   );
 }
 

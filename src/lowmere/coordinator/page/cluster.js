@@ -1,14 +1,16 @@
 // The panels about the whole cluster.
 
-import { gauge } from "./charts.js";
 import { h, show } from "./dom.js";
-import { count, dayAndClock, percent, sentence, unixOf } from "./format.js";
+import { count, dayAndClock, sentence, unixOf } from "./format.js";
 import { standing, worstFirst } from "./standing.js";
 
 const REPLICA_LEVELS = { voting: "good", catching_up: "warn" };
 
+/** The API puts commands between backticks. */
+const withCode = (words) => words.split("`").map((part, index) => (index % 2 ? h("code", part) : part));
+
 export function showCluster(health) {
-  show("problems", health.quorum && health.problems.map((problem) => h("li.state.warn", problem)));
+  show("problems", health.quorum && health.problems.map((problem) => h("li.state.warn", withCode(problem))));
   const voting = health.replicas.filter((replica) => replica.state === "voting").length;
   show(
     "replicas",
@@ -24,7 +26,7 @@ function replicaEntry({ name, state, sentence: said, workers, is_leader, softwar
   return h(
     "li",
     h("p.row", h("b", name), h(`span.state.${level}`, state.replace("_", " "))),
-    h("p.note", state === "voting" ? facts.filter(Boolean).join(" · ") : said),
+    h("p.note", state === "voting" ? facts.filter(Boolean).join(" · ") : withCode(said)),
   );
 }
 
@@ -33,25 +35,28 @@ export function showFeeders(feeders, shownId, filter) {
   show("feeder-counts", amiss ? `${amiss} of ${feeders.length} to look at` : feeders.length);
   const matches = (feeder) => `${feeder.feeder_id} ${standing(feeder).words}`.toLowerCase().includes(filter);
   const found = worstFirst(feeders.filter(matches));
-  show("feeders", found.length ? found.map((each) => feederEntry(each, shownId)) : h("p.note", "No feeder matches."));
+  show(
+    "feeders",
+    found.length ? found.map((each) => feederEntry(each, shownId)) : h("p.note", "No feeder matches."),
+  );
 }
 
 function feederEntry(feeder, shownId) {
-  const { feeder_id, farms, last } = feeder;
+  const { feeder_id, farms, late, silent, version } = feeder;
   const { level, words } = standing(feeder);
-  const load = last ? last.checked_peak_kw / last.cap_kw : 0;
+  const facts = [count(farms, "farm"), late && `${late} late`, silent && `${silent} silent`];
   const href = `#${new URLSearchParams({ feeder: feeder_id })}`;
   return h(
     "a",
     feeder_id === shownId ? { href, "aria-current": "true" } : { href },
     h("p.row", h("b", feeder_id), h(`span.state.${level}`, words)),
-    gauge(load),
-    h("p.row.note", h("span", count(farms, "farm")), last && h("span", `${percent(load)} of the cap`)),
+    h("p.row.note", h("span", facts.filter(Boolean).join(" · ")), h("span", `version ${version}`)),
   );
 }
 
 export function showChanges(changes) {
-  const entry = ({ time, who, what }) => h("li", h("p", sentence(what)), h("p.note", `${who} · ${dayAndClock(unixOf(time))}`));
+  const entry = ({ time, who, what }) =>
+    h("li", h("p", sentence(what)), h("p.note", `${who} · ${dayAndClock(unixOf(time))}`));
   show(
     "changes",
     h("h2", "Recent changes"),

@@ -2,25 +2,30 @@
 
 import { dayChart } from "./charts.js";
 import { h, roomIn, show } from "./dom.js";
-import { SLOT_S, clock, count, dayAndClock, duration, kw, percent, sentence, unixOf, whole } from "./format.js";
+import { SLOT_S, clock, count, dayAndClock, duration, kw, sentence, unixOf, whole } from "./format.js";
 import { standing } from "./standing.js";
 
 const DAY = 96; // slots
-const STEPS = { collecting: "collect", merging: "merge", checking: "check", unmasking: "unmask", decided: "decide" };
+const STEPS = {
+  collecting: "collect",
+  merging: "merge",
+  checking: "check",
+  unmasking: "unmask",
+  decided: "decide",
+};
 const MOST_NAMES = 300;
 
 export function showFeeder(view, health) {
-  const slots = view.why ? daySlots(view) : [];
   showHeading(view, health);
-  showSafety(view, isLatest(view) && slots.find((slot) => slot.is_unchecked));
+  showSafety(view);
   showProgress(view.feeder, health);
-  showDay(view, slots, health);
+  showDay(view, health);
   showFarms(view);
   showRounds(view);
 }
 
-const isLatest = ({ feeder, why }) => why?.round === feeder.last?.round;
-const link = (feeder, round) => `#${new URLSearchParams({ feeder: feeder.feeder_id, ...(round && { round }) })}`;
+const link = (feeder, round) =>
+  `#${new URLSearchParams({ feeder: feeder.feeder_id, ...(round && { round }) })}`;
 
 function showHeading({ feeder, caps }, { now_s }) {
   const { paused, to_share, going_back } = feeder.orders;
@@ -37,51 +42,75 @@ function showHeading({ feeder, caps }, { now_s }) {
   show(
     "heading",
     h("h2", feeder.feeder_id),
-    h("span.note", `${count(feeder.farms, "farm")} · version ${feeder.version} · owner ${feeder.owner ?? "none"}`),
+    h(
+      "span.note",
+      `${count(feeder.farms, "farm")} · version ${feeder.version} · owner ${feeder.owner ?? "none"}`,
+    ),
     orders.filter(Boolean).map((order) => h("span.chip.warn", order)),
   );
 }
 
-function showSafety({ feeder }, unchecked) {
+function showSafety({ feeder, latest, caps }) {
   const { last, version } = feeder;
   let { level, words } = standing(feeder);
-  if (unchecked && level === "good") [level, words] = ["warn", "New cap not checked yet"];
+  if (level === "good" && daySlots(latest, caps).some((slot) => slot.is_unchecked)) {
+    [level, words] = ["warn", "New cap not checked yet"];
+  }
   show(
     "safety",
     h("h2", "Is the feeder safe?"),
     h(`p.verdict.state.${level}`, words),
     last?.alarms.map((alarm) => h("p.bad", sentence(alarm))),
-    last && h("p", `Round ${last.round} was ${last.published ? "published" : "refused"}. ${sentence(last.reason)}`),
+    last &&
+      h("p", `Round ${last.round} was ${last.published ? "published" : "refused"}. ${sentence(last.reason)}`),
     last && !last.published && h("p", `Version ${version} stays active, within the refusal's limit.`),
-    last && h("p.note", `Decided ${duration(last.age_s)} ago, with ${whole(last.checked)} of ${count(feeder.farms, "farm")} checked.`),
+    last &&
+      h(
+        "p.note",
+        `Decided ${duration(last.age_s)} ago, with ${whole(last.checked)} of ${count(feeder.farms, "farm")} checked.`,
+      ),
     !last && h("p", "No battery charges until the first outcome."),
   );
 }
 
-function showProgress({ progress, farms }, { round_s }) {
+/** The owner notes its progress once a second, so an outcome may be known first. */
+function progressOf({ progress, last }) {
+  if (!last || progress?.round > last.round) return progress;
+  return { round: last.round, step: "decided", deadline_s: null, updates: last.counted, draws: last.checked };
+}
+
+function showProgress(feeder, { round_s }) {
+  const progress = progressOf(feeder);
   if (!progress) return show("progress", h("h2", "Round in progress"), h("p.verdict.unknown", "None yet"));
   const isOver = progress.step === "decided";
   const reached = Object.keys(STEPS).indexOf(progress.step);
-  const step = (name, index) => h(index < reached || isOver ? "li.done" : index === reached ? "li.now" : "li", name);
+  const step = (name, index) =>
+    h(index < reached || isOver ? "li.done" : index === reached ? "li.now" : "li", name);
   const left_s = progress.deadline_s - Date.now() / 1000;
   show(
     "progress",
     h("h2", "Round in progress"),
     h("p.verdict", `Round ${progress.round}: ${progress.step}`),
     h("ol.steps", Object.values(STEPS).map(step)),
-    h("p", `${count(progress.updates, "update")} and ${count(progress.draws, "masked draw")}, of ${whole(farms)}.`),
-    h("p.note", left_s > 0 && `This step has at most ${duration(left_s)} left. `, `A round starts every ${duration(round_s)}.`),
+    h(
+      "p",
+      `${count(progress.updates, "update")} and ${count(progress.draws, "masked draw")}, of ${whole(feeder.farms)}.`,
+    ),
+    h(
+      "p.note",
+      left_s > 0 && `This step has at most ${duration(left_s)} left. `,
+      `A round starts every ${duration(round_s)}.`,
+    ),
   );
 }
 
-/** The day that a round was checked for. The latest round's also bears any cap that was set since. */
-function daySlots(view) {
-  const { why, caps } = view;
+/** The day that a round was checked for, under its own caps and any of `caps` that were set since. */
+function daySlots(why, caps) {
   const first = Math.floor(unixOf(why.start) / SLOT_S);
   const highest_kw = Math.max(...why.caps_kw);
   return Array.from({ length: DAY }, (_, index) => {
     const [start_s, slot] = [(first + index) * SLOT_S, (first + index) % DAY];
-    const holds = ({ start, end }) => isLatest(view) && unixOf(start) <= start_s && (!end || start_s < unixOf(end));
+    const holds = ({ start, end }) => unixOf(start) <= start_s && (!end || start_s < unixOf(end));
     const temporary_kw = Math.min(...caps.filter(holds).map((cap) => cap.cap_kw));
     return {
       start_s,
@@ -94,9 +123,10 @@ function daySlots(view) {
   });
 }
 
-function showDay(view, slots, { now_s }) {
-  const { feeder, why } = view;
+function showDay({ feeder, why, latest, caps }, { now_s }) {
   if (!why) return show("day", h("h2", "The checked day"), h("p.note", "No round has been decided."));
+  const isLatest = why.round === latest.round;
+  const slots = daySlots(why, isLatest ? caps : []);
   const legend = [
     why.summed_kw.length > 0 && h("li.draw", "Checked draw"),
     h("li.reserve", why.summed_kw.length ? "Reserve" : "Reserve for every farm: there was no sum"),
@@ -104,7 +134,7 @@ function showDay(view, slots, { now_s }) {
     slots.some((slot) => slot.is_cut) && h("li.cut", "Temporary cap"),
     slots.some((slot) => slot.draw_kw + slot.reserve_kw > slot.cap_kw) && h("li.over", "Over the cap"),
   ];
-  const back = !isLatest(view) && h("small", h("a.link", { href: link(feeder) }, "Back to the latest"));
+  const back = !isLatest && h("small", h("a.link", { href: link(feeder) }, "Back to the latest"));
   show(
     "day",
     h("h2", "The checked day", h("small", `round ${why.round}, ${why.outcome}`), back),
@@ -113,7 +143,7 @@ function showDay(view, slots, { now_s }) {
     h(
       "p.note",
       why.outcome === "refused" && "No farm runs this refused candidate. ",
-      "The draw is a masked sum of farms' replays of their recent days, not a meter reading. ",
+      "The draw is no meter reading: it is what the checked farms would take if all charged as far as allowed. ",
       "The reserve is for error, and for farms that were not checked. Times are UTC.",
     ),
   );
@@ -121,7 +151,8 @@ function showDay(view, slots, { now_s }) {
 
 function showFarms({ feeder, late, silent, in_fallback }) {
   const fine = feeder.farms - new Set([...late, ...silent, ...in_fallback]).size;
-  const tally = (number, words, level) => h("li", h(number && level ? `b.${level}` : "b", whole(number)), h("span.note", words));
+  const tally = (number, words, level) =>
+    h("li", h(number && level ? `b.${level}` : "b", whole(number)), h("span.note", words));
   const group = (names, title, meaning) => {
     const more = names.length > MOST_NAMES && ` and ${whole(names.length - MOST_NAMES)} more`;
     const list = h("p.names.scroll", names.slice(0, MOST_NAMES).join(", "), more);
@@ -161,11 +192,20 @@ function showRounds({ feeder, rounds, why }) {
       h("td", h(each.outcome === "refused" ? "span.state.bad" : "span", each.outcome)),
       h("td.roomy", whole(each.updates_counted)),
       h("td.roomy", whole(each.sites_checked)),
-      h("td.roomy", percent(each.checked_peak_kw / each.cap_kw)),
-      h("td", sentence(each.reason), each.alarms.map((alarm) => h("p.bad", sentence(alarm)))),
+      h(
+        "td",
+        sentence(each.reason),
+        each.alarms.map((alarm) => h("p.bad", sentence(alarm))),
+      ),
     );
   const optional = (...names) => names.map((name) => h("th.roomy", name));
-  const head = [h("th", "Round"), optional("Start"), h("th", "Outcome"), optional("Updates", "Checked", "Of cap"), h("th", "Reason")];
+  const head = [
+    h("th", "Round"),
+    optional("Start"),
+    h("th", "Outcome"),
+    optional("Updates", "Checked"),
+    h("th", "Reason"),
+  ];
   show(
     "rounds",
     h("h2", "Rounds", h("small", `${rounds.length - refused} published, ${refused} refused`)),

@@ -9,8 +9,11 @@ export const dayAndClock = (unix_s) => `${iso(unix_s).slice(0, 10)} ${clock(unix
 
 export const whole = (value) => Math.round(value).toLocaleString("en");
 export const kw = (value) => `${whole(value)} kW`;
-export const percent = (fraction) => `${(100 * fraction).toFixed(1)}%`;
-export const signed = (value, digits) => `${value < 0 ? "−" : "+"}${Math.abs(value).toFixed(digits)}`;
+export const twoPlaces = (value) =>
+  value
+    .toFixed(2)
+    .replace(/^-0.00$/, "0.00")
+    .replace("-", "−");
 export const count = (number, thing) => `${whole(number)} ${thing}${number === 1 ? "" : "s"}`;
 export const sentence = (text) => text.charAt(0).toUpperCase() + text.slice(1).replace(/\.?$/, ".");
 

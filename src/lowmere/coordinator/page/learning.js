@@ -2,10 +2,10 @@
 
 import { sparkline, trendChart } from "./charts.js";
 import { h, roomIn, show } from "./dom.js";
-import { count, signed, whole } from "./format.js";
+import { count, twoPlaces, whole } from "./format.js";
 
 const RECENT = 24; // rounds: a whole day of hourly ones, since the reward follows the time of day
-const STILL = 0.01; // a tenth of the largest step that one round may take
+const STEADY = 0.05; // half the largest step that one round may take
 const LABELS_PX = 154; // beside each sparkline
 
 export function showLearning({ feeder, rounds }) {
@@ -14,22 +14,20 @@ export function showLearning({ feeder, rounds }) {
   showSignals(rounds.filter((each) => each.parameters).toReversed(), rewarded.toReversed());
 }
 
-/** The widest range that any one parameter has covered. */
+/** The furthest that any one parameter has come. Going to and fro doesn't count. */
 function movement(published) {
-  const range = (name) => {
-    const values = published.map((each) => each.parameters[name]);
-    return Math.max(...values) - Math.min(...values);
-  };
-  return Math.max(...Object.keys(published[0].parameters).map(range));
+  const [newest, oldest] = [published[0].parameters, published.at(-1).parameters];
+  return Math.max(...Object.keys(newest).map((name) => Math.abs(newest[name] - oldest[name])));
 }
 
-function verdict({ orders }, recent, published) {
+function verdict({ orders, owner, overdue }, recent, published) {
+  if (!owner || overdue) return ["warn", "No rounds are running"];
   if (orders.paused) return ["warn", "Paused"];
   if (recent.length < 2) return ["unknown", "Too early to say"];
   if (!recent[0].updates_counted) return ["warn", "No updates are coming"];
   if (!recent.slice(0, 3).some((each) => each.parameters)) return ["warn", "Nothing is published"];
   if (published.length < 2) return ["unknown", "Too early to say"];
-  return movement(published) < STILL ? ["unknown", "Parameters are still"] : ["good", "Parameters are moving"];
+  return ["good", movement(published) < STEADY ? "Running, and steady" : "Running, and adjusting"];
 }
 
 function showAnswer(feeder, recent, rewarded) {
@@ -41,17 +39,18 @@ function showAnswer(feeder, recent, rewarded) {
     "learning",
     h("h2", "Is it learning?"),
     h(`p.verdict.state.${level}`, words),
-    newer.length > 0 &&
-      h(
-        "p",
-        `Median reward: ${mean(newer)} over the last ${count(newer.length, "round")}`,
-        older.length === RECENT ? `, ${mean(older)} over the ${RECENT} before.` : ".",
-      ),
+    h(
+      "p",
+      published.length > 1 &&
+        `Parameters moved by up to ${twoPlaces(movement(published))} in ${recent.length} rounds. `,
+      newer.length > 0 &&
+        `Median reward ${mean(newer)}${older.length === RECENT ? `; ${mean(older)} in the ${RECENT} before` : ""}.`,
+    ),
     recent.length > 0 &&
       h(
         "p.note",
-        `${published.length} of the last ${count(recent.length, "round")} published. `,
-        `The latest counted ${whole(recent[0].updates_counted)} of ${count(feeder.farms, "farm")}.`,
+        `${published.length} of ${count(recent.length, "round")} published; `,
+        `the last had updates from ${whole(recent[0].updates_counted)} of ${count(feeder.farms, "farm")}.`,
       ),
   );
 }
@@ -63,15 +62,19 @@ function showSignals(published, rewarded) {
   const parameter = (name) => {
     const points = published.map((each) => [each.round, each.parameters[name]]);
     const line = sparkline(points, reach, `${name}, by round`, width - LABELS_PX);
-    return h("li.parameter", h("span", name.replace("_", " ")), line, h("span", signed(points.at(-1)[1], 2)));
+    return h("li.parameter", h("span", name.replace("_", " ")), line, h("span", twoPlaces(points.at(-1)[1])));
   };
   show(
     "signals",
     h("h2", "Learning signals"),
     h("h3", "Median reward ", h("span.note", "yesterday's saving, in battery fills")),
-    rewards.length ? trendChart(rewards, "The farms' median reward, by round", width) : h("p.note", "No updates yet."),
+    rewards.length
+      ? trendChart(rewards, "The farms' median reward, by round", width)
+      : h("p.note", "No updates yet."),
     h("p.note", "It also follows prices and weather, so a rise is no proof of learning."),
     h("h3", "Parameters ", h("span.note", "from −1 to +1; they start at 0")),
-    published.length ? h("ul", Object.keys(published[0].parameters).map(parameter)) : h("p.note", "None published."),
+    published.length
+      ? h("ul", Object.keys(published[0].parameters).map(parameter))
+      : h("p.note", "None published."),
   );
 }

@@ -41,7 +41,9 @@ async function look() {
     found.health = await ask("status");
     if (!found.health.quorum) return found;
     const ids = worstFirst(found.health.feeders).map((feeder) => feeder.feeder_id);
-    const id = [wanted().get("feeder"), picture?.view.feeder.feeder_id, ids[0]].find((each) => ids.includes(each));
+    const id = [wanted().get("feeder"), picture?.view.feeder.feeder_id, ids[0]].find((each) =>
+      ids.includes(each),
+    );
     const round = Number(wanted().get("round"));
     [found.view, found.changes] = await Promise.all([readFeeder(id, round, picture?.view), readChanges()]);
   } catch (error) {
@@ -96,7 +98,10 @@ async function enter(token) {
   try {
     await logIn(token);
   } catch (error) {
-    show("login-refusal", error instanceof Refusal ? sentence(error.message) : "This replica does not answer.");
+    show(
+      "login-refusal",
+      error instanceof Refusal ? sentence(error.message) : "This replica does not answer.",
+    );
     return showLogin();
   }
   byId("login").reset();

@@ -25,6 +25,7 @@ export function standing({ last, owner, overdue, refusals, orders, in_fallback, 
 export function worstFirst(feeders) {
   const rank = (feeder) => LEVELS.indexOf(standing(feeder).level);
   return feeders.toSorted(
-    (one, other) => rank(one) - rank(other) || one.feeder_id.localeCompare(other.feeder_id, "en", { numeric: true }),
+    (one, other) =>
+      rank(one) - rank(other) || one.feeder_id.localeCompare(other.feeder_id, "en", { numeric: true }),
   );
 }

@@ -1,0 +1,118 @@
+"""The page of real replicas on the wall clock, over TLS."""
+
+import contextlib
+import signal
+
+import psutil
+import pytest
+from msgspec.structs import replace
+from playwright.sync_api import Error, expect
+
+from lowmere.merge.feeder import Feeder
+from tests.deployment.coop import SITES, Coop, eventually, running_coop
+
+pytestmark = pytest.mark.cluster
+
+MARKUP = "<img src=x onerror=alert(1)> & #?%"
+
+
+def log_in(page, coop: Coop, token: str) -> None:
+    url = coop.servers[0].api_url
+
+    def is_ready() -> bool:
+        with contextlib.suppress(Error):
+            return page.request.get(f"{url}/readyz").ok
+        return False
+
+    eventually(is_ready)
+    page.goto(url)
+    page.get_by_label("Operator's token").fill(token)
+    page.get_by_role("button", name="Log in").click()
+
+
+def test_nothing_is_shown_without_a_login_and_the_cookie_can_only_read(page, tmp_path):
+    with running_coop(tmp_path) as coop:
+        api = f"{coop.servers[0].api_url}/api/v1"
+        log_in(page, coop, "0123abcd")
+        expect(page.locator("#login-refusal")).to_contain_text("not known")
+        expect(page.locator("#room")).to_be_hidden()
+        assert page.request.get(f"{api}/status").status == 401
+
+        log_in(page, coop, coop.token)
+        expect(page.locator("#masthead")).to_contain_text("engineer")
+        (cookie,) = page.context.cookies()
+        assert (cookie["httpOnly"], cookie["sameSite"], cookie["secure"]) == (True, "Strict", True)
+        as_token = {"Authorization": f"Bearer {cookie['value']}"}
+        assert page.request.get(f"{api}/status").status == 200
+        assert page.request.get(f"{api}/status", headers=as_token).status == 401
+        assert page.request.get(f"{api}/backup").status == 401
+        assert page.request.post(f"{api}/operators", data={"name": "intruder"}).status == 401
+
+        page.get_by_role("button", name="Log out").click()
+        expect(page.locator("#login")).to_be_visible()
+        assert page.request.get(f"{api}/status").status == 401
+
+        log_in(page, coop, coop.ask("operators", "add", "visitor")["token"])
+        expect(page.locator("#masthead")).to_contain_text("visitor")
+        coop.ask("operators", "remove", "visitor")
+        expect(page.locator("#login")).to_be_visible()
+
+
+def test_the_worst_of_110_feeders_comes_first_and_any_can_be_found_on_a_phone(page, tmp_path):
+    def feeder(number: int, feeder_id: str) -> Feeder:
+        sites = tuple(replace(site, site_id=f"{site.site_id}-{number}") for site in SITES)
+        return Feeder(feeder_id, 100_000, sites)
+
+    ids = [MARKUP, *(f"feeder-{number}" for number in range(1, 110))]
+    with running_coop(tmp_path, feeders=[feeder(*each) for each in enumerate(ids)], round_s=10) as coop:
+        # With no farms every round is refused, which is grave except where publishing is paused.
+        coop.ask("pause")
+        coop.ask("resume", "feeder-77")
+        page.set_viewport_size({"width": 360, "height": 740})
+        log_in(page, coop, coop.token)
+        entries = page.locator("#feeders a")
+        expect(entries).to_have_count(110)
+        expect(entries.first).to_contain_text("feeder-77")
+        expect(entries.first).to_contain_text("rounds refused")
+
+        page.get_by_label("Filter the feeders").fill("ONERROR")
+        expect(entries).to_have_count(1)
+        entries.click()
+        expect(page.locator("#heading h2")).to_have_text(MARKUP)
+        expect(page.locator("#heading")).to_contain_text("Publishing paused")
+        expect(page.locator("#farms")).to_contain_text("farm-8-0")
+        assert page.locator("main img").count() == 0
+        assert page.evaluate("document.documentElement.scrollWidth") <= 360
+
+
+def test_the_page_says_when_its_replica_is_silent_or_has_no_quorum(page, tmp_path):
+    with running_coop(tmp_path, replicas=3) as coop:
+        log_in(page, coop, coop.token)
+        banner, replicas = page.locator("#banner"), page.locator("#replicas")
+        expect(replicas).to_contain_text("3 of 3 voting")
+        expect(page.locator("#heading")).to_contain_text("feeder")
+
+        with paused(coop.replicas[:1]):
+            expect(banner).to_contain_text("does not answer")
+            expect(page.locator("#masthead")).to_contain_text("Stale")
+        expect(banner).to_be_hidden()
+
+        with paused(coop.replicas[1:]):
+            expect(page.locator("#masthead")).to_contain_text("No quorum")
+            expect(page.locator("#feeder")).to_have_css("filter", "grayscale(1)")
+            page.reload()
+            expect(banner).to_contain_text("The store has no quorum")
+            expect(replicas.get_by_text("silent")).to_have_count(2)
+        expect(banner).to_be_hidden()
+        expect(page.locator("#safety")).to_be_visible()
+
+
+@contextlib.contextmanager
+def paused(replicas):
+    parents = [psutil.Process(each.pid) for each in replicas]
+    processes = [each for parent in parents for each in (parent, *parent.children(recursive=True))]
+    with contextlib.ExitStack() as stack:
+        for process in processes:
+            process.send_signal(signal.SIGSTOP)
+            stack.callback(process.send_signal, signal.SIGCONT)
+        yield
