@@ -7,13 +7,13 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from lowmere.battery.physics import DAY, Battery, Site
 from lowmere.battery.policy import pack
-from lowmere.coop.keys import public_key
 from lowmere.merge.feeder import Feeder
-from lowmere.privacy.cards import mask_public_key, sign_card
+from lowmere.privacy.cards import mask_public_key, public_key, sign_card
 from lowmere.protocol.codec import encode
 from lowmere.protocol.farm import FarmMachine, Identity, Moment, Saved
 from lowmere.protocol.messages import (
     Draw,
+    Held,
     Instruction,
     Masks,
     Update,
@@ -61,12 +61,12 @@ class World:
         farm.pilot.recall(FIRST - 7 * DAY, rng.uniform(15, 30, 7 * DAY), np.zeros(7 * DAY))
         return farm
 
-    def take_over(self) -> None:
+    def take_over(self, first_round: int = 1) -> None:
         """A new owner, which knows only what is stored."""
         since = self.evidence[-1].round if self.evidence else 0
         entries = [entry for entry in self.entries if entry.round >= since]
         key = Ed25519PrivateKey.from_private_bytes(SIGNING)
-        self.owner = RoundMachine(self.now, self.terms, key, self.head, entries)
+        self.owner = RoundMachine(self.now, self.terms, key, self.head, entries, first_round)
         for identity in self.identities.values():
             self.owner.joined(self.now, identity.card)
 
@@ -107,7 +107,7 @@ class World:
                     if reply := self.tell(site_id, to_farm(encode(message))):
                         self.said[site_id].append(reply)
                         for each in self.network(site_id, reply):
-                            if isinstance(each, Update | Draw | Masks):
+                            if isinstance(each, Update | Held | Draw | Masks):
                                 self.owner.received(self.now, site_id, from_farm(encode(each)))
 
     def tell(self, site_id: str, message):

@@ -347,7 +347,7 @@ class RoundMachine:
             feeder_id=feeder_id,
             round=opened.round,
             start_s=opened.start_s,
-            base_version=opened.base_version,
+            base_version=version if self._lost else opened.base_version,
             version=version if new else None,
             policy=new,
             policy_sha256=policy_sha256(new) if new else None,

@@ -171,7 +171,7 @@ def _restart(me: Status, everyone: list[Status]) -> Step:
         return Step(
             Action.WAIT,
             "No replica has a usable log. For a new cluster, create it on every replica; "
-            "otherwise put the disks back, or run `lowmere restore FILE --replica replica.toml`.",
+            "otherwise put the disks back, or restore a backup (`lowmere restore FILE --replica CONFIG`).",
         )
     # While a change of members is undecided, only those who vote either way can be counted on.
     sure = _holders(everyone, best.era, best.log.voters & best.log.committed_voters)

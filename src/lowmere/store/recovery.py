@@ -1,8 +1,9 @@
-"""The operator's two explicit commands: creating a cluster, and recovering one that can't heal itself."""
+"""The operator's explicit commands: founding a store, and recovering one that can't heal itself."""
 
 import asyncio
 import contextlib
 import secrets
+import time
 
 import msgspec
 from msgspec import Struct
@@ -36,7 +37,13 @@ class Follow(Struct, frozen=True, tag=True):
     era: int
 
 
-Order = Halt | Lead | Follow
+class Found(Struct, frozen=True, tag=True):
+    """You have no log, nor has anyone: be one of the founders of an empty store."""
+
+    era: int
+
+
+Order = Halt | Lead | Follow | Found
 
 
 def mark_new_cluster(config: MemberConfig) -> None:
@@ -65,6 +72,35 @@ async def recover(config: MemberConfig) -> str:
         followers = [peers[name] for name in found if name != source.name]
         await asyncio.gather(*(link.ask(peer, Follow(era)) for peer in followers))
     return source.name
+
+
+async def found_again(config: MemberConfig) -> int:
+    """Make an empty store for a restore, if every replica has lost its log. Returns the store's era.
+
+    Workers put nothing in it, since its era is not the first. If it is interrupted, run it again.
+    """
+    async with Link(config.tls, 2 * config.deadline_s) as link:
+        lineup, found = await link.survey_lineup(read_lineup(config), config.cluster_id)
+        if not any(status.log or status.state != "waiting" for status in found.values()):
+            await _mark_all(link, lineup, found)
+        deadline_s = time.monotonic() + STEP_DEADLINE_S
+        while (mine := await link.ask(config.me)).state != "voting":
+            if time.monotonic() > deadline_s:
+                raise StoreUnavailable(f"{config.name} says: {mine.sentence}")
+            await asyncio.sleep(0.1)
+    return mine.era
+
+
+async def _mark_all(link: Link, lineup: Lineup, found: dict[str, Status]) -> None:
+    if silent := [peer.name for peer in lineup.peers if peer.name not in found]:
+        raise SetupError(f"{silent[0]} does not answer. Start every replica; its disk may be empty.")
+    if all(status.is_new for status in found.values()):
+        return
+    # The lost disks' era is unknown, and one that turns up must count for less than this store.
+    era = max(int(time.time()), *(status.era + 1 for status in found.values()))
+    # They begin as soon as all are marked, so those with an earlier mark must have the new era first.
+    for peer in sorted(lineup.peers, key=lambda peer: not found[peer.name].is_new):
+        await link.ask(peer, Found(era))
 
 
 def _check(lineup: Lineup, found: list[Status]) -> None:

@@ -21,7 +21,7 @@ from lowmere.store.gate import Action, Observation, Step, blocker, decide
 from lowmere.store.lineup import UNKNOWN, Lineup, newest, read_lineup, save_lineup
 from lowmere.store.members import Admin, Membership
 from lowmere.store.process import Etcd, find_etcd
-from lowmere.store.recovery import HALT_S, Follow, Halt, Lead, Order, mark_new_cluster, recover
+from lowmere.store.recovery import HALT_S, Follow, Found, Halt, Lead, Order, mark_new_cluster, recover
 from lowmere.store.report import Link, State, Status, status
 from lowmere.trust.checks import expiry_s
 from lowmere.trust.tls import TlsFiles
@@ -342,6 +342,13 @@ class Supervisor:
         if isinstance(order, Halt):
             await self._stop()
             self._halted_until_s, self._failures = time.monotonic() + HALT_S, 0
+            await self._look_at_self()
+            return
+        if isinstance(order, Found):
+            if self._etcd or self.status.log:
+                raise SetupError("This replica has a log, so no empty store was founded.")
+            self._disk.set_aside(order.era)
+            self._disk.mark_new()
             await self._look_at_self()
             return
         if time.monotonic() >= self._halted_until_s or order.era <= self.status.era:

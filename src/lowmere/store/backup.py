@@ -1,0 +1,106 @@
+"""A backup: the store as of one revision, in one checksummed file.
+
+Every key is copied unless it is listed here, so a new kind of key is backed up without anyone's care.
+"""
+
+import hashlib
+from collections.abc import Iterable
+
+from msgspec import Struct
+
+from lowmere.errors import UserError
+from lowmere.protocol.codec import Malformed, decode, encode
+from lowmere.protocol.outcome import Outcome
+from lowmere.protocol.records import Head
+from lowmere.protocol.settings import Settings
+from lowmere.store import layout
+from lowmere.store.client import Client, Get, under
+
+MAGIC = b"lowmere backup\n"  # then the SHA-256 of the rest, which begins with its format
+# These describe the running processes, and would mislead any others.
+WORKING = tuple(
+    layout.ROOT + name
+    for name in ("gap", "log/", "members/", "notice", "owners/", "progress/", "roll/", "workers/")
+)
+# These are many, and written only once. So they can be read a page at a time, long after the rest, and
+# still as they were then; etcd itself forgets a revision within 30 s.
+HISTORY = (layout.EVIDENCE, layout.VERSIONS, layout.CHANGES)
+EVIDENCE_FARM_ROUNDS = (
+    5_000_000  # Evidence names every farm: this is all of it for 900, two days for 100,000.
+)
+PAGE_KEYS = 20_000
+DEADLINE_S = 30.0
+
+
+class Backup(Struct, frozen=True):
+    cluster_id: str
+    taken_s: float
+    values: dict[str, bytes]  # by key
+
+    @property
+    def settings(self) -> Settings:
+        return decode(self.values[layout.SETTINGS], Settings)
+
+
+def pack(backup: Backup) -> bytes:
+    body = encode(backup)
+    return b"".join([MAGIC, hashlib.sha256(body).digest(), body])
+
+
+def unpack(data: bytes) -> Backup:
+    if not data.startswith(MAGIC):
+        raise UserError("this is not a Lowmere backup")
+    checksum, body = data[len(MAGIC) : len(MAGIC) + 32], data[len(MAGIC) + 32 :]
+    if hashlib.sha256(body).digest() != checksum:
+        raise UserError("the backup is damaged or cut short: its checksum is wrong")
+    try:
+        backup = decode(body, Backup)
+        decode(backup.values.get(layout.SETTINGS, b""), Settings)
+        decode(backup.values.get(layout.FEEDERS, b""), dict[str, int])
+        for key, value in backup.values.items():
+            if not key.startswith(layout.ROOT) or key.startswith(WORKING):
+                raise Malformed(f"it holds the key {key[:100]}")
+            if key.startswith(layout.HEADS):
+                last_outcome(value)
+    except Malformed as error:
+        raise UserError(f"the backup can't be read: {error}") from None
+    return backup
+
+
+def last_outcome(head: bytes) -> Outcome:
+    return decode(decode(head, Head).outcome.body, Outcome)
+
+
+async def read_store(client: Client) -> dict[str, bytes]:
+    """Consistent, and rounds go on meanwhile."""
+    present = await client.txn((), _all_but([*WORKING, *HISTORY]), deadline_s=DEADLINE_S)
+    values = {item.key: item.value for items in present.items for item in items}
+    for span in (under(layout.CHANGES), *_feeders_history(values)):
+        values |= await read_span(client, span, present.revision)
+    return values
+
+
+async def read_span(client: Client, span: Get, revision: int = 2**63) -> dict[str, bytes]:
+    """Without the keys that were written after `revision`."""
+    values, first = {}, span.key
+    while True:
+        (page,) = (await client.txn((), [Get(first, span.end, PAGE_KEYS)], deadline_s=DEADLINE_S)).items
+        values |= {item.key: item.value for item in page if item.revision <= revision}
+        if len(page) < PAGE_KEYS:
+            return values
+        first = page[-1].key + "\0"
+
+
+def _all_but(prefixes: Iterable[str]) -> list[Get]:
+    whole, holes = under(layout.ROOT), [under(prefix) for prefix in sorted(prefixes)]
+    firsts = [whole.key, *(str(hole.end) for hole in holes)]
+    return [Get(*span) for span in zip(firsts, [*(hole.key for hole in holes), whole.end], strict=True)]
+
+
+def _feeders_history(values: dict[str, bytes]) -> Iterable[Get]:
+    sizes = decode(values[layout.FEEDERS], dict[str, int]) if layout.FEEDERS in values else {}
+    rounds = EVIDENCE_FARM_ROUNDS // max(sum(sizes.values()), 1)
+    for key in [key for key in values if key.startswith(layout.HEADS)]:
+        keys, last = layout.FeederKeys(layout.feeder_of(key)), last_outcome(values[key]).round
+        yield Get(keys.evidence(max(last - rounds, 0)), keys.evidence(layout.LAST))
+        yield Get(keys.version(0), keys.version(layout.LAST))

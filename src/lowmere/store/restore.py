@@ -1,0 +1,145 @@
+"""Putting a backup back, without forgetting anything that the store knows better.
+
+It takes many transactions, so rounds are held from the first to the last. Each can be repeated.
+"""
+
+import asyncio
+import secrets
+from collections.abc import Iterator, Mapping
+from datetime import UTC, datetime
+
+from msgspec import Struct
+
+from lowmere.errors import Unavailable, UserError
+from lowmere.protocol.codec import decode, encode
+from lowmere.store import layout
+from lowmere.store.backup import DEADLINE_S, HISTORY, Backup, last_outcome, read_span, read_store
+from lowmere.store.changes import Change, change
+from lowmere.store.client import Client, Delete, Get, Put, StoreUnavailable, ValueIs, under
+from lowmere.store.gap import RECOVERY, Gap, first_unused_round, gap_in
+
+RESTORE = "restore"  # begins the record of one
+# All that goes back in a store that has lost nothing. The rest is who may come in, what farms have been
+# promised and what has been stopped: none of that is safe to forget.
+TURNED_BACK = (layout.TARIFF, layout.CAPS)
+BATCH_KEYS, BATCH_BYTES = 1000, 2 * 2**20
+TRIES = 10  # enough to outlast an election
+
+Values = Mapping[str, bytes]
+
+
+class Restored(Struct, frozen=True):
+    taken: datetime
+    whole: bool  # The store had lost changes, so rosters, logins and orders are the backup's too.
+    keys_written: int
+    first_round: int
+    resumes: datetime  # when that round starts
+
+
+def check_cluster(backup: Backup, cluster_id: str) -> None:
+    if backup.cluster_id != cluster_id:
+        raise UserError(f"the backup is of cluster {backup.cluster_id}, and this is cluster {cluster_id}")
+
+
+async def restore(
+    client: Client, backup: Backup, who: str, now_s: float, *, force: bool, era: int = 0
+) -> Restored:
+    """`now_s` is on the feeder's clock. `era` is that of a store that was founded for this."""
+    if not force:
+        _check_nothing_is_undone(await read_span(client, under(layout.CHANGES)), backup.values)
+    (gaps,) = await client.read(Get(layout.GAP))
+    hold = Gap(layout.LAST, max(era, gap_in(gaps).era), secrets.token_hex(8))
+    ours = [ValueIs(layout.GAP, encode(hold))]
+    taken = datetime.fromtimestamp(int(backup.taken_s), UTC)
+    what = f"{RESTORE} of the backup of {taken:%Y-%m-%d %H:%M:%S}Z"
+    try:
+        await change(client, who, f"{what}: begun", [], hold.writes())
+        live = await read_store(client)
+        writes = plan(live, backup.values)
+        for batch in _batches(writes):
+            await _write(client, ours, batch)
+        # Whatever the store lost was done before `now_s`, but a slow clock here must not hide that.
+        gap = Gap(first_unused_round(backup.settings, max(now_s, backup.taken_s)), hold.era)
+        if not await change(client, who, f"{what}: done", ours, gap.writes()):
+            raise _overtaken()
+    except StoreUnavailable as error:
+        raise Unavailable(
+            f"the restore was interrupted ({error}); no round runs until it is run again"
+        ) from None
+    resumes = datetime.fromtimestamp(int(backup.settings.start_of(gap.first_round)), UTC)
+    return Restored(taken, _is_behind(live, backup.values), len(writes), gap.first_round, resumes)
+
+
+def plan(live: Values, saved: Values) -> list[Put | Delete]:
+    """In an order that can be cut short anywhere, and planned again to the same end."""
+    whole = _is_behind(live, saved)
+    rounds = (layout.HEADS, layout.TIPS)
+    keys = [
+        key
+        for key in saved
+        if key.startswith(TURNED_BACK) or (whole and not key.startswith((*HISTORY, *rounds)))
+    ]
+    for key in (key for key in saved if key.startswith(layout.HEADS)):
+        if key not in live or _newness(live[key]) < _newness(saved[key]):
+            keys += [layout.FeederKeys(layout.feeder_of(key)).tip, key]
+    # Workers start on a feeder once these two name it.
+    keys.sort(key=lambda key: (key == layout.SETTINGS, key == layout.FEEDERS))
+    # The changes go last of all, since they are what shows that the store is no longer behind.
+    keys += [key for prefix in HISTORY for key in saved if key.startswith(prefix) and key not in live]
+    return [
+        *(Delete(key) for key in live if key.startswith(layout.CAPS) and key not in saved),
+        *(Put(key, saved[key]) for key in keys if key in saved and live.get(key) != saved[key]),
+    ]
+
+
+def _newness(head: bytes) -> tuple[int, int]:
+    outcome = last_outcome(head)
+    return outcome.version, outcome.round
+
+
+def _is_behind(live: Values, saved: Values) -> bool:
+    return layout.SETTINGS not in live or bool(_changes_only_in(saved, live))
+
+
+def _changes_only_in(these: Values, others: Values) -> list[Change]:
+    only = [
+        decode(these[key], Change) for key in these if key.startswith(layout.CHANGES) and key not in others
+    ]
+    return [each for each in only if not each.what.startswith((RESTORE, RECOVERY))]
+
+
+def _check_nothing_is_undone(live: Values, saved: Values) -> None:
+    if _changes_only_in(saved, live) and (undone := _changes_only_in(live, saved)):
+        raise UserError(
+            "the store and the backup each have changes that the other lacks; `--force` may undo "
+            f"{len(undone)} of the store's, the last being `{undone[-1].what}` (see `lowmere changes`)"
+        )
+
+
+def _batches(writes: list[Put | Delete]) -> Iterator[list[Put | Delete]]:
+    batch: list[Put | Delete] = []
+    size = 0
+    for write in writes:
+        batch.append(write)
+        size += len(write.value) if isinstance(write, Put) else 0
+        if len(batch) == BATCH_KEYS or size >= BATCH_BYTES:
+            yield batch
+            batch, size = [], 0
+    if batch:
+        yield batch
+
+
+async def _write(client: Client, conditions: list[ValueIs], batch: list[Put | Delete]) -> None:
+    for tries_left in reversed(range(TRIES)):
+        try:
+            if (await client.txn(conditions, batch, deadline_s=DEADLINE_S / 6)).succeeded:
+                return
+            raise _overtaken()
+        except StoreUnavailable:
+            if not tries_left:
+                raise
+            await asyncio.sleep(0.5)
+
+
+def _overtaken() -> UserError:
+    return UserError("another restore or a recovery overtook this one; see `lowmere status`")

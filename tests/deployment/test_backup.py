@@ -1,0 +1,161 @@
+"""Backups, restores and recoveries, with real replicas and farms that stay up throughout."""
+
+import shutil
+import time
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from lowmere.protocol.outcome import policy_sha256
+from lowmere.store.backup import pack, unpack
+from tests.deployment.coop import Coop, eventually, running_coop
+from tests.deployment.farms import in_fallback, running_farms
+from tests.deployment.test_operating import request
+
+pytestmark = pytest.mark.cluster
+
+
+class Watch:
+    """Every policy that a farm has saved, by its version."""
+
+    def __init__(self, farms) -> None:
+        self._farms, self.policies = farms, {}
+        for farm in farms:
+            farm._on_saved = self._saved
+
+    def _saved(self, outcome) -> None:
+        self.policies.setdefault(outcome.version, set()).add(policy_sha256(outcome.policy))
+
+    @property
+    def newest(self) -> int:
+        return max(farm.machine.version for farm in self._farms)
+
+    def all_pass(self, version: int) -> None:
+        eventually(lambda: min(farm.machine.version for farm in self._farms) > version)
+        eventually(lambda: in_fallback(self._farms) == {False})
+        assert {len(policies) for policies in self.policies.values()} == {1}
+
+
+def data_of(coop: Coop, number: int) -> Path:
+    return coop.configs[number].with_name("data")
+
+
+def stop_all(coop: Coop) -> None:
+    for replica in coop.replicas:
+        replica.terminate()
+    for replica in coop.replicas:
+        replica.wait()
+
+
+def start_all(coop: Coop) -> None:
+    coop.replicas = [coop.start("replica", config) for config in coop.configs]
+
+
+def refused_for_lost_version(coop: Coop) -> list[dict]:
+    return [each for each in coop.ask("rounds", "feeder") if "the store had lost" in each["reason"]]
+
+
+def test_a_running_cluster_gets_its_caps_back_and_forgets_nothing_else(coop):
+    with running_farms(coop) as farms:
+        watch = Watch(farms)
+        watch.all_pass(0)
+        token = coop.ask("operators", "add", "leaver")["token"]
+        coop.ask("caps", "add", "feeder", 500, "--start", "2100-01-01")
+        caps = coop.ask("caps", "list", "feeder")
+        coop.ask("backup", "file")
+        assert (coop.folder / "file").stat().st_mode & 0o077 == 0
+        coop.ask("caps", "cancel", "feeder", caps[0]["id"])
+        coop.ask("operators", "remove", "leaver")
+        coop.ask("farms", "revoke", "farm-8")
+        watch = Watch(farms[:8])
+        watch.all_pass(watch.newest)
+        changes, held, shut_out = coop.ask("changes"), watch.newest, farms[8].machine.heard_round
+
+        done = coop.ask("restore", "file", "--yes")
+        assert not done["whole"]
+        watch.all_pass(done["first_round"] - 1)
+        assert coop.ask("caps", "list", "feeder") == caps
+        assert coop.ask("changes")[2:] == changes
+        assert coop.ask("why", "feeder", held)["outcome"] == "published"
+        assert request(coop, "GET", "/api/v1/changes", token)[0] == 401
+        assert farms[8].machine.heard_round == shut_out
+
+
+def test_a_bad_file_changes_nothing(coop):
+    coop.ask("backup", "good")
+    good = (coop.folder / "good").read_bytes()
+    backup = unpack(good)
+    bad = {
+        "checksum": good[:-1],
+        "damaged": good[:100] + bytes([good[100] ^ 1]) + good[101:],
+        "not a Lowmere backup": b"",
+        "is of cluster": pack(replace(backup, cluster_id="another")),
+        "can't be read": pack(replace(backup, values={})),
+        "members/leaving": pack(replace(backup, values=backup.values | {"/lowmere/members/leaving": b"1"})),
+    }
+    for words, data in bad.items():
+        status, answer = request(coop, "POST", "/api/v1/restore", coop.token, data)
+        assert (status, words in answer.decode()) == (400, True)
+    (coop.folder / "foreign").write_bytes(bad["is of cluster"])
+    assert coop.run("restore", "foreign", "--yes", "--replica", coop.configs[0]).returncode == 2
+    assert coop.run("restore", "missing", "--yes").returncode == 2
+    assert coop.ask("changes") == []
+
+    viewer = coop.ask("operators", "add", "onlooker", "--viewer")["token"]
+    assert request(coop, "GET", "/api/v1/backup", viewer)[0] == 403
+    assert coop.run("backup", coop.operator).returncode == 2  # which the next command needs intact
+    assert "can't write" in coop.run("backup", "no/such/folder").stderr
+
+
+def test_farms_go_on_after_every_disk_is_lost(tmp_path):
+    with running_coop(tmp_path, replicas=3) as coop, running_farms(coop) as farms:
+        watch = Watch(farms)
+        watch.all_pass(0)
+        coop.ask("caps", "add", "feeder", 500, "--start", "2100-01-01")
+        coop.ask("backup", "file")
+        watch.all_pass(watch.newest + 1)
+        stop_all(coop)
+        held, stopped_s = watch.newest, time.time()
+        for number in range(3):
+            data_of(coop, number).rename(tmp_path / f"lost-{number}")
+
+        restore = ("restore", "file", "--yes", "--replica", coop.configs[0])
+        assert "does not answer" in coop.run(*restore).stderr
+        start_all(coop)
+        eventually(lambda: coop.run("status", coop.configs[0]).stdout.count("usable log") == 3)
+        done = coop.ask(*restore)
+        assert done["whole"]
+        assert done["first_round"] > coop.settings.round_at(stopped_s)
+        watch.all_pass(held)
+        assert min(version for version in watch.policies if version > held) >= done["first_round"]
+        assert [each["version"] for each in refused_for_lost_version(coop)] == [held]
+        assert len(coop.ask("caps", "list", "feeder")) == 1
+
+        # A lost disk turns up. Its log is the longest, and must not count.
+        stop_all(coop)
+        shutil.rmtree(data_of(coop, 0))
+        (tmp_path / "lost-0").rename(data_of(coop, 0))
+        start_all(coop)
+        watch.all_pass(watch.newest)
+        assert coop.ask("changes")[0]["what"].endswith("done")
+
+
+def test_farms_go_on_after_a_recovery_that_loses_rounds(tmp_path):
+    with running_coop(tmp_path, replicas=3) as coop, running_farms(coop) as farms:
+        watch = Watch(farms)
+        watch.all_pass(0)
+        coop.replicas[0].terminate()
+        coop.replicas[0].wait()
+        watch.all_pass(watch.newest + 1)
+        stop_all(coop)
+        held = watch.newest
+        shutil.rmtree(data_of(coop, 1))
+        shutil.rmtree(data_of(coop, 2))
+        coop.replicas = [coop.start("replica", config) for config in coop.configs[:2]]
+        eventually(lambda: coop.run("recover", coop.configs[0], "--yes").returncode == 0)
+        recovered = coop.settings.round_at(time.time())
+        watch.all_pass(held)
+        (refused,) = refused_for_lost_version(coop)
+        assert (refused["version"], refused["round"] > recovered) == (held, True)
+        assert [each["who"] for each in coop.ask("changes")] == ["lowmere recover"]

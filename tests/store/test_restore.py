@@ -1,0 +1,168 @@
+"""Backups and restores against a real etcd, with writes and failures between their transactions."""
+
+import contextlib
+import itertools
+import os
+
+import pytest
+
+from lowmere.errors import UserError
+from lowmere.protocol.codec import encode
+from lowmere.store import backup as backing_up
+from lowmere.store import layout
+from lowmere.store import restore as restoring
+from lowmere.store.backup import Backup, read_store
+from lowmere.store.changes import change
+from lowmere.store.client import (
+    MAX_OPERATIONS,
+    MAX_REQUEST_BYTES,
+    Client,
+    Delete,
+    Get,
+    Put,
+    RevisionIs,
+    under,
+)
+from lowmere.store.gap import Gap, gap_in
+from lowmere.store.restore import restore
+from tests.protocol.world import SETTINGS, World
+from tests.store.cluster import new_cluster
+
+pytestmark = pytest.mark.cluster
+
+KEYS, NOW_S = layout.FeederKeys("feeder"), SETTINGS.start_of(9) + 60
+
+
+class Killed(Exception):
+    pass
+
+
+class Meddled(Client):
+    """Calls `after` each time that a transaction has been done."""
+
+    def __init__(self, real: Client, after) -> None:
+        self._real, self._after = real, after
+
+    async def txn(self, *arguments, **options):
+        result = await self._real.txn(*arguments, **options)
+        await self._after()
+        return result
+
+
+@pytest.fixture
+async def client(tmp_path):
+    async with new_cluster(tmp_path, 1) as cluster:
+        cluster.start(0)
+        await cluster.voting()
+        patient = Client(cluster.peers[0].client_url, cluster.tls.client(), deadline_s=60)
+        yield patient
+        await patient.close()
+
+
+@pytest.fixture(scope="module")
+def heads() -> dict[int, bytes]:
+    world = World()
+    return {round: encode(world.play(round) and world.head) for round in (1, 2)}
+
+
+async def fill(client: Client, head: bytes) -> Backup:
+    values = {layout.SETTINGS: encode(SETTINGS), layout.FEEDERS: encode({"feeder": 12}), KEYS.head: head}
+    values |= dict.fromkeys((KEYS.roster, KEYS.caps, KEYS.version(1), layout.ROOT + "a later kind"), b"old")
+    await change(client, "someone", "began", [], [Put(*pair) for pair in values.items()])
+    return Backup("test", SETTINGS.start_of(2), await read_store(client))
+
+
+async def wipe(client: Client) -> None:
+    await client.txn((), [Delete(layout.ROOT, under(layout.ROOT).end)])
+
+
+async def gap_of(client: Client) -> Gap:
+    return gap_in(*await client.read(Get(layout.GAP)))
+
+
+async def test_a_backup_is_of_one_moment(client, heads, monkeypatch):
+    await fill(client, heads[1])
+    await client.txn((), [Put(KEYS.version(number), b"old") for number in range(2, 6)])
+    before, numbers = await read_store(client), itertools.count(6)
+
+    async def go_on() -> None:
+        await change(client, "someone", "more", [], [Put(KEYS.version(next(numbers)), b"new")])
+        await client.txn((), [Put(KEYS.head, heads[2])])
+
+    monkeypatch.setattr(backing_up, "PAGE_KEYS", 2)
+    assert await read_store(Meddled(client, go_on)) == before
+
+
+@pytest.mark.parametrize("is_founded", [False, True])
+async def test_a_restore_that_is_killed_anywhere_holds_the_rounds_and_can_be_run_again(
+    client, heads, monkeypatch, is_founded
+):
+    backup = await fill(client, heads[1])
+    monkeypatch.setattr(restoring, "BATCH_KEYS", 1)
+    for last in itertools.count():
+        await wipe(client)
+        if is_founded:
+            founding = {layout.SETTINGS: encode(SETTINGS), layout.FEEDERS: encode({}), KEYS.roster: b"first"}
+            await client.txn((), [Put(*pair) for pair in founding.items()])
+        before, count = await read_store(client), itertools.count()
+
+        async def die(count=count, last=last) -> None:
+            if next(count) == last:
+                raise Killed
+
+        with contextlib.suppress(Killed):
+            await restore(Meddled(client, die), backup, "someone", NOW_S, force=False)
+            break
+        left = await read_store(client)
+        assert (await gap_of(client)).is_restoring or left == before or backup.values.items() <= left.items()
+        await restore(client, backup, "someone", NOW_S, force=False)
+        assert backup.values.items() <= (await read_store(client)).items()
+        assert await gap_of(client) == Gap(10)
+    assert last > len(backup.values)
+
+
+async def test_a_restore_fences_owners_and_keeps_what_is_newer(client, heads):
+    backup = await fill(client, heads[1])
+    newer = {KEYS.head: heads[2], KEYS.roster: b"new", KEYS.version(2): b"new", layout.tariff(9): b"new"}
+    await change(client, "someone", "later", [], [Put(*pair) for pair in newer.items()])
+    fence = (await client.txn((), [Put(KEYS.owner, b"seat"), Put(KEYS.caps, b"new")])).revision
+    done = await restore(client, backup, "someone", SETTINGS.start_of(10) - 200, force=False)
+    assert done.first_round == 11  # An owner whose clock is fast may have begun round 10.
+    assert not (await client.txn([RevisionIs(KEYS.owner, fence)], ())).succeeded
+    assert (backup.values | newer).items() <= (await read_store(client)).items()
+
+
+async def test_changes_that_only_the_store_has_are_not_undone_unasked(client, heads):
+    backup = await fill(client, heads[1])
+    await wipe(client)
+    await change(client, "someone", "revoked a farm", [], [Put(KEYS.roster, b"new")])
+    before = await read_store(client)
+    with pytest.raises(UserError, match="revoked a farm"):
+        await restore(client, backup, "someone", NOW_S, force=False)
+    assert (await read_store(client), await gap_of(client)) == (before, Gap())
+    await restore(client, backup, "someone", NOW_S, force=True)
+    assert (before | backup.values).items() <= (await read_store(client)).items()
+
+
+async def test_a_restore_that_is_overtaken_writes_no_more(client, heads):
+    backup = await fill(client, heads[1])
+    other = Backup("test", backup.taken_s, backup.values | {KEYS.caps: b"other"})
+    await wipe(client)
+
+    async def overtake() -> None:
+        if (await gap_of(client)).is_restoring:
+            await restore(client, other, "another", NOW_S, force=False)
+
+    with pytest.raises(UserError, match="overtook"):
+        await restore(Meddled(client, overtake), backup, "someone", NOW_S, force=False)
+    assert other.values.items() <= (await read_store(client)).items()
+
+
+async def test_110_feeders_that_fit_in_no_one_transaction(client, heads):
+    sizes = {f"feeder {number}": 900 for number in range(110)}
+    values = {layout.SETTINGS: encode(SETTINGS), layout.FEEDERS: encode(sizes)}
+    for keys in map(layout.FeederKeys, sizes):
+        values |= {keys.head: heads[2], keys.roster: os.urandom(MAX_REQUEST_BYTES // 100)}
+        values |= {keys.version(number): os.urandom(32) for number in range(MAX_OPERATIONS // 50)}
+    await restore(client, Backup("test", NOW_S, values), "someone", NOW_S, force=False)
+    assert values.items() <= (await read_store(client)).items()
