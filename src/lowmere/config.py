@@ -34,7 +34,11 @@ def naming(path: Path) -> Iterator[None]:
 
 
 def write_config(path: Path, config: object) -> None:
-    path.write_bytes(msgspec.toml.encode(_without_none(msgspec.to_builtins(config))))
+    path.write_bytes(config_bytes(config))
+
+
+def config_bytes(config: object) -> bytes:
+    return msgspec.toml.encode(_without_none(msgspec.to_builtins(config)))
 
 
 def _without_none(value: object) -> object:

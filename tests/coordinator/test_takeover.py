@@ -8,11 +8,12 @@ import pytest
 from msgspec.structs import replace
 
 from lowmere.coop.folders import Server, write_replica
-from lowmere.coop.keys import CoopKeys, public_key
+from lowmere.coop.keys import CoopKeys
 from lowmere.coordinator.config import read_replica_config
 from lowmere.coordinator.placement import Seat
 from lowmere.coordinator.presence import DEAD_AFTER_BEATS, Beat
 from lowmere.coordinator.worker import DESERTED_AFTER_BEATS, Worker
+from lowmere.privacy.cards import public_key
 from lowmere.protocol.codec import decode, encode
 from lowmere.protocol.messages import Hello, Redirect, to_farm
 from lowmere.protocol.settings import Timings

@@ -9,9 +9,8 @@ from lowmere.battery import allowance
 from lowmere.battery.physics import DAY, Battery, Site
 from lowmere.battery.policy import DAY_PARTS, MAX_STEP, PARAMETERS, Contribution, Floats, Policy, pack
 from lowmere.battery.readings import Readings, Week
-from lowmere.coop.keys import public_key
 from lowmere.merge.feeder import Feeder
-from lowmere.privacy.cards import mask_public_key, sign_card
+from lowmere.privacy.cards import mask_public_key, public_key, sign_card
 from lowmere.privacy.masks import Keyring
 from lowmere.protocol.farm import Identity
 from lowmere.protocol.settings import Settings, TemporaryCap, Timings

@@ -1,21 +1,27 @@
 """What a battery can do, and the public facts of one farm."""
 
+from typing import Annotated
+
 import msgspec
 
 INTERVALS_PER_HOUR = 4
 DAY = 96  # intervals
 
+MAX_AMOUNT = 1e9
+Amount = Annotated[float, msgspec.Meta(ge=0, le=MAX_AMOUNT)]
+Efficiency = Annotated[float, msgspec.Meta(gt=0, le=1)]
+
 
 class Battery(msgspec.Struct, frozen=True):
-    kwh: float
-    kw: float
-    efficiency: float  # one way
-    wear_per_kwh: float  # paid on each kWh discharged
+    kwh: Amount
+    kw: Amount
+    efficiency: Efficiency  # one way
+    wear_per_kwh: Amount  # paid on each kWh discharged
 
 
 class Site(msgspec.Struct, frozen=True):
     site_id: str
-    share_kw: float
+    share_kw: Amount
     battery: Battery
 
 

@@ -23,6 +23,7 @@ _MEANINGS = {
     "Draw": "its draw under each candidate, masked so that only the feeder's sum can be read",
     "Masks": "as a keeper, the sum of other farms' masks",
     "Ack": "that it has saved a round's outcome",
+    "Noted": "that it has saved a changed share or battery",
     "Renew": "its name and public key, to renew its certificate",
     "Held": "the co-op's own signed outcome, given back after a restore",
 }
@@ -57,6 +58,8 @@ def _now(live: Live) -> Iterator[str]:
         return
     bound = "charging is closed" if live.ceiling_kw is None else f"may charge up to {live.ceiling_kw:.1f} kW"
     yield f"  meter    {live.load_kw:.1f} kW without the battery; {bound}"
+    if live.remark:
+        yield f"           {live.remark}"
     rate = f" at {abs(live.setpoint_kw):.1f} kW" if live.setpoint_kw else ""
     yield f"  battery  {_action(live.setpoint_kw, 0)}{rate}, {live.stored_kwh:.1f} kWh stored"
 

@@ -1,11 +1,9 @@
-"""The co-op's own keys. They stay with the operator; replicas get only the signing key."""
+"""The co-op's own keys. Replicas get the signing key and the farms' authority, and no other."""
 
 import secrets
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Self
-
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from lowmere.trust.authority import Authority, write_secret
 
@@ -35,7 +33,3 @@ class CoopKeys:
         self.farms.save(folder / "farms")
         write_secret(folder / "enrolment.key", self.enrolment)
         write_secret(folder / "signing.key", self.signing)
-
-
-def public_key(private_key: bytes) -> bytes:
-    return Ed25519PrivateKey.from_private_bytes(private_key).public_key().public_bytes_raw()

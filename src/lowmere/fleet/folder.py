@@ -11,8 +11,9 @@ from typing import ClassVar
 import numpy as np
 from msgspec import Struct
 
-from lowmere.battery.physics import INTERVALS_PER_HOUR, Battery, Site
+from lowmere.battery.physics import INTERVALS_PER_HOUR, Site
 from lowmere.fleet import tables
+from lowmere.fleet.rosters import FEEDER_COLUMNS, SITE_COLUMNS, known_feeder, read_rosters
 from lowmere.fleet.tables import BadInput, bad_cell, read_rows, time_of
 from lowmere.fleet.traces import Floats, Mark, read_span, read_traces, write_traces
 from lowmere.merge.feeder import Feeder
@@ -21,11 +22,8 @@ __all__ = ["HISTORY", "BadInput", "CapChange", "Fleet", "read_fleet", "write_fle
 
 HISTORY = 672  # The first 7 days of the traces, which farms hold at the start.
 
-_FEEDERS = ("feeder_id", "cap_kw")
-_SITES = ("site_id", "feeder_id", "share_kw", "battery_kwh", "battery_kw", "efficiency", "wear_per_kwh")
 _TARIFF = ("time", "import_price", "export_price")
 _CAPS = ("feeder_id", "start", "end", "cap_kw", "announced")
-_SHARE_ROUNDING = 1e-6  # Of the cap: enough for shares that were once float32.
 
 
 class CapChange(Struct, frozen=True):
@@ -81,8 +79,9 @@ def read_fleet(path: Path | str) -> Fleet:
     folder = Path(path)
     if not folder.is_dir():
         raise BadInput(f"{folder}: is not a fleet folder; `lowmere fleet` makes one")
-    caps_kw = _read_feeders(folder / "feeders.csv")
-    site_ids, feeders = _read_sites(folder / "sites.csv", caps_kw)
+    site_ids, listed = read_rosters(folder / "feeders.csv", folder / "sites.csv")
+    caps_kw = {feeder.feeder_id: feeder.cap_kw for feeder in listed}
+    feeders = tuple(feeder for feeder in listed if feeder.sites)
     changes = _read_caps(folder / "caps.csv", caps_kw) if (folder / "caps.csv").exists() else []
     in_use = {feeder.feeder_id for feeder in feeders}
     first, last = read_span(folder / "traces.parquet")
@@ -102,8 +101,12 @@ def read_fleet(path: Path | str) -> Fleet:
 def write_fleet(fleet: Fleet, path: Path | str) -> None:
     folder = Path(path)
     folder.mkdir(parents=True, exist_ok=True)
-    _write_csv(folder / "feeders.csv", _FEEDERS, ((each.feeder_id, each.cap_kw) for each in fleet.feeders))
-    _write_csv(folder / "sites.csv", _SITES, (_site_cells(fleet, site_id) for site_id in fleet.site_ids))
+    _write_csv(
+        folder / "feeders.csv", FEEDER_COLUMNS, ((each.feeder_id, each.cap_kw) for each in fleet.feeders)
+    )
+    _write_csv(
+        folder / "sites.csv", SITE_COLUMNS, (_site_cells(fleet, site_id) for site_id in fleet.site_ids)
+    )
     times = [time_of(fleet.first_interval + offset) for offset in range(len(fleet.import_price))]
     _write_csv(
         folder / "tariff.csv", _TARIFF, zip(times, fleet.import_price, fleet.export_price, strict=True)
@@ -117,63 +120,11 @@ def write_fleet(fleet: Fleet, path: Path | str) -> None:
     )
 
 
-def _read_feeders(path: Path) -> dict[str, float]:
-    caps_kw: dict[str, float] = {}
-    for row in read_rows(path, _FEEDERS):
-        feeder_id = row.get("feeder_id", tables.identifier)
-        if feeder_id in caps_kw:
-            raise row.bad("feeder_id", f"{feeder_id!r} is listed twice")
-        caps_kw[feeder_id] = row.get("cap_kw", tables.positive)
-    if not caps_kw:
-        raise bad_cell(path, 2, "feeder_id", "the file lists no feeder")
-    return caps_kw
-
-
-def _read_sites(path: Path, caps_kw: Mapping[str, float]) -> tuple[tuple[str, ...], tuple[Feeder, ...]]:
-    sites: dict[str, Site] = {}
-    members: dict[str, list[str]] = {feeder_id: [] for feeder_id in caps_kw}
-    shared_kw = dict.fromkeys(caps_kw, 0.0)
-    for row in read_rows(path, _SITES):
-        site, feeder_id = _site(row), _feeder_id(row, caps_kw)
-        if site.site_id in sites:
-            raise row.bad("site_id", f"{site.site_id!r} is listed twice")
-        shared_kw[feeder_id] += site.share_kw
-        if shared_kw[feeder_id] > caps_kw[feeder_id] * (1 + _SHARE_ROUNDING):
-            problem = f"with this row the shares of {feeder_id!r} reach {shared_kw[feeder_id]:.10g} kW"
-            raise row.bad("share_kw", f"{problem}, over its cap of {caps_kw[feeder_id]:.10g} kW")
-        sites[site.site_id] = site
-        members[feeder_id].append(site.site_id)
-    if not sites:
-        raise bad_cell(path, 2, "site_id", "the file lists no site")
-    return tuple(sites), tuple(
-        Feeder(feeder_id, caps_kw[feeder_id], tuple(sites[site_id] for site_id in sorted(site_ids)))
-        for feeder_id, site_ids in members.items()
-        if site_ids
-    )
-
-
-def _site(row: tables.Row) -> Site:
-    battery = Battery(
-        kwh=row.get("battery_kwh", tables.non_negative),
-        kw=row.get("battery_kw", tables.non_negative),
-        efficiency=row.get("efficiency", tables.efficiency),
-        wear_per_kwh=row.get("wear_per_kwh", tables.non_negative),
-    )
-    return Site(row.get("site_id", tables.identifier), row.get("share_kw", tables.non_negative), battery)
-
-
-def _feeder_id(row: tables.Row, caps_kw: Mapping[str, float]) -> str:
-    feeder_id = row.cells["feeder_id"]
-    if feeder_id not in caps_kw:
-        raise row.bad("feeder_id", f"{feeder_id!r} is not in feeders.csv")
-    return feeder_id
-
-
 def _read_caps(path: Path, caps_kw: Mapping[str, float]) -> list[CapChange]:
     changes = []
     for row in read_rows(path, _CAPS):
         change = CapChange(
-            feeder_id=_feeder_id(row, caps_kw),
+            feeder_id=known_feeder(row, caps_kw),
             start=row.get("start", tables.interval),
             end=row.get("end", tables.interval),
             cap_kw=row.get("cap_kw", tables.non_negative),

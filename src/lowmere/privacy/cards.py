@@ -1,28 +1,68 @@
-"""A card ties a farm's mask key to its name and feeder.
+"""A card ties a farm's mask key to its name and feeder, by a chain of two signatures.
 
-Cards are signed at enrolment with a key that no replica holds, so replicas can pass cards around but
-can't invent a keeper whose secret they know.
+    enrolment key  --vouches for-->  an invitation's key  --signs-->  the mask key
+
+No replica holds either signing key, so replicas can pass cards around but can't invent a keeper whose
+secret they know. The second link lets a farm make its mask key itself, with the operator nowhere near.
 """
+
+import hashlib
+from typing import Annotated, Self
 
 import msgspec
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 
+Key = Annotated[bytes, msgspec.Meta(min_length=32, max_length=32)]  # raw
+
 
 class Card(msgspec.Struct, frozen=True, array_like=True):
     site_id: str
     feeder_id: str
     key: bytes  # X25519, raw
-    signature: bytes
+    signature: bytes  # the invitation's public key (32 bytes), its voucher (64), and its signature (64)
+
+    @property
+    def invitation_key(self) -> bytes:
+        return self.signature[:32]
 
     def is_signed_by(self, enrolment_public: bytes) -> bool:
-        statement = _statement(self.site_id, self.feeder_id, self.key)
-        try:
-            Ed25519PublicKey.from_public_bytes(enrolment_public).verify(self.signature, statement)
-        except InvalidSignature:
-            return False
-        return True
+        farm, voucher, signature = (self.site_id, self.feeder_id), self.signature[32:96], self.signature[96:]
+        is_invited = _verifies(enrolment_public, voucher, "invitation", *farm, self.invitation_key)
+        return is_invited and _verifies(self.invitation_key, signature, "card", *farm, self.key)
+
+    def claims(self, tls_key: bytes, claim: bytes) -> bool:
+        """Cards are public. Only a claim shows that whoever offers this TLS key holds the invitation."""
+        return _verifies(self.invitation_key, claim, "claim", self.key, tls_key)
+
+
+class Invitation(msgspec.Struct, frozen=True, array_like=True):
+    """A secret. It can sign a card for this one farm."""
+
+    site_id: str
+    feeder_id: str
+    private_key: Key  # Ed25519
+    voucher: bytes
+
+    @classmethod
+    def create(cls, enrolment_private: bytes, site_id: str, feeder_id: str, private_key: bytes) -> Self:
+        voucher = _sign(enrolment_private, "invitation", site_id, feeder_id, public_key(private_key))
+        return cls(site_id, feeder_id, private_key, voucher)
+
+    def card(self, key: bytes) -> Card:
+        signature = _sign(self.private_key, "card", self.site_id, self.feeder_id, key)
+        return Card(
+            self.site_id, self.feeder_id, key, public_key(self.private_key) + self.voucher + signature
+        )
+
+    def claim(self, card: Card, tls_key: bytes) -> bytes:
+        return _sign(self.private_key, "claim", card.key, tls_key)
+
+
+def public_key(private_key: bytes) -> bytes:
+    """Ed25519, raw."""
+    return Ed25519PrivateKey.from_private_bytes(private_key).public_key().public_bytes_raw()
 
 
 def mask_public_key(secret: bytes) -> bytes:
@@ -31,10 +71,22 @@ def mask_public_key(secret: bytes) -> bytes:
 
 
 def sign_card(enrolment_private: bytes, site_id: str, feeder_id: str, key: bytes) -> Card:
-    """`enrolment_private` is a raw Ed25519 key of 32 bytes."""
-    signer = Ed25519PrivateKey.from_private_bytes(enrolment_private)
-    return Card(site_id, feeder_id, key, signer.sign(_statement(site_id, feeder_id, key)))
+    """Both links at once, for a simulation, which holds every key."""
+    private_key = hashlib.sha256(enrolment_private + key).digest()
+    return Invitation.create(enrolment_private, site_id, feeder_id, private_key).card(key)
 
 
-def _statement(site_id: str, feeder_id: str, key: bytes) -> bytes:
-    return msgspec.msgpack.encode(("lowmere card", site_id, feeder_id, key))
+def _sign(private_key: bytes, purpose: str, *facts: str | bytes) -> bytes:
+    return Ed25519PrivateKey.from_private_bytes(private_key).sign(_statement(purpose, *facts))
+
+
+def _verifies(key: bytes, signature: bytes, purpose: str, *facts: str | bytes) -> bool:
+    try:
+        Ed25519PublicKey.from_public_bytes(key).verify(signature, _statement(purpose, *facts))
+    except (InvalidSignature, ValueError):
+        return False
+    return True
+
+
+def _statement(purpose: str, *facts: str | bytes) -> bytes:
+    return msgspec.msgpack.encode((f"lowmere {purpose}", *facts))

@@ -5,6 +5,7 @@ from typing import Annotated, Literal, cast
 
 from msgspec import Meta, Struct
 
+from lowmere.battery.physics import Site
 from lowmere.battery.policy import Contribution, Outlook, Policy
 from lowmere.privacy.cards import Card
 from lowmere.protocol.codec import decode, encode
@@ -30,12 +31,14 @@ class Hello(Message, frozen=True):
     card: Card
     rebooted: bool  # It has heard no outcome since it started, so its disk may be old.
     lost: Address | None = None  # the owner that it can no longer reach
+    site: Site | None = None  # the share and battery that it goes by
 
 
 class Welcome(Message, frozen=True):
     standby: Address | None  # where the feeder goes if this replica fails
     # how long a silence may last, when a message is due, before the farm asks why
     patience_s: Annotated[float, Meta(gt=0, le=86400)]
+    replicas: tuple[tuple[Address, ...], ...] = ()  # each one's workers, since replicas are added and moved
 
 
 class Redirect(Message, frozen=True):
@@ -56,6 +59,33 @@ class Rejected(Message, frozen=True):
     round: Number
     reason: Reason
     detail: str = ""
+
+
+# Enrolment.
+
+
+class Listing(Message, frozen=True):
+    """The farm's share and battery, as the roster has them."""
+
+    site: Site
+    round: Number  # the last that may have been checked with other figures
+    edition: int  # of the register
+
+
+class Noted(Message, frozen=True):
+    """That listing is on the farm's disk."""
+
+    edition: int
+
+
+class Renew(Message, frozen=True):
+    """In place of Hello, to any worker."""
+
+    card: Card
+
+
+class Renewed(Message, frozen=True):
+    certificate: bytes  # PEM
 
 
 # A round.
@@ -156,9 +186,9 @@ class Held(Message, frozen=True):
     outcome: Signed
 
 
-FromFarm = Hello | Ping | Update | Draw | Masks | Ack | Held
-Instruction = Open | Meet | Check | Unmask | Signed | FallBack  # what a farm's machine acts on
-ToFarm = Welcome | Redirect | Pong | Rejected | Receipt | Instruction
+FromFarm = Hello | Renew | Noted | Ping | Update | Draw | Masks | Ack | Held
+Instruction = Listing | Open | Meet | Check | Unmask | Signed | FallBack  # what a farm's machine acts on
+ToFarm = Welcome | Renewed | Redirect | Pong | Rejected | Receipt | Instruction
 
 
 def from_farm(data: bytes) -> FromFarm:

@@ -24,6 +24,17 @@ class Timings(Struct, frozen=True, forbid_unknown_fields=True):
         if self.check_window_s < self.grace_s:
             raise ValueError("check_window_s must be at least grace_s")
 
+    @classmethod
+    def for_round(cls, round_s: float) -> "Timings":
+        """The defaults, cut down as far as it takes for a round to end in time."""
+        usual = cls()
+        return cls(
+            upload_window_s=min(usual.upload_window_s, round_s / 4),
+            check_window_s=min(usual.check_window_s, round_s / 2),
+            grace_s=min(usual.grace_s, round_s / 4),
+            patience_s=min(usual.patience_s, round_s / 2),
+        )
+
 
 class Settings(Struct, frozen=True, forbid_unknown_fields=True):
     epoch_s: float  # when round 1 starts, on the feeder's clock

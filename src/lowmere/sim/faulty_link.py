@@ -95,7 +95,7 @@ class FaultyLink:
         assert self._hello
         with contextlib.suppress(OSError):
             async with asyncio.timeout(STRAY_S), self._dial(address) as wire:
-                await wire.send(Hello(self._hello.card, rebooted=False))
+                await wire.send(Hello(self._hello.card, rebooted=False, site=self._hello.site))
                 await wire.send(message)
                 await wire.receive()
 

@@ -10,12 +10,11 @@ from pathlib import Path
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from lowmere.clock import INTERVAL_S
-from lowmere.coop.keys import public_key
 from lowmere.fleet.faults import NO_FAULTS, Faults
 from lowmere.fleet.folder import Fleet
 from lowmere.merge.feeder import Feeder
 from lowmere.merge.merger import Merger
-from lowmere.privacy.cards import mask_public_key, sign_card
+from lowmere.privacy.cards import mask_public_key, public_key, sign_card
 from lowmere.protocol.codec import encode
 from lowmere.protocol.farm import Identity
 from lowmere.protocol.messages import Draw, Masks, Update, from_farm

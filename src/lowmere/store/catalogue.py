@@ -12,7 +12,9 @@ from lowmere.protocol.codec import decode, encode
 from lowmere.protocol.settings import Prices, Settings, TemporaryCap
 from lowmere.store import layout
 from lowmere.store.client import Client, Get, Put, RevisionIs
+from lowmere.store.gap import Gap, gap_in
 from lowmere.store.operators import Operator
+from lowmere.store.register import NEW, put_enrolments
 
 _WRITE_DEADLINE_S = 10.0
 _DAYS_PER_WRITE = 100
@@ -24,6 +26,7 @@ class Founding(Struct, frozen=True):
     settings: Settings
     feeders: tuple[Feeder, ...]
     operators: tuple[Operator, ...] = ()
+    by_invitation: bool = False  # Otherwise its farms' folders were made with the co-op's keys.
 
 
 @dataclass(frozen=True)
@@ -35,6 +38,7 @@ class Facts:
     roster: bytes  # left encoded, since it is large and seldom changes
     tariff: list[Prices]
     caps: tuple[TemporaryCap, ...]
+    gap: Gap
 
     def feeder(self) -> Feeder:
         return decode(self.roster, Feeder)
@@ -42,10 +46,12 @@ class Facts:
 
 async def found(client: Client, founding: Founding) -> None:
     """Does nothing to a cluster that has settings. They go in last, so any replica can finish the job."""
-    unfounded = [RevisionIs(layout.SETTINGS, 0)]
+    unfounded = [RevisionIs(layout.SETTINGS, 0), RevisionIs(layout.GAP, 0)]  # and not being restored
     for feeder in founding.feeders:
-        roster = Put(layout.FeederKeys(feeder.feeder_id).roster, encode(feeder))
-        if not (await client.txn(unfounded, [roster], deadline_s=_WRITE_DEADLINE_S)).succeeded:
+        puts = [Put(layout.FeederKeys(feeder.feeder_id).roster, encode(feeder))]
+        if founding.by_invitation:
+            puts.append(put_enrolments(feeder.feeder_id, {site.site_id: NEW for site in feeder.sites}))
+        if not (await client.txn(unfounded, puts, deadline_s=_WRITE_DEADLINE_S)).succeeded:
             return
     sizes = {feeder.feeder_id: len(feeder.sites) for feeder in founding.feeders}
     last = {layout.FEEDERS: sizes, layout.OPERATORS: founding.operators, layout.SETTINGS: founding.settings}
@@ -70,12 +76,13 @@ async def read_facts(client: Client, feeder_id: str, interval: int, deadline_s: 
     days = Get(
         layout.tariff((interval - PRICE_HISTORY) // DAY), layout.tariff((interval + 2 * HORIZON) // DAY + 1)
     )
-    gets = [Get(layout.SETTINGS), Get(keys.roster), days, Get(keys.caps)]
-    (settings,), (roster,), tariff, caps = (await client.txn((), gets, deadline_s=deadline_s)).items
+    gets = [Get(layout.SETTINGS), Get(keys.roster), days, Get(keys.caps), Get(layout.GAP)]
+    (settings,), (roster,), tariff, caps, gap = (await client.txn((), gets, deadline_s=deadline_s)).items
     return Facts(
         (settings.revision, roster.revision),
         decode(settings.value, Settings),
         roster.value,
         [decode(day.value, Prices) for day in tariff],
         decode(caps[0].value, tuple[TemporaryCap, ...]) if caps else (),
+        gap_in(gap),
     )

@@ -1,5 +1,6 @@
 """A small certificate authority. Keys are P-256, the cheapest handshake that both etcd and OpenSSL offer."""
 
+import hashlib
 import ipaddress
 import os
 from collections.abc import Sequence
@@ -11,6 +12,7 @@ from typing import Self
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.hazmat.primitives.asymmetric.types import PublicKeyTypes
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 AUTHORITY_LIFE = timedelta(days=30 * 365)
@@ -47,9 +49,9 @@ class Authority:
 
     @classmethod
     def load(cls, stem: Path) -> Self:
-        key = serialization.load_pem_private_key(Path(f"{stem}.key").read_bytes(), None)
-        assert isinstance(key, ec.EllipticCurvePrivateKey)
-        return cls(key, x509.load_pem_x509_certificate(Path(f"{stem}.crt").read_bytes()))
+        return cls(
+            load_key(Path(f"{stem}.key")), x509.load_pem_x509_certificate(Path(f"{stem}.crt").read_bytes())
+        )
 
     def save(self, stem: Path) -> None:
         write_key(Path(f"{stem}.key"), self.key)
@@ -85,14 +87,36 @@ def new_key() -> ec.EllipticCurvePrivateKey:
 
 
 def write_certificate(path: Path, certificate: x509.Certificate) -> None:
-    path.write_bytes(certificate.public_bytes(serialization.Encoding.PEM))
+    path.write_bytes(certificate_pem(certificate))
+
+
+def certificate_pem(certificate: x509.Certificate) -> bytes:
+    return certificate.public_bytes(serialization.Encoding.PEM)
+
+
+def public_der(key: PublicKeyTypes) -> bytes:
+    return key.public_bytes(serialization.Encoding.DER, serialization.PublicFormat.SubjectPublicKeyInfo)
+
+
+def fingerprint(key: PublicKeyTypes) -> bytes:
+    return hashlib.sha256(public_der(key)).digest()
+
+
+def load_key(path: Path) -> ec.EllipticCurvePrivateKey:
+    key = serialization.load_pem_private_key(path.read_bytes(), None)
+    if not isinstance(key, ec.EllipticCurvePrivateKey):
+        raise ValueError(f"{path} is not a P-256 key")
+    return key
 
 
 def write_key(path: Path, key: ec.EllipticCurvePrivateKey) -> None:
-    pem = key.private_bytes(
+    write_secret(path, key_pem(key))
+
+
+def key_pem(key: ec.EllipticCurvePrivateKey) -> bytes:
+    return key.private_bytes(
         serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
     )
-    write_secret(path, pem)
 
 
 def write_secret(path: Path, secret: bytes) -> None:

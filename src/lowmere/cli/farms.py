@@ -1,0 +1,159 @@
+"""`lowmere farms` and `lowmere feeders`: changing the co-op while its rounds run."""
+
+import csv
+import math
+from pathlib import Path
+from typing import Annotated, Any
+
+import typer
+
+from lowmere.cli.remote import OPERATOR_TOML, Json, OperatorToml, ask, order, segment, show
+from lowmere.errors import UserError
+
+farms = typer.Typer(help="The farms on the rosters, and who may speak for them.", no_args_is_help=True)
+feeders = typer.Typer(help="Feeders and their permanent caps.", no_args_is_help=True)
+
+SiteId = Annotated[str, typer.Argument(metavar="SITE", help="The farm's site_id.")]
+EFFICIENCY = typer.Option(help="The battery's, one way.")
+WEAR = typer.Option(help="The cost of each kWh discharged.")
+
+
+@farms.command("list")
+def list_farms(
+    feeder: Annotated[str, typer.Option(help="Only this feeder's.")] = "",
+    config: OperatorToml = OPERATOR_TOML,
+    json: Json = False,
+) -> None:
+    """Show each farm's share, battery and standing: new, invited, joined or revoked."""
+    listed = _listed(config, f"feeder_id={segment(feeder)}")
+    show(listed, json, "\n".join(map(_line, listed)) or "There are no farms.")
+
+
+@farms.command()
+def add(
+    site_id: SiteId,
+    feeder: Annotated[str, typer.Option()],
+    share_kw: Annotated[float, typer.Option()],
+    battery_kwh: float = 0,
+    battery_kw: float = 0,
+    efficiency: Annotated[float, EFFICIENCY] = 0.95,
+    wear_per_kwh: Annotated[float, WEAR] = 0,
+    config: OperatorToml = OPERATOR_TOML,
+    json: Json = False,
+) -> None:
+    """Put a farm on a feeder's roster, if its share fits under the cap."""
+    figures = _figures(share_kw, battery_kwh, battery_kw, efficiency, wear_per_kwh)
+    order(config, json, "POST", "/api/v1/farms", {"site_id": site_id, "feeder_id": feeder, **figures})
+
+
+@farms.command()
+def change(
+    site_id: SiteId,
+    share_kw: float | None = None,
+    battery_kwh: float | None = None,
+    battery_kw: float | None = None,
+    efficiency: Annotated[float | None, EFFICIENCY] = None,
+    wear_per_kwh: Annotated[float | None, WEAR] = None,
+    config: OperatorToml = OPERATOR_TOML,
+    json: Json = False,
+) -> None:
+    """Change a farm's share or battery. A running farm hears of it by itself."""
+    figures = _figures(share_kw, battery_kwh, battery_kw, efficiency, wear_per_kwh)
+    order(config, json, "POST", f"/api/v1/farms/{segment(site_id)}", figures)
+
+
+@farms.command()
+def invite(
+    site_id: Annotated[str, typer.Argument(metavar="[SITE]", help="The farm's site_id.")] = "",
+    everyone: Annotated[
+        Path | None,
+        typer.Option("--all", metavar="CSV", help="Invite all that have yet to join, into this new file."),
+    ] = None,
+    days: Annotated[float, typer.Option(help="How long a token is good for.")] = 14,
+    keys: Annotated[
+        Path | None, typer.Option(help="The co-op's keys; by default beside operator.toml.")
+    ] = None,
+    config: OperatorToml = OPERATOR_TOML,
+    json: Json = False,
+) -> None:
+    """Print a token for `lowmere farm join`. It works once, and replaces the farm's earlier token."""
+    if bool(site_id) == bool(everyone):
+        raise UserError("name one farm, or give --all and a file for the tokens")
+    keys = keys or config.parent / "keys"
+    if not everyone:
+        token = _invite(config, keys, days, _listed(config, f"site_id={segment(site_id)}"))[site_id]
+        show({"site_id": site_id, "token": token}, json, token)
+        return
+    unjoined = [each for each in _listed(config, "") if each["standing"] in ("new", "invited")]
+    try:
+        everyone.touch(0o600, exist_ok=False)
+    except OSError as error:
+        raise UserError(f"{everyone}: can't be made ({error.strerror})") from None
+    try:
+        tokens = _invite(config, keys, days, unjoined)
+    except UserError:
+        everyone.unlink()
+        raise
+    with everyone.open("w", newline="") as file:
+        csv.writer(file, lineterminator="\n").writerows([("site_id", "token"), *tokens.items()])
+    text = f"{everyone} holds {len(tokens)} tokens. Give each farm its own, then delete the file."
+    show({"invited": len(tokens), "file": str(everyone)}, json, text)
+
+
+@farms.command()
+def revoke(site_id: SiteId, config: OperatorToml = OPERATOR_TOML, json: Json = False) -> None:
+    """Shut a farm's keys out for good. It stays on the roster, and is reserved for."""
+    order(config, json, "POST", f"/api/v1/farms/{segment(site_id)}/revoke")
+
+
+@farms.command()
+def remove(site_id: SiteId, config: OperatorToml = OPERATOR_TOML, json: Json = False) -> None:
+    """Take a farm that no longer draws from the feeder off its roster. If it still draws, revoke it."""
+    order(config, json, "DELETE", f"/api/v1/farms/{segment(site_id)}")
+
+
+@feeders.command("add")
+def add_feeder(feeder: str, cap_kw: float, config: OperatorToml = OPERATOR_TOML, json: Json = False) -> None:
+    """Add a feeder with no farms."""
+    order(config, json, "POST", "/api/v1/feeders", {"feeder_id": feeder, "cap_kw": cap_kw})
+
+
+@feeders.command()
+def set_cap(feeder: str, cap_kw: float, config: OperatorToml = OPERATOR_TOML, json: Json = False) -> None:
+    """Change a feeder's cap for good, if its shares fit. For a temporary cap, see `lowmere caps`."""
+    order(config, json, "POST", f"/api/v1/feeders/{segment(feeder)}/nominal-cap", {"cap_kw": cap_kw})
+
+
+def _invite(config: Path, keys: Path, days: float, listed: list[dict[str, Any]]) -> dict[str, str]:
+    from lowmere.coop.invitations import Inviter
+    from lowmere.coop.operator import read_operator_config
+
+    inviter, tokens = Inviter(keys, read_operator_config(config)), {}
+    for feeder_id in sorted({each["feeder_id"] for each in listed}):
+        site_ids = [each["site_id"] for each in listed if each["feeder_id"] == feeder_id]
+        made, public_keys = inviter.invite(feeder_id, site_ids)
+        body = {"enrolment_key": inviter.public_key, "keys": public_keys, "life_s": days * 86400}
+        ask(config, "POST", f"/api/v1/feeders/{segment(feeder_id)}/invitations", body, into=bytes)
+        tokens.update(made)
+    return tokens
+
+
+def _listed(config: Path, query: str) -> list[dict[str, Any]]:
+    return ask(config, "GET", f"/api/v1/farms?{query}", into=list[dict[str, Any]])
+
+
+def _figures(*values: float | None) -> dict[str, float]:
+    names = "share_kw", "battery_kwh", "battery_kw", "efficiency", "wear_per_kwh"
+    figures = {name: value for name, value in zip(names, values, strict=True) if value is not None}
+    for name, value in figures.items():
+        if not math.isfinite(value):  # JSON would make it null, which means "no change".
+            raise UserError(f"--{name.replace('_', '-')} must be a finite number")
+    return figures
+
+
+def _line(farm: dict[str, Any]) -> str:
+    line = "{site_id}  {feeder_id}  {standing:7}  share {share_kw:g} kW"
+    line += "  battery {battery_kwh:g} kWh, {battery_kw:g} kW"
+    line += "  (yet to give up {held_kw:g} kW)" if farm["held_kw"] else ""
+    line += "  (has a token until {invited_until})" if farm["invited_until"] else ""
+    return line.format_map(farm)

@@ -1,0 +1,102 @@
+"""`lowmere init`."""
+
+import itertools
+import re
+import time
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from lowmere.cli.remote import Json, show
+from lowmere.errors import UserError
+
+if TYPE_CHECKING:
+    from lowmere.coop.folders import Server
+
+Timing = Annotated[float | None, typer.Option(help="By default it follows the length of a round.")]
+
+NEXT = """\
+Wrote {folder}, for {farms} farms on {feeders} feeder(s). Next:
+  1. Keep {folder}/keys secret and off the replicas, and keep a copy: it can't be made again.
+  2. Move each replica's folder to its machine, and start them all with `lowmere replica replica.toml`:
+{replicas}
+  3. In {folder}, run `lowmere status`, then `lowmere tariff load`.
+  4. Run `lowmere farms invite --all tokens.csv`, and at each farm `lowmere farm join TOKEN --out FOLDER`."""
+
+
+def init(
+    folder: Annotated[Path, typer.Argument(help="A new folder for the co-op's keys and configs.")],
+    replica: Annotated[
+        list[str],
+        typer.Option(
+            metavar="NAME=HOST[:PORT]",
+            help="Give 1, 3 or 5. Each uses 4 ports from PORT (7400) on, and one more per worker.",
+        ),
+    ],
+    feeders: Annotated[Path, typer.Option(help="feeder_id, cap_kw")] = Path("feeders.csv"),
+    sites: Annotated[
+        Path,
+        typer.Option(help="site_id, feeder_id, share_kw, battery_kwh, battery_kw, efficiency, wear_per_kwh"),
+    ] = Path("sites.csv"),
+    workers: Annotated[int, typer.Option(min=1, max=64, help="On each replica. A feeder uses one.")] = 1,
+    operator: Annotated[str, typer.Option(help="Your name, in the record of changes.")] = "operator",
+    rule: Annotated[str, typer.Option(help="The merge rule.")] = "default",
+    round_s: Annotated[int, typer.Option(min=1, max=3600, help="Short rounds are for trials.")] = 3600,
+    upload_window_s: Timing = None,
+    check_window_s: Timing = None,
+    grace_s: Timing = None,
+    patience_s: Timing = None,
+    json: Json = False,
+) -> None:
+    """Make a co-op's keys, a folder for each replica, and the first operator's config."""
+    import msgspec
+
+    from lowmere.coop.founding import write_coop
+    from lowmere.fleet.rosters import read_rosters
+    from lowmere.merge.feeder import checked_id
+    from lowmere.merge.rules import rule_named
+    from lowmere.protocol.settings import Settings, Timings
+
+    servers, (site_ids, rosters) = _servers(replica, workers), read_rosters(feeders, sites, checked_id)
+    if not re.fullmatch(r"[\w.@-]{1,64}", operator):
+        raise UserError("--operator must be one word of letters, digits and . @ - _")
+    given = {"upload_window_s": upload_window_s, "check_window_s": check_window_s}
+    given |= {"grace_s": grace_s, "patience_s": patience_s}
+    wanted = msgspec.to_builtins(Timings.for_round(round_s)) | {
+        k: v for k, v in given.items() if v is not None
+    }
+    try:
+        rule_named(rule)
+        timings = msgspec.convert(wanted, Timings)
+    except ValueError as error:
+        raise UserError(str(error).replace("`$.", "`")) from None
+    if max(timings.upload_window_s + timings.check_window_s, timings.patience_s) >= round_s:
+        raise UserError("a round must be longer than --patience-s, and than both windows together")
+    write_coop(
+        folder, Settings(time.time() // round_s * round_s, round_s, rule, timings), rosters, servers, operator
+    )
+    configs = {each.name: str(folder / "replicas" / each.name / "replica.toml") for each in servers}
+    places = "\n".join(
+        f"       {folder}/replicas/{each.name} to {each.host}, ports {each.port} to {each.last_port}"
+        for each in servers
+    )
+    show(
+        {"operator": str(folder / "operator.toml"), "keys": str(folder / "keys"), "replicas": configs},
+        json,
+        NEXT.format(folder=folder, farms=len(site_ids), feeders=len(rosters), replicas=places),
+    )
+
+
+def _servers(replicas: list[str], workers: int) -> list["Server"]:
+    from lowmere.coop.folders import Server
+
+    servers = [Server.parse(text, workers) for text in replicas]
+    if len(servers) not in (1, 3, 5):
+        raise UserError(f"give --replica 1, 3 or 5 times, not {len(servers)}")
+    for one, other in itertools.combinations(servers, 2):
+        if one.name == other.name:
+            raise UserError(f"two replicas are called {one.name}")
+        if one.host == other.host and one.port <= other.last_port and other.port <= one.last_port:
+            raise UserError(f"the ports of {one.name} and {other.name} overlap: each needs {4 + workers}")
+    return servers

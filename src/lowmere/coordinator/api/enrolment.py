@@ -1,0 +1,134 @@
+"""Who may speak for a farm: invitations, joining, and revocation."""
+
+import zlib
+from collections import defaultdict
+from pathlib import Path
+from typing import Annotated
+
+from cryptography.exceptions import UnsupportedAlgorithm
+from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.hazmat.primitives.serialization import load_der_public_key
+from msgspec import Meta, Struct
+from msgspec.structs import replace
+
+from lowmere.coordinator.api.farms import home_of, register_of
+from lowmere.coordinator.api.routes import Call, Conflict, Done, NotFound, Routes
+from lowmere.coordinator.presence import Beat
+from lowmere.errors import UserError
+from lowmere.privacy.cards import Key, public_key
+from lowmere.protocol.codec import decode
+from lowmere.protocol.joining import JOIN_PATH, Admission, Application
+from lowmere.store import layout
+from lowmere.store.changes import change
+from lowmere.store.client import StoreUnavailable, under
+from lowmere.store.lineup import current_peers
+from lowmere.store.register import Enrolment, Register
+from lowmere.trust.authority import certificate_pem, fingerprint
+
+routes = Routes()
+
+
+class Invitations(Struct, frozen=True, forbid_unknown_fields=True):
+    enrolment_key: Key  # the public half of the key that vouched for them
+    keys: Annotated[dict[str, Key], Meta(min_length=1)]  # the public half of each farm's invitation
+    life_s: Annotated[float, Meta(gt=0, le=366 * 86400)]
+
+
+@routes.post("/api/v1/feeders/{feeder_id}/invitations", role="operator")
+async def invite_farms(call: Call, feeder_id: str, body: Invitations) -> Done:
+    """Let these farms join, each once. Their earlier invitations become worthless.
+
+    `lowmere farms invite` makes the tokens, since that takes the enrolment key, which no replica holds.
+    """
+    if body.enrolment_key.hex() != call.config.enrolment_key:
+        raise Conflict("this enrolment key is not the one that the cluster was founded with")
+    whom = f"farm {next(iter(body.keys))}" if len(body.keys) == 1 else f"{len(body.keys)} farms"
+    while True:
+        register, until_s = await register_of(call, feeder_id), call.clock.now_s() + body.life_s
+        if strangers := body.keys.keys() - register.sites.keys():
+            raise NotFound(f"there is no farm {min(strangers)} on feeder {feeder_id}")
+        invited = {
+            site_id: replace(register.of(site_id), invitation_key=key, invited_until_s=until_s)
+            for site_id, key in body.keys.items()
+        }
+        if await _store(call, call.who, f"invited {whom} of feeder {feeder_id}", register, invited):
+            return Done(f"Invited {whom}.")
+
+
+@routes.post(JOIN_PATH, role=None)
+async def join(call: Call, body: Application) -> Admission:
+    """Use up an invitation, and get the farm's certificate. The same keys may ask again."""
+    card, enrolment_key = body.card, bytes.fromhex(call.config.enrolment_key)
+    if not card.is_signed_by(enrolment_key) or not card.claims(body.tls_key, body.claim):
+        raise UserError("this token was not made by this co-op")
+    site_id, tls_key = card.site_id, _tls_key(body.tls_key)
+    key, doors = fingerprint(tls_key), await _doors(call, site_id)
+    while True:
+        register = await register_of(call, card.feeder_id)
+        enrolment = register.of(site_id)
+        if enrolment.invitation_key != card.invitation_key:
+            raise Conflict("this token has been withdrawn or replaced; ask the operator for another")
+        if not enrolment.invited_until_s and enrolment.key == key:
+            break
+        _must_be_open(call, enrolment, key)
+        joined = replace(enrolment, key=key, revoked=False, invited_until_s=0.0)
+        if await _store(call, f"farm {site_id}", "joined", register, {site_id: joined}):
+            break
+    return Admission(
+        site=register.sites[site_id],
+        replicas=doors,
+        certificate=certificate_pem(call.config.farm_authority().sign(site_id, tls_key)),
+        trusted=Path(call.config.member.tls.trusted).read_bytes(),
+        enrolment_key=enrolment_key,
+        cluster_key=public_key(Path(call.config.signing_key).read_bytes()),
+    )
+
+
+@routes.post("/api/v1/farms/{site_id}/revoke", role="operator")
+async def revoke_farm(call: Call, site_id: str) -> Done:
+    """Shut a farm's keys and any invitation out for good. It still draws, so it is still reserved for."""
+    while True:
+        register = await home_of(call, site_id)
+        revoked = replace(register.of(site_id), revoked=True, invitation_key=b"", invited_until_s=0.0)
+        if await _store(call, call.who, f"revoked farm {site_id}", register, {site_id: revoked}):
+            return Done(
+                f"{site_id} is shut out. It keeps its share, and can be invited to join with new keys."
+            )
+
+
+def _must_be_open(call: Call, enrolment: Enrolment, key: bytes) -> None:
+    if not enrolment.invited_until_s:
+        raise Conflict(
+            "this token has already been used; if not by you, tell the operator to revoke the farm"
+        )
+    if enrolment.invited_until_s <= call.clock.now_s():
+        raise Conflict("this token has expired; ask the operator for another")
+    if enrolment.key == key:  # That would bring a revoked certificate back to life.
+        raise Conflict("a farm must join again with new keys")
+
+
+def _tls_key(der: bytes) -> ec.EllipticCurvePublicKey:
+    try:
+        key = load_der_public_key(der)
+    except (ValueError, UnsupportedAlgorithm):
+        key = None
+    if not isinstance(key, ec.EllipticCurvePublicKey) or not isinstance(key.curve, ec.SECP256R1):
+        raise UserError("`tls_key` must be a P-256 public key, as DER")
+    return key
+
+
+async def _doors(call: Call, site_id: str) -> tuple[str, ...]:
+    """One worker of each replica that has ever run, chosen so that farms spread over them."""
+    (beats,) = await call.client.read(under(layout.WORKERS))
+    lineup = {peer.name for peer in current_peers(call.config.member)}
+    addresses: defaultdict[str, list[str]] = defaultdict(list)
+    for seat in sorted(decode(item.value, Beat).seat for item in beats):
+        if seat.replica in lineup:
+            addresses[seat.replica].append(seat.address)
+    if not addresses:
+        raise StoreUnavailable("no worker has started yet")
+    return tuple(each[zlib.crc32(site_id.encode()) % len(each)] for each in addresses.values())
+
+
+async def _store(call: Call, who: str, what: str, register: Register, changed: dict[str, Enrolment]) -> bool:
+    return await change(call.client, who, what, register.unchanged(), [register.put(changed)])

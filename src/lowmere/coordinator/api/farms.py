@@ -1,0 +1,239 @@
+"""Feeders and their farms. Every change compares the register that it read, so shares always fit the cap."""
+
+from collections.abc import Sequence
+from datetime import UTC, datetime
+from typing import Annotated, Literal
+
+from msgspec import Meta, Struct
+from msgspec.structs import asdict, replace
+
+from lowmere.battery.physics import MAX_AMOUNT, Amount, Battery, Efficiency, Site
+from lowmere.coordinator.api.routes import Call, Conflict, Done, NotFound, Routes
+from lowmere.merge.feeder import SHARE_ROUNDING, Feeder, checked_id
+from lowmere.protocol.codec import decode, encode
+from lowmere.store import layout
+from lowmere.store.changes import change
+from lowmere.store.client import Get, Put, RevisionIs
+from lowmere.store.register import HOLD_S, NEW, Enrolment, Register, put_enrolments, read_register
+
+routes = Routes()
+
+Cap = Annotated[float, Meta(gt=0, le=MAX_AMOUNT)]
+Standing = Literal["new", "invited", "joined", "revoked"]
+
+
+class Farm(Struct, frozen=True, forbid_unknown_fields=True):
+    """A row of sites.csv."""
+
+    site_id: str
+    feeder_id: str
+    share_kw: Amount
+    battery_kwh: Amount
+    battery_kw: Amount
+    efficiency: Efficiency
+    wear_per_kwh: Amount
+
+    def __post_init__(self) -> None:
+        checked_id(self.site_id)
+
+    def site(self) -> Site:
+        battery = Battery(self.battery_kwh, self.battery_kw, self.efficiency, self.wear_per_kwh)
+        return Site(self.site_id, self.share_kw, battery)
+
+
+class ListedFarm(Farm, frozen=True):
+    standing: Standing
+    invited_until: datetime | None
+    held_kw: float  # an earlier, higher share that it has yet to give up; else 0
+
+
+class FarmChange(Struct, frozen=True, forbid_unknown_fields=True):
+    """What is left out stays as it is."""
+
+    share_kw: Amount | None = None
+    battery_kwh: Amount | None = None
+    battery_kw: Amount | None = None
+    efficiency: Efficiency | None = None
+    wear_per_kwh: Amount | None = None
+
+    def __post_init__(self) -> None:
+        if not self.given():
+            raise ValueError("give at least one thing to change")
+
+    def given(self) -> dict[str, float]:
+        return {key: value for key, value in asdict(self).items() if value is not None}
+
+
+class NewFeeder(Struct, frozen=True, forbid_unknown_fields=True):
+    feeder_id: str
+    cap_kw: Cap
+
+    def __post_init__(self) -> None:
+        checked_id(self.feeder_id)
+
+
+class NewCap(Struct, frozen=True, forbid_unknown_fields=True):
+    cap_kw: Cap
+
+
+@routes.get("/api/v1/farms", role="viewer")
+async def list_farms(call: Call, feeder_id: str = "", site_id: str = "") -> list[ListedFarm]:
+    """Every farm, or those of one feeder, or one farm."""
+    if site_id:
+        return [_listed(call, await home_of(call, site_id), site_id)]
+    registers = [
+        await register_of(call, each) for each in ([feeder_id] if feeder_id else (await _sizes(call))[0])
+    ]
+    return [_listed(call, register, each) for register in registers for each in register.sites]
+
+
+@routes.post("/api/v1/farms", role="operator")
+async def add_farm(call: Call, body: Farm) -> Done:
+    """Put a farm on a feeder's roster. It is reserved for from the next round, and joins by invitation."""
+    what = f"added farm {body.site_id} to feeder {body.feeder_id}, with a share of {body.share_kw:g} kW"
+    while True:
+        sizes, same_sizes = await _sizes(call)  # This is what keeps an id to one feeder.
+        if home := await _find(call, body.site_id):
+            raise Conflict(f"{body.site_id} is already on feeder {home.feeder.feeder_id}")
+        register = await register_of(call, body.feeder_id)
+        after = _with(register, body.site(), NEW)
+        _must_fit(call, after)
+        if await _store(call, what, after, [same_sizes], [_resized(sizes, after.feeder)]):
+            return Done(f"{body.site_id} is on the roster. Next: `lowmere farms invite {body.site_id}`.")
+
+
+@routes.post("/api/v1/farms/{site_id}", role="operator")
+async def change_farm(call: Call, site_id: str, body: FarmChange) -> Done:
+    """Change a farm's share or battery.
+
+    A lowered share is free for others once the farm has confirmed it, or after 25 hours.
+    """
+    what = f"changed farm {site_id}: " + ", ".join(f"{key} {value:g}" for key, value in body.given().items())
+    while True:
+        register, now_s = await home_of(call, site_id), call.clock.now_s()
+        site = replace(_listed(call, register, site_id), **body.given()).site()
+        enrolment, taken_kw = register.of(site_id), register.taken_kw(site_id, now_s)
+        is_held = site.share_kw < taken_kw and enrolment.key != NEW.key
+        held_kw, until_s = (taken_kw, now_s + HOLD_S) if is_held else (0.0, 0.0)
+        after = _with(register, site, replace(enrolment, held_kw=held_kw, held_until_s=until_s))
+        _must_fit(call, after)
+        if await _store(call, what, after):
+            held = (
+                f" Its old {held_kw:g} kW stay taken until it confirms, or for 25 hours." if is_held else ""
+            )
+            return Done(f"{site_id} is changed.{held}")
+
+
+@routes.delete("/api/v1/farms/{site_id}", role="operator")
+async def remove_farm(call: Call, site_id: str) -> Done:
+    """For a farm that no longer draws from the feeder: nothing is reserved for it, and its share is free."""
+    while True:
+        sizes, same_sizes = await _sizes(call)
+        register = await home_of(call, site_id)
+        feeder = replace(
+            register.feeder, sites=tuple(s for s in register.feeder.sites if s.site_id != site_id)
+        )
+        enrolments = {each: enrolment for each, enrolment in register.enrolments.items() if each != site_id}
+        after = Register(feeder, enrolments, register.revisions)
+        if await _store(call, f"removed farm {site_id}", after, [same_sizes], [_resized(sizes, feeder)]):
+            return Done(f"{site_id} is off the roster, and its share is free.")
+
+
+@routes.post("/api/v1/feeders", role="operator")
+async def add_feeder(call: Call, body: NewFeeder) -> Done:
+    """Add a feeder with no farms. Its rounds are refused until it has enough for a private sum."""
+    feeder = Feeder(body.feeder_id, body.cap_kw, ())
+    what = f"added feeder {feeder.feeder_id}, with a cap of {feeder.cap_kw:g} kW"
+    while True:
+        sizes, same_sizes = await _sizes(call)
+        if feeder.feeder_id in sizes:
+            raise Conflict(f"there is already a feeder {feeder.feeder_id}")
+        if await _store(call, what, Register(feeder, {}, (0, 0)), [same_sizes], [_resized(sizes, feeder)]):
+            return Done(f"Feeder {feeder.feeder_id} is added. Next: `lowmere farms add`.")
+
+
+@routes.post("/api/v1/feeders/{feeder_id}/nominal-cap", role="operator")
+async def set_nominal_cap(call: Call, feeder_id: str, body: NewCap) -> Done:
+    """Change a feeder's cap for good, from the next round. It is refused if the shares don't fit."""
+    while True:
+        register = await register_of(call, feeder_id)
+        after = Register(
+            replace(register.feeder, cap_kw=body.cap_kw), register.enrolments, register.revisions
+        )
+        _must_fit(call, after)
+        if await _store(call, f"set the cap of feeder {feeder_id} to {body.cap_kw:g} kW", after):
+            return Done(f"The cap of feeder {feeder_id} is {body.cap_kw:g} kW from the next round.")
+
+
+async def register_of(call: Call, feeder_id: str) -> Register:
+    if register := await read_register(call.client, feeder_id):
+        return register
+    raise NotFound(f"there is no feeder {feeder_id}")
+
+
+async def home_of(call: Call, site_id: str) -> Register:
+    if register := await _find(call, site_id):
+        return register
+    raise NotFound(f"there is no farm {site_id}")
+
+
+async def _find(call: Call, site_id: str) -> Register | None:
+    for feeder_id in (await _sizes(call))[0]:
+        if site_id in (register := await register_of(call, feeder_id)).sites:
+            return register
+    return None
+
+
+async def _sizes(call: Call) -> tuple[dict[str, int], RevisionIs]:
+    ((item,),) = await call.client.read(Get(layout.FEEDERS))
+    return decode(item.value, dict[str, int]), RevisionIs(item.key, item.revision)
+
+
+def _resized(sizes: dict[str, int], feeder: Feeder) -> Put:
+    return Put(layout.FEEDERS, encode(sizes | {feeder.feeder_id: len(feeder.sites)}))
+
+
+def _with(register: Register, site: Site, enrolment: Enrolment) -> Register:
+    sites = register.sites | {site.site_id: site}
+    feeder = replace(register.feeder, sites=tuple(sites[each] for each in sorted(sites)))
+    return Register(feeder, register.enrolments | {site.site_id: enrolment}, register.revisions)
+
+
+def _must_fit(call: Call, register: Register) -> None:
+    feeder, now_s = register.feeder, call.clock.now_s()
+    taken_kw = sum(register.taken_kw(site_id, now_s) for site_id in register.sites)
+    if taken_kw <= feeder.cap_kw * (1 + SHARE_ROUNDING):
+        return
+    problem = f"the shares of feeder {feeder.feeder_id} would be {taken_kw:.10g} kW"
+    problem += f", over a cap of {feeder.cap_kw:.10g} kW"
+    if holders := [site_id for site_id in register.sites if register.of(site_id).held_at(now_s)]:
+        problem += f", counting the old shares of {', '.join(holders[:5])}, until they confirm their new ones"
+    raise Conflict(problem)
+
+
+async def _store(
+    call: Call, what: str, after: Register, conditions: Sequence[RevisionIs] = (), writes: Sequence[Put] = ()
+) -> bool:
+    """`after` has the revisions of the register that it was made from."""
+    feeder_id = after.feeder.feeder_id
+    roster = Put(layout.FeederKeys(feeder_id).roster, encode(after.feeder))
+    puts = [roster, put_enrolments(feeder_id, after.enrolments), *writes]
+    return await change(call.client, call.who, what, [*after.unchanged(), *conditions], puts)
+
+
+def _listed(call: Call, register: Register, site_id: str) -> ListedFarm:
+    site, enrolment, now_s = register.sites[site_id], register.of(site_id), call.clock.now_s()
+    battery, is_invited = site.battery, now_s < enrolment.invited_until_s
+    unjoined: Standing = "invited" if is_invited else "new"
+    return ListedFarm(
+        site_id,
+        register.feeder.feeder_id,
+        site.share_kw,
+        battery.kwh,
+        battery.kw,
+        battery.efficiency,
+        battery.wear_per_kwh,
+        standing="revoked" if enrolment.revoked else unjoined if enrolment.key == NEW.key else "joined",
+        invited_until=datetime.fromtimestamp(int(enrolment.invited_until_s), UTC) if is_invited else None,
+        held_kw=enrolment.held_at(now_s),
+    )

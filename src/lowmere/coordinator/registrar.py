@@ -1,0 +1,92 @@
+"""An owner's use of the register: who may connect, and telling farms of a changed share or battery."""
+
+import asyncio
+from collections.abc import Mapping
+from functools import partial
+from typing import NoReturn
+
+from msgspec.structs import replace
+
+from lowmere.coordinator.gateway import Connection, frame
+from lowmere.protocol.messages import Hello, Listing, Noted
+from lowmere.store.changes import change
+from lowmere.store.client import Client
+from lowmere.store.feeder_log import persist
+from lowmere.store.register import Register, read_register
+
+
+def refusal(register: Register | None, connection: Connection) -> str | None:
+    """Why this certificate may not speak for its farm."""
+    if not register or connection.site_id not in register.sites:
+        return "not on the roster of its feeder"
+    enrolment = register.of(connection.site_id)
+    if enrolment.revoked:
+        return "this farm has been revoked"
+    if enrolment.key is not None and enrolment.key != connection.fingerprint:
+        return "this is not the key that the farm last joined with"
+    return None
+
+
+class Registrar:
+    """Call `refresh` before anything else."""
+
+    register: Register | None = None
+
+    def __init__(self, client: Client, feeder_id: str, connections: Mapping[str, Connection]) -> None:
+        self.round = 0  # the last that may rest on an older roster than ours
+        self._client, self._feeder_id, self._connections = client, feeder_id, connections
+        self._noted: set[str] = set()  # farms whose held shares can be freed
+        self._stirred = asyncio.Event()
+
+    async def refresh(self, deadline_s: float | None = None) -> None:
+        read = await read_register(self._client, self._feeder_id, self.register, deadline_s)
+        before = self.register
+        if not read or (before and read.revisions <= before.revisions):  # Reads can overtake each other.
+            return
+        self.register, self._noted = read, set()
+        changed = (
+            {each for each, site in before.sites.items() if read.sites.get(each) != site} if before else ()
+        )
+        for site_id, connection in self._connections.items():
+            if refusal(read, connection):
+                connection.close()
+            elif site_id in changed or read.of(site_id).held_kw:
+                self._tell(read, connection)
+
+    async def catch_up(self, connection: Connection, hello: Hello) -> None:
+        """If the farm and we differ, it may be we who are behind. It must never be told an older share."""
+        register = self.register
+        if not register or refusal(register, connection) or hello.site != register.sites[connection.site_id]:
+            await self.refresh()
+
+    def greet(self, connection: Connection, hello: Hello) -> None:
+        """Before the farm is sent any outcome."""
+        register, site_id = self.register, connection.site_id
+        if register and (hello.site != register.sites[site_id] or register.of(site_id).held_kw):
+            self._tell(register, connection)
+
+    def noted(self, site_id: str, noted: Noted) -> None:
+        register = self.register
+        if register and noted.edition == max(register.revisions) and register.of(site_id).held_kw:
+            self._noted.add(site_id)
+            self._stirred.set()
+
+    async def free_shares(self) -> NoReturn:
+        """If the register has changed meanwhile, nothing is freed, and `refresh` asks the farms again."""
+        while True:
+            await self._stirred.wait()
+            self._stirred.clear()
+            if self.register and self._noted:
+                await persist(partial(self._free, self.register, sorted(self._noted)))
+                await persist(self.refresh)
+
+    async def _free(self, register: Register, site_ids: list[str], wait_s: float) -> None:
+        freed = {each: replace(register.of(each), held_kw=0.0, held_until_s=0.0) for each in site_ids}
+        who = f"farm {', '.join(site_ids)}"
+        await change(
+            self._client, who, "confirmed a lower share", register.unchanged(), [register.put(freed)]
+        )
+
+    def _tell(self, register: Register, connection: Connection) -> None:
+        listing = Listing(register.sites[connection.site_id], max(self.round, 0), max(register.revisions))
+        connection.write(frame(listing))

@@ -1,0 +1,78 @@
+"""feeders.csv and sites.csv. A server's install can read them, so nothing here needs pyarrow."""
+
+from collections.abc import Callable, Mapping
+from pathlib import Path
+
+from lowmere.battery.physics import MAX_AMOUNT, Battery, Site
+from lowmere.fleet import tables
+from lowmere.fleet.tables import bad_cell, read_rows
+from lowmere.merge.feeder import SHARE_ROUNDING, Feeder
+
+FEEDER_COLUMNS = ("feeder_id", "cap_kw")
+SITE_COLUMNS = ("site_id", "feeder_id", "share_kw", "battery_kwh", "battery_kw", "efficiency", "wear_per_kwh")
+
+
+def read_rosters(
+    feeders: Path, sites: Path, parse_id: Callable[[str], str] = tables.identifier
+) -> tuple[tuple[str, ...], tuple[Feeder, ...]]:
+    """The sites' ids and the feeders, both in file order. Raises BadInput for the first thing wrong."""
+    return _read_sites(sites, _read_feeders(feeders, parse_id), parse_id)
+
+
+def _read_feeders(path: Path, parse_id: Callable[[str], str]) -> dict[str, float]:
+    caps_kw: dict[str, float] = {}
+    for row in read_rows(path, FEEDER_COLUMNS):
+        feeder_id = row.get("feeder_id", parse_id)
+        if feeder_id in caps_kw:
+            raise row.bad("feeder_id", f"{feeder_id!r} is listed twice")
+        caps_kw[feeder_id] = row.get("cap_kw", tables.positive)
+    if not caps_kw:
+        raise bad_cell(path, 2, "feeder_id", "the file lists no feeder")
+    return caps_kw
+
+
+def _read_sites(
+    path: Path, caps_kw: Mapping[str, float], parse_id: Callable[[str], str]
+) -> tuple[tuple[str, ...], tuple[Feeder, ...]]:
+    sites: dict[str, Site] = {}
+    members: dict[str, list[str]] = {feeder_id: [] for feeder_id in caps_kw}
+    shared_kw = dict.fromkeys(caps_kw, 0.0)
+    for row in read_rows(path, SITE_COLUMNS):
+        site, feeder_id = _site(row, parse_id), known_feeder(row, caps_kw)
+        if site.site_id in sites:
+            raise row.bad("site_id", f"{site.site_id!r} is listed twice")
+        shared_kw[feeder_id] += site.share_kw
+        if shared_kw[feeder_id] > caps_kw[feeder_id] * (1 + SHARE_ROUNDING):
+            problem = f"with this row the shares of {feeder_id!r} reach {shared_kw[feeder_id]:.10g} kW"
+            raise row.bad("share_kw", f"{problem}, over its cap of {caps_kw[feeder_id]:.10g} kW")
+        sites[site.site_id] = site
+        members[feeder_id].append(site.site_id)
+    if not sites:
+        raise bad_cell(path, 2, "site_id", "the file lists no site")
+    return tuple(sites), tuple(
+        Feeder(feeder_id, caps_kw[feeder_id], tuple(sites[site_id] for site_id in sorted(site_ids)))
+        for feeder_id, site_ids in members.items()
+    )
+
+
+def _site(row: tables.Row, parse_id: Callable[[str], str]) -> Site:
+    battery = Battery(
+        kwh=row.get("battery_kwh", _amount),
+        kw=row.get("battery_kw", _amount),
+        efficiency=row.get("efficiency", tables.efficiency),
+        wear_per_kwh=row.get("wear_per_kwh", _amount),
+    )
+    return Site(row.get("site_id", parse_id), row.get("share_kw", _amount), battery)
+
+
+def known_feeder(row: tables.Row, caps_kw: Mapping[str, float]) -> str:
+    feeder_id = row.cells["feeder_id"]
+    if feeder_id not in caps_kw:
+        raise row.bad("feeder_id", f"{feeder_id!r} is not in feeders.csv")
+    return feeder_id
+
+
+def _amount(text: str) -> float:
+    if (value := tables.non_negative(text)) > MAX_AMOUNT:
+        raise ValueError(f"{text} is too large")
+    return value

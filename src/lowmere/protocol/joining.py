@@ -1,0 +1,49 @@
+"""Joining: the token that an installer is given, and the one call that a farm makes to the operator's API."""
+
+import base64
+import zlib
+from typing import Annotated, Self
+
+from msgspec import Meta, Struct
+
+from lowmere.battery.physics import Site
+from lowmere.privacy.cards import Card, Invitation
+from lowmere.protocol.codec import Malformed, decode, encode
+
+JOIN_PATH = "/api/v1/join"
+_PREFIX = "lowmere-"
+
+
+class Token(Struct, frozen=True, array_like=True):
+    invitation: Invitation
+    urls: tuple[str, ...]  # of the replicas' APIs
+    trusted: bytes  # DER: the authorities behind those; if empty, the system's
+
+    def text(self) -> str:
+        """zlib is there for its checksum, since tokens are copied by hand."""
+        return _PREFIX + base64.urlsafe_b64encode(zlib.compress(encode(self))).decode().rstrip("=")
+
+    @classmethod
+    def parse(cls, text: str) -> Self:
+        try:
+            packed = base64.urlsafe_b64decode("".join(text.split()).removeprefix(_PREFIX) + "==")
+            return decode(zlib.decompress(packed), cls)
+        except (ValueError, zlib.error) as error:
+            raise Malformed(str(error)) from None
+
+
+class Application(Struct, frozen=True):
+    """Public keys only."""
+
+    card: Card
+    tls_key: Annotated[bytes, Meta(max_length=200)]  # P-256, as DER
+    claim: bytes  # see Card.claims
+
+
+class Admission(Struct, frozen=True):
+    site: Site
+    replicas: tuple[str, ...]  # where it asks for its owner
+    certificate: bytes  # PEM
+    trusted: bytes  # PEM: the replicas' authority
+    enrolment_key: bytes
+    cluster_key: bytes

@@ -1,0 +1,175 @@
+import asyncio
+import csv
+import http.client
+import json
+import ssl
+from concurrent.futures import ThreadPoolExecutor
+from datetime import UTC, datetime, timedelta
+from pathlib import Path
+
+import pytest
+from cryptography import x509
+from msgspec.structs import replace
+
+from lowmere.coop.keys import CoopKeys
+from lowmere.coop.operator import read_operator_config
+from lowmere.coordinator.api.server import ROUTES
+from lowmere.errors import UserError
+from lowmere.farm import joining
+from lowmere.farm.config import read_farm_config
+from lowmere.farm.renewal import keep_renewed
+from lowmere.farm.wire import dialler
+from lowmere.privacy.cards import Invitation
+from lowmere.protocol.joining import Token
+from lowmere.protocol.messages import Hello, Rejected, Renew
+from lowmere.trust.authority import load_key, new_key, public_der, write_certificate
+
+pytestmark = pytest.mark.cluster
+REPLICAS, FEEDERS = 1, ["all", "race", "lost", "void", "api", "renew", "revoke", "move", "to"]
+
+
+async def test_a_farm_joins_by_command_and_its_private_keys_are_nowhere_else(coop):
+    (coop.folder / "taken.csv").write_text("precious")
+    assert coop.run("farms", "invite", "--all", "taken.csv").returncode == 2
+    assert (coop.folder / "taken.csv").read_text() == "precious"
+    coop.ask("farms", "invite", "--all", "tokens.csv")
+    tokens = dict(csv.reader((coop.folder / "tokens.csv").read_text().splitlines()))
+    folder = coop.folder / "all-1"
+    assert coop.ask("farm", "join", tokens["all-1"], "--out", folder)["site_id"] == "all-1"
+    assert await coop.admits(read_farm_config(folder / "farm.toml"))
+    assert [farm["standing"] for farm in coop.farms("all").values()] == ["joined", "invited"]
+    assert ("farm all-1", "joined") in [(each["who"], each["what"]) for each in coop.ask("changes")]
+    assert "already holds a farm" in coop.run("farm", "join", tokens["all-2"], "--out", folder).stderr
+
+    private = [folder / "secret", folder / "farm.key", coop.folder / "coop/keys/enrolment.key"]
+    assert {path.stat().st_mode & 0o777 for path in (*private, coop.folder / "tokens.csv")} == {0o600}
+    secrets = [*(path.read_bytes() for path in private), Token.parse(tokens["all-1"]).invitation.private_key]
+    for path in filter(Path.is_file, (coop.folder / "coop/replicas").rglob("*")):
+        contents = path.read_bytes()
+        assert not any(secret in contents for secret in secrets), path
+
+
+def refusal(token: str, folder: Path) -> str | None:
+    try:
+        joining.join(token, folder)
+    except UserError as error:
+        return str(error)
+    return None
+
+
+def test_of_many_who_race_with_one_token_only_one_joins(coop):
+    token = coop.token("race-1")
+    with ThreadPoolExecutor(8) as pool:
+        refusals = list(pool.map(refusal, [token] * 8, [coop.folder / f"racer-{n}" for n in range(8)]))
+    assert refusals.count(None) == 1
+    assert all("already been used" in each for each in filter(None, refusals))
+
+
+async def test_a_join_whose_answer_was_lost_can_be_run_again(coop, monkeypatch):
+    token, folder, apply = coop.token("lost-1"), coop.folder / "lost-1", joining._apply
+
+    def lose_the_answer(*arguments):
+        apply(*arguments)
+        raise ConnectionResetError
+
+    with monkeypatch.context() as patch:
+        patch.setattr(joining, "_apply", lose_the_answer)
+        assert refusal(token, folder)
+    assert coop.farms("lost")["lost-1"]["standing"] == "joined"
+    assert "another token" in refusal(coop.token("lost-2"), folder)
+    assert refusal(token, folder) is None
+    assert await coop.admits(read_farm_config(folder / "farm.toml"))
+
+
+def test_void_tokens_are_refused(coop, tmp_path):
+    replaced, expired = coop.token("void-1"), coop.token("void-1", "--days=1e-9")
+    withdrawn = coop.token("void-2")
+    assert coop.post("farms/void-2/revoke") is None
+    foreign = replace(
+        Token.parse(expired), invitation=Invitation.create(bytes(32), "void-1", "void", bytes(32))
+    )
+    for number, (token, reason) in enumerate(
+        [
+            (replaced, "replaced"),
+            (expired, "expired"),
+            (withdrawn, "withdrawn"),
+            (foreign.text(), "not made by this co-op"),
+            (expired[:-8], "not a whole token"),
+            (expired[:200] + expired[201:], "not a whole token"),
+        ]
+    ):
+        assert reason in refusal(token, tmp_path / str(number))
+    assert [farm["standing"] for farm in coop.farms("void").values()] == ["new", "revoked"]
+    CoopKeys.create().save(tmp_path / "keys")
+    assert "not the one" in coop.run("farms", "invite", "void-1", "--keys", tmp_path / "keys").stderr
+
+
+def test_an_application_is_good_for_no_other_tls_key(coop, tmp_path):
+    token = Token.parse(coop.token("race-2"))
+    application = joining._application(token, tmp_path)
+    with pytest.raises(UserError, match="not made by this co-op"):
+        joining._apply(token, replace(application, tls_key=public_der(new_key().public_key())))
+    assert joining._apply(token, application).site.site_id == "race-2"
+
+
+def test_a_farms_certificate_opens_nothing_on_the_operators_api(coop):
+    farm, url = coop.join("api-1"), read_operator_config(coop.operator).replicas[0]
+    guarded = [route for route in ROUTES if route.role]
+    assert {"/api/v1/farms", "/api/v1/farms/{site_id}/revoke"} <= {route.path for route in guarded}
+    tls = ssl.create_default_context(cafile=farm.tls.trusted)
+    tls.load_cert_chain(farm.tls.certificate, farm.tls.key)
+    connection = http.client.HTTPSConnection(url.removeprefix("https://"), context=tls)
+    for route in guarded:
+        connection.request(route.method, route.path.replace("{", "").replace("}", ""))
+        response = connection.getresponse()
+        assert (response.status, list(json.loads(response.read()))) == (401, ["error"]), route.path
+    connection.close()
+
+
+def expiry(farm) -> datetime:
+    return x509.load_pem_x509_certificate(Path(farm.tls.certificate).read_bytes()).not_valid_after_utc
+
+
+async def test_a_certificate_renews_itself_unless_the_farm_is_revoked(coop):
+    farm, keys = coop.join("renew-1"), CoopKeys.load(coop.folder / "coop/keys")
+    ageing = keys.farms.sign("renew-1", load_key(Path(farm.tls.key)).public_key(), life=timedelta(days=300))
+    write_certificate(Path(farm.tls.certificate), ageing)
+    tls = farm.tls.client()
+    renewing = asyncio.create_task(keep_renewed(farm, dialler(tls), tls))
+    await coop.until(lambda: expiry(farm) > datetime.now(UTC) + timedelta(days=700))
+    renewing.cancel()
+    assert await coop.admits(farm)
+    assert coop.post("farms/renew-1/revoke") is None
+    assert "revoked" in (await coop.greeting(farm, Renew(farm.identity().card))).detail
+
+
+async def test_a_revoked_farm_is_dropped_and_its_keys_stay_out_after_it_joins_again(coop):
+    stolen = coop.join("revoke-1")
+    async with coop.running(stolen) as controller:
+        coop.ask("farms", "revoke", "revoke-1")
+        await coop.until(lambda: "revoked" in (controller.link.trouble or ""))
+        assert not controller.link.owner
+    assert coop.farms("revoke")["revoke-1"]["share_kw"] == 50
+    new = coop.join("revoke-1", "revoke-1-again")
+    assert await coop.admits(new)
+    assert not await coop.admits(stolen)
+    card = new.identity().card  # Any farm on the feeder may be sent it.
+    assert isinstance(await coop.greeting(stolen, Hello(card, True)), Rejected)
+    assert isinstance(await coop.greeting(stolen, Renew(card)), Rejected)
+
+
+async def test_a_farm_moves_to_another_feeder_and_its_old_keys_do_not(coop):
+    old = coop.join("move-1")
+    assert (
+        "already on feeder move" in coop.run("farms", "add", "move-1", "--feeder=to", "--share-kw=0").stderr
+    )
+    async with coop.running(old) as controller:
+        coop.ask("farms", "remove", "move-1")
+        await coop.until(lambda: not controller.link.owner)
+    assert not await coop.admits(old)
+    coop.ask("feeders", "add", "new/feeder", "80")
+    coop.ask("farms", "add", "move-1", "--feeder=new/feeder", "--share-kw=80")
+    new = coop.join("move-1", "moved")
+    async with coop.running(new) as controller:
+        assert controller.machine.outcome.feeder_id == "new/feeder"
+    assert isinstance(await coop.greeting(old, Hello(new.identity().card, True)), Rejected)

@@ -1,0 +1,141 @@
+"""How a changed share or battery travels, with each message and transaction in the test's hands."""
+
+import asyncio
+import os
+
+import pytest
+from msgspec.structs import replace
+
+from lowmere.battery.physics import Battery, Site
+from lowmere.coordinator.api.farms import FarmChange, change_farm
+from lowmere.coordinator.api.routes import Call, Conflict
+from lowmere.coordinator.registrar import Registrar
+from lowmere.farm.refitting import RefittingDriver
+from lowmere.merge.feeder import Feeder
+from lowmere.privacy.cards import Invitation, mask_public_key, public_key
+from lowmere.protocol.farm import Reading
+from lowmere.protocol.messages import Hello, Listing, Noted, to_farm
+from lowmere.sim.clock import SimulatedClock
+from lowmere.store.catalogue import Founding, found
+from lowmere.store.register import read_register
+from tests.protocol.world import ENROLMENT, FIRST, SETTINGS, World
+from tests.schedules.etcd import Etcd
+
+A, B = (Site(name, 50, Battery(100, 50, 0.95, 0)) for name in "ab")
+ONE = "farm-03"
+
+
+class Scene(Etcd):
+    """The store, and farm a's connection."""
+
+    site_id = "a"
+
+    def __init__(self) -> None:
+        super().__init__()
+        self.heard, self.clock = [], SimulatedClock(0)
+
+    async def txn(self, conditions, then, otherwise=(), deadline_s=None):
+        return self.apply(conditions, then, otherwise)
+
+    async def read(self, *gets):
+        return self.apply((), gets, ()).items
+
+    def write(self, framed: bytes) -> None:
+        self.heard.append(to_farm(framed[2:]))
+
+    async def set_share(self, site_id: str, share_kw: float) -> None:
+        await change_farm(Call("me", self, None, self.clock, None), site_id, FarmChange(share_kw))
+
+    async def held_kw(self) -> float:
+        for _ in range(10):
+            await asyncio.sleep(0)
+        return (await read_register(self, "f")).of("a").held_kw
+
+
+@pytest.fixture
+async def scene():
+    await found(scene := Scene(), Founding(SETTINGS, (Feeder("f", 100, (A, B)),)))
+    return scene
+
+
+async def test_an_unconfirmed_share_is_free_only_once_its_farm_can_no_longer_charge(scene):
+    await scene.set_share("a", 10)
+    scene.clock.set(24 * 3600 + 300)
+    with pytest.raises(Conflict):
+        await scene.set_share("b", 90)
+    scene.clock.set(25 * 3600)
+    await scene.set_share("b", 90)
+
+
+@pytest.mark.parametrize("owner_has_heard", [False, True])
+async def test_a_late_confirmation_of_an_earlier_cut_frees_nothing(scene, owner_has_heard):
+    registrar = Registrar(scene, "f", {"a": scene})
+    freeing = asyncio.create_task(registrar.free_shares())
+    await scene.set_share("a", 10)
+    await registrar.refresh()
+    await scene.set_share("a", 50)  # It may hear this from another owner.
+    await scene.set_share("a", 10)
+    if owner_has_heard:
+        await registrar.refresh()
+    registrar.noted("a", Noted(scene.heard[0].edition))
+    assert await scene.held_kw() == 50
+    registrar.noted("a", Noted(scene.heard[1].edition))
+    assert await scene.held_kw() == 0
+    freeing.cancel()
+
+
+async def test_an_owner_that_is_behind_does_not_give_a_farm_its_old_share_back(scene):
+    registrar, hello = Registrar(scene, "f", {}), Hello(None, False, None, replace(A, share_kw=10))
+    await registrar.refresh()
+    await scene.set_share("a", 10)
+    await registrar.catch_up(scene, hello)
+    registrar.greet(scene, hello)
+    assert [listing.site.share_kw for listing in scene.heard] == [10]
+
+
+def test_a_listing_that_could_not_be_saved_is_saved_with_the_next_outcome():
+    world = World()
+    world.play(1)
+    world.farms[ONE].received(Listing(replace(world.sites[ONE], share_kw=7), 1, 1))
+    world.play(2)
+    assert (world.boot(ONE).heard_round, world.boot(ONE).site.share_kw) == (2, 7)
+
+
+def test_a_new_battery_does_not_charge_under_a_limit_that_was_made_for_the_old():
+    def charges() -> bool:
+        interval = FIRST + 4 * (world.round - 1)
+        return world.farms[ONE].dispatch(world.moment, interval, Reading(20, 0, 0)).battery_kw > 0
+
+    world = World()
+    world.play(1)
+    world.play(2)
+    assert charges()
+    world.tell(ONE, Listing(replace(world.sites[ONE], battery=Battery(400, 200, 0.95, 0.03)), 2, 1))
+    assert not charges()
+    world.play(3)
+    assert charges()
+
+
+async def test_a_new_battery_gets_a_new_driver():
+    class Half:
+        def __init__(self, site):
+            self.kwh = site.battery.kwh / 2
+
+        async def read(self):
+            return self.kwh
+
+        async def close(self):
+            raise OSError("it has been unplugged")
+
+    world = World()
+    driver = RefittingDriver(Half, world.farms[ONE])
+    assert await driver.read() == 50
+    world.tell(ONE, Listing(replace(world.sites[ONE], battery=Battery(400, 200, 0.95, 0.03)), 0, 1))
+    assert await driver.read() == 200
+
+
+def test_an_invitation_signs_cards_for_its_own_farm_only():
+    invitation, key = Invitation.create(ENROLMENT, "a", "f", os.urandom(32)), mask_public_key(bytes(32))
+    assert invitation.card(key).is_signed_by(public_key(ENROLMENT))
+    for change in {"site_id": "b"}, {"feeder_id": "g"}, {"private_key": os.urandom(32)}:
+        assert not replace(invitation, **change).card(key).is_signed_by(public_key(ENROLMENT))
