@@ -165,6 +165,9 @@ async def test_only_changes_are_written_and_only_by_the_present_owner(scene):
     scene.store.operations.clear()
     await scene.recorder.record()
     assert not any(isinstance(each, Put) for each in scene.store.operations)
+    await scene.decide(2)
+    await scene.recorder.record()
+    assert (await scene.feeder()).progress.round == 2
     scene.store.put(OWNER_KEY, encode(SEATS[1]))
     scene.owner.acknowledged |= dict.fromkeys(FARMS, 1)
     await scene.recorder.record()

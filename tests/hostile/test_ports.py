@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import json
+import json
 import re
 import resource
 import socket
@@ -120,7 +121,8 @@ async def test_a_borrowed_or_forged_card_and_a_bad_first_message_name_their_send
         async with connected(target, target.farms[name], greet=False) as websocket:
             await websocket.send_bytes(data)
             assert to_farm(await websocket.receive_bytes()).reason == reason
-        assert re.search(f"farm {name} misbehaved: .{reason}", target.log)
+        (line,) = (json.loads(each) for each in target.log.splitlines() if f'"farm": "{name}"' in each)
+        assert re.match(f"farm {name} misbehaved: .{reason}", line["message"])
 
 
 async def test_oversized_and_malformed_messages_get_typed_answers_and_name_their_sender(target):

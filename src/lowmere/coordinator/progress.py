@@ -6,6 +6,7 @@ No round waits for these records or reads them. Lose them, and they are made aga
 import asyncio
 import contextlib
 import logging
+import time
 from collections import Counter
 from collections.abc import Callable, Iterable
 from typing import Literal
@@ -23,6 +24,7 @@ from lowmere.store.layout import FeederKeys
 log = logging.getLogger(__name__)
 
 EVERY_S = 1.0  # between looks. Only what has changed is written.
+REST_S = 10.0  # instead, once nothing changes between rounds, which is most of the hour
 
 Step = Literal["collecting", "merging", "checking", "unmasking", "decided"]
 
@@ -60,6 +62,7 @@ async def record_progress(client: Client, owners: Callable[[], Iterable[Owner]])
         await asyncio.sleep(EVERY_S)
         recorders = {owner: recorders.get(owner) or Recorder(client, owner) for owner in owners()}
         for owner, recorder in recorders.items():
+            await asyncio.sleep(0)  # Farms' messages go first.
             try:
                 await recorder.record()
             except StoreUnavailable:
@@ -73,9 +76,11 @@ class Recorder:
         self._client, self._owner, self._keys = client, owner, FeederKeys(owner.feeder_id)
         self._inherited: dict[str, int] | None = None
         self._written: dict[str, Struct] = {}
+        self._rested_round, self._rested_until_s = 0, 0.0
 
     async def record(self) -> None:
-        if not (machine := self._owner.machine):
+        machine = self._owner.machine
+        if not machine or (machine.round == self._rested_round and time.monotonic() < self._rested_until_s):
             return
         if self._inherited is None:
             self._inherited = await self._inherit(machine)
@@ -92,6 +97,8 @@ class Recorder:
             self._written = {}  # A write that times out may or may not be stored.
             await self._client.txn([RevisionIs(self._keys.owner, self._owner.fence)], puts)
             self._written = records
+        elif machine.idle:
+            self._rested_round, self._rested_until_s = machine.round, time.monotonic() + REST_S
 
     async def _inherit(self, machine: RoundMachine) -> dict[str, int]:
         """Farms that come over say what they hold. For the others, the last owner's word stands."""
