@@ -54,7 +54,9 @@ def run_farm(fleet: Fleet, given: argparse.Namespace, way: str, row: int) -> np.
         demands_kw = by_sample(fleet.demand_kw[row, column], rng, given.swing * (way != next(iter(WAYS))))
         loads_kw, powers_kw = demands_kw - solar_kw, np.empty(SAMPLES)
         pilot.observe(interval, demands_kw[0], solar_kw)
-        ceiling_kw = pilot.aim(interval, stored_kwh, loads_kw[0], 1.0, duty).ceiling_kw
+        if not (first := pilot.aim(interval, stored_kwh, loads_kw[0], 1.0, duty)):  # a gap in the trace
+            results.append((0, 0, 0, site.share_kw))
+            continue
         if way in list(WAYS)[:2]:
             powers_kw[:] = power_kw = pilot.setpoint(interval, stored_kwh, *duty)
             stored_kwh = stored_after(battery, stored_kwh, power_kw)
@@ -72,7 +74,7 @@ def run_farm(fleet: Fleet, given: argparse.Namespace, way: str, row: int) -> np.
         prices = fleet.import_price[column], fleet.export_price[column]
         flows = map(Flows, demands_kw, [solar_kw] * SAMPLES, powers_kw)
         saving = np.mean([saving_per_h(each, *prices, battery) for each in flows]) / 4
-        over_kw = (loads_kw + powers_kw).mean() - max(ceiling_kw, loads_kw.mean())
+        over_kw = (loads_kw + powers_kw).mean() - max(first.ceiling_kw, loads_kw.mean())
         exported_kw = (-powers_kw - loads_kw.clip(0)).clip(0).mean()
         results.append((max(over_kw, 0), exported_kw, saving, site.share_kw))
     return np.array(results)

@@ -172,10 +172,18 @@ def damaged(rig: Rig, monkeypatch):
 
 @contextlib.contextmanager
 def full(rig: Rig, monkeypatch):
-    whole, rig.logbook.path = rig.logbook.path, rig.logbook.path.rename(rig.path.with_name("aside"))
-    whole.symlink_to("/dev/full")
-    yield
-    rig.logbook.path = rig.logbook.path.replace(whole)
+    """The file can't grow, and a reading needs it to."""
+
+    def connect(*arguments, real=sqlite3.connect, **options):
+        database = real(*arguments, **options)
+        database.executescript("""PRAGMA max_page_count = 1;
+            CREATE TEMP TRIGGER grow AFTER INSERT ON measured
+            BEGIN INSERT INTO sent (contents) VALUES (zeroblob(99999)); END""")
+        return database
+
+    with monkeypatch.context() as patch:
+        patch.setattr(sqlite3, "connect", connect)
+        yield
 
 
 @pytest.mark.parametrize("fault", [locked, damaged, full])

@@ -3,8 +3,10 @@
 import contextlib
 import json
 import signal
+import subprocess
 import time
 
+import msgspec
 import numpy as np
 import pytest
 from typer.testing import CliRunner
@@ -14,12 +16,14 @@ from lowmere.cli.farm import farm, import_history
 from lowmere.clock import WallClock
 from lowmere.config import BadConfig
 from lowmere.coop.folders import write_farm
+from lowmere.farm.loop import HOLD_S
 from lowmere.farm.scribe import Scribe
 from lowmere.fleet.tables import time_of
 from lowmere.protocol.codec import encode
 from lowmere.protocol.messages import Ping
-from tests.deployment.coop import SITES, eventually, running_coop
-from tests.farm.rig import Rig, farm_toml
+from tests.deployment.coop import LOWMERE, SITES, eventually, running_coop
+from tests.devices.sunspec import SunSpecFarm
+from tests.farm.rig import SITE, Rig, farm_toml
 
 DRIVER = '[driver]\nkind = "trace"\npath = "../meter.csv"\n'
 
@@ -122,3 +126,22 @@ def test_a_real_farm_joins_in_reports_and_survives_a_kill(tmp_path, monkeypatch)
         assert live["round"] >= account["live"]["round"] and "history" not in live["troubles"]
         process.terminate()
         assert process.wait(60) == 0
+
+
+@pytest.mark.cluster
+def test_with_no_coordinator_it_holds_a_real_inverter_to_the_share_and_zeroes_it_on_stopping(tmp_path):
+    config = farm_toml(tmp_path)
+    with SunSpecFarm() as devices, contextlib.ExitStack() as stack:
+        config.write_bytes(config.read_bytes() + msgspec.toml.encode({"driver": devices.driver_table}))
+        devices.demand_kw = SITE.share_kw + 15
+        process = stack.enter_context(subprocess.Popen([LOWMERE, "farm", "run", config]))
+        stack.callback(process.kill)
+        eventually(lambda: devices.battery_kw == pytest.approx(-15, abs=0.1), 300)
+        assert devices.reverts_in_s <= HOLD_S
+        code, text = status(config)
+        assert code == 1 and "! link: 127.0.0.1" in text and "! fallback: " in text
+        setpoints = []
+        devices.after_write = lambda: setpoints.append(devices.controls.WSet.cvalue)
+        process.terminate()
+        assert process.wait(60) == 0
+        assert setpoints[-1] == 0

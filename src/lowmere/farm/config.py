@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from lowmere.battery.physics import Battery, Site
 from lowmere.clock import Clock
 from lowmere.config import BadConfig, Hex, naming, read_config
+from lowmere.farm.disk import Disk
 from lowmere.farm.drivers import Driver, Farm, open_driver
 from lowmere.privacy.cards import Card, mask_public_key
 from lowmere.protocol.farm import Identity
@@ -65,6 +66,7 @@ def check_farm(path: Path, config: FarmConfig) -> None:
         check_file("secret", config.secret, 32)
         check_tls("tls", config.tls)
         check_folder("data_dir", config.data_dir)
+        Disk(Path(config.data_dir)).check_format()
         identity = config.identity()
         if not identity.card.is_signed_by(identity.enrolment_key):
             raise BadConfig(

@@ -28,6 +28,7 @@ class Loop:
         self, controller: Controller, driver: Driver, scribe: Scribe, clock: Clock, shadow: bool
     ) -> None:
         self.troubles: dict[str, str] = {}  # by part, in the last turn
+        self.remark = ""  # the driver's, on a sample that was still good
         self.flows: Flows | None = None  # in the last turn, if its sample was good
         self.aim: Aim | None = None
         self.setpoint_kw = 0.0
@@ -83,7 +84,7 @@ class Loop:
     async def turn(self) -> None:
         sample = await self._read()
         troubles = self._troubles_in(sample)
-        self.flows = self.aim = None
+        self.flows, self.aim, self.remark = None, None, "" if troubles else sample.trouble
         if not troubles:
             self.flows = self._flows_in(sample)
             self.aim = self._aim(self.flows)

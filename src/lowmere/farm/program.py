@@ -55,6 +55,7 @@ class Program:
             fallback=self._why_in_fallback(),
             share_kw=machine.site.share_kw,
             troubles=self._troubles(),
+            remark=loop.remark,
             load_kw=loop.flows.load_kw if loop.flows else None,
             setpoint_kw=loop.setpoint_kw,
             stored_kwh=loop.stored_kwh if loop.flows else None,

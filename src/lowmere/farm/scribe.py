@@ -128,7 +128,9 @@ def in_plain(message: FromFarm) -> dict[str, Any]:
         fields["step"] = dict(zip(PARAMETERS, unpack(message.contribution.step).tolist(), strict=True))
         fields["peaks"] = unpack(message.contribution.peaks).tolist()
     if isinstance(message, Draw | Masks):
-        fields |= {name: f"{len(data)} masked bytes" for name, data in fields.items() if type(data) is bytes}
+        fields |= {
+            name: f"[{len(data)} unreadable bytes]" for name, data in fields.items() if type(data) is bytes
+        }
     return {name: _plain(value) for name, value in fields.items()}
 
 

@@ -10,10 +10,10 @@ import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 from pathlib import Path
 
-import msgspec
 from msgspec import Struct
 
 from lowmere.errors import UserError
+from lowmere.protocol.codec import Malformed, decode_json, encode_json
 
 log = logging.getLogger(__name__)
 
@@ -39,6 +39,7 @@ class Live(Struct, frozen=True):
     fallback: str | None  # why
     share_kw: float
     troubles: dict[str, str]  # by part: link, meter, battery, clock, history, prices, logbook
+    remark: str  # such as a silent solar inverter, which is no trouble at night
     load_kw: float | None  # the draw with an idle battery
     setpoint_kw: float
     stored_kwh: float | None
@@ -76,7 +77,7 @@ async def answering(folder: Path, describe: Callable[[], Awaitable[Live]]) -> As
 
     async def answer(_: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         with contextlib.closing(writer):
-            data = msgspec.json.encode(await describe())
+            data = encode_json(await describe())
             if not writer.is_closing():
                 writer.write(data)
 
@@ -98,10 +99,10 @@ def ask(folder: Path) -> Live | None:
         with _opened(folder) as descriptor, socket.socket(socket.AF_UNIX) as client:
             client.settimeout(ANSWER_S)
             client.connect(_address(descriptor))
-            return msgspec.json.decode(b"".join(iter(lambda: client.recv(2**16), b"")), type=Live)
+            return decode_json(b"".join(iter(lambda: client.recv(2**16), b"")), Live)
     except PermissionError:
         raise UserError(f"{folder} is another user's; run this as the controller's user") from None
-    except (OSError, msgspec.DecodeError):
+    except (OSError, Malformed):
         return None
 
 
