@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import json
-import json
 import re
 import resource
 import socket
