@@ -3,6 +3,7 @@ import os
 
 import pytest
 
+from lowmere.config import BadConfig
 from lowmere.farm.disk import Disk
 from lowmere.protocol.farm import Saved
 
@@ -64,3 +65,13 @@ def test_the_first_save_after_a_start_makes_the_newest_slot_safe_before_touching
     monkeypatch.setattr(os, "fdatasync", lambda _: steps.append((tmp_path / "saved").stat().st_size))
     Disk(tmp_path).save(Saved())
     assert steps[:2] == [(slot, 0), len(slot)]
+
+
+def test_a_later_lowmeres_file_is_refused_at_the_start(tmp_path, monkeypatch):
+    Disk(tmp_path).save(SAVED)
+    Disk(tmp_path).check_format()
+    with monkeypatch.context() as patch:
+        patch.setattr("lowmere.protocol.codec.FORMAT", 2)
+        Disk(tmp_path).save(SAVED)
+    with pytest.raises(BadConfig, match=r"`data_dir`.*format 2.*upgrade"):
+        Disk(tmp_path).check_format()

@@ -70,7 +70,7 @@ class Cluster:
         i = len(self.peers)
         peer = Peer(name or f"r{i}", *(self._spare_urls.pop() for _ in range(3)))
         folder = str(self.root / f"r{i}")
-        peers = (*(each for each in self.peers if each.name != name), peer)
+        peers = tuple({each.name: each for each in (*self.peers, peer)}.values())
         config = replace(self.configs[0], name=peer.name, peers=peers, is_founder=False)
         self.configs.append(replace(config, data_dir=folder, lineup_file=f"{folder}.lineup"))
         self.peers, self.all = (*self.peers, peer), range(i + 1)

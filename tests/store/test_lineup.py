@@ -1,5 +1,6 @@
 """Replicas are added and replaced under a writing load, and fail too. No confirmed write may be lost."""
 
+import signal
 from collections.abc import Callable
 from pathlib import Path
 
@@ -69,6 +70,35 @@ async def test_a_disk_from_when_it_was_alone_does_not_start_alone(tmp_path: Path
         [waiting] = await cluster.until(lambda status: "no answer from r1 and r2" in status.sentence, 0)
         assert waiting.etcd_pid is None
         cluster.start(1, 2)
+        await cluster.check()
+
+
+@pytest.mark.parametrize("is_cut_off", [False, True])
+async def test_a_whole_machine_from_when_it_was_alone_is_told_better(
+    tmp_path: Path, is_cut_off: bool
+) -> None:
+    async with new_cluster(tmp_path, 1) as cluster:
+        cluster.start(0)
+        await cluster.check()
+        alone = cluster.copy_disk(0)
+        await grow(cluster)
+        await grow(cluster)
+        cluster.kill(0)
+        cluster.start(0)  # It gets a new id, so that etcd's own messages don't stop the old disk.
+        await cluster.check()
+        cluster.kill(0)
+        roll_back(cluster, 0, alone)
+        if is_cut_off:
+            # Until it hears from them it does run alone, and nothing that it confirms then is kept.
+            cluster.writers[0].cancel()
+            cluster.writers.pop(0)
+            cluster.signal(signal.SIGSTOP, 1, 2)
+            cluster.start(0)
+            await cluster.voting(0)
+            cluster.signal(signal.SIGCONT, 1, 2)
+        else:
+            cluster.start(0)
+        await cluster.until(lambda status: len(status.lineup.peers) == 3 and status.state == "voting", 0)
         await cluster.check()
 
 

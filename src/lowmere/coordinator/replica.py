@@ -7,6 +7,7 @@ import multiprocessing
 import os
 import resource
 import signal
+import time
 from collections.abc import Callable, Coroutine
 from functools import partial
 from multiprocessing.process import BaseProcess
@@ -18,11 +19,13 @@ from lowmere.coordinator.api.server import Api
 from lowmere.coordinator.config import ReplicaConfig
 from lowmere.coordinator.worker import Worker
 from lowmere.logs import log_to_stderr
+from lowmere.protocol.codec import NewerFormat
 from lowmere.store.supervisor import Supervisor
 
 log = logging.getLogger(__name__)
 
 RESTART_S = 0.5
+OUTDATED_S = 10.0  # before a process that is too old for the store tries again
 
 # The bodies of a worker's process and of the API's. They must be picklable.
 Work = Callable[[ReplicaConfig, int], Coroutine[None, None, None]]
@@ -81,7 +84,11 @@ def _child(name: str, body: Body) -> None:
         asyncio.get_running_loop().add_reader(parent.sentinel, os._exit, 1)
         await body()
 
-    uvloop.run(live_and_die_with_parent())
+    try:
+        uvloop.run(live_and_die_with_parent())
+    except* NewerFormat as errors:
+        log.error("stopping, since a record in the store is %s", errors.exceptions[0])
+        time.sleep(OUTDATED_S)
 
 
 async def _end_of(process: BaseProcess) -> None:

@@ -12,7 +12,7 @@ import struct
 from pathlib import Path
 from typing import NamedTuple
 
-from lowmere.errors import UserError
+from lowmere.config import BadConfig
 from lowmere.protocol.codec import Malformed, NewerFormat, decode, encode
 from lowmere.protocol.farm import Saved
 
@@ -35,18 +35,23 @@ class Disk:
         self._path = folder / "saved"
         self._is_synced = False  # Until we have synced the file, what we read may not be on the disk.
 
-    def load(self) -> Saved:
-        """A damaged file counts as an old or empty disk: all of it can be heard again.
+    def check_format(self) -> None:
+        """Before a controller starts: it would take a later Lowmere's file for damage, and overwrite it."""
+        try:
+            if newest := self._newest():
+                decode(newest.data, Saved)
+        except NewerFormat as error:
+            raise BadConfig(f"`data_dir`: {self._path} is {error}") from None
+        except (OSError, Malformed):
+            return
 
-        A later Lowmere's file does not, and raises UserError.
-        """
+    def load(self) -> Saved:
+        """A damaged file counts as an old or empty disk: all of it can be heard again."""
         try:
             if newest := self._newest():
                 return decode(newest.data, Saved)
             if self._path.exists():
                 raise Malformed("neither slot's checksum is right")
-        except NewerFormat as error:
-            raise UserError(f"{self._path} is {error}") from None
         except (OSError, Malformed) as error:
             log.error("ignoring %s: %s", self._path, error)
         return Saved()

@@ -11,7 +11,7 @@ from lowmere.battery.policy import HORIZON, PRICE_HISTORY, Outlook
 Seconds = Annotated[float, Meta(gt=0)]
 
 
-class Timings(Struct, frozen=True, forbid_unknown_fields=True):
+class Timings(Struct, frozen=True):
     """Real seconds. They decide how soon things happen, never what is safe."""
 
     upload_window_s: Seconds = 60.0
@@ -36,7 +36,7 @@ class Timings(Struct, frozen=True, forbid_unknown_fields=True):
         )
 
 
-class Settings(Struct, frozen=True, forbid_unknown_fields=True):
+class Settings(Struct, frozen=True):
     epoch_s: float  # when round 1 starts, on the feeder's clock
     round_s: Seconds = 3600.0
     rule: str = "default"

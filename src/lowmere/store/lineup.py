@@ -32,6 +32,12 @@ class Lineup(Struct, frozen=True):
         return Lineup(self.number + 1, tuple(peers), tuple(former))
 
 
+class Learn(Struct, frozen=True, tag=True):
+    """An order from one supervisor to another, which has an older lineup."""
+
+    lineup: Lineup
+
+
 # A replica that was set up later knows whom to ask, but counts for nothing until one of them has answered.
 UNKNOWN = -1
 

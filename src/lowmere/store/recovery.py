@@ -12,7 +12,7 @@ from lowmere.store.client import StoreUnavailable
 from lowmere.store.config import MemberConfig, Peer, SetupError
 from lowmere.store.disk import Disk
 from lowmere.store.gate import rank
-from lowmere.store.lineup import Lineup, read_lineup
+from lowmere.store.lineup import Learn, Lineup, read_lineup
 from lowmere.store.report import Link, Status
 
 STEP_DEADLINE_S = 20.0
@@ -43,7 +43,7 @@ class Found(Struct, frozen=True, tag=True):
     era: int
 
 
-Order = Halt | Lead | Follow | Found
+Order = Halt | Lead | Follow | Found | Learn
 
 
 def mark_new_cluster(config: MemberConfig) -> None:

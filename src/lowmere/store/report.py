@@ -1,6 +1,7 @@
 """What a supervisor tells the other supervisors and the operator, and how to ask."""
 
 import asyncio
+import contextlib
 import logging
 from collections.abc import Iterable
 from functools import cache
@@ -12,7 +13,7 @@ from msgspec import Struct
 from lowmere.protocol.codec import Malformed, NewerFormat, decode_json, encode_json
 from lowmere.store.client import StoreUnavailable
 from lowmere.store.config import Peer
-from lowmere.store.lineup import Lineup, newest
+from lowmere.store.lineup import Learn, Lineup, newest
 from lowmere.store.wal import Log
 from lowmere.trust.tls import TlsFiles
 
@@ -92,6 +93,11 @@ class Link:
 
         await asyncio.gather(*map(ask_one, peers))
         return found
+
+    async def teach(self, peer: Peer, lineup: Lineup) -> None:
+        with contextlib.suppress(StoreUnavailable):
+            if (known := (await self.ask(peer)).lineup) and known.number < lineup.number:
+                await self.ask(peer, Learn(lineup))
 
     async def survey_lineup(self, lineup: Lineup, cluster_id: str) -> tuple[Lineup, dict[str, Status]]:
         """The newest lineup that can be found from this one, and a survey of it."""

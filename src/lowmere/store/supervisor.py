@@ -18,7 +18,7 @@ from lowmere.store.client import BadRequest, Client, StoreUnavailable
 from lowmere.store.config import MemberConfig, Peer, SetupError
 from lowmere.store.disk import Disk
 from lowmere.store.gate import Action, Observation, Step, blocker, decide
-from lowmere.store.lineup import UNKNOWN, Lineup, newest, read_lineup, save_lineup
+from lowmere.store.lineup import UNKNOWN, Learn, Lineup, newest, read_lineup, save_lineup
 from lowmere.store.members import Admin, Membership
 from lowmere.store.process import Etcd, find_etcd
 from lowmere.store.recovery import HALT_S, Follow, Found, Halt, Lead, Order, mark_new_cluster, recover
@@ -43,6 +43,8 @@ VOTING_TURN_S = 0.5
 WAITING_TURN_S = 0.1
 MAX_FAILURES = 4  # in a row, after which etcd is tried only now and then
 MAX_BACKOFF_S = 10.0
+TEACH_S = 0.5
+LISTEN_ALONE_S = 3.0  # for replicas that were added after this one's folder was copied
 
 
 @dataclass
@@ -81,7 +83,7 @@ class Supervisor:
         self._failures = 0
         self._failure = ""
         self._retry_s = 0.0
-        self._halted_until_s = 0.0
+        self._halted_until_s = self._listens_until_s = 0.0
 
     async def run(self) -> None:
         """Until cancelled. etcd stops with it, and dies with this process."""
@@ -92,10 +94,19 @@ class Supervisor:
             await self._look_at_self()  # Others must never take "not read yet" for "empty".
             stack.push_async_callback((await self._serve(config.tls)).cleanup)
             stack.push_async_callback(self._stop, grace_s=1.0)
+            stack.callback(asyncio.create_task(self._teach_the_first(link)).cancel)
+            self._listens_until_s = time.monotonic() + LISTEN_ALONE_S
             while True:
                 async with self._turn_lock:
                     pause_s = await self._turn(link)
                 await asyncio.sleep(pause_s)
+
+    async def _teach_the_first(self, link: Link) -> None:
+        """Put back to when it was the only replica, it would ask nobody, and run the store alone."""
+        while True:
+            if self._lineup.number > 0 and (first := self._lineup.peers[0]).name != self._config.name:
+                await link.teach(first, self._lineup)
+            await asyncio.sleep(TEACH_S)
 
     async def _turn(self, link: Link) -> float:
         try:
@@ -115,7 +126,7 @@ class Supervisor:
             if step.action is Action.WAIT:
                 return VOTING_TURN_S if seen.me.state == "voting" else WAITING_TURN_S
             await self._act(step, seen, link)
-        except (StoreUnavailable, BadRequest) as error:
+        except (StoreUnavailable, BadRequest, Malformed) as error:
             self._say(f"Trying again after an error: {error}.")
             return WAITING_TURN_S
         except OSError as error:
@@ -151,6 +162,9 @@ class Supervisor:
     def _reason_to_hold(self) -> str | None:
         if time.monotonic() < self._halted_until_s:
             return "Halted for the operator's recovery."
+        is_alone = len(self._lineup.peers) == 1 and not self.status.is_new
+        if self._etcd is None and is_alone and time.monotonic() < self._listens_until_s:
+            return "Listening for other replicas before starting alone."
         if self._etcd is None and time.monotonic() < self._retry_s:
             return self._failure
         return None
@@ -339,6 +353,12 @@ class Supervisor:
         return await self._answer(request)
 
     async def _obey(self, order: Order) -> None:
+        if isinstance(order, Learn):
+            # A third replica is added only after we have saved the second, so this disk is from the past.
+            if len(self._lineup.peers) == 1 and len(order.lineup.peers) > 2:
+                await self._stop()
+            self._adopt(order.lineup)
+            return
         if isinstance(order, Halt):
             await self._stop()
             self._halted_until_s, self._failures = time.monotonic() + HALT_S, 0
