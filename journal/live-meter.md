@@ -1,0 +1,65 @@
+# Holding the allowance against a live meter
+
+**Problem.** The simulator knows each quarter-hour's mean load at its start, and sets the battery once. A real farm
+knows only the load at this instant, and a milking plant starts in a second. The check's bound on a farm's draw
+holds only if charging never lifts the interval's mean above the ceiling.
+
+**Choice.** Plan again at every sample, 3 s apart, and pass the result through `battery/steering.py`: back off at
+once, give back what this interval has charged if the mean would otherwise end too high, and take as the load the
+worst of the last 15 s.
+
+## Options
+
+`benchmarks/live_meter`, one run each: 12 synthetic farms, whose quarter-hours keep their means while the load
+switches about every four minutes, always just after a sample. That pattern is invented, not metered. An interval is
+*over* if its mean draw passes both the ceiling and the farm's own load by 1% of the share. *Worst farm* and
+*worst sum* are the largest such excess, of one farm and of the twelve, as a part of their shares.
+
+Seed 0, two days, load ±40%, allowance 0.1:
+
+| | intervals over | worst farm | worst sum | kWh discharged into the grid | saving |
+|---|---|---|---|---|---|
+| the simulator, with steady load | 0 | 0 | 0 | 0 | 373.5 |
+| set once, from the first sample | 7.1% | 68.8% | 14.96% | 303 | 279.8 |
+| back off, but give nothing back | 0.8% | 15.7% | 2.09% | 9 | 367.2 |
+| **the live loop** | 0.0% | 0.0% | 0.00% | 9 | 368.1 |
+| the live loop, meter 6 s late | 0.0% | 0.3% | 0.03% | 29 | 356.2 |
+| the last sample alone as the load | 0.0% | 0.0% | 0.00% | 8 | 372.4 |
+| the same, meter 6 s late | 1.0% | 3.3% | 0.36% | 3,922 | −763.3 |
+
+Seed 1, one day, load ±70%, allowance 0.04:
+
+| | intervals over | worst farm | worst sum | kWh discharged into the grid | saving |
+|---|---|---|---|---|---|
+| the simulator, with steady load | 0 | 0 | 0 | 0 | 231.8 |
+| set once, from the first sample | 10.5% | 87.8% | 14.01% | 377 | 100.1 |
+| back off, but give nothing back | 3.8% | 41.0% | 6.02% | 11 | 210.4 |
+| **the live loop** | 0.3% | 3.5% | 0.61% | 11 | 215.5 |
+| the live loop, meter 6 s late | 0.5% | 3.3% | 0.63% | 35 | 206.2 |
+| the last sample alone as the load | 0.2% | 3.1% | 0.47% | 11 | 228.7 |
+| the same, meter 6 s late | 4.2% | 3.8% | 0.86% | 2,016 | −345.8 |
+
+Backing off is not enough: energy charged before the jump is already in the mean. The last sample alone saves 1 to 6%
+more with a perfect meter. But the load is the meter less the battery, so with a late meter the battery chases its own
+steps, swings, and loses money. Meters on MQTT are late as a rule, so we pay for the 15 s.
+
+## Cost
+
+`benchmarks/farm 200`: 188 MB, as against 185; an idle hour takes 2.0 to 2.3 s of CPU, as against 0.8. On SunSpec with
+6 s rounds it was 188 MB and 29 s an hour. Killed there, the battery stopped by itself after 12 s. The simulator still
+sets once: 9,600 random dispatches were identical before and after, at 203 and 205 µs each against 199 and 226.
+
+## Also decided
+
+- **A stuck meter** makes all charging look free. One figure for 30 s, while charging has risen by a tenth of the
+  battery's kW, counts as silence.
+- **The status comes over a Unix socket**, and the logbook is written every three minutes, to spare an SD card. Old rows
+  go by count and not by age, so that a wrong clock deletes nothing.
+
+## What is weak
+
+- The mean can still end over the ceiling, as in 0.3% of intervals above: a jump in the last minute or so, or beyond
+  the battery's reach, can't be made up for. The check's reserve has no term for it.
+- A meter more than about 15 s later than the battery's own figure can still cause swings. The battery here obeys at once;
+  a real one ramps.
+- A silent solar inverter counts as no sun, so by day the farm's demand is then recorded too low.
