@@ -4,14 +4,18 @@ import json
 import re
 import subprocess
 from collections.abc import Iterator
-from datetime import datetime, timedelta
+from datetime import datetime
 
 import pytest
 from playwright.sync_api import expect
 
+from lowmere.clock import time_at
+from lowmere.fleet.folder import read_fleet
 from tests.deployment.coop import LOWMERE
 
 pytestmark = pytest.mark.cluster
+
+DAYS = 60  # far more than the test lets it run
 
 
 def lowmere(*arguments: object) -> str:
@@ -20,7 +24,7 @@ def lowmere(*arguments: object) -> str:
 
 @pytest.fixture
 def address(tmp_path):
-    lowmere("fleet", tmp_path / "fleet", "--sites", 12, "--days", 60)
+    lowmere("fleet", tmp_path / "fleet", "--sites", 12, "--days", DAYS)
     (tmp_path / "faults.json").write_text(
         json.dumps({"seed": 1, "events": [{"round": 3, "do": "cut_off", "sites": 0.1, "rounds": 1000}]})
     )
@@ -59,8 +63,8 @@ def test_the_page_follows_a_simulation_and_explains_a_refusal(address, page, tmp
     expect(page.locator("#farms li", has_text="by what they last")).to_contain_text("farm-")
     expect(page.locator("#progress .verdict")).not_to_have_text(page.inner_text("#progress .verdict"))
 
-    now = datetime.fromisoformat(re.search(r"[\d-]+ [\d:]+", page.inner_text("#masthead"))[0])
-    assert now < datetime.now() - timedelta(days=100), "the page must show the simulated clock"
+    shown = datetime.fromisoformat(re.search(r"[\d-]+ [\d:]+", page.inner_text("#masthead"))[0] + "Z")
+    assert 7 <= (shown - time_at(read_fleet(tmp_path / "fleet").first_interval)).days < DAYS
 
     lowmere("caps", "add", "feeder-000", 50, *config)
     expect(page.locator("#heading")).to_contain_text("Cap of 50 kW")

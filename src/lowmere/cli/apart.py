@@ -18,7 +18,7 @@ def direct(
     fleet: FleetFolder,
     out: Out,
     listen: Annotated[str, typer.Option(help="HOST:PORT for the parts. The next port is used too.")],
-    replica: Annotated[list[str], typer.Option(help="HOST:PORT of each replica: its first of 3 + workers.")],
+    replica: Annotated[list[str], typer.Option(help="HOST:PORT of each replica: its first of 4 + workers.")],
     farm_parts: Annotated[int, typer.Option(min=1, help="How many parts share the farms.")] = 1,
     farms_per_process: Annotated[int, typer.Option(min=1, help="Pack farms together.")] = 1,
     workers: Annotated[int, typer.Option(min=1, max=64, help="On each replica.")] = 1,

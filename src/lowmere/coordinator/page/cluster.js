@@ -4,13 +4,19 @@ import { h, show } from "./dom.js";
 import { count, dayAndClock, sentence, unixOf } from "./format.js";
 import { standing, worstFirst } from "./standing.js";
 
+const PROBLEMS_IN_VIEW = 3; // without scrolling
 const REPLICA_LEVELS = { voting: "good", catching_up: "warn" };
 
 /** The API puts commands between backticks. */
 const withCode = (words) => words.split("`").map((part, index) => (index % 2 ? h("code", part) : part));
 
 export function showCluster(health) {
-  show("problems", health.quorum && health.problems.map((problem) => h("li.state.warn", withCode(problem))));
+  const problems = health.quorum ? health.problems : []; // The banner tells of a lost quorum.
+  show(
+    "problems",
+    problems.length > PROBLEMS_IN_VIEW && h("li", h("b", `${problems.length} things need attention`)),
+    problems.map((problem) => h("li.state.warn", withCode(problem))),
+  );
   const voting = health.replicas.filter((replica) => replica.state === "voting").length;
   show(
     "replicas",

@@ -154,8 +154,12 @@ function showFarms({ feeder, late, silent, in_fallback }) {
   const tally = (number, words, level) =>
     h("li", h(number && level ? `b.${level}` : "b", whole(number)), h("span.note", words));
   const group = (names, title, meaning) => {
-    const more = names.length > MOST_NAMES && ` and ${whole(names.length - MOST_NAMES)} more`;
-    const list = h("p.names.scroll", names.slice(0, MOST_NAMES).join(", "), more);
+    const more = names.length > MOST_NAMES && `and ${whole(names.length - MOST_NAMES)} more`;
+    const list = h(
+      "p.names.scroll",
+      names.slice(0, MOST_NAMES).map((name) => [h("span", name), " "]),
+      more,
+    );
     return h("li", h("h3", title, " ", h("span.note", meaning)), names.length ? list : h("p.note", "None."));
   };
   const suspects = feeder.last?.suspects ?? [];

@@ -42,9 +42,9 @@ function showAnswer(feeder, recent, rewarded) {
     h(
       "p",
       published.length > 1 &&
-        `Parameters moved by up to ${twoPlaces(movement(published))} in ${recent.length} rounds. `,
+        `Parameters moved a net ${twoPlaces(movement(published))} at most in ${recent.length} rounds. `,
       newer.length > 0 &&
-        `Median reward ${mean(newer)}${older.length === RECENT ? `; ${mean(older)} in the ${RECENT} before` : ""}.`,
+        `Reward averaged ${mean(newer)}${older.length === RECENT ? `, after ${mean(older)}` : ""}.`,
     ),
     recent.length > 0 &&
       h(
