@@ -20,6 +20,7 @@ from lowmere.protocol.messages import (
     FromFarm,
     Hello,
     Instruction,
+    Listing,
     Open,
     Receipt,
     Rejected,
@@ -89,7 +90,7 @@ class Controller:
                 self._quiet_until_s = -math.inf
             case Rejected():
                 log.info("round %d: rejected as %s: %s", message.round, message.reason, message.detail)
-        if isinstance(message, Open | Signed | FallBack):
+        if isinstance(message, Open | Signed | FallBack | Listing):
             self.news.set()
         return self._react(message) if isinstance(message, Instruction) else None
 
