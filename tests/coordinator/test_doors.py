@@ -15,5 +15,5 @@ def test_farms_first_connections_are_spread_over_every_worker(tmp_path: Path) ->
         config = read_farm_config(write_farm(tmp_path / site.site_id, keys, "f", site, servers, bytes(32)))
         assert [address.partition(":")[0] for address in config.replicas] == ["a", "b", "c"]
         doors.update(config.replicas)
-    assert doors.keys() == {f"{name}:{port}" for name in "abc" for port in range(7103, 7107)}
+    assert doors.keys() == {f"{name}:{port}" for name in "abc" for port in range(7104, 7108)}
     assert max(doors.values()) <= 30

@@ -20,6 +20,7 @@ from lowmere.trust.checks import (
     check_key,
     check_pair,
     check_tls,
+    check_unexpired,
     hosts_of,
 )
 
@@ -42,6 +43,7 @@ def _check_keys(config: ReplicaConfig) -> None:
     member, api = config.member, config.api
     check_file("signing_key", config.signing_key, size=32)
     check_tls("member.tls", member.tls)
+    check_unexpired("member.tls.certificate", member.tls.certificate)
     check_issuer("member.tls", member.tls)
     check_tls("farm_tls", config.farm_tls)
     check_key("farm_authority_key", config.farm_authority_key, config.farm_tls.trusted)

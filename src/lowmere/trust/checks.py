@@ -39,13 +39,15 @@ def check_tls(table: str, files: TlsFiles) -> None:
 
 
 def check_pair(table: str, certificate_path: str, key_path: str) -> None:
-    certificate = _certificates(f"{table}.certificate", certificate_path)[0]
+    """Dates are not checked: a machine may boot with a wrong clock, and must go on once that is set right."""
+    _certificates(f"{table}.certificate", certificate_path)
     check_key(f"{table}.key", key_path, certificate_path)
-    start, end = certificate.not_valid_before_utc, certificate.not_valid_after_utc
-    if not start.timestamp() <= time.time() <= end.timestamp():
+
+
+def check_unexpired(key: str, path: str) -> None:
+    if (end_s := expiry_s(path)) < time.time():
         raise BadConfig(
-            f"`{table}.certificate`: {certificate_path} is valid from {start:%Y-%m-%d} to {end:%Y-%m-%d}; "
-            "renew it, or set this machine's clock right"
+            f"`{key}`: {path} expired on {time.strftime('%Y-%m-%d', time.gmtime(end_s))}; renew it"
         )
 
 
