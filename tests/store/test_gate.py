@@ -182,6 +182,14 @@ def test_while_it_grows_exactly_a_quorum_of_the_voters_starts(
     assert doing(Action.START, *everyone) == starters
 
 
+@pytest.mark.parametrize(("indexes", "starters"), [((9, 9, 9), "bcd"), ((9, 9, 2), "abd"), ((9, 8, 8), "")])
+def test_while_a_fourth_voter_is_undecided_only_the_latest_logs_start(indexes: tuple, starters: str) -> None:
+    """Two that lag could still take themselves for a majority of three."""
+    everyone = [replica(name, index, size=4) for name, index in zip("abcd", (*indexes, 9), strict=True)]
+    undecided = [with_log(each, committed_voters=frozenset({1, 2, 3})) for each in everyone]
+    assert doing(Action.START, *undecided) == starters
+
+
 def test_among_four_no_seat_is_held() -> None:
     assert with_quorum(membership("abc"), names=tuple("abcd"), blocked_s=1e6).action is Action.WAIT
 

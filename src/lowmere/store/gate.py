@@ -173,12 +173,14 @@ def _restart(me: Status, everyone: list[Status]) -> Step:
             "No replica has a usable log. For a new cluster, create it on every replica; "
             "otherwise put the disks back, or restore a backup (`lowmere restore FILE --replica CONFIG`).",
         )
-    # While a change of members is undecided, only those who vote either way can be counted on.
-    sure = _holders(everyone, best.era, best.log.voters & best.log.committed_voters)
+    # While a change of members is undecided, only those who vote either way can be counted on. But a second
+    # or fourth voter is needed only once its promotion is committed, which the rest can do without it.
+    quorum, committed_quorum = _quorums(best)
+    either_way = best.log.voters & best.log.committed_voters
+    sure = _holders(everyone, best.era, best.log.voters if quorum > committed_quorum else either_way)
     maybe = _holders(everyone, best.era, best.log.voters | best.log.committed_voters)
-    majority = max((len(everyone) + 1) // 2, *_quorums(best))
-    # A disk from when the cluster was smaller would settle for a quorum that leaves out the best log.
-    sure = [status for status in sure if not status.is_failing and min(_quorums(status)) >= majority]
+    majority = max((len(everyone) + 1) // 2, quorum, committed_quorum)
+    sure = [status for status in sure if not status.is_failing and _is_harmless(status, best, majority)]
     if len(sure) < majority:
         lost = _list(status.name for status in everyone if status not in sure)
         return Step(Action.WAIT, f"No quorum, and no working voter on {lost}. Repair that, or {RECOVER}.")
@@ -206,6 +208,11 @@ def _fill_majority(me: Status, everyone: list[Status], voters: list[Status], maj
     if me in chosen:
         return Step(Action.START, "No quorum, and this log is among the most advanced: starting with it.")
     return Step(Action.WAIT, f"Waiting for {_list(status.name for status in chosen)} to restore the quorum.")
+
+
+def _is_harmless(status: Status, best: Status, majority: int) -> bool:
+    """A lagging disk that remembers fewer voters could be elected without the best log's vote."""
+    return _position(status) == _position(best) or min(_quorums(status)) >= majority
 
 
 def _quorums(status: Status) -> list[int]:
