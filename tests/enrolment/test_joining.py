@@ -25,7 +25,7 @@ from lowmere.protocol.messages import Hello, Rejected, Renew
 from lowmere.trust.authority import load_key, new_key, public_der, write_certificate
 
 pytestmark = pytest.mark.cluster
-REPLICAS, FEEDERS = 1, ["all", "race", "lost", "void", "api", "renew", "revoke", "move", "to"]
+REPLICAS, FEEDERS = 1, ["all", "race", "lost", "void", "card", "api", "renew", "revoke", "move", "to"]
 
 
 async def test_a_farm_joins_by_command_and_its_private_keys_are_nowhere_else(coop):
@@ -110,6 +110,23 @@ def test_an_application_is_good_for_no_other_tls_key(coop, tmp_path):
     with pytest.raises(UserError, match="not made by this co-op"):
         joining._apply(token, replace(application, tls_key=public_der(new_key().public_key())))
     assert joining._apply(token, application).site.site_id == "race-2"
+
+
+async def test_a_farm_cannot_sign_itself_a_card_that_keepers_would_refuse(coop, tmp_path):
+    victim, text = coop.join("card-1").identity().card, coop.token("card-2")
+    token = Token.parse(text)
+    honest = joining._application(token, tmp_path)
+    cards = [token.invitation.card(key) for key in (victim.key, bytes(32), b"short")]
+    for card in cards:
+        with pytest.raises(UserError, match="mask key"):
+            joining._apply(
+                token, replace(honest, card=card, claim=token.invitation.claim(card, honest.tls_key))
+            )
+    joining.join(text, tmp_path)
+    farm = read_farm_config(tmp_path / "farm.toml")
+    assert await coop.admits(farm)
+    for card in cards:
+        assert isinstance(await coop.greeting(farm, Hello(card, True)), Rejected)
 
 
 def test_a_farms_certificate_opens_nothing_on_the_operators_api(coop):

@@ -8,6 +8,7 @@ from typing import NoReturn
 from msgspec.structs import replace
 
 from lowmere.coordinator.gateway import Connection, frame
+from lowmere.privacy.cards import Card
 from lowmere.protocol.messages import Hello, Listing, Noted
 from lowmere.store.changes import change
 from lowmere.store.client import Client
@@ -15,7 +16,7 @@ from lowmere.store.feeder_log import persist
 from lowmere.store.register import Register, read_register
 
 
-def refusal(register: Register | None, connection: Connection) -> str | None:
+def refusal(register: Register | None, connection: Connection, card: Card | None = None) -> str | None:
     """Why this certificate may not speak for its farm."""
     if not register or connection.site_id not in register.sites:
         return "not on the roster of its feeder"
@@ -24,6 +25,8 @@ def refusal(register: Register | None, connection: Connection) -> str | None:
         return "this farm has been revoked"
     if enrolment.key is not None and enrolment.key != connection.fingerprint:
         return "this is not the key that the farm last joined with"
+    if card and enrolment.mask_key and enrolment.mask_key != card.key:
+        return "this is not the card that the farm last joined with"
     return None
 
 
@@ -39,9 +42,12 @@ class Registrar:
         self._stirred = asyncio.Event()
 
     async def refresh(self, deadline_s: float | None = None) -> None:
-        read = await read_register(self._client, self._feeder_id, self.register, deadline_s)
-        before = self.register
-        if not read or (before and read.revisions <= before.revisions):  # Reads can overtake each other.
+        while True:
+            before = self.register
+            read = await read_register(self._client, self._feeder_id, before, deadline_s)
+            if self.register is before:  # Otherwise another read has come back, and either may be the newer.
+                break
+        if not read or read is before:
             return
         self.register, self._noted = read, set()
         changed = (

@@ -227,7 +227,7 @@ class Worker:
             await owner.registrar.catch_up(connection, hello)
         if not owner or not owner.machine or not owner.welcome:
             connection.write(frame(Redirect(self._elsewhere(hello, hello_s))))
-        elif reason := refusal(owner.registrar.register, connection):
+        elif reason := refusal(owner.registrar.register, connection, card):
             connection.reject(Rejected(0, "unknown", reason))
         elif card.site_id not in owner.machine.terms.site_ids:
             connection.write(

@@ -12,7 +12,7 @@ from typing import Annotated, Self
 import msgspec
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
-from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
+from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
 
 Key = Annotated[bytes, msgspec.Meta(min_length=32, max_length=32)]  # raw
 
@@ -31,6 +31,13 @@ class Card(msgspec.Struct, frozen=True, array_like=True):
         farm, voucher, signature = (self.site_id, self.feeder_id), self.signature[32:96], self.signature[96:]
         is_invited = _verifies(enrolment_public, voucher, "invitation", *farm, self.invitation_key)
         return is_invited and _verifies(self.invitation_key, signature, "card", *farm, self.key)
+
+    def has_a_usable_key(self) -> bool:
+        try:
+            X25519PrivateKey.generate().exchange(X25519PublicKey.from_public_bytes(self.key))
+        except ValueError:
+            return False
+        return True
 
     def claims(self, tls_key: bytes, claim: bytes) -> bool:
         """Cards are public. Only a claim shows that whoever offers this TLS key holds the invitation."""

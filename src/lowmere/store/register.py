@@ -30,6 +30,7 @@ class Enrolment(Struct, frozen=True, array_like=True):
     invited_until_s: float = 0.0  # 0 once the invitation is used
     held_kw: float = 0.0  # an earlier, higher share, which the farm may still be using
     held_until_s: float = 0.0
+    mask_key: bytes = b""  # on the one card that it may show, since its invitation could sign any number
 
     def held_at(self, now_s: float) -> float:
         return self.held_kw if now_s < self.held_until_s else 0.0

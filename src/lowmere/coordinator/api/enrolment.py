@@ -68,10 +68,15 @@ async def join(call: Call, body: Application) -> Admission:
         enrolment = register.of(site_id)
         if enrolment.invitation_key != card.invitation_key:
             raise Conflict("this token has been withdrawn or replaced; ask the operator for another")
-        if not enrolment.invited_until_s and enrolment.key == key:
+        if not enrolment.invited_until_s and (enrolment.key, enrolment.mask_key) == (key, card.key):
             break
         _must_be_open(call, enrolment, key)
-        joined = replace(enrolment, key=key, revoked=False, invited_until_s=0.0)
+        # Keepers refuse a whole sum if one card in it has a bad key, or the key of another.
+        if not card.has_a_usable_key() or any(
+            each.mask_key == card.key for each in register.enrolments.values()
+        ):
+            raise UserError("the card's mask key is unusable, or has been used before")
+        joined = replace(enrolment, key=key, mask_key=card.key, revoked=False, invited_until_s=0.0)
         if await _store(call, f"farm {site_id}", "joined", register, {site_id: joined}):
             break
     return Admission(
