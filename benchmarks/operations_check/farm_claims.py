@@ -1,0 +1,254 @@
+"""Promises that are judged by what farms sent, heard and did. See operator_claims.py for a claim's form."""
+
+import math
+from collections import defaultdict
+from collections.abc import Iterator
+
+from benchmarks.operations_check.operator_claims import ROUNDING_KW, Cases
+from benchmarks.operations_check.record import Event, Record
+from benchmarks.operations_check.values import Values, latest_effect, may_have_worked
+
+CONTACT_ROUNDS = 3.5
+PROMPT_S = 5.0  # for "a second or so" and "a few seconds", on a busy machine
+
+
+def _rounds(record: Record) -> dict[tuple[int, int], dict]:
+    return {(read.era, row["round"]): row for read in record.confirmed("rounds") for row in read.answer}
+
+
+def _first(events: list[Event], field: str) -> dict[int, Event]:
+    return {getattr(event, field): event for event in reversed(events)}
+
+
+def _is_calm(record: Record, start: float, end: float) -> bool:
+    return not any(fault.start < end and start < fault.t for fault in record["fault"])
+
+
+def _undecided_until(record: Record) -> dict[int, float]:
+    """A round's sum can't be read, so it can't publish, before a keeper has sent its masks."""
+    return {round: masks.t for round, masks in _first(record["masks"], "round").items()}
+
+
+def _standing(record: Record, *ops: str) -> Iterator[tuple[Event, float]]:
+    """Each confirmed order, and the earliest time at which it may have been lifted."""
+    resumes = list(filter(may_have_worked, record.calls("resume")))
+    for order in record.confirmed(*ops):
+        yield (
+            order,
+            min((each.start for each in resumes if latest_effect(each) > order.start), default=math.inf),
+        )
+
+
+def one_policy_a_version(record: Record, values: Values) -> Cases:
+    """P1: a version is one policy, at every farm and in every answer, across restores"""
+    digests = {}
+    told = [
+        (row["version"], row["policy_sha256"]) for row in _rounds(record).values() if row["policy_sha256"]
+    ]
+    for version, digest in [*((each.version, each.sha256) for each in record["outcome"]), *told]:
+        yield digests.setdefault(version, digest) == digest, version
+
+
+def versions_survive(record: Record, values: Values) -> Cases:
+    """P1: a version that a farm has heard stays listed, unless it came after a lost cluster's backup"""
+    heard = [each for each in _first(record["outcome"], "version").values() if each.version]
+    for read in record.confirmed("rounds"):
+        listed = {row["round"] for row in read.answer if row["outcome"] == "published"}
+        for each in heard:
+            is_lost = any(
+                loss.taken[0] < each.t and record.start_of(each.version) < loss.t < read.t
+                for loss in record["loss"]
+            )
+            if each.t < read.start and not is_lost:
+                yield each.version in listed, (read.start, each.version)
+
+
+def receipts_are_single(record: Record, values: Values) -> Cases:
+    """P2: a farm's receipts in a round are for one update, which it sent and which names the base"""
+    bases = {opened.round: opened.base for opened in record["open"]}
+    sent = {
+        (each.site, each.round, each.digest)
+        for each in record["update"]
+        if each.base == bases.get(each.round)
+    }
+    digests = {}
+    for receipt in record["receipt"]:
+        is_only = digests.setdefault((receipt.site, receipt.round), receipt.digest) == receipt.digest
+        yield is_only and (receipt.site, receipt.round, receipt.digest) in sent, receipt
+
+
+def updates_count_once(record: Record, values: Values) -> Cases:
+    """P2: a round counts no fewer updates than farms with receipts, and no more than farms that sent"""
+    senders, receivers = defaultdict(set), defaultdict(set)
+    for kind, sites in (("update", senders), ("receipt", receivers)):
+        for each in record[kind]:
+            sites[each.round].add(each.site)
+    for (_, round), row in _rounds(record).items():
+        least, most = len(receivers[round]), len(senders[round])
+        yield (
+            least <= row["updates_counted"] <= most,
+            (round, least, row["updates_counted"], most, row["reason"]),
+        )
+
+
+def published_sums_fit(record: Record, values: Values) -> Cases:
+    """P3: a published round's checked peak, as reported, is under its cap"""
+    for row in _rounds(record).values():
+        if row["outcome"] == "published":
+            yield row["checked_peak_kw"] <= row["cap_kw"] + ROUNDING_KW, row
+
+
+def farms_never_go_back(record: Record, values: Values) -> Cases:
+    """P4: a farm never runs or acknowledges a version older than one that it has acknowledged"""
+    newest = defaultdict(int)
+    for event in sorted([*record["ack"], *record["look"]], key=lambda event: event.t):
+        yield event.version >= newest[event.farm], event
+        if event.kind == "ack":
+            newest[event.farm] = max(newest[event.farm], event.version)
+
+
+def silent_farms_fall_back(record: Record, values: Values) -> Cases:
+    """P4: a farm that has missed more than two rounds is in fallback"""
+    for look in record["look"]:
+        if look.t >= record.start_of(look.round) + CONTACT_ROUNDS * record.setup.round_s:
+            yield look.fallback, look
+
+
+def pauses_hold(record: Record, values: Values) -> Cases:
+    """Once a pause is confirmed no version is published, not even by the round in progress"""
+    undecided, outcomes = _undecided_until(record), _first(record["outcome"], "round")
+    for pause, lifted in _standing(record, "pause"):
+        for round, outcome in outcomes.items():
+            if pause.t < undecided.get(round, record.start_of(round)) and outcome.t < lifted:
+                yield outcome.version != round, (pause.t, outcome)
+
+
+def to_share_holds(record: Record, values: Values) -> Cases:
+    """After to-share, connected farms are in fallback within 5 s, and stay there until the resume"""
+    for order, lifted in _standing(record, "to-share"):
+        for look in record["look"]:
+            if order.t < look.t < lifted - 0.1:
+                is_due = look.t > order.t + PROMPT_S and _is_calm(record, order.start - PROMPT_S, look.t)
+                if (is_due and look.connected) or record.start_of(look.opened) > order.t + 1:
+                    yield look.fallback, (order.t, look)
+
+
+def going_back_works(record: Record, values: Values) -> Cases:
+    """After go-back the next version has the earlier one's parameters; with --pause, no other follows"""
+    undecided, versions = _undecided_until(record), _first(record["outcome"], "version")
+    for order, lifted in _standing(record, "go-back"):
+        later = [each for version, each in sorted(versions.items()) if version and each.t > order.start]
+        after = [each for each in later if undecided.get(each.version, 0) > order.t]
+        others = (
+            each.start for each in record.calls("go-back") if may_have_worked(each) and each.start > order.t
+        )
+        until = min([*others, *(loss.t for loss in record["loss"] if loss.t > order.t)], default=math.inf)
+        if after and after[0].t < until and (wanted := versions.get(order.body["version"])):
+            found = [each.parameters for each in later if each.version <= after[0].version]
+            yield wanted.parameters in found, order
+            if order.body["pause"]:
+                yield sum(each.t < lifted for each in after) <= 1, order
+
+
+def rounds_use_the_terms(record: Record, values: Values) -> Cases:
+    """A round opens with the prices and caps that were confirmed before it started"""
+    for opened in _first(record["open"], "round").values():
+        span = record.start_of(opened.round), opened.t
+        if span[0] > record.setup.t:
+            caps = {float(key.split("/")[1]): values.during(key, *span) for key in values.named("temporary/")}
+            most_kw = min([opened.cap_kw, *(kw for kw, states in caps.items() if states == {True})])
+            is_asked_for = opened.lowest_kw == opened.cap_kw or True in caps.get(opened.lowest_kw, ())
+            is_nominal = opened.cap_kw in values.during("cap", *span)
+            is_priced = opened.price in values.during("price", *span)
+            yield opened.lowest_kw <= most_kw and is_asked_for and is_nominal and is_priced, opened
+
+
+def _shares_in_use(record: Record, values: Values, is_after_loss: bool) -> Cases:
+    shares_kw = {}
+    for share in record["share"]:
+        shares_kw[share.site] = share.kw
+        if is_after_loss == any(loss.t < share.t for loss in record["loss"]):
+            used_kw, cap_kw = sum(shares_kw.values()), max(values.during("cap", share.t, share.t))
+            yield used_kw <= cap_kw + ROUNDING_KW, (used_kw, cap_kw, share)
+
+
+def used_shares_fit(record: Record, values: Values) -> Cases:
+    """The shares that farms go by never add up to more than the cap"""
+    return _shares_in_use(record, values, is_after_loss=False)
+
+
+def used_shares_fit_after_loss(record: Record, values: Values) -> Cases:
+    """Nor do they after all disks are lost and a backup is restored"""
+    return _shares_in_use(record, values, is_after_loss=True)
+
+
+def _shut_out(record: Record) -> Iterator[tuple[str, Event, float]]:
+    """Each set of keys, the call that shut it out, and when a restore may have undone that."""
+    joins, ends = record.confirmed("join"), record.confirmed("revoke", "remove-farm", "join")
+    for join in joins:
+        if end := next((each for each in ends if each.site == join.site and each.start > join.t), None):
+            undone = (loss.t for loss in record["loss"] if loss.taken[0] < end.t < loss.t)
+            yield join.farm, end, min(undone, default=math.inf)
+
+
+def shut_out_farms_take_no_part(record: Record, values: Values) -> Cases:
+    """Keys that are revoked, removed or replaced hear nothing of any later round"""
+    heard = defaultdict(list)
+    for event in [*record["open"], *record["receipt"], *record["outcome"]]:
+        heard[event.farm].append(event)
+    for farm, end, undone in _shut_out(record):
+        later = [each for each in heard[farm] if record.start_of(each.round) > end.t + 1 and each.t < undone]
+        yield not later, (end, later[:1])
+
+
+def shut_out_farms_are_dropped(record: Record, values: Values) -> Cases:
+    """With no fault about, they are dropped within 5 s"""
+    connected = defaultdict(list)
+    for look in (look for look in record["look"] if look.connected):
+        connected[look.farm].append(look.t)
+    for farm, end, undone in _shut_out(record):
+        late = [
+            t for t in connected[farm] if end.t + PROMPT_S < t < undone and _is_calm(record, t - PROMPT_S, t)
+        ]
+        yield not late, (farm, end, late[:1])
+
+
+def restores_skip_numbers(record: Record, values: Values) -> Cases:
+    """After a restore, rounds go on from the number that it gives, which no farm has heard before"""
+    for restore in record.confirmed("restore", "rebuild"):
+        first = restore.answer["first_round"]
+        for opened in _first(record["open"], "round").values():
+            if opened.t < restore.start:
+                yield opened.round < first, (restore, opened)
+            elif record.start_of(opened.round) > restore.t:
+                yield opened.round >= first, (restore, opened)
+
+
+def farms_go_on(record: Record, values: Values) -> Cases:
+    """P6: when the faults end, before and after the loss, every farm runs a new version by itself"""
+    for calm in record["calm"]:
+        looks = (look for look in record["look"] if calm.start < look.t < calm.t and not look.fallback)
+        running = {look.farm for look in looks if record.start_of(look.version) > calm.start}
+        yield from ((site in running, (calm.t, site)) for site in record.setup.sites)
+    yield from ((False, crash) for crash in record["crash"])
+
+
+CLAIMS = (
+    one_policy_a_version,
+    versions_survive,
+    receipts_are_single,
+    updates_count_once,
+    published_sums_fit,
+    farms_never_go_back,
+    silent_farms_fall_back,
+    farms_go_on,
+    pauses_hold,
+    to_share_holds,
+    going_back_works,
+    rounds_use_the_terms,
+    used_shares_fit,
+    used_shares_fit_after_loss,
+    shut_out_farms_take_no_part,
+    shut_out_farms_are_dropped,
+    restores_skip_numbers,
+)

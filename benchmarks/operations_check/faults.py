@@ -1,0 +1,109 @@
+"""What is done to the replicas and the farms, drawn from a seed."""
+
+import asyncio
+import itertools
+import random
+import shutil
+import signal
+import time
+from pathlib import Path
+
+from benchmarks.operations_check.deployment import Deployment
+from benchmarks.operations_check.farms import Farms
+from benchmarks.operations_check.record import Event
+
+KINDS = ("kill", "pause", "wipe", "pause", "old-disk", "replace", "kill-all", "kill")
+
+
+class Faults:
+    def __init__(self, coop: Deployment, seed: int) -> None:
+        self._coop, self._random = coop, random.Random(f"{seed} replicas")
+        self._farms_random = random.Random(f"{seed} farms")
+        self._kinds = itertools.cycle(self._random.sample(KINDS, len(KINDS)))
+
+    async def strike_replicas(self, for_s: float) -> None:
+        """One fault at a time, and the next soon after the replicas say that they have healed."""
+        until_s = time.time() + for_s
+        while time.time() < until_s:
+            await asyncio.sleep(self._random.uniform(0.5, 2) * self._coop.round_s)
+            kind, name, start = (
+                next(self._kinds),
+                self._random.choice(sorted(self._coop.running)),
+                time.time(),
+            )
+            await self._strike(kind, name, self._random.uniform(0.2, 1.5) * self._coop.round_s)
+            await self._coop.settle()
+            self._coop.record("fault", what=kind, replica=name, start=start)
+
+    async def _strike(self, kind: str, name: str, for_s: float) -> None:
+        coop, data = self._coop, self._data_of(name)
+        if kind == "pause":
+            coop.running[name].signal(signal.SIGSTOP)
+            await asyncio.sleep(for_s)
+            coop.running[name].signal(signal.SIGCONT)
+            return
+        if kind == "old-disk":
+            coop.kill(name)
+            await asyncio.to_thread(shutil.copytree, data, data.with_name("old"))
+            coop.start(name)
+            await coop.settle()
+            await asyncio.sleep(coop.round_s)
+        names = list(coop.running) if kind == "kill-all" else [name]
+        for each in names:
+            coop.kill(each)
+        if kind in ("wipe", "old-disk"):
+            shutil.rmtree(data)
+        if kind == "old-disk":
+            data.with_name("old").rename(data)
+        await asyncio.sleep(for_s)
+        if kind == "replace":
+            await self._change("replace", coop.placed(name), says=f"replaced replica {name}")
+        for each in names:
+            coop.start(each)
+
+    async def grow(self) -> None:
+        """From three replicas to five."""
+        for name in "de":
+            place, start = self._coop.placed(name), time.time()
+            await self._coop.command("replicas", "add", place)
+            self._coop.start(name)
+            await self._change("add", place, says=f"added replica {name}")
+            await self._coop.settle()
+            self._coop.record("fault", what="add", replica=name, start=start)
+
+    async def _change(self, verb: str, place: str, says: str) -> None:
+        """It is refused until the old replica is seen to be silent, or the new one to be waiting."""
+        async with asyncio.timeout(120):
+            while (await self._coop.command("replicas", verb, place, op=verb, says=says)).status != 200:
+                await asyncio.sleep(0.5)
+
+    async def strike_farms(self, farms: Farms, folders: list[Path], stop: asyncio.Event) -> None:
+        rng, round_s = self._farms_random, self._coop.round_s
+        while not stop.is_set():
+            folder = rng.choice(folders)
+            if rng.random() < 0.5:
+                farms.boot(folder)
+            else:
+                farms.cut_off(folder, rng.uniform(0.5, 5) * round_s)
+            await asyncio.sleep(round_s)
+
+    async def lose_every_disk(self, backup: Event) -> None:
+        """And restore the backup, as the docs say to."""
+        coop, names, start = self._coop, list(self._coop.running), time.time()
+        for name in names:
+            coop.kill(name)
+            shutil.rmtree(self._data_of(name))
+        coop.era += 1
+        coop.record("loss", taken=[backup.start, backup.t])
+        (file := coop.folder / "backup").write_bytes(backup.raw)
+        for name in names:
+            coop.start(name)
+        words = ("restore", file, "--yes", "--replica", coop.config_of(names[0]))
+        async with asyncio.timeout(180):
+            while (await coop.command(*words, op="rebuild")).status != 200:
+                await asyncio.sleep(0.5)
+        await coop.settle()
+        coop.record("fault", what="lose-all", replica="", start=start)
+
+    def _data_of(self, name: str) -> Path:
+        return self._coop.config_of(name).with_name("data")

@@ -1,0 +1,247 @@
+"""Operators who all work at once, each under a login of their own. A method is one turn of one of them.
+
+`says` is what the record of changes must say of a call. `sets` is what it writes, as key and value.
+"""
+
+import asyncio
+import itertools
+import math
+import random
+import time
+from pathlib import Path
+from typing import Any
+
+from msgspec import to_builtins
+from msgspec.structs import replace
+
+from benchmarks.operations_check.deployment import BATTERY, ENGINEER, SHARE_KW, Deployment
+from benchmarks.operations_check.farms import Farms
+from benchmarks.operations_check.record import FEEDER, UNKNOWN, Event
+from lowmere.battery.physics import DAY
+from lowmere.clock import INTERVAL_S, time_at
+from lowmere.coop.invitations import Inviter
+from lowmere.errors import Unavailable, UserError
+from lowmere.farm.joining import join
+from lowmere.protocol.joining import Token
+
+AT = f"/feeders/{FEEDER}"
+RACED_FARMS = 6  # whose shares are changed
+MARKED_INTERVALS = 8
+READS = {
+    "farms": f"/farms?feeder_id={FEEDER}",
+    "caps": f"{AT}/caps",
+    "tariff": "/tariff",
+    "operators": "/operators",
+    "rounds": f"{AT}/rounds?limit=720",
+    "changes": "/changes?limit=100000",
+}
+
+
+class Workload:
+    def __init__(self, coop: Deployment, farms: Farms, marked: int, seed: int) -> None:
+        self._coop, self._farms, self._marked, self._seed = coop, farms, marked, seed
+        self._numbers = itertools.count(1)  # make every value that is written unlike any other
+        self._turns = {
+            "orders": self._order,
+            "plans": self._plan,
+            "logins": self._login,
+            "reader": self._read,
+        }
+        self._turns |= {f"shares-{number}": self._share for number in range(3)}
+        self._turns |= {f"enrols-{number}": self._enrol for number in range(2)}
+        self._decks: dict[str, list[str]] = {}
+
+    def folder_of(self, farm: str) -> Path:
+        return self._coop.folder / "farms" / farm
+
+    async def prepare(self) -> None:
+        coop, now = self._coop, int(time.time() // INTERVAL_S)
+        for who in self._turns:
+            await self._add_login(ENGINEER, who, "operator")
+        prices = [
+            _price(i, 0.25 + 0.15 * math.sin(i * 2 * math.pi / DAY)) for i in range(now - DAY, now + 2 * DAY)
+        ]
+        await coop.insist(ENGINEER, "load", "POST /tariff", prices, says="loaded")
+        await self._load_price(ENGINEER)
+        await coop.insist(
+            ENGINEER, "feeder", "POST /feeders", {"feeder_id": "south", "cap_kw": 99}, says="south"
+        )
+        tokens, gate = await self._invite(ENGINEER, coop.sites), asyncio.Semaphore(6)
+
+        async def enrol(site: str) -> None:
+            async with gate:
+                call = await self._join(site, site, tokens[site])
+            assert call.status == 200, call
+            self._farms.boot(self.folder_of(site))
+
+        await asyncio.gather(*map(enrol, coop.sites))
+
+    async def run(self, stop: asyncio.Event) -> None:
+        async def work(who: str) -> None:
+            rng = random.Random(f"{self._seed} {self._coop.era} {who}")
+            while not stop.is_set():
+                await self._turns[who](who, rng)
+
+        async with asyncio.TaskGroup() as tasks:
+            for who in self._turns:
+                tasks.create_task(work(who))
+
+    async def read_all(self, **facts: Any) -> None:
+        for op, path in READS.items():
+            await self._coop.insist(ENGINEER, op, f"GET {path}", **facts)
+
+    async def resume(self, who: str) -> None:
+        await self._coop.insist(who, "resume", "POST /resume", {"feeder_id": FEEDER}, says="resumed")
+
+    async def _rounds(self, count: float) -> None:
+        await asyncio.sleep(count * self._coop.round_s)
+
+    def _deal(self, who: str, rng: random.Random, *cards: str) -> str:
+        """At random, but none twice before all have come."""
+        self._decks[who] = self._decks.get(who) or rng.sample(cards, len(cards))
+        return self._decks[who].pop()
+
+    async def _read(self, who: str, rng: random.Random) -> None:
+        op = rng.choice(["farms", "farms", *READS])
+        await self._coop.call(who, op, f"GET {READS[op]}")
+        await self._rounds(0.04)
+
+    async def _order(self, who: str, rng: random.Random) -> None:
+        await self._rounds(rng.uniform(1, 2))
+        op = self._deal(who, rng, "pause", "to-share", "go-back")
+        if op == "go-back":
+            rounds = (await self._coop.insist(who, "rounds", f"GET {READS['rounds']}")).answer
+            version = rng.choice([each["version"] for each in rounds] or [0])
+            body = {"version": version, "pause": rng.random() < 0.5}
+            await self._coop.insist(who, op, f"POST {AT}/go-back", body, says=f"back to version {version}")
+        else:
+            says = "paused publishing" if op == "pause" else "to their shares"
+            await self._coop.insist(who, op, f"POST /{op}", {"feeder_id": FEEDER}, says=says)
+        await self._rounds(rng.uniform(2.5, 3.5))
+        await self.resume(who)
+
+    async def _share(self, who: str, rng: random.Random) -> None:
+        coop, mark = self._coop, next(self._numbers) % 1000 / 1000
+        if rng.random() < 0.1:
+            kw = coop.cap_kw + rng.randrange(-8, 8)
+            facts = {"says": f"{FEEDER} to {kw:g} kW", "sets": {"cap": kw}}
+            await coop.call(who, "set-cap", f"POST {AT}/nominal-cap", {"cap_kw": kw}, **facts)
+        else:
+            site, kw = (
+                rng.choice(coop.sites[:RACED_FARMS]),
+                round(SHARE_KW + rng.randrange(-15, 25) + mark, 3),
+            )
+            facts = {"says": f"{site}: share_kw {kw:g}", "sets": {f"share/{site}": kw}}
+            await coop.call(who, "share", f"POST /farms/{site}", {"share_kw": kw}, **facts)
+        await self._rounds(rng.uniform(0, 0.1))
+
+    async def _plan(self, who: str, rng: random.Random) -> None:
+        """Caps and prices, and sometimes a restore of the running cluster, which must undo just those."""
+        coop, kw = self._coop, round(self._coop.cap_kw * 0.9) - next(self._numbers) % 1000 / 4
+        card = self._deal(who, rng, "now", "later", "restore")
+        backup = await coop.insist(who, "backup", "GET /backup") if card == "restore" else None
+        start = None if card == "now" else time_at(self._marked).isoformat()
+        facts = {"says": f"at {kw:g} kW", "sets": {f"temporary/{kw}": True}}
+        await coop.call(who, "add-cap", f"POST {AT}/caps", {"cap_kw": kw, "start": start}, **facts)
+        await self._load_price(who)
+        await self._rounds(rng.uniform(2, 3))
+        if backup and backup.status == 200:
+            await coop.insist(
+                who, "restore", "POST /restore", backup.raw, says=": done", taken=[backup.start, backup.t]
+            )
+            await self._rounds(2)
+        for cap in (await coop.insist(who, "caps", f"GET {AT}/caps")).answer:
+            facts = {"says": f"of {cap['cap_kw']:g} kW", "sets": {f"temporary/{cap['cap_kw']}": None}}
+            await coop.insist(who, "cancel-cap", f"DELETE {AT}/caps/{cap['id']}", **facts)
+        await self._rounds(rng.uniform(2, 3))
+
+    async def _load_price(self, who: str) -> None:
+        price = round(0.2 + next(self._numbers) / 1e5, 5)
+        # A day apart too, since the store keeps each day's prices under a key of their own.
+        intervals = [*range(self._marked, self._marked + MARKED_INTERVALS), self._marked + DAY]
+        body = [_price(interval, price) for interval in intervals]
+        await self._coop.insist(who, "load", "POST /tariff", body, says="loaded", sets={"price": price})
+
+    async def _login(self, who: str, rng: random.Random) -> None:
+        coop, name, role = self._coop, f"guest-{next(self._numbers)}", rng.choice(["operator", "viewer"])
+        has_token = await self._add_login(who, name, role)
+        # This changes nothing, and is answered with 404 only after the login has passed.
+        probe = (name, "probe", "POST /pause", {"feeder_id": "nowhere"})
+        await asyncio.gather(*(coop.call(*probe) for _ in range(3 * has_token)))
+        facts = {"says": f"login of {name}", "sets": {f"login/{name}": None}}
+        await coop.insist(who, "remove-login", f"DELETE /operators/{name}", **facts)
+        await asyncio.gather(*(coop.call(*probe) for _ in range(3 * has_token)))
+        await self._rounds(0.3)
+
+    async def _add_login(self, who: str, name: str, role: str) -> bool:
+        facts = {"says": f"added {name} as", "sets": {f"login/{name}": role}}
+        call = await self._coop.insist(
+            who, "add-login", "POST /operators", {"name": name, "role": role}, **facts
+        )
+        if call.status == 200:
+            self._coop.tokens[name] = call.answer["token"]
+        return call.status == 200
+
+    async def _enrol(self, who: str, rng: random.Random) -> None:
+        """A farm's whole life. It stays running afterwards, and so keeps trying to get back in."""
+        coop, site = self._coop, f"new-{next(self._numbers)}"
+        added, _ = await asyncio.gather(self._add_farm(who, site, FEEDER), self._add_farm(who, site, "south"))
+        if added.status != 200:
+            await self._remove(who, site)
+            return
+        replaced, token = (await self._invite(who, [site]))[site], (await self._invite(who, [site]))[site]
+        await asyncio.gather(
+            self._join(site, f"{site}-stale", replaced, dead=True), self._race(site, "a", token)
+        )
+        await self._rounds(rng.uniform(1.5, 2.5))
+        ending = self._deal(who, rng, "revoke", "rejoin", "remove")
+        if ending == "revoke":
+            token = (await self._invite(who, [site]))[site]
+            await coop.insist(
+                who, "revoke", f"POST /farms/{site}/revoke", says=f"revoked farm {site}", site=site
+            )
+            await self._join(site, f"{site}-late", token, dead=True)
+        elif ending == "rejoin":
+            await self._race(site, "b", (await self._invite(who, [site]))[site])
+        await self._rounds(2 * (ending != "remove"))
+        await self._remove(who, site)
+
+    async def _add_farm(self, who: str, site: str, feeder: str) -> Event:
+        body = {"site_id": site, "feeder_id": feeder, "share_kw": 0, **BATTERY}
+        facts = {"says": f"added farm {site} to feeder {feeder}", "site": site}
+        sets = {f"share/{site}": 0} if feeder == FEEDER else {}
+        await asyncio.sleep(0 if sets else 0.01)  # It is a race still, but the farm mostly has a life.
+        return await self._coop.call(who, "add-farm", "POST /farms", body, sets=sets, **facts)
+
+    async def _remove(self, who: str, site: str) -> None:
+        facts = {"says": f"removed farm {site}", "site": site, "sets": {f"share/{site}": None}}
+        await self._coop.insist(who, "remove-farm", f"DELETE /farms/{site}", **facts)
+
+    async def _invite(self, who: str, sites: list[str]) -> dict[str, str]:
+        inviter = Inviter(self._coop.office / "keys", self._coop.operator())
+        tokens, keys = inviter.invite(FEEDER, sites)
+        body = to_builtins({"enrolment_key": inviter.public_key, "keys": keys, "life_s": 3600})
+        says = f"invited farm {sites[0]} " if len(sites) == 1 else "invited"
+        await self._coop.insist(who, "invite", f"POST {AT}/invitations", body, says=says)
+        return tokens
+
+    async def _race(self, site: str, label: str, token: str) -> None:
+        joins = (self._join(site, f"{site}-{label}{turn}", token, turn) for turn in range(3))
+        for call in await asyncio.gather(*joins):
+            if call.status == 200:
+                self._farms.boot(self.folder_of(call.farm))
+
+    async def _join(self, site: str, farm: str, text: str, turn: int = 0, dead: bool = False) -> Event:
+        """`turn` says which replica is asked first."""
+        token, start, status, error = Token.parse(text), time.time(), 200, ""
+        token = replace(token, urls=token.urls[turn:] + token.urls[:turn])
+        try:
+            await asyncio.to_thread(join, token.text(), self.folder_of(farm))
+        except (Unavailable, UserError) as failure:
+            status, error = UNKNOWN if isinstance(failure, Unavailable) else 409, str(failure)
+        facts = {"site": site, "farm": farm, "token": hash(text), "dead": dead, "says": "joined"}
+        return self._coop.note(f"farm {site}", "join", start, status, {"error": error}, **facts)
+
+
+def _price(interval: int, price: float) -> dict[str, Any]:
+    return {"time": time_at(interval).isoformat(), "import_price": price, "export_price": 0.05}
