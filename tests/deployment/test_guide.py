@@ -116,6 +116,7 @@ def nothing_secret_or_large_is_where_it_should_not_be(coop: Deployment) -> None:
     )
     for package in "pyarrow", "matplotlib", "highspy", "prometheus_client":
         assert farm.run(f"python -c 'import {package}'").returncode
+    assert "lowmere[sim]" in farm.run("lowmere fleet fleet").stderr
     assert farm.run('lowmere farm join "$TOKEN" --out again').returncode == 2
     private = [(farm.home / "var/lowmere-farm" / name).read_bytes() for name in ("secret", "farm.key")]
     for machine in coop.engineer, coop.servers["a"]:

@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import socket
 import ssl
 import urllib.error
 import urllib.request
@@ -130,6 +131,7 @@ def test_a_tariff_is_loaded_whole_or_not_at_all(coop):
 def test_bad_commands_get_a_sentence_and_change_nothing(coop):
     for command in [
         ("pause", "nowhere"),
+        ("pause", "\udcff"),
         ("go-back", "feeder", 99999),
         ("why", "feeder", 99999),
         ("caps", "add", "feeder", 601),
@@ -142,6 +144,21 @@ def test_bad_commands_get_a_sentence_and_change_nothing(coop):
         done = coop.run(*command, "--json")
         assert (done.returncode, list(json.loads(done.stdout))) == (2, ["error"]), (command, done.stderr)
     assert coop.ask("changes") == []
+
+
+def test_a_stranger_cannot_fill_the_log(tmp_path, capfd):
+    join = b"POST /api/v1/join HTTP/1.1\r\nHost: a\r\nContent-Length: 9\r\n"
+    with running_coop(tmp_path) as coop:
+        tls = ssl.create_default_context(cafile=coop.trusted)
+        for junk in b"\x00\xff\r\n\r\n", join + b"Content-Encoding: gzip\r\n\r\n123456789", join + b"\r\n123":
+            address = coop.servers[0].host, coop.servers[0].api_port
+            with tls.wrap_socket(socket.create_connection(address), server_hostname=address[0]) as stranger:
+                stranger.sendall(junk)
+                coop.ask("changes")
+        coop.ask("changes")
+    logged = capfd.readouterr().err
+    assert "Voting" in logged
+    assert "traceback" not in logged
 
 
 def test_every_route_is_described_and_guarded_and_survives_garbage(coop):

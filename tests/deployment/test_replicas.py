@@ -41,9 +41,11 @@ def stop(process: subprocess.Popen) -> None:
 def add(coop: Coop, name: str, port: int) -> subprocess.Popen:
     replica = f"{name}={LOOPBACK}:{port}"
     assert coop.ask("replicas", "add", replica)["written"]
-    assert "does not answer" in refused(coop, "add", replica)
+    if len(coop.ask("replicas", "list", "--wait=120")["replicas"]) == 1:
+        assert "--no-old-images" in refused(coop, "add", replica)
+    assert "does not answer" in refused(coop, "add", replica, "--no-old-images")
     process = start(coop, name)
-    eventually(lambda: coop.run("replicas", "add", replica).returncode == 0)
+    eventually(lambda: coop.run("replicas", "add", replica, "--no-old-images").returncode == 0)
     assert name in settled(coop)
     return process
 

@@ -126,4 +126,5 @@ def target(running: Target, record_property) -> Iterator[Target]:
     assert len(named) == len(set(named) & running.farms.keys() - set(HONEST)), named[:30]
     lines = running.log[len(log) :].splitlines()
     noise = [line for line in lines if '"level": "INFO"' not in line and not NAMING.search(line)]
+    assert not [line for line in lines if '"traceback"' in line]
     assert len(noise) <= 3, noise[:30]

@@ -9,7 +9,7 @@ from lowmere.cli.remote import OPERATOR_TOML, Json, OperatorToml, ask, order, se
 from lowmere.cli.rounds import feeder_path
 from lowmere.errors import UserError
 
-caps = typer.Typer(help="Set, schedule and cancel temporary caps.", no_args_is_help=True)
+caps = typer.Typer(name="caps", help="Set, schedule and cancel temporary caps.", no_args_is_help=True)
 
 
 @caps.command()

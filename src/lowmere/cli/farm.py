@@ -13,7 +13,7 @@ from lowmere.cli.remote import Json, show
 from lowmere.errors import UserError
 
 farm = typer.Typer(
-    help="On a farm's computer: run its controller, and see what it does.", no_args_is_help=True
+    name="farm", help="On a farm's computer: run its controller, and see what it does.", no_args_is_help=True
 )
 
 Config = Annotated[Path, typer.Argument(help="The farm's farm.toml.")]

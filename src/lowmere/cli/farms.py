@@ -10,8 +10,10 @@ import typer
 from lowmere.cli.remote import OPERATOR_TOML, Json, OperatorToml, ask, order, segment, show
 from lowmere.errors import UserError
 
-farms = typer.Typer(help="The farms on the rosters, and who may speak for them.", no_args_is_help=True)
-feeders = typer.Typer(help="Feeders and their permanent caps.", no_args_is_help=True)
+farms = typer.Typer(
+    name="farms", help="The farms on the rosters, and who may speak for them.", no_args_is_help=True
+)
+feeders = typer.Typer(name="feeders", help="Feeders and their permanent caps.", no_args_is_help=True)
 
 SiteId = Annotated[str, typer.Argument(metavar="SITE", help="The farm's site_id.")]
 EFFICIENCY = typer.Option(help="The battery's, one way.")

@@ -3,6 +3,7 @@
 import json
 import os
 import sys
+from collections.abc import Callable
 
 import typer
 
@@ -12,9 +13,9 @@ from lowmere.cli.caps import caps
 from lowmere.cli.farm import farm
 from lowmere.cli.farms import farms, feeders
 from lowmere.cli.fleet import fleet
-from lowmere.cli.health import recover
 from lowmere.cli.init import init
 from lowmere.cli.operators import changes, operators
+from lowmere.cli.recover import recover
 from lowmere.cli.replicas import replicas
 from lowmere.cli.report import compare, report
 from lowmere.cli.rounds import go_back, pause, resume, rounds, to_share, why
@@ -23,6 +24,7 @@ from lowmere.cli.simulate import simulate, study
 from lowmere.cli.status import status
 from lowmere.cli.tariff import tariff
 from lowmere.cli.verify import verify
+from lowmere.errors import UserError
 
 app = typer.Typer(
     help="Farms on one feeder learn together how to run their batteries, under a checked cap.",
@@ -30,48 +32,44 @@ app = typer.Typer(
     add_completion=False,
     pretty_exceptions_enable=False,
 )
-for command in (
-    fleet,
-    simulate,
-    direct,
-    part,
-    study,
-    report,
-    verify,
-    compare,
-    init,
-    replica,
-    status,
-    recover,
-    rounds,
-    why,
-    pause,
-    to_share,
-    resume,
-    go_back,
-    changes,
-    backup,
-    restore,
-):
-    app.command()(command)
-app.add_typer(farm, name="farm")
-app.add_typer(farms, name="farms")
-app.add_typer(feeders, name="feeders")
-app.add_typer(replicas, name="replicas")
-app.add_typer(tariff, name="tariff")
-app.add_typer(caps, name="caps")
-app.add_typer(operators, name="operators")
+PANELS: dict[str, list[Callable[..., None] | typer.Typer]] = {
+    "Set up and run": [init, replica, farm, farms, feeders, replicas, operators],
+    "Operate": [status, rounds, why, pause, to_share, resume, go_back, changes, tariff, caps],
+    "Back up and repair": [backup, restore, recover],
+    "Simulate and study": [fleet, simulate, report, verify, study, compare, direct, part],
+}
+for panel, commands in PANELS.items():
+    for command in commands:
+        if isinstance(command, typer.Typer):
+            app.add_typer(command, rich_help_panel=panel)
+        else:
+            app.command(rich_help_panel=panel)(command)
+
+EXTRAS = {"prometheus_client": "server"} | dict.fromkeys(
+    ("highspy", "matplotlib", "psutil", "pyarrow"), "sim"
+)
 
 
 def main() -> None:
     # Arrays here are small, and processes many: a pool of threads in each would only get in the way.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
-    from lowmere.errors import UserError
-
     try:
-        app()
+        _run()
     except UserError as error:
         print(f"lowmere: {error}", file=sys.stderr)
         if "--json" in sys.argv:
             print(json.dumps({"error": str(error)}))
         sys.exit(error.exit_code)
+
+
+def _run() -> None:
+    try:
+        "".join(sys.argv[1:]).encode()
+    except UnicodeEncodeError:
+        raise UserError("an argument is not UTF-8 text") from None
+    try:
+        app()
+    except ModuleNotFoundError as error:
+        if extra := EXTRAS.get(error.name or ""):
+            raise UserError(f"this command needs more installed: pip install 'lowmere[{extra}]'") from None
+        raise

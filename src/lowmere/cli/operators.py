@@ -6,7 +6,7 @@ import typer
 
 from lowmere.cli.remote import OPERATOR_TOML, Json, OperatorToml, ask, order, segment, show
 
-operators = typer.Typer(help="Who may log in.", no_args_is_help=True)
+operators = typer.Typer(name="operators", help="Who may log in.", no_args_is_help=True)
 
 
 @operators.command()

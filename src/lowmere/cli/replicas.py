@@ -13,7 +13,9 @@ from lowmere.errors import Unavailable, UserError
 if TYPE_CHECKING:
     from lowmere.store.config import Peer
 
-replicas = typer.Typer(help="Add, replace and upgrade replicas, one at a time.", no_args_is_help=True)
+replicas = typer.Typer(
+    name="replicas", help="Add, replace and upgrade replicas, one at a time.", no_args_is_help=True
+)
 
 PATH = "/api/v1/replicas"
 Workers = Annotated[int, typer.Option(min=1, max=64, help="On this replica.")]
@@ -48,6 +50,9 @@ def list_replicas(
 def add(
     replica: Annotated[str, typer.Argument(metavar="NAME=HOST[:PORT]")],
     workers: Workers = 1,
+    no_old_images: Annotated[
+        bool, typer.Option("--no-old-images", help="To grow from one: no copy of it will ever be started.")
+    ] = False,
     config: OperatorToml = OPERATOR_TOML,
     json: Json = False,
 ) -> None:
@@ -65,7 +70,7 @@ def add(
         folder = office.write_folder(server, list(peers.values()))
         _say(f"Copy {folder} to {server.host} and start it there. Then run this again.", [folder], json)
         return
-    done = ask(config, "POST", PATH, server.peer(), into=dict[str, str])
+    done = ask(config, "POST", f"{PATH}?no_old_images={no_old_images}", server.peer(), into=dict[str, str])
     office.point_at(server)
     _say(done["message"], [], json)
 

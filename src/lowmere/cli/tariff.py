@@ -12,7 +12,7 @@ import typer
 from lowmere.cli.remote import OPERATOR_TOML, Json, OperatorToml, ask, order, show
 from lowmere.errors import UserError
 
-tariff = typer.Typer(help="Load and show prices.", no_args_is_help=True)
+tariff = typer.Typer(name="tariff", help="Load and show prices.", no_args_is_help=True)
 PRICES = ("import_price", "export_price")
 QUARTER = timedelta(minutes=15)
 

@@ -56,8 +56,16 @@ def _advice(unready: Sequence[str], count: int) -> str:
 
 
 @routes.post("/api/v1/replicas", role="operator")
-async def add_replica(call: Call, body: Peer) -> Done:
-    """Admit a replica that is running and waiting. It catches up, and only then votes."""
+async def add_replica(call: Call, body: Peer, no_old_images: bool = False) -> Done:
+    """Admit a replica that is running and waiting. It catches up, and only then votes.
+
+    A lone replica gets company only with `no_old_images`: your word that no copy of it will ever be started.
+    """
+    if len(read_lineup(call.config.member).peers) == 1 and not no_old_images:
+        raise Conflict(
+            "a copy of a lone replica's folder or machine, if ever started, would not know to ask the others "
+            "and could run rounds by itself. Destroy any such copy, then add --no-old-images"
+        )
     lineup = await _change(call, body, against_adding, f"added replica {body.name} at {body.peer_url}")
     count = len(lineup.peers)
     more = "" if count % 2 else f" {count} replicas ride out no more than {count - 1} do, so add another."

@@ -2,11 +2,13 @@
 
 import asyncio
 import contextlib
+import logging
 from functools import partial
 from pathlib import Path
 
 import msgspec
 from aiohttp import web
+from aiohttp.http import HttpProcessingError
 
 from lowmere.clock import Clock
 from lowmere.coordinator.api import (
@@ -29,6 +31,8 @@ from lowmere.coordinator.config import ReplicaConfig
 from lowmere.coordinator.monitor import Monitor
 from lowmere.errors import UserError
 from lowmere.store.client import Client, StoreUnavailable
+
+log = logging.getLogger(__name__)
 
 ROUTES = [
     *backup.routes,
@@ -63,7 +67,8 @@ class Api:
             app.router.add_route(route.method, route.path, partial(self._handle, route))
         app.router.add_get("/api/v1/openapi.json", _description)
         app[status.MONITOR] = monitor = Monitor(self._config, self._clock)
-        runner = web.AppRunner(app, access_log=None, keepalive_timeout=30, shutdown_timeout=1)
+        log.addFilter(_is_our_fault)
+        runner = web.AppRunner(app, logger=log, access_log=None, keepalive_timeout=30, shutdown_timeout=1)
         await runner.setup()
         try:
             await web.TCPSite(runner, api.listen_host, api.port, ssl_context=api.tls()).start()
@@ -84,11 +89,19 @@ class Api:
             answer = await route.answer(Call(who, self._client, self._config, self._clock, request))
         except web.HTTPClientError as error:
             return _json(Failure(error.text or error.reason), error.status)
+        except (web.RequestPayloadError, HttpProcessingError, ConnectionResetError):
+            return _json(Failure("the request's body can't be read"), 400)
         except UserError as error:
             return _json(Failure(str(error)), {NotFound: 404, Conflict: 409}.get(type(error), 400))
         except StoreUnavailable as error:
             return _json(Failure(f"this replica has no quorum: {error}"), 503)
         return answer if isinstance(answer, web.StreamResponse) else _json(answer)
+
+
+def _is_our_fault(record: logging.LogRecord) -> bool:
+    """aiohttp logs a traceback for each request that it can't parse, so a stranger could fill the disk."""
+    error = record.exc_info[1] if record.exc_info else None
+    return not isinstance(error, HttpProcessingError | web.RequestPayloadError)
 
 
 async def _description(request: web.Request) -> web.Response:

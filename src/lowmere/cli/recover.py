@@ -6,11 +6,15 @@ from typing import Annotated
 
 import typer
 
+from lowmere.cli.remote import Json, show
+
 ReplicaToml = Annotated[Path, typer.Argument(help="Any replica's config.", exists=True, dir_okay=False)]
 
 
 def recover(
-    config: ReplicaToml, yes: Annotated[bool, typer.Option("--yes", help="Don't ask first.")] = False
+    config: ReplicaToml,
+    yes: Annotated[bool, typer.Option("--yes", help="Don't ask first.")] = False,
+    json: Json = False,
 ) -> None:
     """Go on from the most advanced log that is left, when a needed replica is gone for good."""
     from lowmere.coordinator.config import read_replica_config
@@ -19,6 +23,9 @@ def recover(
     member = read_replica_config(config).member
     if not yes:
         typer.confirm(
-            "Whatever only the silent replicas hold will be lost. Are they gone for good?", abort=True
+            "Whatever only the silent replicas hold will be lost. Are they gone for good?",
+            abort=True,
+            err=True,
         )
-    typer.echo(f"Going on from the log of {asyncio.run(recovery.recover(member))}.")
+    source = asyncio.run(recovery.recover(member))
+    show({"source": source}, json, f"Going on from the log of {source}.")
