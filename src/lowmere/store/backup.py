@@ -82,7 +82,8 @@ async def read_store(client: Client) -> dict[str, bytes]:
 
 async def read_span(client: Client, span: Get, revision: int = 2**63) -> dict[str, bytes]:
     """Without the keys that were written after `revision`."""
-    values, first = {}, span.key
+    values: dict[str, bytes] = {}
+    first = span.key
     while True:
         (page,) = (await client.txn((), [Get(first, span.end, PAGE_KEYS)], deadline_s=DEADLINE_S)).items
         values |= {item.key: item.value for item in page if item.revision <= revision}
