@@ -33,10 +33,14 @@ class Run:
     async def run(self) -> None:
         asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(16))
         await self._set_up()
+        await self._workload.lower_the_cap_past_a_temporary_one()
         backup = await self._load()
+        for site in self._coop.sites[: RACED_FARMS // 2]:
+            self._farms.cut_off(self._workload.folder_of(site), 8 * self._coop.round_s)
         await self._faults.lose_every_disk(backup)
         await self._workload.read_all(restored=True)
         await self._workload.resume(ENGINEER)
+        await self._workload.order_after_a_restore()
         await self._load()
 
     async def _set_up(self) -> None:
@@ -104,6 +108,7 @@ def _report(record: Record) -> bool:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=f"{__doc__} A claim with no cases fails too.")
+    parser.epilog = "Orders just after a restore are tested in full only by long rounds: --round-s 15."
     parser.add_argument("--farms", type=int, default=100)
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--round-s", type=int, default=3, help="use 5 or more for 900 farms")

@@ -157,10 +157,22 @@ def rounds_use_the_terms(record: Record, values: Values) -> Cases:
         if span[0] > record.setup.t:
             caps = {float(key.split("/")[1]): values.during(key, *span) for key in values.named("temporary/")}
             most_kw = min([opened.cap_kw, *(kw for kw, states in caps.items() if states == {True})])
-            is_asked_for = opened.lowest_kw == opened.cap_kw or True in caps.get(opened.lowest_kw, ())
+            lowest_kw = min(opened.lowest_kw, opened.cap_kw)  # The next claim shows that the check agrees.
+            is_asked_for = lowest_kw == opened.cap_kw or True in caps.get(lowest_kw, ())
             is_nominal = opened.cap_kw in values.during("cap", *span)
             is_priced = opened.price in values.during("price", *span)
-            yield opened.lowest_kw <= most_kw and is_asked_for and is_nominal and is_priced, opened
+            yield lowest_kw <= most_kw and is_asked_for and is_nominal and is_priced, opened
+
+
+def rounds_are_checked_against_the_cap(record: Record, values: Values) -> Cases:
+    """A round is checked against no more than the cap, nor than any temporary cap in force"""
+    opens = _first(record["open"], "round")
+    at_once = {call.body["cap_kw"] for call in record.calls("add-cap") if not call.body["start"]}
+    for (_, round), row in _rounds(record).items():
+        if round in opens:
+            span = record.start_of(round), opens[round].t
+            in_force = [kw for kw in at_once if values.during(f"temporary/{float(kw)}", *span) == {True}]
+            yield row["cap_kw"] <= min([max(values.during("cap", *span)), *in_force]), row
 
 
 def _shares_in_use(record: Record, values: Values, is_after_loss: bool) -> Cases:
@@ -246,6 +258,7 @@ CLAIMS = (
     to_share_holds,
     going_back_works,
     rounds_use_the_terms,
+    rounds_are_checked_against_the_cap,
     used_shares_fit,
     used_shares_fit_after_loss,
     shut_out_farms_take_no_part,

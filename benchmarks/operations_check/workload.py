@@ -8,6 +8,7 @@ import itertools
 import math
 import random
 import time
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
@@ -15,6 +16,7 @@ from msgspec import to_builtins
 from msgspec.structs import replace
 
 from benchmarks.operations_check.deployment import BATTERY, ENGINEER, SHARE_KW, Deployment
+from benchmarks.operations_check.farm_claims import PROMPT_S
 from benchmarks.operations_check.farms import Farms
 from benchmarks.operations_check.record import FEEDER, UNKNOWN, Event
 from lowmere.battery.physics import DAY
@@ -90,6 +92,23 @@ class Workload:
         for op, path in READS.items():
             await self._coop.insist(ENGINEER, op, f"GET {path}", **facts)
 
+    async def lower_the_cap_past_a_temporary_one(self) -> None:
+        usual_kw = self._coop.cap_kw
+        await self._set_cap(ENGINEER, usual_kw + 500)
+        await self._add_cap(ENGINEER, usual_kw + 400, start=None)
+        await self._set_cap(ENGINEER, usual_kw)
+        await self._rounds(2)
+        await self._cancel_caps(ENGINEER)
+
+    async def order_after_a_restore(self) -> None:
+        """While the farms know of later rounds than the store does, if rounds are long enough."""
+        await self._go_back(ENGINEER, min, pause=False)
+        await asyncio.sleep(PROMPT_S)
+        await self._give(ENGINEER, "to-share")
+        await self._rounds(3)
+        await self.resume(ENGINEER)
+        await self._rounds(1)
+
     async def resume(self, who: str) -> None:
         await self._coop.insist(who, "resume", "POST /resume", {"feeder_id": FEEDER}, says="resumed")
 
@@ -110,22 +129,26 @@ class Workload:
         await self._rounds(rng.uniform(1, 2))
         op = self._deal(who, rng, "pause", "to-share", "go-back")
         if op == "go-back":
-            rounds = (await self._coop.insist(who, "rounds", f"GET {READS['rounds']}")).answer
-            version = rng.choice([each["version"] for each in rounds] or [0])
-            body = {"version": version, "pause": rng.random() < 0.5}
-            await self._coop.insist(who, op, f"POST {AT}/go-back", body, says=f"back to version {version}")
+            await self._go_back(who, rng.choice, pause=rng.random() < 0.5)
         else:
-            says = "paused publishing" if op == "pause" else "to their shares"
-            await self._coop.insist(who, op, f"POST /{op}", {"feeder_id": FEEDER}, says=says)
+            await self._give(who, op)
         await self._rounds(rng.uniform(2.5, 3.5))
         await self.resume(who)
+
+    async def _give(self, who: str, order: str) -> None:
+        says = "paused publishing" if order == "pause" else "to their shares"
+        await self._coop.insist(who, order, f"POST /{order}", {"feeder_id": FEEDER}, says=says)
+
+    async def _go_back(self, who: str, choose: Callable[[list[int]], int], pause: bool) -> None:
+        rounds = (await self._coop.insist(who, "rounds", f"GET {READS['rounds']}")).answer
+        version = choose([each["version"] for each in rounds if each["version"]] or [0])
+        body = {"version": version, "pause": pause}
+        await self._coop.insist(who, "go-back", f"POST {AT}/go-back", body, says=f"back to version {version}")
 
     async def _share(self, who: str, rng: random.Random) -> None:
         coop, mark = self._coop, next(self._numbers) % 1000 / 1000
         if rng.random() < 0.1:
-            kw = coop.cap_kw + rng.randrange(-8, 8)
-            facts = {"says": f"{FEEDER} to {kw:g} kW", "sets": {"cap": kw}}
-            await coop.call(who, "set-cap", f"POST {AT}/nominal-cap", {"cap_kw": kw}, **facts)
+            await self._set_cap(who, coop.cap_kw + rng.randrange(-8, 8))
         else:
             site, kw = (
                 rng.choice(coop.sites[:RACED_FARMS]),
@@ -135,14 +158,25 @@ class Workload:
             await coop.call(who, "share", f"POST /farms/{site}", {"share_kw": kw}, **facts)
         await self._rounds(rng.uniform(0, 0.1))
 
+    async def _set_cap(self, who: str, kw: float) -> None:
+        facts = {"says": f"{FEEDER} to {kw:g} kW", "sets": {"cap": kw}}
+        await self._coop.call(who, "set-cap", f"POST {AT}/nominal-cap", {"cap_kw": kw}, **facts)
+
+    async def _add_cap(self, who: str, kw: float, start: str | None) -> None:
+        facts = {"says": f"at {kw:g} kW", "sets": {f"temporary/{float(kw)}": True}}
+        await self._coop.call(who, "add-cap", f"POST {AT}/caps", {"cap_kw": kw, "start": start}, **facts)
+
+    async def _cancel_caps(self, who: str) -> None:
+        for cap in (await self._coop.insist(who, "caps", f"GET {AT}/caps")).answer:
+            facts = {"says": f"of {cap['cap_kw']:g} kW", "sets": {f"temporary/{cap['cap_kw']}": None}}
+            await self._coop.insist(who, "cancel-cap", f"DELETE {AT}/caps/{cap['id']}", **facts)
+
     async def _plan(self, who: str, rng: random.Random) -> None:
         """Caps and prices, and sometimes a restore of the running cluster, which must undo just those."""
         coop, kw = self._coop, round(self._coop.cap_kw * 0.9) - next(self._numbers) % 1000 / 4
         card = self._deal(who, rng, "now", "later", "restore")
         backup = await coop.insist(who, "backup", "GET /backup") if card == "restore" else None
-        start = None if card == "now" else time_at(self._marked).isoformat()
-        facts = {"says": f"at {kw:g} kW", "sets": {f"temporary/{kw}": True}}
-        await coop.call(who, "add-cap", f"POST {AT}/caps", {"cap_kw": kw, "start": start}, **facts)
+        await self._add_cap(who, kw, None if card == "now" else time_at(self._marked).isoformat())
         await self._load_price(who)
         await self._rounds(rng.uniform(2, 3))
         if backup and backup.status == 200:
@@ -150,9 +184,7 @@ class Workload:
                 who, "restore", "POST /restore", backup.raw, says=": done", taken=[backup.start, backup.t]
             )
             await self._rounds(2)
-        for cap in (await coop.insist(who, "caps", f"GET {AT}/caps")).answer:
-            facts = {"says": f"of {cap['cap_kw']:g} kW", "sets": {f"temporary/{cap['cap_kw']}": None}}
-            await coop.insist(who, "cancel-cap", f"DELETE {AT}/caps/{cap['id']}", **facts)
+        await self._cancel_caps(who)
         await self._rounds(rng.uniform(2, 3))
 
     async def _load_price(self, who: str) -> None:

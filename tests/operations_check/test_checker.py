@@ -124,6 +124,7 @@ DOCTORED = {
     "to_share_holds": ("at share", {"fallback": False}),
     "going_back_works": ("back", {"parameters": "other"}),
     "rounds_use_the_terms": ("open", {"price": 0.2}),
+    "rounds_are_checked_against_the_cap": ("rounds", {"answer": rounds(cap_kw=101)}),
     "used_shares_fit": ("share b", {"kw": 51}),
     "used_shares_fit_after_loss": ("share after", {"kw": 51}),
     "shut_out_farms_take_no_part": ("open after", {"farm": "c"}),
