@@ -114,6 +114,9 @@ def test_farms_go_on_after_every_disk_is_lost(tmp_path):
         watch.all_pass(0)
         coop.ask("caps", "add", "feeder", 500, "--start", "2100-01-01")
         coop.ask("backup", "file")
+        coop.ask("farms", "change", "farm-0", "--share-kw", 10)
+        coop.ask("farms", "change", "farm-1", "--share-kw", 90)
+        eventually(lambda: [farm.machine.site.share_kw for farm in farms[:2]] == [10, 90])
         watch.all_pass(watch.newest + 1)
         stop_all(coop)
         held, stopped_s = watch.newest, time.time()
@@ -131,6 +134,8 @@ def test_farms_go_on_after_every_disk_is_lost(tmp_path):
         assert min(version for version in watch.policies if version > held) >= done["first_round"]
         assert [each["version"] for each in refused_for_lost_version(coop)] == [held]
         assert len(coop.ask("caps", "list", "feeder")) == 1
+        # Had farm-1 been cut off, it would still be using what farm-0 gave up.
+        assert [farm.machine.site.share_kw for farm in farms[:2]] == [10, 50]
 
         # A lost disk turns up. Its log is the longest, and must not count.
         stop_all(coop)

@@ -24,6 +24,7 @@ from lowmere.store.client import (
     under,
 )
 from lowmere.store.gap import Gap, gap_in
+from lowmere.store.register import HOLD_S
 from lowmere.store.restore import restore
 from tests.protocol.world import SETTINGS, World
 from tests.store.cluster import new_cluster
@@ -117,7 +118,7 @@ async def test_a_restore_that_is_killed_anywhere_holds_the_rounds_and_can_be_run
         assert (await gap_of(client)).is_restoring or left == before or backup.values.items() <= left.items()
         await restore(client, backup, "someone", NOW_S, force=False)
         assert backup.values.items() <= (await read_store(client)).items()
-        assert await gap_of(client) == Gap(10)
+        assert await gap_of(client) == Gap(10, no_rises_until_s=NOW_S + HOLD_S)
     assert last > len(backup.values)
 
 

@@ -174,6 +174,7 @@ class Owner:
         self.registrar.round = machine.terms.settings.round_at(now_s)
         facts = await self._facts()
         await persist(self.registrar.refresh)  # so that no farm hears this round's outcome before its listing
+        self.registrar.begin(may_raise=now_s >= facts.gap.no_rises_until_s)
         terms = self._terms_of(facts)
         outlook = outlook_at(int(now_s // INTERVAL_S), terms.feeder.cap_kw, facts.tariff, facts.caps)
         machine.begin(facts.settings.round_at(now_s), outlook, terms)

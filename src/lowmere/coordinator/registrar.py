@@ -40,6 +40,15 @@ class Registrar:
         self._client, self._feeder_id, self._connections = client, feeder_id, connections
         self._noted: set[str] = set()  # farms whose held shares can be freed
         self._stirred = asyncio.Event()
+        self._shares_kw: dict[str, float] = {}  # what each farm goes by
+        self._may_raise = True
+
+    def begin(self, may_raise: bool) -> None:
+        """A round begins. For a day after the store has lost changes, no farm is told of a higher share."""
+        is_news, self._may_raise = may_raise and not self._may_raise, may_raise
+        if is_news and self.register:
+            for site_id in self._connections.keys() & self.register.sites.keys():
+                self._tell(self.register, self._connections[site_id])
 
     async def refresh(self, deadline_s: float | None = None) -> None:
         while True:
@@ -68,6 +77,7 @@ class Registrar:
     def greet(self, connection: Connection, hello: Hello) -> None:
         """Before the farm is sent any outcome."""
         register, site_id = self.register, connection.site_id
+        self._shares_kw[site_id] = hello.site.share_kw if hello.site else 0.0
         if register and (hello.site != register.sites[site_id] or register.of(site_id).held_kw):
             self._tell(register, connection)
 
@@ -94,5 +104,8 @@ class Registrar:
         )
 
     def _tell(self, register: Register, connection: Connection) -> None:
-        listing = Listing(register.sites[connection.site_id], max(self.round, 0), max(register.revisions))
-        connection.write(frame(listing))
+        site = register.sites[connection.site_id]
+        if not self._may_raise:
+            site = replace(site, share_kw=min(site.share_kw, self._shares_kw[site.site_id]))
+        self._shares_kw[site.site_id] = site.share_kw
+        connection.write(frame(Listing(site, max(self.round, 0), max(register.revisions))))

@@ -12,6 +12,7 @@ from lowmere.protocol.settings import Settings
 from lowmere.store import layout
 from lowmere.store.changes import change
 from lowmere.store.client import Client, Delete, Get, Item, Operation, Put, RevisionIs, under
+from lowmere.store.register import HOLD_S
 
 RECOVERY = "recovery"  # begins the record of one
 
@@ -20,6 +21,8 @@ class Gap(Struct, frozen=True):
     first_round: int = 1  # No earlier one is run.
     era: int = 0  # of the last recovery that was marked; see disk.py
     restore_id: str = ""  # of the restore that is holding the rounds
+    # A lost change may have given one farm's share to another, which may not hear that it is undone.
+    no_rises_until_s: float = 0.0
 
     @property
     def is_restoring(self) -> bool:
@@ -47,7 +50,8 @@ async def mark_recovery(client: Client, era: int, settings: Settings, now_s: flo
         (items,) = await client.read(Get(layout.GAP))
         if (last := gap_in(items)).era >= era:
             return
-        gap = Gap(max(last.first_round, first_unused_round(settings, now_s)), era, last.restore_id)
+        first_round = max(last.first_round, first_unused_round(settings, now_s))
+        gap = Gap(first_round, era, last.restore_id, now_s + HOLD_S)
         unchanged = RevisionIs(layout.GAP, items[0].revision if items else 0)
         await change(
             client, "lowmere recover", f"{RECOVERY} from the log that was left", [unchanged], gap.writes()

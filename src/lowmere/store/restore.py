@@ -17,6 +17,7 @@ from lowmere.store.backup import DEADLINE_S, HISTORY, Backup, last_outcome, read
 from lowmere.store.changes import Change, change
 from lowmere.store.client import Client, Delete, Get, Put, StoreUnavailable, ValueIs, under
 from lowmere.store.gap import RECOVERY, Gap, first_unused_round, gap_in
+from lowmere.store.register import HOLD_S
 
 RESTORE = "restore"  # begins the record of one
 # All that goes back in a store that has lost nothing. The rest is who may come in, what farms have been
@@ -45,21 +46,25 @@ async def restore(
     client: Client, backup: Backup, who: str, now_s: float, *, force: bool, era: int = 0
 ) -> Restored:
     """`now_s` is on the feeder's clock. `era` is that of a store that was founded for this."""
+    changes = await read_span(client, under(layout.CHANGES))
     if not force:
-        _check_nothing_is_undone(await read_span(client, under(layout.CHANGES)), backup.values)
-    (gaps,) = await client.read(Get(layout.GAP))
-    hold = Gap(layout.LAST, max(era, gap_in(gaps).era), secrets.token_hex(8))
+        _check_nothing_is_undone(changes, backup.values)
+    gaps, settings = await client.read(Get(layout.GAP), Get(layout.SETTINGS))
+    # Whatever the store lost was done before `now_s`, but a slow clock here must not hide that.
+    last, lost_s = gap_in(gaps), max(now_s, backup.taken_s)
+    has_lost = not settings or _changes_only_in(backup.values, changes)
+    no_rises_until_s = lost_s + HOLD_S if has_lost else last.no_rises_until_s
+    hold = Gap(layout.LAST, max(era, last.era), secrets.token_hex(8), no_rises_until_s)
     ours = [ValueIs(layout.GAP, encode(hold))]
     taken = datetime.fromtimestamp(int(backup.taken_s), UTC)
     what = f"{RESTORE} of the backup of {taken:%Y-%m-%d %H:%M:%S}Z"
     try:
         await change(client, who, f"{what}: begun", [], hold.writes())
         live = await read_store(client)
-        writes = plan(live, backup.values)
+        writes, whole = plan(live, backup.values), _is_behind(live, backup.values)
         for batch in _batches(writes):
             await _write(client, ours, batch)
-        # Whatever the store lost was done before `now_s`, but a slow clock here must not hide that.
-        gap = Gap(first_unused_round(backup.settings, max(now_s, backup.taken_s)), hold.era)
+        gap = Gap(first_unused_round(backup.settings, lost_s), hold.era, "", no_rises_until_s)
         if not await change(client, who, f"{what}: done", ours, gap.writes()):
             raise _overtaken()
     except StoreUnavailable as error:
@@ -67,7 +72,7 @@ async def restore(
             f"the restore was interrupted ({error}); no round runs until it is run again"
         ) from None
     resumes = datetime.fromtimestamp(int(backup.settings.start_of(gap.first_round)), UTC)
-    return Restored(taken, _is_behind(live, backup.values), len(writes), gap.first_round, resumes)
+    return Restored(taken, whole, len(writes), gap.first_round, resumes)
 
 
 def plan(live: Values, saved: Values) -> list[Put | Delete]:

@@ -20,7 +20,8 @@ from lowmere.protocol.codec import decode
 from lowmere.protocol.joining import JOIN_PATH, Admission, Application
 from lowmere.store import layout
 from lowmere.store.changes import change
-from lowmere.store.client import StoreUnavailable, under
+from lowmere.store.client import Get, StoreUnavailable, under
+from lowmere.store.gap import gap_in
 from lowmere.store.lineup import current_peers
 from lowmere.store.register import Enrolment, Register
 from lowmere.trust.authority import certificate_pem, fingerprint
@@ -79,8 +80,9 @@ async def join(call: Call, body: Application) -> Admission:
         joined = replace(enrolment, key=key, mask_key=card.key, revoked=False, invited_until_s=0.0)
         if await _store(call, f"farm {site_id}", "joined", register, {site_id: joined}):
             break
+    site, (gaps,) = register.sites[site_id], await call.client.read(Get(layout.GAP))
     return Admission(
-        site=register.sites[site_id],
+        site=site if call.clock.now_s() >= gap_in(gaps).no_rises_until_s else replace(site, share_kw=0.0),
         replicas=doors,
         certificate=certificate_pem(call.config.farm_authority().sign(site_id, tls_key)),
         trusted=Path(call.config.member.tls.trusted).read_bytes(),
