@@ -1,12 +1,12 @@
 import math
 
 import numpy as np
-from hypothesis import given, settings
+from hypothesis import example, given, settings
 from hypothesis import strategies as st
 from pytest import approx
 
 from lowmere.battery.physics import Battery, stored_after
-from lowmere.battery.steering import Aim, Flows, Helm
+from lowmere.battery.steering import STEADY_S, Aim, Flows, Helm
 
 BATTERY = Battery(400.0, 50.0, 0.9, 0.0)
 START_S, STEP_S = 900.0 * 10**6, 3
@@ -51,17 +51,34 @@ def test_no_command_charges_over_a_bound_or_exports_or_exceeds_the_battery_or_th
 
 
 @settings(deadline=None)
-@given(minutes(0, 100, changes=12), between(60, 100), between(0, 50))
+@example(np.repeat([100.0] * 7 + [0] * 6 + [100] * 2, 20), 60, 50)
+@example(np.repeat([100.0] * 5 + [9, 0] + [100] * 4 + [0] * 4, 20), 60, 50)
+@example(np.repeat([100.0] * 12 + [0] * 3, 20), 80, 50)
+@given(minutes(0, 100, changes=14), between(60, 100), between(0, 50))
 def test_the_mean_is_under_the_ceiling_wherever_an_idle_battery_would_be(loads_kw, ceiling_kw, wanted_kw):
-    """Given a load within the battery's reach of the ceiling, and a few minutes to make up for a jump."""
+    """Given a load within the battery's reach of the ceiling, and two minutes to make up for a jump."""
     mean_kw = (loads_kw + play(loads_kw, Aim(wanted_kw, ceiling_kw, math.inf))).mean()
     assert mean_kw <= max(ceiling_kw, loads_kw.mean()) + 0.1
 
 
 @settings(deadline=None)
-@given(minutes(0, 70, changes=12), between(30, 60), between(-50, 50))
+@given(minutes(0, 70, changes=14), between(30, 60), between(-50, 50))
 def test_in_fallback_the_mean_is_under_the_share(loads_kw, share_kw, wanted_kw):
     assert (loads_kw + play(loads_kw, Aim(wanted_kw, 200, share_kw))).mean() <= share_kw + 0.1
+
+
+@settings(deadline=None)
+@given(between(0, 70), between(0, 70), st.integers(280, 299), between(30, 60), between(0, 50), st.booleans())
+def test_a_jump_in_the_last_minute_costs_only_the_time_to_answer_it(
+    before_kw, after_kw, step, bound_kw, wanted_kw, fallback
+):
+    """It is unseen for one sample, and discharge waits until the load has been there for STEADY_S."""
+    aim = Aim(wanted_kw, 200, bound_kw) if fallback else Aim(wanted_kw, bound_kw, math.inf)
+    loads_kw = np.where(np.arange(300) < step, before_kw, after_kw)
+    jump_kw, over_kw = max(after_kw - before_kw, 0), max(after_kw - bound_kw, 0)
+    late_kw = (jump_kw * STEP_S + over_kw * STEADY_S) / 900
+    most_kw = bound_kw if fallback else max(bound_kw, loads_kw.mean())
+    assert (loads_kw + play(loads_kw, aim)).mean() <= most_kw + late_kw + 0.1
 
 
 @settings(deadline=None)

@@ -23,8 +23,10 @@ class Importer:
         self._config, self._csv = farm_toml(folder), folder / "meter.csv"
         self.logbook = Logbook(self._config.with_name("data"))
 
-    def __call__(self, rows: str, *options: str, header: str = "time,demand_kw") -> dict:
-        self._csv.write_text(f"{header}\n{rows}")
+    def __call__(
+        self, rows: str, *options: str, header: str = "time,demand_kw", encoding: str = "utf-8"
+    ) -> dict:
+        self._csv.write_text(f"{header}\n{rows}", encoding)
         arguments = ["import", str(self._config), str(self._csv), "--json", *options]
         return json.loads(CliRunner().invoke(farm, arguments, catch_exceptions=False).stdout)
 
@@ -102,6 +104,10 @@ GOOD = rows([1, 2, 3, 4]) + "\n"
         (GOOD, ["--timezone", "Mars"], "Mars is unknown"),
         (GOOD, ["--unit", "MW"], "--unit"),
         (GOOD, ["--solar-column", "pv"], "`pv`, but has time, demand_kw"),
+        (rows(range(5, 200, 2)), ["--unit", "kWh"], "running total"),
+        (rows([20_000, 19_000]), [], "row 2: 20000 kW is far beyond .* --peak-kw"),
+        (rows([0] * 9), [], "zero throughout"),
+        ("a\0b", [], "not plain text"),
         (rows(["", ""]), [], "no readings"),
         ("", [], "at least two rows"),
     ],
@@ -110,6 +116,48 @@ def test_a_bad_file_is_refused_whole_and_the_row_is_named(load, text, options, c
     with pytest.raises(UserError, match=complaint):
         load(text, *options)
     assert not load.demand_kw()
+
+
+@pytest.mark.parametrize(
+    ("header", "text", "complaint"),
+    [
+        ("time,demand_kw,solar_kw", rows(["20,-15", "21,0"]), "solar is mostly below zero"),
+        ("time;demand_kw", "2024-06-01T00:00Z;20,000\n2024-06-01T00:15Z;950", "row 2: .* thousands"),
+        ("Meter 7\n\ntime,demand_kw", rows([1, "lots"]), "row 5: 'lots'"),
+    ],
+)
+def test_a_misleading_column_is_refused(load, header, text, complaint):
+    with pytest.raises(UserError, match=complaint):
+        load(text, *(["--unit", "W"] if ";" in header else []), header=header)
+    assert not load.demand_kw()
+
+
+def test_a_farm_far_larger_than_its_share_can_say_so(load):
+    load(rows([2000, 1900]), "--peak-kw", "2500")
+    assert load.demand_kw() == {0: 2000, 1: 1900}
+
+
+@pytest.mark.parametrize("name", ["solar_kw", "Solar_kW"])
+def test_solar_is_found_in_any_case_and_a_blank_is_no_sun(load, name):
+    load(rows(["20,", "21,5", "22,-0.1"]), header=f"time,demand_kw,{name}")
+    assert load.logbook.readings(0, 2**40) == dict(enumerate([(20, 0), (21, 5), (22, -0.1)], FIRST))
+
+
+@pytest.mark.parametrize(
+    ("stamp", "oddity"),
+    [
+        (datetime.isoformat, {"encoding": "utf-16"}),
+        (datetime.isoformat, {"header": "Meter 7; times in UTC\ntime,demand_kw"}),
+        (lambda time: "2024-05-31T24:00Z" if time == START else time.isoformat(), {}),
+        (lambda time: int(time.timestamp()), {}),
+        (lambda time: int(time.timestamp() * 1000), {}),
+        (lambda time: time + timedelta(seconds={15: 1, 30: -1}.get(time.minute, 0)), {}),
+    ],
+    ids=["UTF-16", "preamble", "24:00", "Unix", "Unix ms", "jitter"],
+)
+def test_a_harmless_oddity_is_accepted(load, stamp, oddity):
+    load(rows([1, 2, 3, 4, 5], stamp=stamp), **oddity)
+    assert load.demand_kw() == dict(enumerate([1, 2, 3, 4, 5]))
 
 
 def test_an_import_never_overwrites_what_was_measured_and_an_earlier_import_only_when_told(load):

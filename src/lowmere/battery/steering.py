@@ -2,13 +2,15 @@
 
 The planner thinks in quarter-hour means, but a milking plant starts in a second. So at every sample
 
-    battery <= max(room(ceiling), -charged / left)      and, if it charges, <= ceiling - load
+    battery <= max(room(ceiling), -charged / soon)      and, if it charges, <= ceiling - load
     battery <= room(share)                              in fallback
     battery >= -load                                    it never discharges into the grid
     room(bound) = bound - load + (bound - mean draw so far) * covered / left
 
 `room` is the power that ends the interval with its mean draw at the bound, if the load stays. So when the
 load jumps, the battery first backs off and then gives back what it has charged in this interval.
+A mean that is already over the ceiling is made good `soon`, and not over all that is `left`: later the load
+may be too high for that, or too low to take any discharge.
 """
 
 import math
@@ -22,6 +24,7 @@ _INTERVAL_S = 3600 // INTERVALS_PER_HOUR
 # own charging looks like a fall in the load, which invites more. So the worst load of this long counts.
 STEADY_S = 15.0
 LONGEST_GAP_S = 30.0  # between samples; nothing is known of a longer one
+SOON_S = 30.0
 LEAST_LEFT_S = 6.0  # a command lasts a few seconds, however little of the interval is left
 
 
@@ -112,18 +115,21 @@ class Helm:
         """The battery's kW until the next sample. Time with no samples counts as spent at the bound."""
         mean, load_kw = self.tally.mean, self.load_kw
         past_to_left = self.tally.covered_s / _INTERVAL_S / self.left
+        is_over = mean.load_kw + mean.battery_kw > aim.ceiling_kw > -math.inf
+        soon_s = min(SOON_S, _INTERVAL_S - self._now_s % _INTERVAL_S)
+        past_to_soon = self.tally.covered_s / soon_s if is_over else past_to_left
 
-        def room_kw(bound_kw: float) -> float:
+        def room_kw(bound_kw: float, pace: float) -> float:
             if math.isinf(bound_kw):
                 return bound_kw
-            return bound_kw - load_kw + (bound_kw - mean.load_kw - mean.battery_kw) * past_to_left
+            return bound_kw - load_kw + (bound_kw - mean.load_kw - mean.battery_kw) * pace
 
         power_kw = min(
             aim.battery_kw,
             battery.kw,
             max(min(aim.ceiling_kw, aim.share_kw) - load_kw, 0.0),
-            max(room_kw(aim.ceiling_kw), -mean.battery_kw * past_to_left),
-            room_kw(aim.share_kw),
+            max(room_kw(aim.ceiling_kw, past_to_soon), -mean.battery_kw * past_to_soon),
+            room_kw(aim.share_kw, past_to_left),
         )
         lasting_kw = stored_kwh * battery.efficiency * INTERVALS_PER_HOUR / self.left
         most_out_kw = max(0.0, min(battery.kw, lasting_kw, *(kw for _, kw in self._loads)))

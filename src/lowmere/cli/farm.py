@@ -18,6 +18,7 @@ farm = typer.Typer(
 
 Config = Annotated[Path, typer.Argument(help="The farm's farm.toml.")]
 SHOWN_MESSAGES = 6
+LIKELY_PEAK = 20  # times the larger of a farm's share and its battery's kW
 
 farm.command()(join)
 
@@ -52,6 +53,12 @@ def import_history(
     ] = None,
     time_format: Annotated[str | None, typer.Option(help="If not ISO 8601: '%d/%m/%Y %H:%M'...")] = None,
     stamp: Annotated[Literal["start", "end"], typer.Option(help="Which end of a row its time is.")] = "start",
+    peak_kw: Annotated[
+        float | None,
+        typer.Option(
+            help=f"Refuse a row above this. By default {LIKELY_PEAK} times the share or the battery."
+        ),
+    ] = None,
     replace: Annotated[bool, typer.Option("--replace", help="Overwrite an earlier import.")] = False,
     json: Json = False,
 ) -> None:
@@ -64,9 +71,11 @@ def import_history(
     from lowmere.farm.logbook import Logbook
     from lowmere.farm.meter_file import Layout, read_meter_file
 
-    logbook = Logbook(Path(read_farm_config(config).data_dir))
+    settings = read_farm_config(config)
+    logbook, site = Logbook(Path(settings.data_dir)), settings.site
+    peak_kw = peak_kw or LIKELY_PEAK * max(site.share_kw, site.battery.kw)
     layout = Layout(time_column, demand_column, solar_column, unit, timezone, time_format, stamp == "end")
-    found, now = read_meter_file(csv, layout), time.time() // INTERVAL_S
+    found, now = read_meter_file(csv, layout, peak_kw), time.time() // INTERVAL_S
     if not (past := {interval: kw for interval, kw in found.readings.items() if interval < now}):
         raise UserError(f"{csv} has no readings from before now; nothing was imported")
     try:

@@ -5,7 +5,7 @@ import tomllib
 from pathlib import Path
 from typing import Annotated, Any
 
-from msgspec import Meta, Struct
+from msgspec import Meta, Struct, to_builtins
 from msgspec.structs import replace
 
 from lowmere.battery.physics import Battery, Site
@@ -44,12 +44,23 @@ class FarmConfig(Struct, frozen=True, forbid_unknown_fields=True):
 
 def read_farm_config(path: Path) -> FarmConfig:
     config, folder = read_config(path, FarmConfig), path.resolve().parent
+    with naming(path):
+        _refuse_nul("", to_builtins(config))
     return replace(
         config,
         data_dir=str(folder / config.data_dir),
         secret=str(folder / config.secret),
         tls=config.tls.within(folder),
     )
+
+
+def _refuse_nul(key: str, value: object) -> None:
+    """TOML allows one, but no path or address does."""
+    if isinstance(value, dict):
+        for name, each in value.items():
+            _refuse_nul(f"{key}.{name}" if key else name, each)
+    elif isinstance(value, str) and "\0" in value:
+        raise BadConfig(f"`{key}` holds a NUL character")
 
 
 def check_farm(path: Path, config: FarmConfig) -> None:
@@ -66,6 +77,10 @@ def check_farm(path: Path, config: FarmConfig) -> None:
         check_file("secret", config.secret, 32)
         check_tls("tls", config.tls)
         check_folder("data_dir", config.data_dir)
+        try:
+            Path(config.data_dir).mkdir(mode=0o700, parents=True, exist_ok=True)
+        except OSError as error:
+            raise BadConfig(f"`data_dir`: can't make {config.data_dir}: {error.strerror}") from None
         Disk(Path(config.data_dir)).check_format()
         identity = config.identity()
         if not identity.card.is_signed_by(identity.enrolment_key):

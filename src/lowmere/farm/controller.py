@@ -60,6 +60,8 @@ class Controller:
         self._quiet_until_s = -math.inf  # Once our update is in, nothing is due before the deadline.
         self._deadline_s = -math.inf
         self._true_boot_s: float | None = None
+        self.check_trouble = ""  # why it gave the last check no answer
+        self.save_trouble = ""  # with the last save
         self.news = asyncio.Event()  # set when what the battery must obey may have changed
 
     @property
@@ -115,9 +117,17 @@ class Controller:
             if save:
                 self._disk.save(save)
                 self.machine.saved(self.moment(), save)
+                self.save_trouble = ""
         except (Malformed, OSError) as error:
             log.error("not answering a %s: %s", type(message).__name__, error)
+            if isinstance(error, OSError):
+                self.save_trouble = str(error)
+            elif isinstance(message, Check):
+                self.check_trouble = str(error)
+                self.news.set()
             return None
+        if reply and isinstance(message, Check):
+            self.check_trouble = ""
         if self.machine.outcome and self.machine.heard_round > before:
             self._on_saved(self.machine.outcome)
         return reply

@@ -8,11 +8,12 @@ import math
 from lowmere.battery.physics import stored_after
 from lowmere.battery.prices import prices
 from lowmere.battery.readings import MAX_READING_KW
-from lowmere.battery.steering import LONGEST_GAP_S, Aim, Flows, Helm, saving_per_h
+from lowmere.battery.steering import Aim, Flows, Helm, saving_per_h
 from lowmere.clock import INTERVAL_S, Clock
 from lowmere.farm.controller import Controller
 from lowmere.farm.drivers import Driver, Sample
 from lowmere.farm.logbook import Entry
+from lowmere.farm.meter_judge import MeterJudge, Verdict, below_zero
 from lowmere.farm.scribe import Scribe
 from lowmere.protocol.farm import Reading
 
@@ -20,7 +21,6 @@ log = logging.getLogger(__name__)
 
 SAMPLE_S = 3.0
 HOLD_S = 15.0  # after which the battery stops by itself, if we have died
-STUCK_RISE = 0.1  # of the battery's kW: a meter that shows nothing of this much more charging is stuck
 
 
 class Loop:
@@ -37,8 +37,7 @@ class Loop:
         self._driver, self._scribe, self._clock, self._shadow = driver, scribe, clock, shadow
         self._helm = Helm()
         self._commanded_s = clock.uptime_s()
-        self._unmoved = math.nan, 0.0, 0.0  # the meter's figure, since when, and the battery's kW then
-        self._is_stuck = False
+        self._judge = MeterJudge()
         self._recalled: tuple[int, int] | None = None
 
     async def resume(self) -> None:
@@ -84,14 +83,21 @@ class Loop:
     async def turn(self) -> None:
         sample = await self._read()
         troubles = self._troubles_in(sample)
-        self.flows, self.aim, self.remark = None, None, "" if troubles else sample.trouble
-        if not troubles:
+        verdict = Verdict() if troubles.keys() & {"meter", "battery"} else self._verdict_on(sample)
+        self.flows, self.aim, doubt = None, None, verdict.trouble
+        if not troubles and not doubt:
             self.flows = self._flows_in(sample)
             self.aim = self._aim(self.flows)
             if not self.aim:
-                troubles["meter"] = "its readings are stuck, or too low to be true"
-        battery = self._machine.site.battery
-        battery_kw = self._helm.steer(self.aim, battery, self.stored_kwh) if self.aim else 0.0
+                is_negative = sample.demand_kw < 0
+                doubt = below_zero(sample) if is_negative else "its readings are stuck, or too low to be true"
+        if doubt:
+            # With the other figures good, the driver's trouble can only be the solar inverter's.
+            troubles["solar" if sample.trouble and doubt == below_zero(sample) else "meter"] = doubt
+        self.remark, battery = "" if troubles else sample.trouble, self._machine.site.battery
+        battery_kw = (
+            verdict.throttle * self._helm.steer(self.aim, battery, self.stored_kwh) if self.aim else 0.0
+        )
         troubles = await self._command(battery_kw) | troubles
         for part in {*troubles, *self.troubles}:
             if (part in troubles) != (part in self.troubles):
@@ -125,27 +131,19 @@ class Loop:
             troubles["meter"] = silent
         if not (abs(sample.battery_kw) < MAX_READING_KW and math.isfinite(sample.stored_kwh)):
             troubles["battery"] = silent
-        if not troubles and self._meter_is_stuck(sample):
-            troubles["meter"] = f"stuck at {sample.grid_kw:g} kW, though the battery has drawn more"
         if self._controller.clock_is_wrong:
             troubles["clock"] = f"{self._controller.skew_s:+.0f} s from the coordinator's"
         return troubles
 
-    def _meter_is_stuck(self, sample: Sample) -> bool:
-        """Behind such a meter all charging looks free."""
-        now_s = self._clock.uptime_s()
-        if sample.grid_kw != self._unmoved[0]:
-            self._unmoved, self._is_stuck = (sample.grid_kw, now_s, sample.battery_kw), False
-        _, since_s, battery_kw = self._unmoved
-        has_risen = sample.battery_kw > max(battery_kw, 0) + STUCK_RISE * self._machine.site.battery.kw
-        self._is_stuck |= has_risen and now_s - since_s >= LONGEST_GAP_S
-        return self._is_stuck
+    def _verdict_on(self, sample: Sample) -> Verdict:
+        return self._judge.judge(self._clock.uptime_s(), sample, self._machine.site, not self._shadow)
 
     def _flows_in(self, sample: Sample) -> Flows:
-        demand_kw = sample.grid_kw - sample.battery_kw + sample.solar_kw
         if not self._shadow:
             self.stored_kwh = sample.stored_kwh
-        return Flows(demand_kw, sample.solar_kw, self.setpoint_kw if self._shadow else sample.battery_kw)
+        return Flows(
+            sample.demand_kw, sample.solar_kw, self.setpoint_kw if self._shadow else sample.battery_kw
+        )
 
     def _aim(self, flows: Flows) -> Aim | None:
         machine, helm, moment = self._machine, self._helm, self._controller.moment()
@@ -161,4 +159,6 @@ class Loop:
         machine.observe(
             interval, Reading(helm.tally.mean.demand_kw, helm.tally.mean.solar_kw, self.stored_kwh)
         )
-        return machine.pilot.aim(interval, self.stored_kwh, helm.load_kw, helm.left, duty)
+        aim = machine.pilot.aim(interval, self.stored_kwh, helm.load_kw, helm.left, duty)
+        # The ceiling is made of the same readings as the draw that the check could not be given.
+        return aim._replace(ceiling_kw=-math.inf) if aim and self._controller.check_trouble else aim

@@ -1,13 +1,15 @@
 """A meter's CSV history, as quarter-hour means. Anything doubtful is refused, naming the row."""
 
+import codecs
 import csv
 import math
 import re
 from collections import Counter, defaultdict
 from collections.abc import Iterator
-from datetime import UTC, datetime
+from datetime import UTC, datetime, timedelta
 from itertools import groupby, pairwise
 from pathlib import Path
+from statistics import median
 from typing import NamedTuple
 from zoneinfo import ZoneInfo
 
@@ -18,6 +20,10 @@ from lowmere.farm.logbook import ENOUGH_S, Readings
 
 LONGEST_STEP_S = 3600
 CHANGED_STEP_ROWS = 8  # so many rows, evenly but differently spaced, are a new step and not a run of gaps
+LONGEST_PREAMBLE = 30  # lines before the columns' names
+JITTER_S = 5  # a time this near to a whole minute is meant for it
+REGISTER_ROWS = 24  # so many rows that never fall, and mostly rise, are a running total
+STANDBY_KW = 1.0  # that a solar inverter may draw at night
 _UNITS = ("kw", "kwh", "w", "wh")
 _GAPS = ("", "-", "nan", "na", "n/a", "null")
 
@@ -48,33 +54,58 @@ class _Bad(Exception):
     pass
 
 
-def read_meter_file(path: Path, layout: Layout) -> MeterFile:
+def read_meter_file(path: Path, layout: Layout, peak_kw: float) -> MeterFile:
+    """A row above `peak_kw` is taken for a mistake."""
     try:
-        lines = path.read_text("utf-8-sig", errors="replace").splitlines() or [""]
-        table = csv.reader(lines, delimiter=max(",;\t", key=lines[0].count))
-        header = [name.strip() for name in next(table)]
-        solar = layout.solar_column or ("solar_kw" if "solar_kw" in header else None)
+        header, delimiter, body = _table(_lines(path), layout.time_column)
+        solar = layout.solar_column or ("solar_kw" if "solar_kw" in map(str.lower, header) else None)
         names = [layout.demand_column, *([solar] if solar else [])]
         columns = [_column(header, name) for name in (layout.time_column, *names)]
         units = [_unit(name, layout.unit) for name in names]
-        rows = [
-            _row(table.line_num, cells, len(header), columns, layout, table.dialect.delimiter)
-            for cells in table
-            if "".join(cells).strip()
-        ]
-        placed = sorted(_placed(rows, layout.timezone), key=lambda each: each[0])
+        rows = [_row(number, cells, len(header), columns, layout, delimiter, units) for number, cells in body]
+        placed = _steadied(sorted(_placed(rows, layout.timezone), key=lambda each: each[0]))
         step_s = _step_s(placed)
-        return MeterFile(_means(placed, step_s, units, layout.stamped_at_end), step_s, bool(solar))
+        for index, name in enumerate(names):
+            _refuse_register(name, [row.values[index] for _, row in placed])
+        readings = _means(placed, step_s, units, layout.stamped_at_end, peak_kw)
+        _refuse_unlikely(readings)
+        return MeterFile(readings, step_s, bool(solar))
     except (OSError, csv.Error, _Bad) as error:
         raise UserError(f"{path}: {error}; nothing was imported") from None
 
 
+def _lines(path: Path) -> list[str]:
+    data = path.read_bytes()
+    is_wide = data.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE))
+    text = data.decode("utf-16" if is_wide else "utf-8-sig", errors="replace")
+    if "\0" in text:
+        raise _Bad("it is not plain text; save it as CSV in UTF-8")
+    return text.splitlines() or [""]
+
+
+def _table(lines: list[str], time_column: str) -> tuple[list[str], str, list[tuple[int, list[str]]]]:
+    """The columns' names, the delimiter, and the numbered rows. Lines before the names are passed over."""
+
+    def delimiter_of(line: str) -> str:
+        return max(",;\t", key=line.count)
+
+    def names_in(line: str) -> list[str]:
+        return [name.strip() for name in next(csv.reader([line], delimiter=delimiter_of(line)))]
+
+    early = enumerate(lines[:LONGEST_PREAMBLE])
+    first = next((index for index, line in early if time_column.lower() in names_in(line.lower())), 0)
+    table = csv.reader(lines[first + 1 :], delimiter=delimiter_of(lines[first]))
+    body = [(first + 1 + table.line_num, cells) for cells in table if "".join(cells).strip()]
+    return names_in(lines[first]), table.dialect.delimiter, body
+
+
 def _column(header: list[str], name: str) -> int:
-    if header.count(name) != 1:
+    found = [index for index, each in enumerate(header) if each.lower() == name.lower()]
+    if len(found) != 1:
         raise _Bad(
             f"the first row must name one column `{name}`, but has {', '.join(header)[:300] or 'none'}"
         )
-    return header.index(name)
+    return found[0]
 
 
 def _unit(column: str, given: str | None) -> str:
@@ -86,23 +117,38 @@ def _unit(column: str, given: str | None) -> str:
 
 
 def _row(
-    number: int, cells: list[str], width: int, columns: list[int], layout: Layout, delimiter: str
+    number: int,
+    cells: list[str],
+    width: int,
+    columns: list[int],
+    layout: Layout,
+    delimiter: str,
+    units: list[str],
 ) -> _Row:
     if len(cells) <= max(columns) or "".join(cells[width:]).strip():
         raise _Bad(f"row {number} has {len(cells)} cells, and the first row {width}")
     stamp, *texts = (cells[column].strip() for column in columns)
     try:
-        form = layout.time_format
-        time = datetime.strptime(stamp, form) if form else datetime.fromisoformat(stamp)
-    except (ValueError, re.error):
+        time = _time(stamp, layout.time_format)
+    except (ValueError, OverflowError, re.error):
         wanted = layout.time_format or "2026-10-25T17:30; --time-format takes others"
         raise _Bad(f"row {number}: {stamp!r} is not a time like {wanted}") from None
     if not 1971 <= time.year < 3000:
         raise _Bad(f"row {number}: {stamp!r} is in the year {time.year}")
-    return _Row(number, time, [_number(number, text, delimiter) for text in texts])
+    values = [_number(number, text, delimiter, unit) for text, unit in zip(texts, units, strict=True)]
+    return _Row(number, time, values)
 
 
-def _number(row: int, text: str, delimiter: str) -> float:
+def _time(stamp: str, form: str | None) -> datetime:
+    if form in (None, "%s") and re.fullmatch("[0-9]{10}|[0-9]{13}", stamp):  # Unix seconds or milliseconds
+        return datetime.fromtimestamp(int(stamp[:10]), UTC)
+    stamp, days = re.subn(r"(?<=[ T])24(?=:00)", "00", stamp)
+    return (datetime.strptime(stamp, form) if form else datetime.fromisoformat(stamp)) + timedelta(days)
+
+
+def _number(row: int, text: str, delimiter: str, unit: str) -> float:
+    if delimiter == ";" and unit[0] == "w" and re.fullmatch("-?[1-9][0-9]{0,2}[,.][0-9]{3}", text):
+        raise _Bad(f"row {row}: {text!r} may be thousands or a decimal; write watts as whole numbers")
     try:
         decimal = text.replace(",", ".") if delimiter == ";" else text
         return math.nan if text.lower() in _GAPS else float(decimal)
@@ -138,6 +184,30 @@ def _placed(rows: list[_Row], timezone: str | None) -> Iterator[tuple[float, _Ro
         yield last_s, row
 
 
+def _steadied(placed: list[tuple[float, _Row]]) -> list[tuple[float, _Row]]:
+    steps_s = [late_s - early_s for (early_s, _), (late_s, _) in pairwise(placed)]
+    if not steps_s or median(steps_s) < 60 - JITTER_S:
+        return placed
+    minutes = ((round(time_s / 60) * 60, time_s, row) for time_s, row in placed)
+    return [
+        (whole_s if abs(whole_s - time_s) <= JITTER_S else time_s, row) for whole_s, time_s, row in minutes
+    ]
+
+
+def _refuse_register(column: str, values: list[float]) -> None:
+    rises = [late - early for early, late in pairwise(value for value in values if not math.isnan(value))]
+    if len(rises) >= REGISTER_ROWS and min(rises) >= 0 and median(rises) > 0:
+        raise _Bad(f"`{column}` only ever rises, like a meter's running total; give each row's own use")
+
+
+def _refuse_unlikely(readings: Readings) -> None:
+    if readings and not any(demand_kw for demand_kw, _ in readings.values()):
+        raise _Bad("demand is zero throughout; is it the right column?")
+    solar = [solar_kw for _, solar_kw in readings.values()]
+    if sum(solar) < 0 and min(solar) < -STANDBY_KW:
+        raise _Bad("solar is mostly below zero; the panels' output must be positive")
+
+
 def _step_s(placed: list[tuple[float, _Row]]) -> float:
     steps = [(late_s - early_s, early, late) for (early_s, early), (late_s, late) in pairwise(placed)]
     if not steps:
@@ -158,7 +228,7 @@ def _step_s(placed: list[tuple[float, _Row]]) -> float:
 
 
 def _means(
-    placed: list[tuple[float, _Row]], step_s: float, units: list[str], stamped_at_end: bool
+    placed: list[tuple[float, _Row]], step_s: float, units: list[str], stamped_at_end: bool, peak_kw: float
 ) -> Readings:
     scales = [(1 if unit[0] == "k" else 1e-3) * (3600 / step_s if unit[-1] == "h" else 1) for unit in units]
     parts = defaultdict(list)
@@ -167,14 +237,20 @@ def _means(
             *(value * scale for value, scale in zip(row.values, scales, strict=True)),
             0.0,
         )
-        if math.isnan(demand_kw) or math.isnan(solar_kw):
+        if math.isnan(demand_kw):
             continue
+        solar_kw = 0.0 if math.isnan(solar_kw) else solar_kw  # Inverters sleep at night.
         if demand_kw < 0:
             raise _Bad(
                 f"row {row.number}: demand is below zero; it must be all that the farm used, sun included"
             )
         if (most_kw := max(demand_kw, abs(solar_kw))) > MAX_READING_KW:
             raise _Bad(f"row {row.number}: no farm has {most_kw:g} kW; is the unit right?")
+        if most_kw > peak_kw:
+            raise _Bad(
+                f"row {row.number}: {most_kw:g} kW is far beyond this farm's share and battery; is the unit "
+                f"right? If the farm does pass {peak_kw:g} kW, give --peak-kw"
+            )
         start_s = time_s - step_s * stamped_at_end
         for interval in range(int(start_s // INTERVAL_S), math.ceil((start_s + step_s) / INTERVAL_S)):
             seconds = min(start_s + step_s, (interval + 1) * INTERVAL_S) - max(start_s, interval * INTERVAL_S)

@@ -68,7 +68,7 @@ class Program:
         if not machine.in_fallback(self.controller.moment()):
             return None
         if machine.is_sent_to_share:
-            return "the operator has sent every farm to its share"
+            return "every farm is held to its share, by the operator or until a new cap has been checked"
         if machine.rebooted:
             return "it has heard no round's outcome since it started"
         return f"it has heard no outcome since that of round {machine.heard_round}"
@@ -77,6 +77,13 @@ class Program:
         link, machine, troubles = self.controller.link, self.controller.machine, dict(self.loop.troubles)
         if not link.owner:
             troubles["link"] = link.trouble or "not connected yet"
+        if why := self.controller.check_trouble:
+            troubles["check"] = (
+                f"it could not answer the last one, and charges nothing until it can ({why}); "
+                "if the imported history is wrong, use `lowmere farm import --replace`"
+            )
+        if why := self.controller.save_trouble:
+            troubles["disk"] = f"it can't save, so it takes up no round's outcome: {why}"
         if self._scribe.trouble:
             troubles["logbook"] = f"new readings and messages are only in memory: {self._scribe.trouble}"
         if (known := machine.pilot.metered_slots(self._interval())) < DAY:
@@ -92,7 +99,8 @@ class Program:
     def _plan(self) -> list[Step]:
         machine, now = self.controller.machine, self._interval()
         duty = machine.duty(self.controller.moment())
-        forecast = machine.pilot.forecast(now, self.loop.stored_kwh, duty) if self.loop.aim else None
+        is_planning = self.loop.aim and not self.controller.check_trouble
+        forecast = machine.pilot.forecast(now, self.loop.stored_kwh, duty) if is_planning else None
         return [
             Step((now + step) * INTERVAL_S, float(price), float(load), float(battery), _finite(ceiling))
             for step, (price, load, battery, ceiling) in enumerate(zip(*forecast or (), strict=True))

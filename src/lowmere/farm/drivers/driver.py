@@ -23,6 +23,10 @@ class Sample(NamedTuple):
     stored_kwh: float
     trouble: str = ""  # which device is silent and why, for the installer
 
+    @property
+    def demand_kw(self) -> float:
+        return self.grid_kw - self.battery_kw + self.solar_kw
+
 
 class Driver(Protocol):
     """Each method raises OSError, with a sentence for the installer, if it can't do its work."""

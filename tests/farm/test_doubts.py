@@ -1,0 +1,180 @@
+"""A meter that lies, meters that only seem to, and troubles that must reach the status."""
+
+from collections import deque
+
+import numpy as np
+import pytest
+from pytest import approx
+
+from lowmere.battery.policy import STARTING_POLICY
+from lowmere.farm.disk import Disk
+from lowmere.privacy.cards import mask_public_key, sign_card
+from lowmere.privacy.masks import GROUPS
+from lowmere.protocol.messages import Check, Draw, FallBack
+from tests.farm.rig import CEILING_KW, CHEAP_FIRST, KEYS, NOW, SITE, USUAL_KW, Rig
+from tests.farm.test_loop import troubles
+
+KEEPERS = tuple(
+    (sign_card(KEYS.enrolment, f"keeper-{each}", "feeder", mask_public_key(bytes([each + 9] * 32))),)
+    for each in range(GROUPS)
+)
+
+
+@pytest.fixture
+async def rig(tmp_path):
+    made = Rig(tmp_path)
+    await made.boot()
+    made.publish()
+    return made
+
+
+def fall_back(rig: Rig, load_kw: float) -> None:
+    rig.load_kw, rig.stored_kwh = load_kw, 200
+    rig.publish(2, prices=np.where(np.arange(96) < 30, 0.1, 0.3))
+    rig.program.controller.hear(FallBack(2))
+
+
+def ramp(rig: Rig, kw_per_sample: float) -> None:
+    async def command(battery_kw, hold_s):
+        rig.battery_kw += np.clip(battery_kw - rig.battery_kw, -kw_per_sample, kw_per_sample)
+
+    rig.command = command
+
+
+def coarse(sample):
+    return sample._replace(grid_kw=round(sample.grid_kw))
+
+
+def late(field: str, samples: int):
+    figures = deque(maxlen=samples + 1)
+
+    def spoil(sample):
+        figures.append(getattr(sample, field))
+        return coarse(sample._replace(**{field: figures[0]}))
+
+    return spoil
+
+
+async def alarms(rig: Rig, seconds: int) -> int:
+    count = 0
+    for _ in range(seconds // 3):
+        await rig.run(3)
+        count += bool(rig.program.loop.troubles)
+    return count
+
+
+@pytest.mark.parametrize("prices", [CHEAP_FIRST, 0.4 - CHEAP_FIRST], ids=["charging", "discharging"])
+@pytest.mark.parametrize("kw_per_sample", [100, 3])
+async def test_a_meter_that_freezes_under_a_running_battery_idles_it_until_it_thaws(
+    rig, prices, kw_per_sample
+):
+    rig.stored_kwh = 100
+    rig.publish(2, prices=prices)
+    ramp(rig, kw_per_sample)
+    await rig.run(60)
+    whole, frozen_kw = rig.spoil, rig.draws_kw[-1]
+    assert abs(rig.battery_kw) > 15
+    rig.spoil = lambda sample: sample._replace(grid_kw=frozen_kw)
+    await rig.run(900, load_kw=120)
+    assert set(rig.draws_kw[-270:]) == {120} and "stuck" in (await troubles(rig))["meter"]
+    rig.spoil, rig.load_kw = whole, USUAL_KW + 1
+    await rig.run(6)
+    assert rig.battery_kw and not await troubles(rig)
+
+
+@pytest.mark.parametrize(
+    ("spoil", "kw_per_sample", "least"),
+    [
+        (lambda: coarse, 100, 0.98),
+        (lambda: coarse, 0.5, 0.95),
+        (lambda: late("grid_kw", 2), 100, 0.9),
+    ],
+    ids=["coarse", "slow battery", "late meter"],
+)
+async def test_a_steady_load_raises_no_alarm_and_costs_little_charging(rig, spoil, kw_per_sample, least):
+    rig.spoil = spoil()
+    ramp(rig, kw_per_sample)
+    await rig.run(15)  # The first step, before a late meter shows it, can put the mean demand below zero.
+    assert await alarms(rig, 885) == 0
+    assert np.mean(rig.draws_kw[100:]) - USUAL_KW > least * (CEILING_KW - USUAL_KW)
+
+
+async def test_a_battery_that_stops_by_itself_raises_no_alarm(rig):
+    await rig.run(60)
+    rig.spoil = late("battery_kw", 2)
+    await rig.run(6)
+    ramp(rig, 0)
+    rig.battery_kw = 0.0  # full, by its own reckoning
+    assert await alarms(rig, 300) == 0
+    assert rig.program.loop.setpoint_kw == approx(CEILING_KW - USUAL_KW, abs=0.1)
+
+
+async def test_a_trickle_that_a_coarse_meter_cannot_show_goes_on(rig):
+    rig.publish(2, allowance=0.002)
+    rig.spoil = coarse
+    assert await alarms(rig, 300) == 0 and min(rig.draws_kw) > USUAL_KW
+
+
+@pytest.mark.parametrize(
+    "wild", [{"grid_kw": -30_000}, {"grid_kw": -2000}, {"grid_kw": 30_000}, {"solar_kw": 9000}]
+)
+async def test_one_wild_sample_is_shown_and_spoils_neither_the_interval_nor_the_logbook(rig, wild):
+    fall_back(rig, 45)
+    await rig.run(60)
+    whole, rig.spoil = rig.spoil, lambda sample: sample._replace(**wild)
+    await rig.run(3)
+    assert rig.battery_kw == 0 and set(await troubles(rig)) == {"meter"}
+    rig.spoil = whole
+    await rig.run(840)
+    assert np.mean(rig.draws_kw[:300]) == approx(SITE.share_kw, abs=0.1) and not await troubles(rig)
+    assert rig.logbook.readings(NOW, NOW + 1) == {NOW: approx((45, 0))}
+
+
+async def test_a_load_of_many_times_the_share_is_doubted_once_and_briefly(rig):
+    fall_back(rig, 40 * SITE.share_kw)
+    assert await alarms(rig, 60) <= 5 and rig.battery_kw < -45
+    await rig.run(300, load_kw=USUAL_KW)
+    rig.load_kw = 50 * SITE.share_kw
+    assert await alarms(rig, 60) == 0
+
+
+@pytest.mark.parametrize("load_kw", [-10, -300])
+async def test_a_farm_that_exports_with_its_solar_silent_is_told_of_the_solar(rig, load_kw):
+    rig.load_kw, rig.spoil = load_kw, lambda sample: sample._replace(trouble="solar inverter is silent")
+    await rig.run(30)
+    [(part, sentence)] = (await troubles(rig)).items()
+    assert part == "solar" and "solar inverter is silent" in sentence and rig.battery_kw == 0
+
+
+async def test_being_held_to_the_share_is_not_put_down_to_the_operator_alone(rig):
+    rig.program.controller.hear(FallBack(1))
+    assert "new cap" in (await rig.program.describe()).fallback
+
+
+async def test_a_farm_that_cannot_answer_a_check_says_so_and_charges_nothing_until_it_can(rig):
+    async def check(attempt: int, demand_kw: float):
+        week = {NOW - back: (demand_kw + back * demand_kw / 2000, 0) for back in range(1, 7 * 96)}
+        rig.logbook.add_history(week, True)
+        rig.time_s += 900
+        await rig.program.loop.recall()
+        answer = rig.program.controller.hear(Check(2, attempt, 1, (STARTING_POLICY,), KEEPERS, 0.0, 8))
+        await rig.run(3)
+        return answer
+
+    rig.open(2)
+    assert await check(1, 60_000) is None
+    assert rig.battery_kw == 0 and set(await troubles(rig)) == {"check"}
+    assert isinstance(await check(2, USUAL_KW), Draw)
+    assert rig.battery_kw > 0 and not await troubles(rig)
+
+
+async def test_a_save_that_fails_is_shown_until_one_works(rig, monkeypatch):
+    def full(*_):
+        raise OSError("no space left")
+
+    with monkeypatch.context() as patch:
+        patch.setattr(Disk, "save", full)
+        rig.publish(2)
+    assert "no space left" in (await troubles(rig))["disk"]
+    rig.publish(2)
+    assert not await troubles(rig)
