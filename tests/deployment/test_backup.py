@@ -129,11 +129,13 @@ def test_farms_go_on_after_every_disk_is_lost(tmp_path):
         eventually(lambda: coop.run("status", coop.configs[0]).stdout.count("usable log") == 3)
         done = coop.ask(*restore)
         assert done["whole"]
+        coop.ask("go-back", "feeder", 0)
         assert done["first_round"] > coop.settings.round_at(stopped_s)
         watch.all_pass(held)
         assert min(version for version in watch.policies if version > held) >= done["first_round"]
         assert [each["version"] for each in refused_for_lost_version(coop)] == [held]
         assert len(coop.ask("caps", "list", "feeder")) == 1
+        assert [each for each in coop.ask("rounds", "feeder") if "back to version 0" in each["reason"]]
         # Had farm-1 been cut off, it would still be using what farm-0 gave up.
         assert [farm.machine.site.share_kw for farm in farms[:2]] == [10, 50]
 

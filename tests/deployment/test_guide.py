@@ -47,7 +47,7 @@ class Deployment:
         engineer.environment["LOWMERE_OPERATOR"] = "coop/operator.toml"
         engineer.follow("3. Make the co-op")
         for name, server in self.servers.items():
-            shutil.move(engineer.home / "coop/replicas" / name, server.home / "replica")
+            shutil.copytree(engineer.home / "coop/replicas" / name, server.home / "replica")
             server.follow("4. Start the replicas", install=name == "a")
             self.running[name] = server.start("lowmere-replica")
         eventually(lambda: engineer.run("lowmere changes").returncode == 0)

@@ -1,4 +1,5 @@
 import numpy as np
+import pytest
 from msgspec.structs import replace
 
 from lowmere.battery.physics import DAY
@@ -43,6 +44,18 @@ def test_farms_go_to_their_shares_between_rounds_and_stay_there_through_outcomes
     world.owner.heed(Orders())
     world.play(3)
     assert in_fallback(world) == {False}
+
+
+@pytest.mark.parametrize("kept", [0, 1])
+def test_farms_that_are_ahead_of_a_restored_store_go_to_their_shares_too(kept):
+    world = World()
+    heads = [None, world.run(1).head]
+    world.play(2)
+    world.head, world.entries = heads[kept], []
+    world.take_over()
+    world.owner.heed(Orders(to_share=True))
+    world.deliver()
+    assert in_fallback(world) == {True}
 
 
 def test_a_sudden_cap_holds_farms_only_through_the_round_that_did_not_know_of_it():

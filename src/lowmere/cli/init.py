@@ -18,8 +18,8 @@ Timing = Annotated[float | None, typer.Option(help="By default it follows the le
 
 NEXT = """\
 Wrote {folder}, for {farms} farms on {feeders} feeder(s). Next:
-  1. Keep {folder}/keys secret and off the replicas, and keep a copy: it can't be made again.
-  2. Move each replica's folder to its machine, and start them all with `lowmere replica replica.toml`:
+  1. Keep a safe copy of all of {folder}: it can't be made again. Keep {folder}/keys off the replicas.
+  2. Copy each replica's folder to its machine, and start them all with `lowmere replica replica.toml`:
 {replicas}
   3. In {folder}, run `lowmere status`, then `lowmere tariff load`.
   4. Run `lowmere farms invite --all tokens.csv`, and at each farm `lowmere farm join TOKEN --out FOLDER`."""

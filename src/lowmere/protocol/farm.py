@@ -174,7 +174,7 @@ class FarmMachine:
                 case Signed():
                     return self._adopt(message)
                 case FallBack():
-                    self._held_through = max(self._held_through, message.round)
+                    self._held_through = max(self._held_through, message.round, self.heard_round)
                     return Reaction()
                 case Listing():
                     return self._note(message)

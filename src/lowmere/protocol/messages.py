@@ -167,7 +167,7 @@ class Signed(Message, frozen=True):
 
 
 class FallBack(Message, frozen=True):
-    """The operator's order: stay in fallback until an outcome of a later round. It can only tighten."""
+    """The operator's order: stay in fallback until an outcome later than this round and than any heard."""
 
     round: Number
 

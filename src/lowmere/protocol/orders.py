@@ -10,7 +10,7 @@ from lowmere.merge.merger import Decision, Proposal
 class GoBack(Struct, frozen=True):
     version: int
     policy: Policy
-    replaces: int  # the version that was active when this was asked for
+    replaces: int  # no later version had been published when this was asked for
 
 
 class Orders(Struct, frozen=True):
@@ -24,8 +24,9 @@ class Orders(Struct, frozen=True):
 
     def falls_back_through(self, decided_round: int) -> int | None:
         """The last round whose outcome must not bring a farm out of fallback, if that is still news."""
-        through = max(self.share_through, decided_round if self.to_share else 0)
-        return through if through >= max(decided_round, 1) else None
+        if self.to_share or self.share_through >= max(decided_round, 1):
+            return max(self.share_through, decided_round)
+        return None
 
     def applied(self, decision: Decision, proposal: Proposal, active_version: int) -> Decision:
         """Going back works during a pause too, so that the earlier policy can be made to stay."""

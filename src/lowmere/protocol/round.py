@@ -458,7 +458,7 @@ class RoundMachine:
 
     def _hold(self, site_ids: list[str]) -> None:
         """This goes before any outcome, which would otherwise bring a farm out of fallback."""
-        if round := self._orders.falls_back_through(self._decided_round):
+        if (round := self._orders.falls_back_through(self._decided_round)) is not None:
             self._send(site_ids, FallBack(round))
 
     def _ask(self, attempt: Attempt, keepers: list[str]) -> None:

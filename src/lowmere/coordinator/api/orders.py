@@ -6,14 +6,16 @@ from msgspec.structs import replace
 from lowmere.battery.policy import STARTING_POLICY
 from lowmere.coordinator.api.feeders import named_feeders
 from lowmere.coordinator.api.rounds import evidence_of
-from lowmere.coordinator.api.routes import Call, Done, NotFound, Routes
+from lowmere.coordinator.api.routes import Call, Conflict, Done, NotFound, Routes
 from lowmere.protocol.codec import decode, encode
 from lowmere.protocol.messages import Number
 from lowmere.protocol.orders import GoBack
 from lowmere.protocol.outcome import Outcome
 from lowmere.protocol.records import Head
+from lowmere.store import layout
 from lowmere.store.changes import change
 from lowmere.store.client import Get, Put, RevisionIs
+from lowmere.store.gap import gap_in
 from lowmere.store.layout import FeederKeys
 from lowmere.store.orders import orders_in
 
@@ -66,10 +68,13 @@ async def go_back(call: Call, feeder_id: str, body: Earlier) -> Done:
         raise NotFound(f"round {version} was refused, so there is no version {version}")
     what = f"sent {feeder_id} back to version {version}" + " and paused it" * body.pause
     while True:
-        stored, heads = await call.client.read(Get(keys.orders), Get(keys.head))
-        orders, revision = orders_in(stored)
+        stored, heads, gaps = await call.client.read(Get(keys.orders), Get(keys.head), Get(layout.GAP))
+        (orders, revision), gap = orders_in(stored), gap_in(gaps)
+        if gap.is_restoring:
+            raise Conflict("a restore has not finished; run it again first")
         active = decode(decode(heads[0].value, Head).outcome.body, Outcome).version if heads else 0
-        orders = replace(orders, go_back=GoBack(version, policy, active), paused=orders.paused or body.pause)
+        newest = max(active, gap.first_round - 1)  # Farms may hold a version that the store has lost.
+        orders = replace(orders, go_back=GoBack(version, policy, newest), paused=orders.paused or body.pause)
         unchanged = [
             RevisionIs(keys.orders, revision),
             RevisionIs(keys.head, heads[0].revision if heads else 0),
