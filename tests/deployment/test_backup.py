@@ -145,7 +145,8 @@ def test_farms_go_on_after_every_disk_is_lost(tmp_path):
         (tmp_path / "lost-0").rename(data_of(coop, 0))
         start_all(coop)
         watch.all_pass(watch.newest)
-        assert coop.ask("changes")[0]["what"].endswith("done")
+        went_back, restored = (each["what"] for each in coop.ask("changes")[:2])
+        assert (went_back, restored.endswith("done")) == ("sent feeder back to version 0", True)
 
 
 def test_farms_go_on_after_a_recovery_that_loses_rounds(tmp_path):
