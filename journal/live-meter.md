@@ -43,6 +43,39 @@ Backing off is not enough: energy charged before the jump is already in the mean
 more with a perfect meter. But the load is the meter less the battery, so with a late meter the battery chases its own
 steps, swings, and loses money. Meters on MQTT are late as a rule, so we pay for the 15 s.
 
+### Making up soon
+
+The tables above are of a helm that spread what it had to make up over all the rest of the interval. Its property test
+passed, but a search of loads that jump between extremes showed the property false: 2.1 kW over a ceiling of 60 with
+no jump after minute 11, and 3.4 kW with none after minute 13. We had blamed late jumps alone. In fact the later load
+may be too high to make up under, or too low to discharge into. A mean that is over the ceiling is now made good within
+30 s. The worst of 6,000 such loads is then 0.06 kW, and the last minute has a property of its own.
+
+| making up soon | intervals over | worst farm | worst sum | kWh discharged into the grid | saving |
+|---|---|---|---|---|---|
+| seed 0, the live loop | 0.0% | 0.0% | 0.00% | 9 | 368.2 |
+| seed 0, meter 6 s late | 0.0% | 0.3% | 0.02% | 29 | 356.2 |
+| seed 1, the live loop | 0.1% | 1.3% | 0.11% | 11 | 215.1 |
+| seed 1, meter 6 s late | 0.1% | 1.5% | 0.13% | 35 | 206.0 |
+
+## Believing the meter
+
+The first rule called a meter stuck only if charging *rose* behind one figure. An independent check froze it under a
+battery that was already charging, which went on for an hour at 100 kW over the ceiling. A steady load on a coarse
+meter looks just the same, so `farm/meter_judge.py` asks: after 30 s of one figure the battery eases off by 1%, then 3%,
+9%..., until the figure moves. The meter is stuck if the battery's *own* figure has plainly moved, and 15 s later the
+meter's has not. Mean charging, of 40 kW, under a perfectly steady load and a meter in whole kW:
+
+| | before | now |
+|---|---|---|
+| a prompt meter and battery | 40.0 | 39.6 |
+| a battery that ramps by 10 kW a minute | 39.5 | 39.5 |
+| the meter 6 s late | 40.0 | 38.3 |
+| the battery's figure 6 s late | 5.6 | 5.6 |
+
+One wild sample used to spoil the interval's mean and the logbook. A fixed bound would idle a farm that has outgrown its
+share, so a figure of ten times the share, the battery and anything of late is ignored only until it has lasted 15 s.
+
 ## Cost
 
 `benchmarks/farm 200`: 188 MB, as against 185; an idle hour takes 2.0 to 2.3 s of CPU, as against 0.8. On SunSpec with
@@ -51,15 +84,16 @@ sets once: 9,600 random dispatches were identical before and after, at 203 and 2
 
 ## Also decided
 
-- **A stuck meter** makes all charging look free. One figure for 30 s, while charging has risen by a tenth of the
-  battery's kW, counts as silence.
 - **The status comes over a Unix socket**, and the logbook is written every three minutes, to spare an SD card. Old rows
   go by count and not by age, so that a wrong clock deletes nothing.
 
 ## What is weak
 
-- The mean can still end over the ceiling, as in 0.3% of intervals above: a jump in the last minute or so, or beyond
+- The mean can still end over the ceiling, as in 0.1% of intervals above: a jump in the last minute or so, or beyond
   the battery's reach, can't be made up for. The check's reserve has no term for it.
-- A meter more than about 15 s later than the battery's own figure can still cause swings. The battery here obeys at once;
-  a real one ramps.
-- A silent solar inverter counts as no sun, so by day the farm's demand is then recorded too low.
+- A meter more than about 15 s later than the battery's own figure can still cause swings. The benchmark's battery obeys at
+  once; a real one ramps.
+- If it is the battery's figure that is late, its own charging looks like load, and it charges far too little (above).
+- A frozen meter goes unnoticed under a trickle, and a wild figure that lasts 15 s is believed.
+- A silent solar inverter counts as no sun, so by day the farm's demand is then recorded too low. If the
+  farm exports, its battery idles.
