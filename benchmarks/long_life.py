@@ -21,7 +21,7 @@ from lowmere.sim.run_folder import NODES
 from lowmere.sim.simulation import Options, Simulation
 from lowmere.store import layout
 from lowmere.store.client import Client, Item, under
-from lowmere.store.config import MemberConfig
+from lowmere.store.member.config import MemberConfig
 
 
 def memory_mib() -> dict[str, float]:

@@ -1,7 +1,7 @@
 # The start gate
 
 **Problem.** A member that comes back with an old disk looks like an honest restart. If it votes, it can help
-elect a leader that lacks a confirmed write. So no disk is trusted, and `store/gate.py` decides every start.
+elect a leader that lacks a confirmed write. So no disk is trusted, and `store/member/gate.py` decides every start.
 
 ## Choices
 
@@ -14,7 +14,7 @@ These were settled by argument. The options turned down were not built.
   with a new id that never starts. That voter has promised nothing, and the quorum stays at three. It waits 2 s
   for a replica that is silent or keeps failing, and 120 s for one that may be copying.
 - **With no quorum, exactly a majority starts**, so no quorum can leave out the most advanced log. etcd serves
-  no client before it has a quorum, so `store/wal.py` reads the log's position from its files. Position alone is
+  no client before it has a quorum, so `store/member/wal.py` reads the log's position from its files. Position alone is
   too little: the disk of a removed member or a learner can rank high and has no vote, so it reads the
   membership too. The price is a dependence on the log format, and so on etcd 3.5.
 - **Founding** needs every replica to answer, carry the operator's mark, and never have seen an election. A disk

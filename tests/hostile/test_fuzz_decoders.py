@@ -18,8 +18,8 @@ from lowmere.protocol.farm import Saved
 from lowmere.protocol.messages import FromFarm, Hello, Ping, Pong, Redirect, Rejected, ToFarm, Welcome
 from lowmere.protocol.outcome import Outcome
 from lowmere.protocol.records import Entry, Evidence, Head
-from lowmere.store import wal
 from lowmere.store.catalogue import Founding
+from lowmere.store.member import wal
 from tests.hostile.mutate import bytes_mutant, encoded_mutant, tries
 from tests.protocol.world import SETTINGS, World
 

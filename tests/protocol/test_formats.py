@@ -12,8 +12,8 @@ import msgspec
 import pytest
 from msgspec import inspect
 
+from lowmere.coordinator.monitoring.progress import Progress, Roll
 from lowmere.coordinator.presence import Beat
-from lowmere.coordinator.progress import Progress, Roll
 from lowmere.merge.state import State
 from lowmere.protocol.codec import FORMAT, NewerFormat, decode, decode_json, encode, encode_json
 from lowmere.protocol.farm import Saved
@@ -26,12 +26,12 @@ from lowmere.protocol.settings import Prices, TemporaryCap, Timings
 from lowmere.store.backup import Backup
 from lowmere.store.catalogue import Founding
 from lowmere.store.changes import Change
-from lowmere.store.config import Peer
 from lowmere.store.feeder_log import Tip
 from lowmere.store.gap import Gap
-from lowmere.store.recovery import Order
+from lowmere.store.member.config import Peer
+from lowmere.store.member.recovery import Order
+from lowmere.store.member.status import Status
 from lowmere.store.register import Enrolment
-from lowmere.store.report import Status
 
 GOLDEN = Path(__file__).with_name("formats.json")
 UNIONS = [kind for union in (FromFarm, ToFarm, Entry, Order) for kind in typing.get_args(union)]

@@ -17,10 +17,11 @@ import msgspec
 from msgspec.structs import replace
 
 from lowmere.store.client import Client, Put, RevisionIs, StoreUnavailable, under
-from lowmere.store.lineup import Lineup
-from lowmere.store.members import Admin, Membership
-from lowmere.store.report import Link
-from lowmere.store.supervisor import MemberConfig, Peer, Status, mark_new_cluster
+from lowmere.store.member.config import MemberConfig, Peer
+from lowmere.store.member.lineup import Lineup
+from lowmere.store.member.membership import Admin, Membership
+from lowmere.store.member.recovery import mark_new_cluster
+from lowmere.store.member.status import Link, Status
 from lowmere.trust.authority import Authority, write_certificate
 from lowmere.trust.tls import TlsFiles
 
@@ -28,7 +29,8 @@ PATIENCE_S = 60
 SPARES = 5  # addresses for replicas that come later
 SUPERVISE = """
 import asyncio, logging, sys, msgspec
-from lowmere.store.supervisor import MemberConfig, Supervisor
+from lowmere.store.member.config import MemberConfig
+from lowmere.store.member.supervisor import Supervisor
 logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s")
 asyncio.run(Supervisor(msgspec.json.decode(sys.argv[1], type=MemberConfig)).run())
 """

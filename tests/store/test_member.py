@@ -8,7 +8,6 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from lowmere.store import wal
 from lowmere.store.client import (
     BadRequest,
     Client,
@@ -21,8 +20,11 @@ from lowmere.store.client import (
     ValueIs,
     under,
 )
-from lowmere.store.disk import Disk
-from lowmere.store.supervisor import SetupError, Supervisor, status
+from lowmere.store.member import wal
+from lowmere.store.member.config import SetupError
+from lowmere.store.member.disk import Disk
+from lowmere.store.member.status import status
+from lowmere.store.member.supervisor import Supervisor
 from lowmere.trust.authority import Authority
 from tests.store.cluster import PATIENCE_S, new_cluster
 

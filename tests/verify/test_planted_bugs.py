@@ -89,7 +89,7 @@ BUGS = {
     "no reserve": Bug("farms", "merge/reserve.py", "return total_kw", "total_kw *= 0", {Claim.RESERVE}),
     "no start gate": Bug(
         "old disk",
-        "store/gate.py",
+        "store/member/gate.py",
         'if seen.me.state == "voting":',
         "if seen.me.state == 'waiting' and seen.me.log: return Step(Action.START, 'Starting.')",
         {Claim.BASE},

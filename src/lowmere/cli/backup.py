@@ -84,7 +84,7 @@ async def _restore_here(path: Path, saved: "Backup", force: bool) -> "Restored":
 
     from lowmere.coordinator.config import read_replica_config
     from lowmere.store.client import Client, StoreUnavailable
-    from lowmere.store.recovery import found_again
+    from lowmere.store.member.recovery import found_again
     from lowmere.store.restore import check_cluster, restore
 
     member = read_replica_config(path).member

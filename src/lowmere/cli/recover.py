@@ -18,7 +18,7 @@ def recover(
 ) -> None:
     """Go on from the most advanced log that is left, when a needed replica is gone for good."""
     from lowmere.coordinator.config import read_replica_config
-    from lowmere.store import recovery
+    from lowmere.store.member import recovery
 
     member = read_replica_config(config).member
     if not yes:

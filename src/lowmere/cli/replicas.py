@@ -11,7 +11,7 @@ from lowmere.cli.remote import OPERATOR_TOML, Json, OperatorToml, ask, segment, 
 from lowmere.errors import Unavailable, UserError
 
 if TYPE_CHECKING:
-    from lowmere.store.config import Peer
+    from lowmere.store.member.config import Peer
 
 replicas = typer.Typer(
     name="replicas", help="Add, replace and upgrade replicas, one at a time.", no_args_is_help=True
@@ -59,7 +59,7 @@ def add(
     """Write a new replica's folder. Once that runs on its machine, the same command admits it."""
     from lowmere.coop.folders import Server
     from lowmere.coop.replicas import Office
-    from lowmere.store.reshaping import MOST_REPLICAS
+    from lowmere.store.member.reshaping import MOST_REPLICAS
 
     server, office, peers = Server.parse(replica, workers), Office(config), _peers(_ask_list(config))
     if server.name in peers:
@@ -137,7 +137,7 @@ def _ask_list(config: Path) -> dict[str, Any]:
 
 
 def _peers(listed: dict[str, Any]) -> dict[str, "Peer"]:
-    from lowmere.store.config import Peer
+    from lowmere.store.member.config import Peer
 
     return {peer.name: peer for peer in msgspec.convert(listed["addresses"], list[Peer])}
 

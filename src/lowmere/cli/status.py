@@ -13,7 +13,7 @@ from lowmere.cli.remote import OPERATOR_TOML, Json, OperatorToml, ask, segment, 
 from lowmere.errors import Unavailable, UserError
 
 if TYPE_CHECKING:
-    from lowmere.coordinator.health import FeederDetail, FeederHealth, Health
+    from lowmere.coordinator.monitoring.health import FeederDetail, FeederHealth, Health
 
 ReplicaToml = Annotated[
     Path | None,
@@ -33,7 +33,7 @@ def status(
 
     Exits with 0 if all is well, 1 if rounds run but something needs attention, and 3 if they don't run.
     """
-    from lowmere.coordinator.health import FeederDetail
+    from lowmere.coordinator.monitoring.health import FeederDetail
 
     if feeder and replica:
         raise UserError("--feeder asks the API, so give it no replica's config")
@@ -48,7 +48,7 @@ def status(
 
 def _ask(config: Path) -> "Health":
     """A replica that is cut off sees no quorum though the others have one, so its word comes last."""
-    from lowmere.coordinator.health import Health
+    from lowmere.coordinator.monitoring.health import Health
 
     with contextlib.suppress(Unavailable):
         return ask(config, "GET", "/api/v1/status?need_quorum=true", into=Health)
@@ -61,7 +61,7 @@ def _ask(config: Path) -> "Health":
 async def _examine(replica: Path) -> "Health":
     from lowmere.clock import WallClock
     from lowmere.coordinator.config import read_replica_config
-    from lowmere.coordinator.monitor import Monitor
+    from lowmere.coordinator.monitoring.monitor import Monitor
 
     monitor = Monitor(read_replica_config(replica), WallClock())
     try:

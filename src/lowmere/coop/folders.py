@@ -16,7 +16,8 @@ from lowmere.farm.config import FarmConfig
 from lowmere.privacy.cards import mask_public_key, public_key, sign_card
 from lowmere.protocol.codec import encode
 from lowmere.store.catalogue import Founding
-from lowmere.store.supervisor import MemberConfig, Peer, mark_new_cluster
+from lowmere.store.member.config import MemberConfig, Peer
+from lowmere.store.member.recovery import mark_new_cluster
 from lowmere.trust.authority import write_certificate, write_secret
 from lowmere.trust.tls import TlsFiles
 

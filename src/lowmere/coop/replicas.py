@@ -13,7 +13,7 @@ from lowmere.coop.keys import CoopKeys
 from lowmere.coop.operator import OperatorConfig, write_operator
 from lowmere.coordinator.config import ReplicaConfig
 from lowmere.errors import UserError
-from lowmere.store.config import Peer
+from lowmere.store.member.config import Peer
 
 
 class Office:

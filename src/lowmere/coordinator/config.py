@@ -9,7 +9,7 @@ from msgspec import Meta, Struct
 from msgspec.structs import replace
 
 from lowmere.config import Hex, read_config
-from lowmere.store.supervisor import MemberConfig
+from lowmere.store.member.config import MemberConfig
 from lowmere.trust.authority import Authority, load_key
 from lowmere.trust.tls import TlsFiles
 

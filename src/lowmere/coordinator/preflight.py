@@ -9,10 +9,10 @@ from lowmere.config import BadConfig
 from lowmere.coordinator.config import ReplicaConfig
 from lowmere.protocol.codec import Malformed, decode
 from lowmere.store.catalogue import Founding
-from lowmere.store.config import MemberConfig, SetupError
-from lowmere.store.disk import Disk
-from lowmere.store.lineup import read_lineup
-from lowmere.store.process import find_etcd
+from lowmere.store.member.config import MemberConfig, SetupError
+from lowmere.store.member.disk import Disk
+from lowmere.store.member.lineup import read_lineup
+from lowmere.store.member.process import find_etcd
 from lowmere.trust.checks import (
     check_file,
     check_folder,

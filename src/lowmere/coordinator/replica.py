@@ -20,7 +20,7 @@ from lowmere.coordinator.config import ReplicaConfig
 from lowmere.coordinator.worker import Worker
 from lowmere.logs import log_to_stderr
 from lowmere.protocol.codec import NewerFormat
-from lowmere.store.supervisor import Supervisor
+from lowmere.store.member.supervisor import Supervisor
 
 log = logging.getLogger(__name__)
 

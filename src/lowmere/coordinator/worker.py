@@ -13,18 +13,18 @@ from lowmere.clock import Clock
 from lowmere.coordinator import gateway, placement
 from lowmere.coordinator.config import ReplicaConfig
 from lowmere.coordinator.gateway import Connection, frame
+from lowmere.coordinator.monitoring.progress import record_progress
 from lowmere.coordinator.owner import Owner, Probe
 from lowmere.coordinator.placement import Seat
 from lowmere.coordinator.presence import DEAD_AFTER_BEATS, Presence, View
-from lowmere.coordinator.progress import record_progress
 from lowmere.coordinator.registrar import refusal
 from lowmere.protocol.codec import decode
 from lowmere.protocol.messages import Hello, Redirect, Rejected, Renew, Renewed, Welcome
 from lowmere.protocol.settings import Timings
 from lowmere.store.catalogue import Founding, found
 from lowmere.store.client import Client, StoreUnavailable
-from lowmere.store.disk import Disk
 from lowmere.store.gap import mark_recovery
+from lowmere.store.member.disk import Disk
 from lowmere.store.register import read_register
 from lowmere.trust.authority import certificate_pem
 

@@ -20,8 +20,8 @@ from lowmere.sim.processes import ProcessGroup
 from lowmere.sim.switchboard import Switchboard
 from lowmere.store.catalogue import Founding
 from lowmere.store.client import Client, StoreUnavailable
-from lowmere.store.config import Peer
-from lowmere.store.report import Link, Status
+from lowmere.store.member.config import Peer
+from lowmere.store.member.status import Link, Status
 
 T = TypeVar("T")
 Part = Literal["supervisor", "store", "worker"]

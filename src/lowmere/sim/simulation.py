@@ -35,8 +35,8 @@ from lowmere.sim.stage import Stage
 from lowmere.sim.strikes import Strike
 from lowmere.sim.summary import Summary, summarise
 from lowmere.store.catalogue import Founding
+from lowmere.store.member.process import find_etcd
 from lowmere.store.operators import new_operator
-from lowmere.store.process import find_etcd
 
 FARMS_PER_CORE = 30  # beyond which the timings stretch
 PROCESS_BYTES = 14 * 2**20  # a farm process's own memory, with room to spare

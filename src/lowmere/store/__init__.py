@@ -1,1 +1,1 @@
-"""etcd: the client, the key layout, and the supervisor that gates every start of a member."""
+"""etcd: the client, the key layout, and the records that are kept there."""

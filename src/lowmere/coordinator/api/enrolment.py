@@ -22,7 +22,7 @@ from lowmere.store import layout
 from lowmere.store.changes import change
 from lowmere.store.client import Get, StoreUnavailable, under
 from lowmere.store.gap import gap_in
-from lowmere.store.lineup import current_peers
+from lowmere.store.member.lineup import current_peers
 from lowmere.store.register import Enrolment, Register
 from lowmere.trust.authority import certificate_pem, fingerprint
 

@@ -7,14 +7,14 @@ from msgspec import Struct
 
 from lowmere.coordinator.api.routes import Call, Conflict, Done, NotFound, Routes
 from lowmere.coordinator.api.status import get_status
-from lowmere.coordinator.health import ReplicaHealth
+from lowmere.coordinator.monitoring.health import ReplicaHealth
 from lowmere.store.changes import change
 from lowmere.store.client import StoreUnavailable
-from lowmere.store.config import MemberConfig, Peer
-from lowmere.store.lineup import Lineup, read_lineup
-from lowmere.store.members import Admin, Membership
-from lowmere.store.report import Link, Status
-from lowmere.store.reshaping import against_adding, against_replacing
+from lowmere.store.member.config import MemberConfig, Peer
+from lowmere.store.member.lineup import Lineup, read_lineup
+from lowmere.store.member.membership import Admin, Membership
+from lowmere.store.member.reshaping import against_adding, against_replacing
+from lowmere.store.member.status import Link, Status
 
 routes = Routes()
 Rule = Callable[[Peer, Lineup, Membership, Mapping[str, Status]], str | None]

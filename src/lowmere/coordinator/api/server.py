@@ -28,7 +28,7 @@ from lowmere.coordinator.api.login import Logins
 from lowmere.coordinator.api.openapi import describe
 from lowmere.coordinator.api.routes import Call, Conflict, Failure, NotFound, Route
 from lowmere.coordinator.config import ReplicaConfig
-from lowmere.coordinator.monitor import Monitor
+from lowmere.coordinator.monitoring.monitor import Monitor
 from lowmere.errors import UserError
 from lowmere.store.client import Client, StoreUnavailable
 

@@ -3,9 +3,9 @@
 from aiohttp import web
 
 from lowmere.coordinator.api.routes import Call, NotFound, Routes
-from lowmere.coordinator.health import FeederDetail, Health
-from lowmere.coordinator.metrics import CONTENT_TYPE, exposition
-from lowmere.coordinator.monitor import Monitor
+from lowmere.coordinator.monitoring.health import FeederDetail, Health
+from lowmere.coordinator.monitoring.metrics import CONTENT_TYPE, exposition
+from lowmere.coordinator.monitoring.monitor import Monitor
 from lowmere.store.client import StoreUnavailable
 
 routes = Routes()

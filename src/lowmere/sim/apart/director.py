@@ -22,7 +22,7 @@ from lowmere.sim.director import LOOK_S, Director
 from lowmere.sim.run_folder import RunFolder
 from lowmere.sim.scenario import first_interval_of
 from lowmere.sim.stage import Stage
-from lowmere.store.report import Status
+from lowmere.store.member.status import Status
 
 log = logging.getLogger(__name__)
 

@@ -18,7 +18,7 @@ from lowmere.sim.apart.orders import Line
 from lowmere.sim.history import HISTORY_FOLDER, LARGE
 from lowmere.sim.processes import ProcessGroup
 from lowmere.sim.scenario import farm_secret
-from lowmere.store.disk import Disk
+from lowmere.store.member.disk import Disk
 
 log = logging.getLogger(__name__)
 

@@ -7,7 +7,7 @@ from prometheus_client import generate_latest
 from prometheus_client.core import GaugeMetricFamily
 from prometheus_client.registry import Collector
 
-from lowmere.coordinator.health import FeederHealth, Health, LastRound, ReplicaHealth
+from lowmere.coordinator.monitoring.health import FeederHealth, Health, LastRound, ReplicaHealth
 
 T = TypeVar("T")
 Gauges = dict[str, tuple[str, Callable[[T], float | None]]]  # by name: what it means, and its value if any

@@ -9,11 +9,11 @@ import msgspec
 from msgspec import Struct
 
 from lowmere.store.client import StoreUnavailable
-from lowmere.store.config import MemberConfig, Peer, SetupError
-from lowmere.store.disk import Disk
-from lowmere.store.gate import rank
-from lowmere.store.lineup import Learn, Lineup, read_lineup
-from lowmere.store.report import Link, Status
+from lowmere.store.member.config import MemberConfig, Peer, SetupError
+from lowmere.store.member.disk import Disk
+from lowmere.store.member.gate import rank
+from lowmere.store.member.lineup import Learn, Lineup, read_lineup
+from lowmere.store.member.status import Link, Status
 
 STEP_DEADLINE_S = 20.0
 HALT_S = 3 * STEP_DEADLINE_S  # after which a supervisor gives up on a recovery that was interrupted

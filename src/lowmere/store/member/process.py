@@ -12,8 +12,8 @@ from collections.abc import Iterable
 from pathlib import Path
 
 from lowmere.store.client import MAX_OPERATIONS, MAX_REQUEST_BYTES
-from lowmere.store.config import MemberConfig, SetupError
-from lowmere.store.disk import Disk
+from lowmere.store.member.config import MemberConfig, SetupError
+from lowmere.store.member.disk import Disk
 
 OLDEST_PATCH = 16  # of 3.5; scripts/install-etcd has the same rule
 QUOTA_BYTES = 8 * 2**30

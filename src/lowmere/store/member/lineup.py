@@ -10,7 +10,7 @@ from msgspec import Struct
 
 from lowmere.files import write_atomically
 from lowmere.protocol.codec import Malformed, NewerFormat, decode_json, encode_json
-from lowmere.store.config import MemberConfig, Peer, SetupError
+from lowmere.store.member.config import MemberConfig, Peer, SetupError
 
 
 class Lineup(Struct, frozen=True):

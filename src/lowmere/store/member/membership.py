@@ -15,8 +15,8 @@ from lowmere.store.client import (
     StoreUnavailable,
     ValueIs,
 )
-from lowmere.store.config import Peer
-from lowmere.store.lineup import Lineup, newest
+from lowmere.store.member.config import Peer
+from lowmere.store.member.lineup import Lineup, newest
 
 # The id of the only member that may be removed. etcd can't make a removal conditional, so this key does:
 # it changes only once that member is gone, and ids are never reused, so a delayed removal does nothing.

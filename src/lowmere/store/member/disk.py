@@ -16,8 +16,8 @@ from msgspec import Struct
 
 from lowmere.files import sync_folder, write_atomically
 from lowmere.protocol.codec import Malformed, NewerFormat, decode_json, encode_json
-from lowmere.store import wal
-from lowmere.store.config import MemberConfig, SetupError
+from lowmere.store.member import wal
+from lowmere.store.member.config import MemberConfig, SetupError
 
 LEAST_FREE_BYTES = 200 * 10**6  # etcd sets aside two log files of 64 MB before it starts
 

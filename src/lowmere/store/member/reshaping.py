@@ -2,10 +2,10 @@
 
 from collections.abc import Mapping
 
-from lowmere.store.config import Peer
-from lowmere.store.lineup import Lineup
-from lowmere.store.members import Membership
-from lowmere.store.report import Status
+from lowmere.store.member.config import Peer
+from lowmere.store.member.lineup import Lineup
+from lowmere.store.member.membership import Membership
+from lowmere.store.member.status import Status
 
 MOST_REPLICAS = 5
 

@@ -12,9 +12,9 @@ from msgspec import Struct
 
 from lowmere.protocol.codec import Malformed, NewerFormat, decode_json, encode_json
 from lowmere.store.client import StoreUnavailable
-from lowmere.store.config import Peer
-from lowmere.store.lineup import Learn, Lineup, newest
-from lowmere.store.wal import Log
+from lowmere.store.member.config import Peer
+from lowmere.store.member.lineup import Learn, Lineup, newest
+from lowmere.store.member.wal import Log
 from lowmere.trust.tls import TlsFiles
 
 # waiting: etcd is not running.  catching_up: it runs as a learner.

@@ -7,7 +7,7 @@ from collections.abc import Iterator
 
 from msgspec import Struct
 
-from lowmere.coordinator.progress import RoundProgress
+from lowmere.coordinator.monitoring.progress import RoundProgress
 from lowmere.store.gap import Gap
 
 MANY_REFUSALS = 3

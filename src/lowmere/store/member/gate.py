@@ -17,8 +17,8 @@ from enum import Enum, auto
 
 from msgspec import Struct
 
-from lowmere.store.members import Member, Membership
-from lowmere.store.report import Status
+from lowmere.store.member.membership import Member, Membership
+from lowmere.store.member.status import Status
 
 # How long a replica outside the voters may hold up another's rejoin.
 STUCK_PATIENCE_S = 2.0

@@ -13,7 +13,7 @@ from lowmere.battery.physics import DAY
 from lowmere.battery.policy import unpack
 from lowmere.clock import INTERVAL_S, Clock
 from lowmere.coordinator.config import ReplicaConfig
-from lowmere.coordinator.health import (
+from lowmere.coordinator.monitoring.health import (
     NO_QUORUM,
     FeederDetail,
     FeederHealth,
@@ -23,10 +23,10 @@ from lowmere.coordinator.health import (
     ReplicaHealth,
     problems,
 )
-from lowmere.coordinator.onlooker import Onlooker
+from lowmere.coordinator.monitoring.onlooker import Onlooker
+from lowmere.coordinator.monitoring.progress import Progress, Roll
 from lowmere.coordinator.placement import Seat
 from lowmere.coordinator.presence import timings_for
-from lowmere.coordinator.progress import Progress, Roll
 from lowmere.merge.feeder import Feeder
 from lowmere.protocol.codec import decode
 from lowmere.protocol.farm import CONTACT_ROUNDS
@@ -38,8 +38,8 @@ from lowmere.store import layout
 from lowmere.store.client import Client, Get, Item, StoreUnavailable, under
 from lowmere.store.feeder_log import Tip, count_evidence, read_evidence
 from lowmere.store.gap import Gap, gap_in
-from lowmere.store.lineup import current_peers
-from lowmere.store.report import Link, Status
+from lowmere.store.member.lineup import current_peers
+from lowmere.store.member.status import Link, Status
 
 T = TypeVar("T")
 

@@ -13,29 +13,18 @@ from aiohttp import web
 from msgspec.structs import replace
 
 from lowmere.protocol.codec import Malformed, decode_json, encode_json
-from lowmere.store import wal
 from lowmere.store.client import BadRequest, Client, StoreUnavailable
-from lowmere.store.config import MemberConfig, Peer, SetupError
-from lowmere.store.disk import Disk
-from lowmere.store.gate import Action, Observation, Step, blocker, decide
-from lowmere.store.lineup import UNKNOWN, Learn, Lineup, newest, read_lineup, save_lineup
-from lowmere.store.members import Admin, Membership
-from lowmere.store.process import Etcd, find_etcd
-from lowmere.store.recovery import HALT_S, Follow, Found, Halt, Lead, Order, mark_new_cluster, recover
-from lowmere.store.report import Link, State, Status, status
+from lowmere.store.member import wal
+from lowmere.store.member.config import MemberConfig, Peer, SetupError
+from lowmere.store.member.disk import Disk
+from lowmere.store.member.gate import Action, Observation, Step, blocker, decide
+from lowmere.store.member.lineup import UNKNOWN, Learn, Lineup, newest, read_lineup, save_lineup
+from lowmere.store.member.membership import Admin, Membership
+from lowmere.store.member.process import Etcd, find_etcd
+from lowmere.store.member.recovery import HALT_S, Follow, Found, Halt, Lead, Order
+from lowmere.store.member.status import Link, State, Status
 from lowmere.trust.checks import expiry_s
 from lowmere.trust.tls import TlsFiles
-
-__all__ = [
-    "MemberConfig",
-    "Peer",
-    "SetupError",
-    "Status",
-    "Supervisor",
-    "mark_new_cluster",
-    "recover",
-    "status",
-]
 
 logger = logging.getLogger(__name__)
 

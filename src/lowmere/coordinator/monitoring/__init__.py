@@ -1,0 +1,1 @@
+"""What the operator is shown of the cluster. No round waits for any of it."""
