@@ -3,7 +3,7 @@ from msgspec.structs import replace
 from lowmere.battery.policy import unpack
 from lowmere.protocol.messages import Receipt, Rejected, Update
 from lowmere.protocol.records import Accepted, Attempted, Proposed
-from lowmere.protocol.round import Terms
+from lowmere.protocol.terms import Terms
 from tests.protocol.world import SETTINGS, World, of_type
 
 ONE, OTHER = "farm-03", "farm-04"

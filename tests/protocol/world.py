@@ -21,8 +21,9 @@ from lowmere.protocol.messages import (
     to_farm,
 )
 from lowmere.protocol.records import Decided, Entry, Evidence, Head
-from lowmere.protocol.round import RoundMachine, Terms
+from lowmere.protocol.round import RoundMachine
 from lowmere.protocol.settings import Prices, Settings, Timings, outlook_at
+from lowmere.protocol.terms import Terms
 
 FIRST = 20_000 * DAY
 SIGNING, ENROLMENT = b"s" * 32, b"e" * 32

@@ -87,7 +87,7 @@ def no_deduplication(take, machine, now, site_id, update):
 @around(RoundMachine, "_take_update", "P2: an update was not made for this round")
 def an_old_update_counts_in_a_new_round(take, machine, now, site_id, update):
     if machine._log:
-        update = replace(update, round=machine._log.opened.round, base_version=machine._version)
+        update = replace(update, round=machine._log.opened.round, base_version=machine._publisher.version)
     return take(machine, now, site_id, update)
 
 

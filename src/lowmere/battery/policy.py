@@ -56,7 +56,6 @@ class Outlook(msgspec.Struct, frozen=True):
     export_price: bytes
     nominal_cap_kw: float
     cap_kw: bytes  # the HORIZON intervals from now, temporary caps applied
-    signal: bytes = b""  # what the merge wants farms to know for training
 
 
 class Contribution(msgspec.Struct, frozen=True):

@@ -18,8 +18,7 @@ from cryptography.hazmat.primitives.asymmetric.ec import EllipticCurvePublicKey
 
 from lowmere.coordinator.door import Door
 from lowmere.protocol.codec import Malformed, encode
-from lowmere.protocol.messages import MAX_FARM_MESSAGE_BYTES, FromFarm, Rejected, ToFarm, from_farm
-from lowmere.protocol.round import SUSPECT
+from lowmere.protocol.messages import MAX_FARM_MESSAGE_BYTES, SUSPECT, FromFarm, Rejected, ToFarm, from_farm
 from lowmere.trust.authority import fingerprint
 from lowmere.trust.tls import common_name
 

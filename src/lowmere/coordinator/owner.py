@@ -16,8 +16,9 @@ from lowmere.coordinator.registrar import Registrar
 from lowmere.privacy.cards import Card
 from lowmere.protocol.messages import Ack, Hello, Noted, Open, Ping, Pong, Rejected, Renew, Welcome
 from lowmere.protocol.records import Decided, Entry, Opened
-from lowmere.protocol.round import RoundMachine, Terms
+from lowmere.protocol.round import RoundMachine
 from lowmere.protocol.settings import outlook_at
+from lowmere.protocol.terms import Terms
 from lowmere.store.catalogue import Facts, read_facts
 from lowmere.store.client import Client
 from lowmere.store.feeder_log import FeederLog, Fenced, persist

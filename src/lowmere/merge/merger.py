@@ -67,10 +67,6 @@ class Merger:
         self._rule, self._roster, self._noise_kw = rule_named(rule), Roster(feeder), noise_kw
         self._kwh, self._check = max(self._roster.kwh, 1.0), check
 
-    def signal(self, state: bytes) -> bytes:
-        """What farms are told for training. They estimate violation against their shares, so: nothing."""
-        return b""
-
     def propose(
         self,
         state: bytes,

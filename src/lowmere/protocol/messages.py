@@ -18,6 +18,7 @@ Address = Annotated[str, Meta(max_length=300)]  # host:port
 Reason = Literal[
     "malformed", "oversized", "non_finite", "duplicate", "stale", "late", "unexpected", "unknown"
 ]
+SUSPECT: set[Reason] = {"malformed", "oversized", "non_finite", "unexpected"}  # No honest farm sends these.
 
 
 class Message(Struct, frozen=True, array_like=True, tag=True):

@@ -8,7 +8,7 @@ from msgspec import Struct
 
 from lowmere.battery.policy import Limit, Policy
 from lowmere.protocol.codec import Malformed, decode, encode
-from lowmere.protocol.messages import Held, Number, Signed
+from lowmere.protocol.messages import Number, Signed
 
 _PURPOSE = b"lowmere outcome"
 
@@ -44,12 +44,3 @@ def verify(signed: Signed, key: Ed25519PublicKey) -> Outcome:
     except InvalidSignature:
         raise Malformed("the outcome is not signed by this cluster") from None
     return decode(signed.body, Outcome)
-
-
-def lost_outcome(held: Held, key: Ed25519PublicKey, feeder_id: str, version: int) -> Outcome | None:
-    """What a farm holds, if it proves that this feeder once published a later version than `version`."""
-    try:
-        outcome = verify(held.outcome, key)
-    except Malformed:
-        return None
-    return outcome if outcome.feeder_id == feeder_id and outcome.version > version else None

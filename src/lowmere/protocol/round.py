@@ -5,23 +5,16 @@ A pure machine. Connections, messages and the time go in. `advance` returns the 
 """
 
 import math
-from collections import Counter
 from collections.abc import Iterable, Sequence
-from dataclasses import dataclass
 from functools import partial
 from typing import NamedTuple
 
-import numpy as np
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
-from msgspec.structs import replace
-from numpy.typing import NDArray
 
-from lowmere.battery.policy import STARTING_POLICY, Contribution, Outlook, flaw
-from lowmere.merge.feeder import Feeder
-from lowmere.merge.merger import Merger, Proposal
+from lowmere.battery.policy import Contribution, Outlook, flaw
+from lowmere.merge.merger import Proposal
 from lowmere.privacy.cards import Card
-from lowmere.privacy.keepers import MIN_SUM, draw_keepers
-from lowmere.privacy.noise import noise_for
+from lowmere.privacy.keepers import MIN_SUM
 from lowmere.protocol.attempt import Attempt
 from lowmere.protocol.attendance import Attendance
 from lowmere.protocol.messages import (
@@ -30,7 +23,6 @@ from lowmere.protocol.messages import (
     FallBack,
     Held,
     Masks,
-    Meet,
     Open,
     Reason,
     Receipt,
@@ -39,13 +31,13 @@ from lowmere.protocol.messages import (
     Update,
 )
 from lowmere.protocol.orders import Orders
-from lowmere.protocol.outcome import Outcome, lost_outcome, policy_sha256, sign, verify
+from lowmere.protocol.panel import Panel
+from lowmere.protocol.publisher import Publisher
 from lowmere.protocol.records import (
     Accepted,
     Attempted,
     Decided,
     Entry,
-    Evidence,
     Head,
     Opened,
     Proposed,
@@ -53,34 +45,17 @@ from lowmere.protocol.records import (
     Sealed,
     Summed,
 )
-from lowmere.protocol.settings import Settings
+from lowmere.protocol.terms import Terms
 
 BATCH_S = 0.25  # Updates wait this long for company, since a transaction costs far more than an update.
 MAX_ATTEMPTS = 3  # by one owner in one round
 KEEPER_S_PER_FARM = 0.002  # A new keeper agrees a key with every farm, on a small computer.
 BARRED_ROUNDS = 24  # for a farm that has spoilt a sum
-SUSPECT: set[Reason] = {"malformed", "oversized", "non_finite", "unexpected"}
 
 
 class Send(NamedTuple):
     site_ids: Sequence[str]
     message: ToFarm
-
-
-@dataclass(frozen=True)
-class Terms:
-    """What the operator has set for a feeder."""
-
-    settings: Settings
-    feeder: Feeder
-    merger: Merger
-    site_ids: frozenset[str]
-    noise_kw: float
-
-    @classmethod
-    def of(cls, settings: Settings, feeder: Feeder) -> "Terms":
-        noise_kw, site_ids = noise_for(feeder.cap_kw), frozenset(site.site_id for site in feeder.sites)
-        return cls(settings, feeder, Merger(feeder, settings.rule, noise_kw), site_ids, noise_kw)
 
 
 class RoundMachine:
@@ -93,13 +68,10 @@ class RoundMachine:
         entries: Iterable[Entry],
         first_round: int = 1,
     ) -> None:
-        """`head` and `entries` are what earlier owners stored: the last decided round, and any after it.
-        Rounds before `first_round` may have been run and then lost from the store."""
+        """`head` and `entries` are what earlier owners stored: the last decided round, and any after it."""
         self.terms = terms
         self.wake_s = math.inf  # when `advance` is next due, if nothing happens before
-        self._key, self._head = key, head
-        self._version, self._policy, self._decided_round = 0, STARTING_POLICY, 0
-        self._orders = Orders()
+        self._publisher = Publisher(key, first_round)
         self._log: RoundLog | None = None
         self._last: RoundLog | None = None
         self._coming: tuple[int, Outlook, Terms] | None = None
@@ -109,14 +81,8 @@ class RoundMachine:
         self._sealing = False
         self._attempt: Attempt | None = None
         self._attempts_here = 0
-        self._keeper_cards: tuple[tuple[Card, ...], ...] = ()
-        self._failed_keepers: set[str] = set()
-        self._introduced: set[str] = set()
+        self._panel = Panel(terms.feeder.feeder_id)
         self._barred: dict[str, int] = {}  # from the sum, until this round; they are reserved for instead
-        self._rejected: Counter[str] = Counter()
-        self._suspects: set[str] = set()
-        self._first_round = first_round
-        self._lost: Outcome | None = None  # a version that farms hold and the store doesn't
         for entry in entries:
             if entry.round >= first_round:
                 self._apply(entry)
@@ -136,15 +102,15 @@ class RoundMachine:
             self._coming = round, outlook, terms
 
     def heed(self, orders: Orders) -> None:
-        if orders != self._orders:
-            self._orders = orders
+        if orders != self._publisher.orders:
+            self._publisher.orders = orders
             self._hold(list(self.attendance.present))
 
     @property
     def round(self) -> int:
         if self._coming:
             return self._coming[0]
-        return self._log.opened.round if self._log else self._first_round - 1
+        return self._log.opened.round if self._log else self._publisher.first_round - 1
 
     @property
     def idle(self) -> bool:
@@ -152,7 +118,7 @@ class RoundMachine:
 
     def progress(self) -> tuple[list[RoundLog], Attempt | None, int]:
         """For onlookers: the last two rounds, the check that is going on, and the last round decided."""
-        return self._logs(), self._attempt, self._decided_round
+        return self._logs(), self._attempt, self._publisher.round
 
     def joined(self, now: float, card: Card) -> None:
         """Bring the farm up to date, wherever the round has got to."""
@@ -160,8 +126,8 @@ class RoundMachine:
         self.attendance.joined(now, card)
         self._returning.discard(card.site_id)
         self._hold(to)
-        if self._head:
-            self._send(to, self._head.outcome)
+        if head := self._publisher.head:
+            self._send(to, head.outcome)
         if log:
             self._send(to, self._announcement(now, log))
         if attempt and not attempt.closed and not attempt.has_draw_of(card.site_id):
@@ -185,9 +151,7 @@ class RoundMachine:
             self.reject(site_id, Rejected(message.round, reason, type(message).__name__))
 
     def reject(self, site_id: str, answer: Rejected) -> None:
-        self._rejected[answer.reason] += 1
-        if answer.reason in SUSPECT:
-            self._suspects.add(site_id)
+        self._publisher.conduct.note(site_id, answer.reason)
         self._send([site_id], answer)
 
     def _take_update(self, now: float, site_id: str, update: Update) -> Reason | None:
@@ -199,13 +163,14 @@ class RoundMachine:
         if site_id in log.contributions:
             if update.contribution != log.contributions[site_id]:
                 return "duplicate"
-            self._rejected["duplicate"] += 1
+            self._publisher.conduct.note(site_id, "duplicate")
             self._send([site_id], Receipt(update.round, update.digest()))
             return None
         if log is self._log and site_id in self._unstored:
-            # The receipt of the first is still to come, and answers an exact repeat too.
-            self._rejected["duplicate"] += update.contribution == self._unstored[site_id]
-            return None if update.contribution == self._unstored[site_id] else "duplicate"
+            if update.contribution != self._unstored[site_id]:
+                return "duplicate"
+            self._publisher.conduct.note(site_id, "duplicate")  # The first one's receipt will answer it too.
+            return None
         if log.sealed or self._sealing or now >= self._closes_s(log):
             return "late"
         self._unstored[site_id] = update.contribution
@@ -215,12 +180,8 @@ class RoundMachine:
         return None
 
     def _take_held(self, held: Held) -> Reason | None:
-        """The round will be refused, and its outcome will name the farm's version, which passed its check."""
-        lost = lost_outcome(held, self._key.public_key(), self.terms.feeder.feeder_id, self._version)
-        if not lost or not self._log or lost.round >= self._log.opened.round:
-            return "stale"
-        self._lost = max(self._lost or lost, lost, key=lambda each: each.version)
-        return None
+        log, feeder_id = self._log, self.terms.feeder.feeder_id
+        return None if log and self._publisher.take_back(held.outcome, feeder_id, log.opened) else "stale"
 
     def _take_answer(self, site_id: str, answer: Draw | Masks) -> Reason | None:
         attempt = self._attempt
@@ -245,12 +206,12 @@ class RoundMachine:
             return self._collect(now, log)
         if not log.proposal:
             return self._merge(log)
-        if self._coming or self._lost:
-            return self._decide(now, log, log.proposal, (), None)
+        if self._coming or self._publisher.lost:
+            return self._refuse(now, log)
         if not self._attempt:
-            return self._start_check(now, log, log.proposal) if gathered else None
+            return self._start_check(now, log) if gathered else None
         if not self._attempt.closed:
-            return self._close_check(now, log, log.proposal, self._attempt)
+            return self._close_check(now, log, self._attempt)
         return self._finish_check(now, log, log.proposal, self._attempt)
 
     def _open(self, now: float) -> Opened | None:
@@ -258,9 +219,9 @@ class RoundMachine:
             return None
         round, outlook, self.terms = self._coming
         settings = self.terms.settings
-        outlook = replace(outlook, signal=self.terms.merger.signal(self._merge_state()))
         deadline_s = now + settings.timings.upload_window_s
-        return Opened(round, self._version, settings.start_of(round), settings.round_s, outlook, deadline_s)
+        base_version = self._publisher.version
+        return Opened(round, base_version, settings.start_of(round), settings.round_s, outlook, deadline_s)
 
     def _collect(self, now: float, log: RoundLog) -> Accepted | Sealed | None:
         if self._coming or self._all_in(log) or self._reached(now, self._closes_s(log)):
@@ -271,37 +232,28 @@ class RoundMachine:
         return Sealed(log.opened.round, min(log.opened.deadline_s, self._all_in_s)) if self._sealing else None
 
     def _merge(self, log: RoundLog) -> Proposed:
-        opened, back = log.opened, self._orders.going_back(self._version)
-        proposal = self.terms.merger.propose(
-            self._merge_state(),
-            self._policy,
-            opened.outlook,
-            log.contributions,
-            back.policy if back else None,
-        )
-        return Proposed(opened.round, proposal)
+        return Proposed(log.opened.round, self._publisher.propose(self.terms, log))
 
-    def _start_check(self, now: float, log: RoundLog, proposal: Proposal) -> Attempted | Decided | None:
+    def _start_check(self, now: float, log: RoundLog) -> Attempted | Decided | None:
         present = self.attendance.present.keys()
-        eligible = (present & self.attendance.awaited()) - self._failed_keepers
+        eligible = (present & self.attendance.awaited()) - self._panel.failed
         if self._attempts_here == MAX_ATTEMPTS:
-            return self._decide(now, log, proposal, (), None)
+            return self._refuse(now, log)
         if len(eligible) < MIN_SUM:
             absent = self.attendance.awaited() - present
             if not self._reached(now, min(self.attendance.wait_until(absent), self._last_call_s(log))):
                 return None
-            return self._decide(now, log, proposal, (), None)
-        keepers = self._keepers(log, eligible)
-        self._keeper_cards = tuple(tuple(self.attendance.present[k] for k in group) for group in keepers)
+            return self._refuse(now, log)
+        keepers = self._panel.seat(log.opened, eligible, self.attendance.present)
         return Attempted(log.opened.round, log.attempts + 1, keepers)
 
-    def _close_check(self, now: float, log: RoundLog, proposal: Proposal, attempt: Attempt) -> Entry | None:
+    def _close_check(self, now: float, log: RoundLog, attempt: Attempt) -> Entry | None:
         if not self._reached(now, min(attempt.ends_s, self.attendance.wait_until(attempt.missing))):
             return None
         attempt.closed = True
         self.attendance.give_up_on(attempt.missing)
         if len(attempt.sites) < MIN_SUM:
-            return self._decide(now, log, proposal, (), None)
+            return self._refuse(now, log)
         return Summed(log.opened.round, attempt.check.attempt, attempt.sites)
 
     def _finish_check(self, now: float, log: RoundLog, proposal: Proposal, attempt: Attempt) -> Entry | None:
@@ -310,62 +262,19 @@ class RoundMachine:
                 return None
             judge = partial(self.terms.merger.is_plausible, proposal, log.opened.outlook, attempt.sites)
             summed_kw, wrong_keepers = attempt.reveal(judge)
-            self._suspects |= wrong_keepers
-            return self._decide(now, log, proposal, attempt.sites, summed_kw)
+            self._publisher.conduct.suspects |= wrong_keepers
+            return self._publisher.decide(now, self.terms, log, attempt.sites, summed_kw)
         if attempt.silent() and not self._reached(now, attempt.ends_s):
             return None
-        self._failed_keepers.update(attempt.silent())
-        self._suspects |= attempt.spoilers()
+        self._panel.failed.update(attempt.silent())
+        self._publisher.conduct.suspects |= attempt.spoilers()
         self._barred |= dict.fromkeys(attempt.spoilers(), log.opened.round + BARRED_ROUNDS)
         self._attempt = None
-        return self._start_check(now, log, proposal)
+        return self._start_check(now, log)
 
-    def _decide(
-        self,
-        now: float,
-        log: RoundLog,
-        proposal: Proposal,
-        checked: tuple[str, ...],
-        summed_kw: NDArray[np.float64] | None,
-    ) -> Decided:
-        assert log.sealed
-        opened, feeder_id = log.opened, self.terms.feeder.feeder_id
-        if self._lost or self._first_round > max(self._decided_round, 1):
-            proposal = self.terms.merger.after_gap(proposal, opened.outlook)
-        decision = self.terms.merger.decide(proposal, self._policy, opened.outlook, checked, summed_kw)
-        decision = self._orders.applied(decision, proposal, self._version)
-        new = decision.policy
-        version, policy = (opened.round, new) if new else (self._version, self._policy)
-        if self._lost:
-            version, policy = self._lost.version, self._lost.policy
-            reason = f"farms hold version {version}, which the store had lost; going on from it"
-            decision = replace(decision, verdict=replace(decision.verdict, reason=reason))
-        outcome = Outcome(
-            feeder_id, opened.round, opened.start_s, opened.length_s, version, policy, decision.limit
-        )
-        evidence = Evidence(
-            feeder_id=feeder_id,
-            round=opened.round,
-            start_s=opened.start_s,
-            base_version=version if self._lost else opened.base_version,
-            version=version if new else None,
-            policy=new,
-            policy_sha256=policy_sha256(new) if new else None,
-            limit=decision.limit,
-            verdict=decision.verdict,
-            counted=tuple(sorted(log.contributions)),
-            weights=proposal.weights,
-            checked=checked,
-            attempts=log.attempts,
-            rejected={reason: count for reason, count in self._rejected.items() if count},
-            suspects=tuple(sorted(self._suspects)),
-            uploads_due_s=log.sealed.uploads_due_s,
-            decided_s=now,
-            nominal_cap_kw=opened.outlook.nominal_cap_kw,
-            median_reward=float(np.median([each.reward for each in log.contributions.values()] or 0)),
-        )
-        self._rejected, self._suspects = Counter(), set()
-        return Decided(opened.round, Head(sign(outcome, self._key), decision.state), evidence)
+    def _refuse(self, now: float, log: RoundLog) -> Decided:
+        """There will be no sum."""
+        return self._publisher.decide(now, self.terms, log, (), None)
 
     # What may be said, now that a majority has stored the entry.
 
@@ -376,10 +285,10 @@ class RoundMachine:
                 if self._coming and self._coming[0] == entry.round:
                     self._coming = None
                 self._sealing, self._all_in_s = False, math.inf
-                self._attempts_here, self._failed_keepers = 0, set()
+                self._attempts_here = 0
                 self.attendance.give_up_on(self.attendance.awaited() - self.terms.site_ids)
                 self._send(list(everyone), self._announcement(now, log))
-                self._introduce_keepers(log)
+                self._outbox += [Send(*each) for each in self._panel.begin(entry, everyone)]
             case Accepted():
                 for site_id, contribution in entry.contributions.items():
                     del self._unstored[site_id]
@@ -414,25 +323,10 @@ class RoundMachine:
         return self._log
 
     def _adopt(self, head: Head) -> None:
-        outcome = verify(head.outcome, self._key.public_key())
-        self._head, self._version, self._policy = head, outcome.version, outcome.policy
-        self._decided_round = outcome.round
-        if self._lost and self._lost.version <= outcome.version:
-            self._lost = None
+        self._publisher.adopt(head)
         for log in self._logs():
-            if log.opened.round == outcome.round:
+            if log.opened.round == self._publisher.round:
                 log.decided = True
-
-    def _keepers(self, log: RoundLog, eligible: Iterable[str]) -> tuple[tuple[str, ...], ...]:
-        return draw_keepers(self.terms.feeder.feeder_id, int(log.opened.start_s // 86400), eligible)
-
-    def _introduce_keepers(self, log: RoundLog) -> None:
-        present = self.attendance.present
-        keepers = {keeper for group in self._keepers(log, present) for keeper in group}
-        if new := sorted(keepers - self._introduced):
-            self._send(list(present), Meet(log.opened.round, tuple(present[keeper] for keeper in new)))
-            self._send(new, Meet(log.opened.round, tuple(present.values())))
-        self._introduced = keepers
 
     def _new_attempt(self, now: float, log: RoundLog, entry: Attempted) -> Attempt:
         assert log.proposal
@@ -443,7 +337,7 @@ class RoundMachine:
             entry.attempt,
             log.opened.base_version,
             log.proposal.candidates,
-            self._keeper_cards,
+            self._panel.cards,
             self.terms.noise_kw,
             max(len(self.attendance.present), MIN_SUM),
         )
@@ -458,7 +352,7 @@ class RoundMachine:
 
     def _hold(self, site_ids: list[str]) -> None:
         """This goes before any outcome, which would otherwise bring a farm out of fallback."""
-        if (round := self._orders.falls_back_through(self._decided_round)) is not None:
+        if (round := self._publisher.orders.falls_back_through(self._publisher.round)) is not None:
             self._send(site_ids, FallBack(round))
 
     def _ask(self, attempt: Attempt, keepers: list[str]) -> None:
@@ -475,9 +369,6 @@ class RoundMachine:
 
     def _logs(self) -> list[RoundLog]:
         return [log for log in (self._last, self._log) if log]
-
-    def _merge_state(self) -> bytes:
-        return self._head.merge_state if self._head else b""
 
     # Waiting.
 

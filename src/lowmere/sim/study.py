@@ -19,8 +19,9 @@ from lowmere.protocol.codec import encode
 from lowmere.protocol.farm import Identity
 from lowmere.protocol.messages import Draw, Masks, Update, from_farm
 from lowmere.protocol.records import Decided
-from lowmere.protocol.round import RoundMachine, Terms
+from lowmere.protocol.round import RoundMachine
 from lowmere.protocol.settings import Settings, outlook_at
+from lowmere.protocol.terms import Terms
 from lowmere.sim.run_folder import RunFolder
 from lowmere.sim.scenario import check_request, farm_secret, first_interval_of, tariff_days, temporary_caps
 from lowmere.sim.study_farms import Herd, Herds, forked_herds

@@ -1,0 +1,107 @@
+"""A feeder's active version, and how a round's updates and its sum become the next outcome."""
+
+from collections import Counter
+from dataclasses import dataclass, field
+
+import numpy as np
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from msgspec.structs import replace
+
+from lowmere.battery.policy import STARTING_POLICY, Floats
+from lowmere.merge.merger import Proposal
+from lowmere.protocol.codec import Malformed
+from lowmere.protocol.messages import SUSPECT, Reason, Signed
+from lowmere.protocol.orders import Orders
+from lowmere.protocol.outcome import Outcome, policy_sha256, sign, verify
+from lowmere.protocol.records import Decided, Evidence, Head, Opened, RoundLog
+from lowmere.protocol.terms import Terms
+
+
+@dataclass
+class Conduct:
+    """What farms have done wrong since this owner's last outcome."""
+
+    rejected: Counter[str] = field(default_factory=Counter)
+    suspects: set[str] = field(default_factory=set)
+
+    def note(self, site_id: str, reason: Reason) -> None:
+        self.rejected[reason] += 1
+        if reason in SUSPECT:
+            self.suspects.add(site_id)
+
+
+class Publisher:
+    def __init__(self, key: Ed25519PrivateKey, first_round: int) -> None:
+        """Rounds before `first_round` may have been run and then lost from the store."""
+        self.head: Head | None = None
+        self.round, self.version, self._policy = 0, 0, STARTING_POLICY  # of the last outcome
+        self.orders, self.conduct = Orders(), Conduct()
+        self.lost: Outcome | None = None  # a version that farms hold and the store doesn't
+        self.first_round, self._key = first_round, key
+
+    def adopt(self, head: Head) -> None:
+        """Once it is stored."""
+        outcome = verify(head.outcome, self._key.public_key())
+        self.head, self.round = head, outcome.round
+        self.version, self._policy = outcome.version, outcome.policy
+        if self.lost and self.lost.version <= outcome.version:
+            self.lost = None
+
+    def take_back(self, held: Signed, feeder_id: str, opened: Opened) -> bool:
+        """If this proves that a later version was once published, the round will be refused, and its outcome
+        will name that version, which passed its own check."""
+        try:
+            lost = verify(held, self._key.public_key())
+        except Malformed:
+            return False
+        if lost.feeder_id != feeder_id or lost.version <= self.version or lost.round >= opened.round:
+            return False
+        self.lost = max(self.lost or lost, lost, key=lambda each: each.version)
+        return True
+
+    def propose(self, terms: Terms, log: RoundLog) -> Proposal:
+        state, back = self.head.merge_state if self.head else b"", self.orders.going_back(self.version)
+        earlier = back.policy if back else None
+        return terms.merger.propose(state, self._policy, log.opened.outlook, log.contributions, earlier)
+
+    def decide(
+        self, now: float, terms: Terms, log: RoundLog, checked: tuple[str, ...], summed_kw: Floats | None
+    ) -> Decided:
+        assert log.sealed and log.proposal
+        opened, proposal, feeder_id = log.opened, log.proposal, terms.feeder.feeder_id
+        if self.lost or self.first_round > max(self.round, 1):
+            proposal = terms.merger.after_gap(proposal, opened.outlook)
+        decision = terms.merger.decide(proposal, self._policy, opened.outlook, checked, summed_kw)
+        decision = self.orders.applied(decision, proposal, self.version)
+        new, verdict = decision.policy, decision.verdict
+        version, policy = (opened.round, new) if new else (self.version, self._policy)
+        if self.lost:
+            version, policy = self.lost.version, self.lost.policy
+            reason = f"farms hold version {version}, which the store had lost; going on from it"
+            verdict = replace(verdict, reason=reason)
+        outcome = Outcome(
+            feeder_id, opened.round, opened.start_s, opened.length_s, version, policy, decision.limit
+        )
+        conduct, self.conduct = self.conduct, Conduct()
+        evidence = Evidence(
+            feeder_id=feeder_id,
+            round=opened.round,
+            start_s=opened.start_s,
+            base_version=version if self.lost else opened.base_version,
+            version=version if new else None,
+            policy=new,
+            policy_sha256=policy_sha256(new) if new else None,
+            limit=decision.limit,
+            verdict=verdict,
+            counted=tuple(sorted(log.contributions)),
+            weights=proposal.weights,
+            checked=checked,
+            attempts=log.attempts,
+            rejected=dict(conduct.rejected),
+            suspects=tuple(sorted(conduct.suspects)),
+            uploads_due_s=log.sealed.uploads_due_s,
+            decided_s=now,
+            nominal_cap_kw=opened.outlook.nominal_cap_kw,
+            median_reward=float(np.median([each.reward for each in log.contributions.values()] or 0)),
+        )
+        return Decided(opened.round, Head(sign(outcome, self._key), decision.state), evidence)

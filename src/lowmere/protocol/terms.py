@@ -1,0 +1,22 @@
+"""What the operator has set for a feeder, and what follows from it. It changes only between rounds."""
+
+from dataclasses import dataclass
+
+from lowmere.merge.feeder import Feeder
+from lowmere.merge.merger import Merger
+from lowmere.privacy.noise import noise_for
+from lowmere.protocol.settings import Settings
+
+
+@dataclass(frozen=True)
+class Terms:
+    settings: Settings
+    feeder: Feeder
+    merger: Merger
+    site_ids: frozenset[str]
+    noise_kw: float
+
+    @classmethod
+    def of(cls, settings: Settings, feeder: Feeder) -> "Terms":
+        noise_kw, site_ids = noise_for(feeder.cap_kw), frozenset(site.site_id for site in feeder.sites)
+        return cls(settings, feeder, Merger(feeder, settings.rule, noise_kw), site_ids, noise_kw)
