@@ -1,7 +1,8 @@
 # Attacking the private sum
 
 **Problem.** The noise (100 kW on 45 MW, in proportion below) was a guess, and nobody had tried to read a farm.
-`benchmarks/privacy` now does; `docs/security.md` defines the figures and has those for today's defaults.
+`benchmarks/privacy` now does. The last two sections define the figures, and have those for the noise that was chosen.
+They were written down at 341b86c; the exact commits that the studies ran on were not noted.
 
 **How these were run.** One 30-day study each of 30, 100 and 900 farms was tapped under the old defaults. Higher
 noise was then added to the recorded sums (nothing with probability old/new, else an exponential of the new mean,
@@ -47,3 +48,46 @@ it never charged. So 1.5% is near an edge for such a feeder.
 Not tried: noise of zero mean, covered in the reserve's spread, which should buy more for the same headroom but
 would stop the sum being an upper bound; noise that follows a feeder's spare room; and a likelihood that uses
 the exponential's edge in every sum rather than only in repeated ones.
+
+## Each attack, at the chosen noise
+
+`benchmarks/privacy` taps a 30-day study: 960 sums, every update and the targets' masked draws. For 20 days each
+farm misses one check in 20. For the last 10 only two targets miss checks, one in three. Throughout, every third
+check is opened and then retried without one target. The targets are the **largest** farm and a **middling** one,
+so theirs is a worst case. **Typical** is the median of the other farms.
+
+The figures are the part of the variance of demand less solar that is recovered, out of what is left after
+fitting the feeder's summed demand and solar to that farm. The fit sees the true readings, so it knows the farm's
+size and how far to trust each clue. *Luck* is what it finds with the same clues shifted in time. *Day to day*
+counts the farm's mean day as known, and so measures single readings.
+
+| farms, noise | farm | own draws | sums | retries | steps and scores | peaks | **all** | luck | **day to day** |
+|---|---|---|---|---|---|---|---|---|---|
+| 30, 22.5 kW | typical | | 48% | | 1% | 12% | **52%** | 11% | **2%** |
+| | middling target | 0% | 86% | 84% | 0% | 12% | **87%** | 33% | **8%** |
+| | largest | 1% | 72% | 70% | 3% | 4% | **75%** | 35% | **17%** |
+| 100, 75 kW | typical | | 13% | | 1% | 12% | **28%** | 12% | **2%** |
+| | middling target | 0% | 69% | 52% | 1% | 4% | **72%** | 24% | **2%** |
+| | largest | 1% | 74% | 71% | 0% | 37% | **75%** | 35% | **9%** |
+| 900, 200 kW | typical | | 6% | | 1% | 12% | **21%** | 13% | **2%** |
+| | middling target | 0% | 18% | 25% | 0% | 24% | **45%** | 9% | **1%** |
+| | largest | 2% | 76% | 73% | 2% | 6% | **77%** | 36% | **8%** |
+
+A middling farm that was also cut off for a week gave 51%, 25% and 53% in all, and at most 4% day to day.
+The months ran under an earlier, lower noise; the rest of it, and the rounding of peaks, were applied to the record.
+
+## What the noise costs
+
+Saving with no faults, one run each. None had a breach or a refused round.
+
+| fleet | days | planning alone | no noise | default noise |
+|---|---|---|---|---|
+| 10 farms | 4 | 616 | 752 | 710 |
+| 30 farms | 4 | 2,244 | 2,608 | 2,602 |
+| 100 farms | 4 | 7,348 | 8,782 | 8,694 |
+| 100 farms, market prices | 4 | 8,571 | 9,802 (at 11 kW) | 9,758 |
+| 900 farms | 2 | 34,133 | 36,152 | 36,155 |
+| 900 farms, market prices | 2 | 41,338 | 47,236 (at 100 kW) | 47,239 |
+
+With 200 kW and rounded peaks, an outside scorer put a 14-day study of its 900-farm `window` fleet at 0.907 of the
+optimum, with no breach.
