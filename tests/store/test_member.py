@@ -23,7 +23,7 @@ from lowmere.store.client import (
 from lowmere.store.member import wal
 from lowmere.store.member.config import SetupError
 from lowmere.store.member.disk import Disk
-from lowmere.store.member.status import status
+from lowmere.store.member.status import Link
 from lowmere.store.member.supervisor import Supervisor
 from lowmere.trust.authority import Authority
 from tests.store.cluster import PATIENCE_S, new_cluster
@@ -75,7 +75,8 @@ async def test_another_authoritys_certificate_opens_nothing(tmp_path: Path) -> N
                 with pytest.raises(StoreUnavailable, match="can't be reached"):
                     await client.read(Get("/a"))
                 await client.close()
-        assert (await status(peer, cluster.tls)).name == "r0"
+        async with Link(cluster.tls, 2.0) as link:
+            assert (await link.ask(peer)).name == "r0"
         with pytest.raises(SetupError, match="replica r0 of cluster test"):
             Supervisor(replace(cluster.configs[0], cluster_id="another"))
 

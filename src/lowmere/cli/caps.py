@@ -5,8 +5,7 @@ from typing import Annotated, Any
 
 import typer
 
-from lowmere.cli.remote import OPERATOR_TOML, Json, OperatorToml, ask, order, segment, show
-from lowmere.cli.rounds import feeder_path
+from lowmere.cli.remote import OPERATOR_TOML, Json, OperatorToml, ask, feeder_path, order, segment, show
 from lowmere.errors import UserError
 
 caps = typer.Typer(name="caps", help="Set, schedule and cancel temporary caps.", no_args_is_help=True)

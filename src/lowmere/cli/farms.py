@@ -7,7 +7,7 @@ from typing import Annotated, Any
 
 import typer
 
-from lowmere.cli.remote import OPERATOR_TOML, Json, OperatorToml, ask, order, segment, show
+from lowmere.cli.remote import OPERATOR_TOML, Json, OperatorToml, ask, feeder_path, order, segment, show
 from lowmere.errors import UserError
 
 farms = typer.Typer(
@@ -123,7 +123,7 @@ def add_feeder(feeder: str, cap_kw: float, config: OperatorToml = OPERATOR_TOML,
 @feeders.command()
 def set_cap(feeder: str, cap_kw: float, config: OperatorToml = OPERATOR_TOML, json: Json = False) -> None:
     """Change a feeder's cap for good, if its shares fit. For a temporary cap, see `lowmere caps`."""
-    order(config, json, "POST", f"/api/v1/feeders/{segment(feeder)}/nominal-cap", {"cap_kw": cap_kw})
+    order(config, json, "POST", f"{feeder_path(feeder)}/nominal-cap", {"cap_kw": cap_kw})
 
 
 def _invite(config: Path, keys: Path, days: float, listed: list[dict[str, Any]]) -> dict[str, str]:
@@ -135,7 +135,7 @@ def _invite(config: Path, keys: Path, days: float, listed: list[dict[str, Any]])
         site_ids = [each["site_id"] for each in listed if each["feeder_id"] == feeder_id]
         made, public_keys = inviter.invite(feeder_id, site_ids)
         body = {"enrolment_key": inviter.public_key, "keys": public_keys, "life_s": days * 86400}
-        ask(config, "POST", f"/api/v1/feeders/{segment(feeder_id)}/invitations", body, into=bytes)
+        ask(config, "POST", f"{feeder_path(feeder_id)}/invitations", body, into=bytes)
         tokens.update(made)
     return tokens
 

@@ -15,11 +15,10 @@ from lowmere.cli.farms import farms, feeders
 from lowmere.cli.fleet import fleet
 from lowmere.cli.init import init
 from lowmere.cli.operators import changes, operators
-from lowmere.cli.recover import recover
+from lowmere.cli.replica import recover, replica
 from lowmere.cli.replicas import replicas
 from lowmere.cli.report import compare, report
 from lowmere.cli.rounds import go_back, pause, resume, rounds, to_share, why
-from lowmere.cli.run import replica
 from lowmere.cli.simulate import simulate, study
 from lowmere.cli.status import status
 from lowmere.cli.tariff import tariff

@@ -58,6 +58,10 @@ def segment(name: str) -> str:
     return quote(name, safe="")
 
 
+def feeder_path(feeder: str) -> str:
+    return f"/api/v1/feeders/{segment(feeder)}"
+
+
 def show(result: Any, json: bool, text: str) -> None:
     typer.echo(msgspec.json.encode(result) if json else text)
 

@@ -58,20 +58,20 @@ def add(
 ) -> None:
     """Write a new replica's folder. Once that runs on its machine, the same command admits it."""
     from lowmere.coop.folders import Server
-    from lowmere.coop.replicas import Office
+    from lowmere.coop.replicas import CoopFolder
     from lowmere.store.member.reshaping import MOST_REPLICAS
 
-    server, office, peers = Server.parse(replica, workers), Office(config), _peers(_ask_list(config))
+    server, coop, peers = Server.parse(replica, workers), CoopFolder(config), _peers(_ask_list(config))
     if server.name in peers:
         raise UserError(f"{server.name} is a replica already; to move it, use `lowmere replicas replace`")
     if len(peers) >= MOST_REPLICAS:
         raise UserError(f"a cluster has at most {MOST_REPLICAS} replicas")
-    if not office.has_folder_for(server):
-        folder = office.write_folder(server, list(peers.values()))
+    if not coop.has_folder_for(server):
+        folder = coop.write_folder(server, list(peers.values()))
         _say(f"Copy {folder} to {server.host} and start it there. Then run this again.", [folder], json)
         return
     done = ask(config, "POST", f"{PATH}?no_old_images={no_old_images}", server.peer(), into=dict[str, str])
-    office.point_at(server)
+    coop.point_at(server)
     _say(done["message"], [], json)
 
 
@@ -86,9 +86,9 @@ def replace(
 ) -> None:
     """Write the folder of a new machine for a replica that has stopped for good."""
     from lowmere.coop.folders import Server
-    from lowmere.coop.replicas import Office, server_of
+    from lowmere.coop.replicas import CoopFolder, server_of
 
-    office, listed, name = Office(config), _ask_list(config), replica.partition("=")[0]
+    coop, listed, name = CoopFolder(config), _ask_list(config), replica.partition("=")[0]
     peers = _peers(listed)
     old = server_of(_named(name, peers), workers)
     server = Server.parse(replica, workers) if "=" in replica else old
@@ -100,8 +100,8 @@ def replace(
         if server != old or not is_silent:
             raise
         note = NOT_RECORDED
-    folder = office.write_folder(server, list(peers.values()))
-    office.point_at(server, instead_of=old)
+    folder = coop.write_folder(server, list(peers.values()))
+    coop.point_at(server, instead_of=old)
     _say(f"{note} Copy {folder} to {server.host} and start it there.", [folder], json)
     raise typer.Exit(int(note == NOT_RECORDED))
 
@@ -116,9 +116,9 @@ def renew(
 ) -> None:
     """Write a new key and certificate for a replica."""
     from lowmere.coop.folders import Server
-    from lowmere.coop.replicas import Office, server_of
+    from lowmere.coop.replicas import CoopFolder, server_of
 
-    office, name = Office(config), replica.partition("=")[0]
+    coop, name = CoopFolder(config), replica.partition("=")[0]
     if "=" in replica:
         host = Server.parse(replica, 1).host
     else:
@@ -127,7 +127,7 @@ def renew(
         note = ask(config, "POST", f"{PATH}/{segment(name)}/renewals", into=dict[str, str])["message"]
     except Unavailable:  # as when every certificate has expired
         note = NOT_RECORDED
-    files = office.renew(name, host)
+    files = coop.renew(name, host)
     _say(f"{note} Copy {' and '.join(map(str, files))} over those on {host}, and restart it.", files, json)
     raise typer.Exit(int(note == NOT_RECORDED))
 

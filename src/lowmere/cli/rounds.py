@@ -4,7 +4,7 @@ from typing import Annotated, Any
 
 import typer
 
-from lowmere.cli.remote import OPERATOR_TOML, Json, OperatorToml, ask, order, segment, show
+from lowmere.cli.remote import OPERATOR_TOML, Json, OperatorToml, ask, feeder_path, order, show
 from lowmere.errors import UserError
 
 OneOrAll = Annotated[str | None, typer.Argument(help="Every feeder, if left out.", show_default=False)]
@@ -36,9 +36,8 @@ def why(
 ) -> None:
     """Explain how a round ended. Exits with 1 if it was refused."""
     if round is None:
-        if not (
-            latest := ask(config, "GET", f"{feeder_path(feeder)}/rounds?limit=1", into=list[dict[str, Any]])
-        ):
+        latest = ask(config, "GET", f"{feeder_path(feeder)}/rounds?limit=1", into=list[dict[str, Any]])
+        if not latest:
             raise UserError(f"no round of {feeder} has been decided yet")
         round = latest[0]["round"]
     found = ask(config, "GET", f"{feeder_path(feeder)}/rounds/{round}", into=dict[str, Any])
@@ -90,7 +89,3 @@ def go_back(
 ) -> None:
     """Make an earlier policy the next version, through the check."""
     order(config, json, "POST", f"{feeder_path(feeder)}/go-back", {"version": version, "pause": pause})
-
-
-def feeder_path(feeder: str) -> str:
-    return f"/api/v1/feeders/{segment(feeder)}"

@@ -9,7 +9,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from lowmere.cli.remote import OPERATOR_TOML, Json, OperatorToml, ask, segment, show
+from lowmere.cli.remote import OPERATOR_TOML, Json, OperatorToml, ask, feeder_path, show
 from lowmere.errors import Unavailable, UserError
 
 if TYPE_CHECKING:
@@ -39,7 +39,7 @@ def status(
         raise UserError("--feeder asks the API, so give it no replica's config")
     health = asyncio.run(_examine(replica)) if replica else _ask(config)
     if feeder:
-        detail = ask(config, "GET", f"/api/v1/feeders/{segment(feeder)}", into=FeederDetail)
+        detail = ask(config, "GET", feeder_path(feeder), into=FeederDetail)
         show(detail, json, "\n".join(_detail_lines(detail)))
     else:
         show(health, json, "\n".join(_lines(health)))

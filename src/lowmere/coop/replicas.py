@@ -16,7 +16,7 @@ from lowmere.errors import UserError
 from lowmere.store.member.config import Peer
 
 
-class Office:
+class CoopFolder:
     """The folder that `lowmere init` made, where operator.toml is."""
 
     def __init__(self, operator_toml: Path) -> None:

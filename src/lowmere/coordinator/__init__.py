@@ -1,1 +1,1 @@
-"""A replica's workers: farm connections, feeder ownership, and running each feeder's rounds."""
+"""A replica: workers that own feeders and run their rounds, and beside them the operator's API and page."""

@@ -75,17 +75,15 @@ def _check_store(member: MemberConfig) -> None:
 
 def _check_ports(config: ReplicaConfig) -> None:
     member, host = config.member, ("member.listen_host", config.member.listen_host)
+    store_ports = (
+        ("peer", member.listen_peer_port, member.peer_port),
+        ("client", member.listen_client_port, member.client_port),
+        ("supervisor", member.listen_supervisor_port, member.supervisor_port),
+    )
     wanted = [
-        ("member.listen_peer_port" if member.listen_peer_port else "peer_url", host, member.peer_port),
-        (
-            "member.listen_client_port" if member.listen_client_port else "client_url",
-            host,
-            member.client_port,
-        ),
-        (
-            "member.listen_supervisor_port" if member.listen_supervisor_port else "supervisor_url",
-            host,
-            member.supervisor_port,
+        *(
+            (f"member.listen_{use}_port" if own else f"{use}_url", host, port)
+            for use, own, port in store_ports
         ),
         ("api.port", ("api.listen_host", config.api.listen_host), config.api.port),
         *(("farm_port", host, config.farm_port + index) for index in range(config.workers)),

@@ -10,11 +10,10 @@ from msgspec import Struct
 
 from lowmere.errors import UserError
 from lowmere.protocol.codec import Malformed, decode, encode
-from lowmere.protocol.outcome import Outcome
-from lowmere.protocol.records import Head
 from lowmere.protocol.settings import Settings
 from lowmere.store import layout
 from lowmere.store.client import Client, Get, under
+from lowmere.store.feeder_log import last_outcome
 
 MAGIC = b"lowmere backup\n"  # then the SHA-256 of the rest, which begins with its format
 # These describe the running processes, and would mislead any others.
@@ -25,9 +24,8 @@ WORKING = tuple(
 # These are many, and written only once. So they can be read a page at a time, long after the rest, and
 # still as they were then; etcd itself forgets a revision within 30 s.
 HISTORY = (layout.EVIDENCE, layout.VERSIONS, layout.CHANGES)
-EVIDENCE_FARM_ROUNDS = (
-    5_000_000  # Evidence names every farm: this is all of it for 900, two days for 100,000.
-)
+# Evidence names every farm: this is all of it for 900, two days for 100,000.
+EVIDENCE_FARM_ROUNDS = 5_000_000
 PAGE_KEYS = 20_000
 DEADLINE_S = 30.0
 
@@ -65,10 +63,6 @@ def unpack(data: bytes) -> Backup:
     except Malformed as error:
         raise UserError(f"the backup can't be read: {error}") from None
     return backup
-
-
-def last_outcome(head: bytes) -> Outcome:
-    return decode(decode(head, Head).outcome.body, Outcome)
 
 
 async def read_store(client: Client) -> dict[str, bytes]:

@@ -11,7 +11,7 @@ from lowmere.merge.feeder import Feeder
 from lowmere.protocol.codec import decode, encode
 from lowmere.protocol.settings import Prices, Settings, TemporaryCap
 from lowmere.store import layout
-from lowmere.store.client import Client, Get, Put, RevisionIs
+from lowmere.store.client import Client, Get, Put, RevisionIs, value_of
 from lowmere.store.gap import Gap, gap_in
 from lowmere.store.operators import Operator
 from lowmere.store.register import NEW, put_enrolments
@@ -83,6 +83,6 @@ async def read_facts(client: Client, feeder_id: str, interval: int, deadline_s: 
         decode(settings.value, Settings),
         roster.value,
         [decode(day.value, Prices) for day in tariff],
-        decode(caps[0].value, tuple[TemporaryCap, ...]) if caps else (),
+        value_of(caps, tuple[TemporaryCap, ...], ()),
         gap_in(gap),
     )

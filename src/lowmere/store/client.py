@@ -12,10 +12,14 @@ import aiohttp
 import msgspec
 from msgspec import Struct
 
+from lowmere.protocol.codec import decode
+
 MAX_OPERATIONS = 1024  # in each branch of a transaction
 MAX_REQUEST_BYTES = 16 * 2**20
 
 Reply = TypeVar("Reply")
+T = TypeVar("T")
+Default = TypeVar("Default")
 
 
 class StoreUnavailable(Exception):
@@ -77,6 +81,20 @@ class Result(Struct, frozen=True):
 
 def under(prefix: str) -> Get:
     return Get(prefix, prefix[:-1] + chr(ord(prefix[-1]) + 1))
+
+
+def value_of(items: Sequence[Item], kind: type[T], default: Default) -> T | Default:
+    """What a read of one key found."""
+    return decode(items[0].value, kind) if items else default
+
+
+def revision_of(items: Sequence[Item]) -> int:
+    return items[0].revision if items else 0
+
+
+def unchanged(key: str, items: Sequence[Item]) -> RevisionIs:
+    """True until the key is written, or made or deleted, after the read that found `items`."""
+    return RevisionIs(key, revision_of(items))
 
 
 class Client:

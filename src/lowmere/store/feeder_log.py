@@ -9,11 +9,22 @@ from msgspec import Struct
 
 from lowmere.protocol.codec import decode, encode
 from lowmere.protocol.orders import Orders
+from lowmere.protocol.outcome import Outcome
 from lowmere.protocol.records import Decided, Entry, Evidence, Head, Opened
 from lowmere.protocol.settings import Settings
-from lowmere.store.client import Client, Delete, Get, Item, Operation, Put, RevisionIs, StoreUnavailable
+from lowmere.store.client import (
+    Client,
+    Delete,
+    Get,
+    Item,
+    Operation,
+    Put,
+    RevisionIs,
+    StoreUnavailable,
+    revision_of,
+    value_of,
+)
 from lowmere.store.layout import LAST, FeederKeys
-from lowmere.store.orders import orders_in
 
 T = TypeVar("T")
 
@@ -45,13 +56,13 @@ class FeederLog:
         recent = Get(keys.entry(max(self._tip.decided_round - 1, 0)), keys.entry(LAST))
         (items,) = await persist(lambda wait_s: self._read(wait_s, recent))
         entries = [decode(item.value, cast(type[Entry], Entry)) for item in items]
-        return decode(heads[0].value, Head) if heads else None, entries
+        return value_of(heads, Head, None), entries
 
     async def orders(self) -> Orders:
         """An outcome is stored only if these still stand, so none can follow a confirmed pause."""
         (items,) = await persist(lambda wait_s: self._read(wait_s, Get(self._keys.orders)))
-        orders, self._orders_revision = orders_in(items)
-        return orders
+        self._orders_revision = revision_of(items)
+        return orders_in(items)
 
     async def append(self, entry: Entry, settings: Settings) -> None:
         """Returns once a majority has stored the entry, however long that takes."""
@@ -91,6 +102,14 @@ class FeederLog:
         if not result.succeeded:
             raise Fenced
         return result.items
+
+
+def orders_in(items: list[Item]) -> Orders:
+    return value_of(items, Orders, Orders())
+
+
+def last_outcome(head: bytes) -> Outcome:
+    return decode(decode(head, Head).outcome.body, Outcome)
 
 
 async def read_evidence(

@@ -7,11 +7,21 @@ that can't have been used, and the first one after the gap makes the reserve cov
 from msgspec import Struct
 
 from lowmere.clock import MAX_SKEW_S
-from lowmere.protocol.codec import decode, encode
+from lowmere.protocol.codec import encode
 from lowmere.protocol.settings import Settings
 from lowmere.store import layout
 from lowmere.store.changes import change
-from lowmere.store.client import Client, Delete, Get, Item, Operation, Put, RevisionIs, under
+from lowmere.store.client import (
+    Client,
+    Delete,
+    Get,
+    Item,
+    Operation,
+    Put,
+    unchanged,
+    under,
+    value_of,
+)
 from lowmere.store.register import HOLD_S
 
 RECOVERY = "recovery"  # begins the record of one
@@ -35,7 +45,7 @@ class Gap(Struct, frozen=True):
 
 
 def gap_in(items: list[Item]) -> Gap:
-    return decode(items[0].value, Gap) if items else Gap()
+    return value_of(items, Gap, Gap())
 
 
 def first_unused_round(settings: Settings, now_s: float) -> int:
@@ -52,7 +62,5 @@ async def mark_recovery(client: Client, era: int, settings: Settings, now_s: flo
             return
         first_round = max(last.first_round, first_unused_round(settings, now_s))
         gap = Gap(first_round, era, last.restore_id, now_s + HOLD_S)
-        unchanged = RevisionIs(layout.GAP, items[0].revision if items else 0)
-        await change(
-            client, "lowmere recover", f"{RECOVERY} from the log that was left", [unchanged], gap.writes()
-        )
+        what = f"{RECOVERY} from the log that was left"
+        await change(client, "lowmere recover", what, [unchanged(layout.GAP, items)], gap.writes())

@@ -6,9 +6,8 @@ from typing import Literal
 
 from msgspec import Struct
 
-from lowmere.protocol.codec import decode
 from lowmere.store import layout
-from lowmere.store.client import Client, Get
+from lowmere.store.client import Client, Get, revision_of, value_of
 
 Role = Literal["viewer", "operator"]
 
@@ -32,4 +31,4 @@ def token_sha256(token: str) -> str:
 async def read_operators(client: Client) -> tuple[tuple[Operator, ...], int]:
     """And the key's revision, which is 0 until the cluster is founded."""
     (items,) = await client.read(Get(layout.OPERATORS))
-    return (decode(items[0].value, tuple[Operator, ...]), items[0].revision) if items else ((), 0)
+    return value_of(items, tuple[Operator, ...], ()), revision_of(items)

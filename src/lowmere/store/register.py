@@ -14,7 +14,7 @@ from lowmere.battery.physics import Site
 from lowmere.clock import INTERVAL_S
 from lowmere.merge.feeder import Feeder
 from lowmere.protocol.codec import decode, encode
-from lowmere.store.client import Client, Get, Put, RevisionIs
+from lowmere.store.client import Client, Get, Put, RevisionIs, revision_of, value_of
 from lowmere.store.layout import FeederKeys
 
 # A farm that has heard nothing for FALLBACK_LIFE never charges. The hour more is for clocks that differ.
@@ -78,6 +78,5 @@ async def read_register(
     if result.succeeded:
         return known
     (roster,), register = result.items
-    enrolments = decode(register[0].value, dict[str, Enrolment]) if register else {}
-    revisions = roster.revision, register[0].revision if register else 0
-    return Register(decode(roster.value, Feeder), enrolments, revisions)
+    enrolments: dict[str, Enrolment] = value_of(register, dict[str, Enrolment], {})
+    return Register(decode(roster.value, Feeder), enrolments, (roster.revision, revision_of(register)))

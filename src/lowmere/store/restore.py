@@ -13,9 +13,10 @@ from msgspec import Struct
 from lowmere.errors import Unavailable, UserError
 from lowmere.protocol.codec import decode, encode
 from lowmere.store import layout
-from lowmere.store.backup import DEADLINE_S, HISTORY, Backup, last_outcome, read_span, read_store
+from lowmere.store.backup import DEADLINE_S, HISTORY, Backup, read_span, read_store
 from lowmere.store.changes import Change, change
 from lowmere.store.client import Client, Delete, Get, Put, StoreUnavailable, ValueIs, under
+from lowmere.store.feeder_log import last_outcome
 from lowmere.store.gap import RECOVERY, Gap, first_unused_round, gap_in
 from lowmere.store.register import HOLD_S
 

@@ -18,9 +18,8 @@ from lowmere.merge.limit import FIRM
 from lowmere.protocol.codec import decode, encode
 from lowmere.protocol.settings import Settings, TemporaryCap
 from lowmere.store import layout
-from lowmere.store.changes import change
-from lowmere.store.client import Get, Item, Put, RevisionIs
-from lowmere.store.orders import orders_in
+from lowmere.store.client import Get, Item, Put, unchanged, value_of
+from lowmere.store.feeder_log import orders_in
 
 routes = Routes()
 Time = Annotated[datetime, Meta(tz=True)]
@@ -46,7 +45,7 @@ async def list_caps(call: Call, feeder_id: str) -> list[Cap]:
     await named_feeders(call.client, feeder_id)
     (stored,) = await call.client.read(Get(layout.FeederKeys(feeder_id).caps))
     now = int(call.clock.now_s() // INTERVAL_S)
-    return [_shown(cap) for cap in _caps_in(stored, now)[0] if cap.announced <= now]
+    return [_shown(cap) for cap in _caps_in(stored, now) if cap.announced <= now]
 
 
 @routes.post("/api/v1/feeders/{feeder_id}/caps", role="operator")
@@ -63,11 +62,8 @@ async def add_cap(call: Call, feeder_id: str, body: NewCap) -> Done:
         )
         now_s, nominal_kw = call.clock.now_s(), decode(roster.value, Feeder).cap_kw
         cap = _checked(body, now_s, nominal_kw)
-        (caps, revision), (orders, orders_revision) = (
-            _caps_in(stored, cap.announced),
-            orders_in(stored_orders),
-        )
-        unchanged = [RevisionIs(keys.caps, revision), RevisionIs(keys.orders, orders_revision)]
+        caps, orders = _caps_in(stored, cap.announced), orders_in(stored_orders)
+        conditions = [unchanged(keys.caps, stored), unchanged(keys.orders, stored_orders)]
         writes, words = [Put(keys.caps, encode([*caps, cap]))], _in_words(cap)
         message = f"{feeder_id} is capped at {words}."
         if blind := _last_blind_round(cap, decode(settings.value, Settings), now_s):
@@ -77,7 +73,7 @@ async def add_cap(call: Call, feeder_id: str, body: NewCap) -> Done:
             message += (
                 " Warning: so deep a cut at under a day's notice holds only once farms have heard of it."
             )
-        if await change(call.client, call.who, f"capped {feeder_id} at {words}", unchanged, writes):
+        if await call.change(f"capped {feeder_id} at {words}", conditions, writes):
             return Done(message)
 
 
@@ -88,12 +84,12 @@ async def cancel_cap(call: Call, feeder_id: str, id: str) -> Done:
     key = layout.FeederKeys(feeder_id).caps
     while True:
         (stored,) = await call.client.read(Get(key))
-        caps, revision = _caps_in(stored, int(call.clock.now_s() // INTERVAL_S))
+        caps = _caps_in(stored, int(call.clock.now_s() // INTERVAL_S))
         if not (cap := next((each for each in caps if _shown(each).id == id), None)):
             raise NotFound(f"{feeder_id} has no cap {id}; see `lowmere caps list`")
         what = f"cancelled the cap on {feeder_id} of {_in_words(cap)}"
         others = Put(key, encode([each for each in caps if _shown(each).id != id]))
-        if await change(call.client, call.who, what, [RevisionIs(key, revision)], [others]):
+        if await call.change(what, [unchanged(key, stored)], [others]):
             return Done(f"The cap of {_in_words(cap)} is cancelled, from the next round.")
 
 
@@ -116,10 +112,9 @@ def _last_blind_round(cap: TemporaryCap, settings: Settings, now_s: float) -> in
     return blind if cap.start * INTERVAL_S < settings.start_of(blind + 1) + settings.round_s / 4 else 0
 
 
-def _caps_in(items: list[Item], now: int) -> tuple[list[TemporaryCap], int]:
-    """Those that have not ended, and their revision."""
-    caps = decode(items[0].value, list[TemporaryCap]) if items else []
-    return [cap for cap in caps if cap.end > now], items[0].revision if items else 0
+def _caps_in(items: list[Item], now: int) -> list[TemporaryCap]:
+    """Those that have not ended."""
+    return [cap for cap in value_of(items, tuple[TemporaryCap, ...], ()) if cap.end > now]
 
 
 def _shown(cap: TemporaryCap) -> Cap:

@@ -11,7 +11,7 @@ from cryptography.hazmat.primitives.serialization import load_der_public_key
 from msgspec import Meta, Struct
 from msgspec.structs import replace
 
-from lowmere.coordinator.api.farms import home_of, register_of
+from lowmere.coordinator.api.feeders import home_of, register_of
 from lowmere.coordinator.api.routes import Call, Conflict, Done, NotFound, Routes
 from lowmere.coordinator.presence import Beat
 from lowmere.errors import UserError

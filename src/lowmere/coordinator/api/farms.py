@@ -8,13 +8,13 @@ from msgspec import Meta, Struct
 from msgspec.structs import asdict, replace
 
 from lowmere.battery.physics import MAX_AMOUNT, Amount, Battery, Efficiency, Site
-from lowmere.coordinator.api.routes import Call, Conflict, Done, NotFound, Routes
+from lowmere.coordinator.api.feeders import find_home, home_of, read_sizes, register_of
+from lowmere.coordinator.api.routes import Call, Conflict, Done, Routes
 from lowmere.merge.feeder import SHARE_ROUNDING, Feeder, checked_id
-from lowmere.protocol.codec import decode, encode
+from lowmere.protocol.codec import encode
 from lowmere.store import layout
-from lowmere.store.changes import change
-from lowmere.store.client import Get, Put, RevisionIs
-from lowmere.store.register import HOLD_S, NEW, Enrolment, Register, put_enrolments, read_register
+from lowmere.store.client import Put, RevisionIs
+from lowmere.store.register import HOLD_S, NEW, Enrolment, Register, put_enrolments
 
 routes = Routes()
 
@@ -81,9 +81,8 @@ async def list_farms(call: Call, feeder_id: str = "", site_id: str = "") -> list
     """Every farm, or those of one feeder, or one farm."""
     if site_id:
         return [_listed(call, await home_of(call, site_id), site_id)]
-    registers = [
-        await register_of(call, each) for each in ([feeder_id] if feeder_id else (await _sizes(call))[0])
-    ]
+    sizes, _ = await read_sizes(call.client)
+    registers = [await register_of(call, each) for each in ([feeder_id] if feeder_id else sizes)]
     return [_listed(call, register, each) for register in registers for each in register.sites]
 
 
@@ -92,8 +91,8 @@ async def add_farm(call: Call, body: Farm) -> Done:
     """Put a farm on a feeder's roster. It is reserved for from the next round, and joins by invitation."""
     what = f"added farm {body.site_id} to feeder {body.feeder_id}, with a share of {body.share_kw:g} kW"
     while True:
-        sizes, same_sizes = await _sizes(call)  # This is what keeps an id to one feeder.
-        if home := await _find(call, body.site_id):
+        sizes, same_sizes = await read_sizes(call.client)  # This is what keeps an id to one feeder.
+        if home := await find_home(call, body.site_id):
             raise Conflict(f"{body.site_id} is already on feeder {home.feeder.feeder_id}")
         register = await register_of(call, body.feeder_id)
         after = _with(register, body.site(), NEW)
@@ -128,7 +127,7 @@ async def change_farm(call: Call, site_id: str, body: FarmChange) -> Done:
 async def remove_farm(call: Call, site_id: str) -> Done:
     """For a farm that no longer draws from the feeder: nothing is reserved for it, and its share is free."""
     while True:
-        sizes, same_sizes = await _sizes(call)
+        sizes, same_sizes = await read_sizes(call.client)
         register = await home_of(call, site_id)
         feeder = replace(
             register.feeder, sites=tuple(s for s in register.feeder.sites if s.site_id != site_id)
@@ -145,7 +144,7 @@ async def add_feeder(call: Call, body: NewFeeder) -> Done:
     feeder = Feeder(body.feeder_id, body.cap_kw, ())
     what = f"added feeder {feeder.feeder_id}, with a cap of {feeder.cap_kw:g} kW"
     while True:
-        sizes, same_sizes = await _sizes(call)
+        sizes, same_sizes = await read_sizes(call.client)
         if feeder.feeder_id in sizes:
             raise Conflict(f"there is already a feeder {feeder.feeder_id}")
         if await _store(call, what, Register(feeder, {}, (0, 0)), [same_sizes], [_resized(sizes, feeder)]):
@@ -163,30 +162,6 @@ async def set_nominal_cap(call: Call, feeder_id: str, body: NewCap) -> Done:
         _must_fit(call, after)
         if await _store(call, f"set the cap of feeder {feeder_id} to {body.cap_kw:g} kW", after):
             return Done(f"The cap of feeder {feeder_id} is {body.cap_kw:g} kW from the next round.")
-
-
-async def register_of(call: Call, feeder_id: str) -> Register:
-    if register := await read_register(call.client, feeder_id):
-        return register
-    raise NotFound(f"there is no feeder {feeder_id}")
-
-
-async def home_of(call: Call, site_id: str) -> Register:
-    if register := await _find(call, site_id):
-        return register
-    raise NotFound(f"there is no farm {site_id}")
-
-
-async def _find(call: Call, site_id: str) -> Register | None:
-    for feeder_id in (await _sizes(call))[0]:
-        if site_id in (register := await register_of(call, feeder_id)).sites:
-            return register
-    return None
-
-
-async def _sizes(call: Call) -> tuple[dict[str, int], RevisionIs]:
-    ((item,),) = await call.client.read(Get(layout.FEEDERS))
-    return decode(item.value, dict[str, int]), RevisionIs(item.key, item.revision)
 
 
 def _resized(sizes: dict[str, int], feeder: Feeder) -> Put:
@@ -218,7 +193,7 @@ async def _store(
     feeder_id = after.feeder.feeder_id
     roster = Put(layout.FeederKeys(feeder_id).roster, encode(after.feeder))
     puts = [roster, put_enrolments(feeder_id, after.enrolments), *writes]
-    return await change(call.client, call.who, what, [*after.unchanged(), *conditions], puts)
+    return await call.change(what, [*after.unchanged(), *conditions], puts)
 
 
 def _listed(call: Call, register: Register, site_id: str) -> ListedFarm:

@@ -8,7 +8,7 @@ from msgspec import Meta, Struct
 from lowmere.coordinator.api.routes import Call, Conflict, Done, NotFound, Routes
 from lowmere.protocol.codec import encode
 from lowmere.store import layout
-from lowmere.store.changes import change, read_changes
+from lowmere.store.changes import read_changes
 from lowmere.store.client import Put, RevisionIs
 from lowmere.store.operators import Operator, Role, new_operator, read_operators
 
@@ -75,4 +75,4 @@ async def remove_operator(call: Call, name: str) -> Done:
 
 async def _replace(call: Call, what: str, operators: list[Operator], revision: int) -> bool:
     unchanged, put = RevisionIs(layout.OPERATORS, revision), Put(layout.OPERATORS, encode(operators))
-    return await change(call.client, call.who, what, [unchanged], [put])
+    return await call.change(what, [unchanged], [put])

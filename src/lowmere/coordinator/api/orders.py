@@ -7,17 +7,14 @@ from lowmere.battery.policy import STARTING_POLICY
 from lowmere.coordinator.api.feeders import named_feeders
 from lowmere.coordinator.api.rounds import evidence_of
 from lowmere.coordinator.api.routes import Call, Conflict, Done, NotFound, Routes
-from lowmere.protocol.codec import decode, encode
+from lowmere.protocol.codec import encode
 from lowmere.protocol.messages import Number
 from lowmere.protocol.orders import GoBack
-from lowmere.protocol.outcome import Outcome
-from lowmere.protocol.records import Head
 from lowmere.store import layout
-from lowmere.store.changes import change
-from lowmere.store.client import Get, Put, RevisionIs
+from lowmere.store.client import Get, Put, unchanged
+from lowmere.store.feeder_log import last_outcome, orders_in
 from lowmere.store.gap import gap_in
 from lowmere.store.layout import FeederKeys
-from lowmere.store.orders import orders_in
 
 routes = Routes()
 
@@ -69,17 +66,14 @@ async def go_back(call: Call, feeder_id: str, body: Earlier) -> Done:
     what = f"sent {feeder_id} back to version {version}" + " and paused it" * body.pause
     while True:
         stored, heads, gaps = await call.client.read(Get(keys.orders), Get(keys.head), Get(layout.GAP))
-        (orders, revision), gap = orders_in(stored), gap_in(gaps)
+        orders, gap = orders_in(stored), gap_in(gaps)
         if gap.is_restoring:
             raise Conflict("a restore has not finished; run it again first")
-        active = decode(decode(heads[0].value, Head).outcome.body, Outcome).version if heads else 0
+        active = last_outcome(heads[0].value).version if heads else 0
         newest = max(active, gap.first_round - 1)  # Farms may hold a version that the store has lost.
         orders = replace(orders, go_back=GoBack(version, policy, newest), paused=orders.paused or body.pause)
-        unchanged = [
-            RevisionIs(keys.orders, revision),
-            RevisionIs(keys.head, heads[0].revision if heads else 0),
-        ]
-        if await change(call.client, call.who, what, unchanged, [Put(keys.orders, encode(orders))]):
+        conditions = [unchanged(keys.orders, stored), unchanged(keys.head, heads)]
+        if await call.change(what, conditions, [Put(keys.orders, encode(orders))]):
             then = "It will stay until `lowmere resume`." if orders.paused else "Learning goes on from there."
             return Done(f"The next version of {feeder_id} will be version {version}, checked afresh. {then}")
 
@@ -87,8 +81,8 @@ async def go_back(call: Call, feeder_id: str, body: Earlier) -> Done:
 async def _order(call: Call, feeders: Feeders, what: str, **changed: bool) -> None:
     keys = [FeederKeys(each).orders for each in await named_feeders(call.client, feeders.feeder_id)]
     while True:
-        found = dict(zip(keys, map(orders_in, await call.client.read(*map(Get, keys))), strict=True))
-        unchanged = [RevisionIs(key, revision) for key, (_, revision) in found.items()]
-        writes = [Put(key, encode(replace(orders, **changed))) for key, (orders, _) in found.items()]
-        if await change(call.client, call.who, what, unchanged, writes):
+        found = dict(zip(keys, await call.client.read(*map(Get, keys)), strict=True))
+        conditions = [unchanged(key, found[key]) for key in keys]
+        writes = [Put(key, encode(replace(orders_in(found[key]), **changed))) for key in keys]
+        if await call.change(what, conditions, writes):
             return

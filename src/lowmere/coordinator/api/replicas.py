@@ -8,7 +8,6 @@ from msgspec import Struct
 from lowmere.coordinator.api.routes import Call, Conflict, Done, NotFound, Routes
 from lowmere.coordinator.api.status import get_status
 from lowmere.coordinator.monitoring.health import ReplicaHealth
-from lowmere.store.changes import change
 from lowmere.store.client import StoreUnavailable
 from lowmere.store.member.config import MemberConfig, Peer
 from lowmere.store.member.lineup import Lineup, read_lineup
@@ -84,7 +83,7 @@ async def record_renewal(call: Call, name: str) -> Done:
     """Record that a replica was given a new certificate. Only the operator holds the key that signs one."""
     if not read_lineup(call.config.member).named(name):
         raise NotFound(f"there is no replica called {name}")
-    await change(call.client, call.who, f"renewed the certificate of replica {name}", [], [])
+    await call.change(f"renewed the certificate of replica {name}", [], [])
     return Done("The renewal is recorded.")
 
 
@@ -100,5 +99,5 @@ async def _change(call: Call, peer: Peer, rule: Rule, what: str) -> Lineup:
             raise Conflict(objection)
         changed = lineup.with_peer(peer)
         conditions, writes = membership.change_to(changed, peer.name if is_newcomer else "")
-        if await change(call.client, call.who, what, conditions, writes):
+        if await call.change(what, conditions, writes):
             return changed

@@ -1,7 +1,7 @@
 """How a route is declared. Its signature is used both to check requests and to describe the API."""
 
 import inspect
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass
 from functools import partial
 from typing import Any, TypeVar, get_type_hints
@@ -13,7 +13,8 @@ from msgspec import Struct
 from lowmere.clock import Clock
 from lowmere.coordinator.config import ReplicaConfig
 from lowmere.errors import UserError
-from lowmere.store.client import Client
+from lowmere.store.changes import change
+from lowmere.store.client import Client, Condition, Operation
 from lowmere.store.operators import Role
 
 Handler = TypeVar("Handler", bound=Callable[..., Awaitable[Any]])
@@ -44,6 +45,10 @@ class Call:
     config: ReplicaConfig
     clock: Clock
     request: web.Request
+
+    async def change(self, what: str, conditions: Sequence[Condition], writes: Sequence[Operation]) -> bool:
+        """In the caller's name. False if a condition failed: then read again, and decide again."""
+        return await change(self.client, self.who, what, conditions, writes)
 
 
 class Route:

@@ -15,8 +15,7 @@ from lowmere.errors import UserError
 from lowmere.protocol.codec import decode, encode
 from lowmere.protocol.settings import Prices
 from lowmere.store import layout
-from lowmere.store.changes import change
-from lowmere.store.client import Get, Item, Put, RevisionIs
+from lowmere.store.client import Get, Item, Put, unchanged
 
 routes = Routes()
 MAX_DAYS = 1000  # as many as fit in one transaction
@@ -52,11 +51,11 @@ async def load_tariff(call: Call, body: Annotated[list[Price], Meta(min_length=1
     what = f"loaded {len(body)} prices, from {first} to {last}"
     while True:
         found = dict(zip(keys, await call.client.read(*map(Get, keys)), strict=True))
-        unchanged = [RevisionIs(key, items[0].revision if items else 0) for key, items in found.items()]
+        conditions = [unchanged(key, found[key]) for key in keys]
         writes = [
             Put(key, encode(_over(day, days[day], found[key]))) for key, day in zip(keys, days, strict=True)
         ]
-        if await change(call.client, call.who, what, unchanged, writes):
+        if await call.change(what, conditions, writes):
             return Done(f"{what[0].upper()}{what[1:]}. Farms get them when the next round opens.")
 
 

@@ -31,12 +31,10 @@ from lowmere.merge.feeder import Feeder
 from lowmere.protocol.codec import decode
 from lowmere.protocol.farm import CONTACT_ROUNDS
 from lowmere.protocol.orders import Orders
-from lowmere.protocol.outcome import Outcome
-from lowmere.protocol.records import Head
 from lowmere.protocol.settings import Prices, Settings
 from lowmere.store import layout
-from lowmere.store.client import Client, Get, Item, StoreUnavailable, under
-from lowmere.store.feeder_log import Tip, count_evidence, read_evidence
+from lowmere.store.client import Client, Get, Item, StoreUnavailable, revision_of, under, value_of
+from lowmere.store.feeder_log import Tip, count_evidence, last_outcome, read_evidence
 from lowmere.store.gap import Gap, gap_in
 from lowmere.store.member.lineup import current_peers
 from lowmere.store.member.status import Link, Status
@@ -91,7 +89,7 @@ class Monitor:
         client, keys = self._client(self._source), layout.FeederKeys(feeder.feeder_id)
         (stored,), rolls = await client.read(Get(layout.SETTINGS), Get(keys.roll))
         settings = decode(stored.value, Settings)
-        roll = decode(rolls[0].value, Roll) if rolls else Roll(feeder.last.round if feeder.last else 0)
+        roll = value_of(rolls, Roll, Roll(feeder.last.round if feeder.last else 0))
         acknowledged = roll.behind
         if self._means_fallback(settings, roll.round):
             (rosters,) = await client.read(Get(keys.roster))
@@ -176,7 +174,7 @@ class Monitor:
         (heads,) = await client.read(Get(layout.FeederKeys(feeder_id).head))
         if not heads:
             return None
-        outcome = decode(decode(heads[0].value, Head).outcome.body, Outcome)
+        outcome = last_outcome(heads[0].value)
         if not (found := await read_evidence(client, feeder_id, outcome.round, limit=1)):
             return None
         evidence, verdict = found[0], found[0].verdict
@@ -224,7 +222,7 @@ async def _read_settings(client: Client) -> tuple[Settings, dict[str, int], Gap,
     settings, sizes, gap, notice = await client.read(*map(Get, keys))
     if not settings:
         raise StoreUnavailable("the cluster is still being founded")
-    revision = notice[0].revision if notice else 0
+    revision = revision_of(notice)
     return decode(settings[0].value, Settings), decode(sizes[0].value, dict[str, int]), gap_in(gap), revision
 
 

@@ -14,6 +14,7 @@ from lowmere.store.client import (
     RevisionIs,
     StoreUnavailable,
     ValueIs,
+    revision_of,
 )
 from lowmere.store.member.config import Peer
 from lowmere.store.member.lineup import Lineup, newest
@@ -93,10 +94,9 @@ class Admin:
         items, stored, newcomers = await self.client.read(*map(Get, (LEAVING_KEY, LINEUP_KEY, NEWCOMER_KEY)))
         lineup = self._newest(stored)
         members = await self._members("list", {"linearizable": True}, lineup)
-        leaving, revision = (int(items[0].value), items[0].revision) if items else (0, 0)
-        return Membership(
-            members, leaving, revision, lineup, newcomers[0].value.decode() if newcomers else ""
-        )
+        leaving = int(items[0].value) if items else 0
+        newcomer = newcomers[0].value.decode() if newcomers else ""
+        return Membership(members, leaving, revision_of(items), lineup, newcomer)
 
     async def settle_in(self, newcomer: str) -> None:
         await self.client.txn([ValueIs(NEWCOMER_KEY, newcomer.encode())], [Delete(NEWCOMER_KEY)])

@@ -106,9 +106,3 @@ class Link:
             if (newer := newest(lineup, *(each.lineup for each in found.values()))) is lineup:
                 return lineup, found
             lineup = newer
-
-
-async def status(peer: Peer, tls: TlsFiles, deadline_s: float = 2.0) -> Status:
-    """Raises StoreUnavailable if the supervisor does not answer."""
-    async with Link(tls, deadline_s) as link:
-        return await link.ask(peer)

@@ -1,4 +1,4 @@
-"""`lowmere recover`, which runs on a replica's machine, from its config."""
+"""`lowmere replica` and `lowmere recover`, which run on a replica's machine, from its config."""
 
 import asyncio
 from pathlib import Path
@@ -7,8 +7,23 @@ from typing import Annotated
 import typer
 
 from lowmere.cli.remote import Json, show
+from lowmere.logs import log_to_stderr
 
-ReplicaToml = Annotated[Path, typer.Argument(help="Any replica's config.", exists=True, dir_okay=False)]
+ReplicaToml = Annotated[Path, typer.Argument(help="A replica's config.", exists=True, dir_okay=False)]
+
+
+def replica(config: ReplicaToml) -> None:
+    """Run one replica: an etcd member, its supervisor, and coordinator workers."""
+    from lowmere.config import naming
+    from lowmere.coordinator.config import read_replica_config
+    from lowmere.coordinator.preflight import check_replica
+    from lowmere.coordinator.replica import run_replica
+
+    parsed = read_replica_config(config)
+    with naming(config):
+        check_replica(parsed)
+    log_to_stderr(parsed.member.name)
+    run_replica(parsed)
 
 
 def recover(
