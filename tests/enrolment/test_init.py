@@ -1,8 +1,11 @@
+import os
 import subprocess
 import sys
 
 import pytest
 
+from lowmere.coop.folders import Server
+from lowmere.coop.replicas import CoopFolder
 from lowmere.coordinator.config import read_replica_config
 from lowmere.protocol.codec import decode
 from lowmere.protocol.settings import Timings
@@ -30,6 +33,18 @@ def test_it_writes_a_coop_once(tmp_path):
     key = (tmp_path / "coop/keys/enrolment.key").read_bytes()
     assert "not empty" in init(tmp_path, GOOD, *THREE).stderr
     assert (tmp_path / "coop/keys/enrolment.key").read_bytes() == key
+
+
+def test_the_operators_token_is_on_disk_before_its_old_copy_is_replaced(tmp_path, monkeypatch):
+    assert init(tmp_path, GOOD, *THREE).returncode == 0
+    config, synced = tmp_path / "coop/operator.toml", {}
+    old = config.read_text()
+    monkeypatch.setattr(
+        os, "fsync", lambda file: synced.setdefault(os.fstat(file).st_ino, config.read_text())
+    )
+    CoopFolder(config).point_at(Server.parse("d=d.example.org", 1))
+    assert "d.example.org" in config.read_text() and config.stat().st_mode & 0o077 == 0
+    assert synced.get(config.stat().st_ino) == old
 
 
 @pytest.mark.parametrize(

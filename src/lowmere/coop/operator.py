@@ -9,7 +9,7 @@ from msgspec import Meta, Struct
 from msgspec.structs import replace
 
 from lowmere.config import read_config
-from lowmere.trust.authority import write_secret
+from lowmere.files import write_atomically
 
 
 class OperatorConfig(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -19,7 +19,7 @@ class OperatorConfig(Struct, frozen=True, forbid_unknown_fields=True, omit_defau
 
 
 def write_operator(path: Path, urls: Sequence[str], token: str, trusted: str | None) -> Path:
-    write_secret(path, msgspec.toml.encode(OperatorConfig(tuple(urls), token, trusted)))
+    write_atomically(path, msgspec.toml.encode(OperatorConfig(tuple(urls), token, trusted)), mode=0o600)
     return path
 
 
