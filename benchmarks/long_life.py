@@ -12,7 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pyarrow.parquet as pq
-from round import MIB, family
+from round import MIB, family, workers_and_apis
 
 from lowmere.coordinator.config import read_replica_config
 from lowmere.fleet.faults import Chances, Faults
@@ -24,16 +24,20 @@ from lowmere.store.client import Client, Item, under
 from lowmere.store.member.config import MemberConfig
 
 
-def memory_mib() -> dict[str, float]:
+def memory_mib(run: Path) -> dict[str, float]:
     """The resident size of the largest process of each kind."""
     replicas = family("lowmere.sim.replica_host")
+    workers, apis = workers_and_apis(run)
     kinds = {
         "supervisor": [each for each in replicas if "lowmere.sim.replica_host" in each.cmdline()],
-        "worker": [each for each in replicas if "--multiprocessing-fork" in each.cmdline()],
+        "worker": workers,
+        "api": apis,
         "etcd": [each for each in replicas if each.name() == "etcd"],
         "farm": family("lowmere.sim.farm_host")[1:],
     }
-    return {kind: max(each.memory_info().rss for each in them) / MIB for kind, them in kinds.items()}
+    return {
+        kind: max((each.memory_info().rss for each in them), default=0) / MIB for kind, them in kinds.items()
+    }
 
 
 def etcd_mib(member: MemberConfig, tls: ssl.SSLContext) -> dict[str, float]:
@@ -72,7 +76,7 @@ class Gauge:
         with ThreadPoolExecutor(1) as pool:  # We are called inside the director's event loop.
             self.items = pool.submit(asyncio.run, everything(member)).result()
         live_mib = sum(len(item.key) + len(item.value) for item in self.items) / MIB
-        sizes = memory_mib() | etcd_mib(member, member.tls.client()) | {"live keys": live_mib}
+        sizes = memory_mib(self._run) | etcd_mib(member, member.tls.client()) | {"live keys": live_mib}
         if round == 0:
             print(f"{'round':>6}{'seconds':>9}" + "".join(f"{name:>12}" for name in sizes) + "  (MiB)")
         row = "".join(f"{mib:12.2f}" for mib in sizes.values())

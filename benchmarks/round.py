@@ -11,8 +11,10 @@ import numpy as np
 import psutil
 import pyarrow.parquet as pq
 
+from lowmere.coop.operator import read_operator_config
 from lowmere.fleet.faults import Chances, Faults
 from lowmere.fleet.synthetic import generate
+from lowmere.sim.run_folder import OPERATOR
 from lowmere.sim.simulation import Options, Simulation
 from lowmere.sim.summary import Summary
 
@@ -25,11 +27,21 @@ def family(module: str) -> list[psutil.Process]:
     return [process for leader in leaders for process in (leader, *leader.children(recursive=True))]
 
 
+def workers_and_apis(run: Path) -> tuple[list[psutil.Process], list[psutil.Process]]:
+    """A replica starts both in the same way, so an API is told by its port."""
+    ports = {int(url.rpartition(":")[2]) for url in read_operator_config(run / OPERATOR).replicas}
+    started = [
+        each for each in family("lowmere.sim.replica_host") if "--multiprocessing-fork" in each.cmdline()
+    ]
+    apis = [each for each in started if any(end.laddr.port in ports for end in each.net_connections())]
+    return [each for each in started if each not in apis], apis
+
+
 class Meter:
     """From the end of round 1, which also pays for first key agreements, until the end of the last."""
 
-    def __init__(self, rounds: int) -> None:
-        self._rounds = rounds
+    def __init__(self, run: Path, rounds: int) -> None:
+        self._run, self._rounds = run, rounds
         self.spent_s = dict.fromkeys(("wall", "replicas", "etcd", "farms"), 0.0)
         self.memory_mib: dict[str, float] = {}
 
@@ -43,10 +55,10 @@ class Meter:
         for name, processes in parts.items():
             self.spent_s[name] += sign * sum(sum(process.cpu_times()[:2]) for process in processes)
         if round == self._rounds:
-            for name, processes in (parts | {"director": [psutil.Process()]}).items():
+            workers, apis = workers_and_apis(self._run)
+            for name, processes in (parts | {"apis": apis, "director": [psutil.Process()]}).items():
                 self.memory_mib[name] = sum(process.memory_full_info().pss for process in processes) / MIB
             # Resident, since a proportional size would fall as more farm processes shared the libraries.
-            workers = [each for each in parts["replicas"] if "--multiprocessing-fork" in each.cmdline()]
             self.memory_mib["workers"] = sum(worker.memory_info().rss for worker in workers) / MIB
 
 
@@ -86,8 +98,8 @@ def measure(given: argparse.Namespace) -> Measured:
     options = Options(
         given.rounds, given.replicas, "default", given.seed, given.upload_window, given.farms_per_process
     )
-    meter = Meter(given.rounds)
     with tempfile.TemporaryDirectory() as folder:
+        meter = Meter(Path(folder), given.rounds)
         simulation = Simulation(fleet, Path(folder), options, faults)
         summary = simulation.run(meter.on_round).summary
         rounds = pq.read_table(Path(folder) / "rounds.parquet")
@@ -105,8 +117,9 @@ def measure(given: argparse.Namespace) -> Measured:
         f"coordinator CPU  {each_ms['replicas']:.0f} ms a round ({each_ms['etcd']:.0f} ms in etcd), "
         f"{each_ms['replicas'] / given.farms:.3f} ms a farm\n"
         f"farm CPU         {each_ms['farms'] / given.farms:.1f} ms a round each\n"
-        f"memory (PSS)     replicas {memory['replicas']:.0f} MiB ({memory['etcd']:.0f} in etcd), "
-        f"farms {memory['farms']:.0f} MiB, director {memory['director']:.0f} MiB"
+        f"memory (PSS)     replicas {memory['replicas']:.0f} MiB ({memory['etcd']:.0f} in etcd, "
+        f"{memory['apis']:.0f} in the APIs), farms {memory['farms']:.0f} MiB, "
+        f"director {memory['director']:.0f} MiB"
     )
     if summary.turnaround_p50_s is not None:
         report += (

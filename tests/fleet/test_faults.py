@@ -10,9 +10,9 @@ import pytest
 
 from lowmere.battery.policy import Contribution
 from lowmere.fleet.faults import NO_FAULTS, Event, Faults, SiteFaults, lie, read_faults
-from lowmere.fleet.folder import BadInput
 from lowmere.fleet.random_faults import random_faults
 from lowmere.fleet.synthetic import generate
+from lowmere.fleet.tables import BadInput
 
 FLEET = generate(sites=200, days=8)
 KILL = {"round": 1, "do": "kill", "replica": 0}

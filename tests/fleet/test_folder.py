@@ -9,8 +9,9 @@ import pyarrow.parquet as pq
 import pytest
 
 from lowmere.fleet import traces
-from lowmere.fleet.folder import BadInput, CapChange, read_fleet, write_fleet
+from lowmere.fleet.folder import CapChange, read_fleet, write_fleet
 from lowmere.fleet.synthetic import generate
+from lowmere.fleet.tables import BadInput
 
 START = datetime(2025, 4, 7, tzinfo=UTC)
 LENGTH = 8 * 96

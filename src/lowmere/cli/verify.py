@@ -19,15 +19,19 @@ def verify(
     from lowmere.verify.promises import PROMISES, Claim
 
     tally = verify_run(run, read_fleet(fleet) if fleet else None, processes)
+    for index, change in enumerate(tally.changes):
+        typer.echo(f"{'' if index else 'Operated':<13}{change}")
     for promise, text in PROMISES.items():
         claims = [claim for claim in Claim if claim.promise == promise and tally.checked[claim]]
-        verdict = "BROKEN" if any(tally.broken[claim] for claim in claims) else "kept"
-        typer.echo(f"{promise:<4}{verdict if claims else 'untested':<9}{text}")
+        typer.echo(f"{promise:<4}{tally.verdict(promise):<9}{text}")
         for claim in claims:
             but = f", but not {tally.broken[claim]:,} of them" if tally.broken[claim] else ""
             typer.echo(f"{tally.checked[claim]:>16,} {claim.text}{but}")
             for example in tally.examples.get(claim, ()):
                 typer.echo(f"{'':>19}! {example}")
+        for claim, why in tally.unjudged.items():
+            if claim.promise == promise:
+                typer.echo(f"{'not judged:':>16} {claim.text}, since {why}")
     for index, (note, count) in enumerate(sorted(tally.notes.items())):
         typer.echo(f"{'' if index else 'Notes':<5}{count:>11,} {note}")
     if tally.broken:

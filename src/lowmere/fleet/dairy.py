@@ -7,7 +7,7 @@ Arrays are farm x interval, starting at midnight; the farms keep UTC.
 import numpy as np
 
 from lowmere.battery.physics import DAY
-from lowmere.fleet.traces import Floats
+from lowmere.battery.policy import Floats
 
 ROBOTIC_FRACTION = 0.2
 

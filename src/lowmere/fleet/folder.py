@@ -6,19 +6,18 @@ from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from functools import cached_property
 from pathlib import Path
-from typing import ClassVar
 
 import numpy as np
 from msgspec import Struct
 
 from lowmere.battery.physics import INTERVALS_PER_HOUR, Site
+from lowmere.battery.policy import Floats
+from lowmere.clock import INTERVAL_S
 from lowmere.fleet import tables
 from lowmere.fleet.rosters import FEEDER_COLUMNS, SITE_COLUMNS, known_feeder, read_rosters
 from lowmere.fleet.tables import BadInput, bad_cell, read_rows, time_of
-from lowmere.fleet.traces import Floats, Mark, read_span, read_traces, write_traces
+from lowmere.fleet.traces import Mark, read_span, read_traces, write_traces
 from lowmere.merge.feeder import Feeder
-
-__all__ = ["HISTORY", "BadInput", "CapChange", "Fleet", "read_fleet", "write_fleet"]
 
 HISTORY = 672  # The first 7 days of the traces, which farms hold at the start.
 
@@ -38,8 +37,6 @@ class CapChange(Struct, frozen=True):
 
 @dataclass(frozen=True, eq=False)
 class Fleet:
-    HISTORY: ClassVar[int] = HISTORY
-
     feeders: tuple[Feeder, ...]  # In file order. A feeder without sites has no rounds, and is left out.
     site_ids: tuple[str, ...]  # In the order of the traces' rows.
     first_interval: int
@@ -129,7 +126,7 @@ def _read_caps(path: Path, caps_kw: Mapping[str, float]) -> list[CapChange]:
             end=row.get("end", tables.interval),
             cap_kw=row.get("cap_kw", tables.non_negative),
             # Rounded up, so that nothing is known before it was announced.
-            announced=math.ceil(row.get("announced", tables.unix_s) / tables.INTERVAL_S),
+            announced=math.ceil(row.get("announced", tables.unix_s) / INTERVAL_S),
         )
         if change.end <= change.start:
             raise row.bad("end", "the end is not after the start")

@@ -6,9 +6,9 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 
 from lowmere.battery.physics import DAY, Battery, Site
+from lowmere.battery.policy import Floats
 from lowmere.fleet import dairy, tables
 from lowmere.fleet.folder import HISTORY, Fleet
-from lowmere.fleet.traces import Floats
 from lowmere.merge.feeder import Feeder
 from lowmere.privacy.keepers import MIN_SUM
 

@@ -9,9 +9,8 @@ from datetime import UTC, datetime
 from pathlib import Path
 from typing import TypeVar
 
+from lowmere.clock import INTERVAL_S, time_at
 from lowmere.errors import UserError
-
-INTERVAL_S = 900
 
 T = TypeVar("T")
 
@@ -126,4 +125,4 @@ def interval(text: str) -> int:
 
 
 def time_of(interval: int) -> str:
-    return str(datetime.fromtimestamp(interval * INTERVAL_S, UTC))
+    return str(time_at(interval))

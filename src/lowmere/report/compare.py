@@ -22,7 +22,6 @@ from lowmere.sim.scenario import check_request
 from lowmere.sim.study import Study, StudyOptions
 
 ALONE = "planning alone"
-_ANY_REPLICA = 5  # A study ignores the replica faults, so they may name any replica.
 
 
 @dataclass(frozen=True)
@@ -83,7 +82,7 @@ def _named(folders: Sequence[Path]) -> Mapping[str, Path]:
 @lru_cache(maxsize=1)
 def _inputs(folder: Path, faults: Path | None) -> tuple[Fleet, Faults]:
     fleet = read_fleet(folder)
-    return fleet, read_faults(faults, fleet, _ANY_REPLICA) if faults else NO_FAULTS
+    return fleet, read_faults(faults, fleet, None) if faults else NO_FAULTS
 
 
 def _trial(name: str, folder: Path, faults: Path | None, options: StudyOptions | None) -> Trial:

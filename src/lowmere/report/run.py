@@ -1,6 +1,5 @@
 """A finished run folder, read back."""
 
-import json
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -13,8 +12,8 @@ from lowmere.battery.physics import INTERVALS_PER_HOUR
 from lowmere.battery.policy import Floats
 from lowmere.clock import INTERVAL_S
 from lowmere.errors import UserError
-from lowmere.fleet.folder import Fleet, read_fleet
-from lowmere.sim.run_folder import MANIFEST
+from lowmere.fleet.folder import Fleet
+from lowmere.sim.run_folder import named_fleet, read_manifest
 from lowmere.sim.scenario import first_interval_of
 
 
@@ -41,15 +40,10 @@ class Run:
 
 def read_run(path: Path, fleet: Fleet | None = None) -> Run:
     """Without `fleet`, the one that the run names is read."""
-    try:
-        manifest = json.loads((path / MANIFEST).read_text())
-    except (OSError, ValueError):
-        raise UserError(f"{path} is not a run folder; `lowmere simulate` or `study` makes one") from None
+    manifest = read_manifest(path)
     if not manifest.get("finished"):
         raise UserError(f"{path} holds a run that did not finish")
-    if fleet is None and not manifest.get("fleet"):
-        raise UserError(f"{path} does not name its fleet; give the folder with --fleet")
-    fleet = fleet or read_fleet(manifest["fleet"])
+    fleet = fleet or named_fleet(path)
     try:
         dispatch = pq.read_table(path / "dispatch.parquet", read_dictionary=["site_id", "mode"])
         rounds = pq.read_table(path / "rounds.parquet").to_pylist()

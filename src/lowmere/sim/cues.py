@@ -2,13 +2,13 @@
 
 import asyncio
 from enum import IntEnum
-from typing import Self, cast
+from typing import Self
 
 from msgspec import Struct
 
 from lowmere.fleet.faults import SiteFaults
-from lowmere.protocol.codec import decode, encode
 from lowmere.protocol.farm import Dispatch
+from lowmere.sim.framed import Framed
 
 
 class Cue(Struct, frozen=True, array_like=True, tag=True):
@@ -123,28 +123,10 @@ FromHost = HostHello | Standing | Begun | RanHour
 AnyCue = ForHost | FromHost | WorkerHello | Tick | Held | Release
 
 
-class Channel:
-    def __init__(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-        self._reader, self._writer = reader, writer
+class Channel(Framed[AnyCue]):
+    kinds = AnyCue
 
     @classmethod
     async def connect(cls, address: str) -> Self:
         host, _, port = address.rpartition(":")
         return cls(*await asyncio.open_connection(host, int(port)))
-
-    def send(self, cue: AnyCue) -> None:
-        """Never waits, since the other end may be paused."""
-        if not self._writer.is_closing():
-            data = encode(cue)
-            self._writer.write(len(data).to_bytes(4) + data)
-
-    async def receive(self) -> AnyCue | None:
-        """None once the other end has gone."""
-        try:
-            size = int.from_bytes(await self._reader.readexactly(4))
-            return decode(await self._reader.readexactly(size), cast(type[AnyCue], AnyCue))
-        except (asyncio.IncompleteReadError, OSError):
-            return None
-
-    def close(self) -> None:
-        self._writer.close()

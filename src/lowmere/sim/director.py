@@ -8,7 +8,7 @@ import asyncio
 import contextlib
 import math
 import time
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from functools import partial
 
 from lowmere.clock import INTERVAL_S
@@ -18,6 +18,7 @@ from lowmere.protocol.settings import Timings
 from lowmere.sim import cues
 from lowmere.sim.cluster import Cluster
 from lowmere.sim.last_look import last_look
+from lowmere.sim.operations import read_operations
 from lowmere.sim.run_folder import LOGS, RunFolder
 from lowmere.sim.scenario import first_interval_of, tariff_days, temporary_caps
 from lowmere.sim.stage import Stage
@@ -49,32 +50,35 @@ class Director:
         self._stuck = False  # A majority runs, yet has no quorum: too many disks were lost, say.
         self._rejoining = False
 
-    async def start(self) -> None:
+    async def run(self, rounds: int, history: bool, on_round: Callable[[int], None]) -> None:
+        """`on_round` is called with 0 once all farms are connected, and then after each round."""
+        await self._start()
+        on_round(0)
+        for round in range(1, rounds + 1):
+            await self._run_round(round)
+            on_round(round)
+        await self._finish()
+        if history:
+            await self._record_store()
+
+    async def _start(self) -> None:
         stage = self._stage
         if not await stage.until(lambda: len(stage.connected) == len(self._fleet.site_ids), START_S):
             raise UserError(f"only {len(stage.connected)} farms connected; see {self._run.path / LOGS}")
         await self._await_voters()
         await persist(lambda _: self._cluster.ask(self._announce))
 
-    async def run_round(self, round: int) -> None:
-        self._round = round
-        first = first_interval_of(self._fleet, round)
-        faults = {site_id: self._faults.for_site(site_id, round) for site_id in self._fleet.site_ids}
-        linked = {site_id for site_id, each in faults.items() if not each.cut_off}
-        await self._stage.tell_hosts(
-            lambda sites: cues.Begin(round, first * INTERVAL_S, tuple(faults[site_id] for site_id in sites))
-        )
+    async def _run_round(self, round: int) -> None:
+        linked = await self._begin(round)
         await self._open(linked)
         await self._await_outcomes(linked)
         if self.strikes.next_point(round):
             await self.strikes.strike(round, None, None)
-        for answer in await self._stage.tell_hosts(lambda _: cues.RunHour(first)):
-            assert isinstance(answer, cues.RanHour)
-            for hour in answer.hours:
-                self._run.add_hour(hour.site_id, round, hour.dispatches, hour.disk_lost)
-                self._run.add_adoptions(hour.site_id, hour.adoptions)
+        for hour in await self._run_hour():
+            self._run.add_hour(hour.site_id, round, hour.dispatches, hour.disk_lost)
+            self._run.add_adoptions(hour.site_id, hour.adoptions)
 
-    async def finish(self) -> None:
+    async def _finish(self) -> None:
         """A farm may hold a version that only a healed store can vouch for."""
         if self.strikes.undo(math.inf):
             await self._await_voters()
@@ -83,7 +87,7 @@ class Director:
                 while self._is_up and not await self._collect(self._decided):
                     await asyncio.sleep(LOOK_S)
 
-    async def record_store(self) -> None:
+    async def _record_store(self) -> None:
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(REJOIN * self._timings.grace_s):
                 if self._is_up:
@@ -98,6 +102,26 @@ class Director:
         await put_tariff(client, tariff_days(self._fleet))
         for feeder_id in self._decided:
             await put_caps(client, feeder_id, temporary_caps(self._fleet, feeder_id))
+
+    async def _begin(self, round: int) -> set[str]:
+        """Returns the farms that have their link in this round."""
+        self._round, now_s = round, first_interval_of(self._fleet, round) * INTERVAL_S
+        faults = {site_id: self._faults.for_site(site_id, round) for site_id in self._fleet.site_ids}
+        await self._stage.tell_hosts(
+            lambda sites: cues.Begin(round, now_s, tuple(faults[site_id] for site_id in sites))
+        )
+        return {site_id for site_id, each in faults.items() if not each.cut_off}
+
+    async def _run_hour(self) -> list[cues.Hour]:
+        cue = cues.RunHour(first_interval_of(self._fleet, self._round))
+        answers = await self._stage.tell_hosts(lambda _: cue)
+        return [hour for answer in answers if isinstance(answer, cues.RanHour) for hour in answer.hours]
+
+    def _all_saved(self, waiting: list[str]) -> bool:
+        """Takes those that have off the end of `waiting`, since it is asked after every farm's news."""
+        while waiting and self._stage.heard_round[waiting[-1]] >= self._round:
+            waiting.pop()
+        return not waiting
 
     async def _open(self, linked: set[str]) -> None:
         await self.strikes.copy_disks(self._round)
@@ -152,12 +176,7 @@ class Director:
             await self._await_voters()
         stage, timings, round = self._stage, self._timings, self._round
         waiting = list(linked)
-
-        def all_saved() -> bool:
-            while waiting and stage.heard_round[waiting[-1]] >= round:
-                waiting.pop()
-            return not waiting
-
+        all_saved = partial(self._all_saved, waiting)
         allowed_s = timings.upload_window_s + timings.check_window_s + FAILOVER * timings.grace_s
         ends_s = time.monotonic() + allowed_s
         while self._is_up and (undecided := [each for each, last in self._decided.items() if last < round]):
@@ -197,6 +216,8 @@ class Director:
                 for evidence in await self._cluster.ask(read):
                     self._run.add_round(evidence, self._began_s[evidence.round])
                     self._decided[feeder_id] = evidence.round
+            look = partial(read_operations, feeder_ids=self._decided, known=self._run.operations)
+            self._run.add_operations(await self._cluster.ask(look))
         except StoreUnavailable:
             return False
         return True

@@ -26,18 +26,11 @@ from lowmere.farm.disk import Disk
 from lowmere.farm.wire import Dial, Wire
 from lowmere.protocol.codec import decode, encode
 from lowmere.protocol.farm import Dispatch, Reading
-from lowmere.protocol.messages import (
-    Ack,
-    FromFarm,
-    Instruction,
-    Masks,
-    ToFarm,
-)
+from lowmere.protocol.messages import Ack, FromFarm, Instruction, Masks, ToFarm
 
 HISTORY_FOLDER = "history"
 LARGE = "large"
 STORE = "store"
-Large = Instruction
 _MARKER = b"\xf0LM\x0f"
 
 
@@ -97,7 +90,7 @@ class History:
 
     def __init__(self, folder: str | None, host: int) -> None:
         self.folder = Path(folder) if folder else None
-        self._names: dict[type, tuple[Large, str]] = {}  # the last of each kind
+        self._names: dict[type, tuple[Instruction, str]] = {}  # the last of each kind
         if self.folder:
             (self.folder / LARGE).mkdir(parents=True, exist_ok=True)
             self._file = os.open(self.folder / f"host-{host}", os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o644)
@@ -108,7 +101,7 @@ class History:
             with suppress(OSError):  # A full disk is a fault for the farm to meet, not its recorder.
                 os.write(self._file, _MARKER + len(data).to_bytes(4) + zlib.crc32(data).to_bytes(4) + data)
 
-    def name(self, message: Large) -> str:
+    def name(self, message: Instruction) -> str:
         last = self._names.get(type(message))
         if last and last[0] == message:
             return last[1]
@@ -167,11 +160,11 @@ class Recorder:
         self._history.add(Sent(*self._stamp(), connection, encode(message), disk))
 
     def _received(self, connection: int, message: ToFarm) -> None:
-        kept = self._history.name(message) if isinstance(message, Large) else encode(message)
+        kept = self._history.name(message) if isinstance(message, Instruction) else encode(message)
         self._history.add(Received(*self._stamp(), connection, kept))
 
     def _heard(self, message: ToFarm) -> None:
-        if isinstance(message, Large):
+        if isinstance(message, Instruction):
             self._history.add(Heard(*self._stamp(), self._clock.now_s(), self._history.name(message)))
 
     def _on_disk(self) -> OnDisk:

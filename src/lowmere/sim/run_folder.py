@@ -5,7 +5,9 @@ import shutil
 import zlib
 from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
+from typing import Any
 
+import msgspec
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -13,19 +15,21 @@ import pyarrow.parquet as pq
 from lowmere.battery.physics import INTERVALS_PER_HOUR
 from lowmere.clock import INTERVAL_S
 from lowmere.errors import UserError
-from lowmere.fleet.folder import Fleet
+from lowmere.fleet.folder import Fleet, read_fleet
 from lowmere.protocol.codec import decode, encode
 from lowmere.protocol.farm import Dispatch
 from lowmere.protocol.records import Evidence
 from lowmere.sim.cues import Adoption
 from lowmere.sim.history import HISTORY_FOLDER, STORE
 from lowmere.sim.last_look import Stored
+from lowmere.sim.operations import Operations
 from lowmere.sim.scenario import first_interval_of
 
 MANIFEST = "run.json"  # Written first, so it also marks a folder as a run's.
 EVIDENCE = "evidence.bin"  # each round's Evidence: 4 bytes of length, then its compressed encoding
 LOGS = "logs"
 OPERATOR = "operator.toml"  # for the operator's commands, while the run lasts
+OPERATIONS = "operations.json"  # what those commands did, if any were given
 NODES = "nodes"  # the replicas' and farms' own folders, while the run lasts
 _CONTENTS = (
     "dispatch.parquet",
@@ -35,6 +39,7 @@ _CONTENTS = (
     LOGS,
     NODES,
     OPERATOR,
+    OPERATIONS,
     HISTORY_FOLDER,
 )
 _NO_VERSION = -1
@@ -72,6 +77,7 @@ class RunFolder:
         shape = len(fleet.site_ids), rounds * INTERVALS_PER_HOUR
         self.battery_kw = np.full(shape, np.nan)
         self.fallback = np.zeros(shape, bool)
+        self.operations = Operations()
         self._version = np.zeros(shape, np.int32)
         self._rounds: list[dict[str, object]] = []
         self._adoptions: dict[str, list[Adoption]] = {}
@@ -99,6 +105,11 @@ class RunFolder:
         with (self.path / EVIDENCE).open("ab") as file:
             file.write(len(data).to_bytes(4) + data)
         self._rounds.append(_row(evidence, began_s))
+
+    def add_operations(self, operations: Operations) -> None:
+        if operations != self.operations:
+            self.operations = operations
+            (self.path / OPERATIONS).write_bytes(msgspec.json.encode(operations, order="deterministic"))
 
     def add_store(self, stored: dict[str, Stored]) -> None:
         (self.path / HISTORY_FOLDER).mkdir(exist_ok=True)
@@ -138,10 +149,29 @@ class RunFolder:
         (self.path / MANIFEST).write_text(json.dumps({**self._manifest, **results}, indent=2) + "\n")
 
 
+def read_manifest(run: Path) -> dict[str, Any]:
+    try:
+        manifest: dict[str, Any] = json.loads((run / MANIFEST).read_text())
+    except (OSError, ValueError):
+        raise UserError(f"{run} is not a run folder; `lowmere simulate` or `study` makes one") from None
+    return manifest
+
+
+def named_fleet(run: Path) -> Fleet:
+    if not (folder := read_manifest(run).get("fleet")):
+        raise UserError(f"{run} does not name its fleet; give the folder with --fleet")
+    return read_fleet(folder)
+
+
 def stored_evidence(run: Path) -> Iterator[Evidence]:
     with (run / EVIDENCE).open("rb") as file:
         while size := int.from_bytes(file.read(4)):
             yield decode(zlib.decompress(file.read(size)), Evidence)
+
+
+def stored_operations(run: Path) -> Operations:
+    path = run / OPERATIONS
+    return msgspec.json.decode(path.read_bytes(), type=Operations) if path.exists() else Operations()
 
 
 def _clear(path: Path) -> None:

@@ -7,7 +7,7 @@ import os
 import resource
 import shutil
 import signal
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Coroutine, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -70,9 +70,7 @@ class Simulation:
         self.rounds = options.rounds or fleet.rounds
         self.timings = _timings(len(fleet.site_ids), options.upload_window_s)
         packing = options.farms_per_process or _packing(len(fleet.site_ids), options.replicas)
-        self.hosts = [
-            fleet.site_ids[start : start + packing] for start in range(0, len(fleet.site_ids), packing)
-        ]
+        self.hosts = packed(fleet, packing)
         self._fleet, self._options, self._faults = fleet, options, faults
         self._epoch_s = first_interval_of(fleet, 1) * INTERVAL_S
         manifest = {"rounds": self.rounds, "farms_per_process": packing, "timings": self.timings}
@@ -86,18 +84,10 @@ class Simulation:
 
         SIGTERM is taken as Ctrl-C: everything is stopped, and KeyboardInterrupt is raised.
         """
-        most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
-        resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))  # one for each farm host
         try:
-            director = uvloop.run(self._direct(on_round))
+            return run_to_end(self._run, self._direct(on_round))
         except asyncio.CancelledError:
             raise KeyboardInterrupt from None
-        finally:
-            shutil.rmtree(self._run.path / NODES, ignore_errors=True)
-        result = Result(summarise(self._run), director.strikes.history, director.notes)
-        strikes = [strike._asdict() for strike in result.strikes]
-        self._run.finish({"summary": vars(result.summary), "strikes": strikes, "notes": result.notes})
-        return result
 
     async def _direct(self, on_round: Callable[[int], None]) -> Director:
         task = asyncio.current_task()
@@ -105,14 +95,7 @@ class Simulation:
         asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, task.cancel)
         async with contextlib.AsyncExitStack() as stack:
             director = await self._set_up(stack)
-            await director.start()
-            on_round(0)
-            for round in range(1, self.rounds + 1):
-                await director.run_round(round)
-                on_round(round)
-            await director.finish()
-            if self._options.history:
-                await director.record_store()
+            await director.run(self.rounds, self._options.history, on_round)
         return director
 
     async def _set_up(self, stack: contextlib.AsyncExitStack) -> Director:
@@ -165,6 +148,24 @@ class Simulation:
             )
             for site_id in site_ids
         )
+
+
+def run_to_end(run: RunFolder, directing: Coroutine[None, None, Director]) -> Result:
+    most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))  # one for each farm host
+    try:
+        director = uvloop.run(directing)
+    finally:
+        shutil.rmtree(run.path / NODES, ignore_errors=True)
+    result = Result(summarise(run), director.strikes.history, director.notes)
+    strikes = [strike._asdict() for strike in result.strikes]
+    run.finish({"summary": vars(result.summary), "strikes": strikes, "notes": result.notes})
+    return result
+
+
+def packed(fleet: Fleet, per_host: int) -> list[tuple[str, ...]]:
+    """Each farm host's farms."""
+    return [fleet.site_ids[start : start + per_host] for start in range(0, len(fleet.site_ids), per_host)]
 
 
 def _check(fleet: Fleet, options: Options) -> None:

@@ -1,6 +1,5 @@
 """What a run left on disk, and its fleet."""
 
-import json
 import zlib
 from contextlib import suppress
 from functools import cache
@@ -11,14 +10,14 @@ import numpy as np
 from lowmere.battery.physics import DAY, INTERVALS_PER_HOUR
 from lowmere.battery.policy import Floats
 from lowmere.errors import UserError
-from lowmere.fleet.folder import Fleet, read_fleet
+from lowmere.fleet.folder import Fleet
 from lowmere.protocol.codec import Malformed, decode
 from lowmere.protocol.messages import Signed, ToFarm, to_farm
 from lowmere.protocol.outcome import Outcome
 from lowmere.protocol.records import Evidence
 from lowmere.sim.history import HISTORY_FOLDER, LARGE, STORE, name_of
 from lowmere.sim.last_look import Stored
-from lowmere.sim.run_folder import MANIFEST, stored_evidence
+from lowmere.sim.run_folder import named_fleet, read_manifest, stored_evidence, stored_operations
 from lowmere.sim.scenario import first_interval_of
 
 
@@ -28,20 +27,16 @@ class Lost(Exception):
 
 class Archive:
     def __init__(self, run: Path, fleet: Fleet | None) -> None:
-        try:
-            manifest = json.loads((run / MANIFEST).read_text())
-        except (OSError, ValueError):
-            raise UserError(f"{run} is not a run folder; `lowmere simulate` makes one") from None
+        manifest = read_manifest(run)
         self._folder = run / HISTORY_FOLDER
         self.hosts = sorted(self._folder.glob("host-*"))
         if not self.hosts:
             raise UserError(f"{run} has no history; `lowmere simulate` records one unless told not to")
-        if fleet is None and not manifest.get("fleet"):
-            raise UserError(f"{run} does not name its fleet; give it with --fleet")
-        self.fleet = fleet or read_fleet(manifest["fleet"])
+        self.fleet = fleet or named_fleet(run)
         self.seed: int = manifest["seed"]
         self.rule: str = manifest["rule"]
         self.rounds: int = manifest["rounds"]
+        self.operations = stored_operations(run)
         self.first_interval = first_interval_of(self.fleet, 1)
         self.evidence: dict[str, dict[int, Evidence]] = {each.feeder_id: {} for each in self.fleet.feeders}
         with suppress(zlib.error):  # A run that was killed may end in half a record.

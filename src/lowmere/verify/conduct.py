@@ -21,7 +21,11 @@ class Conduct:
         self.in_contact = False  # It has acknowledged an outcome since it booted.
         self.open_round = 0
         self.wrong_clock = False
+        self._share_through = -1  # the last round whose outcome leaves it in fallback, by order
         self._site, self._meter, self._tally = site, meter, tally
+
+    def send_to_share(self, round: int) -> None:
+        self._share_through = max(self._share_through, round, self.outcome.round if self.outcome else 0)
 
     def judge(self, event: Dispatched, highest_version: int) -> None:
         """`highest_version` was acknowledged in this boot or an earlier one."""
@@ -35,7 +39,10 @@ class Conduct:
         if fallback and version < highest_version:
             self._tally.notes["dispatches in fallback on an older version, from a lost disk"] += 1
         silence = self._rounds_of_silence(event.interval)
-        due = not self.in_contact or silence >= CONTACT_ROUNDS
+        ordered = self.outcome is not None and self.outcome.round <= self._share_through
+        if ordered:
+            self._tally.notes["dispatches by farms that had been sent to their shares"] += 1
+        due = ordered or not self.in_contact or silence >= CONTACT_ROUNDS
         expect(
             Claim.FALLBACK, fallback == due, "{}: fallback is {} after {} rounds", where, fallback, silence
         )

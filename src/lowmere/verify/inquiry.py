@@ -15,6 +15,7 @@ from lowmere.battery.physics import INTERVALS_PER_HOUR
 from lowmere.fleet.folder import Fleet
 from lowmere.sim.history import AnyEvent, read_events
 from lowmere.sim.ledger import Ledger
+from lowmere.sim.operations import Fact
 from lowmere.verify.archive import Archive
 from lowmere.verify.promises import Claim, Tally
 from lowmere.verify.sums import Sums
@@ -22,6 +23,13 @@ from lowmere.verify.testimony import Testimony
 from lowmere.verify.updates import Updates
 from lowmere.verify.versions import Versions
 from lowmere.verify.witness import Witness
+
+# The claims that take a fact from the fleet folder, and so can't be judged once an operator has changed it.
+_ON_THE_CAP = Claim.UNDER_CAP, Claim.WHOLE_FEEDER, Claim.NO_BREACH
+RESTING_ON: dict[Fact, tuple[Claim, ...]] = {
+    "caps": _ON_THE_CAP,
+    "roster": (*_ON_THE_CAP, Claim.DRAW, Claim.SUM, Claim.RESERVE, Claim.SHARE, Claim.CEILING),
+}
 
 _shared: list[Archive] = []  # with forked processes, to which the traces are too large to send
 
@@ -46,6 +54,10 @@ def verify_run(run: Path, fleet: Fleet | None = None, processes: int | None = No
         for _, evidence in sorted(archive.evidence[feeder_id].items()):
             sums.judge(evidence, updates.judge(evidence))
     _judge_draws(archive, [feeders[feeder.feeder_id] for feeder in archive.fleet.feeders], tally)
+    tally.changes = archive.operations.changes
+    for fact in sorted(archive.operations.changed):
+        for claim in RESTING_ON[fact]:
+            tally.set_aside(claim, f"an operator changed the {fact}")
     return tally
 
 

@@ -69,6 +69,8 @@ class Tally:
     broken: Counter[Claim] = field(default_factory=Counter)
     examples: dict[Claim, list[str]] = field(default_factory=dict)
     notes: Counter[str] = field(default_factory=Counter)  # what was met, or could not be checked
+    changes: tuple[str, ...] = ()  # that an operator made during the run
+    unjudged: dict[Claim, str] = field(default_factory=dict)  # and why
 
     def expect(self, claim: Claim, holds: object, example: str, *values: object) -> bool:
         """`example` is only formatted with `values` if the claim is broken."""
@@ -84,6 +86,20 @@ class Tally:
         self.notes += other.notes
         for claim, examples in other.examples.items():
             self._keep(claim, examples)
+
+    def verdict(self, promise: str) -> str:
+        checked, broken, unjudged = (
+            any(claim.promise == promise for claim in claims)
+            for claims in (+self.checked, +self.broken, self.unjudged)
+        )
+        if not checked:
+            return "unjudged" if unjudged else "untested"
+        return "BROKEN" if broken else "in part" if unjudged else "kept"
+
+    def set_aside(self, claim: Claim, why: str) -> None:
+        self.unjudged.setdefault(claim, why)
+        for findings in (self.checked, self.broken, self.examples):
+            findings.pop(claim, None)
 
     def _keep(self, claim: Claim, examples: list[str]) -> None:
         self.examples[claim] = [*self.examples.get(claim, []), *examples][:EXAMPLES]

@@ -87,21 +87,28 @@ class Updates:
         made += [evidence.policy] if evidence.policy else []
         guesses = itertools.product(*(choices[site_id] for site_id in evidence.counted))
         matches = any(
-            self._matches(base, guess, unpack(evidence.weights), made)
-            for guess in itertools.islice(guesses, MOST_GUESSES)
+            self._matches(base, guess, evidence, made) for guess in itertools.islice(guesses, MOST_GUESSES)
         )
         example = "feeder {}, round {}: other weights or parameters"
         self._tally.expect(Claim.MERGE, matches, example, self._feeder_id, evidence.round)
 
     def _matches(
-        self, base: Policy, contributions: Sequence[Contribution], weights: Floats, made: list[Policy]
+        self, base: Policy, contributions: Sequence[Contribution], evidence: Evidence, made: list[Policy]
     ) -> bool:
         due_weights, parameters = merge(self._archive.rule, unpack(base.parameters), contributions)
+        weights, earlier = unpack(evidence.weights), self._gone_back_to(evidence.round)
+        merged = [each for each in made if each.parameters not in earlier]
         return (
             weights.shape == due_weights.shape
             and np.allclose(weights, due_weights, rtol=1e-5, atol=0)
-            and all(np.allclose(unpack(each.parameters), parameters, rtol=0, atol=2e-7) for each in made)
+            and all(np.allclose(unpack(each.parameters), parameters, rtol=0, atol=2e-7) for each in merged)
         )
+
+    def _gone_back_to(self, round: int) -> set[bytes]:
+        """The parameters that an operator's order may have put in the place of this round's merge."""
+        if self._feeder_id not in self._archive.operations.sent_back:
+            return set()
+        return {policy.parameters for version, policy in self._policies.items() if version < round}
 
 
 def merge(rule: str, parameters: Floats, contributions: Sequence[Contribution]) -> tuple[Floats, Floats]:

@@ -13,6 +13,7 @@ from lowmere.protocol.messages import (
     Ack,
     Check,
     Draw,
+    FallBack,
     Masks,
     Open,
     Receipt,
@@ -138,6 +139,8 @@ class Witness:
                 self._asked = got.round, got.attempt, len({card.site_id for card in got.cards})
             case Signed():
                 self._offered = self._archive.outcome(event.message)
+            case FallBack():
+                self._conduct.send_to_share(got.round)
 
     def _sent(self, event: Sent) -> None:
         try:

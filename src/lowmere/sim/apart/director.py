@@ -7,6 +7,7 @@ import asyncio
 import logging
 import time
 from dataclasses import dataclass
+from functools import partial
 
 from msgspec.structs import replace
 
@@ -20,7 +21,6 @@ from lowmere.sim import cues
 from lowmere.sim.cluster import Cluster, Replica
 from lowmere.sim.director import LOOK_S, Director
 from lowmere.sim.run_folder import RunFolder
-from lowmere.sim.scenario import first_interval_of
 from lowmere.sim.stage import Stage
 from lowmere.store.member.status import Status
 
@@ -68,15 +68,11 @@ class PacingDirector(Director):
         self._pace = pace
         self._versions = dict.fromkeys(run.fleet.site_ids, 0)  # the highest that each farm has reported
 
-    async def run_round(self, round: int) -> None:
-        self._round, began_s = round, time.monotonic()
-        first = first_interval_of(self._fleet, round)
-        faults = {site_id: self._faults.for_site(site_id, round) for site_id in self._fleet.site_ids}
-        await self._stage.tell_hosts(
-            lambda sites: cues.Begin(round, first * INTERVAL_S, tuple(faults[site_id] for site_id in sites))
-        )
+    async def _run_round(self, round: int) -> None:
+        began_s = time.monotonic()
+        linked = await self._begin(round)
         self._tick()
-        await self._await_outcomes({site_id for site_id, each in faults.items() if not each.cut_off})
+        await self._await_outcomes(linked)
         log.info(
             "round %d: %d of %d feeders decided, %d farms heard, %.1f s",
             round,
@@ -86,19 +82,14 @@ class PacingDirector(Director):
             time.monotonic() - began_s,
         )
         await asyncio.sleep(began_s + self._pace.shortest_s - time.monotonic())
-        await self._run_hour(first)
+        self.hours_run = round
+        self._file_hours(await self._run_hour())
 
     async def _await_voters(self) -> None:
         await self._stage.until(lambda: self._cluster.sound == self._cluster.replicas, None)
 
     async def _await_outcomes(self, linked: set[str]) -> None:
-        stage, round, waiting = self._stage, self._round, list(linked)
-
-        def all_saved() -> bool:
-            while waiting and stage.heard_round[waiting[-1]] >= round:
-                waiting.pop()
-            return not waiting
-
+        stage, round, all_saved = self._stage, self._round, partial(self._all_saved, list(linked))
         ends_s = time.monotonic() + self._pace.longest_s
         while undecided := [each for each, last in self._decided.items() if last < round]:
             if time.monotonic() > ends_s:
@@ -111,15 +102,10 @@ class PacingDirector(Director):
             await self._collect(undecided)
         await stage.until(all_saved, self._timings.grace_s)
 
-    async def _run_hour(self, first_interval: int) -> None:
-        self.hours_run = self._round
-        down = set(self._versions)
-        for answer in await self._stage.tell_hosts(lambda _: cues.RunHour(first_interval)):
-            assert isinstance(answer, cues.RanHour)
-            for hour in answer.hours:
-                down.discard(hour.site_id)
-                self._file(hour)
-        for site_id in down:
+    def _file_hours(self, hours: list[cues.Hour]) -> None:
+        for hour in hours:
+            self._file(hour)
+        for site_id in self._versions.keys() - {hour.site_id for hour in hours}:  # Its machine is down.
             idle = Dispatch(0.0, self._versions[site_id], fallback=True)
             self._run.add_hour(site_id, self._round, [idle] * INTERVALS_PER_HOUR)
 

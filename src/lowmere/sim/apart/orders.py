@@ -1,13 +1,10 @@
 """What the director and a part say to each other. It is all data: a part writes its own configs."""
 
-import asyncio
-from typing import cast
-
 from msgspec import Struct
 
 from lowmere.battery.physics import Site
 from lowmere.coop.folders import Server
-from lowmere.protocol.codec import Malformed, decode, encode
+from lowmere.sim.framed import Framed
 from lowmere.store.catalogue import Founding
 
 
@@ -68,28 +65,8 @@ class End(Order, frozen=True):
 AnyOrder = ReplicaHello | FarmsHello | BeReplica | BeFarms | Chunk | Refusal | End
 
 
-class Line:
-    def __init__(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-        self._reader, self._writer = reader, writer
-
-    def send(self, order: AnyOrder) -> None:
-        if not self._writer.is_closing():
-            data = encode(order)
-            self._writer.write(len(data).to_bytes(4) + data)
-
-    async def drain(self) -> None:
-        await self._writer.drain()
-
-    async def receive(self) -> AnyOrder | None:
-        """None once the other end has gone."""
-        try:
-            size = int.from_bytes(await self._reader.readexactly(4))
-            return decode(await self._reader.readexactly(size), cast(type[AnyOrder], AnyOrder))
-        except (asyncio.IncompleteReadError, OSError, Malformed):
-            return None
-
-    def close(self) -> None:
-        self._writer.close()
+class Line(Framed[AnyOrder]):
+    kinds = AnyOrder
 
 
 def farm_folder(row: int) -> str:

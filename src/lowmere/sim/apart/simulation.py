@@ -3,15 +3,12 @@
 import asyncio
 import contextlib
 import math
-import resource
 import secrets
-import shutil
 from dataclasses import dataclass
 from functools import reduce
 from pathlib import Path
 
 import msgspec
-import uvloop
 
 from lowmere.battery.physics import INTERVALS_PER_HOUR, stored_after
 from lowmere.clock import INTERVAL_S
@@ -31,8 +28,7 @@ from lowmere.sim.cluster import Replica
 from lowmere.sim.history import HISTORY_FOLDER
 from lowmere.sim.run_folder import LOGS, NODES, OPERATOR, RunFolder
 from lowmere.sim.scenario import check_request, first_interval_of
-from lowmere.sim.simulation import Result
-from lowmere.sim.summary import summarise
+from lowmere.sim.simulation import Result, packed, run_to_end
 from lowmere.store.catalogue import Founding
 from lowmere.store.operators import new_operator
 from lowmere.trust.authority import write_certificate
@@ -70,8 +66,7 @@ class Direction:
                 "the faults file has replica events, but this director can't reach other machines"
             )
         self._fleet, self._layout, self._plan, self._faults = fleet, layout, plan, faults
-        packing, site_ids = layout.farms_per_process, fleet.site_ids
-        self._hosts = [site_ids[start : start + packing] for start in range(0, len(site_ids), packing)]
+        self._hosts = packed(fleet, layout.farms_per_process)
         self._hosts_per_part = math.ceil(len(self._hosts) / layout.farm_parts)
         if self._hosts_per_part * (layout.farm_parts - 1) >= len(self._hosts):
             raise UserError(f"{len(self._hosts)} farm processes would leave one of the --farm-parts empty")
@@ -96,17 +91,9 @@ class Direction:
         self._director: PacingDirector | None = None  # once the cluster runs
 
     def run(self) -> Result:
-        most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
-        resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))  # one for each farm host
-        try:
-            notes = uvloop.run(self._direct())
-        finally:
-            shutil.rmtree(self._run.path / NODES, ignore_errors=True)
-        result = Result(summarise(self._run), [], notes)
-        self._run.finish({"summary": vars(result.summary), "strikes": [], "notes": notes})
-        return result
+        return run_to_end(self._run, self._direct())
 
-    async def _direct(self) -> list[str]:
+    async def _direct(self) -> PacingDirector:
         plan = self._plan
         async with contextlib.AsyncExitStack() as stack:
             await self._listen(stack)
@@ -114,15 +101,13 @@ class Direction:
             director = PacingDirector(
                 self._run, self._faults, plan.timings, self._stage, cluster, pace=plan.pace
             )
-            await director.start()
-            self._director = director
-            for round in range(1, plan.rounds + 1):
-                await director.run_round(round)
-            await director.finish()
-            if plan.history:
-                await director.record_store()
-            silent = await self._office.end(SIGN_OFF_S)
-        return director.notes + [f"{name} did not sign off" for name in silent]
+
+            def on_round(round: int) -> None:
+                self._director = director
+
+            await director.run(plan.rounds, plan.history, on_round)
+            director.notes += [f"{name} did not sign off" for name in await self._office.end(SIGN_OFF_S)]
+        return director
 
     async def _listen(self, stack: contextlib.AsyncExitStack) -> None:
         host = self._layout.listen_host
