@@ -89,3 +89,9 @@ async def test_a_revocation_and_a_cut_outlive_the_owner_that_may_not_have_heard_
         assert farm.machine.site.share_kw == 5
         assert isinstance(await coop.greeting(revoked), Rejected)
         assert not thief.link.owner
+
+
+def test_a_change_gets_no_allowance_for_rounding(coop):
+    coop.ask("feeders", "add", "exact", 45000)
+    assert coop.run("farms", "add", "exact-1", "--feeder=exact", "--share-kw=45000.02").returncode == 2
+    coop.ask("farms", "add", "exact-1", "--feeder=exact", "--share-kw=45000")

@@ -1,5 +1,6 @@
 """Feeders and their farms. Every change compares the register that it read, so shares always fit the cap."""
 
+import math
 from collections.abc import Sequence
 from datetime import UTC, datetime
 from typing import Annotated, Literal
@@ -10,7 +11,7 @@ from msgspec.structs import asdict, replace
 from lowmere.battery.physics import MAX_AMOUNT, Amount, Battery, Efficiency, Site
 from lowmere.coordinator.api.feeders import find_home, home_of, read_sizes, register_of
 from lowmere.coordinator.api.routes import Call, Conflict, Done, Routes
-from lowmere.merge.feeder import SHARE_ROUNDING, Feeder, checked_id
+from lowmere.merge.feeder import Feeder, checked_id
 from lowmere.protocol.codec import encode
 from lowmere.store import layout
 from lowmere.store.client import Put, RevisionIs
@@ -18,6 +19,7 @@ from lowmere.store.register import HOLD_S, NEW, Enrolment, Register, put_enrolme
 
 routes = Routes()
 
+SUM_ERROR_KW = 1e-8  # of adding floats
 Cap = Annotated[float, Meta(gt=0, le=MAX_AMOUNT)]
 Standing = Literal["new", "invited", "joined", "revoked"]
 
@@ -96,7 +98,7 @@ async def add_farm(call: Call, body: Farm) -> Done:
             raise Conflict(f"{body.site_id} is already on feeder {home.feeder.feeder_id}")
         register = await register_of(call, body.feeder_id)
         after = _with(register, body.site(), NEW)
-        _must_fit(call, after)
+        _must_fit(call, register, after)
         if await _store(call, what, after, [same_sizes], [_resized(sizes, after.feeder)]):
             return Done(f"{body.site_id} is on the roster. Next: `lowmere farms invite {body.site_id}`.")
 
@@ -115,7 +117,7 @@ async def change_farm(call: Call, site_id: str, body: FarmChange) -> Done:
         is_held = site.share_kw < taken_kw and enrolment.key != NEW.key
         held_kw, until_s = (taken_kw, now_s + HOLD_S) if is_held else (0.0, 0.0)
         after = _with(register, site, replace(enrolment, held_kw=held_kw, held_until_s=until_s))
-        _must_fit(call, after)
+        _must_fit(call, register, after)
         if await _store(call, what, after):
             held = (
                 f" Its old {held_kw:g} kW stay taken until it confirms, or for 25 hours." if is_held else ""
@@ -159,7 +161,7 @@ async def set_nominal_cap(call: Call, feeder_id: str, body: NewCap) -> Done:
         after = Register(
             replace(register.feeder, cap_kw=body.cap_kw), register.enrolments, register.revisions
         )
-        _must_fit(call, after)
+        _must_fit(call, register, after)
         if await _store(call, f"set the cap of feeder {feeder_id} to {body.cap_kw:g} kW", after):
             return Done(f"The cap of feeder {feeder_id} is {body.cap_kw:g} kW from the next round.")
 
@@ -174,10 +176,11 @@ def _with(register: Register, site: Site, enrolment: Enrolment) -> Register:
     return Register(feeder, register.enrolments | {site.site_id: enrolment}, register.revisions)
 
 
-def _must_fit(call: Call, register: Register) -> None:
+def _must_fit(call: Call, before: Register, register: Register) -> None:
+    """The rounded shares in sites.csv may be a hair over the cap. No change may add to that."""
     feeder, now_s = register.feeder, call.clock.now_s()
-    taken_kw = sum(register.taken_kw(site_id, now_s) for site_id in register.sites)
-    if taken_kw <= feeder.cap_kw * (1 + SHARE_ROUNDING):
+    was_kw, taken_kw = (math.fsum(each.taken_kw(i, now_s) for i in each.sites) for each in (before, register))
+    if taken_kw - feeder.cap_kw <= max(was_kw - before.feeder.cap_kw, 0) + SUM_ERROR_KW:
         return
     problem = f"the shares of feeder {feeder.feeder_id} would be {taken_kw:.10g} kW"
     problem += f", over a cap of {feeder.cap_kw:.10g} kW"
