@@ -22,12 +22,13 @@ from lowmere.protocol.settings import outlook_at
 from lowmere.sim.scenario import tariff_days
 
 SAMPLES = round(900 / SAMPLE_S)
-WAYS = {  # the samples by which the meter lags, and the seconds over which the worst load counts
+WAYS = {  # the samples by which the meter lags (the battery, if below 0), and the seconds of the worst load
     "simulated (steady load)": (0, 0),
     "set once": (0, 0),
     "back off only": (0, steering.STEADY_S),
     "live": (0, steering.STEADY_S),
     "live, meter 6 s late": (2, steering.STEADY_S),
+    "live, battery 6 s late": (-2, steering.STEADY_S),
     "live, last sample only": (0, 0),
     "the same, meter 6 s late": (2, 0),
 }
@@ -46,7 +47,8 @@ def run_farm(fleet: Fleet, given: argparse.Namespace, way: str, row: int) -> np.
     pilot, helm, battery, tariff = Pilot(site), Helm(), site.battery, tariff_days(fleet)
     pilot.recall(fleet.first_interval, fleet.demand_kw[row, :HISTORY], fleet.solar_kw[row, :HISTORY])
     allowance, ones = pack(np.full(DAY, given.allowance)), np.ones(DAY)
-    stored_kwh, power_kw, meter_kw, results = battery.kwh / 2, 0.0, deque(maxlen=lag + 1), []
+    stored_kwh, power_kw, results = battery.kwh / 2, 0.0, []
+    meter_kw, figures_kw = deque(maxlen=max(lag, 0) + 1), deque(maxlen=max(-lag, 0) + 1)
     for column in range(HISTORY, HISTORY + given.days * DAY):
         interval, solar_kw = fleet.first_interval + column, fleet.solar_kw[row, column]
         limit = Limit(interval, allowance, allowance, pack(ones), pack(0 * ones))
@@ -62,8 +64,9 @@ def run_farm(fleet: Fleet, given: argparse.Namespace, way: str, row: int) -> np.
             stored_kwh = stored_after(battery, stored_kwh, power_kw)
         for step in range(SAMPLES * (way not in list(WAYS)[:2])):
             meter_kw.append(loads_kw[max(step - 1, 0)] + power_kw)
-            flows = Flows(meter_kw[0] - power_kw + solar_kw, solar_kw, power_kw)
-            helm.note(interval * 900 + step * SAMPLE_S, flows, 0.0)
+            figures_kw.append(power_kw)
+            flows = Flows(meter_kw[0] - figures_kw[0] + solar_kw, solar_kw, figures_kw[0])
+            helm.note(interval * 900 + step * SAMPLE_S, flows, power_kw, 0.0)
             pilot.observe(interval, *helm.tally.mean[:2])
             if way == "back off only":
                 helm.tally = helm.tally._replace(mean=helm.tally.mean._replace(battery_kw=0.0))

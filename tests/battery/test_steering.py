@@ -23,11 +23,14 @@ def minutes(low_kw, high_kw, changes=15):
 
 
 def play(loads_kw, aim: Aim, stored_kwh: float = 200.0, lag: int = 0):
-    """The battery's kW through an interval. Each change of load comes just after a sample."""
-    helm, powers_kw, meter_kw = Helm(), [0.0], [loads_kw[0]] * (lag + 1)
+    """The battery's kW through an interval. Each change of load comes just after a sample.
+
+    The meter is `lag` samples late; or if that is negative, the battery's figure is.
+    """
+    helm, powers_kw, meter_kw = Helm(), [0.0], [loads_kw[0]]
     for step, load_kw in enumerate(loads_kw):
-        flows = Flows(meter_kw[-1 - lag] - powers_kw[-1], 0.0, powers_kw[-1])
-        helm.note(START_S + step * STEP_S, flows, 0.0)
+        grid_kw, figure_kw = meter_kw[np.clip(step - lag, 0, step)], powers_kw[np.clip(step + lag, 0, step)]
+        helm.note(START_S + step * STEP_S, Flows(grid_kw - figure_kw, 0.0, figure_kw), powers_kw[-1], 0.0)
         powers_kw.append(helm.steer(aim, BATTERY, stored_kwh))
         meter_kw.append(load_kw + powers_kw[-1])
         stored_kwh = stored_after(BATTERY, stored_kwh, powers_kw[-1] * STEP_S / 900)
@@ -82,17 +85,43 @@ def test_a_jump_in_the_last_minute_costs_only_the_time_to_answer_it(
 
 
 @settings(deadline=None)
-@given(between(0, 30), between(30, 70), st.integers(0, 4))
-def test_a_meter_that_lags_does_not_make_the_battery_swing(load_kw, ceiling_kw, lag):
+@example(np.repeat([30.0, 1, 70, 0, 0, 19, 70, 70, 0, 70, 0, 50, 0, 70, 0], 20), 30, 50, False)
+@given(minutes(0, 70), between(30, 60), between(0, 50), st.booleans())
+def test_so_does_one_that_follows_many_others(loads_kw, bound_kw, wanted_kw, fallback):
+    aim = Aim(wanted_kw, 200, bound_kw) if fallback else Aim(wanted_kw, bound_kw, math.inf)
+    jump_kw, over_kw = max(loads_kw[-1] - loads_kw[-21], 0), max(loads_kw[-1] - bound_kw, 0)
+    late_kw = (jump_kw * STEP_S + over_kw * STEADY_S) / 900
+    most_kw = bound_kw if fallback else max(bound_kw, loads_kw.mean())
+    assert (loads_kw + play(loads_kw, aim)).mean() <= most_kw + late_kw + 0.1
+
+
+@settings(deadline=None)
+@example(np.repeat([0.0, 87, 75, 100, 100, 85, 100, 85, 100, 74, 0, 100, 0, 0, 0], 20), 62, 50, 2)
+@example(np.repeat([54.0, 41, 12, 57, 100, 0, 79, 100, 90, 100, 0, 29, 22, 100, 100], 20), 60, 50, 4)
+@given(minutes(0, 100, changes=14), between(60, 100), between(0, 50), st.integers(-4, 4))
+def test_a_late_figure_does_not_lift_the_mean_over_the_ceiling(loads_kw, ceiling_kw, wanted_kw, lag):
+    mean_kw = (loads_kw + play(loads_kw, Aim(wanted_kw, ceiling_kw, math.inf), lag=lag)).mean()
+    assert mean_kw <= max(ceiling_kw, loads_kw.mean()) + 0.1
+
+
+@settings(deadline=None)
+@given(minutes(0, 70, changes=14), between(30, 60), between(-50, 50), st.integers(-4, 4))
+def test_nor_in_fallback_over_the_share(loads_kw, share_kw, wanted_kw, lag):
+    assert (loads_kw + play(loads_kw, Aim(wanted_kw, 200, share_kw), lag=lag)).mean() <= share_kw + 0.1
+
+
+@settings(deadline=None)
+@given(between(0, 30), between(30, 70), st.integers(-4, 4))
+def test_a_figure_that_lags_does_not_make_the_battery_swing(load_kw, ceiling_kw, lag):
     powers_kw = play(np.full(300, load_kw), Aim(50, ceiling_kw, math.inf), lag=lag)
     assert powers_kw == approx(min(ceiling_kw - load_kw, 50), abs=1e-6)
 
 
 def test_a_sample_is_split_at_the_end_of_an_interval_and_a_long_gap_counts_for_nothing():
     helm = Helm()
-    helm.note(START_S - 100, Flows(99), 0)
-    helm.note(START_S - 12, Flows(99), 0)
-    helm.note(START_S - 2, Flows(10), 0)
-    ended, begun = helm.note(START_S + 3, Flows(40), 3600)
+    helm.note(START_S - 100, Flows(99), 0, 0)
+    helm.note(START_S - 12, Flows(99), 0, 0)
+    helm.note(START_S - 2, Flows(10), 0, 0)
+    ended, begun = helm.note(START_S + 3, Flows(40), 0, 3600)
     assert (ended.covered_s, ended.mean.demand_kw, ended.saving) == approx((12, 15, 2))
     assert (begun.covered_s, begun.mean.demand_kw, begun.saving) == approx((3, 40, 3))

@@ -88,21 +88,23 @@ async def test_a_meter_that_freezes_under_a_running_battery_idles_it_until_it_th
         (lambda: coarse, 100, 0.98),
         (lambda: coarse, 0.5, 0.95),
         (lambda: late("grid_kw", 2), 100, 0.9),
+        (lambda: late("battery_kw", 2), 100, 0.9),
+        (lambda: late("grid_kw", 4), 100, 0.9),
+        (lambda: late("battery_kw", 4), 100, 0.9),
     ],
-    ids=["coarse", "slow battery", "late meter"],
+    ids=["coarse", "slow battery", "late meter", "late battery", "very late meter", "very late battery"],
 )
 async def test_a_steady_load_raises_no_alarm_and_costs_little_charging(rig, spoil, kw_per_sample, least):
     rig.spoil = spoil()
     ramp(rig, kw_per_sample)
-    await rig.run(15)  # The first step, before a late meter shows it, can put the mean demand below zero.
-    assert await alarms(rig, 885) == 0
+    assert await alarms(rig, 900) == 0
+    assert np.mean(rig.draws_kw) <= CEILING_KW + 0.1
     assert np.mean(rig.draws_kw[100:]) - USUAL_KW > least * (CEILING_KW - USUAL_KW)
 
 
 async def test_a_battery_that_stops_by_itself_raises_no_alarm(rig):
-    await rig.run(60)
     rig.spoil = late("battery_kw", 2)
-    await rig.run(6)
+    await rig.run(60)
     ramp(rig, 0)
     rig.battery_kw = 0.0  # full, by its own reckoning
     assert await alarms(rig, 300) == 0

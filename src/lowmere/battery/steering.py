@@ -20,11 +20,13 @@ from typing import NamedTuple
 from lowmere.battery.physics import INTERVALS_PER_HOUR, Battery
 
 _INTERVAL_S = 3600 // INTERVALS_PER_HOUR
-# The load is the meter less the battery, and the two are not read at one instant. If the meter lags, our
-# own charging looks like a fall in the load, which invites more. So the worst load of this long counts.
+# The load is the meter less the battery, and the two are not read at one instant. If our own charging is
+# taken for a fall in the load, that invites more. So the worst load of this long counts.
 STEADY_S = 15.0
+LATE_S = 13.0  # by which one of the two figures may trail the other: ten seconds, and a sample
+_FADE = 0.999  # a sample, of what is known of that: half in about half an hour
 LONGEST_GAP_S = 30.0  # between samples; nothing is known of a longer one
-SOON_S = 30.0
+SOON_S = 15.0  # or twice that if a figure is late, since the making up is then seen late too
 LEAST_LEFT_S = 6.0  # a command lasts a few seconds, however little of the interval is left
 
 
@@ -45,6 +47,10 @@ class Flows(NamedTuple):
     def load_kw(self) -> float:
         """The draw with an idle battery."""
         return self.demand_kw - self.solar_kw
+
+    @property
+    def draw_kw(self) -> float:
+        return self.load_kw + self.battery_kw
 
 
 class Tally(NamedTuple):
@@ -69,36 +75,89 @@ def saving_per_h(flows: Flows, import_price: float, export_price: float, battery
     """The bill with an idle battery, less the bill with this one and its wear."""
     idle, run = (
         draw_kw * (import_price if draw_kw > 0 else export_price)
-        for draw_kw in (flows.load_kw, flows.load_kw + flows.battery_kw)
+        for draw_kw in (flows.load_kw, flows.draw_kw)
     )
     return idle - run + battery.wear_per_kwh * min(flows.battery_kw, 0.0)
+
+
+class _Seen(NamedTuple):
+    time_s: float
+    draw_kw: float
+    battery_kw: float
+    setpoint_kw: float
+
+
+class _Pairing:
+    """The load, when the meter's figure comes later than the battery's, or the other way round.
+
+    Each step of the battery then looks like a change of load, and answering that makes another step. So the
+    load is taken to have stayed, as far as a recent figure or setpoint of the battery can explain the meter.
+    That can hide a real change for LATE_S, but not from the tally, which counts the figures as they come.
+    """
+
+    def __init__(self) -> None:
+        self.load_kw = 0.0
+        self._together_kw = 0.0  # the battery's steps that the meter showed at once, less those it did not
+        self._recent: deque[_Seen] = deque()
+
+    @property
+    def is_late(self) -> bool:
+        return self._together_kw < 0
+
+    def note(self, seen: _Seen) -> None:
+        while self._recent and not 0 <= seen.time_s - self._recent[0].time_s <= LATE_S:
+            self._recent.popleft()
+        battery_kw = seen.battery_kw
+        if self._recent:
+            if self._together_kw <= 0:  # or not yet known
+                battery_kw = _within(seen.draw_kw - self.load_kw, self._possible_kw(seen))
+            last = self._recent[-1]
+            rise_kw, step_kw = seen.draw_kw - last.draw_kw, seen.battery_kw - last.battery_kw
+            self._together_kw = _FADE * self._together_kw + abs(rise_kw) - abs(rise_kw - step_kw)
+        self._recent.append(seen)
+        self.load_kw = seen.draw_kw - battery_kw
+
+    def _possible_kw(self, seen: _Seen) -> list[float]:
+        """A late meter shows an earlier figure. A late figure has yet to show a change of setpoint."""
+        changed_kw = [seen.battery_kw + seen.setpoint_kw - each.setpoint_kw for each in self._recent]
+        coming_kw = _within(seen.setpoint_kw, [seen.battery_kw, *changed_kw])
+        return [seen.battery_kw, coming_kw, *(each.battery_kw for each in self._recent)]
+
+
+def _within(value: float, span: list[float]) -> float:
+    return min(max(value, min(span)), max(span))
 
 
 class Helm:
     """Give it each good sample with `note`, and then ask it to `steer`."""
 
-    def __init__(
-        self,
-    ) -> None:
+    def __init__(self) -> None:
         self.tally = Tally(-1, 0.0)
+        self._opening = self.tally  # its first LATE_S, which a late figure fills from the interval before
+        self._pairing = _Pairing()
         self._loads: deque[tuple[float, float]] = deque()  # time and kW
+        self._peak_kw = -math.inf  # of the load, in this interval
         self._now_s = -math.inf
 
-    def note(self, now_s: float, flows: Flows, saving_per_h: float) -> list[Tally]:
+    def note(self, now_s: float, flows: Flows, setpoint_kw: float, saving_per_h: float) -> list[Tally]:
         """A sample stands for the time since the one before. Returns the tallies that it has changed."""
         seconds, self._now_s = now_s - self._now_s, now_s
         if not 0 <= seconds <= LONGEST_GAP_S:
             seconds = 0.0
             self._loads.clear()
-        self._loads.append((now_s, flows.load_kw))
+        self._pairing.note(_Seen(now_s, flows.draw_kw, flows.battery_kw, setpoint_kw))
+        self._loads.append((now_s, self._pairing.load_kw))
         while self._loads[0][0] < now_s - STEADY_S:
             self._loads.popleft()
         interval, ended = int(now_s // _INTERVAL_S), []
         if interval != self.tally.interval:
             if (before_s := seconds - now_s % _INTERVAL_S) > 0:
                 ended, seconds = [self.tally.plus(flows, before_s, saving_per_h)], seconds - before_s
-            self.tally = Tally(interval, now_s)
+            self.tally, self._peak_kw = Tally(interval, now_s), -math.inf
         self.tally = self.tally.plus(flows, seconds, saving_per_h)
+        self._peak_kw = max(self._peak_kw, self._pairing.load_kw)
+        if self.tally.covered_s <= LATE_S:
+            self._opening = self.tally
         return [*ended, self.tally]
 
     @property
@@ -113,24 +172,35 @@ class Helm:
 
     def steer(self, aim: Aim, battery: Battery, stored_kwh: float) -> float:
         """The battery's kW until the next sample. Time with no samples counts as spent at the bound."""
-        mean, load_kw = self.tally.mean, self.load_kw
-        past_to_left = self.tally.covered_s / _INTERVAL_S / self.left
-        is_over = mean.load_kw + mean.battery_kw > aim.ceiling_kw > -math.inf
-        soon_s = min(SOON_S, _INTERVAL_S - self._now_s % _INTERVAL_S)
+        load_kw, past_to_left = self.load_kw, self.tally.covered_s / _INTERVAL_S / self.left
+        is_over = aim.ceiling_kw > -math.inf and self._spare_kw(aim.ceiling_kw) < 0
+        soon_s = min(SOON_S * (2 if self._pairing.is_late else 1), _INTERVAL_S - self._now_s % _INTERVAL_S)
         past_to_soon = self.tally.covered_s / soon_s if is_over else past_to_left
+        opening_kw = self._in_doubt(-self._opening.mean.battery_kw, self._opening.covered_s)
+        charged_kw = self.tally.mean.battery_kw + opening_kw
 
         def room_kw(bound_kw: float, pace: float) -> float:
-            if math.isinf(bound_kw):
-                return bound_kw
-            return bound_kw - load_kw + (bound_kw - mean.load_kw - mean.battery_kw) * pace
+            return bound_kw if math.isinf(bound_kw) else bound_kw - load_kw + self._spare_kw(bound_kw) * pace
 
         power_kw = min(
             aim.battery_kw,
             battery.kw,
             max(min(aim.ceiling_kw, aim.share_kw) - load_kw, 0.0),
-            max(room_kw(aim.ceiling_kw, past_to_soon), -mean.battery_kw * past_to_soon),
+            max(room_kw(aim.ceiling_kw, past_to_soon), -charged_kw * past_to_soon),
             room_kw(aim.share_kw, past_to_left),
         )
         lasting_kw = stored_kwh * battery.efficiency * INTERVALS_PER_HOUR / self.left
         most_out_kw = max(0.0, min(battery.kw, lasting_kw, *(kw for _, kw in self._loads)))
         return max(power_kw, -most_out_kw) + 0.0  # never -0.0
+
+    def _spare_kw(self, bound_kw: float) -> float:
+        """By which the mean draw so far is surely under the bound."""
+        opening_kw = self._in_doubt(bound_kw - self._opening.mean.draw_kw, self._opening.covered_s)
+        unseen_kw = self._in_doubt(self._peak_kw - bound_kw, LATE_S)  # The peak may be back already.
+        return bound_kw - self.tally.mean.draw_kw - opening_kw - unseen_kw
+
+    def _in_doubt(self, power_kw: float, seconds: float) -> float:
+        """By how much that may flatter a mean of the tally, if a figure is known to be late."""
+        if not self._pairing.is_late or not self.tally.covered_s:
+            return 0.0
+        return max(power_kw, 0.0) * min(seconds / self.tally.covered_s, 1.0)

@@ -154,11 +154,12 @@ class Loop:
             if tariff
             else 0
         )
-        for tally in helm.note(moment.now_s, flows, per_h):
+        for tally in helm.note(moment.now_s, flows, self.setpoint_kw, per_h):
             self._scribe.note(Entry(tally, self.stored_kwh, self._shadow))
-        machine.observe(
-            interval, Reading(helm.tally.mean.demand_kw, helm.tally.mean.solar_kw, self.stored_kwh)
-        )
+        demand_kw, solar_kw, _ = helm.tally.mean
+        if demand_kw <= 0:  # as it can be early in an interval, while a late figure has yet to show a step
+            demand_kw = helm.load_kw + flows.solar_kw
+        machine.observe(interval, Reading(demand_kw, solar_kw, self.stored_kwh))
         aim = machine.pilot.aim(interval, self.stored_kwh, helm.load_kw, helm.left, duty)
         # The ceiling is made of the same readings as the draw that the check could not be given.
         return aim._replace(ceiling_kw=-math.inf) if aim and self._controller.check_trouble else aim
