@@ -26,8 +26,8 @@ from lowmere.coop.folders import Server, write_farm, write_replica
 from lowmere.coop.keys import CoopKeys
 from lowmere.coordinator.config import read_replica_config
 from lowmere.farm.config import driver_of, read_farm_config
-from lowmere.farm.logbook import Logbook
 from lowmere.farm.program import Program
+from lowmere.farm.records.logbook import Logbook
 from lowmere.fleet.folder import Fleet
 from lowmere.fleet.synthetic import generate
 from lowmere.fleet.tables import time_of

@@ -15,7 +15,7 @@ from lowmere.battery.physics import DAY, stored_after
 from lowmere.battery.pilot import Duty, Pilot
 from lowmere.battery.policy import STARTING_POLICY, Limit, pack
 from lowmere.battery.steering import Flows, Helm, saving_per_h
-from lowmere.farm.loop import SAMPLE_S
+from lowmere.farm.live.loop import SAMPLE_S
 from lowmere.fleet.folder import HISTORY, Fleet
 from lowmere.fleet.synthetic import generate
 from lowmere.protocol.settings import outlook_at

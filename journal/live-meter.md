@@ -62,7 +62,7 @@ may be too high to make up under, or too low to discharge into. A mean that is o
 
 The first rule called a meter stuck only if charging *rose* behind one figure. An independent check froze it under a
 battery that was already charging, which went on for an hour at 100 kW over the ceiling. A steady load on a coarse
-meter looks just the same, so `farm/meter_judge.py` asks: after 30 s of one figure the battery eases off by 1%, then 3%,
+meter looks just the same, so `farm/live/meter_judge.py` asks: after 30 s of one figure the battery eases off by 1%, then 3%,
 9%..., until the figure moves. The meter is stuck if the battery's *own* figure has plainly moved, and 15 s later the
 meter's has not. Mean charging, of 40 kW, under a perfectly steady load and a meter in whole kW:
 

@@ -18,7 +18,7 @@ every farm with a link has said that it saved the outcome, and the store has its
   round for an hour that the farms have already left. The interrupted round is refused.
 - A wait that runs out is printed under "Gave up" and kept in `run.json`.
 
-Faults reach the real code through `farm.wire.Dial` and `coordinator.owner.Probe`, and otherwise through
+Faults reach the real code through `farm.link.wire.Dial` and `coordinator.owner.Probe`, and otherwise through
 signals and disks. A stale upload replaces the farm's real one, so that farm is checked but not counted.
 In `publish`, the event key `"committed"` chooses just before or just after the commit; left out, the seed does.
 

@@ -21,7 +21,7 @@ from lowmere.battery.policy import Outlook, unpack
 from lowmere.clock import INTERVAL_S, WallClock
 from lowmere.farm.config import read_farm_config
 from lowmere.farm.controller import Controller
-from lowmere.farm.wire import Wire, dialler
+from lowmere.farm.link.wire import Wire, dialler
 from lowmere.protocol import messages
 from lowmere.protocol.codec import decode, encode
 from lowmere.protocol.outcome import Outcome

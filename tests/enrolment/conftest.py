@@ -16,7 +16,7 @@ from lowmere.errors import UserError
 from lowmere.farm.config import FarmConfig, read_farm_config
 from lowmere.farm.controller import Controller
 from lowmere.farm.joining import join
-from lowmere.farm.wire import dialler
+from lowmere.farm.link.wire import dialler
 from lowmere.protocol.messages import Hello, Redirect, Rejected, Welcome
 from lowmere.sim.ports import LOOPBACK, claim_ports
 from tests.deployment.coop import LOWMERE, eventually

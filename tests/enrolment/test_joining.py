@@ -17,8 +17,8 @@ from lowmere.coordinator.api.server import ROUTES
 from lowmere.errors import UserError
 from lowmere.farm import joining
 from lowmere.farm.config import read_farm_config
+from lowmere.farm.link.wire import dialler
 from lowmere.farm.renewal import keep_renewed
-from lowmere.farm.wire import dialler
 from lowmere.privacy.cards import Invitation
 from lowmere.protocol.joining import Token
 from lowmere.protocol.messages import Hello, Rejected, Renew

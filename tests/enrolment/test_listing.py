@@ -10,7 +10,7 @@ from lowmere.battery.physics import Battery, Site
 from lowmere.coordinator.api.farms import FarmChange, change_farm
 from lowmere.coordinator.api.routes import Call, Conflict
 from lowmere.coordinator.registrar import Registrar
-from lowmere.farm.refitting import RefittingDriver
+from lowmere.farm.live.refitting import RefittingDriver
 from lowmere.merge.feeder import Feeder
 from lowmere.privacy.cards import Invitation, mask_public_key, public_key
 from lowmere.protocol.farm import Reading

@@ -14,9 +14,9 @@ from lowmere.coop.folders import Server, write_farm
 from lowmere.coop.keys import CoopKeys
 from lowmere.farm.config import read_farm_config
 from lowmere.farm.drivers import Sample
-from lowmere.farm.logbook import Logbook
-from lowmere.farm.loop import SAMPLE_S
+from lowmere.farm.live.loop import SAMPLE_S
 from lowmere.farm.program import Program
+from lowmere.farm.records.logbook import Logbook
 from lowmere.protocol.messages import Open
 from lowmere.protocol.outcome import Outcome, sign
 

@@ -1,7 +1,7 @@
 import random
 from pathlib import Path
 
-from lowmere.farm.addresses import Addresses
+from lowmere.farm.link.addresses import Addresses
 
 CHANCE = random.Random(0)
 

@@ -9,8 +9,8 @@ from typer.testing import CliRunner
 from lowmere.battery.steering import Flows, Tally
 from lowmere.cli.farm import farm
 from lowmere.errors import UserError
-from lowmere.farm import logbook
-from lowmere.farm.logbook import Entry, Logbook, Sent
+from lowmere.farm.records import logbook
+from lowmere.farm.records.logbook import Entry, Logbook, Sent
 from tests.farm.rig import farm_toml
 
 DUBLIN = ZoneInfo("Europe/Dublin")

@@ -8,8 +8,8 @@ from types import SimpleNamespace
 
 import pytest
 
-from lowmere.farm import link
-from lowmere.farm.link import Link
+from lowmere.farm.link import link
+from lowmere.farm.link.link import Link
 from lowmere.protocol.messages import Ping, Redirect, Welcome
 from tests.schedules.loop import JumpingLoop
 

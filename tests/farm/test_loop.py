@@ -7,8 +7,9 @@ import numpy as np
 import pytest
 from pytest import approx
 
-from lowmere.farm import logbook, loop
 from lowmere.farm.account import give_account
+from lowmere.farm.live import loop
+from lowmere.farm.records import logbook
 from lowmere.protocol.messages import FallBack
 from tests.farm.rig import CEILING_KW, CHEAP_FIRST, NOW, SITE, USUAL_KW, Rig
 

@@ -17,7 +17,7 @@ from msgspec.structs import replace
 from lowmere.battery.policy import Contribution
 from lowmere.coop.keys import CoopKeys
 from lowmere.coordinator.door import CONNECTIONS_PER_FARM, HANDSHAKE_S, MAX_HANDSHAKES
-from lowmere.farm.wire import dialler
+from lowmere.farm.link.wire import dialler
 from lowmere.protocol.codec import encode
 from lowmere.protocol.messages import (
     Ack,

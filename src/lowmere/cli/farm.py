@@ -8,7 +8,6 @@ from typing import Annotated, Literal
 
 import typer
 
-from lowmere.cli.join import join
 from lowmere.cli.remote import Json, show
 from lowmere.errors import UserError
 
@@ -20,7 +19,23 @@ Config = Annotated[Path, typer.Argument(help="The farm's farm.toml.")]
 SHOWN_MESSAGES = 6
 LIKELY_PEAK = 20  # times the larger of a farm's share and its battery's kW
 
-farm.command()(join)
+
+@farm.command()
+def join(
+    token: Annotated[str, typer.Argument(help="From `lowmere farms invite`; `-` reads it from stdin.")],
+    out: Annotated[Path, typer.Option(help="The folder for the farm's keys and farm.toml.", file_okay=False)],
+    json: Json = False,
+) -> None:
+    """Make this farm's keys, and join its co-op. If it is interrupted, run it again."""
+    from lowmere.farm import joining
+
+    config, path = joining.join(sys.stdin.read() if token == "-" else token, out), out / "farm.toml"
+    show(
+        {"site_id": config.site.site_id, "feeder_id": config.feeder_id, "config": str(path)},
+        json,
+        f"{config.site.site_id} has joined feeder {config.feeder_id}. Delete the token.\n"
+        f"Next, add a [driver] table to {path}, and start `lowmere farm run {path}`.",
+    )
 
 
 @farm.command()
@@ -68,8 +83,8 @@ def import_history(
     from lowmere.cli.farm_text import moment
     from lowmere.clock import INTERVAL_S
     from lowmere.farm.config import read_farm_config
-    from lowmere.farm.logbook import Logbook
-    from lowmere.farm.meter_file import Layout, read_meter_file
+    from lowmere.farm.records.logbook import Logbook
+    from lowmere.farm.records.meter_file import Layout, read_meter_file
 
     settings = read_farm_config(config)
     logbook, site = Logbook(Path(settings.data_dir)), settings.site

@@ -8,7 +8,7 @@ from msgspec import Struct
 from lowmere.battery.physics import DAY
 from lowmere.clock import INTERVAL_S
 from lowmere.farm.config import FarmConfig
-from lowmere.farm.logbook import Logbook, Sent, Total
+from lowmere.farm.records.logbook import Logbook, Sent, Total
 from lowmere.farm.status import Live, ask, is_claimed
 
 

@@ -10,8 +10,8 @@ from pathlib import Path
 from lowmere.clock import MAX_SKEW_S, Clock, WallClock
 from lowmere.farm.config import FarmConfig
 from lowmere.farm.disk import Disk
-from lowmere.farm.link import Link
-from lowmere.farm.wire import Dial, dialler
+from lowmere.farm.link.link import Link
+from lowmere.farm.link.wire import Dial, dialler
 from lowmere.protocol.codec import Malformed
 from lowmere.protocol.farm import Dispatch, FarmMachine, Moment, Reading, Saved
 from lowmere.protocol.messages import (

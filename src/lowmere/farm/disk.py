@@ -13,6 +13,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from lowmere.config import BadConfig
+from lowmere.files import sync_folder
 from lowmere.protocol.codec import Malformed, NewerFormat, decode, encode
 from lowmere.protocol.farm import Saved
 
@@ -77,7 +78,7 @@ class Disk:
                 os.pwrite(file.fileno(), bytes(_CHECKSUM_BYTES), offset_after(newest))
                 raise
         if not was_synced:
-            self._sync_folder()
+            sync_folder(self._path.parent)
         self._is_synced = True
 
     def _newest(self) -> _Slot | None:
@@ -86,13 +87,6 @@ class Disk:
         except FileNotFoundError:
             return None
         return max(filter(None, (_slot(contents, offset) for offset in (0, SLOT_BYTES))), default=None)
-
-    def _sync_folder(self) -> None:
-        folder = os.open(self._path.parent, os.O_RDONLY)
-        try:
-            os.fsync(folder)
-        finally:
-            os.close(folder)
 
 
 def offset_after(newest: _Slot | None) -> int:

@@ -11,13 +11,13 @@ from lowmere.clock import INTERVAL_S, Clock
 from lowmere.farm.config import FarmConfig
 from lowmere.farm.controller import Controller
 from lowmere.farm.drivers import Driver
-from lowmere.farm.logbook import LOCK_WAIT_S, Logbook
-from lowmere.farm.loop import Loop
-from lowmere.farm.refitting import RefittingDriver
+from lowmere.farm.link.wire import dialler
+from lowmere.farm.live.loop import Loop
+from lowmere.farm.live.refitting import RefittingDriver
+from lowmere.farm.records.logbook import LOCK_WAIT_S, Logbook
+from lowmere.farm.records.scribe import SEND_WAIT_S, Scribe
 from lowmere.farm.renewal import keep_renewed
-from lowmere.farm.scribe import SEND_WAIT_S, Scribe
 from lowmere.farm.status import Live, Step, answering
-from lowmere.farm.wire import dialler
 
 
 class Program:

@@ -11,7 +11,7 @@ from typing import NoReturn
 from cryptography import x509
 
 from lowmere.farm.config import FarmConfig
-from lowmere.farm.wire import Dial
+from lowmere.farm.link.wire import Dial
 from lowmere.files import write_atomically
 from lowmere.protocol.codec import Malformed
 from lowmere.protocol.messages import Rejected, Renew, Renewed

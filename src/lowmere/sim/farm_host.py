@@ -22,7 +22,7 @@ from lowmere.battery.pilot import warm_up
 from lowmere.clock import INTERVAL_S
 from lowmere.farm.config import read_farm_config
 from lowmere.farm.controller import Controller
-from lowmere.farm.wire import dialler
+from lowmere.farm.link.wire import dialler
 from lowmere.fleet.faults import FarmDisk
 from lowmere.logs import log_to_stderr
 from lowmere.privacy.cards import mask_public_key, sign_card

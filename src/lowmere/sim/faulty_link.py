@@ -5,7 +5,7 @@ import contextlib
 from collections.abc import AsyncIterator, Callable
 
 from lowmere.farm.config import FarmConfig
-from lowmere.farm.wire import Dial, Wire
+from lowmere.farm.link.wire import Dial, Wire
 from lowmere.fleet.faults import SiteFaults
 from lowmere.protocol.messages import FromFarm, Hello, ToFarm, Welcome
 from lowmere.sim.misbehaviour import Misbehaviour

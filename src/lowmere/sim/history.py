@@ -23,7 +23,7 @@ from msgspec import Struct
 from lowmere.clock import Clock
 from lowmere.farm.config import FarmConfig
 from lowmere.farm.disk import Disk
-from lowmere.farm.wire import Dial, Wire
+from lowmere.farm.link.wire import Dial, Wire
 from lowmere.protocol.codec import decode, encode
 from lowmere.protocol.farm import Dispatch, Reading
 from lowmere.protocol.messages import Ack, FromFarm, Instruction, Masks, ToFarm

@@ -9,9 +9,9 @@ from collections.abc import Sequence
 from pathlib import Path
 from typing import NoReturn, Protocol
 
-from lowmere.farm.addresses import Addresses
-from lowmere.farm.spare import Spare
-from lowmere.farm.wire import Dial, Wire
+from lowmere.farm.link.addresses import Addresses
+from lowmere.farm.link.spare import Spare
+from lowmere.farm.link.wire import Dial, Wire
 from lowmere.protocol.codec import Malformed, NewerFormat
 from lowmere.protocol.messages import FromFarm, Hello, Ping, Redirect, Rejected, ToFarm, Welcome
 

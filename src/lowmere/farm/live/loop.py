@@ -12,9 +12,9 @@ from lowmere.battery.steering import Aim, Flows, Helm, saving_per_h
 from lowmere.clock import INTERVAL_S, Clock
 from lowmere.farm.controller import Controller
 from lowmere.farm.drivers import Driver, Sample
-from lowmere.farm.logbook import Entry
-from lowmere.farm.meter_judge import MeterJudge, Verdict, below_zero
-from lowmere.farm.scribe import Scribe
+from lowmere.farm.live.meter_judge import MeterJudge, Verdict, below_zero
+from lowmere.farm.records.logbook import Entry
+from lowmere.farm.records.scribe import Scribe
 from lowmere.protocol.farm import Reading
 
 log = logging.getLogger(__name__)
@@ -82,8 +82,9 @@ class Loop:
 
     async def turn(self) -> None:
         sample = await self._read()
-        troubles = self._troubles_in(sample)
-        verdict = Verdict() if troubles.keys() & {"meter", "battery"} else self._verdict_on(sample)
+        troubles, verdict = self._troubles_in(sample), Verdict()
+        if not troubles.keys() & {"meter", "battery"}:
+            verdict = self._judge.judge(self._clock.uptime_s(), sample, self._machine.site, not self._shadow)
         self.flows, self.aim, doubt = None, None, verdict.trouble
         if not troubles and not doubt:
             self.flows = self._flows_in(sample)
@@ -134,9 +135,6 @@ class Loop:
         if self._controller.clock_is_wrong:
             troubles["clock"] = f"{self._controller.skew_s:+.0f} s from the coordinator's"
         return troubles
-
-    def _verdict_on(self, sample: Sample) -> Verdict:
-        return self._judge.judge(self._clock.uptime_s(), sample, self._machine.site, not self._shadow)
 
     def _flows_in(self, sample: Sample) -> Flows:
         if not self._shadow:

@@ -14,8 +14,8 @@ import numpy as np
 from lowmere.battery.policy import PARAMETERS, Floats, unpack
 from lowmere.battery.readings import KEPT
 from lowmere.clock import Clock
-from lowmere.farm.logbook import ENOUGH_S, Entry, Logbook, Sent
-from lowmere.farm.wire import Dial, Wire
+from lowmere.farm.link.wire import Dial, Wire
+from lowmere.farm.records.logbook import ENOUGH_S, Entry, Logbook, Sent
 from lowmere.protocol.codec import encode
 from lowmere.protocol.messages import Draw, FromFarm, Hello, Masks, Ping, ToFarm, Update
 

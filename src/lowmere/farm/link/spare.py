@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
 
-from lowmere.farm.wire import Dial, Wire
+from lowmere.farm.link.wire import Dial, Wire
 
 
 class Spare:

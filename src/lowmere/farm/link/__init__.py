@@ -1,0 +1,1 @@
+"""Staying connected to the worker that owns the feeder, through every replica's failure."""

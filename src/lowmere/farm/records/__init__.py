@@ -1,0 +1,1 @@
+"""What the farm writes down, and keeps to itself: readings, imported history, and messages sent."""
