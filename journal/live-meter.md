@@ -76,6 +76,41 @@ meter's has not. Mean charging, of 40 kW, under a perfectly steady load and a me
 One wild sample used to spoil the interval's mean and the logbook. A fixed bound would idle a farm that has outgrown its
 share, so a figure of ten times the share, the battery and anything of late is ignored only until it has lasted 15 s.
 
+## Late figures
+
+The last row above was a defect. With the battery's figure late, each step up looked like a jump of the load, so the
+battery backed off and charged for one sample in seven. A late meter did the same to each step down. The helm now learns
+whether the meter shows the battery's steps at once. If not, it takes the load to have stayed, as far as the battery's
+figures and setpoints of the last 13 s can explain the meter. The same test, in kW of 40:
+
+| late by | 3 s | 6 s | 9 s | 12 s |
+|---|---|---|---|---|
+| the battery's figure, before | 5.6 | 5.6 | 5.6 | 5.6 |
+| the battery's figure, now | 39.9 | 39.9 | 39.9 | 39.9 |
+| the meter, before | 38.9 | 38.3 | 31.0 | 23.9 |
+| the meter, now | 39.7 | 39.1 | 37.6 | 37.2 |
+
+Three tries failed a search of loads that jump between 0 and 100 kW, with two minutes to make up for the last jump:
+
+- Tallying the guessed figures too put the mean up to 2.0 kW over the ceiling, since a hidden change was booked to the
+  battery. The tally now counts the figures as they come.
+- A meter 12 s late put it 1.2 kW over, and always had: an interval opened with the credit of the one before.
+- Allowing for the unseen seconds by the battery's own setpoint made it chatter between −2 and −33 kW. The slack is now
+  13 s of the interval's highest load.
+
+The worst that a hill-climbing search now finds, with either figure up to 12 s late, is 0.001 kW over. The same search
+showed the last-minute property false by 0.19 kW after many jumps, with prompt figures. Making up in 15 s, not 30, brings
+that to 0.03 kW. With a late figure it stays at 30 s.
+
+| `2918664` | intervals over | worst farm | worst sum | kWh discharged into the grid | saving |
+|---|---|---|---|---|---|
+| seed 0, the live loop | 0.0% | 0.0% | 0.00% | 9 | 368.2 |
+| seed 0, meter 6 s late | 0.0% | 0.0% | 0.00% | 28 | 362.3 |
+| seed 0, battery 6 s late | 0.0% | 0.0% | 0.00% | 9 | 367.9 |
+| seed 1, the live loop | 0.1% | 1.3% | 0.11% | 11 | 215.1 |
+| seed 1, meter 6 s late | 0.0% | 0.7% | 0.06% | 35 | 208.2 |
+| seed 1, battery 6 s late | 0.0% | 0.5% | 0.04% | 11 | 215.7 |
+
 ## Cost
 
 `benchmarks/farm 200`: 188 MB, as against 185; an idle hour takes 2.0 to 2.3 s of CPU, as against 0.8. On SunSpec with
@@ -91,9 +126,9 @@ sets once: 9,600 random dispatches were identical before and after, at 203 and 2
 
 - The mean can still end over the ceiling, as in 0.1% of intervals above: a jump in the last minute or so, or beyond
   the battery's reach, can't be made up for. The check's reserve has no term for it.
-- A meter more than about 15 s later than the battery's own figure can still cause swings. The benchmark's battery obeys at
+- A figure more than about 12 s later than the other can still cause swings. The benchmark's battery obeys at
   once; a real one ramps.
-- If it is the battery's figure that is late, its own charging looks like load, and it charges far too little (above).
+- Lateness is learnt from the battery's steps. Two figures that are equally late look prompt, and get no slack.
 - A frozen meter goes unnoticed under a trickle, and a wild figure that lasts 15 s is believed.
 - A silent solar inverter counts as no sun, so by day the farm's demand is then recorded too low. If the
   farm exports, its battery idles.
