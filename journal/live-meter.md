@@ -111,6 +111,9 @@ that to 0.03 kW. With a late figure it stays at 30 s.
 | seed 1, meter 6 s late | 0.0% | 0.7% | 0.06% | 35 | 208.2 |
 | seed 1, battery 6 s late | 0.0% | 0.5% | 0.04% | 11 | 215.7 |
 
+The last sample alone no longer swings under a meter 6 s late, and saves 1 to 6% more (366.6 and 221.5). We keep the
+worst of 15 s as slack: the benchmark's lag is fixed and its battery obeys at once, and no real device has been tried.
+
 ## Cost
 
 `benchmarks/farm 200`: 188 MB, as against 185; an idle hour takes 2.0 to 2.3 s of CPU, as against 0.8. On SunSpec with
