@@ -66,7 +66,7 @@ need the grid at night. The chosen row gains 1.6% on `window` and loses 0.8% on 
 spare. Solar over three days instead of six gained 0.1%. Raising each anchor by half or all of the stress,
 so that small batteries absorb more of it, gained nothing (18,683 and 18,609 against 18,685).
 
-`lowmere study` at d8dc527, 900 farms, seed 11, practice faults, by an outside scorer: 0.896 (`window`), 0.980
+`lowmere study` at d8dc527, 900 farms, seed 11, an outside faults file, by an outside scorer: 0.896 (`window`), 0.980
 (`market`) and 0.982 (`drift`) of the optimum, with no breach. The same `window` fleet got 0.907 at b1e3b94,
 with the least need at 0.25 and the surprise at 0.10, as in all the tables here. A cold snap breached at 0.10, so
 it is now 0.18 (44ae914). The costs of the two changes were not measured apart.

@@ -13,7 +13,7 @@ One machine of 32 cores, 900 farms as 900 processes, three replicas, mutual TLS 
 | farm CPU | 13.3 ms a round |
 | memory (PSS) | replicas 780 MiB, farms 9,725 MiB |
 
-The `window` practice fleet with its faults (two replicas killed, a quarter of the farms cut off, 3% lying), 48
+The outside `window` fleet with its faults (two replicas killed, a quarter of the farms cut off, 3% lying), 48
 rounds, while the test suite ran on the same machine. Figures from the outside scorer:
 
 | | |

@@ -60,7 +60,7 @@ No claim was broken in any of these.
 
 | run | rounds | time to check, in 5 processes |
 |---|---|---|
-| 900 farms, with the practice faults | 50 | 13 s (39 s of CPU) |
+| 900 farms, with an outside faults file | 50 | 13 s (39 s of CPU) |
 | 3,000 farms on 5 feeders | 2 | 4 s (10 s of CPU) |
 | 20 farms: dirty meters, deep caps, liars, 36 farm crashes, 4 owners paused or cut off | 40, of which 26 refused | |
 | 60 farms, under `price` and `fedavg` | 8 each, all refused | |

@@ -1,7 +1,7 @@
 # The policy: a local planner with a few learned parameters
 
 **Problem.** Farms that plan alone inside their shares already get 0.70, 0.96 and 0.85 of the optimum on
-the `window`, `market` and `drift` practice fleets, and an early probe with a linear policy did worse than
+the outside `window`, `market` and `drift` fleets, and an early probe with a linear policy did worse than
 that. So the policy had to be a planner, cheap enough to run at 900 farms on a few cores.
 
 **Choice.** For a known day, the value of stored energy is concave and piecewise linear, so a backward pass
