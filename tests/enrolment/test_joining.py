@@ -2,11 +2,13 @@ import asyncio
 import csv
 import http.client
 import json
+import random
 import ssl
 from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
+import msgspec
 import pytest
 from cryptography import x509
 from msgspec.structs import replace
@@ -17,6 +19,7 @@ from lowmere.coordinator.api.server import ROUTES
 from lowmere.errors import UserError
 from lowmere.farm import joining
 from lowmere.farm.config import read_farm_config
+from lowmere.farm.link.addresses import Addresses
 from lowmere.farm.link.wire import dialler
 from lowmere.farm.renewal import keep_renewed
 from lowmere.privacy.cards import Invitation
@@ -152,7 +155,12 @@ async def test_a_certificate_renews_itself_unless_the_farm_is_revoked(coop):
     ageing = keys.farms.sign("renew-1", load_key(Path(farm.tls.key)).public_key(), life=timedelta(days=300))
     write_certificate(Path(farm.tls.certificate), ageing)
     tls = farm.tls.client()
-    renewing = asyncio.create_task(keep_renewed(farm, dialler(tls), tls))
+    moved = msgspec.structs.replace(
+        farm, replicas=("127.0.0.1:1",)
+    )  # Every replica of its config has moved since.
+    addresses = Addresses(moved.replicas, None)
+    addresses.learn([farm.replicas], random.Random(0))
+    renewing = asyncio.create_task(keep_renewed(moved, addresses, dialler(tls), tls))
     await coop.until(lambda: expiry(farm) > datetime.now(UTC) + timedelta(days=700))
     renewing.cancel()
     assert await coop.admits(farm)

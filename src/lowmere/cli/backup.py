@@ -83,7 +83,9 @@ async def _restore_here(path: Path, saved: "Backup", force: bool) -> "Restored":
     import time
 
     from lowmere.coordinator.config import read_replica_config
+    from lowmere.coordinator.presence import check_clock
     from lowmere.store.client import Client, StoreUnavailable
+    from lowmere.store.member.lineup import current_peers
     from lowmere.store.member.recovery import found_again
     from lowmere.store.restore import check_cluster, restore
 
@@ -92,6 +94,7 @@ async def _restore_here(path: Path, saved: "Backup", force: bool) -> "Restored":
     client = Client(member.local_client_url, member.tls.client(), member.deadline_s)
     try:
         era = await found_again(member)
+        await check_clock(client, len(current_peers(member)))
         return await restore(client, saved, f"replica {member.name}", time.time(), force=force, era=era)
     except StoreUnavailable as error:
         raise Unavailable(f"{error}; run the restore again") from None

@@ -20,7 +20,8 @@ OperatorToml = Annotated[
 ]
 Json = Annotated[bool, typer.Option("--json", help="Print JSON, for programs.")]
 CONNECT_S = 3.0
-ANSWER_S = 120.0
+ANSWER_S = 40.0  # A replica that has lost power closes nothing.
+WHOLE_STORE_S = 600.0  # for a backup or a restore
 
 
 def ask(config: Path, method: str, path: str, body: object = None, *, into: type[T]) -> T:
@@ -47,7 +48,7 @@ def ask(config: Path, method: str, path: str, body: object = None, *, into: type
             continue
         if status == 200:
             return answer if into is bytes else msgspec.json.decode(answer, type=into)  # type: ignore[return-value]
-        if status < 500:
+        if status < 500 and status != http.HTTPStatus.MISDIRECTED_REQUEST:
             raise (Denied if status in (401, 403) else UserError)(_error(answer))
         failures.append(f"{url}: {_error(answer)}")
     raise Unavailable("no replica could answer, and nothing was changed.\n  " + "\n  ".join(failures))
@@ -97,7 +98,9 @@ def _exchange(
     unknown = "the change may or may not have been made; see `lowmere changes`"
     try:
         connection.request(method, path, data, headers)
-        connection.sock.settimeout(ANSWER_S)
+        connection.sock.settimeout(
+            WHOLE_STORE_S if path.startswith(("/api/v1/backup", "/api/v1/restore")) else ANSWER_S
+        )
         response = connection.getresponse()
         status, answer = response.status, response.read()
     except (OSError, http.client.HTTPException) as error:

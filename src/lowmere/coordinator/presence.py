@@ -3,6 +3,7 @@
 Workers write a beat instead of holding a lease, since etcd renews every lease when its leader changes.
 """
 
+import asyncio
 import time
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -12,6 +13,7 @@ from msgspec.structs import replace
 
 from lowmere.clock import MAX_SKEW_S
 from lowmere.coordinator.placement import Seat
+from lowmere.errors import Unavailable
 from lowmere.protocol.codec import decode, encode
 from lowmere.protocol.settings import Settings, Timings
 from lowmere.store import layout
@@ -22,6 +24,13 @@ DEAD_AFTER_BEATS = 5  # of our own that got through, so that an outage of the st
 # An owner's event loop is busy for longer with a larger feeder. Taking that for death would only hand the
 # same load, and all the farms' handshakes, to the next worker.
 BEAT_S_PER_FARM = 0.0001
+
+
+CLOCK_LOOKS = 10
+
+
+class WrongClock(Unavailable):
+    """Nothing was done, and another replica may be able to do it."""
 
 
 class Beat(Struct, frozen=True):
@@ -115,6 +124,20 @@ class Presence:
             self._sightings[item.key] = _Sighting(item.revision, beat, offset_s)
         alive = [each for each in self._sightings.values() if each.missed < DEAD_AFTER_BEATS]
         return fit_to_own([(each.beat, each.offset_s) for each in alive])
+
+
+async def check_clock(client: Client, replicas: int) -> None:
+    """For those who don't beat: most replicas' latest beats must agree with this machine's clock."""
+    for _ in range(CLOCK_LOOKS):  # Workers that have just got a quorum may not have beaten yet.
+        (items,) = await client.read(under(layout.WORKERS))
+        beats = [decode(item.value, Beat) for item in items]
+        if (
+            2 * len({each.seat.replica for each in beats if abs(each.wall_s - time.time()) < MAX_SKEW_S})
+            > replicas
+        ):
+            return
+        await asyncio.sleep(0.5)
+    raise WrongClock("too few replicas' workers agree with this machine's clock; see `lowmere status`")
 
 
 def fit_to_own(alive: Sequence[tuple[Beat, float | None]]) -> frozenset[Seat]:

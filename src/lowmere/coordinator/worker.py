@@ -25,7 +25,7 @@ from lowmere.store.catalogue import Founding, found
 from lowmere.store.client import Client, StoreUnavailable
 from lowmere.store.gap import mark_recovery
 from lowmere.store.member.disk import Disk
-from lowmere.store.register import read_register
+from lowmere.store.register import Register, read_register
 from lowmere.trust.authority import certificate_pem
 
 log = logging.getLogger(__name__)
@@ -64,6 +64,7 @@ class Worker:
         self._alive_s: dict[Seat, float] = {}  # Each has beaten since then.
         self._stranded: defaultdict[str, set[str]] = defaultdict(set)  # farms that wait here, by feeder
         self._standbys: dict[str, Seat] = {}
+        self._registers: dict[str, Register | None] = {}  # as last read for a renewal, since that is costly
         self._timings = Timings(beat_s=0.25)  # until the store has been read
         self._news = asyncio.Event()
 
@@ -215,7 +216,10 @@ class Worker:
             connection.write(frame(Redirect(None)))
 
     async def _renew(self, connection: Connection, renew: Renew) -> None:
-        if reason := refusal(await read_register(self._client, renew.card.feeder_id), connection):
+        feeder_id = renew.card.feeder_id
+        register = await read_register(self._client, feeder_id, self._registers.get(feeder_id))
+        self._registers[feeder_id] = register
+        if reason := refusal(register, connection):
             connection.reject(Rejected(0, "unknown", reason))
             return
         certificate = self._config.farm_authority().sign(connection.site_id, connection.key)

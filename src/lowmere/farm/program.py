@@ -36,7 +36,9 @@ class Program:
             await self.loop.resume()
             async with answering(Path(self._config.data_dir), self.describe), asyncio.TaskGroup() as tasks:
                 tasks.create_task(self.controller.link.run())
-                tasks.create_task(keep_renewed(self._config, self._dial, self._tls))
+                tasks.create_task(
+                    keep_renewed(self._config, self.controller.link.addresses, self._dial, self._tls)
+                )
                 tasks.create_task(self.loop.run())
                 tasks.create_task(self.loop.keep_recalling())
                 tasks.create_task(self._scribe.keep_writing())

@@ -11,6 +11,7 @@ from typing import NoReturn
 from cryptography import x509
 
 from lowmere.farm.config import FarmConfig
+from lowmere.farm.link.addresses import Addresses
 from lowmere.farm.link.wire import Dial
 from lowmere.files import write_atomically
 from lowmere.protocol.codec import Malformed
@@ -23,10 +24,11 @@ LOOK_S = 3600.0
 ANSWER_S = 30.0
 
 
-async def keep_renewed(config: FarmConfig, dial: Dial, tls: ssl.SSLContext) -> NoReturn:
+async def keep_renewed(config: FarmConfig, addresses: Addresses, dial: Dial, tls: ssl.SSLContext) -> NoReturn:
     """From half its life on, which leaves a year for things to go wrong. `tls` is behind `dial`."""
     while True:
-        for address in random.sample(config.replicas, len(config.replicas)):
+        replicas = addresses.all()
+        for address in random.sample(replicas, len(replicas)):
             try:
                 held = x509.load_pem_x509_certificate(Path(config.tls.certificate).read_bytes())
                 if held.not_valid_after_utc - datetime.now(UTC) < CERTIFICATE_LIFE / 2:

@@ -15,7 +15,7 @@ from lowmere.protocol.codec import decode, encode
 from lowmere.store import layout
 from lowmere.store.backup import DEADLINE_S, HISTORY, Backup, read_span, read_store
 from lowmere.store.changes import Change, change
-from lowmere.store.client import Client, Delete, Get, Put, StoreUnavailable, ValueIs, under
+from lowmere.store.client import Client, Delete, Get, Put, StoreUnavailable, ValueIs, unchanged, under
 from lowmere.store.feeder_log import last_outcome
 from lowmere.store.gap import RECOVERY, Gap, first_unused_round, gap_in
 from lowmere.store.register import HOLD_S
@@ -47,6 +47,7 @@ async def restore(
     client: Client, backup: Backup, who: str, now_s: float, *, force: bool, era: int = 0
 ) -> Restored:
     """`now_s` is on the feeder's clock. `era` is that of a store that was founded for this."""
+    (notices,) = await client.read(Get(layout.NOTICE))
     changes = await read_span(client, under(layout.CHANGES))
     if not force:
         _check_nothing_is_undone(changes, backup.values)
@@ -60,7 +61,10 @@ async def restore(
     taken = datetime.fromtimestamp(int(backup.taken_s), UTC)
     what = f"{RESTORE} of the backup of {taken:%Y-%m-%d %H:%M:%S}Z"
     try:
-        await change(client, who, f"{what}: begun", [], hold.writes())
+        # Once the hold is stored no change is taken, and one that slips in before it must not be undone.
+        quiet = [unchanged(layout.NOTICE, notices)] if has_lost and not force else []
+        if not await change(client, who, f"{what}: begun", quiet, hold.writes()):
+            raise UserError("the store was changed just now, so nothing was restored; run the restore again")
         live = await read_store(client)
         writes, whole = plan(live, backup.values), _is_behind(live, backup.values)
         for batch in _batches(writes):

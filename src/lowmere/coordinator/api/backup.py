@@ -11,7 +11,7 @@ from lowmere.store.client import Get
 from lowmere.store.gap import gap_in
 from lowmere.store.restore import Restored, check_cluster, restore
 
-routes = Routes()
+routes = Routes(use_the_clock=True)
 
 MAX_BACKUP_BYTES = 2 * 2**30
 

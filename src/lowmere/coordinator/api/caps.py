@@ -21,7 +21,7 @@ from lowmere.store import layout
 from lowmere.store.client import Get, Item, Put, unchanged, value_of
 from lowmere.store.feeder_log import orders_in
 
-routes = Routes()
+routes = Routes(use_the_clock=True)
 Time = Annotated[datetime, Meta(tz=True)]
 NO_END = 2**31
 

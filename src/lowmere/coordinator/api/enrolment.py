@@ -1,5 +1,6 @@
 """Who may speak for a farm: invitations, joining, and revocation."""
 
+import dataclasses
 import zlib
 from collections import defaultdict
 from pathlib import Path
@@ -19,7 +20,6 @@ from lowmere.privacy.cards import Key, public_key
 from lowmere.protocol.codec import decode
 from lowmere.protocol.joining import JOIN_PATH, Admission, Application
 from lowmere.store import layout
-from lowmere.store.changes import change
 from lowmere.store.client import Get, StoreUnavailable, under
 from lowmere.store.gap import gap_in
 from lowmere.store.member.lineup import current_peers
@@ -138,4 +138,6 @@ async def _doors(call: Call, site_id: str) -> tuple[str, ...]:
 
 
 async def _store(call: Call, who: str, what: str, register: Register, changed: dict[str, Enrolment]) -> bool:
-    return await change(call.client, who, what, register.unchanged(), [register.put(changed)])
+    return await dataclasses.replace(call, who=who).change(
+        what, register.unchanged(), [register.put(changed)]
+    )

@@ -15,9 +15,9 @@ from lowmere.merge.feeder import Feeder, checked_id
 from lowmere.protocol.codec import encode
 from lowmere.store import layout
 from lowmere.store.client import Put, RevisionIs
-from lowmere.store.register import HOLD_S, NEW, Enrolment, Register, put_enrolments
+from lowmere.store.register import HOLD_S, NEW, Enrolment, Register, put_enrolments, read_register
 
-routes = Routes()
+routes = Routes(use_the_clock=True)
 
 SUM_ERROR_KW = 1e-8  # of adding floats
 Cap = Annotated[float, Meta(gt=0, le=MAX_AMOUNT)]
@@ -149,7 +149,9 @@ async def add_feeder(call: Call, body: NewFeeder) -> Done:
         sizes, same_sizes = await read_sizes(call.client)
         if feeder.feeder_id in sizes:
             raise Conflict(f"there is already a feeder {feeder.feeder_id}")
-        if await _store(call, what, Register(feeder, {}, (0, 0)), [same_sizes], [_resized(sizes, feeder)]):
+        undone = await read_register(call.client, feeder.feeder_id)  # by a forced restore
+        empty = Register(feeder, {}, undone.revisions if undone else (0, 0))
+        if await _store(call, what, empty, [same_sizes], [_resized(sizes, feeder)]):
             return Done(f"Feeder {feeder.feeder_id} is added. Next: `lowmere farms add`.")
 
 

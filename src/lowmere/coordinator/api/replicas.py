@@ -35,7 +35,7 @@ async def list_replicas(call: Call) -> Replicas:
     with contextlib.suppress(StoreUnavailable):
         lineup = await Admin(call.client, lineup).lineup()
     found = await _survey(member, lineup.peers)
-    working = {each.name for each in replicas if each.workers}
+    working = {each.name for each in replicas if each.workers and each.state == "voting"}
     voting = {name for name, status in found.items() if status.state == "voting"}
     unready = [peer.name for peer in lineup.peers if peer.name not in working & voting]
     return Replicas(not unready, _advice(unready, len(lineup.peers)), replicas, lineup.peers)

@@ -13,8 +13,10 @@ from msgspec import Struct
 from lowmere.clock import Clock
 from lowmere.coordinator.config import ReplicaConfig
 from lowmere.errors import UserError
+from lowmere.store import layout
 from lowmere.store.changes import change
-from lowmere.store.client import Client, Condition, Operation
+from lowmere.store.client import Client, Condition, Get, Operation, unchanged
+from lowmere.store.gap import gap_in
 from lowmere.store.operators import Role
 
 Handler = TypeVar("Handler", bound=Callable[..., Awaitable[Any]])
@@ -48,14 +50,23 @@ class Call:
 
     async def change(self, what: str, conditions: Sequence[Condition], writes: Sequence[Operation]) -> bool:
         """In the caller's name. False if a condition failed: then read again, and decide again."""
-        return await change(self.client, self.who, what, conditions, writes)
+        (gaps,) = await self.client.read(Get(layout.GAP))
+        if gap_in(gaps).is_restoring:
+            raise Conflict("a restore has not finished, and could undo this; wait for it, or run it again")
+        return await change(self.client, self.who, what, [unchanged(layout.GAP, gaps), *conditions], writes)
 
 
 class Route:
     def __init__(
-        self, method: str, path: str, role: Role | None, handler: Callable[..., Awaitable[Any]]
+        self,
+        method: str,
+        path: str,
+        role: Role | None,
+        handler: Callable[..., Awaitable[Any]],
+        uses_clock: bool,
     ) -> None:
         self.method, self.path, self.role, self.handler = method, path, role, handler
+        self.needs_a_sound_clock = uses_clock and role == "operator"
         self.types = get_type_hints(handler, include_extras=True)
         _, *parameters = inspect.signature(handler).parameters.values()
         self.parameters = [each for each in parameters if each.name != "body"]
@@ -84,6 +95,9 @@ def _checked(name: str, parse: Callable[[], Any]) -> Any:
 
 
 class Routes(list[Route]):
+    def __init__(self, use_the_clock: bool = False) -> None:
+        self._use_the_clock = use_the_clock
+
     def get(self, path: str, role: Role | None) -> Callable[[Handler], Handler]:
         return partial(self._add, "GET", path, role)
 
@@ -94,5 +108,5 @@ class Routes(list[Route]):
         return partial(self._add, "DELETE", path, role)
 
     def _add(self, method: str, path: str, role: Role | None, handler: Handler) -> Handler:
-        self.append(Route(method, path, role, handler))
+        self.append(Route(method, path, role, handler, self._use_the_clock))
         return handler

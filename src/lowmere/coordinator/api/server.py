@@ -29,8 +29,10 @@ from lowmere.coordinator.api.openapi import describe
 from lowmere.coordinator.api.routes import Call, Conflict, Failure, NotFound, Route
 from lowmere.coordinator.config import ReplicaConfig
 from lowmere.coordinator.monitoring.monitor import Monitor
+from lowmere.coordinator.presence import WrongClock, check_clock
 from lowmere.errors import UserError
 from lowmere.store.client import Client, StoreUnavailable
+from lowmere.store.member.lineup import current_peers
 
 log = logging.getLogger(__name__)
 
@@ -84,6 +86,8 @@ class Api:
     async def _handle(self, route: Route, request: web.Request) -> web.StreamResponse:
         try:
             who = await self._logins.name(request, route.role) if route.role else ""
+            if route.needs_a_sound_clock:
+                await check_clock(self._client, len(current_peers(self._config.member)))
             if route.role == "operator":
                 request = request.clone(client_max_size=MAX_BODY_BYTES)
             answer = await route.answer(Call(who, self._client, self._config, self._clock, request))
@@ -92,7 +96,9 @@ class Api:
         except (web.RequestPayloadError, HttpProcessingError, ConnectionResetError):
             return _json(Failure("the request's body can't be read"), 400)
         except UserError as error:
-            return _json(Failure(str(error)), {NotFound: 404, Conflict: 409}.get(type(error), 400))
+            return _json(
+                Failure(str(error)), {NotFound: 404, Conflict: 409, WrongClock: 421}.get(type(error), 400)
+            )
         except StoreUnavailable as error:
             return _json(Failure(f"this replica has no quorum: {error}"), 503)
         return answer if isinstance(answer, web.StreamResponse) else _json(answer)

@@ -45,7 +45,7 @@ class Link:
         """In `folder` it keeps the addresses of replicas that it learns of."""
         self.owner: str | None = None  # while connected
         self.trouble = ""  # the last reason for not being so
-        self._addresses = Addresses(replicas, folder)
+        self.addresses = Addresses(replicas, folder)
         self._dial, self._speaker, self._patience_s = dial, speaker, patience_s
         self._random = random.Random()  # Not the module's, which forked farms would share.
         self._next: list[str] = []  # addresses to try, best first
@@ -64,7 +64,7 @@ class Link:
     async def _keep_dialling(self) -> NoReturn:
         was_sent_on = False
         while True:
-            replicas = self._addresses.all()
+            replicas = self.addresses.all()
             self._next = self._next or self._random.sample(replicas, len(replicas))
             address = self._next.pop(0)
             is_sent_on = False
@@ -145,7 +145,7 @@ class Link:
     def _heed(self, welcome: Welcome) -> None:
         self._next = [address for address in (self.owner, welcome.standby) if address]
         self._named, self._patience_s = welcome.standby, welcome.patience_s
-        self._addresses.learn(welcome.replicas, self._random)
+        self.addresses.learn(welcome.replicas, self._random)
 
     async def _listen(self, wire: Wire) -> NoReturn:
         while True:

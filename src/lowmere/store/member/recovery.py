@@ -133,7 +133,7 @@ class _Listed(Struct):
 async def _await_members(link: Link, source: Peer, ids: set[int]) -> None:
     """An empty member takes its id from this list, so the list must be the new one first."""
     for _ in range(int(STEP_DEADLINE_S / 0.1)):
-        with contextlib.suppress(StoreUnavailable):
+        with contextlib.suppress(StoreUnavailable, msgspec.DecodeError):  # While it starts, it says `null`.
             listed = msgspec.json.decode(await link.fetch(f"{source.peer_url}/members"), type=list[_Listed])
             if ids <= {member.id for member in listed}:
                 return
