@@ -1,21 +1,43 @@
-"""An operator steers a running simulation. A promise that was kept must not be called broken."""
+"""An operator steers a running simulation. A promise that was kept must not be called broken,
+and one that was broken must not be excused.
+"""
 
+import os
 import subprocess
 import sys
+from pathlib import Path
 
+import msgspec
 import pytest
+from msgspec.structs import replace
 from typer.testing import CliRunner
 
 from lowmere.cli.main import app
 from lowmere.fleet.folder import read_fleet, write_fleet
 from lowmere.fleet.synthetic import generate
-from lowmere.sim.run_folder import OPERATIONS, OPERATOR
+from lowmere.sim.run_folder import OPERATIONS, OPERATOR, stored_evidence, stored_operations
 from lowmere.sim.simulation import Options, Simulation
 from lowmere.verify.inquiry import verify_run
 from lowmere.verify.promises import Claim
 from tests.cluster.runs import Run
+from tests.verify.test_planted_bugs import Bug, copy_source, plant
 
 pytestmark = pytest.mark.cluster
+
+NO_CEILING = Bug(
+    "",
+    "protocol/farm.py",
+    "self._stored_kwh = stored_after(",
+    "battery_kw = min(self.site.battery.kw, max(self.site.battery.kwh - reading.stored_kwh, 0) * 4)",
+    {Claim.CEILING, Claim.NO_BREACH},
+)
+NO_LEARNING = Bug(  # after the first round
+    "",
+    "merge/merger.py",
+    "return pack(np.clip(before + step",
+    "from lowmere.battery import policy; step *= active.parameters == policy.STARTING_POLICY.parameters",
+    {Claim.MERGE},
+)
 
 
 def operated(folder, rounds: int, commands: dict[int, str]) -> Run:
@@ -36,6 +58,20 @@ def operated(folder, rounds: int, commands: dict[int, str]) -> Run:
     return run
 
 
+def operated_with(bug: Bug, folder: Path, rounds: int, commands: dict[int, str]) -> Path:
+    copy_source(bug.faults, folder / "source")
+    plant(bug, folder / "source")
+    program = f"from {__name__} import *; operated(Path({str(folder)!r}), {rounds}, {commands})"
+    paths = os.pathsep.join([str(folder / "source"), str(Path(__file__).parents[2])])
+    subprocess.run([sys.executable, "-c", program], env=os.environ | {"PYTHONPATH": paths}, check=True)
+    return folder / "run"
+
+
+def broken_with(run: Path, operations) -> set[Claim]:
+    (run / OPERATIONS).write_bytes(msgspec.json.encode(operations))
+    return set(verify_run(run, processes=1).broken)
+
+
 def test_orders_are_judged_in_full(tmp_path):
     run = operated(tmp_path, 10, {3: "go-back {feeder} 1", 5: "pause", 6: "to-share", 8: "resume"})
     reasons = " ".join(row["reason"] for row in run.rows("rounds"))
@@ -50,16 +86,49 @@ def test_orders_are_judged_in_full(tmp_path):
         > 0
     )
 
-    (run.path / OPERATIONS).unlink()  # With no order behind it, going back is a wrong merge.
-    assert set(verify_run(run.path, processes=1).broken) == {Claim.MERGE}
+    back, pause, to_share, resume = stored_operations(run.path)
+    assert [each.round for each in (back, pause, to_share, resume)] == [4, 6, 7, 9]
+    other = replace(
+        back, change=replace(back.change, what=back.change.what.replace("version 1", "version 2"))
+    )
+    # Round 4 carries it out, or is held back for round 5 to do so.
+    for wrong in ([], [other], [replace(back, round=6)], [replace(back, round=2)]):
+        assert broken_with(run.path, [*wrong, to_share, resume]) == {Claim.MERGE}
+    for wrong in ([], [replace(to_share, round=8)], [to_share, replace(resume, round=7)]):
+        assert Claim.FALLBACK in broken_with(run.path, [back, *wrong])
 
 
 def test_claims_that_rest_on_a_changed_cap_or_roster_are_named_and_not_judged(tmp_path):
     commands = {1: "caps add {feeder} {kw}", 3: "farms change {farm} --battery-kwh 20 --battery-kw 10"}
     result = CliRunner().invoke(app, ["verify", str(operated(tmp_path, 6, commands).path)])
 
-    assert result.exit_code == 0
-    assert result.output.startswith("Operated     capped ")
-    assert all(verdict in result.output for verdict in ("P2  kept", "P3  in part", "Cap unjudged"))
-    assert f"not judged: {Claim.UNDER_CAP.text}, since an operator changed the caps" in result.output
-    assert f"not judged: {Claim.SUM.text}, since an operator changed the roster" in result.output
+    assert result.exit_code == 5
+    assert result.output.startswith("Operated     round 2: capped ")
+    assert all(verdict in result.output for verdict in ("P2  kept", "P3  in part", "Cap in part"))
+    assert (
+        f"not judged: {Claim.UNDER_CAP.text}, from round 2, since an operator changed the caps"
+        in result.output
+    )
+    assert (
+        f"not judged: {Claim.SUM.text}, from round 4, since an operator changed the roster" in result.output
+    )
+
+
+def test_a_change_excuses_no_breach_before_it_and_an_added_cap_none_after_it(tmp_path):
+    commands = {0: "caps add {feeder} {kw}", 2: "farms change {farm} --wear-per-kwh 0.031"}
+    run = operated_with(NO_CEILING, tmp_path, 3, commands)
+    tally = verify_run(run, processes=1)
+
+    assert NO_CEILING.caught_by <= set(tally.broken)
+    assert tally.unjudged[Claim.CEILING][0] == 3
+    assert CliRunner().invoke(app, ["verify", str(run)]).exit_code == 1
+
+
+def test_going_back_excuses_no_other_round_its_wrong_merge(tmp_path):
+    run = operated_with(NO_LEARNING, tmp_path, 6, {3: "go-back {feeder} 1"})
+    (back,) = [each.round for each in stored_evidence(run) if each.verdict.reason.startswith("back to")]
+    tally = verify_run(run, processes=1)
+
+    wrong = [2, 3, *range(back + 1, 7)]
+    assert tally.broken[Claim.MERGE] == len(wrong) >= 3
+    assert all(f"round {n}:" in each for n, each in zip(wrong, tally.examples[Claim.MERGE], strict=False))

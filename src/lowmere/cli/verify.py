@@ -5,6 +5,8 @@ from typing import Annotated
 
 import typer
 
+EXIT_UNJUDGED = 5  # 2 to 4 are in errors.py
+
 
 def verify(
     run: Annotated[Path, typer.Argument(help="A run folder from `lowmere simulate`.")],
@@ -13,7 +15,10 @@ def verify(
     ] = None,
     processes: Annotated[int | None, typer.Option(min=1, show_default="cores")] = None,
 ) -> None:
-    """Check a run's recorded history against each promise. Exits with 1 if any is broken."""
+    """Check a run's recorded history against each promise.
+
+    Exits with 1 if any is broken, or else with 5 if an operator's change left part of one unjudged.
+    """
     from lowmere.fleet.folder import read_fleet
     from lowmere.verify.inquiry import verify_run
     from lowmere.verify.promises import PROMISES, Claim
@@ -29,10 +34,12 @@ def verify(
             typer.echo(f"{tally.checked[claim]:>16,} {claim.text}{but}")
             for example in tally.examples.get(claim, ()):
                 typer.echo(f"{'':>19}! {example}")
-        for claim, why in tally.unjudged.items():
+        for claim, (round, why) in tally.unjudged.items():
             if claim.promise == promise:
-                typer.echo(f"{'not judged:':>16} {claim.text}, since {why}")
+                typer.echo(f"{'not judged:':>16} {claim.text}, from round {round}, since {why}")
     for index, (note, count) in enumerate(sorted(tally.notes.items())):
         typer.echo(f"{'' if index else 'Notes':<5}{count:>11,} {note}")
     if tally.broken:
         raise typer.Exit(1)
+    if tally.unjudged:
+        raise typer.Exit(EXIT_UNJUDGED)

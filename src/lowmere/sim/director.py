@@ -46,6 +46,7 @@ class Director:
         self._stage, self._cluster = stage, cluster
         self._round = 0
         self._began_s: dict[int, float] = {}
+        self._ended_s: list[float] = []
         self._decided = {feeder.feeder_id: 0 for feeder in run.fleet.feeders}  # the last round in the store
         self._stuck = False  # A majority runs, yet has no quorum: too many disks were lost, say.
         self._rejoining = False
@@ -56,6 +57,7 @@ class Director:
         on_round(0)
         for round in range(1, rounds + 1):
             await self._run_round(round)
+            self._ended_s.append(time.time())
             on_round(round)
         await self._finish()
         if history:
@@ -216,7 +218,9 @@ class Director:
                 for evidence in await self._cluster.ask(read):
                     self._run.add_round(evidence, self._began_s[evidence.round])
                     self._decided[feeder_id] = evidence.round
-            look = partial(read_operations, feeder_ids=self._decided, known=self._run.operations)
+            look = partial(
+                read_operations, feeder_ids=self._decided, known=self._run.operations, ended_s=self._ended_s
+            )
             self._run.add_operations(await self._cluster.ask(look))
         except StoreUnavailable:
             return False

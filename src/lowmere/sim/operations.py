@@ -1,42 +1,46 @@
 """What an operator did to a running simulation, which its fleet folder can't tell `lowmere verify`."""
 
-from collections.abc import Iterable
-from typing import Literal
+from bisect import bisect
+from collections.abc import Iterable, Sequence
 
 from msgspec import Struct
 
 from lowmere.protocol.codec import decode
-from lowmere.protocol.orders import Orders
 from lowmere.store import layout
 from lowmere.store.changes import Change
 from lowmere.store.client import Client, Get, under
-
-Fact = Literal["caps", "roster"]
-
-
-class Operations(Struct, frozen=True):
-    changes: tuple[str, ...] = ()  # in words, oldest first
-    changed: frozenset[Fact] = frozenset()  # and so no longer as the fleet folder has them
-    sent_back: frozenset[str] = frozenset()  # feeders, to an earlier version
+from lowmere.store.feeder_log import orders_in
 
 
-async def read_operations(client: Client, feeder_ids: Iterable[str], known: Operations) -> Operations:
-    """The run's own caps and rosters are stored before any change, so a later revision is an operator's."""
+class Operation(Struct, frozen=True):
+    change: Change
+    round: int  # the first that had not ended when it was made
+    rosters: tuple[str, ...]  # feeders whose roster it, or a change first seen with it, rewrote
+    share_through: dict[str, int]  # by feeder, as its orders had it when this was first seen
+
+
+Operations = tuple[Operation, ...]  # oldest first
+
+
+async def read_operations(
+    client: Client, feeder_ids: Iterable[str], known: Operations, ended_s: Sequence[float]
+) -> Operations:
+    """`ended_s` has the time at which each round so far ended, by the clock that changes are dated by."""
     records, gap = await client.read(under(layout.CHANGES), Get(layout.GAP))
-    if len(records) == len(known.changes):
+    revisions = {decode(item.value, Change): item.revision for item in records}
+    for operation in known:
+        revisions.pop(operation.change, None)
+    if not revisions:
         return known
-    first = min((item.revision for item in records), default=0)
-    changed, sent_back = set(known.changed), set(known.sent_back)
-    if gap:  # A restore may put back either.
-        changed.update(("caps", "roster"))
+    rosters, share_through = [], {}
     for feeder_id in feeder_ids:
         keys = layout.FeederKeys(feeder_id)
-        caps, roster, orders = await client.read(Get(keys.caps), Get(keys.roster), Get(keys.orders))
-        if any(item.revision >= first for item in caps):
-            changed.add("caps")
-        if any(item.revision >= first for item in roster):
-            changed.add("roster")
-        if any(decode(item.value, Orders).go_back for item in orders):
-            sent_back.add(feeder_id)
-    changes = tuple(decode(item.value, Change).what for item in records)
-    return Operations(changes, frozenset(changed), frozenset(sent_back))
+        roster, orders = await client.read(Get(keys.roster), Get(keys.orders))
+        # A restore may put back any roster.
+        if gap or any(item.revision >= min(revisions.values()) for item in roster):
+            rosters.append(feeder_id)
+        share_through[feeder_id] = orders_in(orders).share_through
+    return known + tuple(
+        Operation(change, bisect(ended_s, change.time_s) + 1, tuple(rosters), share_through)
+        for change in revisions
+    )

@@ -77,7 +77,7 @@ class RunFolder:
         shape = len(fleet.site_ids), rounds * INTERVALS_PER_HOUR
         self.battery_kw = np.full(shape, np.nan)
         self.fallback = np.zeros(shape, bool)
-        self.operations = Operations()
+        self.operations: Operations = ()
         self._version = np.zeros(shape, np.int32)
         self._rounds: list[dict[str, object]] = []
         self._adoptions: dict[str, list[Adoption]] = {}
@@ -171,7 +171,7 @@ def stored_evidence(run: Path) -> Iterator[Evidence]:
 
 def stored_operations(run: Path) -> Operations:
     path = run / OPERATIONS
-    return msgspec.json.decode(path.read_bytes(), type=Operations) if path.exists() else Operations()
+    return msgspec.json.decode(path.read_bytes(), type=Operations) if path.exists() else ()
 
 
 def _clear(path: Path) -> None:

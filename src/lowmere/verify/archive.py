@@ -19,6 +19,7 @@ from lowmere.sim.history import HISTORY_FOLDER, LARGE, STORE, name_of
 from lowmere.sim.last_look import Stored
 from lowmere.sim.run_folder import named_fleet, read_manifest, stored_evidence, stored_operations
 from lowmere.sim.scenario import first_interval_of
+from lowmere.verify.operated import Operated
 
 
 class Lost(Exception):
@@ -37,6 +38,9 @@ class Archive:
         self.rule: str = manifest["rule"]
         self.rounds: int = manifest["rounds"]
         self.operations = stored_operations(run)
+        self.operated = {
+            each.feeder_id: Operated(self.operations, each.feeder_id) for each in self.fleet.feeders
+        }
         self.first_interval = first_interval_of(self.fleet, 1)
         self.evidence: dict[str, dict[int, Evidence]] = {each.feeder_id: {} for each in self.fleet.feeders}
         with suppress(zlib.error):  # A run that was killed may end in half a record.

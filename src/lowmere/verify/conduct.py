@@ -8,6 +8,7 @@ from lowmere.clock import INTERVAL_S
 from lowmere.protocol.outcome import Outcome
 from lowmere.sim.history import Dispatched
 from lowmere.verify.meter import Meter
+from lowmere.verify.operated import Operated
 from lowmere.verify.promises import Claim, Tally
 
 CONTACT_ROUNDS = 3.5
@@ -16,18 +17,20 @@ SLACK_KW = 0.01
 
 
 class Conduct:
-    def __init__(self, site: Site, meter: Meter, on_disk: Outcome | None, tally: Tally) -> None:
+    def __init__(
+        self, site: Site, meter: Meter, on_disk: Outcome | None, operated: Operated, tally: Tally
+    ) -> None:
         self.outcome = on_disk
         self.in_contact = False  # It has acknowledged an outcome since it booted.
         self.open_round = 0
         self.wrong_clock = False
         self._share_through = -1  # the last round whose outcome leaves it in fallback, by order
-        self._site, self._meter, self._tally = site, meter, tally
+        self._site, self._meter, self._operated, self._tally = site, meter, operated, tally
 
     def send_to_share(self, round: int) -> None:
         self._share_through = max(self._share_through, round, self.outcome.round if self.outcome else 0)
 
-    def judge(self, event: Dispatched, highest_version: int) -> None:
+    def judge(self, event: Dispatched, round: int, highest_version: int) -> None:
         """`highest_version` was acknowledged in this boot or an earlier one."""
         expect, (battery_kw, version, fallback) = self._tally.expect, event.dispatch
         where = f"{event.site_id}, interval {event.interval}"
@@ -39,7 +42,7 @@ class Conduct:
         if fallback and version < highest_version:
             self._tally.notes["dispatches in fallback on an older version, from a lost disk"] += 1
         silence = self._rounds_of_silence(event.interval)
-        ordered = self.outcome is not None and self.outcome.round <= self._share_through
+        ordered = self._is_ordered_to_share(round)
         if ordered:
             self._tally.notes["dispatches by farms that had been sent to their shares"] += 1
         due = ordered or not self.in_contact or silence >= CONTACT_ROUNDS
@@ -54,17 +57,30 @@ class Conduct:
             draw_kw = self._meter.net_kw(event.interval) + battery_kw
             most_kw = self._meter.ceiling_kw(event.interval, self._allowance(event.interval, due))
             example = "{}: charged to {:.2f} kW, over {:.2f}"
-            expect(Claim.CEILING, draw_kw <= most_kw + SLACK_KW, example, where, draw_kw, most_kw)
+            self._expect_under(Claim.CEILING, round, example, where, draw_kw, most_kw=most_kw)
         if due:
-            self._judge_share(event, where)
+            self._judge_share(event, round, where)
 
-    def _judge_share(self, event: Dispatched, where: str) -> None:
+    def _is_ordered_to_share(self, round: int) -> bool:
+        """It was told to, and an operator's order or a sudden cap is behind that."""
+        if self.outcome is None or self.outcome.round > self._share_through:
+            return False
+        return self._operated.allows_fallback(round, self.outcome.round)
+
+    def _judge_share(self, event: Dispatched, round: int, where: str) -> None:
         battery, net_kw = self._site.battery, self._meter.net_kw(event.interval)
         scale = unpack(self.outcome.limit.share_scale)[event.interval % DAY] if self.outcome else 1.0
         reach_kw = min(battery.kw, event.reading.stored_kwh * battery.efficiency * INTERVALS_PER_HOUR)
         most_kw = 0.0 if math.isnan(net_kw) else max(scale * self._site.share_kw - net_kw, -reach_kw)
         battery_kw, example = event.dispatch.battery_kw, "{}: battery at {:.2f} kW, over {:.2f}"
-        self._tally.expect(Claim.SHARE, battery_kw <= most_kw + SLACK_KW, example, where, battery_kw, most_kw)
+        self._expect_under(Claim.SHARE, round, example, where, battery_kw, most_kw=most_kw)
+
+    def _expect_under(
+        self, claim: Claim, round: int, example: str, where: str, kw: float, *, most_kw: float
+    ) -> None:
+        holds = kw <= most_kw + SLACK_KW
+        if self._operated.can_judge(self._tally, claim, round, holds):
+            self._tally.expect(claim, holds, example, where, kw, most_kw)
 
     def _allowance(self, interval: int, fallback: bool) -> float:
         outcome, slot = self.outcome, interval % DAY

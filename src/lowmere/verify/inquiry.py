@@ -15,7 +15,6 @@ from lowmere.battery.physics import INTERVALS_PER_HOUR
 from lowmere.fleet.folder import Fleet
 from lowmere.sim.history import AnyEvent, read_events
 from lowmere.sim.ledger import Ledger
-from lowmere.sim.operations import Fact
 from lowmere.verify.archive import Archive
 from lowmere.verify.promises import Claim, Tally
 from lowmere.verify.sums import Sums
@@ -23,13 +22,6 @@ from lowmere.verify.testimony import Testimony
 from lowmere.verify.updates import Updates
 from lowmere.verify.versions import Versions
 from lowmere.verify.witness import Witness
-
-# The claims that take a fact from the fleet folder, and so can't be judged once an operator has changed it.
-_ON_THE_CAP = Claim.UNDER_CAP, Claim.WHOLE_FEEDER, Claim.NO_BREACH
-RESTING_ON: dict[Fact, tuple[Claim, ...]] = {
-    "caps": _ON_THE_CAP,
-    "roster": (*_ON_THE_CAP, Claim.DRAW, Claim.SUM, Claim.RESERVE, Claim.SHARE, Claim.CEILING),
-}
 
 _shared: list[Archive] = []  # with forked processes, to which the traces are too large to send
 
@@ -54,10 +46,7 @@ def verify_run(run: Path, fleet: Fleet | None = None, processes: int | None = No
         for _, evidence in sorted(archive.evidence[feeder_id].items()):
             sums.judge(evidence, updates.judge(evidence))
     _judge_draws(archive, [feeders[feeder.feeder_id] for feeder in archive.fleet.feeders], tally)
-    tally.changes = archive.operations.changes
-    for fact in sorted(archive.operations.changed):
-        for claim in RESTING_ON[fact]:
-            tally.set_aside(claim, f"an operator changed the {fact}")
+    tally.changes = tuple(f"round {each.round}: {each.change.what}" for each in archive.operations)
     return tally
 
 
@@ -95,8 +84,8 @@ def _judge_draws(archive: Archive, feeders: Sequence[Testimony], tally: Tally) -
     ledger = Ledger(archive.fleet, archive.rounds * INTERVALS_PER_HOUR)
     draw_kw = ledger.idle_kw + np.array([each.battery_kw for each in feeders])
     for (row, column), breached in np.ndenumerate(ledger.breached(draw_kw)):
-        where = archive.fleet.feeders[row].feeder_id, column // INTERVALS_PER_HOUR + 1
-        figures = draw_kw[row, column], ledger.cap_kw[row, column]
-        tally.expect(
-            Claim.NO_BREACH, not breached, "feeder {}, round {}: {:.0f} of {:.0f} kW", *where, *figures
-        )
+        feeder_id, round = archive.fleet.feeders[row].feeder_id, column // INTERVALS_PER_HOUR + 1
+        if archive.operated[feeder_id].can_judge(tally, Claim.NO_BREACH, round, not breached):
+            figures = draw_kw[row, column], ledger.cap_kw[row, column]
+            example = "feeder {}, round {}: {:.0f} of {:.0f} kW"
+            tally.expect(Claim.NO_BREACH, not breached, example, feeder_id, round, *figures)

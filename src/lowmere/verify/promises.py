@@ -70,7 +70,7 @@ class Tally:
     examples: dict[Claim, list[str]] = field(default_factory=dict)
     notes: Counter[str] = field(default_factory=Counter)  # what was met, or could not be checked
     changes: tuple[str, ...] = ()  # that an operator made during the run
-    unjudged: dict[Claim, str] = field(default_factory=dict)  # and why
+    unjudged: dict[Claim, tuple[int, str]] = field(default_factory=dict)  # from which round, and why
 
     def expect(self, claim: Claim, holds: object, example: str, *values: object) -> bool:
         """`example` is only formatted with `values` if the claim is broken."""
@@ -86,6 +86,8 @@ class Tally:
         self.notes += other.notes
         for claim, examples in other.examples.items():
             self._keep(claim, examples)
+        for claim, (round, why) in other.unjudged.items():
+            self.set_aside(claim, round, why)
 
     def verdict(self, promise: str) -> str:
         checked, broken, unjudged = (
@@ -96,10 +98,8 @@ class Tally:
             return "unjudged" if unjudged else "untested"
         return "BROKEN" if broken else "in part" if unjudged else "kept"
 
-    def set_aside(self, claim: Claim, why: str) -> None:
-        self.unjudged.setdefault(claim, why)
-        for findings in (self.checked, self.broken, self.examples):
-            findings.pop(claim, None)
+    def set_aside(self, claim: Claim, round: int, why: str) -> None:
+        self.unjudged[claim] = min(self.unjudged.get(claim, (round, why)), (round, why))
 
     def _keep(self, claim: Claim, examples: list[str]) -> None:
         self.examples[claim] = [*self.examples.get(claim, []), *examples][:EXAMPLES]

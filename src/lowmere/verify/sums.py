@@ -107,7 +107,9 @@ class Sums:
         self._expect(claim, value_kw[slot] <= most_kw[slot] + self._slack_kw, round, example)
 
     def _expect(self, claim: Claim, holds: object, round: int, example: str) -> None:
-        self._tally.expect(claim, holds, "feeder {}, round {}: {}", self._feeder.feeder_id, round, example)
+        feeder_id = self._feeder.feeder_id
+        if self._archive.operated[feeder_id].can_judge(self._tally, claim, round, holds):
+            self._tally.expect(claim, holds, "feeder {}, round {}: {}", feeder_id, round, example)
 
 
 def _rows(policy: Policy, check: Check) -> NDArray[np.bool_] | None:

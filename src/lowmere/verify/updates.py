@@ -37,8 +37,10 @@ class Updates:
             for round, evidence in archive.evidence[feeder_id].items()
             if evidence.policy
         }
+        self._sent_back = list(archive.operated[feeder_id].sent_back)  # orders that are not yet spent
 
     def judge(self, evidence: Evidence) -> Choices:
+        """Rounds must come in order, since an order to go back is spent by the round that carries it out."""
         round, counted, choices = evidence.round, Counter(evidence.counted), {}
         uploads = self._testimony.rounds[round].uploads
         for site_id in sorted({*uploads, *counted}):
@@ -47,6 +49,7 @@ class Updates:
             if counted[site_id]:
                 choices[site_id] = eligible
         self._judge_merge(evidence, choices)
+        self._spend_orders(evidence)
         return choices
 
     def _judge_farm(
@@ -106,9 +109,24 @@ class Updates:
 
     def _gone_back_to(self, round: int) -> set[bytes]:
         """The parameters that an operator's order may have put in the place of this round's merge."""
-        if self._feeder_id not in self._archive.operations.sent_back:
-            return set()
-        return {policy.parameters for version, policy in self._policies.items() if version < round}
+        versions = [
+            order.version for order in self._sent_back if order.round <= round and order.version < round
+        ]
+        return {self._policies[version].parameters for version in versions if version in self._policies}
+
+    def _spend_orders(self, evidence: Evidence) -> None:
+        """The newest order overwrites the others, and stands until a version is published after it."""
+        round, policy = evidence.round, evidence.policy
+        standing = [order for order in self._sent_back if order.round <= round][-1:]
+        later = [order for order in self._sent_back if order.round > round]
+        self._sent_back = standing + later
+        # One that was given during this round may have come too late for it.
+        if (
+            standing
+            and policy
+            and (standing[0].round < round or policy.parameters in self._gone_back_to(round))
+        ):
+            self._sent_back = later
 
 
 def merge(rule: str, parameters: Floats, contributions: Sequence[Contribution]) -> tuple[Floats, Floats]:

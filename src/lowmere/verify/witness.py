@@ -42,6 +42,7 @@ class Witness:
     def __init__(self, archive: Archive, site_id: str, testimony: Testimony, tally: Tally) -> None:
         self._archive, self._site_id, self._testimony, self._tally = archive, site_id, testimony, tally
         self._site, self._feeder_id = archive.fleet.site(site_id), archive.fleet.feeder_of(site_id).feeder_id
+        self._operated = archive.operated[self._feeder_id]
         self._unmasker = Unmasker(self._feeder_id, farm_secret(archive.seed, site_id))
         self._battery_kw = np.zeros(archive.rounds * INTERVALS_PER_HOUR)
         self._round = 1  # The history is whole before this one.
@@ -70,7 +71,7 @@ class Witness:
         elif self._lost:
             return
         elif isinstance(event, Dispatched):
-            self._conduct.judge(event, self._highest.version)
+            self._conduct.judge(event, self._archive.round_at(event.interval), self._highest.version)
             self._battery_kw[event.interval - self._archive.first_interval] = event.dispatch.battery_kw
             self._round = self._archive.round_at(event.interval + 1)
         elif isinstance(event, Sent):
@@ -84,7 +85,7 @@ class Witness:
         """What a boot starts afresh."""
         outcome = self._archive.outcome(disk.outcome) if disk and disk.outcome else None
         self._meter = Meter(self._archive.fleet, self._site_id)
-        self._conduct = Conduct(self._site, self._meter, outcome, self._tally)
+        self._conduct = Conduct(self._site, self._meter, outcome, self._operated, self._tally)
         self._kept = disk.kept[:2] if disk else (0, 0)
         self._checks: dict[tuple[int, int], Check] = {}
         self._draws: dict[tuple[int, int], bytes] = {}
@@ -249,7 +250,8 @@ class Witness:
         return self._testimony.rounds[round].uploads.setdefault(self._site_id, Upload())
 
     def _expect(self, claim: Claim, holds: object, round: int, example: str, *values: object) -> None:
-        self._tally.expect(claim, holds, "{}, round {}: " + example, self._site_id, round, *values)
+        if self._operated.can_judge(self._tally, claim, round, holds):
+            self._tally.expect(claim, holds, "{}, round {}: " + example, self._site_id, round, *values)
 
 
 def name_of_set(site_ids: Iterable[str]) -> str:
