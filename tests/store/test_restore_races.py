@@ -9,7 +9,7 @@ import pytest
 
 from lowmere.battery.physics import Battery, Site
 from lowmere.coordinator import presence
-from lowmere.coordinator.api import enrolment, farms
+from lowmere.coordinator.api import enrolment, farms, routes
 from lowmere.coordinator.api.routes import Call, Conflict
 from lowmere.coordinator.placement import Seat
 from lowmere.errors import UserError
@@ -23,7 +23,7 @@ from lowmere.store.client import Put
 from lowmere.store.register import read_register
 from lowmere.store.restore import restore
 from tests.protocol.world import SETTINGS
-from tests.store.test_restore import NOW_S, Meddled, client, wipe  # noqa: F401
+from tests.store.test_restore import NOW_S, Meddled, client, gap_of, wipe  # noqa: F401
 
 pytestmark = pytest.mark.cluster
 
@@ -46,7 +46,8 @@ async def lose_a_change(call: Call) -> Backup:
     return backup
 
 
-async def test_a_revocation_at_any_moment_of_a_restore_is_refused_or_kept(call):
+async def test_a_revocation_at_any_moment_of_a_restore_is_refused_or_kept(call, monkeypatch):
+    monkeypatch.setattr(routes, "RESTORE_LOOKS", 1)  # The restore stands still while we wait for it.
     answers = []
     for moment in itertools.count():
         backup, count = await lose_a_change(call), itertools.count()
@@ -63,6 +64,20 @@ async def test_a_revocation_at_any_moment_of_a_restore_is_refused_or_kept(call):
             break
         assert (await read_register(call.client, "f")).of("b").revoked == answers[-1], moment
     assert set(answers) == {True, False}
+
+
+async def test_a_change_waits_for_a_restore_and_is_then_made(call):
+    backup, waiting = await lose_a_change(call), []
+
+    async def revoke_once_it_has_begun() -> None:
+        if not waiting and (await gap_of(call.client)).is_restoring:
+            waiting.append(asyncio.create_task(enrolment.revoke_farm(call, "b")))
+            assert not (await asyncio.wait(waiting, timeout=0.5))[0]
+
+    await restore(Meddled(call.client, revoke_once_it_has_begun), backup, "me", NOW_S, force=False)
+    await waiting[0]
+    register = await read_register(call.client, "f")
+    assert (register.of("b").revoked, register.sites["a"].share_kw) == (True, 40)
 
 
 async def test_a_feeder_that_a_forced_restore_undid_can_be_added_again(call):

@@ -236,3 +236,19 @@ async def test_recovery_after_a_voter_is_lost_in_mid_rejoin(tmp_path: Path) -> N
         cluster.kill(0, 2)
         await start_all(cluster)
         assert list((tmp_path / "r1" / "kept-1").glob("member/wal/*.wal"))
+
+
+@pytest.mark.parametrize("count", [3, 5])
+async def test_recovery_from_one_log_with_several_empty_replicas_running(tmp_path: Path, count: int) -> None:
+    async with new_cluster(tmp_path, count) as cluster:
+        await start_all(cluster)
+        while cluster.writers:  # A recovery may lose what the one log had not yet been sent.
+            cluster.writers.pop().cancel()
+        await cluster.write(0)
+        cluster.kill(*cluster.all)
+        for i in range(1, count):
+            cluster.swap_disk(i, None)
+        cluster.start(*cluster.all)
+        await cluster.until(lambda status: "no working voter" in status.sentence, *cluster.all)
+        assert await recover(cluster.configs[0]) == "r0"
+        await cluster.check()

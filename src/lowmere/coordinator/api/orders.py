@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from lowmere.battery.policy import STARTING_POLICY
 from lowmere.coordinator.api.feeders import named_feeders
 from lowmere.coordinator.api.rounds import evidence_of
-from lowmere.coordinator.api.routes import Call, Conflict, Done, NotFound, Routes
+from lowmere.coordinator.api.routes import Call, Done, NotFound, Routes
 from lowmere.protocol.codec import encode
 from lowmere.protocol.messages import Number
 from lowmere.protocol.orders import GoBack
@@ -67,12 +67,14 @@ async def go_back(call: Call, feeder_id: str, body: Earlier) -> Done:
     while True:
         stored, heads, gaps = await call.client.read(Get(keys.orders), Get(keys.head), Get(layout.GAP))
         orders, gap = orders_in(stored), gap_in(gaps)
-        if gap.is_restoring:
-            raise Conflict("a restore has not finished; run it again first")
         active = last_outcome(heads[0].value).version if heads else 0
         newest = max(active, gap.first_round - 1)  # Farms may hold a version that the store has lost.
         orders = replace(orders, go_back=GoBack(version, policy, newest), paused=orders.paused or body.pause)
-        conditions = [unchanged(keys.orders, stored), unchanged(keys.head, heads)]
+        conditions = [
+            unchanged(keys.orders, stored),
+            unchanged(keys.head, heads),
+            unchanged(layout.GAP, gaps),
+        ]
         if await call.change(what, conditions, [Put(keys.orders, encode(orders))]):
             then = "It will stay until `lowmere resume`." if orders.paused else "Learning goes on from there."
             return Done(f"The next version of {feeder_id} will be version {version}, checked afresh. {then}")

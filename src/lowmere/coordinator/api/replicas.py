@@ -83,7 +83,8 @@ async def record_renewal(call: Call, name: str) -> Done:
     """Record that a replica was given a new certificate. Only the operator holds the key that signs one."""
     if not read_lineup(call.config.member).named(name):
         raise NotFound(f"there is no replica called {name}")
-    await call.change(f"renewed the certificate of replica {name}", [], [])
+    while not await call.change(f"renewed the certificate of replica {name}", [], []):
+        continue
     return Done("The renewal is recorded.")
 
 

@@ -1,5 +1,6 @@
 """How a route is declared. Its signature is used both to check requests and to describe the API."""
 
+import asyncio
 import inspect
 from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass
@@ -19,6 +20,7 @@ from lowmere.store.client import Client, Condition, Get, Operation, unchanged
 from lowmere.store.gap import gap_in
 from lowmere.store.operators import Role
 
+RESTORE_LOOKS = 80
 Handler = TypeVar("Handler", bound=Callable[..., Awaitable[Any]])
 
 
@@ -52,8 +54,17 @@ class Call:
         """In the caller's name. False if a condition failed: then read again, and decide again."""
         (gaps,) = await self.client.read(Get(layout.GAP))
         if gap_in(gaps).is_restoring:
-            raise Conflict("a restore has not finished, and could undo this; wait for it, or run it again")
+            await self._await_restore()
+            return False
         return await change(self.client, self.who, what, [unchanged(layout.GAP, gaps), *conditions], writes)
+
+    async def _await_restore(self) -> None:
+        """It could undo a change that was made meanwhile."""
+        for _ in range(RESTORE_LOOKS):
+            await asyncio.sleep(0.25)
+            if not gap_in(*await self.client.read(Get(layout.GAP))).is_restoring:
+                return
+        raise Conflict("a restore has not finished; wait for it, or run it again")
 
 
 class Route:

@@ -69,8 +69,10 @@ async def recover(config: MemberConfig) -> str:
         peer_urls = {secrets.randbits(63): peer.peer_url for peer in lineup.peers if peer != source}
         await link.ask(source, Lead(era, term, peer_urls))
         await _await_members(link, source, set(peer_urls))
-        followers = [peers[name] for name in found if name != source.name]
-        await asyncio.gather(*(link.ask(peer, Follow(era)) for peer in followers))
+        # One at a time: two empty members that start together wait for each other's version for ever.
+        for peer in (peers[name] for name in found if name != source.name):
+            await link.ask(peer, Follow(era))
+            await _await_members(link, peer, set(peer_urls))
     return source.name
 
 
@@ -130,12 +132,12 @@ class _Listed(Struct):
     id: int
 
 
-async def _await_members(link: Link, source: Peer, ids: set[int]) -> None:
+async def _await_members(link: Link, peer: Peer, ids: set[int]) -> None:
     """An empty member takes its id from this list, so the list must be the new one first."""
     for _ in range(int(STEP_DEADLINE_S / 0.1)):
         with contextlib.suppress(StoreUnavailable, msgspec.DecodeError):  # While it starts, it says `null`.
-            listed = msgspec.json.decode(await link.fetch(f"{source.peer_url}/members"), type=list[_Listed])
+            listed = msgspec.json.decode(await link.fetch(f"{peer.peer_url}/members"), type=list[_Listed])
             if ids <= {member.id for member in listed}:
                 return
         await asyncio.sleep(0.1)
-    raise SetupError(f"etcd did not start on {source.name}; see etcd.log in its data folder.")
+    raise SetupError(f"etcd did not start on {peer.name}; see etcd.log in its data folder.")
