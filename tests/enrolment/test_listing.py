@@ -41,7 +41,7 @@ class Scene(Etcd):
         return self.apply((), gets, ()).items
 
     def write(self, framed: bytes) -> None:
-        self.heard.append(to_farm(framed[2:]))
+        self.heard.append(to_farm(framed[4 if framed[1] == 126 else 2 :]))  # after the frame's header
 
     async def set_share(self, site_id: str, share_kw: float) -> None:
         await change_farm(Call("me", self, None, self.clock, None), site_id, FarmChange(share_kw))

@@ -8,6 +8,7 @@ INTERVALS_PER_HOUR = 4
 DAY = 96  # intervals
 
 MAX_AMOUNT = 1e9
+UNSTATED_KW = MAX_AMOUNT  # a connection whose size has not been given, which limits nothing
 Amount = Annotated[float, msgspec.Meta(ge=0, le=MAX_AMOUNT)]
 Efficiency = Annotated[float, msgspec.Meta(gt=0, le=1)]
 
@@ -20,9 +21,14 @@ class Battery(msgspec.Struct, frozen=True):
 
 
 class Site(msgspec.Struct, frozen=True):
+    """One farm as the roster lists it. Charging never takes its draw above `import_kw`."""
+
     site_id: str
     share_kw: Amount
     battery: Battery
+    import_kw: Amount = UNSTATED_KW  # the most that its connection to the grid may take
+    export_kw: Amount = UNSTATED_KW  # and give
+    backup_kwh: Amount = 0.0  # kept for a power cut: the battery never discharges below this
 
 
 def stored_after(battery: Battery, stored_kwh: float, power_kw: float) -> float:

@@ -1,6 +1,7 @@
 """A fleet folder: feeders, sites, traces, tariff and temporary caps."""
 
 import csv
+import dataclasses
 import math
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
@@ -9,17 +10,19 @@ from pathlib import Path
 
 import numpy as np
 from msgspec import Struct
+from msgspec.structs import replace
 
-from lowmere.battery.physics import INTERVALS_PER_HOUR, Site
+from lowmere.battery.physics import INTERVALS_PER_HOUR, MAX_AMOUNT, UNSTATED_KW, Site
 from lowmere.battery.policy import Floats
 from lowmere.clock import INTERVAL_S
 from lowmere.fleet import tables
-from lowmere.fleet.rosters import FEEDER_COLUMNS, SITE_COLUMNS, known_feeder, read_rosters
+from lowmere.fleet.rosters import FEEDER_COLUMNS, LIMIT_COLUMNS, SITE_COLUMNS, known_feeder, read_rosters
 from lowmere.fleet.tables import BadInput, bad_cell, read_rows, time_of
 from lowmere.fleet.traces import Mark, read_span, read_traces, write_traces
 from lowmere.merge.feeder import Feeder
 
 HISTORY = 672  # The first 7 days of the traces, which farms hold at the start.
+CONNECTION_MARGIN = 1.1
 
 _TARIFF = ("time", "import_price", "export_price")
 _CAPS = ("feeder_id", "start", "end", "cap_kw", "announced")
@@ -90,9 +93,32 @@ def read_fleet(path: Path | str) -> Fleet:
     import_price, export_price = _read_tariff(folder / "tariff.csv", first, last)
     demand_kw, solar_kw = read_traces(folder / "traces.parquet", site_ids, span)
     caps = tuple(change for change in changes if change.feeder_id in in_use)
-    return Fleet(
+    fleet = Fleet(
         feeders, site_ids, span.start, demand_kw, solar_kw, import_price, export_price, caps, folder.resolve()
     )
+    return with_connections(fleet)
+
+
+def with_connections(fleet: Fleet) -> Fleet:
+    """The fleet with every unstated connection sized from the site's traces, so that it never binds.
+
+    import_kw = 1.1 * highest demand + battery kW,    export_kw = 1.1 * highest solar
+    """
+    demand_kw, solar_kw = (
+        np.fmax.reduce(kw, axis=1, initial=0.0) for kw in (fleet.demand_kw, fleet.solar_kw)
+    )
+
+    def sized(site: Site) -> Site:
+        row = fleet.row(site.site_id)
+        sizes_kw = {
+            "import_kw": CONNECTION_MARGIN * float(demand_kw[row]) + site.battery.kw,
+            "export_kw": CONNECTION_MARGIN * float(solar_kw[row]),
+        }
+        unstated = (name for name in sizes_kw if getattr(site, name) == UNSTATED_KW)
+        return replace(site, **{name: min(sizes_kw[name], MAX_AMOUNT) for name in unstated})
+
+    feeders = tuple(replace(feeder, sites=tuple(map(sized, feeder.sites))) for feeder in fleet.feeders)
+    return dataclasses.replace(fleet, feeders=feeders)
 
 
 def write_fleet(fleet: Fleet, path: Path | str) -> None:
@@ -102,7 +128,9 @@ def write_fleet(fleet: Fleet, path: Path | str) -> None:
         folder / "feeders.csv", FEEDER_COLUMNS, ((each.feeder_id, each.cap_kw) for each in fleet.feeders)
     )
     _write_csv(
-        folder / "sites.csv", SITE_COLUMNS, (_site_cells(fleet, site_id) for site_id in fleet.site_ids)
+        folder / "sites.csv",
+        SITE_COLUMNS + LIMIT_COLUMNS,
+        (_site_cells(fleet, site_id) for site_id in fleet.site_ids),
     )
     times = [time_of(fleet.first_interval + offset) for offset in range(len(fleet.import_price))]
     _write_csv(
@@ -159,7 +187,8 @@ def _read_tariff(path: Path, first: Mark, last: Mark) -> tuple[Floats, Floats]:
 def _site_cells(fleet: Fleet, site_id: str) -> tuple[object, ...]:
     site = fleet.site(site_id)
     battery = site.battery.kwh, site.battery.kw, site.battery.efficiency, site.battery.wear_per_kwh
-    return site_id, fleet.feeder_of(site_id).feeder_id, site.share_kw, *battery
+    limits = site.import_kw, site.export_kw, site.backup_kwh
+    return site_id, fleet.feeder_of(site_id).feeder_id, site.share_kw, *battery, *limits
 
 
 def _cap_cells(cap: CapChange) -> tuple[object, ...]:

@@ -10,6 +10,7 @@ from lowmere.merge.feeder import SHARE_ROUNDING, Feeder
 
 FEEDER_COLUMNS = ("feeder_id", "cap_kw")
 SITE_COLUMNS = ("site_id", "feeder_id", "share_kw", "battery_kwh", "battery_kw", "efficiency", "wear_per_kwh")
+LIMIT_COLUMNS = ("import_kw", "export_kw", "backup_kwh")  # of sites.csv; they may be left out, or empty
 
 
 def read_rosters(
@@ -62,7 +63,11 @@ def _site(row: tables.Row, parse_id: Callable[[str], str]) -> Site:
         efficiency=row.get("efficiency", tables.efficiency),
         wear_per_kwh=row.get("wear_per_kwh", _amount),
     )
-    return Site(row.get("site_id", parse_id), row.get("share_kw", _amount), battery)
+    given = {column: row.get(column, _amount) for column in LIMIT_COLUMNS if row.cells.get(column)}
+    site = Site(row.get("site_id", parse_id), row.get("share_kw", _amount), battery, **given)
+    if site.backup_kwh > battery.kwh:
+        raise row.bad("backup_kwh", f"{site.backup_kwh:g} is above the battery_kwh of {battery.kwh:g}")
+    return site
 
 
 def known_feeder(row: tables.Row, caps_kw: Mapping[str, float]) -> str:

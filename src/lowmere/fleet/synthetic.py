@@ -8,7 +8,7 @@ import numpy as np
 from lowmere.battery.physics import DAY, Battery, Site
 from lowmere.battery.policy import Floats
 from lowmere.fleet import dairy, tables
-from lowmere.fleet.folder import HISTORY, Fleet
+from lowmere.fleet.folder import HISTORY, Fleet, with_connections
 from lowmere.merge.feeder import Feeder
 from lowmere.privacy.keepers import MIN_SUM
 
@@ -55,7 +55,7 @@ def generate(
         made = tuple(pool.map(make, range(feeders)))
     site_ids = tuple(site.site_id for feeder in made for site in feeder.sites)
     prices = _market_prices(market_rng, sky) if market else _window_prices(days)
-    return Fleet(made, site_ids, FIRST_INTERVAL, demand_kw, solar_kw, *prices)
+    return with_connections(Fleet(made, site_ids, FIRST_INTERVAL, demand_kw, solar_kw, *prices))
 
 
 def modest_faults(seed: int) -> dict[str, object]:
