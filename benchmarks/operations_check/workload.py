@@ -192,7 +192,9 @@ class Workload:
         # A day apart too, since the store keeps each day's prices under a key of their own.
         intervals = [*range(self._marked, self._marked + MARKED_INTERVALS), self._marked + DAY]
         body = [_price(interval, price) for interval in intervals]
-        await self._coop.insist(who, "load", "POST /tariff", body, says="loaded", sets={"price": price})
+        await self._coop.insist(
+            who, "load", "POST /tariff?allow_gaps=true", body, says="loaded", sets={"price": price}
+        )
 
     async def _login(self, who: str, rng: random.Random) -> None:
         coop, name, role = self._coop, f"guest-{next(self._numbers)}", rng.choice(["operator", "viewer"])

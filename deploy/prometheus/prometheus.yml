@@ -15,4 +15,4 @@ scrape_configs:
       credentials_file: lowmere.token
     static_configs:
       # Every replica, as in operator.toml. Each tells of the whole cluster, so any one is enough for the alerts.
-      - targets: [a.example:7003, b.example:7003, c.example:7003]
+      - targets: [a.example:7403, b.example:7403, c.example:7403]

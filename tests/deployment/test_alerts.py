@@ -5,6 +5,8 @@ from pathlib import Path
 
 import pytest
 
+from lowmere.coop.folders import Server
+
 FOLDER = Path(__file__).parents[2] / "deploy/prometheus"
 
 
@@ -25,3 +27,9 @@ def test_every_alert_is_seen_to_fire_and_is_documented():
     assert alerts == set(
         re.findall(r"`(Lowmere\w+)`", (FOLDER.parents[1] / "docs/monitoring.md").read_text())
     )
+
+
+def test_prometheus_scrapes_the_port_that_init_gives_the_api():
+    (listed,) = re.findall(r"targets: \[(.*)\]", (FOLDER / "prometheus.yml").read_text())
+    for target in listed.split(", "):
+        assert f"https://{target}" == Server.parse(f"a={target.partition(':')[0]}", workers=1).api_url

@@ -244,3 +244,13 @@ def test_damaged_bytes_raise_nothing_but_bad_input(folder, file):
             assert str(folder) in str(error)
             refused += 1
     assert refused >= 10
+
+
+def test_prices_per_mwh_are_refused_unless_the_file_says_that_they_are_usual(tmp_path):
+    dear = replace(FLEET, import_price=1000 * FLEET.import_price)
+    write_fleet(dear, tmp_path)
+    with pytest.raises(BadInput, match=r"tariff.csv, row 2, column import_price: .*per MWh.*usual_price"):
+        read_fleet(tmp_path)
+    edit_csv(tmp_path / "tariff.csv", lambda rows: [[*rows[0], "usual_price"], *([*r, ""] for r in rows[1:])])
+    set_cell(tmp_path / "tariff.csv", 2, "usual_price", "250")
+    assert_same(read_fleet(tmp_path), dear)

@@ -20,6 +20,7 @@ from lowmere.fleet.rosters import FEEDER_COLUMNS, LIMIT_COLUMNS, SITE_COLUMNS, k
 from lowmere.fleet.tables import BadInput, bad_cell, read_rows, time_of
 from lowmere.fleet.traces import Mark, read_span, read_traces, write_traces
 from lowmere.merge.feeder import Feeder
+from lowmere.tariff_checks import USUAL_PRICE, PriceRow, find_wrong_unit
 
 HISTORY = 672  # The first 7 days of the traces, which farms hold at the start.
 CONNECTION_MARGIN = 1.1
@@ -165,21 +166,28 @@ def _read_caps(path: Path, caps_kw: Mapping[str, float]) -> list[CapChange]:
 def _read_tariff(path: Path, first: Mark, last: Mark) -> tuple[Floats, Floats]:
     prices: dict[int, tuple[float, float]] = {}
     row_numbers: dict[int, int] = {}
+    usual_price = USUAL_PRICE
     for row in read_rows(path, _TARIFF):
         interval = row.get("time", tables.interval)
         if interval in prices:
             raise row.bad("time", f"row {row_numbers[interval]} already has this time")
         prices[interval] = row.get("import_price", tables.finite), row.get("export_price", tables.finite)
         row_numbers[interval] = row.number
+        if row.cells.get("usual_price"):
+            usual_price = row.get("usual_price", tables.positive)
     end = first.interval
     while end in prices:
         end += 1
     if end <= last.interval:
         problem = (
             f"there is no row for {time_of(end)}, but traces.parquet runs from {time_of(first.interval)} "
-            f"(its row {first.row}) to {time_of(last.interval)} (its row {last.row})"
+            f"(its row {first.row}) to {time_of(last.interval)} (its row {last.row}). "
+            "Every quarter-hour needs a row, even where the price is hourly or doesn't change."
         )
         raise bad_cell(path, row_numbers.get(end - 1, 1) + 1, "time", problem)
+    rows = [PriceRow(each, row_numbers[each], *prices[each]) for each in range(first.interval, end)]
+    if wrong := find_wrong_unit(rows, usual_price, "say what is usual in a column usual_price"):
+        raise bad_cell(path, *wrong)
     known = np.array([prices[interval] for interval in range(first.interval, end)])
     return known[:, 0].copy(), known[:, 1].copy()
 

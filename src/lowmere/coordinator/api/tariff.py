@@ -16,6 +16,7 @@ from lowmere.protocol.codec import decode, encode
 from lowmere.protocol.settings import Prices
 from lowmere.store import layout
 from lowmere.store.client import Get, Item, Put, unchanged
+from lowmere.tariff_checks import USUAL_PRICE, PriceRow, find_gap, find_wrong_unit, spike_warning, when
 
 routes = Routes()
 MAX_DAYS = 1000  # as many as fit in one transaction
@@ -43,9 +44,27 @@ async def show_tariff(call: Call, days: Annotated[int, Meta(ge=1, le=MAX_DAYS)] 
 
 
 @routes.post("/api/v1/tariff", role="operator")
-async def load_tariff(call: Call, body: Annotated[list[Price], Meta(min_length=1)]) -> Done:
-    """Set the prices of these intervals, all or none. Other intervals keep theirs."""
+async def load_tariff(
+    call: Call,
+    body: Annotated[list[Price], Meta(min_length=1)],
+    usual_price: Annotated[float, Meta(gt=0, le=1e6)] = USUAL_PRICE,
+    allow_gaps: bool = False,
+) -> Done:
+    """Set the prices of these intervals, all or none. Other intervals keep theirs.
+
+    Prices far beyond `usual_price`, which is roughly what a kWh costs in the co-op's currency, are refused.
+    So is a gap among them, or between the coming prices that are stored and these, unless `allow_gaps`.
+    """
     days = _by_day(body)
+    rows = sorted(
+        PriceRow(int(price.time.timestamp() // INTERVAL_S), number, price.import_price, price.export_price)
+        for number, price in enumerate(body, 1)
+    )
+    gap = None if allow_gaps else find_gap(rows, "pass allow_gaps=true")
+    if problem := gap or find_wrong_unit(rows, usual_price, "say what is usual with usual_price"):
+        raise UserError(f"row {problem.row}, `{problem.column}`: {problem.sentence}")
+    if not allow_gaps:
+        await _must_follow_on(call, rows[0].interval)
     keys = [layout.tariff(day) for day in days]
     first, last = (f"{each(price.time for price in body):%Y-%m-%d %H:%M %Z}" for each in (min, max))
     what = f"loaded {len(body)} prices, from {first} to {last}"
@@ -56,7 +75,27 @@ async def load_tariff(call: Call, body: Annotated[list[Price], Meta(min_length=1
             Put(key, encode(_over(day, days[day], found[key]))) for key, day in zip(keys, days, strict=True)
         ]
         if await call.change(what, conditions, writes):
-            return Done(f"{what[0].upper()}{what[1:]}. Farms get them when the next round opens.")
+            done = f"{what[0].upper()}{what[1:]}. Farms get them when the next round opens."
+            return Done(f"{done} {spike_warning(rows, usual_price)}".rstrip())
+
+
+async def _must_follow_on(call: Call, first: int) -> None:
+    """Refuses prices from interval `first` if the stored ones run out between now and then."""
+    now = int(call.clock.now_s() // INTERVAL_S)
+    if first <= now:
+        return
+    (items,) = await call.client.read(Get(layout.tariff(now // DAY), layout.tariff(first // DAY + 1)))
+    blocks = [decode(item.value, Prices) for item in items]
+    priced = {
+        block.first + int(at) for block in blocks for at in np.flatnonzero(np.isfinite(_rows(block)[0]))
+    }
+    end = max((each + 1 for each in priced if now <= each < first), default=first)
+    if end < first and first not in priced:
+        raise UserError(
+            f"the stored prices end at {when(end)}, and the earliest row is for {when(first)}. "
+            "Was a day skipped, or is the time zone wrong? "
+            "If the gap is meant, use --allow-gaps (in the API, allow_gaps=true)."
+        )
 
 
 def _by_day(prices: list[Price]) -> dict[int, Floats]:

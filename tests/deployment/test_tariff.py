@@ -1,0 +1,120 @@
+"""Tariffs with a gap or in a wrong unit are refused, and unusual ones that are real are not."""
+
+import time
+
+import pytest
+
+from lowmere.cli.remote import ask
+from lowmere.cli.tariff import load
+from lowmere.clock import INTERVAL_S, time_at
+from lowmere.errors import UserError
+
+NOW = int(time.time() // 3600) * 3600 // int(INTERVAL_S)
+DAY_AHEAD = [
+    62,
+    55,
+    51,
+    50,
+    58,
+    79,
+    104,
+    131,
+    96,
+    40,
+    1,
+    -4,
+    -21,
+    -9,
+    0,
+    33,
+    88,
+    140,
+    212,
+    170,
+    121,
+    99,
+    84,
+    70,
+]
+
+
+def write(folder, prices, hours=None, export_price=0.05):
+    hours = range(len(prices)) if hours is None else hours
+    rows = (f"{time_at(NOW + 4 * h)},{price},{export_price}" for h, price in zip(hours, prices, strict=True))
+    (folder / "tariff.csv").write_text("\n".join(["time,import_price,export_price", *rows]))
+    return folder / "tariff.csv"
+
+
+@pytest.fixture
+def sent(monkeypatch):
+    bodies = []
+    monkeypatch.setattr("lowmere.cli.tariff.order", lambda *arguments: bodies.append(arguments[-1]))
+    return bodies
+
+
+@pytest.mark.parametrize(
+    ("file", "words"),
+    [
+        (([0.3, 0.15, 0.3], [8, 23, 32]), "row 3, column time: .*only where the price changes"),
+        (([0.3] * 4, [0, 1, 3, 4]), "row 4, column time: there are no prices from"),
+        ((DAY_AHEAD,), "row 2, column import_price: 62 at .* Is it per MWh"),
+        (([price / 10 for price in DAY_AHEAD],), "row 2, column import_price: 6.2 at .* in cents"),
+        (([0.2] * 240 + [18] * 24 + [0.2] * 240,), "row 242, column import_price: 18 at .* in cents"),
+        (([0.2] * 24, None, 5), "row 2, column export_price: 5 at .* in cents"),
+        (([0.2, -500, 0.2],), "row 3, column import_price: -500 at .* per MWh"),
+    ],
+)
+def test_the_command_names_the_row_and_the_likely_cause(tmp_path, sent, file, words):
+    with pytest.raises(UserError, match=f"tariff.csv, {words}"):
+        load(write(tmp_path, *file))
+    assert not sent
+
+
+@pytest.mark.parametrize(
+    "prices",
+    [
+        [price / 1000 for price in DAY_AHEAD],
+        [-0.5] * 24,
+        [0.87] * 48,
+        ([0.3] * 16 + [17.5] * 5 + [0.3] * 3) * 7,
+        [4.0],
+    ],
+    ids=["a sunny day", "the market's floor", "a crisis", "a spike each evening", "one corrected price"],
+)
+def test_real_prices_load(tmp_path, sent, prices):
+    load(write(tmp_path, prices))
+    assert {each["import_price"] for each in sent[0]} == set(prices)
+
+
+def test_a_larger_usual_price_moves_the_limits_and_keeps_them(tmp_path, sent):
+    load(write(tmp_path, [31] * 24), usual_price=30)
+    with pytest.raises(UserError, match="per MWh"):
+        load(write(tmp_path, [31_000] * 24), usual_price=30)
+    assert len(sent) == 1
+
+
+@pytest.mark.cluster
+def test_the_api_refuses_the_same_and_has_the_same_ways_through(coop):
+    def post(quarters, price, query=""):
+        body = [{"time": time_at(NOW + n), "import_price": price, "export_price": 0} for n in quarters]
+        return ask(coop.operator, "POST", f"/api/v1/tariff{query}", body, into=dict)["message"]
+
+    for arguments, words in [
+        (([0, 1, 40], 0.2), "row 3, `time`: there are no prices .* allow_gaps"),
+        ((range(96), 85), "row 1, `import_price`: 85 at .* per MWh"),
+        ((range(96), 85, "?usual_price=nan"), "bad usual_price"),
+    ]:
+        with pytest.raises(UserError, match=words):
+            post(*arguments)
+    assert coop.ask("tariff", "show") == []
+
+    assert "spike" not in post(range(96), 0.2)
+    with pytest.raises(UserError, match=r"the stored prices end at .* time zone"):
+        post(range(100, 196), 0.2)
+    assert "Check that 4 per kWh" in post([96], 4)
+
+    file = write(coop.folder, [31, 32, 33], [40, 41, 45])
+    for options in ["--allow-gaps"], ["--usual-price=30"]:
+        assert coop.run("tariff", "load", file, *options).returncode == 2
+    coop.ask("tariff", "load", file, "--allow-gaps", "--usual-price=30")
+    assert coop.ask("tariff", "show", "--days=4")[-1]["import_price"] == 33
