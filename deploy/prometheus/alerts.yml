@@ -66,6 +66,18 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $value | humanizePercentage }} of the farms on {{ $labels.feeder }} are in fallback."
+      - alert: LowmereFarmFault
+        expr: max by (feeder, fault) (lowmere_feeder_farms_by_fault) > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Farms on {{ $labels.feeder }} with a {{ $labels.fault }} fault: {{ $value }}. `lowmere status --feeder` names them."
+      - alert: LowmereFarmSoftwareDiffers
+        expr: max by (feeder) (lowmere_feeder_farms_on_other_software) > 0
+        for: 7d
+        labels: {severity: ticket}
+        annotations:
+          summary: "For a week, farms on {{ $labels.feeder }} have run other software than the replicas. See `lowmere farms list`."
       - alert: LowmereRefusalsInARow
         expr: >-
           max by (feeder) (lowmere_feeder_refusals_in_a_row) >= 3

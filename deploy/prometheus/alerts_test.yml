@@ -83,6 +83,34 @@ tests:
           - {value: 1, labels: 'ALERTS{alertstate="firing", alertname="LowmereFarmsInFallback", severity="ticket", feeder="north"}'}
           - {value: 1, labels: 'ALERTS{alertstate="firing", alertname="LowmereSuspectFarms", severity="ticket", feeder="north"}'}
 
+  - name: a meter on north dies for an hour, as two replicas report; a battery on south restarts
+    interval: 1m
+    input_series:
+      - {series: lowmere_quorum, values: 1x90}
+      - {series: 'lowmere_feeder_farms_by_fault{instance="a", feeder="north", fault="meter"}', values: 1x60 0x30}
+      - {series: 'lowmere_feeder_farms_by_fault{instance="b", feeder="north", fault="meter"}', values: 1x60 0x30}
+      - {series: 'lowmere_feeder_farms_by_fault{feeder="north", fault="battery"}', values: 0x90}
+      - {series: 'lowmere_feeder_farms_by_fault{feeder="south", fault="battery"}', values: 0x20 1x12 0x57}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 30m
+        exp_samples:
+          - {value: 1, labels: 'ALERTS{alertstate="firing", alertname="LowmereFarmFault", severity="ticket", feeder="north", fault="meter"}'}
+      - {expr: *firing, eval_time: 70m, exp_samples: []}
+
+  - name: an upgrade of the farms takes six days on south, and misses one on north
+    interval: 4m
+    input_series:
+      - {series: lowmere_quorum, values: 1x2600}
+      - {series: 'lowmere_feeder_farms_on_other_software{feeder="north"}', values: 900x360 1x2240}
+      - {series: 'lowmere_feeder_farms_on_other_software{feeder="south"}', values: 900x2160 0x440}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 5d, exp_samples: []}
+      - expr: *firing
+        eval_time: 7d1h
+        exp_samples:
+          - {value: 1, labels: 'ALERTS{alertstate="firing", alertname="LowmereFarmSoftwareDiffers", severity="ticket", feeder="north"}'}
+
   - name: north is refused; south is paused for 25 hours, and its next round is half an hour after that
     interval: 1m
     input_series:

@@ -23,12 +23,14 @@ def in_fallback(farms: list[Controller]) -> set[bool]:
 
 
 @contextlib.contextmanager
-def running_farms(coop: Coop, sites=FEEDER.sites) -> Iterator[list[Controller]]:
+def running_farms(coop: Coop, sites=FEEDER.sites, reports=None) -> Iterator[list[Controller]]:
     farms, stop = [], threading.Event()
     for site in sites:
         folder, secret = coop.folder / site.site_id, secrets.token_bytes(32)
         path = write_farm(folder, coop.keys, FEEDER.feeder_id, site, coop.servers, secret)
         farms.append(Controller(read_farm_config(path), WallClock()))
+        if reports and site.site_id in reports:
+            farms[-1].link.report(reports[site.site_id])
         first, demand_kw = int(time.time() // INTERVAL_S) - 8 * DAY, np.full(8 * DAY + 8, 20.0)
         farms[-1].machine.pilot.recall(first, demand_kw, 0 * demand_kw)
 

@@ -15,7 +15,17 @@ from lowmere.farm.config import read_farm_config
 from lowmere.farm.disk import Disk
 from lowmere.protocol.codec import Malformed, decode, encode
 from lowmere.protocol.farm import Saved
-from lowmere.protocol.messages import FromFarm, Hello, Ping, Pong, Redirect, Rejected, ToFarm, Welcome
+from lowmere.protocol.messages import (
+    FromFarm,
+    HealthReport,
+    Hello,
+    Ping,
+    Pong,
+    Redirect,
+    Rejected,
+    ToFarm,
+    Welcome,
+)
 from lowmere.protocol.outcome import Outcome
 from lowmere.protocol.records import Entry, Evidence, Head
 from lowmere.store.catalogue import Founding
@@ -38,6 +48,7 @@ def samples(name: str) -> tuple[object, list]:
     connecting = [Welcome("a:1", 5.0), Redirect("a:1"), Pong(), Rejected(1, "late")]
     return {
         "from a farm": (FromFarm, [*world.said[ONE], Hello(world.identities[ONE].card, True, "a:1"), Ping()]),
+        "a health report": (FromFarm, [HealthReport("1.2.0", ("meter", "battery"))]),
         "to a farm": (ToFarm, world.heard[ONE] + connecting),
         "outcome": (Outcome, [world.farms[ONE].outcome]),
         "entry": (Entry, world.entries),

@@ -9,10 +9,13 @@ from msgspec.structs import replace
 from playwright.sync_api import Error, expect
 
 from lowmere.merge.feeder import Feeder
+from lowmere.protocol.messages import HealthReport
 from tests.deployment.coop import SITES, Coop, eventually, running_coop
+from tests.deployment.farms import running_farms
 
 pytestmark = pytest.mark.cluster
 
+FAULTY = HealthReport("0.0.1", ("meter", "battery"))
 MARKUP = "<img src=x onerror=alert(1)> & #?%"
 
 
@@ -116,3 +119,12 @@ def paused(replicas):
             process.send_signal(signal.SIGSTOP)
             stack.callback(process.send_signal, signal.SIGCONT)
         yield
+
+
+def test_the_page_names_a_faulty_farm_and_counts_versions(page, tmp_path):
+    with running_coop(tmp_path) as coop, running_farms(coop, reports={"farm-3": FAULTY}):
+        log_in(page, coop, coop.token)
+        expect(page.locator("#farms")).to_contain_text("farm-3 (battery, meter)")
+        expect(page.locator("#farms")).to_contain_text("1 on 0.0.1 · 8 not reported")
+        expect(page.locator("#feeders")).to_contain_text("1 faulty")
+        expect(page.locator("#problems")).to_contain_text("a fault is reported by 1 of 9 farms")

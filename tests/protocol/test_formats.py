@@ -12,6 +12,7 @@ import msgspec
 import pytest
 from msgspec import inspect
 
+from lowmere.coordinator.monitoring.farm_reports import ReportCounts, ReportGroup
 from lowmere.coordinator.monitoring.progress import Progress, Roll
 from lowmere.coordinator.presence import Beat
 from lowmere.merge.state import State
@@ -38,6 +39,7 @@ UNIONS = [kind for union in (FromFarm, ToFarm, Entry, Order) for kind in typing.
 # With all that they hold: Founding has the settings, rosters and operators, and Status has the lineup.
 RECORDS = [Backup, Beat, Change, Enrolment, Founding, Gap, Orders, Outcome, Prices, Progress, Roll]
 RECORDS += [Saved, State, Status, TemporaryCap, Tip, Token]
+RECORDS += [ReportCounts, ReportGroup]
 KINDS = {kind.__name__: kind for kind in UNIONS + RECORDS}
 # Their fields are checked against each other. Peer is a table of the config too, so it can't gain a field.
 FIXED = {

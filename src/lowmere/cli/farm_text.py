@@ -19,6 +19,7 @@ _STATES = {
 _MEANINGS = {
     "Hello": "the farm's name, public key and public sizes",
     "Ping": "nothing: 'are you there?'",
+    "HealthReport": "its software's version, and which parts have a fault, such as 'meter'; no readings",
     "Update": "a step for each learned parameter, two scores, and a rounded peak in kW for each four hours",
     "Draw": "its draw under each candidate, masked so that only the feeder's sum can be read",
     "Masks": "as a keeper, the sum of other farms' masks",
@@ -84,7 +85,7 @@ def _sent(account: Account) -> Iterator[str]:
         return
     yield f"\nWhat has left the farm since {moment(min(total.since_s for total in account.sent_totals))}"
     for total in account.sent_totals:
-        yield f"  {total.messages:>6} {total.kind:<7}{_MEANINGS.get(total.kind, '')}"
+        yield f"  {total.messages:>6} {total.kind:<13}{_MEANINGS.get(total.kind, '')}"
     yield "\nThe latest messages (--sent lists them all)"
     for sent in account.sent:
         when = moment(sent.time_s, "%d %b %H:%M:%S")

@@ -26,7 +26,7 @@ def list_farms(
     config: OperatorToml = OPERATOR_TOML,
     json: Json = False,
 ) -> None:
-    """Show each farm's share, battery and standing: new, invited, joined or revoked."""
+    """Show each farm's share, battery, standing (new, invited, joined or revoked), software and faults."""
     listed = _listed(config, f"feeder_id={segment(feeder)}")
     show(listed, json, "\n".join(map(_line, listed)) or "There are no farms.")
 
@@ -158,4 +158,5 @@ def _line(farm: dict[str, Any]) -> str:
     line += "  battery {battery_kwh:g} kWh, {battery_kw:g} kW"
     line += "  (yet to give up {held_kw:g} kW)" if farm["held_kw"] else ""
     line += "  (has a token until {invited_until})" if farm["invited_until"] else ""
-    return line.format_map(farm)
+    line += "  software {software}" if farm["software"] else ""
+    return line.format_map(farm) + (f"  FAULT: {', '.join(farm['faults'])}" if farm["faults"] else "")

@@ -25,7 +25,9 @@ ReplicaToml = Annotated[
 
 def status(
     replica: ReplicaToml = None,
-    feeder: Annotated[str | None, typer.Option(help="Name this feeder's late and missing farms.")] = None,
+    feeder: Annotated[
+        str | None, typer.Option(help="Name this feeder's late, missing and faulty farms.")
+    ] = None,
     config: OperatorToml = OPERATOR_TOML,
     json: Json = False,
 ) -> None:
@@ -88,7 +90,14 @@ def _feeder_lines(feeder: "FeederHealth") -> Iterator[str]:
     yield (
         f"feeder {feeder.feeder_id} on {feeder.owner or 'no worker'}: version {feeder.version}{back}; "
         f"{feeder.farms} farms, {feeder.late} late, {feeder.silent} silent, {feeder.in_fallback} in fallback"
+        f", {feeder.reports.faulty} with a fault"
     )
+    if software := feeder.reports.software:
+        unreported = max(feeder.farms - sum(software.values()), 0)
+        counts = [f"{farms} on {each}" for each, farms in software.items()]
+        yield f"  farms' software: {', '.join(counts)}" + (
+            f", {unreported} not reported" if unreported else ""
+        )
     if last := feeder.last:
         age = f"{last.age_s:.0f} s" if last.age_s < 120 else f"{last.age_s / 60:.0f} min"
         ending = "published" if last.published else "refused"
@@ -103,3 +112,7 @@ def _detail_lines(detail: "FeederDetail") -> Iterator[str]:
     yield from _feeder_lines(detail.feeder)
     for what, farms in ("late", detail.late), ("silent", detail.silent), ("in fallback", detail.in_fallback):
         yield f"{what}: {', '.join(farms) or 'none'}"
+    faults = [f"{farm} ({', '.join(flags)})" for farm, flags in detail.faults.items()]
+    yield f"faults: {', '.join(faults) or 'none'}"
+    software = [f"{farm} ({version})" for farm, version in detail.other_software.items()]
+    yield f"other software than the replicas': {', '.join(software) or 'none'}"

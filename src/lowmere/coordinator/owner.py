@@ -14,7 +14,18 @@ from lowmere.clock import INTERVAL_S, MAX_SKEW_S, Clock
 from lowmere.coordinator.gateway import Connection, frame
 from lowmere.coordinator.registrar import Registrar
 from lowmere.privacy.cards import Card
-from lowmere.protocol.messages import Ack, Hello, Noted, Open, Ping, Pong, Rejected, Renew, Welcome
+from lowmere.protocol.messages import (
+    Ack,
+    HealthReport,
+    Hello,
+    Noted,
+    Open,
+    Ping,
+    Pong,
+    Rejected,
+    Renew,
+    Welcome,
+)
 from lowmere.protocol.records import Decided, Entry, Opened
 from lowmere.protocol.round import RoundMachine
 from lowmere.protocol.settings import outlook_at
@@ -48,6 +59,7 @@ class Owner:
         self.machine: RoundMachine | None = None
         self.welcome: Welcome | None = None
         self.acknowledged: dict[str, int] = {}  # the last round, by farm; only for show
+        self.new_reports: dict[str, HealthReport] = {}  # each farm's latest, until it is recorded
         self.loaded = asyncio.Event()  # or has given up
         self._client, self._key, self._clock, self._probe = client, key, clock, probe
         self._log = FeederLog(client, feeder_id, fence)
@@ -97,6 +109,9 @@ class Owner:
                         connection.write(frame(Pong()))
                     case Ack():
                         self.acknowledged[site_id] = message.round
+                        continue
+                    case HealthReport():
+                        self.new_reports[site_id] = message
                         continue
                     case Rejected():
                         machine.reject(site_id, message)

@@ -3,6 +3,7 @@
 import asyncio
 import math
 from collections.abc import Callable
+from importlib.metadata import version
 from pathlib import Path
 
 from lowmere.battery.physics import DAY, Site
@@ -11,18 +12,23 @@ from lowmere.clock import INTERVAL_S, Clock
 from lowmere.farm.config import FarmConfig
 from lowmere.farm.controller import Controller
 from lowmere.farm.drivers import Driver
+from lowmere.farm.health import FaultFilter
 from lowmere.farm.link.wire import dialler
-from lowmere.farm.live.loop import Loop
+from lowmere.farm.live.loop import HOLD_S, Loop
 from lowmere.farm.live.refitting import RefittingDriver
 from lowmere.farm.records.logbook import LOCK_WAIT_S, Logbook
 from lowmere.farm.records.scribe import SEND_WAIT_S, Scribe
 from lowmere.farm.renewal import keep_renewed
 from lowmere.farm.status import Live, Step, answering
+from lowmere.protocol.messages import HealthReport
+
+HEALTH_EVERY_S = 1.0
 
 
 class Program:
     def __init__(self, config: FarmConfig, driver_for: Callable[[Site], Driver], clock: Clock) -> None:
         self._config, self._clock = config, clock
+        self._started_s = clock.uptime_s()
         self._scribe = Scribe(Logbook(Path(config.data_dir)), clock)
         self._tls = config.tls.client()
         self._dial = self._scribe.recording(dialler(self._tls))
@@ -42,9 +48,18 @@ class Program:
                 tasks.create_task(self.loop.run())
                 tasks.create_task(self.loop.keep_recalling())
                 tasks.create_task(self._scribe.keep_writing())
+                tasks.create_task(self.keep_reporting_health())
         finally:
             await self.loop.stop()
             await self._scribe.write(2 * LOCK_WAIT_S)
+
+    async def keep_reporting_health(self) -> None:
+        software, faults = version("lowmere"), FaultFilter()
+        while True:
+            await asyncio.sleep(HEALTH_EVERY_S)
+            troubled = self._faults().keys()
+            if self.loop.turned_s is not None or "control" in troubled:  # Before that, nothing is known.
+                self.controller.link.report(HealthReport(software, faults.update(troubled, HEALTH_EVERY_S)))
 
     async def describe(self) -> Live:
         await self._scribe.write(4 * SEND_WAIT_S)  # The asker reads the saving and the messages from there.
@@ -75,10 +90,11 @@ class Program:
             return "it has heard no round's outcome since it started"
         return f"it has heard no outcome since that of round {machine.heard_round}"
 
-    def _troubles(self) -> dict[str, str]:
-        link, machine, troubles = self.controller.link, self.controller.machine, dict(self.loop.troubles)
-        if not link.owner:
-            troubles["link"] = link.trouble or "not connected yet"
+    def _faults(self) -> dict[str, str]:
+        """The troubles that the co-op is told of, by part. It is told the part, and never the sentence."""
+        troubles = dict(self.loop.troubles)
+        if (waited_s := self._clock.uptime_s() - (self.loop.turned_s or self._started_s)) > HOLD_S:
+            troubles["control"] = f"the driver has not answered for {waited_s:.0f} s, so the battery is idle"
         if why := self.controller.check_trouble:
             troubles["check"] = (
                 f"it could not answer the last one, and charges nothing until it can ({why}); "
@@ -88,6 +104,12 @@ class Program:
             troubles["disk"] = f"it can't save, so it takes up no round's outcome: {why}"
         if self._scribe.trouble:
             troubles["logbook"] = f"new readings and messages are only in memory: {self._scribe.trouble}"
+        return troubles
+
+    def _troubles(self) -> dict[str, str]:
+        link, machine, troubles = self.controller.link, self.controller.machine, self._faults()
+        if not link.owner:
+            troubles["link"] = link.trouble or "not connected yet"
         if (known := machine.pilot.metered_slots(self._interval())) < DAY:
             troubles["history"] = (
                 f"the last week has readings for {known} of the day's {DAY} quarter-hours, so the plan is "

@@ -1,7 +1,7 @@
 """Everything that a farm and the coordinator say to each other, in the order of a round."""
 
 import hashlib
-from typing import Annotated, Literal, cast
+from typing import Annotated, Literal, cast, get_args
 
 from msgspec import Meta, Struct
 
@@ -60,6 +60,17 @@ class Rejected(Message, frozen=True):
     round: Number
     reason: Reason
     detail: str = ""
+
+
+Fault = Literal["meter", "solar", "battery", "clock", "control", "check", "disk", "logbook"]
+FAULTS: tuple[Fault, ...] = get_args(Fault)
+
+
+class HealthReport(Message, frozen=True):
+    """What is wrong at the farm, as flags and never a reading. Sent once welcomed, and when it changes."""
+
+    software: Annotated[str, Meta(pattern=r"^[0-9A-Za-z.+!_-]{1,40}\Z")]  # Lowmere's version
+    faults: Annotated[tuple[Fault, ...], Meta(max_length=len(FAULTS))]
 
 
 # Enrolment.
@@ -187,7 +198,7 @@ class Held(Message, frozen=True):
     outcome: Signed
 
 
-FromFarm = Hello | Renew | Noted | Ping | Update | Draw | Masks | Ack | Held
+FromFarm = Hello | Renew | Noted | Ping | HealthReport | Update | Draw | Masks | Ack | Held
 Instruction = Listing | Open | Meet | Check | Unmask | Signed | FallBack  # what a farm's machine acts on
 ToFarm = Welcome | Renewed | Redirect | Pong | Rejected | Receipt | Instruction
 

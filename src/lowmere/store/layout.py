@@ -15,6 +15,8 @@ workers/W             a worker's latest sign of life
 owners/F              the worker that runs the feeder; the key's revision is its fence
 progress/F            its round so far, and how many farms are missing; for show, and can be lost
 roll/F                which farms those are; likewise
+reports/F             each farm's last health report; likewise
+report-counts/F       those as counts; likewise
 tip/F                 names the last entry of the feeder's log
 log/F/ROUND/N         the entries of recent rounds
 head/F                the last outcome and the merge rule's state
@@ -35,6 +37,7 @@ WORKERS = ROOT + "workers/"
 OWNERS = ROOT + "owners/"
 ORDERS = ROOT + "orders/"
 PROGRESS = ROOT + "progress/"
+REPORT_COUNTS = ROOT + "report-counts/"
 TIPS = ROOT + "tip/"
 HEADS = ROOT + "head/"
 EVIDENCE = ROOT + "evidence/"
@@ -63,6 +66,8 @@ class FeederKeys:
         self.owner = OWNERS + name
         self.progress = PROGRESS + name
         self.roll = f"{ROOT}roll/{name}"
+        self.reports = f"{ROOT}reports/{name}"
+        self.report_counts = REPORT_COUNTS + name
         self.tip = TIPS + name
         self.head = HEADS + name
 

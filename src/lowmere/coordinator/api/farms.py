@@ -11,6 +11,7 @@ from msgspec.structs import asdict, replace
 from lowmere.battery.physics import MAX_AMOUNT, Amount, Battery, Efficiency, Site
 from lowmere.coordinator.api.feeders import find_home, home_of, read_sizes, register_of
 from lowmere.coordinator.api.routes import Call, Conflict, Done, Routes
+from lowmere.coordinator.monitoring.farm_reports import Report, read_reports
 from lowmere.merge.feeder import Feeder, checked_id
 from lowmere.protocol.codec import encode
 from lowmere.store import layout
@@ -47,6 +48,8 @@ class ListedFarm(Farm, frozen=True):
     standing: Standing
     invited_until: datetime | None
     held_kw: float  # an earlier, higher share that it has yet to give up; else 0
+    software: str | None = None  # as it last reported; null if it never has
+    faults: tuple[str, ...] = ()  # likewise
 
 
 class FarmChange(Struct, frozen=True, forbid_unknown_fields=True):
@@ -82,10 +85,16 @@ class NewCap(Struct, frozen=True, forbid_unknown_fields=True):
 async def list_farms(call: Call, feeder_id: str = "", site_id: str = "") -> list[ListedFarm]:
     """Every farm, or those of one feeder, or one farm."""
     if site_id:
-        return [_listed(call, await home_of(call, site_id), site_id)]
-    sizes, _ = await read_sizes(call.client)
-    registers = [await register_of(call, each) for each in ([feeder_id] if feeder_id else sizes)]
-    return [_listed(call, register, each) for register in registers for each in register.sites]
+        registers = [await home_of(call, site_id)]
+    else:
+        sizes, _ = await read_sizes(call.client)
+        registers = [await register_of(call, each) for each in ([feeder_id] if feeder_id else sizes)]
+    farms = []
+    for register in registers:
+        reports = await read_reports(call.client, register.feeder.feeder_id)
+        for each in [site_id] if site_id else register.sites:
+            farms.append(_with_report(_listed(call, register, each), reports.get(each)))
+    return farms
 
 
 @routes.post("/api/v1/farms", role="operator")
@@ -166,6 +175,10 @@ async def set_nominal_cap(call: Call, feeder_id: str, body: NewCap) -> Done:
         _must_fit(call, register, after)
         if await _store(call, f"set the cap of feeder {feeder_id} to {body.cap_kw:g} kW", after):
             return Done(f"The cap of feeder {feeder_id} is {body.cap_kw:g} kW from the next round.")
+
+
+def _with_report(farm: ListedFarm, report: Report | None) -> ListedFarm:
+    return replace(farm, software=report.software, faults=report.faults) if report else farm
 
 
 def _resized(sizes: dict[str, int], feeder: Feeder) -> Put:

@@ -3,10 +3,11 @@
 `lowmere status`, the page and the metrics all show this. It holds no figure of any one farm.
 """
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 
 from msgspec import Struct
 
+from lowmere.coordinator.monitoring.farm_reports import ReportCounts
 from lowmere.coordinator.monitoring.progress import RoundProgress
 from lowmere.store.gap import Gap
 
@@ -61,6 +62,8 @@ class FeederHealth(Struct, frozen=True):
     orders: OrdersInForce
     last: LastRound | None
     progress: RoundProgress | None
+    reports: ReportCounts  # what its farms last said of their health and software
+    other_software: int  # farms that run a version that no replica runs
 
 
 class FeederDetail(Struct, frozen=True):
@@ -70,6 +73,8 @@ class FeederDetail(Struct, frozen=True):
     late: tuple[str, ...]
     silent: tuple[str, ...]
     in_fallback: tuple[str, ...]
+    faults: dict[str, tuple[str, ...]]  # by farm, for those that report any
+    other_software: dict[str, str]  # by farm, for those that run a version that no replica runs
 
 
 class Health(Struct, frozen=True):
@@ -121,3 +126,15 @@ def _troubles(feeder: FeederHealth) -> Iterator[str]:
         yield f"{feeder.refusals} rounds in a row were refused. See `lowmere why`."
     if feeder.in_fallback > MANY_IN_FALLBACK * feeder.farms:
         yield f"{feeder.in_fallback} of {feeder.farms} farms are in fallback."
+    see = f"See `lowmere status --feeder {feeder.feeder_id}`."
+    if faulty := feeder.reports.faulty:
+        faults = ", ".join(f"{fault} {farms}" for fault, farms in feeder.reports.faults.items())
+        yield f"a fault is reported by {faulty} of {feeder.farms} farms ({faults}). {see}"
+    if feeder.other_software:
+        yield f"the software of {feeder.other_software} of {feeder.farms} farms is not the replicas'. {see}"
+
+
+def is_other_software(software: str, replicas: Sequence[ReplicaHealth]) -> bool:
+    """Whether no replica runs this version, if any has said what it runs."""
+    versions = {replica.software for replica in replicas if replica.software}
+    return bool(versions) and software not in versions

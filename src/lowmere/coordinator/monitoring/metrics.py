@@ -8,6 +8,7 @@ from prometheus_client.core import GaugeMetricFamily
 from prometheus_client.registry import Collector
 
 from lowmere.coordinator.monitoring.health import FeederHealth, Health, LastRound, ReplicaHealth
+from lowmere.protocol.messages import FAULTS
 
 T = TypeVar("T")
 Gauges = dict[str, tuple[str, Callable[[T], float | None]]]  # by name: what it means, and its value if any
@@ -42,6 +43,8 @@ FEEDER: Gauges[FeederHealth] = {
     "farms_late": ("Farms in touch whose last update was not counted.", lambda feeder: feeder.late),
     "farms_silent": ("Farms that are not in touch.", lambda feeder: feeder.silent),
     "farms_in_fallback": ("Farms that have missed more than two rounds.", lambda feeder: feeder.in_fallback),
+    "farms_faulty": ("Farms that last reported any fault.", lambda feeder: feeder.reports.faulty),
+    "farms_on_other_software": ("Farms whose version no replica runs.", lambda feeder: feeder.other_software),
 }
 LAST_ROUND: Gauges[LastRound] = {
     "number": ("The last round decided.", lambda last: last.round),
@@ -79,6 +82,22 @@ class _Collector(Collector):
         for replica in (replica for replica in replicas if replica.software):
             software.add_metric([replica.name, replica.software], 1)
         yield software
+        yield from _report_families(feeders)
+
+
+def _report_families(feeders: Sequence[FeederHealth]) -> Iterator[GaugeMetricFamily]:
+    by_fault, by_software = (
+        GaugeMetricFamily(
+            f"lowmere_feeder_farms_by_{label}", "Farms that last reported it.", labels=["feeder", label]
+        )
+        for label in ("fault", "software")
+    )
+    for feeder in feeders:
+        for fault in FAULTS:
+            by_fault.add_metric([feeder.feeder_id, fault], feeder.reports.faults.get(fault, 0))
+        for software, farms in feeder.reports.software.items():
+            by_software.add_metric([feeder.feeder_id, software], farms)
+    yield from (by_fault, by_software)
 
 
 def _families(

@@ -13,6 +13,7 @@ from lowmere.battery.physics import DAY
 from lowmere.battery.policy import unpack
 from lowmere.clock import INTERVAL_S, Clock
 from lowmere.coordinator.config import ReplicaConfig
+from lowmere.coordinator.monitoring.farm_reports import ReportCounts, read_reports
 from lowmere.coordinator.monitoring.health import (
     NO_QUORUM,
     FeederDetail,
@@ -21,6 +22,7 @@ from lowmere.coordinator.monitoring.health import (
     LastRound,
     OrdersInForce,
     ReplicaHealth,
+    is_other_software,
     problems,
 )
 from lowmere.coordinator.monitoring.onlooker import Onlooker
@@ -97,7 +99,11 @@ class Monitor:
             acknowledged = {site.site_id: roll.round for site in sites}
         fallen = sorted(each for each, round in acknowledged.items() if self._means_fallback(settings, round))
         feeder = replace(feeder, late=len(roll.late), silent=len(roll.silent), in_fallback=len(fallen))
-        return FeederDetail(feeder, roll.late, roll.silent, tuple(fallen))
+        reports = sorted((await read_reports(client, feeder.feeder_id)).items())
+        replicas = self._health.replicas if self._health else ()
+        faults = {each: report.faults for each, report in reports if report.faults}
+        software = {each: r.software for each, r in reports if is_other_software(r.software, replicas)}
+        return FeederDetail(feeder, roll.late, roll.silent, tuple(fallen), faults, software)
 
     async def _look(self) -> Health:
         member = self._member
@@ -118,7 +124,7 @@ class Monitor:
         replicas = tuple(
             replace(each, workers=sum(seat.replica == each.name for seat in live)) for each in replicas
         )
-        feeders = await self._feeders(client, settings, sizes, live)
+        feeders = await self._feeders(client, settings, sizes, live, replicas)
         now_s = self._clock.now_s()
         health = Health(
             running=not gap.is_restoring and all(each.owner and not each.overdue for each in feeders),
@@ -135,11 +141,18 @@ class Monitor:
         return replace(health, problems=tuple(problems(health, gap)))
 
     async def _feeders(
-        self, client: Client, settings: Settings, sizes: dict[str, int], live: frozenset[Seat]
+        self,
+        client: Client,
+        settings: Settings,
+        sizes: dict[str, int],
+        live: frozenset[Seat],
+        replicas: Sequence[ReplicaHealth],
     ) -> tuple[FeederHealth, ...]:
-        items = await client.read(*map(under, (layout.OWNERS, layout.TIPS, layout.ORDERS, layout.PROGRESS)))
+        prefixes = layout.OWNERS, layout.TIPS, layout.ORDERS, layout.PROGRESS, layout.REPORT_COUNTS
+        items = await client.read(*map(under, prefixes))
         owners, tips = _by_feeder(items[0], Seat), _by_feeder(items[1], Tip)
         orders, progresses = _by_feeder(items[2], Orders), _by_feeder(items[3], Progress)
+        report_counts = _by_feeder(items[4], ReportCounts)
         timings, feeders = settings.timings, []
         longest_s = 2 * settings.round_s + timings.upload_window_s + timings.check_window_s
         for feeder_id, farms in sorted(sizes.items()):
@@ -149,6 +162,8 @@ class Monitor:
             version = ending.version if ending else 0
             progress = progresses.get(feeder_id, Progress(None, 0, 0, {last.round if last else 0: farms}))
             fallen = [n for each, n in progress.acknowledged.items() if self._means_fallback(settings, each)]
+            reports = report_counts.get(feeder_id, ReportCounts())
+            others = [n for each, n in reports.software.items() if is_other_software(each, replicas)]
             feeders.append(
                 FeederHealth(
                     feeder_id=feeder_id,
@@ -163,6 +178,8 @@ class Monitor:
                     orders=_in_force(orders.get(feeder_id, Orders()), version),
                     last=last,
                     progress=progress.round,
+                    reports=reports,
+                    other_software=sum(others),
                 )
             )
         return tuple(feeders)

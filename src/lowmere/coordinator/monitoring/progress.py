@@ -13,6 +13,7 @@ from typing import Literal
 
 from msgspec import Struct
 
+from lowmere.coordinator.monitoring.farm_reports import ReportRecorder
 from lowmere.coordinator.owner import Owner
 from lowmere.protocol.attempt import Attempt
 from lowmere.protocol.codec import Malformed, decode, encode
@@ -77,8 +78,10 @@ class Recorder:
         self._inherited: dict[str, int] | None = None
         self._written: dict[str, Struct] = {}
         self._rested_round, self._rested_until_s = 0, 0.0
+        self._reports = ReportRecorder(client, owner)
 
     async def record(self) -> None:
+        await self._reports.record()
         machine = self._owner.machine
         if not machine or (machine.round == self._rested_round and time.monotonic() < self._rested_until_s):
             return

@@ -48,9 +48,10 @@ export function showFeeders(feeders, shownId, filter) {
 }
 
 function feederEntry(feeder, shownId) {
-  const { feeder_id, farms, late, silent, version } = feeder;
+  const { feeder_id, farms, late, silent, version, reports } = feeder;
   const { level, words } = standing(feeder);
   const facts = [count(farms, "farm"), late && `${late} late`, silent && `${silent} silent`];
+  if (reports.faulty) facts.push(`${reports.faulty} faulty`);
   const href = `#${new URLSearchParams({ feeder: feeder_id })}`;
   return h(
     "a",

@@ -149,8 +149,17 @@ function showDay({ feeder, why, latest, caps }, { now_s }) {
   );
 }
 
-function showFarms({ feeder, late, silent, in_fallback }) {
-  const fine = feeder.farms - new Set([...late, ...silent, ...in_fallback]).size;
+function softwareInWords({ farms, reports }) {
+  const counts = Object.entries(reports.software);
+  const unreported = counts.reduce((left, [, number]) => left - number, farms);
+  const parts = counts.map(([version, number]) => `${whole(number)} on ${version}`);
+  return [...parts, unreported > 0 && `${whole(unreported)} not reported`].filter(Boolean).join(" · ");
+}
+
+function showFarms({ feeder, late, silent, in_fallback, faults, other_software }) {
+  const faulty = Object.entries(faults).map(([farm, flags]) => `${farm} (${flags.join(", ")})`);
+  const outdated = Object.entries(other_software).map(([farm, version]) => `${farm} (${version})`);
+  const fine = feeder.farms - new Set([...late, ...silent, ...in_fallback, ...Object.keys(faults)]).size;
   const tally = (number, words, level) =>
     h("li", h(number && level ? `b.${level}` : "b", whole(number)), h("span.note", words));
   const group = (names, title, meaning) => {
@@ -172,13 +181,17 @@ function showFarms({ feeder, late, silent, in_fallback }) {
       tally(late.length, "late", "warn"),
       tally(silent.length, "silent", "warn"),
       tally(in_fallback.length, "in fallback", "warn"),
+      tally(faulty.length, "faulty", "warn"),
     ),
     h(
       "ul.entries",
+      group(faulty, "Faulty", "by what they last reported"),
       group(late, "Late", "in touch, but missed the last uploads"),
       group(silent, "Silent", "not heard from"),
       group(in_fallback, "In fallback", "by what they last acknowledged"),
       suspects.length > 0 && group(suspects, "Suspect", "sent what no honest farm sends"),
+      outdated.length > 0 && group(outdated, "Other software", "than the replicas'"),
+      h("li", h("h3", "Software"), h("p.note", softwareInWords(feeder) || "None.")),
     ),
   );
 }

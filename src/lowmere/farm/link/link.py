@@ -13,7 +13,7 @@ from lowmere.farm.link.addresses import Addresses
 from lowmere.farm.link.spare import Spare
 from lowmere.farm.link.wire import Dial, Wire
 from lowmere.protocol.codec import Malformed, NewerFormat
-from lowmere.protocol.messages import FromFarm, Hello, Ping, Redirect, Rejected, ToFarm, Welcome
+from lowmere.protocol.messages import FromFarm, HealthReport, Hello, Ping, Redirect, Rejected, ToFarm, Welcome
 
 log = logging.getLogger(__name__)
 
@@ -54,6 +54,14 @@ class Link:
         self._spare: Spare | None = None
         self._failures = self._timeouts = 0
         self._heard_s = 0.0
+        self._report: HealthReport | None = None
+        self._report_is_due = asyncio.Event()
+
+    def report(self, report: HealthReport) -> None:
+        """Tell the owner of this if it is news, and tell every later owner too."""
+        if report != self._report:
+            self._report = report
+            self._report_is_due.set()
 
     async def run(self) -> None:
         try:
@@ -114,10 +122,20 @@ class Link:
             self._failures = self._timeouts = 0
             self._heed(answer)
             watch = asyncio.create_task(self._watch(wire, deadline))
+            reporting = asyncio.create_task(self._keep_reporting(wire))
             try:
                 await self._listen(wire)
             finally:
                 watch.cancel()
+                reporting.cancel()
+
+    async def _keep_reporting(self, wire: Wire) -> None:
+        with contextlib.suppress(OSError):  # The listener hears of it too.
+            while True:
+                self._report_is_due.clear()
+                if self._report:
+                    await wire.send(self._report)
+                await self._report_is_due.wait()
 
     def _connect(self, address: str) -> contextlib.AbstractAsyncContextManager[Wire]:
         if self._spare and self._spare.address == address:

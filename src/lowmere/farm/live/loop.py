@@ -28,6 +28,7 @@ class Loop:
         self, controller: Controller, driver: Driver, scribe: Scribe, clock: Clock, shadow: bool
     ) -> None:
         self.troubles: dict[str, str] = {}  # by part, in the last turn
+        self.turned_s: float | None = None  # the uptime at which that turn ended
         self.remark = ""  # the driver's, on a sample that was still good
         self.flows: Flows | None = None  # in the last turn, if its sample was good
         self.aim: Aim | None = None
@@ -103,7 +104,7 @@ class Loop:
         for part in {*troubles, *self.troubles}:
             if (part in troubles) != (part in self.troubles):
                 log.warning("the %s: %s", part, troubles.get(part, "all is well again"))
-        self.troubles = troubles
+        self.troubles, self.turned_s = troubles, self._clock.uptime_s()
 
     async def _read(self) -> Sample:
         try:

@@ -17,7 +17,7 @@ from lowmere.clock import Clock
 from lowmere.farm.link.wire import Dial, Wire
 from lowmere.farm.records.logbook import ENOUGH_S, Entry, Logbook, Sent
 from lowmere.protocol.codec import encode
-from lowmere.protocol.messages import Draw, FromFarm, Hello, Masks, Ping, ToFarm, Update
+from lowmere.protocol.messages import Draw, FromFarm, HealthReport, Hello, Masks, Ping, ToFarm, Update
 
 log = logging.getLogger(__name__)
 
@@ -41,10 +41,10 @@ class Scribe:
             del self._entries[next(iter(self._entries))]
 
     async def note_sent(self, address: str, message: FromFarm) -> None:
-        """Greetings and pings can be many, and hold no readings, so they wait for the next write."""
+        """Greetings, pings and health reports can be many and hold no readings: they wait for a write."""
         kind, size_bytes = type(message).__name__, len(encode(message))
         self._messages.append(Sent(self._clock.now_s(), address, kind, size_bytes, in_plain(message)))
-        if not isinstance(message, Hello | Ping):
+        if not isinstance(message, Hello | Ping | HealthReport):
             await self.write(SEND_WAIT_S)
 
     async def write(self, wait_s: float | None = None) -> None:
@@ -137,4 +137,6 @@ def in_plain(message: FromFarm) -> dict[str, Any]:
 def _plain(value: Any) -> Any:
     if hasattr(value, "__struct_fields__"):
         return {name: _plain(getattr(value, name)) for name in value.__struct_fields__}
+    if isinstance(value, tuple):
+        return [_plain(each) for each in value]
     return value.hex() if isinstance(value, bytes) else value

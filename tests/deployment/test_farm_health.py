@@ -1,0 +1,68 @@
+"""A real farm's meter and battery die, and the operator of real replicas is told."""
+
+import contextlib
+import time
+from importlib.metadata import version
+
+import msgspec
+import pytest
+
+from lowmere.cli.remote import ask
+from lowmere.coop.folders import write_farm
+from lowmere.protocol.messages import HealthReport
+from tests.deployment.coop import SITES, eventually, running_coop
+from tests.deployment.farms import running_farms
+from tests.deployment.test_monitoring import get, status
+from tests.devices.mqtt import Broker, MqttFarm
+
+pytestmark = pytest.mark.cluster
+
+
+def test_a_dead_meter_reaches_the_operator_and_outlives_the_owner_and_the_farm(tmp_path):
+    with contextlib.ExitStack() as stack:
+        coop = stack.enter_context(running_coop(tmp_path, replicas=3))
+        devices = stack.enter_context(MqttFarm(stack.enter_context(Broker(tmp_path))))
+        config = write_farm(tmp_path / "farm", coop.keys, "feeder", SITES[0], coop.servers, bytes(32))
+        config.write_bytes(config.read_bytes() + msgspec.toml.encode({"driver": devices.driver_table}))
+        farm = coop.start("farm", "run", config)
+        others = stack.enter_context(running_farms(coop, SITES[1:]))
+        now = int(time.time() // 900)
+        rows = (f"{time.strftime('%FT%T', time.gmtime(900 * (now + n)))},0.2,0.1" for n in range(96))
+        (tmp_path / "tariff.csv").write_text("\n".join(["time,import_price,export_price", *rows]))
+        coop.ask("tariff", "load", "tariff.csv")
+
+        def reported() -> tuple:
+            time.sleep(0.4)
+            listed = ask(coop.operator, "GET", "/api/v1/farms?site_id=farm-0", into=list)[0]
+            return listed["software"], *listed["faults"]
+
+        ours = version("lowmere")
+        eventually(lambda: reported() == (ours,), 300)
+        eventually(lambda: status(coop)[0] == 0)
+
+        devices.silent = {"meter"}
+        eventually(lambda: reported() == (ours, "meter"))
+        eventually(lambda: "a fault is reported by 1 of 9 farms (meter 1)" in coop.run("status").stdout)
+        done = coop.run("status", "--feeder", "feeder")
+        assert done.returncode == 1 and "faults: farm-0 (meter)" in done.stdout
+        assert f"software {ours}  FAULT: meter" in coop.run("farms", "list").stdout
+        metrics = get(coop, "/metrics", token=coop.token)[1]
+        assert 'lowmere_feeder_farms_by_fault{fault="meter",feeder="feeder"} 1.0' in metrics
+        assert f'lowmere_feeder_farms_by_software{{feeder="feeder",software="{ours}"}} 1.0' in metrics
+        sent = coop.run("farm", "status", config, "--sent").stdout
+        assert f"bytes: (software {ours}, faults (meter))" in sent
+
+        farm.kill()
+        owner = status(coop)[1]["feeders"][0]["owner"]
+        others[0].link._report = HealthReport("0.0.1", ())  # It goes out only with the next connection.
+        coop.replicas[int(owner.removeprefix("replica-")[0])].kill()
+        eventually(lambda: "the software of 1 of 9 farms is not the replicas'" in coop.run("status").stdout)
+        detail = status(coop, "--feeder", "feeder")[1]
+        assert detail["feeder"]["owner"] != owner
+        assert (detail["faults"], detail["other_software"]) == ({"farm-0": ["meter"]}, {"farm-1": "0.0.1"})
+
+        devices.silent = {"battery"}
+        coop.start("farm", "run", config)
+        eventually(lambda: reported() == (ours, "battery"))
+        devices.silent = set()
+        eventually(lambda: reported() == (ours,))
