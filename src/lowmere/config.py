@@ -20,6 +20,8 @@ class BadConfig(UserError):
 def read_config(path: Path, kind: type[T]) -> T:
     try:
         return msgspec.toml.decode(path.read_bytes(), type=kind)
+    except PermissionError as error:
+        raise BadConfig(f"{path}: {error.strerror}; run this as the file's owner (sudo -u USER)") from None
     except (OSError, msgspec.DecodeError, ValueError, RecursionError) as error:
         raise BadConfig(f"{path}: {str(error).replace('`$.', '`')}") from None
 

@@ -26,15 +26,18 @@ def join(
     out: Annotated[Path, typer.Option(help="The folder for the farm's keys and farm.toml.", file_okay=False)],
     json: Json = False,
 ) -> None:
-    """Make this farm's keys, and join its co-op. If it is interrupted, run it again."""
+    """Make this farm's keys, and join its co-op. If it fails or is interrupted, run it again."""
     from lowmere.farm import joining
 
     config, path = joining.join(sys.stdin.read() if token == "-" else token, out), out / "farm.toml"
+    driver_step = (
+        "check the [driver] table that was already in" if config.driver else "add a [driver] table to"
+    )
     show(
         {"site_id": config.site.site_id, "feeder_id": config.feeder_id, "config": str(path)},
         json,
         f"{config.site.site_id} has joined feeder {config.feeder_id}. Delete the token.\n"
-        f"Next, add a [driver] table to {path}, and start `lowmere farm run {path}`.",
+        f"Next, {driver_step} {path}, and start `lowmere farm run {path}`.",
     )
 
 

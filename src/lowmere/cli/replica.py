@@ -9,7 +9,7 @@ import typer
 from lowmere.cli.remote import Json, show
 from lowmere.logs import log_to_stderr
 
-ReplicaToml = Annotated[Path, typer.Argument(help="A replica's config.", exists=True, dir_okay=False)]
+ReplicaToml = Annotated[Path, typer.Argument(help="A replica's config.", dir_okay=False)]
 
 
 def replica(config: ReplicaToml) -> None:

@@ -17,9 +17,7 @@ if TYPE_CHECKING:
 
 ReplicaToml = Annotated[
     Path | None,
-    typer.Argument(
-        help="A replica's config, to ask without the API or a token.", exists=True, dir_okay=False
-    ),
+    typer.Argument(help="A replica's config, to ask without the API or a token.", dir_okay=False),
 ]
 
 

@@ -10,6 +10,7 @@ from pathlib import Path
 
 import uvloop
 
+from lowmere.compile_cache import has_cache_folder
 from lowmere.errors import UserError
 from lowmere.logs import log_to_stderr
 
@@ -18,9 +19,15 @@ def _fill_planner_cache() -> None:
     """In a process of its own, since the compiler never gives its memory back.
 
     If this fails, the controller compiles for itself, in the middle of its first round.
+    With no cache to hand the code over, it is compiled in this process, before the first round.
     """
-    warm_up = "from lowmere.battery.pilot import warm_up; warm_up()"
-    subprocess.run([sys.executable, "-Pc", warm_up], check=False)
+    if has_cache_folder():
+        script = "from lowmere.battery.pilot import warm_up; warm_up()"
+        subprocess.run([sys.executable, "-Pc", script], check=False)
+    else:
+        from lowmere.battery.pilot import warm_up
+
+        warm_up()
 
 
 async def _run(path: Path) -> None:

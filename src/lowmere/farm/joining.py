@@ -2,14 +2,16 @@
 
 import http.client
 import secrets
+import shutil
 import ssl
 import urllib.error
 import urllib.request
 from pathlib import Path
+from typing import Any
 
 import msgspec
 
-from lowmere.config import config_bytes
+from lowmere.config import BadConfig, config_bytes, read_config
 from lowmere.errors import Unavailable, UserError
 from lowmere.farm.config import FarmConfig
 from lowmere.files import sync_folder, write_atomically
@@ -20,42 +22,84 @@ from lowmere.trust.authority import key_pem, load_key, new_key, public_der
 from lowmere.trust.tls import TlsFiles
 
 ANSWER_S = 10.0  # and then the next replica is asked, which is harmless
+KEY_FILES = ("secret", "farm.key")
+
+
+class InstallerSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """What farm.toml holds if the installer went on to add to it after a join that failed."""
+
+    shadow: bool = False
+    driver: dict[str, Any] | None = None
 
 
 def join(token_text: str, folder: Path) -> FarmConfig:
-    """Writes farm.toml last. Until then it can be run again, and applies with the same keys."""
+    """Writes the farm's keys and farm.toml. After any failure it can be run again on the same folder."""
     try:
         token = Token.parse(token_text)
     except Malformed:
         raise UserError("this is not a whole token; copy it again") from None
-    if (folder / "farm.toml").exists():
-        raise UserError(f"{folder} already holds a farm; give --out a new folder")
     try:
-        application = _application(token, folder)
-        return _settle(folder, application.card, _apply(token, application))
+        if (config := _already_joined(token, folder)) is None:
+            settings, application = _installer_settings(folder), _application(token, folder)
+            config = _settle(token, folder, application.card, _apply(token, application), settings)
+        shutil.rmtree(folder / "joining")
     except OSError as error:
         raise UserError(f"{error}; put that right, and run this again") from None
+    return config
+
+
+def _already_joined(token: Token, folder: Path) -> FarmConfig | None:
+    """The config, if a join with this token wrote it and was interrupted while it tidied up."""
+    try:
+        config = read_config(folder / "farm.toml", FarmConfig)
+    except BadConfig:
+        return None
+    is_ours = config.card_signature.startswith(public_key(token.invitation.private_key).hex())
+    if not (is_ours and (folder / "joining").exists()):
+        raise UserError(f"{folder} already holds a farm; give --out a new folder")
+    return config
+
+
+def _installer_settings(folder: Path) -> InstallerSettings:
+    if not (path := folder / "farm.toml").exists():
+        return InstallerSettings()
+    try:
+        return read_config(path, InstallerSettings)
+    except BadConfig as error:
+        raise UserError(
+            f"{error}. Before a join it may hold only `shadow` and a [driver] table; "
+            "move it away, or give --out a new folder"
+        ) from None
+
+
+def _pending_keys(token: Token, folder: Path) -> Path:
+    """The folder for this token's keys. Each has its own, so that trying one token loses no other's keys."""
+    return folder / "joining" / public_key(token.invitation.private_key).hex()
 
 
 def _application(token: Token, folder: Path) -> Application:
-    """The keys are safe on the disk before the token is used up."""
-    invitation, begun = token.invitation, folder / "joining"
-    mark = public_key(invitation.private_key)
-    if not begun.exists() and ((folder / "secret").exists() or (folder / "farm.key").exists()):
+    """The keys are safe on the disk before the token is used up, and a retry applies with the same ones."""
+    invitation, keys = token.invitation, _pending_keys(token, folder)
+    site_file = keys.with_name("site_id")
+    if not keys.parent.exists() and any((folder / name).exists() for name in KEY_FILES):
         raise UserError(f"{folder} already holds a farm's keys; give --out a new folder")
-    if begun.exists() and begun.read_bytes() != mark:
-        raise UserError(f"{folder} holds a join that was begun with another token; give --out a new folder")
-    folder.mkdir(mode=0o700, parents=True, exist_ok=True)
-    sync_folder(folder.parent)
-    for name, contents in (
-        ("joining", mark),
-        ("secret", secrets.token_bytes(32)),
-        ("farm.key", key_pem(new_key())),
+    if site_file.exists() and (begun_for := site_file.read_text()) != invitation.site_id:
+        raise UserError(
+            f"{folder} holds a join that was begun with another token, for {begun_for} and not "
+            f"{invitation.site_id}; to give that join up, delete {site_file}"
+        )
+    for each in folder, keys.parent, keys:
+        each.mkdir(mode=0o700, parents=True, exist_ok=True)
+        sync_folder(each.parent)
+    for path, contents in (
+        (site_file, invitation.site_id.encode()),
+        (keys / "secret", secrets.token_bytes(32)),
+        (keys / "farm.key", key_pem(new_key())),
     ):
-        if not (folder / name).exists():
-            write_atomically(folder / name, contents, 0o600)
-    card = invitation.card(mask_public_key((folder / "secret").read_bytes()))
-    tls_key = public_der(load_key(folder / "farm.key").public_key())
+        if not path.exists():
+            write_atomically(path, contents, 0o600)
+    card = invitation.card(mask_public_key((keys / "secret").read_bytes()))
+    tls_key = public_der(load_key(keys / "farm.key").public_key())
     return Application(card, tls_key, invitation.claim(card, tls_key))
 
 
@@ -81,7 +125,10 @@ def _apply(token: Token, application: Application) -> Admission:
     raise Unavailable("no replica could answer; run this again later.\n  " + "\n  ".join(failures))
 
 
-def _settle(folder: Path, card: Card, admission: Admission) -> FarmConfig:
+def _settle(
+    token: Token, folder: Path, card: Card, admission: Admission, settings: InstallerSettings
+) -> FarmConfig:
+    """Writes farm.toml last, so that a folder with a whole one holds all that it names."""
     if not card.is_signed_by(admission.enrolment_key):  # Or a replica could have us accept its own cards.
         raise UserError("the replica named an enrolment key that did not make this token")
     config = FarmConfig(
@@ -94,9 +141,12 @@ def _settle(folder: Path, card: Card, admission: Admission) -> FarmConfig:
         cluster_key=admission.cluster_key.hex(),
         site=admission.site,
         tls=TlsFiles("farm.crt", "farm.key", "replicas.crt"),
+        shadow=settings.shadow,
+        driver=settings.driver,
     )
+    for name in KEY_FILES:
+        write_atomically(folder / name, (_pending_keys(token, folder) / name).read_bytes(), 0o600)
     write_atomically(folder / "farm.crt", admission.certificate)
     write_atomically(folder / "replicas.crt", admission.trusted)
     write_atomically(folder / "farm.toml", config_bytes(config))
-    (folder / "joining").unlink()
     return config

@@ -1,0 +1,47 @@
+"""Lets `numba.njit(cache=True)` work for a user who can write none of numba's cache folders.
+
+numba refuses to define such a function for, say, a service user with no home and a read-only install. Here it
+is compiled in memory instead. A temporary folder is no substitute: cached code is run as it is found, and a
+name under /tmp can be taken by another user, before we make it or after it is cleaned away.
+"""
+
+import contextlib
+import os
+import tempfile
+from pathlib import Path
+from typing import Any
+
+
+def has_cache_folder() -> bool:
+    """Whether this user can write one of the folders that numba tries, in its order."""
+    user_cache = os.environ.get("XDG_CACHE_HOME", os.path.expanduser("~/.cache"))  # noqa: PTH111 (no home)
+    folders = (
+        os.environ.get("NUMBA_CACHE_DIR"),
+        Path(__file__).with_name("__pycache__"),
+        Path(user_cache, "numba"),
+    )
+    return any(_is_writable(Path(folder)) for folder in folders if folder)
+
+
+def make_cache_optional() -> None:
+    """Call before any compiled function is defined. It loads numba, which is slow, only if it must."""
+    if has_cache_folder():
+        return
+    from numba.core.dispatcher import Dispatcher
+
+    enable_caching = Dispatcher.enable_caching
+
+    def enable_caching_if_possible(self: Any) -> None:
+        with contextlib.suppress(RuntimeError):  # "cannot cache function: no locator available"
+            enable_caching(self)
+
+    Dispatcher.enable_caching = enable_caching_if_possible  # type: ignore[method-assign]
+
+
+def _is_writable(folder: Path) -> bool:
+    try:
+        folder.mkdir(parents=True, exist_ok=True)
+        tempfile.TemporaryFile(dir=folder).close()
+    except OSError:
+        return False
+    return True
