@@ -1,0 +1,163 @@
+"""The deployment guide with its root steps: five machines with real systemd, and the service user.
+
+The commands run as they are written, but for short rounds. The machines can reach no package registry, so
+their image holds python3-venv, the locked wheels and etcd. Step 2 is run once, and all boot from its result.
+"""
+
+import contextlib
+import csv
+import json
+import re
+import shutil
+import sys
+import textwrap
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+from examples import trial
+from tests.deployment.containers import (
+    HOME,
+    Container,
+    NoContainers,
+    check_host,
+    connect,
+    install_debian,
+    on_host,
+)
+from tests.deployment.coop import eventually
+from tests.deployment.guide import GUIDE, ROOT, build, commands
+
+pytestmark = [pytest.mark.cluster, pytest.mark.timeout(1500)]
+
+DRIVER = b'[driver]\nkind = "trace"\npath = "meter.csv"\n'
+
+
+def script(heading: str, block: int = 0) -> str:
+    return "\n".join(commands(heading, block))
+
+
+def make_image(folder: Path) -> Path:
+    """A machine on which steps 1 and 2 have been done."""
+    image = folder / "image"
+    with contextlib.ExitStack() as stack, ThreadPoolExecutor() as pool:
+        built = pool.submit(build, folder, stack)
+        install_debian(image)
+        built.result()
+        python = on_host("chroot", image, "python3", "--version").split()[1]
+        wheel = next((folder / "source/dist").glob("*.whl"))
+        on_host(
+            *(folder / "source/build/bin/pip", "download", f"{wheel}[server,modbus,mqtt]"),
+            *("--constraint", folder / "locked.txt", "--dest", image / "srv/wheels"),
+            *("--python-version", python, "--only-binary", ":all:"),
+        )
+        (image / "etc/pip.conf").write_text("[global]\nno-index = true\nfind-links = /srv/wheels\n")
+        etcd = shutil.which("etcd", path=Path(sys.executable).parent) or shutil.which("etcd")
+        shutil.copy(etcd, image / "usr/local/bin")
+        for source in wheel.parent, ROOT / "deploy", ROOT / "scripts":
+            shutil.copytree(source, image / HOME.lstrip("/") / source.name)
+        Container("image", image, stack, keeps_writes=True).must(script("2. Install"))
+    return image
+
+
+@pytest.fixture
+def machines(tmp_path):
+    with contextlib.ExitStack() as stack:
+        stack.callback(shutil.rmtree, tmp_path)
+        try:
+            check_host()
+            image = make_image(tmp_path)
+            booted = [Container(name, image, stack) for name in ("engineer", "brook", "a", "b", "c")]
+        except NoContainers as reason:
+            pytest.skip(str(reason))
+        connect(booted)
+        yield booted
+        for machine in booted:  # Shown if the test has failed.
+            print(machine.run("sudo journalctl --unit 'lowmere-*' --lines 40").stdout.decode())
+
+
+def test_the_deployment_guide_with_its_root_steps(machines, tmp_path):
+    engineer, farm, *servers = machines
+    trial.write(tmp_path)
+    the_service_user_has_no_home_and_cannot_write_the_install(farm)
+    start_replicas(engineer, servers)
+    engineer.write("tariff.csv", (tmp_path / "tariff.csv").read_bytes())
+    engineer.must(script("5. Load prices"))
+    (invitation,) = csv.DictReader(engineer.must("cat tokens.csv").decode().splitlines())
+    start_farm(farm, invitation["token"], (tmp_path / "meter.csv").read_bytes())
+
+    # One farm is too few to publish, so both forms of `status` may exit with 1, for "needs attention".
+    hears_a_new_round(farm)
+    status, rounds = commands("7. Watch it")
+    assert engineer.run(status).stdout.startswith(b"Rounds are running.")
+    engineer.must(rounds)
+    assert servers[0].run(script("7. Watch it", 1)).stdout.startswith(b"Rounds are running.")
+    assert (
+        b"Permission denied" in servers[0].run("lowmere status /var/lib/lowmere-replica/replica.toml").stderr
+    )
+
+    engineer.must(script("8. Back up"))
+    restore_after_every_disk_is_lost(engineer, servers)
+    hears_a_new_round(farm)
+    systemd_restarts_a_killed_controller(farm)
+    engineer.must(script("When you need them"))
+
+
+def the_service_user_has_no_home_and_cannot_write_the_install(machine: Container) -> None:
+    machine.must("test ! -e ~lowmere")
+    assert machine.must("cd / && sudo -u lowmere find /opt/lowmere -writable") == b""
+
+
+def start_replicas(engineer: Container, servers: list[Container]) -> None:
+    for name, first_column in ("feeders.csv", "feeder_id"), ("sites.csv", "site_id"):
+        table = re.search(rf"^    {first_column},.*\n(    .+\n)+", GUIDE, re.MULTILINE)[0]
+        engineer.write(name, textwrap.dedent(table).encode())
+    engineer.must(script("3. Make the co-op") + " --round-s 6")
+    engineer.write(".profile", commands("5. Load prices")[0].encode())  # as if in one shell from there on
+    for server in servers:
+        server.must(
+            "mkdir replica && tar -xpC replica", engineer.must(f"tar -cC coop/replicas/{server.name} .")
+        )
+        server.must(script("4. Start the replicas"))
+    eventually(lambda: engineer.run("lowmere changes").returncode == 0)
+
+
+def start_farm(farm: Container, token: str, history: bytes) -> None:
+    farm.must(f"TOKEN={token}\n" + script("6. At each farm"))
+    farm.write("driver.toml", DRIVER)
+    farm.write("meter.csv", history)
+    farm.must("sudo sed -i 's/^shadow = false/shadow = true/' /var/lib/lowmere-farm/farm.toml")
+    farm.must(script("6. At each farm", 1))
+
+
+def last_round_heard(farm: Container) -> int:
+    done = farm.run(script("6. At each farm", 2) + " --json")
+    assert done.stdout, done.stderr.decode()
+    return (json.loads(done.stdout)["live"] or {}).get("round") or 0
+
+
+def hears_a_new_round(farm: Container) -> None:
+    before = eventually(lambda: last_round_heard(farm), within_s=600)  # The first start compiles.
+    eventually(lambda: last_round_heard(farm) > before)
+
+
+def restore_after_every_disk_is_lost(engineer: Container, servers: list[Container]) -> None:
+    prices = engineer.must("lowmere tariff show --json")
+    for server in servers:
+        server.must("sudo systemctl stop lowmere-replica && sudo rm -r /var/lib/lowmere-replica/data")
+    for server in servers:
+        server.must("sudo systemctl start lowmere-replica")
+    eventually(lambda: b"No replica has a usable log" in servers[0].run(script("7. Watch it", 1)).stdout)
+    servers[0].write("lowmere.backup", engineer.must("cat lowmere.backup"))
+    servers[0].must(script("When you need them", 1), b"y\n")
+    eventually(lambda: engineer.run("lowmere changes").returncode == 0)
+    assert json.loads(engineer.must("lowmere tariff show --json"))[-1] == json.loads(prices)[-1]
+
+
+def systemd_restarts_a_killed_controller(farm: Container) -> None:
+    restarts = "systemctl show --value --property NRestarts lowmere-farm"
+    assert farm.must(restarts) == b"0\n"
+    farm.must("sudo systemctl kill --kill-whom main --signal KILL lowmere-farm")
+    eventually(lambda: farm.must(restarts) == b"1\n")
+    hears_a_new_round(farm)
