@@ -45,7 +45,8 @@ def install_debian(image: Path) -> None:
     query = "--no-release-info", "--format", "$(REPO_URI)", f"Release: {release}", "Component: main"
     if not (mirrors := on_host("apt-get", "indextargets", *query).split()):
         raise NoContainers(f"apt's configuration names no mirror for {release}")
-    on_host("debootstrap", "--variant=minbase", f"--include={PACKAGES}", release, image, mirrors[0])
+    debootstrap = "unshare", "--mount", "debootstrap"  # so that a killed run leaves nothing mounted
+    on_host(*debootstrap, "--variant=minbase", f"--include={PACKAGES}", release, image, mirrors[0])
     on_host("chroot", image, "useradd", "--create-home", "--key", "HOME_MODE=0700", "admin")
     (image / "etc/sudoers.d/admin").write_text("Defaults !fqdn\nadmin ALL=(ALL:ALL) NOPASSWD: ALL\n")
 
