@@ -35,6 +35,12 @@ def test_it_writes_a_coop_once(tmp_path):
     assert (tmp_path / "coop/keys/enrolment.key").read_bytes() == key
 
 
+def test_it_warns_of_a_feeder_that_is_too_small_to_publish(tmp_path):
+    said = init(tmp_path, "".join(f"farm-{n},f,10,10,5,0.9,0\n" for n in range(8)), *THREE).stdout
+    assert "feeder empty has 0 farm(s), and publishes nothing until 8" in said
+    assert "feeder f " not in said
+
+
 def test_the_operators_token_is_on_disk_before_its_old_copy_is_replaced(tmp_path, monkeypatch):
     assert init(tmp_path, GOOD, *THREE).returncode == 0
     config, synced = tmp_path / "coop/operator.toml", {}

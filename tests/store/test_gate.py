@@ -57,6 +57,12 @@ def test_founding_needs_every_replica_to_answer_and_be_new() -> None:
     assert doing(Action.WAIT, a, b, replica("c", 9)) == "abc"
 
 
+def test_a_new_cluster_waits_without_a_word_of_lost_writes() -> None:
+    a, b = (replica(name, None, is_new=True) for name in "ab")
+    assert "founded once all" in steps(a, b, size=3)["a"].sentence
+    assert "latest writes" in steps(a, replica("b", 9), size=3)["a"].sentence
+
+
 def test_nobody_starts_while_a_replica_is_silent() -> None:
     for step in steps(replica("a", 9), replica("b", 9), size=3).values():
         assert step.action is Action.WAIT

@@ -71,7 +71,7 @@ def _action(battery_kw: float, idle_kw: float = IDLE_KW) -> str:
 
 def _plan(plan: list[Step]) -> Iterator[str]:
     if plan:
-        yield "\nPlan for the next day, if the load is as usual"
+        yield f"\nPlan for the next day, if the load is as usual (times in {moment(plan[0].start_s, '%Z')})"
     for action, group in groupby(plan, lambda step: _action(step.battery_kw)):
         steps = list(group)
         span = f"{moment(steps[0].start_s, '%a %H:%M')}-{moment(steps[-1].start_s + INTERVAL_S, '%H:%M')}"

@@ -98,7 +98,7 @@ def invite(
         raise
     with everyone.open("w", newline="") as file:
         csv.writer(file, lineterminator="\n").writerows([("site_id", "token"), *tokens.items()])
-    text = f"{everyone} holds {len(tokens)} tokens. Give each farm its own, then delete the file."
+    text = f"{everyone} holds {len(tokens)} token(s). Give each farm its own, then delete the file."
     show({"invited": len(tokens), "file": str(everyone)}, json, text)
 
 

@@ -17,7 +17,7 @@ if TYPE_CHECKING:
 Timing = Annotated[float | None, typer.Option(help="By default it follows the length of a round.")]
 
 NEXT = """\
-Wrote {folder}, for {farms} farms on {feeders} feeder(s). Next:
+Wrote {folder}, for {farms} farm(s) on {feeders} feeder(s). Next:
   1. Keep a safe copy of all of {folder}: it can't be made again. Keep {folder}/keys off the replicas.
   2. Copy each replica's folder to its machine, and start them all with `lowmere replica replica.toml`:
 {replicas}
@@ -56,6 +56,7 @@ def init(
     from lowmere.fleet.rosters import read_rosters
     from lowmere.merge.feeder import checked_id
     from lowmere.merge.rules import rule_named
+    from lowmere.privacy.keepers import MIN_SUM
     from lowmere.protocol.settings import Settings, Timings
 
     servers, (site_ids, rosters) = _servers(replica, workers), read_rosters(feeders, sites, checked_id)
@@ -81,10 +82,16 @@ def init(
         f"       {folder}/replicas/{each.name} to {each.host}, ports {each.port} to {each.last_port}"
         for each in servers
     )
+    warnings = "".join(
+        f"\nWarning: feeder {each.feeder_id} has {len(each.sites)} farm(s), and publishes nothing until "
+        f"{MIN_SUM} are running. Add more with `lowmere farms add`."
+        for each in rosters
+        if len(each.sites) < MIN_SUM
+    )
     show(
         {"operator": str(folder / "operator.toml"), "keys": str(folder / "keys"), "replicas": configs},
         json,
-        NEXT.format(folder=folder, farms=len(site_ids), feeders=len(rosters), replicas=places),
+        NEXT.format(folder=folder, farms=len(site_ids), feeders=len(rosters), replicas=places) + warnings,
     )
 
 

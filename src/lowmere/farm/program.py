@@ -117,7 +117,10 @@ class Program:
             )
         outlook = machine.duty(self.controller.moment()).outlook
         if outlook and not prices(outlook, self._interval(), 1):
-            troubles["prices"] = "the co-op has sent none, so there is nothing to plan for"
+            troubles["prices"] = (
+                "the co-op has sent none, so there is nothing to plan for; "
+                "any that it has loaded come with the next round"
+            )
         return troubles
 
     def _plan(self) -> list[Step]:

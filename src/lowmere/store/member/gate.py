@@ -152,6 +152,11 @@ def _without_quorum(seen: Observation) -> Step:
     if voting := [status.name for status in everyone if status.state == "voting"]:
         return Step(Action.WAIT, f"Can't confirm the quorum of {_list(voting)}. If this lasts, check links.")
     if silent := set(seen.names) - {status.name for status in everyone}:
+        if all(status.is_new for status in everyone):
+            return Step(
+                Action.WAIT,
+                f"New, and no answer from {_list(silent)}. A cluster is founded once all its replicas run.",
+            )
         return Step(
             Action.WAIT,
             f"No quorum, and no answer from {_list(silent)}, where the latest writes may be. "
