@@ -41,6 +41,7 @@ from lowmere.store.feeder_log import persist, read_evidence
 
 LOWMERE = Path(sys.executable).parent / "lowmere"
 HISTORY_DAYS = 14
+WRITE_S = 0.05  # for each farm's folder, which names the epoch
 START_S = 20  # for the first start to compile, and everyone to connect
 IDLE_S = 12  # a whole number of samples
 CROWD_PROCESSES = 8
@@ -119,12 +120,16 @@ def run_crowd(paths: list[Path]) -> None:
     asyncio.run(run_all())
 
 
-def write_farms(folder: Path, fleet: Fleet, keys: CoopKeys, server: Server) -> dict[str, Path]:
+def write_farms(
+    folder: Path, fleet: Fleet, keys: CoopKeys, server: Server, settings: Settings
+) -> dict[str, Path]:
     times = [time_of(fleet.first_interval + column) for column in range(fleet.demand_kw.shape[1])]
     configs = {}
     for row, site_id in enumerate(fleet.site_ids):
         feeder_id, secret = fleet.feeder_of(site_id).feeder_id, secrets.token_bytes(32)
-        config = write_farm(folder / site_id, keys, feeder_id, fleet.site(site_id), [server], secret)
+        config = write_farm(
+            folder / site_id, keys, feeder_id, fleet.site(site_id), [server], secret, settings
+        )
         config.write_text(config.read_text() + '[driver]\nkind = "trace"\npath = "meter.csv"\n')
         history_kw = zip(fleet.demand_kw[row].tolist(), fleet.solar_kw[row].tolist(), strict=True)
         Logbook(config.with_name("data")).add_history(
@@ -153,10 +158,12 @@ async def measure(folder: Path, stack: contextlib.AsyncExitStack, given: argpars
         fleet, first_interval=int(time.time() // INTERVAL_S // DAY - HISTORY_DAYS) * DAY
     )
     keys, server = CoopKeys.create(), Server("only", LOOPBACK, stack.enter_context(claim_ports()), workers=1)
-    configs = write_farms(folder, fleet, keys, server)
-    watched = choose(fleet, configs, folder / "cache")
     timings = Timings(upload_window_s=given.round_s / 3, grace_s=given.round_s / 4)
-    settings = Settings(time.time() + START_S + IDLE_S, given.round_s, timings=timings)
+    settings = Settings(
+        time.time() + WRITE_S * given.farms + START_S + IDLE_S, given.round_s, timings=timings
+    )
+    configs = write_farms(folder, fleet, keys, server, settings)
+    watched = choose(fleet, configs, folder / "cache")
     replica = write_replica(
         folder / "only", keys, Founding(settings, fleet.feeders), server, [server], LOOPBACK
     )

@@ -5,9 +5,8 @@ import time
 from datetime import UTC, datetime
 from typing import Protocol
 
-INTERVAL_S = 900
-# Machines whose clocks differ by more than this don't trust each other's idea of the time of day.
-MAX_SKEW_S = 120.0
+from lowmere.timebase import INTERVAL_S as INTERVAL_S
+from lowmere.timebase import MAX_SKEW_S as MAX_SKEW_S
 
 
 def time_at(interval: int) -> datetime:

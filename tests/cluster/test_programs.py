@@ -60,7 +60,9 @@ def test_one_replica_and_eight_farms_publish_and_save_a_version(tmp_path):
         assert (code, health["replicas"][0]["state"]) == (3, "silent")
         start(stack, "replica", replica)
         configs = [
-            write_farm(tmp_path / site.site_id, keys, "feeder", site, [server], secrets.token_bytes(32))
+            write_farm(
+                tmp_path / site.site_id, keys, "feeder", site, [server], secrets.token_bytes(32), settings
+            )
             for site in sites
         ]
         for config in configs:

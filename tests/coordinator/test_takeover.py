@@ -32,7 +32,7 @@ OWNER, THIRD = Seat("y", 0, "y:1", "y"), Seat("z", 0, "z:1", "z")
 class Farm:
     def __init__(self, site_id):
         self.site_id, self.heard = site_id, []
-        self._unsaid = [Hello(workload.identity(site_id).card, False, OWNER.address)]
+        self._unsaid = [Hello(workload.card(site_id), False, OWNER.address)]
 
     async def receive(self):
         return self._unsaid.pop() if self._unsaid else await asyncio.Future()

@@ -96,7 +96,7 @@ async def test_an_owner_that_is_behind_does_not_give_a_farm_its_old_share_back(s
 def test_a_listing_that_could_not_be_saved_is_saved_with_the_next_outcome():
     world = World()
     world.play(1)
-    world.farms[ONE].received(Listing(replace(world.sites[ONE], share_kw=7), 1, 1))
+    world.farms[ONE].received(world.moment, Listing(replace(world.sites[ONE], share_kw=7), 1, 1))
     world.play(2)
     assert (world.boot(ONE).heard_round, world.boot(ONE).site.share_kw) == (2, 7)
 

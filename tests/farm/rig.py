@@ -19,6 +19,7 @@ from lowmere.farm.program import Program
 from lowmere.farm.records.logbook import Logbook
 from lowmere.protocol.messages import Open
 from lowmere.protocol.outcome import Outcome, sign
+from lowmere.protocol.settings import Settings
 
 NOW = 20_000 * DAY
 SITE = Site("dairy", 30.0, Battery(200.0, 50.0, 0.95, 0.03))
@@ -29,7 +30,15 @@ CHEAP_FIRST = np.where(np.arange(DAY) < 8, 0.1, 0.3)
 
 
 def farm_toml(folder: Path) -> Path:
-    return write_farm(folder / "farm", KEYS, "feeder", SITE, [Server("only", "127.0.0.1", 1, 1)], bytes(32))
+    return write_farm(
+        folder / "farm",
+        KEYS,
+        "feeder",
+        SITE,
+        [Server("only", "127.0.0.1", 1, 1)],
+        bytes(32),
+        Settings(NOW * 900),
+    )
 
 
 def flat(value: float) -> bytes:
@@ -72,16 +81,21 @@ class Rig:
         await self.program.loop.resume()
 
     def open(self, round: int, cap_kw: float = 1000, prices=CHEAP_FIRST, skew_s: float = 0):
+        """Moves the clock on to the round. `prices` are for the day from its start."""
         now, bought = NOW + 4 * (round - 1), np.tile(prices, 3)
-        outlook = Outlook(now, NOW - DAY, pack(bought), pack(0 * bought), 1000.0, flat(cap_kw))
+        self.time_s = max(self.time_s, now * 900.0)
+        outlook = Outlook(now, now - DAY, pack(bought), pack(0 * bought), 1000.0, flat(cap_kw))
         opened = Open(round, round - 1, outlook, (now + 4) * 900, time.time() - skew_s, 10)
         return self.program.controller.hear(opened)
 
     def publish(self, round: int = 1, allowance: float = 0.2, prices=CHEAP_FIRST) -> None:
+        self.open(round, prices=prices)
+        self.hear_outcome(round, allowance)
+
+    def hear_outcome(self, round: int, allowance: float = 0.2) -> None:
         now = NOW + 4 * (round - 1)
         limit = Limit(now, flat(allowance), flat(min(allowance, 0.1)), flat(1), flat(0))
         outcome = Outcome("feeder", round, now * 900, 3600, round, STARTING_POLICY, limit)
-        self.open(round, prices=prices)
         self.program.controller.hear(sign(outcome, Ed25519PrivateKey.from_private_bytes(KEYS.signing)))
 
     async def run(self, seconds: float, load_kw: float | None = None) -> None:

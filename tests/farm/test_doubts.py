@@ -129,7 +129,7 @@ async def test_one_wild_sample_is_shown_and_spoils_neither_the_interval_nor_the_
     rig.spoil = whole
     await rig.run(840)
     assert np.mean(rig.draws_kw[:300]) == approx(SITE.share_kw, abs=0.1) and not await troubles(rig)
-    assert rig.logbook.readings(NOW, NOW + 1) == {NOW: approx((45, 0))}
+    assert rig.logbook.readings(NOW + 4, NOW + 5) == {NOW + 4: approx((45, 0))}  # round 2's first interval
 
 
 async def test_a_load_of_many_times_the_share_is_doubted_once_and_briefly(rig):

@@ -95,7 +95,9 @@ def status(config, *options: str):
 def test_a_real_farm_joins_in_reports_and_survives_a_kill(tmp_path, monkeypatch):
     folder, now = tmp_path / ("long" * 30), int(time.time() // 900)
     with running_coop(folder) as coop:
-        config = write_farm(folder / "farm", coop.keys, "feeder", SITES[0], coop.servers, bytes(32))
+        config = write_farm(
+            folder / "farm", coop.keys, "feeder", SITES[0], coop.servers, bytes(32), coop.settings
+        )
         config.write_text(config.read_text() + DRIVER)
         lines = [f"{time_of(each)},{20 + np.sin(each)},0" for each in range(now - 700, now + 10)]
         (folder / "meter.csv").write_text("\n".join(["time,demand_kw,solar_kw", *lines]))

@@ -42,7 +42,8 @@ class Target:
         # Each test that looks for a name in the log has a bad farm of its own.
         names = (*HONEST, *(f"bad-{number}" for number in range(8)))
         sites = tuple(Site(name, 50, Battery(100, 50, 0.95, 0.03)) for name in names)
-        founding = Founding(Settings(time.time(), 2, timings=TIMINGS), (Feeder("feeder", 9000, sites),))
+        self.settings = Settings(time.time(), 2, timings=TIMINGS)
+        founding = Founding(self.settings, (Feeder("feeder", 9000, sites),))
         path = write_replica(folder / "only", self.keys, founding, self.server, [self.server], LOOPBACK)
         self.member = read_replica_config(path).member
         log = stack.enter_context((folder / "log").open("wb"))
@@ -54,7 +55,9 @@ class Target:
 
     def enrol(self, site: Site, keys: CoopKeys):
         folder, secret = self.folder / secrets.token_hex(4), secrets.token_bytes(32)
-        return read_farm_config(write_farm(folder, keys, "feeder", site, [self.server], secret))
+        return read_farm_config(
+            write_farm(folder, keys, "feeder", site, [self.server], secret, self.settings)
+        )
 
     @property
     def log(self) -> str:

@@ -91,7 +91,9 @@ def test_a_damaged_config_is_read_or_explained(program, tmp_path, record_propert
     world, keys, server = played(), CoopKeys.create(), Server("only", "127.0.0.1", 1000, 1)
     if program == "farm":
         path, read = (
-            write_farm(tmp_path / "a", keys, "f", world.sites[ONE], [server], bytes(32)),
+            write_farm(
+                tmp_path / "a", keys, "f", world.sites[ONE], [server], bytes(32), world.terms.settings
+            ),
             read_farm_config,
         )
     else:

@@ -27,7 +27,7 @@ from lowmere.protocol.messages import (
 from lowmere.protocol.outcome import Outcome, sign
 from lowmere.protocol.screen import screen_outcome
 from tests.hostile.mutate import encoded_mutant, mutant, tries
-from tests.protocol.world import FIRST, SIGNING, World, of_type
+from tests.protocol.world import FIRST, SETTINGS, SIGNING, World, of_type
 
 BAD = "farm-03"
 PER_MESSAGE = 100
@@ -104,7 +104,8 @@ def test_extreme_updates_and_sums_give_a_sound_outcome_and_a_bounded_step(rule, 
         summed_kw = hostile_sum(rng, sums[0], proposal.candidates)
         decision = merger.decide(proposal, policy, outlook, tuple(honest)[rng.randrange(4) :], summed_kw)
         new = decision.policy or policy
-        screen_outcome(Outcome("feeder", 1, 0, 1, 1, new, decision.limit))
+        outcome = Outcome("feeder", 1, SETTINGS.epoch_s, SETTINGS.round_s, 1, new, decision.limit)
+        screen_outcome(outcome, SETTINGS.timetable)
         assert np.abs(unpack(new.parameters) - unpack(policy.parameters)).max() <= MAX_STEP + 1e-6
         assert not decision.policy or decision.verdict.checked_peak_kw <= decision.verdict.cap_kw
         state, policy = decision.state, new
@@ -150,7 +151,7 @@ def test_nothing_that_a_coordinator_says_crashes_a_farm_or_overdrives_its_batter
 
 def hear(farm, message, world: World) -> None:
     try:
-        save, reply = farm.received(message)
+        save, reply = farm.received(world.moment, message)
     except Malformed:
         return
     encode(reply)

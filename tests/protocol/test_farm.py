@@ -63,7 +63,7 @@ def test_a_version_is_not_run_until_it_is_saved():
     world = World()
     world.run(1)
     farm = world.farms[ONE]
-    save, _ = farm.received(world.head.outcome)
+    save, _ = farm.received(at(1), world.head.outcome)
     assert farm.version == 0
     farm.saved(at(1), save)
     assert farm.version == 1

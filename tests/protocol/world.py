@@ -115,7 +115,7 @@ class World:
         self.heard[site_id].append(message)
         if not isinstance(message, Instruction):
             return None
-        save, reply = self.farms[site_id].received(message)
+        save, reply = self.farms[site_id].received(self.moment, message)
         if save:
             self.disks[site_id] = save
             self.farms[site_id].saved(self.moment, save)
@@ -129,4 +129,4 @@ def of_type(messages: list, kind: type) -> list:
 def _identity(site_id: str) -> Identity:
     secret = site_id.encode().ljust(32, b".")
     card = sign_card(ENROLMENT, site_id, "feeder", mask_public_key(secret))
-    return Identity(card, secret, public_key(ENROLMENT), public_key(SIGNING))
+    return Identity(card, secret, public_key(ENROLMENT), public_key(SIGNING), SETTINGS.timetable)

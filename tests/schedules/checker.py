@@ -226,13 +226,16 @@ class Checker:
                 farm.acknowledged = message
 
     def _dispatched(self, farm: Farm, event: events.Dispatched) -> None:
-        if event.dispatch.fallback:
+        battery_kw, version, fallback = event.dispatch
+        if version is None:
+            require(fallback and battery_kw <= 0, "P4: a farm with no version charges, or is out of fallback")
             return
-        require(farm.saved and farm.saved.outcome, "P4: out of fallback with no outcome since booting")
+        require(farm.saved and farm.saved.outcome, "P4: a farm runs a version with no outcome since booting")
         outcome = self._outcomes[farm.saved.outcome]
-        require(event.dispatch.version == outcome.version, "P4: a farm runs a version that it has not saved")
-        require(outcome.version >= farm.acknowledged.version, "P4: a farm went back to an older version")
-        require(event.feeder_s < outcome.start_s + FALLBACK_AFTER_S, "P4: a cut-off farm is not in fallback")
+        require(version == outcome.version, "P4: a farm runs a version that it has not saved")
+        require(version >= farm.acknowledged.version, "P4: a farm went back to an older version")
+        in_contact = event.feeder_s < outcome.start_s + FALLBACK_AFTER_S
+        require(fallback or in_contact, "P4: a cut-off farm is not in fallback")
 
     def _ended(self, versions: dict[int, str]) -> None:
         published = {each.version: each.policy for each in self._outcomes.values() if each.version}

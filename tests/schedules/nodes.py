@@ -150,7 +150,7 @@ class Farm:
         if connection is not self._connection or not isinstance(message, Instruction):
             return
         try:
-            save, reply = self._machine.received(message)
+            save, reply = self._machine.received(self._moment(), message)
         except Malformed:
             if isinstance(message, Unmask):  # A keeper rightly refuses one that has been overtaken.
                 return
@@ -186,7 +186,8 @@ class Farm:
 
     def _boot(self) -> None:
         site_id = self.site_id
-        self._machine = FarmMachine(workload.SITES[site_id], workload.identity(site_id), self._saves[-1])
+        identity = workload.identity(site_id, self._schedule.settings.timetable)
+        self._machine = FarmMachine(workload.SITES[site_id], identity, self._saves[-1])
         self._machine.pilot = workload.QuickPilot(site_id, self._schedule.rng)
         self._schedule.record(Booted(site_id))
         self.dispatch()
@@ -208,7 +209,7 @@ class Farm:
 
     async def _be_attended(self, tenure: Tenure, connection: Connection) -> None:
         if tenure.alive and (machine := tenure.owner.machine):
-            await tenure.owner.attend(machine, connection, workload.identity(self.site_id).card)
+            await tenure.owner.attend(machine, connection, workload.card(self.site_id))
         connection.close()
 
     def _moment(self) -> Moment:

@@ -108,8 +108,8 @@ def the_sum_is_a_little_low(reveal, *arguments):
 
 
 @around(FarmMachine, "received", "P4: acknowledged before it was saved")
-def no_save_before_acknowledging(received, machine, message):
-    reaction = received(machine, message)
+def no_save_before_acknowledging(received, machine, moment, message):
+    reaction = received(machine, moment, message)
     if not (reaction.save and isinstance(message, Signed)):
         return reaction
     machine.saved(Moment(0, 0), reaction.save)
@@ -117,11 +117,18 @@ def no_save_before_acknowledging(received, machine, message):
 
 
 @around(FarmMachine, "_adopt", "P4: a farm went back")
-def a_farm_takes_any_outcome(adopt, machine, signed):
+def a_farm_takes_any_outcome(adopt, machine, moment, signed):
     outcome, machine.outcome = machine.outcome, None
-    reaction = adopt(machine, signed)
+    reaction = adopt(machine, moment, signed)
     machine.outcome = outcome
     return reaction
+
+
+@around(FarmMachine, "running_version", "P4: a farm runs a version with no outcome since booting")
+def a_farm_runs_what_is_on_its_disk(running_version, machine, moment):
+    if machine.rebooted and machine.outcome:
+        machine._heard_uptime_s = moment.uptime_s
+    return running_version(machine, moment)
 
 
 @around(Schedule, "admit", "P4: a farm went back")
@@ -146,8 +153,8 @@ def attempts_are_not_counted(apply, log, entry):
 
 
 @around(FarmMachine, "received", "P5: a keeper answered before it had saved")
-def a_keeper_saves_nothing(received, machine, message):
-    reaction = received(machine, message)
+def a_keeper_saves_nothing(received, machine, moment, message):
+    reaction = received(machine, moment, message)
     return Reaction(reply=reaction.reply) if isinstance(message, Unmask) else reaction
 
 

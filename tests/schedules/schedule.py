@@ -47,10 +47,10 @@ class Schedule:
         self.rng = rng = random.Random(seed)
         self.history: History = []
         self.etcd, self._loop = Etcd(), JumpingLoop()
-        self._settings = workload.settings(rng)
+        self.settings = workload.settings(rng)
         self._round_s, self._stormy_rounds = rng.choice((8.0, 16.0)), rng.randint(2, 5)
         self._calm_s = self._stormy_rounds * self._round_s
-        self.clock = Clock(self._loop, self._settings, self._round_s)
+        self.clock = Clock(self._loop, self.settings, self._round_s)
         self.faults = Faults(rng, self._round_s)
         self._tenures: list[Tenure] = []
         self._farms: list[Farm] = []
@@ -116,8 +116,8 @@ class Schedule:
     # The run.
 
     async def _play(self) -> None:
-        first = int(self._settings.epoch_s // 900)
-        self.etcd.put(layout.SETTINGS, encode(self._settings))
+        first = int(self.settings.epoch_s // 900)
+        self.etcd.put(layout.SETTINGS, encode(self.settings))
         self.etcd.put(KEYS.caps, encode(workload.caps(self.rng, first, first + 4 * self._stormy_rounds)))
         self._enrol()
         self._take_over()

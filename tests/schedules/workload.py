@@ -10,10 +10,11 @@ from lowmere.battery.physics import DAY, Battery, Site
 from lowmere.battery.policy import DAY_PARTS, MAX_STEP, PARAMETERS, Contribution, Floats, Policy, pack
 from lowmere.battery.readings import Readings, Week
 from lowmere.merge.feeder import Feeder
-from lowmere.privacy.cards import mask_public_key, public_key, sign_card
+from lowmere.privacy.cards import Card, mask_public_key, public_key, sign_card
 from lowmere.privacy.masks import Keyring
 from lowmere.protocol.farm import Identity
 from lowmere.protocol.settings import Settings, TemporaryCap, Timings
+from lowmere.protocol.timetable import Timetable
 
 FEEDER_ID, CAP_KW, PEAK_KW = "feeder", 600.0, 30.0
 FIRST = 20_000 * DAY
@@ -41,10 +42,17 @@ def caps(rng: random.Random, first: int, end: int) -> tuple[TemporaryCap, ...]:
 
 
 @cache
-def identity(site_id: str) -> Identity:
-    secret = site_id.encode().ljust(32, b".")
-    card = sign_card(ENROLMENT, site_id, FEEDER_ID, mask_public_key(secret))
-    return Identity(card, secret, public_key(ENROLMENT), public_key(SIGNING))
+def card(site_id: str) -> Card:
+    return sign_card(ENROLMENT, site_id, FEEDER_ID, mask_public_key(_secret(site_id)))
+
+
+@cache
+def identity(site_id: str, timetable: Timetable) -> Identity:
+    return Identity(card(site_id), _secret(site_id), public_key(ENROLMENT), public_key(SIGNING), timetable)
+
+
+def _secret(site_id: str) -> bytes:
+    return site_id.encode().ljust(32, b".")
 
 
 # A keyring holds nothing but the keys that it has agreed, which are the same in every schedule.

@@ -109,6 +109,13 @@ BUGS = {
         "return np.zeros(self._length, _WORD)",
         {Claim.MASKED},
     ),
+    "runs what is on its disk": Bug(
+        "farms",
+        "protocol/farm.py",
+        "if not math.isfinite(reading.stored_kwh):",
+        "version = self.version",
+        {Claim.RUNS_ACKNOWLEDGED},
+    ),
     "no fallback": Bug(
         "farms", "protocol/farm.py", "return silent_s >= CONTACT_ROUNDS", "return False", {Claim.FALLBACK}
     ),

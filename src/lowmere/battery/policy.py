@@ -21,6 +21,8 @@ MAX_STEP = 0.1  # per parameter and round
 CLOSED = -1.0  # no charging at all, not even from the farm's own solar
 OPEN = 4.0  # meets any need within one interval, and fills any battery within an hour
 
+MAX_STRESS = 250.0  # what a slot at a fiftieth of the cap needs, next to one at five times the cap
+
 DAY_PARTS = 6  # a farm reports one peak for each: too broad to show its routine
 
 

@@ -52,7 +52,9 @@ def account_text(account: Account) -> str:
 
 def _now(live: Live) -> Iterator[str]:
     yield f"  link     {f'connected to {live.connected_to}' if live.connected_to else 'down'}"
-    policy = f"version {live.version}, as of round {live.round}" if live.round else "none heard yet"
+    policy = f"version {live.version}, as of round {live.round}"
+    if live.version is None:
+        policy = "none until it hears an outcome, so it doesn't charge"
     yield f"  policy   {policy}" + (f"; in fallback, within {live.share_kw:g} kW" if live.fallback else "")
     if live.load_kw is None or live.stored_kwh is None:
         yield "  battery  idle, until the problems above are put right"

@@ -15,6 +15,7 @@ from lowmere.errors import UserError
 from lowmere.farm.config import FarmConfig
 from lowmere.privacy.cards import mask_public_key, public_key, sign_card
 from lowmere.protocol.codec import encode
+from lowmere.protocol.settings import Settings
 from lowmere.store.catalogue import Founding
 from lowmere.store.member.config import MemberConfig, Peer
 from lowmere.store.member.recovery import mark_new_cluster
@@ -136,7 +137,13 @@ def _write_replica(
 
 
 def write_farm(
-    folder: Path, keys: CoopKeys, feeder_id: str, site: Site, servers: Sequence[Server], secret: bytes
+    folder: Path,
+    keys: CoopKeys,
+    feeder_id: str,
+    site: Site,
+    servers: Sequence[Server],
+    secret: bytes,
+    settings: Settings,
 ) -> Path:
     """Returns the path of the config."""
     folder.mkdir(mode=0o700, parents=True)
@@ -153,6 +160,8 @@ def write_farm(
         ).signature.hex(),
         enrolment_key=public_key(keys.enrolment).hex(),
         cluster_key=public_key(keys.signing).hex(),
+        epoch_s=settings.epoch_s,
+        round_s=settings.round_s,
         site=site,
         tls=TlsFiles("farm.crt", "farm.key", "replicas.crt"),
     )

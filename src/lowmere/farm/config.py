@@ -16,6 +16,7 @@ from lowmere.farm.drivers import Driver, Farm, open_driver
 from lowmere.privacy.cards import Card, mask_public_key
 from lowmere.protocol.farm import Identity
 from lowmere.protocol.settings import Seconds
+from lowmere.protocol.timetable import Timetable
 from lowmere.trust.checks import check_file, check_folder, check_tls
 from lowmere.trust.tls import TlsFiles
 
@@ -28,6 +29,8 @@ class FarmConfig(Struct, frozen=True, forbid_unknown_fields=True):
     card_signature: Hex
     enrolment_key: Hex
     cluster_key: Hex
+    epoch_s: float  # when round 1 started
+    round_s: Seconds
     site: Site  # as it joined; a later listing is kept in data_dir, and overrides this
     tls: TlsFiles
     patience_s: Seconds = 5.0  # until the coordinator says otherwise
@@ -39,7 +42,8 @@ class FarmConfig(Struct, frozen=True, forbid_unknown_fields=True):
         card = Card(
             self.site.site_id, self.feeder_id, mask_public_key(secret), bytes.fromhex(self.card_signature)
         )
-        return Identity(card, secret, bytes.fromhex(self.enrolment_key), bytes.fromhex(self.cluster_key))
+        keys = bytes.fromhex(self.enrolment_key), bytes.fromhex(self.cluster_key)
+        return Identity(card, secret, *keys, Timetable(self.epoch_s, self.round_s))
 
 
 def read_farm_config(path: Path) -> FarmConfig:
@@ -74,6 +78,9 @@ def check_farm(path: Path, config: FarmConfig) -> None:
         for key in ("enrolment_key", "cluster_key"):
             if len(getattr(config, key)) != 64:
                 raise BadConfig(f"`{key}` must be 64 hex digits")
+        for key, least, most in (("epoch_s", 0, 2**40), ("round_s", 0.001, 2**40)):
+            if not least <= (value := getattr(config, key)) <= most:
+                raise BadConfig(f"`{key}` is {value}, but must be between {least} and {most}")
         check_file("secret", config.secret, 32)
         check_tls("tls", config.tls)
         check_folder("data_dir", config.data_dir)

@@ -13,7 +13,7 @@ from lowmere.farm.disk import Disk
 from lowmere.farm.link.link import Link
 from lowmere.farm.link.wire import Dial, dialler
 from lowmere.protocol.codec import Malformed
-from lowmere.protocol.farm import Dispatch, FarmMachine, Moment, Reading, Saved
+from lowmere.protocol.farm import Dispatch, FarmMachine, Moment, Reading
 from lowmere.protocol.messages import (
     Check,
     FallBack,
@@ -44,11 +44,8 @@ class Controller:
         self._clock, self._on_saved = clock, on_saved
         self._identity = config.identity()
         self._disk = disk or Disk(Path(config.data_dir))
-        try:
-            self.machine = FarmMachine(config.site, self._identity, self._disk.load())
-        except Malformed as error:
-            log.error("ignoring the saved state: %s", error)
-            self.machine = FarmMachine(config.site, self._identity, Saved())
+        self.machine = FarmMachine(config.site, self._identity, self._disk.load())
+        self._log_discarded()
         self.link = Link(
             config.replicas,
             dial or dialler(config.tls.client()),
@@ -61,6 +58,8 @@ class Controller:
         self._deadline_s = -math.inf
         self._true_boot_s: float | None = None
         self.check_trouble = ""  # why it gave the last check no answer
+        self.outcome_trouble = ""  # why it refused the last outcome
+        self._missed_by_clock = False  # An outcome may have gone unused because the clocks differed.
         self.save_trouble = ""  # with the last save
         self.news = asyncio.Event()  # set when what the battery must obey may have changed
 
@@ -83,6 +82,10 @@ class Controller:
         return Hello(self._identity.card, self.machine.rebooted, lost, self.machine.site)
 
     def hear(self, message: ToFarm) -> FromFarm | None:
+        """Raises ConnectionResetError once a wrong clock is right, so the owner repeats what was missed."""
+        if self._missed_by_clock and not self.clock_is_wrong:
+            self._missed_by_clock = False
+            raise ConnectionResetError("connecting again, now that the clocks agree")
         match message:
             case Open():
                 self._note(message)
@@ -108,12 +111,13 @@ class Controller:
         self._deadline_s = time.monotonic() + (opened.seconds_left or 0)
         self._true_boot_s = _boot_s() - (time.time() - opened.sent_s)
         if self.clock_is_wrong:
+            self._missed_by_clock = True
             log.error("our clock is %+.0f s from the coordinator's, so the battery stays idle", self.skew_s)
 
     def _react(self, message: Instruction) -> FromFarm | None:
-        before = self.machine.heard_round
         try:
-            save, reply = self.machine.received(message)
+            save, reply = self.machine.received(self.moment(), message)
+            self._log_discarded()
             if save:
                 self._disk.save(save)
                 self.machine.saved(self.moment(), save)
@@ -122,15 +126,24 @@ class Controller:
             log.error("not answering a %s: %s", type(message).__name__, error)
             if isinstance(error, OSError):
                 self.save_trouble = str(error)
+            elif isinstance(message, Signed):
+                self.outcome_trouble = str(error)
             elif isinstance(message, Check):
                 self.check_trouble = str(error)
                 self.news.set()
             return None
         if reply and isinstance(message, Check):
             self.check_trouble = ""
-        if self.machine.outcome and self.machine.heard_round > before:
+        if reply and isinstance(message, Signed):
+            self.outcome_trouble = ""
+        if save and self.machine.outcome and isinstance(message, Signed):
             self._on_saved(self.machine.outcome)
         return reply
+
+    def _log_discarded(self) -> None:
+        if self.machine.discarded:
+            log.error("discarding %s", self.machine.discarded)
+            self.machine.discarded = ""
 
     def moment(self) -> Moment:
         return Moment(self._clock.now_s(), self._clock.uptime_s())

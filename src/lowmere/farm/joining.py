@@ -139,6 +139,8 @@ def _settle(
         card_signature=card.signature.hex(),
         enrolment_key=admission.enrolment_key.hex(),
         cluster_key=admission.cluster_key.hex(),
+        epoch_s=admission.epoch_s,
+        round_s=admission.round_s,
         site=admission.site,
         tls=TlsFiles("farm.crt", "farm.key", "replicas.crt"),
         shadow=settings.shadow,

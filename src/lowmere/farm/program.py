@@ -67,7 +67,7 @@ class Program:
         return Live(
             shadow=self._config.shadow,
             connected_to=self.controller.link.owner,
-            version=machine.version,
+            version=machine.running_version(self.controller.moment()),
             round=machine.heard_round,
             fallback=self._why_in_fallback(),
             share_kw=machine.site.share_kw,
@@ -84,6 +84,8 @@ class Program:
         machine = self.controller.machine
         if not machine.in_fallback(self.controller.moment()):
             return None
+        if machine.holds_a_future_outcome(self.controller.moment()):
+            return f"by its clock, round {machine.heard_round}, whose outcome it saved, has not begun"
         if machine.is_sent_to_share:
             return "every farm is held to its share, by the operator or until a new cap has been checked"
         if machine.rebooted:
@@ -100,6 +102,8 @@ class Program:
                 f"it could not answer the last one, and charges nothing until it can ({why}); "
                 "if the imported history is wrong, use `lowmere farm import --replace`"
             )
+        if why := self.controller.outcome_trouble:
+            troubles["outcome"] = f"it refused the last one: {why}"
         if why := self.controller.save_trouble:
             troubles["disk"] = f"it can't save, so it takes up no round's outcome: {why}"
         if self._scribe.trouble:

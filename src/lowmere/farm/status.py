@@ -34,7 +34,7 @@ class Step(Struct, frozen=True):
 class Live(Struct, frozen=True):
     shadow: bool
     connected_to: str | None
-    version: int
+    version: int | None  # that it runs
     round: int  # the last whose outcome it heard
     fallback: str | None  # why
     share_kw: float

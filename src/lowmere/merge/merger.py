@@ -86,6 +86,7 @@ class Merger:
             parameters, priced, was = earlier.parameters, earlier.price, unpack(earlier.allowance)
             own = np.array([was, *np.minimum(was, rungs), np.full(DAY, CLOSED)])
         # The ladder is checked under every rule, because the limit is read from it.
+        own = np.clip(own, CLOSED, OPEN)  # Farms refuse any other allowance, whatever the rule.
         steered = np.array_equal(own, rungs)
         allowances = [*([] if steered else own), *rungs, np.full(DAY, CLOSED)]
         candidates = tuple(Policy(parameters, pack(row), pack(stress(known)), priced) for row in allowances)

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from lowmere.battery.allowance import Replay
 from lowmere.battery.physics import DAY
-from lowmere.battery.policy import Floats, pack, unpack
+from lowmere.battery.policy import MAX_STRESS, Floats, pack, unpack
 from lowmere.merge.state import State
 
 SURPRISE = 0.18  # demand that the whole fleet may add with no warning; at 0.10 a cold snap breached
@@ -26,7 +26,7 @@ SMALL_LOAD = 0.02  # of the cap: a floor that keeps the sum's noise from passing
 
 def stress(state: State) -> Floats:
     lift = unpack(state.lift) if state.lift else np.full(DAY, UNMEASURED_LIFT)
-    return np.hypot(SURPRISE + state.error, lift)
+    return np.minimum(np.hypot(SURPRISE + state.error, lift), MAX_STRESS)
 
 
 def shifted(load_kw: Floats) -> Floats:

@@ -39,11 +39,13 @@ from lowmere.protocol.messages import (
     mask_context,
 )
 from lowmere.protocol.outcome import Outcome, verify
-from lowmere.protocol.screen import screen_check, screen_outcome, screen_outlook
+from lowmere.protocol.screen import screen_check, screen_open, screen_outcome, screen_round
+from lowmere.protocol.timetable import Timetable
 
 # From the start of the last round heard: that round, two missed ones, and half of a third to be sure of it.
 CONTACT_ROUNDS = 3.5
 MAX_ACCUSED = 500  # as many names as fit in a message
+LAST_ATTEMPT = 2**31 - 1
 
 
 @dataclass(frozen=True)
@@ -52,6 +54,7 @@ class Identity:
     secret: bytes  # behind the card's key and the farm's noise; it never leaves the farm
     enrolment_key: bytes  # checks other farms' cards
     cluster_key: bytes  # checks outcomes
+    timetable: Timetable  # checks rounds and their times
 
 
 class Saved(Struct, frozen=True):
@@ -86,7 +89,7 @@ class Reading(NamedTuple):
 
 class Dispatch(NamedTuple):
     battery_kw: float
-    version: int
+    version: int | None  # None while it runs no version
     fallback: bool
 
 
@@ -95,7 +98,8 @@ class FarmMachine:
         self.site = site = saved.site or site
         self.pilot = Pilot(site)
         self.outcome: Outcome | None = None
-        self._identity, self._saved = identity, saved
+        self.discarded = ""  # a saved outcome that it has given up, and why, until that is logged
+        self._identity, self._saved, self._timetable = identity, saved, identity.timetable
         self._keyring = Keyring(identity.secret, identity.card, identity.enrolment_key)
         self._cluster_key = Ed25519PublicKey.from_public_bytes(identity.cluster_key)
         self._outlook = saved.outlook
@@ -108,10 +112,15 @@ class FarmMachine:
         self._update: Update | None = None
         self._draw: Draw | None = None
         if saved.outcome:
-            self.outcome = self._verify(saved.outcome)
+            try:
+                self.outcome = self._verify(saved.outcome)
+            except Malformed as error:
+                self.discarded = f"the outcome on its disk: {error}"
+                self._saved = replace(saved, outcome=None)
 
     @property
     def version(self) -> int:
+        """The version that it has saved. See `running_version` for the one that steers the battery."""
         return self.outcome.version if self.outcome else 0
 
     @property
@@ -126,14 +135,24 @@ class FarmMachine:
     def is_sent_to_share(self) -> bool:
         return self.heard_round <= self._held_through
 
+    def holds_a_future_outcome(self, moment: Moment) -> bool:
+        return self.outcome is not None and self.outcome.round > self._timetable.latest_round(moment.now_s)
+
+    def running_version(self, moment: Moment) -> int | None:
+        """None from a boot until an outcome is heard, since the disk may be an old one."""
+        return None if self.rebooted or self.holds_a_future_outcome(moment) else self.version
+
     def in_fallback(self, moment: Moment) -> bool:
         """Either clock is enough, so that one that is set back can't keep the farm on an old policy."""
-        if self.outcome is None or self._heard_uptime_s is None or self.is_sent_to_share:
+        if self.running_version(moment) is None or self.is_sent_to_share:
             return True
+        assert self.outcome and self._heard_uptime_s is not None
         silent_s = max(moment.now_s - self.outcome.start_s, moment.uptime_s - self._heard_uptime_s)
         return silent_s >= CONTACT_ROUNDS * self.outcome.length_s
 
     def duty(self, moment: Moment) -> Duty:
+        if self.running_version(moment) is None:  # Neutral parameters, and with no limit it doesn't charge.
+            return Duty(STARTING_POLICY, None, self._outlook, fallback=True)
         limit = self._limit
         if limit and self._has_missed_this_round(moment):
             # The round may have brought a lower cap. The version stays, but within fallback's allowance.
@@ -147,21 +166,24 @@ class FarmMachine:
 
     def dispatch(self, moment: Moment, interval: int, reading: Reading) -> Dispatch:
         """For a simulation, where an interval's load is steady and known at its start."""
-        duty = self.duty(moment)
+        duty, version = self.duty(moment), self.running_version(moment)
         self.pilot.observe(interval, reading.demand_kw, reading.solar_kw)
         if not math.isfinite(reading.stored_kwh):
-            return Dispatch(0.0, self.version, duty.fallback)
+            return Dispatch(0.0, version, duty.fallback)
         battery_kw = self.pilot.setpoint(interval, reading.stored_kwh, *duty)
         self._stored_kwh = stored_after(self.site.battery, reading.stored_kwh, battery_kw)
-        return Dispatch(battery_kw, self.version, duty.fallback)
+        return Dispatch(battery_kw, version, duty.fallback)
 
-    def received(self, message: Instruction) -> Reaction:
-        """Raises Malformed, and changes nothing, if the message is forged or would put privacy at risk."""
+    def received(self, moment: Moment, message: Instruction) -> Reaction:
+        """Raises Malformed, changing nothing, if the message is forged, impossible or a risk to privacy."""
         self._verified = None
         try:
             match message:
                 case Open():
-                    screen_outlook(message.outlook)
+                    screen_open(message, self._timetable)
+                    screen_round(message.round, self._timetable, moment.now_s)
+                    if message.round >= self._timetable.earliest_round(moment.now_s):
+                        self._discard_rounds_after(self._timetable.latest_round(moment.now_s))
                     return self._train(message)
                 case Meet():
                     self._keyring.meet(message.cards)
@@ -170,9 +192,10 @@ class FarmMachine:
                     screen_check(message)
                     return self._evaluate(message)
                 case Unmask():
+                    screen_round(message.round, self._timetable, moment.now_s)
                     return self._keep(message)
                 case Signed():
-                    return self._adopt(message)
+                    return self._adopt(moment, message)
                 case FallBack():
                     self._held_through = max(self._held_through, message.round, self.heard_round)
                     return Reaction()
@@ -185,6 +208,25 @@ class FarmMachine:
         self._saved = saved
         if self._verified:
             self.outcome, self._heard_uptime_s = self._verified, moment.uptime_s
+
+    def _discard_rounds_after(self, latest: int) -> None:
+        """Gives up whatever is dated after `latest`, which a wrong clock or a hostile replica left here.
+
+        Call it only when the owner has opened the round that our own clock shows. Our clock alone may have
+        been set back, and would then make a true outcome look false. What holds the battery or a keeper
+        back is not dropped, but cut to `latest`.
+        """
+        if self.heard_round > latest:
+            self.discarded = f"the outcome of round {self.heard_round}: no round after {latest} has begun"
+            self.outcome = self._heard_uptime_s = None
+            self._saved = replace(self._saved, outcome=None)
+        if self._open_round > latest:
+            self._open_round, self._update, self._draw = 0, None, None
+        if self._saved.kept[0] > latest:
+            self._saved = replace(self._saved, kept=(latest, LAST_ATTEMPT, b""))
+        if self._saved.refitted_round > latest:
+            self._saved = replace(self._saved, refitted_round=latest)
+        self._held_through = min(self._held_through, latest)
 
     def _train(self, opened: Open) -> Reaction:
         if opened.round < max(self._open_round, self.heard_round):
@@ -233,8 +275,11 @@ class FarmMachine:
             return Reaction(reply=Masks(ask.round, ask.attempt, b"", bad.site_ids[:MAX_ACCUSED]))
         return Reaction(replace(self._saved, kept=kept), Masks(ask.round, ask.attempt, total))
 
-    def _adopt(self, signed: Signed) -> Reaction:
+    def _adopt(self, moment: Moment, signed: Signed) -> Reaction:
         outcome = self._verify(signed)
+        screen_round(outcome.round, self._timetable, moment.now_s)
+        if self.rebooted and outcome.round < self._timetable.earliest_round(moment.now_s) - 1:
+            return Reaction()  # Rounds have passed since, and a lost disk may have held one of them.
         if outcome.round < self.heard_round or outcome.version < self.version:
             return Reaction()
         ack = Ack(outcome.round, outcome.version)
@@ -257,7 +302,7 @@ class FarmMachine:
         outcome = verify(signed, self._cluster_key)
         if outcome.feeder_id != self._identity.card.feeder_id:
             raise Malformed(f"the outcome is for feeder {outcome.feeder_id}")
-        screen_outcome(outcome)
+        screen_outcome(outcome, self._timetable)
         return outcome
 
     def _has_missed_this_round(self, moment: Moment) -> bool:

@@ -9,6 +9,7 @@ from msgspec import Meta, Struct
 from lowmere.battery.physics import Site
 from lowmere.privacy.cards import Card, Invitation
 from lowmere.protocol.codec import Malformed, decode, encode
+from lowmere.protocol.settings import Seconds
 
 JOIN_PATH = "/api/v1/join"
 _PREFIX = "lowmere-"
@@ -47,3 +48,5 @@ class Admission(Struct, frozen=True):
     trusted: bytes  # PEM: the replicas' authority
     enrolment_key: bytes
     cluster_key: bytes
+    epoch_s: float  # when round 1 started
+    round_s: Seconds

@@ -1,6 +1,7 @@
 """What a farm makes sure of before it computes with a message, or saves it to compute with later.
 
 Compiled loops don't check their indexes, and a saved message would crash the farm again after each restart.
+A signature shows only who made an outcome, so its times and scales are held to what an honest owner can send.
 """
 
 import math
@@ -8,13 +9,29 @@ import math
 import numpy as np
 
 from lowmere.battery.physics import DAY
-from lowmere.battery.policy import HORIZON, PARAMETERS, PRICE_HISTORY, Outlook, Policy
+from lowmere.battery.policy import (
+    CLOSED,
+    HORIZON,
+    MAX_STRESS,
+    OPEN,
+    PARAMETERS,
+    PRICE_HISTORY,
+    Outlook,
+    Policy,
+)
 from lowmere.protocol.codec import Malformed
-from lowmere.protocol.messages import MAX_FARM_MESSAGE_BYTES, Check
+from lowmere.protocol.messages import MAX_FARM_MESSAGE_BYTES, Check, Open
 from lowmere.protocol.outcome import Outcome
+from lowmere.protocol.timetable import Timetable
+from lowmere.timebase import INTERVAL_S
 
 MAX_INTERVAL = 2**31
 MAX_CANDIDATES = MAX_FARM_MESSAGE_BYTES // (4 * DAY)  # No draw could hold more.
+ROUNDING_S = 0.001
+
+
+class FromTheFuture(Malformed):
+    """The message's round has not begun by the farm's clock, so that clock or the sender's is wrong."""
 
 
 def screen_outlook(outlook: Outlook) -> None:
@@ -31,18 +48,55 @@ def screen_check(check: Check) -> None:
         _screen_policy(candidate)
 
 
-def screen_outcome(outcome: Outcome) -> None:
-    limit = outcome.limit
-    _require(math.isfinite(outcome.start_s) and 0 < outcome.length_s < math.inf, "the round's time")
-    rows = limit.allowance, limit.fallback_allowance, limit.share_scale, limit.relief
-    _require(all(_holds(row, DAY) for row in rows), "the limit")
+def screen_open(opened: Open, timetable: Timetable) -> None:
+    screen_outlook(opened.outlook)
+    _require_within_round("outlook.now", opened.outlook.now, opened.round, timetable)
+
+
+def screen_outcome(outcome: Outcome, timetable: Timetable) -> None:
+    """Everything that needs no clock, so it holds for an outcome on the disk too."""
+    limit, start_s = outcome.limit, timetable.start_of(outcome.round)
+    _require_between("version", outcome.version, 0, outcome.round)
+    _require_between("start_s", outcome.start_s, start_s - ROUNDING_S, start_s + ROUNDING_S)
+    _require_between("length_s", outcome.length_s, timetable.round_s, timetable.round_s)
+    _require_within_round("limit.issued", limit.issued, outcome.round, timetable)
+    _require_row("limit.allowance", limit.allowance, CLOSED, OPEN)
+    _require_row("limit.fallback_allowance", limit.fallback_allowance, CLOSED, OPEN)
+    _require_row("limit.share_scale", limit.share_scale, 0, 1)
+    _require_row("limit.relief", limit.relief, 0, 1)
     _screen_policy(outcome.policy)
+
+
+def screen_round(round: int, timetable: Timetable, now_s: float) -> None:
+    """A farm never goes back a round, so one from the future would shut out all those before it."""
+    if round > (latest := timetable.latest_round(now_s)):
+        raise FromTheFuture(f"`round` is {round}, but by the farm's clock it can be at most {latest}")
 
 
 def _screen_policy(policy: Policy) -> None:
     _require(_holds(policy.parameters, len(PARAMETERS), most=1), "a policy's parameters")
-    rows = policy.allowance, policy.stress, policy.price or policy.stress
-    _require(all(_holds(row, DAY) for row in rows), "a policy")
+    _require(not policy.price or _holds(policy.price, DAY), "a policy's price")
+    _require_row("policy.allowance", policy.allowance, CLOSED, OPEN)
+    _require_row("policy.stress", policy.stress, 0, MAX_STRESS)
+
+
+def _require_within_round(field: str, interval: int, round: int, timetable: Timetable) -> None:
+    first, last = (int(timetable.start_of(each) // INTERVAL_S) for each in (round, round + 1))
+    _require_between(field, interval, first, last)
+
+
+def _require_row(field: str, data: bytes, least: float, most: float) -> None:
+    if len(data) != 4 * DAY:
+        raise Malformed(f"`{field}` has {len(data)} bytes, but must have {4 * DAY}")
+    values = np.frombuffer(data, "<f4")
+    for extreme in values.min(), values.max():
+        _require_between(field, float(extreme), least, most)
+
+
+def _require_between(field: str, value: float, least: float, most: float) -> None:
+    if not least <= value <= most:
+        expected = f"{least}" if least == most else f"between {least} and {most}"
+        raise Malformed(f"`{field}` is {value}, but must be {expected}")
 
 
 def _holds(data: bytes, count: int, most: float = math.inf) -> bool:

@@ -7,6 +7,7 @@ import numpy as np
 from msgspec import Meta, Struct
 
 from lowmere.battery.policy import HORIZON, PRICE_HISTORY, Outlook
+from lowmere.protocol.timetable import Timetable
 
 Seconds = Annotated[float, Meta(gt=0)]
 
@@ -44,11 +45,15 @@ class Settings(Struct, frozen=True):
     log_rounds: Annotated[int, Meta(ge=2)] = 12  # how long a round's working records are kept
     evidence_rounds: Annotated[int, Meta(ge=2)] = 720  # and its evidence
 
+    @property
+    def timetable(self) -> Timetable:
+        return Timetable(self.epoch_s, self.round_s)
+
     def round_at(self, unix_s: float) -> int:
-        return int((unix_s - self.epoch_s) // self.round_s) + 1
+        return self.timetable.round_at(unix_s)
 
     def start_of(self, round: int) -> float:
-        return self.epoch_s + (round - 1) * self.round_s
+        return self.timetable.start_of(round)
 
 
 class Prices(Struct, frozen=True):

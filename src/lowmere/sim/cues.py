@@ -71,7 +71,6 @@ class Hour(Struct, frozen=True, array_like=True):
     site_id: str
     dispatches: tuple[Dispatch, ...]
     adoptions: tuple[Adoption, ...]
-    disk_lost: bool = False  # and nothing has been saved since
 
 
 class RanHour(Cue, frozen=True):

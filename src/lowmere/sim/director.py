@@ -77,7 +77,7 @@ class Director:
         if self.strikes.next_point(round):
             await self.strikes.strike(round, None, None)
         for hour in await self._run_hour():
-            self._run.add_hour(hour.site_id, round, hour.dispatches, hour.disk_lost)
+            self._run.add_hour(hour.site_id, round, hour.dispatches)
             self._run.add_adoptions(hour.site_id, hour.adoptions)
 
     async def _finish(self) -> None:

@@ -61,7 +61,6 @@ class SimulatedFarm:
         self._link = FaultyLink(config, dial, assign.fault_seed, self._on_connected)
         seed = f"{assign.fault_seed} {config.site.site_id}"
         self._config, self._disk = config, CrashingDisk(Path(config.data_dir), seed, self._on_crash)
-        self._disk_lost = False
         self._boot()
 
     def start(self, tasks: asyncio.TaskGroup) -> None:
@@ -79,7 +78,7 @@ class SimulatedFarm:
         self._disk.crash_if_due()  # The round gave it nothing to save.
         dispatches = self._yard.run_hour(first_interval, self._dispatch)
         adoptions, self._adoptions = tuple(self._adoptions), []
-        return cues.Hour(self._site.site_id, dispatches, adoptions, self._disk_lost)
+        return cues.Hour(self._site.site_id, dispatches, adoptions)
 
     def _boot(self) -> None:
         dial = self._recorder.above_faults(self._link.dial)
@@ -94,10 +93,10 @@ class SimulatedFarm:
         self._boot()
         self.start(self._tasks)
         machine = self.controller.machine
-        if machine.outcome and machine.version > self._version:
+        # Only a save that the crash left whole is an adoption. What an old disk holds was saved long ago.
+        if left == "kept" and machine.outcome and machine.version > self._version:
             self._on_saved(machine.outcome)
         self._version = machine.version
-        self._disk_lost = not machine.outcome and (self._disk_lost or left != "kept")
         self._report()
 
     def _dispatch(self, interval: int, reading: Reading) -> Dispatch:
@@ -105,7 +104,7 @@ class SimulatedFarm:
         return self._recorder.dispatched(interval, reading, self.controller.dispatch(interval, reading))
 
     def _on_saved(self, outcome: Outcome) -> None:
-        held_s, self._disk_lost = time.time(), False
+        held_s = time.time()
         if outcome.version != self._version:
             self._version = outcome.version
             self._adoptions.append(cues.Adoption(outcome.version, policy_sha256(outcome.policy), held_s))

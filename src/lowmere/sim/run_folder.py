@@ -89,13 +89,10 @@ class RunFolder:
         except OSError as error:
             raise UserError(f"{path} can't be written: {error.strerror}") from None
 
-    def add_hour(
-        self, site_id: str, round: int, dispatches: Sequence[Dispatch], disk_lost: bool = False
-    ) -> None:
+    def add_hour(self, site_id: str, round: int, dispatches: Sequence[Dispatch]) -> None:
         cells = self.fleet.row(site_id), slice((round - 1) * INTERVALS_PER_HOUR, round * INTERVALS_PER_HOUR)
-        self.battery_kw[cells], self._version[cells], self.fallback[cells] = zip(*dispatches, strict=True)
-        if disk_lost:
-            self._version[cells] = _NO_VERSION
+        self.battery_kw[cells], versions, self.fallback[cells] = zip(*dispatches, strict=True)
+        self._version[cells] = [_NO_VERSION if each is None else each for each in versions]
 
     def add_adoptions(self, site_id: str, adoptions: Sequence[Adoption]) -> None:
         self._adoptions.setdefault(site_id, []).extend(adoptions)

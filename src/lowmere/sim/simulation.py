@@ -125,7 +125,7 @@ class Simulation:
         for row, site_id in enumerate(fleet.site_ids):
             feeder_id, secret = fleet.feeder_of(site_id).feeder_id, farm_secret(options.seed, site_id)
             self._configs[site_id] = write_farm(
-                nodes / f"farm-{row}", keys, feeder_id, fleet.site(site_id), cluster.servers, secret
+                nodes / f"farm-{row}", keys, feeder_id, fleet.site(site_id), cluster.servers, secret, settings
             )
             await asyncio.sleep(0)  # The replicas are starting, and need us meanwhile.
         farms = ProcessGroup("lowmere.sim.farm_host", address, 0, len(self.hosts), log=logs / "farms.log")

@@ -45,6 +45,7 @@ class Study:
         self._fleet, self._options, self._faults = fleet, options, faults
         self._run = RunFolder(out.resolve(), fleet, self.rounds, vars(options) | {"rounds": self.rounds})
         self._tariff = tariff_days(fleet)
+        self._settings = Settings(first_interval_of(fleet, 1) * INTERVAL_S, rule=options.rule)
         self._now = time.time()  # A wait takes no time here: it only moves this on.
         signing, enrolment = secrets.token_bytes(32), secrets.token_bytes(32)
         self._identities = {
@@ -120,11 +121,11 @@ class Study:
     def _identity(self, site_id: str, enrolment: bytes, cluster_key: bytes) -> Identity:
         secret, feeder_id = farm_secret(self._options.seed, site_id), self._fleet.feeder_of(site_id).feeder_id
         card = sign_card(enrolment, site_id, feeder_id, mask_public_key(secret))
-        return Identity(card, secret, public_key(enrolment), cluster_key)
+        return Identity(card, secret, public_key(enrolment), cluster_key, self._settings.timetable)
 
     def _terms(self, feeder: Feeder) -> Terms:
         rule = self._options.rule
-        terms = Terms.of(Settings(first_interval_of(self._fleet, 1) * INTERVAL_S, rule=rule), feeder)
+        terms = Terms.of(self._settings, feeder)
         if self._options.check:
             return terms
         return replace(terms, merger=Merger(feeder, rule, terms.noise_kw, check=False))

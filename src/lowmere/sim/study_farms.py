@@ -46,9 +46,10 @@ class StudyFarm:
             return False
         if not isinstance(message, Instruction):
             return True
-        save, reply = self._machine.received(message)
+        moment = Moment(now_s, now_s)
+        save, reply = self._machine.received(moment, message)
         if save:
-            self._machine.saved(Moment(now_s, now_s), save)
+            self._machine.saved(moment, save)
         if reply and (actual := self.misbehaviour.instead_of(reply)):
             sent += [actual] * (2 if self.misbehaviour.repeats(actual) else 1)
         return not (reply and self.misbehaviour.drops_at(reply))

@@ -17,11 +17,8 @@ SLACK_KW = 0.01
 
 
 class Conduct:
-    def __init__(
-        self, site: Site, meter: Meter, on_disk: Outcome | None, operated: Operated, tally: Tally
-    ) -> None:
-        self.outcome = on_disk
-        self.in_contact = False  # It has acknowledged an outcome since it booted.
+    def __init__(self, site: Site, meter: Meter, operated: Operated, tally: Tally) -> None:
+        self.outcome: Outcome | None = None  # the last that it acknowledged since it booted
         self.open_round = 0
         self.wrong_clock = False
         self._share_through = -1  # the last round whose outcome leaves it in fallback, by order
@@ -34,18 +31,17 @@ class Conduct:
         """`highest_version` was acknowledged in this boot or an earlier one."""
         expect, (battery_kw, version, fallback) = self._tally.expect, event.dispatch
         where = f"{event.site_id}, interval {event.interval}"
-        held = self.outcome.version if self.outcome else 0
-        # A farm that has lost its disk can't run what it once acknowledged. Fallback is then its only choice.
-        newest = version == held and (fallback or version >= highest_version)
+        held = self.outcome.version if self.outcome else None
+        newest = version == held and (version is None or version >= highest_version)
         example = "{}: ran {}, held {}, acknowledged {}"
         expect(Claim.RUNS_ACKNOWLEDGED, newest, example, where, version, held, highest_version)
-        if fallback and version < highest_version:
-            self._tally.notes["dispatches in fallback on an older version, from a lost disk"] += 1
+        if version is None:
+            self._tally.notes["dispatches on no version, by farms that had heard none since booting"] += 1
         silence = self._rounds_of_silence(event.interval)
         ordered = self._is_ordered_to_share(round)
         if ordered:
             self._tally.notes["dispatches by farms that had been sent to their shares"] += 1
-        due = ordered or not self.in_contact or silence >= CONTACT_ROUNDS
+        due = ordered or silence >= CONTACT_ROUNDS
         expect(
             Claim.FALLBACK, fallback == due, "{}: fallback is {} after {} rounds", where, fallback, silence
         )

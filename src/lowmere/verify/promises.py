@@ -40,7 +40,7 @@ class Claim(Enum):
     REFUSAL = "P3", "refusals keep the previous version"
 
     NEVER_BACK = "P4", "acknowledgements never go back, through reboots too"
-    RUNS_ACKNOWLEDGED = "P4", "dispatches run the newest version acknowledged"
+    RUNS_ACKNOWLEDGED = "P4", "dispatches run the newest version acknowledged; after a boot, none"
     FALLBACK = "P4", "dispatches are in fallback exactly when they should be"
     SHARE = "P4", "dispatches in fallback keep to the share"
     CEILING = "P4", "charges stay under the allowance and the limit"

@@ -83,9 +83,8 @@ class Witness:
 
     def _forget(self, disk: OnDisk | None) -> None:
         """What a boot starts afresh."""
-        outcome = self._archive.outcome(disk.outcome) if disk and disk.outcome else None
         self._meter = Meter(self._archive.fleet, self._site_id)
-        self._conduct = Conduct(self._site, self._meter, outcome, self._operated, self._tally)
+        self._conduct = Conduct(self._site, self._meter, self._operated, self._tally)
         self._kept = disk.kept[:2] if disk else (0, 0)
         self._checks: dict[tuple[int, int], Check] = {}
         self._draws: dict[tuple[int, int], bytes] = {}
@@ -99,7 +98,8 @@ class Witness:
             self._blind_until(round)
         self._forget(event.disk)
         self._lost = False
-        if (self._conduct.outcome.round if self._conduct.outcome else 0) < self._highest.round:
+        on_disk = self._archive.outcome(event.disk.outcome).round if event.disk.outcome else 0
+        if on_disk < self._highest.round:
             self._tally.notes["farm reboots with an old, empty or corrupt disk"] += 1
 
     def _blind_until(self, round: int) -> None:
@@ -177,7 +177,7 @@ class Witness:
         self._expect(Claim.NEVER_BACK, forward, ack.round, "sent {} after {}", ack, self._highest)
         self._highest = max(self._highest, ack, key=lambda each: (each.version, each.round))
         if outcome := saved if on_disk == ack else self._offered:
-            self._conduct.outcome, self._conduct.in_contact = outcome, True
+            self._conduct.outcome = outcome
             self._acknowledged[ack.round] = outcome
 
     def _sent_masks(self, masks: Masks, disk: OnDisk) -> None:

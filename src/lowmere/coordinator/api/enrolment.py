@@ -19,6 +19,7 @@ from lowmere.errors import UserError
 from lowmere.privacy.cards import Key, public_key
 from lowmere.protocol.codec import decode
 from lowmere.protocol.joining import JOIN_PATH, Admission, Application
+from lowmere.protocol.settings import Settings
 from lowmere.store import layout
 from lowmere.store.client import Get, StoreUnavailable, under
 from lowmere.store.gap import gap_in
@@ -80,7 +81,8 @@ async def join(call: Call, body: Application) -> Admission:
         joined = replace(enrolment, key=key, mask_key=card.key, revoked=False, invited_until_s=0.0)
         if await _store(call, f"farm {site_id}", "joined", register, {site_id: joined}):
             break
-    site, (gaps,) = register.sites[site_id], await call.client.read(Get(layout.GAP))
+    gaps, (stored,) = await call.client.read(Get(layout.GAP), Get(layout.SETTINGS))
+    site, settings = register.sites[site_id], decode(stored.value, Settings)
     return Admission(
         site=site if call.clock.now_s() >= gap_in(gaps).no_rises_until_s else replace(site, share_kw=0.0),
         replicas=doors,
@@ -88,6 +90,8 @@ async def join(call: Call, body: Application) -> Admission:
         trusted=Path(call.config.member.tls.trusted).read_bytes(),
         enrolment_key=enrolment_key,
         cluster_key=public_key(Path(call.config.signing_key).read_bytes()),
+        epoch_s=settings.epoch_s,
+        round_s=settings.round_s,
     )
 
 

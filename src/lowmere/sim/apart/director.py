@@ -106,17 +106,16 @@ class PacingDirector(Director):
         for hour in hours:
             self._file(hour)
         for site_id in self._versions.keys() - {hour.site_id for hour in hours}:  # Its machine is down.
-            idle = Dispatch(0.0, self._versions[site_id], fallback=True)
+            idle = Dispatch(0.0, None, fallback=True)
             self._run.add_hour(site_id, self._round, [idle] * INTERVALS_PER_HOUR)
 
     def _file(self, hour: cues.Hour) -> None:
         last, version = self._versions[hour.site_id], hour.dispatches[-1].version
-        was_replaced = version == 0 < last
-        self._run.add_hour(hour.site_id, self._round, hour.dispatches, hour.disk_lost or was_replaced)
+        self._run.add_hour(hour.site_id, self._round, hour.dispatches)
         # A farm that has restarted reports its version again.
         adoptions = [on_our_clock(each) for each in hour.adoptions if each.version != last]
         self._run.add_adoptions(hour.site_id, adoptions)
-        self._versions[hour.site_id] = max(last, version)
+        self._versions[hour.site_id] = max(last, version or 0)
 
 
 def on_our_clock(adoption: cues.Adoption) -> cues.Adoption:

@@ -4,6 +4,7 @@ from msgspec import Struct
 
 from lowmere.battery.physics import Site
 from lowmere.coop.folders import Server
+from lowmere.protocol.settings import Settings
 from lowmere.sim.framed import Framed
 from lowmere.store.catalogue import Founding
 
@@ -42,6 +43,7 @@ class Enrolment(Struct, frozen=True, array_like=True):
 
 class BeFarms(Order, frozen=True):
     coop: Coop
+    settings: Settings
     seed: int
     first_host: int
     end_host: int

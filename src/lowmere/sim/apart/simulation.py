@@ -146,7 +146,8 @@ class Direction:
             for host in hosts
             for site_id in self._hosts[host]
         )
-        return orders.BeFarms(self._coop, self._plan.seed, hosts.start, hosts.stop, farms, shipped_bytes)
+        settings, seed = self._founding.settings, self._plan.seed
+        return orders.BeFarms(self._coop, settings, seed, hosts.start, hosts.stop, farms, shipped_bytes)
 
     def _restart(self, host: int) -> None:
         self._office.hang_up_on_farms(host // self._hosts_per_part)

@@ -1,0 +1,58 @@
+"""A farm can't tell an old disk from its own, so after a boot it runs nothing until it hears an outcome."""
+
+from msgspec.structs import replace
+
+from lowmere.battery.policy import STARTING_POLICY
+from lowmere.protocol.farm import Reading
+from lowmere.protocol.messages import Ack
+from lowmere.protocol.terms import Terms
+from tests.protocol.world import FIRST, SETTINGS, World
+
+ONE = "farm-03"
+EMPTY = Reading(demand_kw=20, solar_kw=0, stored_kwh=0)
+
+
+def test_a_farm_with_an_old_disk_runs_no_version_and_does_not_charge_until_it_hears_an_outcome():
+    world = World()
+    world.terms = Terms.of(SETTINGS, replace(world.terms.feeder, cap_kw=3000))  # so fallback could charge
+    world.take_over()
+    world.play(1)
+    old = world.disks[ONE]
+    world.play(2)
+    world.disks[ONE] = old
+    farm = world.farms[ONE] = world.boot(ONE)
+    assert farm.dispatch(world.moment, FIRST + 4, EMPTY) == (0.0, None, True)
+    assert farm.duty(world.moment)[:2] == (STARTING_POLICY, None)
+    world.tell(ONE, world.head.outcome)
+    battery_kw, version, fallback = farm.dispatch(world.moment, FIRST + 4, EMPTY)
+    assert battery_kw > 0 and (version, fallback) == (2, False)
+
+
+def test_a_farm_with_no_version_still_discharges_to_keep_within_its_share():
+    world = World()
+    world.play(1)
+    dispatch = world.boot(ONE).dispatch(world.moment, FIRST, Reading(70, 0, 50))
+    assert dispatch.version is None and dispatch.battery_kw <= -20
+
+
+def test_a_farm_with_an_old_disk_takes_no_outcome_from_a_store_that_is_rounds_behind():
+    world, disks, heads = World(), {}, {}
+    for round in range(1, 7):
+        world.play(round)
+        disks[round], heads[round] = world.disks[ONE], world.head.outcome
+    world.disks[ONE] = disks[1]
+    farm = world.farms[ONE] = world.boot(ONE)
+    for round in (1, 3):
+        assert world.tell(ONE, heads[round]) is None
+        assert (farm.running_version(world.moment), world.disks[ONE]) == (None, disks[1])
+    assert world.tell(ONE, heads[6]) == Ack(6, 6)
+
+
+def test_a_long_power_cut_at_every_farm_costs_no_round_after_it():
+    world = World()
+    world.play(1)
+    world.round = 9
+    world.farms = {site_id: world.boot(site_id) for site_id in world.sites}
+    world.take_over()
+    assert len(world.play(9).checked) == len(world.sites)
+    assert {farm.running_version(world.moment) for farm in world.farms.values()} == {9}

@@ -1,0 +1,164 @@
+"""Nothing that a replica with a wrong clock, or a thief of its keys, says may hold a farm for good."""
+
+import numpy as np
+import pytest
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from msgspec.structs import replace
+
+from lowmere.battery.physics import DAY
+from lowmere.battery.policy import pack
+from lowmere.protocol.codec import Malformed
+from lowmere.protocol.farm import Moment
+from lowmere.protocol.messages import Ack, Check, FallBack, Listing, Masks, Open, Unmask
+from lowmere.protocol.outcome import Outcome, sign
+from tests.protocol.world import FIRST, SETTINGS, SIGNING, World, of_type
+
+ONE, NEXT_MONTH = "farm-03", 721
+KEY = Ed25519PrivateKey.from_private_bytes(SIGNING)
+
+
+def flat(value: float) -> bytes:
+    return pack(np.full(DAY, value))
+
+
+def dated(outcome: Outcome, round: int) -> Outcome:
+    """As an honest owner would make it, if its clock showed that round."""
+    limit = replace(outcome.limit, issued=FIRST + 4 * (round - 1))
+    return replace(outcome, round=round, version=round, start_s=SETTINGS.start_of(round), limit=limit)
+
+
+def after_round_one() -> World:
+    world = World()
+    world.play(1)
+    return world
+
+
+def is_running(world: World, version: int) -> bool:
+    return all(
+        farm.running_version(world.moment) == version
+        and not farm.in_fallback(world.moment)
+        and farm.duty(world.moment).limit
+        for farm in world.farms.values()
+    )
+
+
+@pytest.mark.parametrize(
+    ("field", "value"),
+    [
+        ("version", 2**31 - 1),
+        ("start_s", SETTINGS.start_of(NEXT_MONTH)),
+        ("length_s", 1e9),
+        ("limit.issued", FIRST + 400 * DAY),
+        ("limit.share_scale", flat(1.01)),
+        ("limit.share_scale", flat(-1)),
+        ("limit.allowance", flat(5)),
+        ("limit.fallback_allowance", flat(5)),
+        ("limit.relief", flat(1.5)),
+        ("limit.relief", flat(np.nan)),
+        ("policy.allowance", flat(-2)),
+        ("policy.stress", flat(-0.1)),
+        ("policy.stress", flat(1e6)),
+    ],
+    ids=lambda each: each if isinstance(each, str) else "",
+)
+def test_a_signed_outcome_that_no_honest_owner_could_make_is_refused(field, value):
+    world = after_round_one()
+    world.round, disk, sound = 2, world.disks[ONE], dated(world.farms[ONE].outcome, 2)
+    part, _, name = field.rpartition(".")
+    change = {part: replace(getattr(sound, part), **{name: value})} if part else {name: value}
+    with pytest.raises(Malformed, match=f"`{field}` is"):
+        world.tell(ONE, sign(replace(sound, **change), KEY))
+    assert world.disks[ONE] == disk
+    assert world.tell(ONE, sign(sound, KEY)) == Ack(2, 2)
+
+
+def test_the_next_rounds_outcome_is_taken_only_within_the_allowed_skew():
+    farm = after_round_one().farms[ONE]
+    signed, start_s = sign(dated(farm.outcome, 2), KEY), SETTINGS.start_of(2)
+    with pytest.raises(Malformed, match="`round` is 2, but by the farm's clock it can be at most 1"):
+        farm.received(Moment(start_s - 121, 0), signed)
+    assert farm.received(Moment(start_s - 119, 0), signed).reply == Ack(2, 2)
+
+
+@pytest.mark.parametrize("kind", [Outcome, Open, Check, Unmask, FallBack, Listing])
+def test_no_message_from_the_future_stops_the_rounds_before_it(kind):
+    world = after_round_one()
+    for site_id, farm in world.farms.items():
+        for message in from_next_month(world, site_id, kind):
+            if kind in (Outcome, Open, Unmask):
+                with pytest.raises(Malformed, match="by the farm's clock"):
+                    world.tell(site_id, message)
+            else:
+                world.tell(site_id, message)
+        assert farm.heard_round == 1
+    assert [world.play(round).attempts for round in (2, 3)] == [1, 1]
+    assert is_running(world, 3)
+
+
+def from_next_month(world: World, site_id: str, kind: type) -> list:
+    site = world.sites[site_id]
+    if kind is Outcome:
+        return [sign(dated(world.farms[site_id].outcome, NEXT_MONTH), KEY)]
+    if kind is FallBack:
+        return [FallBack(NEXT_MONTH)]
+    if kind is Listing:
+        return [Listing(replace(site, battery=replace(site.battery, kw=49)), NEXT_MONTH, 1)]
+    heard = [replace(each, round=NEXT_MONTH) for each in of_type(world.heard[site_id], kind)]
+    if kind is Open:
+        return [replace(each, outlook=replace(each.outlook, now=FIRST + 30 * DAY)) for each in heard]
+    return heard
+
+
+@pytest.mark.parametrize("reboots", [False, True])
+def test_farms_whose_clocks_were_ahead_with_the_replicas_get_over_it(reboots):
+    world = after_round_one()
+    stored = world.head, list(world.entries), list(world.evidence)
+    world.play(NEXT_MONTH)
+    assert {farm.heard_round for farm in world.farms.values()} == {NEXT_MONTH}
+    assert any(disk.kept[0] == NEXT_MONTH for disk in world.disks.values())
+    world.round, (world.head, world.entries, world.evidence) = 2, stored
+    if reboots:
+        world.farms = {site_id: world.boot(site_id) for site_id in world.sites}
+    assert {farm.duty(world.moment).limit for farm in world.farms.values()} == {None}
+    world.take_over()
+    world.play(2)
+    assert {farm.heard_round for farm in world.farms.values()} == {2}
+    assert len(world.play(3).checked) == len(world.sites)
+    assert is_running(world, 3)
+
+
+def test_a_keeper_that_gives_up_a_future_round_does_not_unmask_a_past_one_again():
+    world = after_round_one()
+    keeper, ask = next((site, m) for site, heard in world.heard.items() for m in of_type(heard, Unmask))
+    world.disks[keeper] = replace(world.disks[keeper], kept=(NEXT_MONTH, 1, b""))
+    world.farms[keeper] = world.boot(keeper)
+    world.tell(keeper, of_type(world.heard[keeper], Open)[0])
+    seeds = ask.seeds[len(ask.seeds) // len(ask.cards) :]
+    with pytest.raises(Malformed, match="another set"):
+        world.tell(keeper, replace(ask, cards=ask.cards[1:], seeds=seeds))
+    world.play(2)
+    assert of_type(world.said[keeper], Masks)[-1].round == 2
+
+
+def test_a_farm_whose_own_clock_is_set_back_keeps_its_version_and_takes_no_older_one():
+    world = after_round_one()
+    old = world.head.outcome
+    world.play(5)
+    world.round, farm = 1, world.farms[ONE]
+    with pytest.raises(Malformed):
+        world.tell(ONE, of_type(world.heard[ONE], Open)[-1])
+    assert world.tell(ONE, old) is None
+    assert farm.running_version(world.moment) is None
+    world.round = 5
+    assert farm.running_version(world.moment) == 5
+
+
+def test_an_impossible_outcome_on_the_disk_is_dropped_at_boot_and_the_rest_is_kept():
+    world = after_round_one()
+    outcome, site = world.farms[ONE].outcome, replace(world.sites[ONE], share_kw=7)
+    forged = replace(outcome, version=2**31 - 1, limit=replace(outcome.limit, share_scale=flat(1000)))
+    world.disks[ONE] = replace(world.disks[ONE], outcome=sign(forged, KEY), site=site)
+    farm = world.farms[ONE] = world.boot(ONE)
+    assert (farm.outcome, farm.site) == (None, site)
+    world.play(2)
+    assert is_running(world, 2)
