@@ -46,7 +46,8 @@ class Run:
             assert row["version"] > held[row["site_id"]]
             held[row["site_id"]] = row["version"]
         for row in self.rows("dispatch"):
-            assert row["version"] == 0 or self._key(row) in published
+            assert row["version"] in (0, None) or self._key(row) in published
+            assert row["version"] is not None or (row["mode"] == "fallback" and row["battery_kw"] <= 0)
         active = {feeder.feeder_id: 0 for feeder in self.fleet.feeders}
         for row in self.rows("rounds"):
             assert row["base_version"] == active[row["feeder_id"]], "a published version was forgotten"

@@ -23,7 +23,7 @@ def test_random_faults_cost_no_round_while_a_majority_runs(tmp_path, replicas):
     assert set(run.published_rounds()) >= set(range(1, 13)) - down
 
 
-def test_crashed_farms_fall_back_on_what_their_disks_hold_and_lost_keepers_cost_one_check(tmp_path):
+def test_crashed_farms_run_no_version_whatever_their_disks_hold_and_lost_keepers_cost_one_check(tmp_path):
     fleet = generate(24, days=8, seed=2)
     sites = dict(zip(("kept", "old", "empty", "corrupt"), fleet.site_ids, strict=False))
     events = [
@@ -46,6 +46,5 @@ def test_crashed_farms_fall_back_on_what_their_disks_hold_and_lost_keepers_cost_
         disk: [(row["version"], row["mode"]) for row in rows if row["site_id"] == site_id][16::4]
         for disk, site_id in sites.items()
     }
-    assert hours["kept"][0] in [(4, "fallback"), (5, "fallback")]
-    for disk, version in {"kept": hours["kept"][0][0], "old": 1, "empty": None, "corrupt": None}.items():
-        assert hours[disk] == [(version, "fallback"), (version, "fallback"), (7, "policy")]
+    for disk in hours:
+        assert hours[disk] == [(None, "fallback"), (None, "fallback"), (7, "policy")]

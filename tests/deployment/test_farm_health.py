@@ -22,7 +22,9 @@ def test_a_dead_meter_reaches_the_operator_and_outlives_the_owner_and_the_farm(t
     with contextlib.ExitStack() as stack:
         coop = stack.enter_context(running_coop(tmp_path, replicas=3))
         devices = stack.enter_context(MqttFarm(stack.enter_context(Broker(tmp_path))))
-        config = write_farm(tmp_path / "farm", coop.keys, "feeder", SITES[0], coop.servers, bytes(32))
+        config = write_farm(
+            tmp_path / "farm", coop.keys, "feeder", SITES[0], coop.servers, bytes(32), coop.settings
+        )
         config.write_bytes(config.read_bytes() + msgspec.toml.encode({"driver": devices.driver_table}))
         farm = coop.start("farm", "run", config)
         others = stack.enter_context(running_farms(coop, SITES[1:]))
