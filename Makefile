@@ -1,7 +1,7 @@
 PYTHON ?= python3
 BIN := .venv/bin
 
-.PHONY: setup demo merge-table test lint lock clean
+.PHONY: setup demo merge-table test test-all lint lock clean
 
 setup: .venv/installed
 	@scripts/install-etcd $(BIN)
@@ -42,10 +42,21 @@ lint: setup
 	$(BIN)/mypy
 	$(BIN)/lint-imports
 
+# Cluster tests have real deadlines and fail when starved, so each gets 4 cores, and nothing else runs
+# beside them. They come last, when numba's cache is warm. CONTRIBUTING.md explains the markers.
+CORES ?= $(shell scripts/count-cores)
+WORKERS ?= $(shell echo $$(( $(CORES) < 16 ? $(CORES) : 16 )))
+CLUSTER_WORKERS ?= $(shell echo $$(( $(CORES) < 4 ? 1 : $(CORES) / 4 )))
+PYTEST = OPENBLAS_NUM_THREADS=1 $(BIN)/pytest -q --dist worksteal --durations 5
+
 test: lint
+	$(PYTEST) -n $(WORKERS) -m "not (cluster or slow or tools)"
+	$(PYTEST) -n 0 -m smoke
+
+test-all: lint
 	scripts/install-test-tools
-	$(BIN)/pytest -q -n auto --maxprocesses 8 -m "not cluster"
-	$(BIN)/pytest -q -n $$(( ($$(nproc) + 7) / 8 )) -m cluster
+	$(PYTEST) -n $(WORKERS) -m "not cluster"
+	$(PYTEST) -n $(CLUSTER_WORKERS) -m cluster
 
 lock:
 	$(BIN)/uv pip compile --quiet --universal --python-version 3.11 --all-extras --generate-hashes \

@@ -16,6 +16,7 @@ PHASES = {
 }
 
 
+@pytest.mark.smoke
 def test_killing_the_owner_in_each_phase_never_lets_a_farm_hold_an_unpublished_policy(tmp_path):
     fleet = generate(24, feeders=2, days=8, seed=3)
     events = [

@@ -10,6 +10,7 @@ from lowmere.coop.folders import Server
 FOLDER = Path(__file__).parents[2] / "deploy/prometheus"
 
 
+@pytest.mark.tools
 @pytest.mark.parametrize(
     "command", ["check rules alerts.yml", "test rules alerts_test.yml", "check config prometheus.yml"]
 )

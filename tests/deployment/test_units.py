@@ -29,6 +29,7 @@ def analyze(*arguments: object) -> tuple[int, str]:
     return done.returncode, done.stdout + done.stderr
 
 
+@pytest.mark.tools
 def test_systemd_has_no_complaint(tmp_path: Path, name: str) -> None:
     unit = installed(name, tmp_path)
     code, said = analyze("verify", unit)
@@ -39,6 +40,7 @@ def test_systemd_has_no_complaint(tmp_path: Path, name: str) -> None:
     assert name in analyze("verify", unit)[1]
 
 
+@pytest.mark.tools
 def test_it_is_hardened_but_can_write_its_folder_and_numbas_cache(tmp_path: Path, name: str) -> None:
     unit = installed(name, tmp_path)
     code, said = analyze("security", "--offline=true", "--threshold=25", unit)  # of 100

@@ -10,6 +10,8 @@ from lowmere.sim.ledger import Ledger
 from lowmere.sim.study import Study, StudyOptions
 from tests.hard_fleets.cases import HOSTILE, ROOMY, Case, at
 
+pytestmark = pytest.mark.slow
+
 FARMS = 24
 
 

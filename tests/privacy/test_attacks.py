@@ -23,6 +23,7 @@ def attack(noise_kw=None):
     )
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("defended", [True, False])
 def test_readings_can_be_rebuilt_only_without_masks_noise_and_rounding(defended, monkeypatch):
     if not defended:

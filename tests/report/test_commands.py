@@ -72,6 +72,7 @@ def test_the_wrong_fleet_or_an_unfinished_run_is_turned_down(run):
         read_run(run)
 
 
+@pytest.mark.slow
 def test_compare_scores_what_a_study_and_its_report_would(made, tmp_path):
     printed = lowmere("compare", made / "fleet", "--out", tmp_path, "--rules", "default", "--processes", 2)
     with (tmp_path / "compare.csv").open() as file:

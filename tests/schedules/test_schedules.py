@@ -12,10 +12,16 @@ from tests.schedules.planted import PLANTED
 from tests.schedules.schedule import Schedule
 from tests.schedules.sweep import attempt, sweep
 
+QUICK_SEEDS = 20
 SURE_SEEDS = 100  # These run however slow the machine is.
 MORE_S = 50
 
 
+def test_the_first_schedules_keep_every_promise():
+    assert [failure for failure, _ in map(attempt, range(QUICK_SEEDS)) if failure] == []
+
+
+@pytest.mark.slow
 def test_as_many_schedules_as_fit_in_a_minute_keep_every_promise():
     jobs = min(len(os.sched_getaffinity(0)), 6)
     failures, tally = sweep(range(SURE_SEEDS), jobs)
@@ -28,6 +34,7 @@ def test_as_many_schedules_as_fit_in_a_minute_keep_every_promise():
     assert [name for name in expected if not tally[name]] == []
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("bug", PLANTED)
 def test_a_planted_bug_is_caught_and_its_seed_is_given(bug, monkeypatch):
     plant, breach = PLANTED[bug]
@@ -41,6 +48,7 @@ def test_a_planted_bug_is_caught_and_its_seed_is_given(bug, monkeypatch):
     pytest.fail("no schedule caught it")
 
 
+@pytest.mark.slow
 def test_a_seed_gives_the_same_events_in_any_process():
     def trace(hash_seed: str) -> list[str]:
         command = [sys.executable, "-m", "tests.schedules", "--first", "3", "--trace"]
