@@ -14,6 +14,7 @@ from collections.abc import AsyncIterator, Callable
 from pathlib import Path
 
 import msgspec
+import psutil
 from msgspec.structs import replace
 
 from lowmere.store.client import Client, Put, RevisionIs, StoreUnavailable, under
@@ -90,6 +91,18 @@ class Cluster:
     def signal(self, number: int, *replicas: int) -> None:
         for i in replicas:
             os.killpg(self.processes[i].pid, number)
+
+    async def pause(self, i: int) -> None:
+        """Returns once every thread of the replica has stopped. SIGSTOP alone returns before that."""
+        self.signal(signal.SIGSTOP, i)
+        supervisor = psutil.Process(self.processes[i].pid)
+        async with asyncio.timeout(PATIENCE_S):
+            while any(
+                psutil.Process(thread.id).status() != psutil.STATUS_STOPPED
+                for process in (supervisor, *supervisor.children(recursive=True))
+                for thread in process.threads()
+            ):
+                await asyncio.sleep(0.01)
 
     def kill(self, *replicas: int) -> None:
         self.signal(signal.SIGKILL, *replicas)

@@ -1,7 +1,6 @@
 """The client, TLS and the log reader, against a real member."""
 
 import os
-import signal
 import ssl
 from pathlib import Path
 
@@ -56,7 +55,7 @@ async def test_transactions(tmp_path: Path) -> None:
         ]
         with pytest.raises(BadRequest):
             await client.txn([], [Put("/twice", b"1"), Put("/twice", b"2")])
-        cluster.signal(signal.SIGSTOP, 0)
+        await cluster.pause(0)
         with pytest.raises(StoreUnavailable):
             await client.txn([], [Get("/a0")], deadline_s=0.1)
         await client.close()
