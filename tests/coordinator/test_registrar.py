@@ -18,4 +18,5 @@ def test_a_share_that_was_withheld_after_a_restore_is_given_once_the_day_is_over
     registrar.greet(connection, Hello(card, False, None, replace(site, share_kw=10)))
     for may_raise in False, True, True:
         registrar.begin(may_raise)
-    assert [to_farm(framed[2:]).site.share_kw for framed in written] == [10, 50]
+    payloads = [framed[4 if framed[1] == 126 else 2 :] for framed in written]  # after the WebSocket header
+    assert [to_farm(payload).site.share_kw for payload in payloads] == [10, 50]
