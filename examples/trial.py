@@ -28,8 +28,8 @@ def write(folder: Path) -> None:
     tables = {
         "feeders.csv": ["feeder_id,cap_kw", "north,900"],
         "sites.csv": [
-            "site_id,feeder_id,share_kw,battery_kwh,battery_kw,efficiency,wear_per_kwh",
-            *(f"{farm},north,90,400,100,0.95,0.03" for farm in FARMS),
+            "site_id,feeder_id,share_kw,battery_kwh,battery_kw,efficiency,wear_per_kwh,import_kw",
+            *(f"{farm},north,90,400,100,0.95,0.03,250" for farm in FARMS),
         ],
         "tariff.csv": [
             "time,import_price,export_price",

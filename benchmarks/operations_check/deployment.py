@@ -19,7 +19,7 @@ from lowmere.sim.processes import ProcessGroup
 
 COMMAND = "benchmarks.operations_check.command"
 SHARE_KW, SPARE_KW = 50, 12  # So little is spare that racing changes of share often can't both fit.
-BATTERY = {"battery_kwh": 100, "battery_kw": 50, "efficiency": 0.95, "wear_per_kwh": 0.03}
+BATTERY = {"battery_kwh": 100, "battery_kw": 50, "efficiency": 0.95, "wear_per_kwh": 0.03, "import_kw": 500}
 ANSWER_S = 60.0
 ENGINEER = "engineer"
 

@@ -1,12 +1,14 @@
 import math
 
 import numpy as np
+import pytest
 from hypothesis import example, given, settings
 from hypothesis import strategies as st
 from pytest import approx
 
 from lowmere.battery.physics import Battery, stored_after
 from lowmere.battery.steering import STEADY_S, Aim, Flows, Helm
+from lowmere.farm.live.loop import HOLD_S
 
 BATTERY = Battery(400.0, 50.0, 0.9, 0.0)
 START_S, STEP_S = 900.0 * 10**6, 3
@@ -115,6 +117,34 @@ def test_nor_in_fallback_over_the_share(loads_kw, share_kw, wanted_kw, lag):
 def test_a_figure_that_lags_does_not_make_the_battery_swing(load_kw, ceiling_kw, lag):
     powers_kw = play(np.full(300, load_kw), Aim(50, ceiling_kw, math.inf), lag=lag)
     assert powers_kw == approx(min(ceiling_kw - load_kw, 50), abs=1e-6)
+
+
+@settings(deadline=None)
+@example([20.0, 45, 55] + [55] * 47, 0)  # The second rise looks like the battery's own power, reported late.
+@given(st.lists(between(0, 90), min_size=50, max_size=50), st.integers(-4, 4))
+def test_whatever_the_meter_shows_over_the_connection_comes_off_the_charging_at_once(loads_kw, lag):
+    import_kw = 60.0
+    powers_kw = play(loads_kw, Aim(50, import_kw, math.inf, import_kw), lag=lag)
+    draws_kw = np.append(loads_kw[0], loads_kw + powers_kw)
+    over_kw = draws_kw[(np.arange(50) - max(lag, 0)).clip(0)] - import_kw
+    most_kw = np.maximum(np.append(0, powers_kw[:-1]) - over_kw, 0)
+    assert (powers_kw <= most_kw + 1e-9)[over_kw > 0].all()
+
+
+@pytest.mark.parametrize("lag", range(-4, 5))
+def test_after_backing_off_from_the_connection_it_settles_there(lag):
+    loads_kw = np.repeat([20.0, 45], 150)
+    draws_kw = loads_kw + play(loads_kw, Aim(50, 1000, math.inf, 60), lag=lag)
+    assert draws_kw[151 + max(lag, 0) :].max() <= 60 + 1e-9
+    assert draws_kw[170:] == approx(60)
+
+
+@settings(deadline=None)
+@given(minutes(0, 200), aims, between(0, 120))
+def test_no_command_would_spend_the_backup_even_if_it_were_the_last(loads_kw, aim, kwh):
+    for power_kw in play(loads_kw, aim._replace(backup_kwh=100), kwh):
+        assert power_kw >= 0 or stored_after(BATTERY, kwh, power_kw * HOLD_S / 900) >= 100 - 1e-9
+        kwh = stored_after(BATTERY, kwh, power_kw * STEP_S / 900)
 
 
 def test_a_sample_is_split_at_the_end_of_an_interval_and_a_long_gap_counts_for_nothing():

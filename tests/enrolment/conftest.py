@@ -21,7 +21,7 @@ from lowmere.protocol.messages import Hello, Redirect, Rejected, Welcome
 from lowmere.sim.ports import LOOPBACK, claim_ports
 from tests.deployment.coop import LOWMERE, eventually
 
-SITES = "site_id,feeder_id,share_kw,battery_kwh,battery_kw,efficiency,wear_per_kwh\n"
+SITES = "site_id,feeder_id,share_kw,battery_kwh,battery_kw,efficiency,wear_per_kwh,import_kw\n"
 
 
 class Founded:
@@ -31,7 +31,7 @@ class Founded:
         self.folder, self.operator, self._stack = folder, folder / "coop/operator.toml", stack
         (folder / "feeders.csv").write_text("feeder_id,cap_kw\n" + "".join(f"{f},100\n" for f in feeders))
         rows = (
-            f"{feeder}-{number},{feeder},50,100,50,0.95,0.03\n" for feeder in feeders for number in (1, 2)
+            f"{feeder}-{number},{feeder},50,100,50,0.95,0.03,200\n" for feeder in feeders for number in (1, 2)
         )
         (folder / "sites.csv").write_text(SITES + "".join(rows))
         ports = [stack.enter_context(claim_ports()) for _ in range(replicas)]

@@ -11,8 +11,8 @@ from lowmere.protocol.codec import decode
 from lowmere.protocol.settings import Timings
 from lowmere.store.catalogue import Founding
 
-HEADER = "site_id,feeder_id,share_kw,battery_kwh,battery_kw,efficiency,wear_per_kwh\n"
-GOOD = "a,f,60,10,5,0.9,0\n"
+HEADER = "site_id,feeder_id,share_kw,battery_kwh,battery_kw,efficiency,wear_per_kwh,import_kw\n"
+GOOD = "a,f,60,10,5,0.9,0,80\n"
 THREE = [f"--replica={name}={name}.example.org" for name in "abc"]
 WITHOUT_PYARROW = "import sys; sys.modules['pyarrow'] = None; from lowmere.cli.main import main; main()"
 
@@ -29,6 +29,8 @@ def test_it_writes_a_coop_once(tmp_path):
     assert read_replica_config(tmp_path / "coop/replicas/b/replica.toml").host == "b.example.org"
     founding = decode((tmp_path / "coop/replicas/b/founding").read_bytes(), Founding)
     assert [len(feeder.sites) for feeder in founding.feeders] == [1, 0]
+    (site,) = founding.feeders[0].sites
+    assert (site.import_kw, site.export_kw, site.backup_kwh) == (80, 80, 0)
     assert founding.settings.epoch_s % 3600 == 0 and founding.settings.timings == Timings()
     key = (tmp_path / "coop/keys/enrolment.key").read_bytes()
     assert "not empty" in init(tmp_path, GOOD, *THREE).stderr
@@ -56,8 +58,10 @@ def test_the_operators_token_is_on_disk_before_its_old_copy_is_replaced(tmp_path
 @pytest.mark.parametrize(
     ("rows", "options", "reason"),
     [
-        (GOOD + "b,f,41,10,5,0.9,0\n", THREE, "sites.csv, row 3, column share_kw"),
-        (GOOD + "b" * 65 + ",f,1,10,5,0.9,0\n", THREE, "sites.csv, row 3, column site_id"),
+        (GOOD + "b,f,41,10,5,0.9,0,80\n", THREE, "sites.csv, row 3, column share_kw"),
+        (GOOD + "b" * 65 + ",f,1,10,5,0.9,0,80\n", THREE, "sites.csv, row 3, column site_id"),
+        (GOOD + "b,f,1,10,5,0.9,0,\n", THREE, "sites.csv, row 3, column import_kw: found ''"),
+        (GOOD + "b,f,1,10,5,0.9,0,0\n", THREE, "sites.csv, row 3, column import_kw: found '0'"),
         (GOOD, THREE[:2], "1, 3 or 5"),
         (GOOD, ["--replica=../a=b"], "must look like"),
         (GOOD, ["--replica=a=h:1000", "--replica=b=h:1004", "--replica=c=h:2000"], "a and b overlap"),

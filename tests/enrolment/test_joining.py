@@ -186,14 +186,15 @@ async def test_a_revoked_farm_is_dropped_and_its_keys_stay_out_after_it_joins_ag
 async def test_a_farm_moves_to_another_feeder_and_its_old_keys_do_not(coop):
     old = coop.join("move-1")
     assert (
-        "already on feeder move" in coop.run("farms", "add", "move-1", "--feeder=to", "--share-kw=0").stderr
+        "already on feeder move"
+        in coop.run("farms", "add", "move-1", "--feeder=to", "--share-kw=0", "--import-kw=90").stderr
     )
     async with coop.running(old) as controller:
         coop.ask("farms", "remove", "move-1")
         await coop.until(lambda: not controller.link.owner)
     assert not await coop.admits(old)
     coop.ask("feeders", "add", "new/feeder", "80")
-    coop.ask("farms", "add", "move-1", "--feeder=new/feeder", "--share-kw=80")
+    coop.ask("farms", "add", "move-1", "--feeder=new/feeder", "--share-kw=80", "--import-kw=90")
     new = coop.join("move-1", "moved")
     async with coop.running(new) as controller:
         assert controller.machine.outcome.feeder_id == "new/feeder"

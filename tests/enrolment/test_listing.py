@@ -116,6 +116,14 @@ def test_a_new_battery_does_not_charge_under_a_limit_that_was_made_for_the_old()
     assert charges()
 
 
+@pytest.mark.parametrize("change", [{"import_kw": 500}, {"backup_kwh": 1}])
+def test_a_changed_connection_or_backup_waits_for_an_outcome_too(change):
+    world = World()
+    world.play(1)
+    world.tell(ONE, Listing(replace(world.sites[ONE], **change), 1, 1))
+    assert world.farms[ONE].dispatch(world.moment, FIRST, Reading(20, 0, 0)).battery_kw == 0
+
+
 async def test_a_new_battery_gets_a_new_driver():
     class Half:
         def __init__(self, site):

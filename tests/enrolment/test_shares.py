@@ -9,7 +9,7 @@ from lowmere.protocol.messages import Rejected
 
 pytestmark = pytest.mark.cluster
 REPLICAS, FEEDERS = 3, ["race", "live", "away", "bad", "fail"]
-FIGURES = {"battery_kwh": 10, "battery_kw": 5, "efficiency": 0.9, "wear_per_kwh": 0}
+FIGURES = {"battery_kwh": 10, "battery_kw": 5, "efficiency": 0.9, "wear_per_kwh": 0, "import_kw": 70}
 
 
 def test_shares_fit_the_cap_whatever_is_changed_at_once(coop):
@@ -62,6 +62,7 @@ def test_bad_changes_are_refused_and_change_nothing(coop):
     for path, body, reason in [
         ("farms/bad-1", {"share_kw": -1}, "share_kw"),
         ("farms/bad-1", {"efficiency": 0}, "efficiency"),
+        ("farms/bad-1", {"import_kw": 0}, "import_kw"),
         ("farms/bad-1", {"share": 1}, "unknown field"),
         ("farms/bad-1", {}, "at least one"),
         ("farms/nobody", {"share_kw": 1}, "no farm nobody"),
@@ -93,5 +94,21 @@ async def test_a_revocation_and_a_cut_outlive_the_owner_that_may_not_have_heard_
 
 def test_a_change_gets_no_allowance_for_rounding(coop):
     coop.ask("feeders", "add", "exact", 45000)
-    assert coop.run("farms", "add", "exact-1", "--feeder=exact", "--share-kw=45000.02").returncode == 2
-    coop.ask("farms", "add", "exact-1", "--feeder=exact", "--share-kw=45000")
+    add = "farms", "add", "exact-1", "--feeder=exact", "--import-kw=50000"
+    assert coop.run(*add, "--share-kw=45000.02").returncode == 2
+    coop.ask(*add, "--share-kw=45000")
+
+
+async def test_a_farm_needs_a_connection_and_hears_when_that_or_its_backup_changes(coop):
+    coop.ask("feeders", "add", "fuse", 100)
+    add = "farms", "add", "fuse-1", "--feeder=fuse", "--share-kw=10", "--battery-kwh=40", "--battery-kw=20"
+    assert "--import-kw" in coop.run(*add).stderr
+    coop.ask(*add, "--import-kw=29", "--backup-kwh=8")
+    assert "backup 8 kWh  connection 29 kW in, 29 kW out" in coop.run("farms", "list", "--feeder=fuse").stdout
+    assert "backup_kwh would be 8, above the battery_kwh of 5" in coop.post("farms/fuse-1", battery_kwh=5)
+    farm = coop.join("fuse-1")
+    assert (farm.site.import_kw, farm.site.export_kw, farm.site.backup_kwh) == (29, 29, 8)
+    async with coop.running(farm) as controller:
+        coop.ask("farms", "change", "fuse-1", "--import-kw=15", "--export-kw=6", "--backup-kwh=0")
+        await coop.until(lambda: controller.machine.site.import_kw == 15)
+        assert (controller.machine.site.export_kw, controller.machine.site.backup_kwh) == (6, 0)

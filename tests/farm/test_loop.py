@@ -5,12 +5,14 @@ import sqlite3
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 from pytest import approx
 
+from lowmere.cli.farm_text import _now
 from lowmere.farm.account import give_account
 from lowmere.farm.live import loop
 from lowmere.farm.records import logbook
-from lowmere.protocol.messages import FallBack
+from lowmere.protocol.messages import FallBack, Listing
 from tests.farm.rig import CEILING_KW, CHEAP_FIRST, NOW, SITE, USUAL_KW, Rig
 
 
@@ -38,6 +40,26 @@ async def test_when_milking_starts_the_battery_backs_off_and_the_mean_stays_unde
     await rig.run(294)
     assert CEILING_KW - 1 < np.mean(rig.draws_kw) <= CEILING_KW + 0.01
     assert {hold_s for _, hold_s in rig.commands} == {loop.HOLD_S}
+
+
+def relist(rig: Rig, **limits: float) -> None:
+    rig.program.controller.hear(Listing(replace(SITE, **limits), 0, 1))
+
+
+async def test_a_quiet_quarter_hour_earns_no_room_over_the_connection(rig):
+    relist(rig, import_kw=45)
+    await rig.run(600)
+    assert rig.draws_kw[-1] == approx(45)
+    await rig.run(60, load_kw=40)
+    assert [kw > 45 + 1e-6 for kw in rig.draws_kw].count(True) == 1
+    assert "connection 45 kW" in "".join(_now(await rig.program.describe()))
+
+
+async def test_in_fallback_it_leaves_the_share_rather_than_spend_the_backup(rig):
+    relist(rig, backup_kwh=18)
+    rig.program.controller.hear(FallBack(1))
+    await rig.run(1800, load_kw=70)
+    assert 18 <= rig.stored_kwh < 18.1
 
 
 async def test_in_a_steady_interval_it_moves_the_energy_that_the_simulation_does(rig):

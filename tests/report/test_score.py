@@ -15,9 +15,9 @@ from lowmere.sim.ledger import Ledger
 PRICES = [0.1] * 4 + [0.5] * 4  # a cheap hour, then a dear one
 
 
-def two_farms(cap_kw: float, caps=()) -> Ledger:
+def two_farms(cap_kw: float, caps=(), **limits) -> Ledger:
     """Each has a steady 10 kW load and a lossless 4 kWh battery."""
-    sites = tuple(Site(name, cap_kw / 2, Battery(4, 10, 1.0, 0.05)) for name in "ab")
+    sites = tuple(Site(name, cap_kw / 2, Battery(4, 10, 1.0, 0.05), **limits) for name in "ab")
     load_kw, prices = np.full((2, HISTORY + 8), 10.0), np.append(np.zeros(HISTORY), PRICES)
     feeders = (Feeder("f", cap_kw, sites),)
     return Ledger(
@@ -29,6 +29,34 @@ def two_farms(cap_kw: float, caps=()) -> Ledger:
 def test_the_optimum_moves_what_the_cap_and_the_batteries_have_room_for(cap_kw, moved_kwh):
     best = optimum(two_farms(cap_kw), np.zeros((2, 8)), slice(0, 8))
     assert best.sum() == pytest.approx(moved_kwh * (0.5 - 0.1 - 0.05), abs=1e-4)
+
+
+@pytest.mark.parametrize(
+    ("limits", "cheap", "moved_kwh"),
+    [
+        ({"import_kw": 10.5}, 0, 1),
+        ({"import_kw": 9}, 0, 0),  # The load alone is over it, which forces no discharge.
+        ({"backup_kwh": 1.5}, 1, 1),
+        ({"backup_kwh": 3}, 1, 0),
+    ],
+)
+def test_the_optimum_keeps_to_the_connections_and_the_backups(limits, cheap, moved_kwh):
+    ledger, span = two_farms(100, **limits), slice(0, 8)
+    ledger.import_price = np.roll(ledger.import_price, 4 * cheap)  # which of the two hours is cheap
+    _, pooled = _pooled(ledger, [np.arange(2)], np.full((2, 2), 2.0), span, np.full(8, 80.0))
+    for best in optimum(ledger, np.zeros((2, 8)), span), pooled:
+        assert best.sum() == pytest.approx(moved_kwh * (0.5 - 0.1 - 0.05), abs=1e-4)
+
+
+@pytest.mark.parametrize("yardstick", [planning_alone, uncoordinated])
+def test_so_do_the_yardsticks(yardstick):
+    ledger = Ledger(generate(30, days=10, seed=1), 3 * DAY)
+    ledger.import_kw = 0.9 * ledger.load_kw.max(1)
+    ledger.backup_kwh = ledger.batteries[:, 0] * np.tile([0.2, 0.7], 15)
+    power_kw = yardstick(ledger)
+    stored_kwh = np.column_stack([ledger.stored_kwh(power_kw, after + 1) for after in range(3 * DAY)])
+    assert (ledger.load_kw + power_kw - ledger.import_kw[:, None])[power_kw > 0].max() == pytest.approx(0)
+    assert (stored_kwh - ledger.backup_kwh[:, None])[power_kw < 0].min() == pytest.approx(0, abs=1e-9)
 
 
 def test_a_dispatch_is_scored_between_its_own_first_and_last_charge():

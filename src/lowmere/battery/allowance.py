@@ -1,6 +1,6 @@
 """The safety half of a farm: how far it may charge, and the bound on its draw that the check sums.
 
-    ceiling(t) = max(0, anchor(t) + allowance(t) * need(t))       a farm never charges its draw above this
+    ceiling(t) = clip(anchor(t) + allowance(t) * need(t), 0, import_kw)     charging stops at this draw
     need(t) = clip(SHIFTABLE * demand - solar, LEAST_NEED * battery kWh, battery kWh)
 
 The anchor is the farm's mean net load at that time of day over the seven days before. In the need, demand
@@ -70,7 +70,7 @@ def ceilings(site: Site, week: Week, now: int, policy: Policy, limit: Limit | No
     limited = unpack(limit.fallback_allowance if fallback else limit.allowance)
     allowance = np.minimum(unpack(policy.allowance), limited)[slots]
     # The check assumes no sun in an open slot, so storing one's own surplus costs it nothing.
-    open_kw = np.maximum(week.anchor_kw + allowance * needs_kwh(site, week), 0.0)
+    open_kw = np.clip(week.anchor_kw + allowance * needs_kwh(site, week), 0.0, site.import_kw)
     ceiling_kw = np.where(allowance > CLOSED, open_kw, -np.inf)
     return np.minimum(ceiling_kw, shares(site, now, limit)) if fallback else ceiling_kw
 

@@ -30,6 +30,11 @@ class Site(msgspec.Struct, frozen=True):
     export_kw: Amount = UNSTATED_KW  # and give
     backup_kwh: Amount = 0.0  # kept for a power cut: the battery never discharges below this
 
+    @property
+    def usable_kwh(self) -> float:
+        """The part of the battery that is above its backup."""
+        return max(self.battery.kwh - self.backup_kwh, 0.0)
+
 
 def stored_after(battery: Battery, stored_kwh: float, power_kw: float) -> float:
     """The energy in the battery after one interval at `power_kw` (positive is charging)."""

@@ -32,6 +32,8 @@ from lowmere.battery.training import learn
 
 # Peaks are rounded to a power of this, in kW. An exact one would move each day by a seventh of a reading.
 PEAK_GRAIN = 1.1
+# Of the battery: a backup that is short by less is not refilled, or a coarse gauge would make it cycle.
+REFILL_SLACK = 0.02
 
 
 class Duty(NamedTuple):
@@ -64,8 +66,11 @@ class Pilot:
     def refit(self, site: Site) -> None:
         battery = site.battery
         self._site = site
-        self._plant = Plant(*map(float, (battery.kwh, battery.kw, battery.efficiency, battery.wear_per_kwh)))
-        self._has_battery = battery.kwh > 0 and battery.kw > 0
+        # The planner sees only the part of the battery that is above its backup.
+        self._plant = Plant(
+            *map(float, (site.usable_kwh, battery.kw, battery.efficiency, battery.wear_per_kwh))
+        )
+        self._has_battery = site.usable_kwh > 0 and battery.kw > 0
 
     def observe(self, interval: int, demand_kw: float, solar_kw: float) -> None:
         """NaN is a missing reading. The same interval again replaces the first."""
@@ -94,7 +99,7 @@ class Pilot:
             np.concatenate(ceiling_kw),
             np.tile(_relief(limit, now, False), 2),
         )
-        parameters, stored_kwh = unpack(policy.parameters), self._within_battery(stored_kwh)
+        parameters, stored_kwh = unpack(policy.parameters), self._usable_kwh(stored_kwh)
         lesson = learn(before, week, terms, self._plant, self._site.share_kw, parameters, stored_kwh, rng)
         return Contribution(pack(lesson.step), lesson.reward, lesson.violation, peaks)
 
@@ -112,7 +117,7 @@ class Pilot:
         envelopes = allowance.replay(self._site, week, outlook.now, candidates)
         if not candidates[0].price:
             return envelopes
-        plan_kw = planned_kw(week, self._plant, candidates[0], outlook, self._within_battery(stored_kwh))
+        plan_kw = planned_kw(week, self._plant, candidates[0], outlook, self._usable_kwh(stored_kwh))
         return np.concatenate([plan_kw, envelopes])
 
     def setpoint(
@@ -128,13 +133,13 @@ class Pilot:
         demand_kw, solar_kw = self._readings.at(interval)
         if not self._has_battery or math.isnan(demand_kw):
             return 0.0
-        plant, net_kw, stored_kwh = self._plant, demand_kw - solar_kw, self._within_battery(stored_kwh)
+        plant, net_kw, usable_kwh = self._plant, demand_kw - solar_kw, self._usable_kwh(stored_kwh)
         power_kw = 0.0
         if plan := self._plan(interval, demand_kw, solar_kw, Duty(policy, limit, outlook, fallback), 1):
-            power_kw = best_move(plan.values[0], stored_kwh, net_kw, plan.terms, 0, plant)
+            power_kw = self._move_kw(plan, stored_kwh, net_kw, 1.0)
         if fallback and (over_kw := net_kw - allowance.shares(self._site, interval, limit)[0]) > 0:
             power_kw = min(
-                power_kw, -min(over_kw, plant.kw, stored_kwh * plant.efficiency * INTERVALS_PER_HOUR)
+                power_kw, -min(over_kw, plant.kw, usable_kwh * plant.efficiency * INTERVALS_PER_HOUR)
             )
         return float(power_kw)
 
@@ -147,12 +152,11 @@ class Pilot:
         if math.isnan(demand_kw):
             return None
         share_kw = allowance.shares(self._site, interval, duty.limit)[0] if duty.fallback else math.inf
+        idle = Aim(0.0, -math.inf, float(share_kw), self._site.import_kw, self._site.backup_kwh)
         if not self._has_battery or not (plan := self._plan(interval, demand_kw, solar_kw, duty, 1)):
-            return Aim(0.0, -math.inf, float(share_kw))
-        # Moving some energy in part of an interval takes the power that moves more of it in a whole one.
-        plant, stored_kwh = self._plant._replace(kwh=self._plant.kwh / left), self._within_battery(stored_kwh)
-        power_kw = best_move(plan.values[0], stored_kwh / left, load_kw, plan.terms, 0, plant)
-        return Aim(power_kw, float(plan.terms.ceiling_kw[0]), float(share_kw))
+            return idle
+        power_kw = self._move_kw(plan, stored_kwh, load_kw, left)
+        return idle._replace(battery_kw=power_kw, ceiling_kw=float(plan.terms.ceiling_kw[0]))
 
     def forecast(self, interval: int, stored_kwh: float, duty: Duty) -> Forecast | None:
         """The day from `interval`, if the duty stays as it is."""
@@ -161,7 +165,7 @@ class Pilot:
             return None
         if not (plan := self._plan(interval, demand_kw, solar_kw, duty, DAY)):
             return None
-        stored_kwh = self._within_battery(stored_kwh)
+        stored_kwh = self._usable_kwh(stored_kwh)
         battery_kw = mean_power_kw(plan.values, plan.net_kw, plan.terms, self._plant, stored_kwh)
         return Forecast(plan.terms.import_price, plan.net_kw.mean(0), battery_kw, plan.terms.ceiling_kw)
 
@@ -179,8 +183,22 @@ class Pilot:
         net_kw = scenarios(week.demand_kw, week.solar_kw, demand_kw, solar_kw, parameters)
         return _Plan(net_kw, terms, marginal_values(net_kw, terms, self._plant, parameters, steps))
 
-    def _within_battery(self, stored_kwh: float) -> float:
-        return min(max(float(stored_kwh), 0.0), self._plant.kwh)
+    def _move_kw(self, plan: _Plan, stored_kwh: float, net_kw: float, left: float) -> float:
+        """The plan's kW for the part of the interval that is `left`. A low backup is refilled first."""
+        # Moving some energy in part of an interval takes the power that moves more of it in a whole one.
+        plant = self._plant._replace(kwh=self._plant.kwh / left)
+        power_kw = best_move(
+            plan.values[0], self._usable_kwh(stored_kwh) / left, net_kw, plan.terms, 0, plant
+        )
+        short_kwh = self._site.backup_kwh - REFILL_SLACK * self._site.battery.kwh - max(stored_kwh, 0.0)
+        if short_kwh > 0:
+            refill_kw = short_kwh * INTERVALS_PER_HOUR / plant.efficiency / left
+            power_kw = max(power_kw, min(refill_kw, plant.kw, plan.terms.ceiling_kw[0] - net_kw))
+        return float(power_kw)
+
+    def _usable_kwh(self, stored_kwh: float) -> float:
+        """What is stored above the backup."""
+        return min(max(float(stored_kwh) - self._site.backup_kwh, 0.0), self._plant.kwh)
 
 
 def _peaks_kw(week: Week, now: int) -> Floats:

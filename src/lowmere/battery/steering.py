@@ -4,7 +4,8 @@ The planner thinks in quarter-hour means, but a milking plant starts in a second
 
     battery <= max(room(ceiling), -charged / soon)      and, if it charges, <= ceiling - load
     battery <= room(share)                              in fallback
-    battery >= -load                                    it never discharges into the grid
+    battery <= max(0, import_kw - load)                 a fuse knows no means
+    battery >= -load                                    it never discharges into the grid, or below its backup
     room(bound) = bound - load + (bound - mean draw so far) * covered / left
 
 `room` is the power that ends the interval with its mean draw at the bound, if the load stays. So when the
@@ -28,6 +29,9 @@ _FADE = 0.999  # a sample, of what is known of that: half in about half an hour
 LONGEST_GAP_S = 30.0  # between samples; nothing is known of a longer one
 SOON_S = 15.0  # or twice that if a figure is late, since the making up is then seen late too
 LEAST_LEFT_S = 6.0  # a command lasts a few seconds, however little of the interval is left
+BACKUP_TAPER_S = (
+    45.0  # Discharge tapers towards the backup, so that a late gauge or a last command spares it.
+)
 
 
 class Aim(NamedTuple):
@@ -36,6 +40,8 @@ class Aim(NamedTuple):
     battery_kw: float
     ceiling_kw: float  # -inf where charging is closed
     share_kw: float  # inf unless in fallback
+    import_kw: float = math.inf  # the connection, which bounds every sample and not just the mean
+    backup_kwh: float = 0.0
 
 
 class Flows(NamedTuple):
@@ -136,6 +142,7 @@ class Helm:
         self._opening = self.tally  # its first LATE_S, which a late figure fills from the interval before
         self._pairing = _Pairing()
         self._loads: deque[tuple[float, float]] = deque()  # time and kW
+        self._samples: deque[_Seen] = deque()  # of the same times
         self._peak_kw = -math.inf  # of the load, in this interval
         self._now_s = -math.inf
 
@@ -145,10 +152,13 @@ class Helm:
         if not 0 <= seconds <= LONGEST_GAP_S:
             seconds = 0.0
             self._loads.clear()
-        self._pairing.note(_Seen(now_s, flows.draw_kw, flows.battery_kw, setpoint_kw))
+            self._samples.clear()
+        self._samples.append(_Seen(now_s, flows.draw_kw, flows.battery_kw, setpoint_kw))
+        self._pairing.note(self._samples[-1])
         self._loads.append((now_s, self._pairing.load_kw))
         while self._loads[0][0] < now_s - STEADY_S:
             self._loads.popleft()
+            self._samples.popleft()
         interval, ended = int(now_s // _INTERVAL_S), []
         if interval != self.tally.interval:
             if (before_s := seconds - now_s % _INTERVAL_S) > 0:
@@ -186,12 +196,22 @@ class Helm:
             aim.battery_kw,
             battery.kw,
             max(min(aim.ceiling_kw, aim.share_kw) - load_kw, 0.0),
+            self._connection_room_kw(aim.import_kw),
             max(room_kw(aim.ceiling_kw, past_to_soon), -charged_kw * past_to_soon),
             room_kw(aim.share_kw, past_to_left),
         )
-        lasting_kw = stored_kwh * battery.efficiency * INTERVALS_PER_HOUR / self.left
+        lasts = max(self.left, BACKUP_TAPER_S / _INTERVAL_S) if aim.backup_kwh else self.left
+        lasting_kw = (stored_kwh - aim.backup_kwh) * battery.efficiency * INTERVALS_PER_HOUR / lasts
         most_out_kw = max(0.0, min(battery.kw, lasting_kw, *(kw for _, kw in self._loads)))
         return max(power_kw, -most_out_kw) + 0.0  # never -0.0
+
+    def _connection_room_kw(self, import_kw: float) -> float:
+        """The most charging that keeps the meter within the connection.
+
+        A figure over it is never put down to lateness: all of the excess comes off the setpoint at once.
+        """
+        over_kw = (seen.draw_kw - seen.setpoint_kw for seen in self._samples if seen.draw_kw > import_kw)
+        return max(import_kw - max([self.load_kw, *over_kw]), 0.0)
 
     def _spare_kw(self, bound_kw: float) -> float:
         """By which the mean draw so far is surely under the bound."""

@@ -6,6 +6,7 @@ from itertools import groupby
 from statistics import fmean
 from typing import Any
 
+from lowmere.battery.physics import UNSTATED_KW
 from lowmere.clock import INTERVAL_S
 from lowmere.farm.account import Account
 from lowmere.farm.status import Live, Step
@@ -24,7 +25,7 @@ _MEANINGS = {
     "Draw": "its draw under each candidate, masked so that only the feeder's sum can be read",
     "Masks": "as a keeper, the sum of other farms' masks",
     "Ack": "that it has saved a round's outcome",
-    "Noted": "that it has saved a changed share or battery",
+    "Noted": "that it has saved a changed share, battery or connection",
     "Renew": "its name and public key, to renew its certificate",
     "Held": "the co-op's own signed outcome, given back after a restore",
 }
@@ -56,6 +57,8 @@ def _now(live: Live) -> Iterator[str]:
     if live.version is None:
         policy = "none until it hears an outcome, so it doesn't charge"
     yield f"  policy   {policy}" + (f"; in fallback, within {live.share_kw:g} kW" if live.fallback else "")
+    connection = "NOT STATED" if live.import_kw == UNSTATED_KW else f"{live.import_kw:g} kW"
+    yield f"  limits   connection {connection}; {live.backup_kwh:g} kWh kept as backup"
     if live.load_kw is None or live.stored_kwh is None:
         yield "  battery  idle, until the problems above are put right"
         return

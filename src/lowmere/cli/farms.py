@@ -18,6 +18,9 @@ feeders = typer.Typer(name="feeders", help="Feeders and their permanent caps.", 
 SiteId = Annotated[str, typer.Argument(metavar="SITE", help="The farm's site_id.")]
 EFFICIENCY = typer.Option(help="The battery's, one way.")
 WEAR = typer.Option(help="The cost of each kWh discharged.")
+IMPORT = typer.Option(help="The most that its grid connection may take. Charging never goes above it.")
+EXPORT = typer.Option(help="The most that its grid connection may give. A new farm's default is --import-kw.")
+BACKUP = typer.Option(help="Kept for a power cut: the battery never discharges below this.")
 
 
 @farms.command("list")
@@ -26,7 +29,7 @@ def list_farms(
     config: OperatorToml = OPERATOR_TOML,
     json: Json = False,
 ) -> None:
-    """Show each farm's share, battery, standing (new, invited, joined or revoked), software and faults."""
+    """Show each farm's figures, standing (new, invited, joined or revoked), software and faults."""
     listed = _listed(config, f"feeder_id={segment(feeder)}")
     show(listed, json, "\n".join(map(_line, listed)) or "There are no farms.")
 
@@ -36,15 +39,20 @@ def add(
     site_id: SiteId,
     feeder: Annotated[str, typer.Option()],
     share_kw: Annotated[float, typer.Option()],
+    import_kw: Annotated[float, IMPORT],
+    export_kw: Annotated[float | None, EXPORT] = None,
     battery_kwh: float = 0,
     battery_kw: float = 0,
     efficiency: Annotated[float, EFFICIENCY] = 0.95,
     wear_per_kwh: Annotated[float, WEAR] = 0,
+    backup_kwh: Annotated[float, BACKUP] = 0,
     config: OperatorToml = OPERATOR_TOML,
     json: Json = False,
 ) -> None:
     """Put a farm on a feeder's roster, if its share fits under the cap."""
-    figures = _figures(share_kw, battery_kwh, battery_kw, efficiency, wear_per_kwh)
+    figures = _figures(
+        share_kw, battery_kwh, battery_kw, efficiency, wear_per_kwh, import_kw, export_kw, backup_kwh
+    )
     order(config, json, "POST", "/api/v1/farms", {"site_id": site_id, "feeder_id": feeder, **figures})
 
 
@@ -52,15 +60,20 @@ def add(
 def change(
     site_id: SiteId,
     share_kw: float | None = None,
+    import_kw: Annotated[float | None, IMPORT] = None,
+    export_kw: Annotated[float | None, EXPORT] = None,
     battery_kwh: float | None = None,
     battery_kw: float | None = None,
     efficiency: Annotated[float | None, EFFICIENCY] = None,
     wear_per_kwh: Annotated[float | None, WEAR] = None,
+    backup_kwh: Annotated[float | None, BACKUP] = None,
     config: OperatorToml = OPERATOR_TOML,
     json: Json = False,
 ) -> None:
-    """Change a farm's share or battery. A running farm hears of it by itself."""
-    figures = _figures(share_kw, battery_kwh, battery_kw, efficiency, wear_per_kwh)
+    """Change a farm's share, battery, connection or backup. A running farm hears of it by itself."""
+    figures = _figures(
+        share_kw, battery_kwh, battery_kw, efficiency, wear_per_kwh, import_kw, export_kw, backup_kwh
+    )
     order(config, json, "POST", f"/api/v1/farms/{segment(site_id)}", figures)
 
 
@@ -145,7 +158,8 @@ def _listed(config: Path, query: str) -> list[dict[str, Any]]:
 
 
 def _figures(*values: float | None) -> dict[str, float]:
-    names = "share_kw", "battery_kwh", "battery_kw", "efficiency", "wear_per_kwh"
+    names = ["share_kw", "battery_kwh", "battery_kw", "efficiency", "wear_per_kwh"]
+    names += ["import_kw", "export_kw", "backup_kwh"]
     figures = {name: value for name, value in zip(names, values, strict=True) if value is not None}
     for name, value in figures.items():
         if not math.isfinite(value):  # JSON would make it null, which means "no change".
@@ -156,6 +170,8 @@ def _figures(*values: float | None) -> dict[str, float]:
 def _line(farm: dict[str, Any]) -> str:
     line = "{site_id}  {feeder_id}  {standing:7}  share {share_kw:g} kW"
     line += "  battery {battery_kwh:g} kWh, {battery_kw:g} kW"
+    line += ", backup {backup_kwh:g} kWh" if farm["backup_kwh"] else ""
+    line += "  connection {import_kw:g} kW in, {export_kw:g} kW out"
     line += "  (yet to give up {held_kw:g} kW)" if farm["held_kw"] else ""
     line += "  (has a token until {invited_until})" if farm["invited_until"] else ""
     line += "  software {software}" if farm["software"] else ""

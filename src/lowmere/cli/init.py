@@ -37,7 +37,10 @@ def init(
     feeders: Annotated[Path, typer.Option(help="feeder_id, cap_kw")] = Path("feeders.csv"),
     sites: Annotated[
         Path,
-        typer.Option(help="site_id, feeder_id, share_kw, battery_kwh, battery_kw, efficiency, wear_per_kwh"),
+        typer.Option(
+            help="site_id, feeder_id, share_kw, battery_kwh, battery_kw, efficiency, wear_per_kwh, "
+            "import_kw; and if wanted export_kw, backup_kwh"
+        ),
     ] = Path("sites.csv"),
     workers: Annotated[int, typer.Option(min=1, max=64, help="On each replica. A feeder uses one.")] = 1,
     operator: Annotated[str, typer.Option(help="Your name, in the record of changes.")] = "operator",
@@ -59,7 +62,8 @@ def init(
     from lowmere.privacy.keepers import MIN_SUM
     from lowmere.protocol.settings import Settings, Timings
 
-    servers, (site_ids, rosters) = _servers(replica, workers), read_rosters(feeders, sites, checked_id)
+    servers = _servers(replica, workers)
+    site_ids, rosters = read_rosters(feeders, sites, checked_id, is_real=True)
     if not re.fullmatch(r"[\w.@-]{1,64}", operator):
         raise UserError("--operator must be one word of letters, digits and . @ - _")
     given = {"upload_window_s": upload_window_s, "check_window_s": check_window_s}

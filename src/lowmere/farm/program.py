@@ -71,6 +71,8 @@ class Program:
             round=machine.heard_round,
             fallback=self._why_in_fallback(),
             share_kw=machine.site.share_kw,
+            import_kw=machine.site.import_kw,
+            backup_kwh=machine.site.backup_kwh,
             troubles=self._troubles(),
             remark=loop.remark,
             load_kw=loop.flows.load_kw if loop.flows else None,

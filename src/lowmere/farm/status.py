@@ -38,6 +38,8 @@ class Live(Struct, frozen=True):
     round: int  # the last whose outcome it heard
     fallback: str | None  # why
     share_kw: float
+    import_kw: float
+    backup_kwh: float
     troubles: dict[str, str]  # by part: link, meter, solar, battery, clock, check, disk, history...
     remark: str  # such as a silent solar inverter, which is no trouble at night
     load_kw: float | None  # the draw with an idle battery

@@ -14,10 +14,13 @@ LIMIT_COLUMNS = ("import_kw", "export_kw", "backup_kwh")  # of sites.csv; they m
 
 
 def read_rosters(
-    feeders: Path, sites: Path, parse_id: Callable[[str], str] = tables.identifier
+    feeders: Path, sites: Path, parse_id: Callable[[str], str] = tables.identifier, *, is_real: bool = False
 ) -> tuple[tuple[str, ...], tuple[Feeder, ...]]:
-    """The sites' ids and the feeders, both in file order. Raises BadInput for the first thing wrong."""
-    return _read_sites(sites, _read_feeders(feeders, parse_id), parse_id)
+    """The sites' ids and the feeders, both in file order. Raises BadInput for the first thing wrong.
+
+    A real farm must state its `import_kw`, which is also its `export_kw` if that is left out.
+    """
+    return _read_sites(sites, _read_feeders(feeders, parse_id), parse_id, is_real)
 
 
 def _read_feeders(path: Path, parse_id: Callable[[str], str]) -> dict[str, float]:
@@ -33,13 +36,13 @@ def _read_feeders(path: Path, parse_id: Callable[[str], str]) -> dict[str, float
 
 
 def _read_sites(
-    path: Path, caps_kw: Mapping[str, float], parse_id: Callable[[str], str]
+    path: Path, caps_kw: Mapping[str, float], parse_id: Callable[[str], str], is_real: bool
 ) -> tuple[tuple[str, ...], tuple[Feeder, ...]]:
     sites: dict[str, Site] = {}
     members: dict[str, list[str]] = {feeder_id: [] for feeder_id in caps_kw}
     shared_kw = dict.fromkeys(caps_kw, 0.0)
     for row in read_rows(path, SITE_COLUMNS):
-        site, feeder_id = _site(row, parse_id), known_feeder(row, caps_kw)
+        site, feeder_id = _site(row, parse_id, is_real), known_feeder(row, caps_kw)
         if site.site_id in sites:
             raise row.bad("site_id", f"{site.site_id!r} is listed twice")
         shared_kw[feeder_id] += site.share_kw
@@ -56,7 +59,7 @@ def _read_sites(
     )
 
 
-def _site(row: tables.Row, parse_id: Callable[[str], str]) -> Site:
+def _site(row: tables.Row, parse_id: Callable[[str], str], is_real: bool) -> Site:
     battery = Battery(
         kwh=row.get("battery_kwh", _amount),
         kw=row.get("battery_kw", _amount),
@@ -64,6 +67,13 @@ def _site(row: tables.Row, parse_id: Callable[[str], str]) -> Site:
         wear_per_kwh=row.get("wear_per_kwh", _amount),
     )
     given = {column: row.get(column, _amount) for column in LIMIT_COLUMNS if row.cells.get(column)}
+    if is_real:
+        if not given.get("import_kw"):
+            found = repr(row.cells["import_kw"]) if "import_kw" in row.cells else "no such column"
+            raise row.bad(
+                "import_kw", f"found {found}; expected the kW of the farm's grid connection, above 0"
+            )
+        given.setdefault("export_kw", given["import_kw"])
     site = Site(row.get("site_id", parse_id), row.get("share_kw", _amount), battery, **given)
     if site.backup_kwh > battery.kwh:
         raise row.bad("backup_kwh", f"{site.backup_kwh:g} is above the battery_kwh of {battery.kwh:g}")

@@ -64,7 +64,7 @@ class Saved(Struct, frozen=True):
     outlook: Outlook | None = None
     kept: tuple[int, int, bytes] = (0, 0, b"")  # the last round, attempt and set that it unmasked
     site: Site | None = None  # the last listing, which overrides the config
-    refitted_round: int = 0  # the last whose limit may have been made for another battery
+    refitted_round: int = 0  # the last whose limit may have been made for another battery or connection
 
 
 class Reaction(NamedTuple):
@@ -292,7 +292,7 @@ class FarmMachine:
         """It holds at once, and is part of every later save: no outcome is adopted without it."""
         if listing.site.site_id != self.site.site_id:
             raise Malformed(f"the listing is for farm {listing.site.site_id}")
-        if listing.site.battery != self.site.battery:
+        if replace(listing.site, share_kw=self.site.share_kw) != self.site:  # The check knew the old figures.
             self._saved = replace(self._saved, refitted_round=listing.round)
         self.site, self._saved = listing.site, replace(self._saved, site=listing.site)
         self.pilot.refit(listing.site)

@@ -14,9 +14,10 @@ _TIE = 1e-9  # between equal prices act now: later is less certain
 
 
 @numba.njit(cache=True, nogil=True)
-def plan(load_kw, import_price, export_price, ceiling_kw, battery, first_kwh, last_kwh):  # type: ignore[no-untyped-def]
+def plan(load_kw, import_price, export_price, ceiling_kw, import_kw, battery, first_kwh, last_kwh):  # type: ignore[no-untyped-def]
     """The best saving from `first_kwh` to at least `last_kwh`. It is exact while load alone is under the
     ceiling. The battery never charges the draw above that, and must discharge when load is over it.
+    Nor does it charge above `import_kw`. The battery and every kWh count from its backup upwards.
 
     Also, for each interval, the kWh to charge up to from surplus and from the grid, and to discharge down to.
     """
@@ -27,7 +28,7 @@ def plan(load_kw, import_price, export_price, ceiling_kw, battery, first_kwh, la
     count, when_empty = 2, -_OWED * last_kwh
     kwh_in, kwh_out = efficiency / INTERVALS_PER_HOUR, 1 / efficiency / INTERVALS_PER_HOUR
     for step in range(steps - 1, -1, -1):
-        room_kw = max(0.0, min(kw, ceiling_kw[step] - load_kw[step]))
+        room_kw = max(0.0, min(kw, min(ceiling_kw[step], import_kw) - load_kw[step]))
         surplus_kw = min(room_kw, max(-load_kw[step], 0.0))
         given_kw = min(kw, max(load_kw[step], 0.0))
         forced_kw = min(given_kw, max(load_kw[step] - ceiling_kw[step], 0.0))
@@ -50,19 +51,25 @@ def plan(load_kw, import_price, export_price, ceiling_kw, battery, first_kwh, la
 
 
 @numba.njit(cache=True)
-def follow(usual_kw, import_price, export_price, ceiling_kw, readings_kw, batteries, stored_kwh):  # type: ignore[no-untyped-def]
-    """Plan, then run each battery against its readings. Moves `stored_kwh` on."""
+def follow(usual_kw, import_price, export_price, ceiling_kw, import_kw, readings_kw, batteries, stored_kwh):  # type: ignore[no-untyped-def]
+    """Plan, then run each battery against its readings. Moves `stored_kwh` on.
+
+    That is negative for a battery below its backup, which is then refilled first.
+    """
     battery_kw = np.zeros(readings_kw.shape)
     for row, battery in enumerate(batteries):
         _, kw, efficiency, _ = battery
         kw_in, kw_out = INTERVALS_PER_HOUR / efficiency, INTERVALS_PER_HOUR * efficiency
-        targets_kwh = plan(usual_kw[row], import_price, export_price, ceiling_kw[row], battery, 0.0, 0.0)[1]
+        targets_kwh = plan(
+            usual_kw[row], import_price, export_price, ceiling_kw[row], import_kw[row], battery, 0.0, 0.0
+        )[1]
         for step, load_kw in enumerate(readings_kw[row]):
             if np.isnan(load_kw):
                 continue
             from_surplus, from_grid, spare = targets_kwh[step] - stored_kwh[row]
             room_kw = ceiling_kw[row, step] - load_kw
-            power_kw = min(kw, room_kw, max(min(from_surplus * kw_in, -load_kw), from_grid * kw_in))
+            charge_kw = max(min(from_surplus * kw_in, -load_kw), from_grid * kw_in)
+            power_kw = min(kw, room_kw, import_kw[row] - load_kw, charge_kw)
             if power_kw <= 0:
                 wanted_kw = max(-spare * kw_out, -room_kw)
                 power_kw = -max(0.0, min(wanted_kw, kw, load_kw, stored_kwh[row] * kw_out))

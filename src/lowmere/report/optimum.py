@@ -1,4 +1,5 @@
 """The most that any dispatch could save under the cap, with perfect foresight and all data in one place.
+Each battery keeps to its farm's connection and its backup.
 
     optimum <= sum over farms of (best saving with a toll on each kWh drawn) + toll . headroom
 
@@ -59,11 +60,17 @@ def _feeder_optimum(
     prices = ledger.import_price[span] + toll, ledger.export_price[span] + toll
     no_ceiling = np.full(len(toll), np.inf)
     bound = float(toll @ headroom_kw) / INTERVALS_PER_HOUR
-    for row in rows:
-        bound += plan(ledger.load_kw[row, span], *prices, no_ceiling, ledger.batteries[row], *ends_kwh[row])[
-            0
-        ]
+    for row, floor_kwh in zip(rows, _floors_kwh(ledger, rows, ends_kwh), strict=True):
+        battery = ledger.batteries[row] - [floor_kwh, 0, 0, 0]
+        limits_kw = no_ceiling, ledger.import_kw[row]
+        bound += plan(ledger.load_kw[row, span], *prices, *limits_kw, battery, *ends_kwh[row] - floor_kwh)[0]
     return saving + (bound - float(saving.sum())) / len(saving)
+
+
+def _floors_kwh(ledger: Ledger, rows: NDArray[np.int64], ends_kwh: Floats) -> Floats:
+    """The least that each battery may hold: its backup, unless the dispatch began or ended below that."""
+    floors_kwh: Floats = np.minimum(ledger.backup_kwh[rows], ends_kwh[rows].min(1))
+    return floors_kwh
 
 
 def _pools(ledger: Ledger, rows: NDArray[np.int64], pools: int) -> list[NDArray[np.int64]]:
@@ -100,9 +107,11 @@ def _add_pool(
     load_kw, (kwh, kw, efficiencies, wears) = ledger.load_kw[rows, span], ledger.batteries[rows].T
     efficiency, wear = np.average(efficiencies, weights=kwh), np.average(wears, weights=kwh)
     bought, sold, steps = ledger.import_price[span], ledger.export_price[span], load_kw.shape[1]
+    room_kw = (ledger.import_kw[rows, None] - load_kw).clip(0, kw[:, None]).sum(0)
     surplus_kw, load_kw = (-load_kw).clip(0, kw[:, None]).sum(0), load_kw.clip(0, kw[:, None]).sum(0)
     first_kwh, last_kwh = ends_kwh[rows].sum(0)
-    start, floor_kwh, none = np.zeros(steps), np.zeros(steps), np.zeros(steps)
+    start, none = np.zeros(steps), np.zeros(steps)
+    floor_kwh = np.full(steps, _floors_kwh(ledger, rows, ends_kwh).sum())
     start[0], floor_kwh[-1] = first_kwh, max(last_kwh - _ROUNDING_KWH, 0)
     cap, balance = np.arange(steps), highs.getNumRow() + np.arange(steps)
     # One more row takes the last interval's stored energy, and is free.
@@ -110,7 +119,7 @@ def _add_pool(
     kwh_in, kwh_out = efficiency / INTERVALS_PER_HOUR, 1 / efficiency / INTERVALS_PER_HOUR
     blocks = [
         (sold, none, surplus_kw, (cap, balance), (1, -kwh_in)),
-        (bought, none, kw.sum() - surplus_kw, (cap, balance), (1, -kwh_in)),
+        (bought, none, room_kw - surplus_kw, (cap, balance), (1, -kwh_in)),
         (wear - bought, none, load_kw, (cap, balance), (-1, kwh_out)),
         (none, floor_kwh, np.full(steps, kwh.sum()), (balance, balance + 1), (1, -1)),
     ]

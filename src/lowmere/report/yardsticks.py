@@ -25,13 +25,14 @@ def planning_alone(ledger: Ledger) -> Floats:
 
 
 def uncoordinated(ledger: Ledger) -> Floats:
-    """Likewise, with each farm minding nothing but its bill."""
+    """Likewise, with each farm minding nothing but its bill, its connection and its backup."""
     return _dispatch(ledger, np.full(ledger.load_kw.shape, np.inf))
 
 
 def _dispatch(ledger: Ledger, ceiling_kw: Floats) -> Floats:
     fleet, battery_kw = ledger.fleet, np.zeros(ledger.load_kw.shape)
-    stored_kwh = ledger.batteries[:, 0] / 2
+    batteries, stored_kwh = ledger.batteries.copy(), ledger.batteries[:, 0] / 2 - ledger.backup_kwh
+    batteries[:, 0] -= ledger.backup_kwh
     for now in range(0, ledger.intervals, REPLAN):
         ahead, span = np.arange(AHEAD), slice(now, now + REPLAN)
         usual_kw = ledger.traced_kw[:, now : now + HISTORY].reshape(len(stored_kwh), -1, DAY).mean(1)
@@ -42,5 +43,7 @@ def _dispatch(ledger: Ledger, ceiling_kw: Floats) -> Floats:
         forecast = usual_kw[:, ahead % DAY], fleet.import_price[times], fleet.export_price[times]
         ceilings_kw = ceiling_kw.take(now + ahead, axis=1, mode="clip")
         readings_kw = np.where(ledger.metered[:, span], ledger.load_kw[:, span], np.nan)
-        battery_kw[:, span] = follow(*forecast, ceilings_kw, readings_kw, ledger.batteries, stored_kwh)
+        battery_kw[:, span] = follow(
+            *forecast, ceilings_kw, ledger.import_kw, readings_kw, batteries, stored_kwh
+        )
     return battery_kw

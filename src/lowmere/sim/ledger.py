@@ -19,7 +19,10 @@ class Ledger:
         self.load_kw = self.traced_kw[:, span]
         self.metered = np.isfinite(fleet.demand_kw[:, span] - fleet.solar_kw[:, span])
         self.import_price, self.export_price = fleet.import_price[span], fleet.export_price[span]
-        batteries = [fleet.site(site_id).battery for site_id in fleet.site_ids]
+        sites = [fleet.site(site_id) for site_id in fleet.site_ids]
+        self.import_kw = np.array([site.import_kw for site in sites], float)
+        self.backup_kwh = np.array([site.backup_kwh for site in sites], float)
+        batteries = [site.battery for site in sites]
         self.batteries = np.array([(b.kwh, b.kw, b.efficiency, b.wear_per_kwh) for b in batteries], float)
         self.rows = [np.array([fleet.row(site.site_id) for site in each.sites]) for each in fleet.feeders]
         self.cap_kw = np.array([_caps_kw(fleet, f.feeder_id, f.cap_kw, intervals) for f in fleet.feeders])

@@ -1,4 +1,4 @@
-"""P4, at one farm from one boot: what its battery did, given what it had heard and acknowledged."""
+"""P4 and P8, at one farm from one boot: what its battery did, given what it had heard and acknowledged."""
 
 import math
 
@@ -54,6 +54,12 @@ class Conduct:
             most_kw = self._meter.ceiling_kw(event.interval, self._allowance(event.interval, due))
             example = "{}: charged to {:.2f} kW, over {:.2f}"
             self._expect_under(Claim.CEILING, round, example, where, draw_kw, most_kw=most_kw)
+            self._expect_under(Claim.CONNECTION, round, example, where, draw_kw, most_kw=self._site.import_kw)
+        if battery_kw < 0:
+            example = "{}: discharged {:.2f} kW, with enough above its backup for {:.2f}"
+            self._expect_under(
+                Claim.BACKUP, round, example, where, -battery_kw, most_kw=self._lasting_kw(event)
+            )
         if due:
             self._judge_share(event, round, where)
 
@@ -66,10 +72,15 @@ class Conduct:
     def _judge_share(self, event: Dispatched, round: int, where: str) -> None:
         battery, net_kw = self._site.battery, self._meter.net_kw(event.interval)
         scale = unpack(self.outcome.limit.share_scale)[event.interval % DAY] if self.outcome else 1.0
-        reach_kw = min(battery.kw, event.reading.stored_kwh * battery.efficiency * INTERVALS_PER_HOUR)
+        reach_kw = min(battery.kw, self._lasting_kw(event))
         most_kw = 0.0 if math.isnan(net_kw) else max(scale * self._site.share_kw - net_kw, -reach_kw)
         battery_kw, example = event.dispatch.battery_kw, "{}: battery at {:.2f} kW, over {:.2f}"
         self._expect_under(Claim.SHARE, round, example, where, battery_kw, most_kw=most_kw)
+
+    def _lasting_kw(self, event: Dispatched) -> float:
+        """The discharge that would leave just the backup at the end of the interval."""
+        spare_kwh = max(event.reading.stored_kwh - self._site.backup_kwh, 0.0)
+        return spare_kwh * self._site.battery.efficiency * INTERVALS_PER_HOUR
 
     def _expect_under(
         self, claim: Claim, round: int, example: str, where: str, kw: float, *, most_kw: float

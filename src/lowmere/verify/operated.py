@@ -13,7 +13,16 @@ from lowmere.verify.promises import Claim, Tally
 
 # The claims that take a fact from the fleet folder.
 ON_THE_CAP = Claim.UNDER_CAP, Claim.WHOLE_FEEDER, Claim.NO_BREACH
-ON_THE_ROSTER = *ON_THE_CAP, Claim.DRAW, Claim.SUM, Claim.RESERVE, Claim.SHARE, Claim.CEILING
+ON_THE_ROSTER = (
+    *ON_THE_CAP,
+    Claim.DRAW,
+    Claim.SUM,
+    Claim.RESERVE,
+    Claim.SHARE,
+    Claim.CEILING,
+    Claim.CONNECTION,
+    Claim.BACKUP,
+)
 
 
 class SentBack(NamedTuple):

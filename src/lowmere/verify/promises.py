@@ -13,6 +13,7 @@ PROMISES = {
     "P4": "farms never go back, and fall back on time",
     "P5": "raw readings stay on the farm",
     "P6": "nothing confirmed is lost",
+    "P8": "batteries keep to the connection and the backup",
     "Cap": "batteries cause no breach",
 }
 
@@ -56,6 +57,9 @@ class Claim(Enum):
     EVIDENCE_KEPT = "P6", "rounds' evidence is in the store at the end, unchanged"
     VERSION_KEPT = "P6", "versions are in the store at the end"
     HEAD_KEPT = "P6", "feeders end at or after the last outcome that a farm heard"
+
+    CONNECTION = "P8", "charges stay within the farm's connection"
+    BACKUP = "P8", "discharges leave the backup in the battery"
 
     NO_BREACH = "Cap", "feeder intervals have no breach"
 

@@ -35,16 +35,24 @@ class Farm(Struct, frozen=True, forbid_unknown_fields=True):
     battery_kw: Amount
     efficiency: Efficiency
     wear_per_kwh: Amount
+    import_kw: Cap  # of its grid connection
+    export_kw: Amount | None = None  # by default, import_kw
+    backup_kwh: Amount = 0.0
 
     def __post_init__(self) -> None:
         checked_id(self.site_id)
 
     def site(self) -> Site:
         battery = Battery(self.battery_kwh, self.battery_kw, self.efficiency, self.wear_per_kwh)
-        return Site(self.site_id, self.share_kw, battery)
+        if self.backup_kwh > battery.kwh:
+            raise Conflict(
+                f"backup_kwh would be {self.backup_kwh:g}, above the battery_kwh of {battery.kwh:g}"
+            )
+        export_kw = self.import_kw if self.export_kw is None else self.export_kw
+        return Site(self.site_id, self.share_kw, battery, self.import_kw, export_kw, self.backup_kwh)
 
 
-class ListedFarm(Farm, frozen=True):
+class ListedFarm(Farm, frozen=True, kw_only=True):
     standing: Standing
     invited_until: datetime | None
     held_kw: float  # an earlier, higher share that it has yet to give up; else 0
@@ -60,6 +68,9 @@ class FarmChange(Struct, frozen=True, forbid_unknown_fields=True):
     battery_kw: Amount | None = None
     efficiency: Efficiency | None = None
     wear_per_kwh: Amount | None = None
+    import_kw: Cap | None = None
+    export_kw: Amount | None = None
+    backup_kwh: Amount | None = None
 
     def __post_init__(self) -> None:
         if not self.given():
@@ -114,7 +125,7 @@ async def add_farm(call: Call, body: Farm) -> Done:
 
 @routes.post("/api/v1/farms/{site_id}", role="operator")
 async def change_farm(call: Call, site_id: str, body: FarmChange) -> Done:
-    """Change a farm's share or battery.
+    """Change a farm's share, battery, connection or backup.
 
     A lowered share is free for others once the farm has confirmed it, or after 25 hours.
     """
@@ -226,6 +237,9 @@ def _listed(call: Call, register: Register, site_id: str) -> ListedFarm:
         battery.kw,
         battery.efficiency,
         battery.wear_per_kwh,
+        site.import_kw,
+        site.export_kw,
+        site.backup_kwh,
         standing="revoked" if enrolment.revoked else unjoined if enrolment.key == NEW.key else "joined",
         invited_until=datetime.fromtimestamp(int(enrolment.invited_until_s), UTC) if is_invited else None,
         held_kw=enrolment.held_at(now_s),
