@@ -137,6 +137,16 @@ def test_missing_rows_a_silent_site_and_traces_inside_a_longer_tariff(folder):
     np.testing.assert_array_equal(fleet.import_price, FLEET.import_price[13:])
 
 
+def test_a_connection_that_is_left_out_is_sized_from_the_traces(folder):
+    edit_csv(folder / "sites.csv", lambda rows: [row[:8] for row in rows])
+    set_cell(folder / "sites.csv", 2, "import_kw", "")
+    set_cell(folder / "sites.csv", 3, "import_kw", "12")
+    sized, stated = map(read_fleet(folder).site, FLEET.site_ids[:2])
+    assert sized.import_kw == pytest.approx(1.1 * np.nanmax(FLEET.demand_kw[0]) + sized.battery.kw)
+    assert stated.export_kw == pytest.approx(1.1 * np.nanmax(FLEET.solar_kw[1]))
+    assert (stated.import_kw, stated.backup_kwh) == (12, 0)
+
+
 def test_shares_may_round_over_the_cap(folder):
     set_cell(folder / "sites.csv", 2, "share_kw", "50.00000001")
     assert read_fleet(folder).site("farm-000000").share_kw > 50
@@ -162,6 +172,8 @@ def test_a_cap_is_not_known_before_it_was_announced(folder):
         ("sites.csv", 4, "battery_kw", "nan"),
         ("sites.csv", 4, "efficiency", "95"),
         ("sites.csv", 4, "wear_per_kwh", ""),
+        ("sites.csv", 4, "import_kw", "-1"),
+        ("sites.csv", 4, "backup_kwh", "99999"),
         ("tariff.csv", 9, "time", "Monday"),
         ("tariff.csv", 9, "time", "2025-04-07 01:50"),
         ("tariff.csv", 9, "time", "2025-04-07 00:00"),

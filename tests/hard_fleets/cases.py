@@ -4,11 +4,12 @@ Days and hours count from the first round. The cheap window is from 20:00, just 
 """
 
 from dataclasses import replace as changed
+from functools import partial
 
 import numpy as np
 from msgspec.structs import replace
 
-from lowmere.battery.physics import DAY
+from lowmere.battery.physics import DAY, UNSTATED_KW
 from lowmere.fleet.faults import Chances, Faults, SiteEvent
 from lowmere.fleet.folder import HISTORY, CapChange
 
@@ -22,7 +23,12 @@ def at(day, hour=0.0):
 
 class Case:
     def __init__(self, fleet):
-        self.fleet = changed(fleet, demand_kw=fleet.demand_kw.copy(), solar_kw=fleet.solar_kw.copy())
+        # The connections are sized after the spoiling, so that they spare the feeder nothing.
+        unstated = partial(replace, import_kw=UNSTATED_KW, export_kw=UNSTATED_KW)
+        feeders = tuple(replace(f, sites=tuple(map(unstated, f.sites))) for f in fleet.feeders)
+        self.fleet = changed(
+            fleet, feeders=feeders, demand_kw=fleet.demand_kw.copy(), solar_kw=fleet.solar_kw.copy()
+        )
         self.demand_kw, self.solar_kw = self.fleet.demand_kw, self.fleet.solar_kw
         self.faults = Faults(1, Chances(late=0.04, reconnect=0.04, duplicate=0.05, stale_base=0.02))
         self.everyone = np.arange(len(fleet.site_ids))

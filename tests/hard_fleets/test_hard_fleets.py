@@ -5,6 +5,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from lowmere.fleet.faults import Chances, Faults
+from lowmere.fleet.folder import with_connections
 from lowmere.fleet.synthetic import generate
 from lowmere.sim.ledger import Ledger
 from lowmere.sim.study import Study, StudyOptions
@@ -17,7 +18,7 @@ FARMS = 24
 
 class Result:
     def __init__(self, case, out):
-        summary = Study(case.fleet, out, StudyOptions(processes=1), case.faults).run()
+        summary = Study(with_connections(case.fleet), out, StudyOptions(processes=1), case.faults).run()
         dispatch = pq.read_table(out / "dispatch.parquet")
         self.battery_kw = dispatch["battery_kw"].to_numpy().reshape(len(case.everyone), -1)
         self.ledger = Ledger(case.fleet, self.battery_kw.shape[1])
@@ -66,4 +67,9 @@ def test_loads_that_the_week_before_never_showed_on_a_small_feeder(tmp_path):
     faults = Faults(
         5, Chances(0.04, 0.04, 0.05, 0.02), case.cut_off(case.everyone[::4], at(0, 17), 6).faults.site_events
     )
-    assert Study(case.fleet, tmp_path, StudyOptions(rounds=72, processes=1), faults).run().breaches == 0
+    assert (
+        Study(with_connections(case.fleet), tmp_path, StudyOptions(rounds=72, processes=1), faults)
+        .run()
+        .breaches
+        == 0
+    )

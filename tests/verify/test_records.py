@@ -1,5 +1,6 @@
 """One real run, with its records then damaged or falsified. Damage must not be taken for a broken promise."""
 
+import dataclasses
 import shutil
 import zlib
 
@@ -73,7 +74,17 @@ def test_a_battery_that_ignores_its_ceiling_is_caught(original, tmp_path):
         hungry = isinstance(event, Dispatched) and event.dispatch._replace(battery_kw=5000.0)
         history.add(replace(event, dispatch=hungry) if hungry else event)
 
-    assert set(verify_run(run, processes=1).broken) == {Claim.CEILING, Claim.NO_BREACH}
+    assert set(verify_run(run, processes=1).broken) == {Claim.CEILING, Claim.CONNECTION, Claim.NO_BREACH}
+
+
+def test_a_battery_that_spends_its_backup_is_caught(original):
+    fleet = read_fleet(original.parent / "fleet")
+    (feeder,) = fleet.feeders
+    sites = tuple(replace(site, backup_kwh=site.battery.kwh / 2) for site in feeder.sites)
+    stricter = dataclasses.replace(fleet, feeders=(replace(feeder, sites=sites),))
+
+    assert Claim.BACKUP in verify_run(original, stricter, processes=1).broken
+    assert verify_run(original, processes=1).verdict("P8") == "kept"
 
 
 def test_what_a_power_cut_takes_is_noted_and_breaks_nothing(original, tmp_path):
