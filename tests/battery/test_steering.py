@@ -40,7 +40,12 @@ def play(loads_kw, aim: Aim, stored_kwh: float = 200.0, lag: int = 0):
 
 
 aims = st.builds(
-    Aim, between(-99, 99), between(0, 150) | st.just(-math.inf), between(0, 150) | st.just(math.inf)
+    Aim,
+    between(-99, 99),
+    between(0, 150) | st.just(-math.inf),
+    between(0, 150) | st.just(math.inf),
+    st.just(math.inf),
+    st.just(0.0),
 )
 
 

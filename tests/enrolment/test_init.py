@@ -38,7 +38,7 @@ def test_it_writes_a_coop_once(tmp_path):
 
 
 def test_it_warns_of_a_feeder_that_is_too_small_to_publish(tmp_path):
-    said = init(tmp_path, "".join(f"farm-{n},f,10,10,5,0.9,0\n" for n in range(8)), *THREE).stdout
+    said = init(tmp_path, "".join(f"farm-{n},f,10,10,5,0.9,0,80\n" for n in range(8)), *THREE).stdout
     assert "feeder empty has 0 farm(s), and publishes nothing until 8" in said
     assert "feeder f " not in said
 
