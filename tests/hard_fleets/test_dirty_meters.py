@@ -97,7 +97,7 @@ def test_a_spike_leaves_no_mark_but_a_lasting_rise_is_believed():
     assert spiked.recent_kw == pytest.approx(true.recent_kw, abs=0.2)
     demand_kw = clean()[0]
     demand_kw[-DAY - 1 :] *= 8
-    assert checked(pilot(demand_kw, solar_kw)).demand_kw.sum() == pytest.approx(2 * MILKING_KW.sum(), 0.05)
+    assert checked(pilot(demand_kw, solar_kw)).demand_kw.sum() == pytest.approx(8 * MILKING_KW.sum(), 0.05)
 
 
 @pytest.mark.parametrize("dead_kw", [np.nan, 0.0])

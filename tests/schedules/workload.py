@@ -60,7 +60,7 @@ keyring = cache(Keyring)
 
 
 def replay_kw(site_id: str, candidates: tuple[Policy, ...]) -> Floats:
-    return allowance.replay(SITES[site_id], _week(site_id), FIRST, candidates)
+    return allowance.replay(SITES[site_id], _week(site_id), FIRST, candidates, CAP_KW)
 
 
 def contribution(rng: random.Random) -> Contribution:

@@ -16,6 +16,7 @@ import numba
 import numpy as np
 from numpy.typing import NDArray
 
+from lowmere.battery.load_jumps import demand_after_jumps
 from lowmere.battery.physics import DAY, INTERVALS_PER_HOUR, Site
 from lowmere.battery.policy import CLOSED, Floats, Limit, Policy, unpack
 from lowmere.battery.readings import WEEK_DAYS, Week
@@ -82,7 +83,7 @@ def shares(site: Site, now: int, limit: Limit | None) -> Floats:
     return site.share_kw * unpack(limit.share_scale)[slots_from(now)]
 
 
-def replay(site: Site, week: Week, now: int, candidates: Sequence[Policy]) -> Floats:
+def replay(site: Site, week: Week, now: int, candidates: Sequence[Policy], cap_kw: float) -> Floats:
     """Each candidate's envelope: the draw on the last seven days with a battery that is always hungry.
 
         closed slot:  mean over days of  demand - solar
@@ -92,13 +93,16 @@ def replay(site: Site, week: Week, now: int, candidates: Sequence[Policy]) -> Fl
     It bounds every plan and state of charge, and it rises with the allowance, so a mix of two versions is
     bounded by the larger of their sums. The stress costs little, because it shows only in the load that
     no ceiling absorbs. A closed slot needs none: batteries that don't charge can't cause a breach.
+
+    Demand is counted as it is after any jump that matters on a feeder of `cap_kw`. The ceiling is not moved.
     """
     allowances = np.array([unpack(candidate.allowance) for candidate in candidates])
     stresses = np.array([unpack(candidate.stress) for candidate in candidates])
     battery = needs_kwh(site, week), float(site.battery.kw)
-    draw_kw, variance = _envelopes(*week[:3], now % DAY, allowances, stresses, *battery)
-    recent = week.demand_kw[:, -RECENT:]
-    by_slot = [variance / VARIANCE_UNIT_KW, np.roll(week.demand_kw.mean(0), now % DAY)]
+    demand_kw = demand_after_jumps(week.demand_kw, cap_kw)
+    draw_kw, variance = _envelopes(demand_kw, *week[1:3], now % DAY, allowances, stresses, *battery)
+    recent = demand_kw[:, -RECENT:]
+    by_slot = [variance / VARIANCE_UNIT_KW, np.roll(demand_kw.mean(0), now % DAY)]
     halves = np.reshape(by_slot, (-1, 2)).mean(1)
     return np.concatenate([draw_kw.ravel(), halves, [recent[-1].mean(), recent.mean()]])
 

@@ -10,6 +10,7 @@ from numpy.typing import ArrayLike
 
 from lowmere.battery import allowance
 from lowmere.battery.congestion import congested, mean_power_kw, planned_kw
+from lowmere.battery.load_jumps import demand_after_jumps
 from lowmere.battery.physics import DAY, INTERVALS_PER_HOUR, Battery, Site
 from lowmere.battery.planner import Plant, Terms, best_move, marginal_values, scenarios
 from lowmere.battery.policy import (
@@ -89,7 +90,7 @@ class Pilot:
     ) -> Contribution:
         now = outlook.now
         week, before = self._readings.week_before(now), self._readings.week_before(now - DAY)
-        peaks = pack(_peaks_kw(week, now)) if week.known == DAY else b""
+        peaks = pack(_peaks_kw(week, outlook)) if week.known == DAY else b""
         tariff = prices(outlook, now - DAY, 2 * DAY)
         if not self._has_battery or tariff is None or before.known < DAY:
             return Contribution(pack(np.zeros(len(PARAMETERS))), 0.0, 0.0, peaks)
@@ -114,7 +115,7 @@ class Pilot:
         """What this farm adds to the private sum. The envelopes hold for any version, limit and state
         of charge. A candidate with a congestion price also asks for the farm's plan, which goes first."""
         week = self._readings.week_before(outlook.now)
-        envelopes = allowance.replay(self._site, week, outlook.now, candidates)
+        envelopes = allowance.replay(self._site, week, outlook.now, candidates, outlook.nominal_cap_kw)
         if not candidates[0].price:
             return envelopes
         plan_kw = planned_kw(week, self._plant, candidates[0], outlook, self._usable_kwh(stored_kwh))
@@ -201,8 +202,9 @@ class Pilot:
         return min(max(float(stored_kwh) - self._site.backup_kwh, 0.0), self._plant.kwh)
 
 
-def _peaks_kw(week: Week, now: int) -> Floats:
-    by_slot_kw = np.roll(week.demand_kw.mean(0), now % DAY)
+def _peaks_kw(week: Week, outlook: Outlook) -> Floats:
+    demand_kw = demand_after_jumps(week.demand_kw, outlook.nominal_cap_kw)
+    by_slot_kw = np.roll(demand_kw.mean(0), outlook.now % DAY)
     peaks_kw = by_slot_kw.reshape(DAY_PARTS, -1).max(1)
     powers = np.round(np.log(peaks_kw.clip(min=1.0)) / math.log(PEAK_GRAIN))
     return np.where(peaks_kw > 0, PEAK_GRAIN**powers, 0.0)

@@ -23,6 +23,7 @@ from lowmere.battery.policy import (
 )
 from lowmere.merge import ladder
 from lowmere.merge.feeder import Feeder
+from lowmere.merge.jumps import jump_alarms, with_peaks
 from lowmere.merge.limit import FIRM, caps_kw, checked_limit, expected_load_kw, unchecked_limit
 from lowmere.merge.reserve import reserve_kw, unchecked_load_kw
 from lowmere.merge.roster import Group, Roster
@@ -77,9 +78,9 @@ class Merger:
     ) -> Proposal:
         """An `earlier` policy is offered in place of the rule's, with lower rungs for where it fails."""
         before = load_state(state)
-        known = replace(before, peaks=self._roster.remember(before.peaks, contributions))
+        known = with_peaks(before, self._roster.remember(before.peaks, contributions), outlook)
         parameters, weights = self._merge(active, [contributions[i] for i in sorted(contributions)])
-        rungs = ladder.rungs(self._aim(known, outlook), outlook.nominal_cap_kw, self._roster.count, self._kwh)
+        rungs = ladder.rungs(self._aim(known, outlook), caps_kw(outlook), self._roster.count, self._kwh)
         own, price = self._rule.steer(rungs, _recalled(known))
         priced = b"" if price is None else pack(np.nan_to_num(price, posinf=0, neginf=0))
         if earlier:
@@ -102,7 +103,8 @@ class Merger:
     ) -> Decision:
         decision = self._decide(proposal, active, outlook, checked, summed_kw)
         if self._check:
-            return decision
+            alarms = decision.verdict.alarms + jump_alarms(load_state(proposal.state))
+            return replace(decision, verdict=replace(decision.verdict, alarms=alarms))
         wide_open = pack(np.full(DAY, OPEN))
         limit = Limit(outlook.now, wide_open, wide_open, decision.limit.share_scale, pack(np.zeros(DAY)))
         verdict = replace(decision.verdict, reason="published with the check switched off", alarms=())
@@ -146,7 +148,7 @@ class Merger:
 
         safe = allowances[ladder.highest_passing(allowances, passes), slots]
         limit = checked_limit(outlook, safe, summed, reserves_kw[-1], present, absent, state)
-        state = self._learn(state, outlook, summed, allowances, spare_kw).after(limit)
+        state = self._learn(state, outlook, summed, allowances, cap_kw - spare_kw).after(limit)
         planned_load = (planned_kw + reserves_kw[-1]) / cap_kw if len(planned_kw) else np.zeros(DAY)
         price = congestion_price(proposal.candidates[0])
         finding = Finding(allowances[0], price, spare_kw[0] / self._kwh, planned_load)
@@ -177,18 +179,19 @@ class Merger:
 
     def _aim(self, state: State, outlook: Outlook) -> Floats:
         if state.aim:
-            return unpack(state.aim) - (outlook.nominal_cap_kw - caps_kw(outlook)) / self._kwh
+            aim = ladder.Aim(*unpack(state.aim).reshape(-1, DAY))
+            return aim.under(unpack(pack(caps_kw(outlook))), self._roster.batteries)
         _, everyone = self._roster.split(state.peaks, ())
         headroom_kw: Floats = caps_kw(outlook) - everyone.peak_kw
         return headroom_kw / self._kwh
 
     def _learn(
-        self, state: State, outlook: Outlook, summed: Replay, allowances: Floats, spare_kw: Floats
+        self, state: State, outlook: Outlook, summed: Replay, allowances: Floats, drawn_kw: Floats
     ) -> State:
         """Move the aim to where this sum met the cap, and the stress to the error that it showed."""
         rungs = slice(-1 - len(ladder.RUNGS), -1)
-        aim = ladder.next_aim(self._aim(state, outlook), allowances[rungs], spare_kw[rungs], self._kwh)
-        aim += (outlook.nominal_cap_kw - caps_kw(outlook)) / self._kwh
+        aimed, batteries = self._aim(state, outlook), self._roster.batteries
+        aim = ladder.next_aim(aimed, allowances[rungs], drawn_kw[rungs], caps_kw(outlook), batteries)
         return measured(replace(state, aim=pack(aim)), summed, outlook.nominal_cap_kw)
 
     def _doubt(self, summed_kw: Floats, proposal: Proposal, present: Group, outlook: Outlook) -> str | None:

@@ -5,13 +5,15 @@ from collections.abc import Iterable, Mapping
 import numpy as np
 from numpy.typing import NDArray
 
-from lowmere.battery.physics import DAY
-from lowmere.battery.policy import DAY_PARTS, Contribution, Floats, unpack
+from lowmere.battery.physics import DAY, UNSTATED_KW
+from lowmere.battery.policy import DAY_PARTS, Contribution, Floats, pack, unpack
+from lowmere.battery.readings import MAX_READING_KW
 from lowmere.merge.feeder import Feeder
 
 # In units of a farm's scale: the larger of its share and its battery's kW.
 UNREPORTED_PEAK = 1.5
 MAX_PEAK = 15.0  # a large farm's own load is many times an equal share, but a liar's is unbounded
+CONNECTION_SLACK = 1.1  # a report may be this far over the farm's connection, since it is rounded
 FULL = 0.95  # of the cap: the load that a feeder with unreported farms may already carry
 UNSEEN_GIANT = 3.0  # times the largest reported peak: the most that one unreported farm is taken to draw
 NEWCOMER = 3.0  # times the mean reported peak: the most for one that is checked, and will soon report
@@ -38,6 +40,10 @@ class Group:
         """sum over farms of clip(allowance * kWh, 0, kW)"""
         return np.asarray(np.interp(allowance, self._bends, self._bends_kw))
 
+    def allowance_for(self, charging_kw: Floats) -> Floats:
+        """The least allowance at which the group could charge `charging_kw`; 0 if that is not positive."""
+        return np.asarray(np.interp(charging_kw, self._bends_kw, self._bends))
+
     def unabsorbed_kw(self, rise: Floats, allowance: Floats) -> Floats:
         """What gets past the ceilings when each farm's load rises by `rise` times its peak."""
         kwh, kw, peaks_kw = self._farms
@@ -55,17 +61,24 @@ class Roster:
         self._kw = np.array([site.battery.kw for site in sites], np.float64)
         self._scale_kw = np.maximum([site.share_kw for site in sites], self._kw)
         self._share_kw = np.array([site.share_kw for site in sites], np.float64)
+        stated_kw = np.array([site.import_kw if site.import_kw < UNSTATED_KW else 0.0 for site in sites])
+        self._most_kw = np.maximum(MAX_PEAK * self._scale_kw, CONNECTION_SLACK * stated_kw)
         self._cap_kw = feeder.cap_kw
         self.count = len(sites)
         self.kwh = float(self._kwh[self._kw > 0].sum())
+        self.batteries = Group(self._kwh, self._kw, self._scale_kw, np.zeros((self.count, DAY_PARTS)))
 
     def remember(self, peaks: Mapping[str, bytes], reports: Mapping[str, Contribution]) -> dict[str, bytes]:
-        """The peaks of the farms now on the feeder. An implausible report leaves the last one standing."""
+        """The peaks of the farms now on the feeder.
+
+        A report over what its farm could draw counts as that much. One that no meter could have made leaves
+        the last one standing.
+        """
         ids = [site_id for site_id, report in reports.items() if report.peaks and site_id in self._index]
         reported_kw = unpack(b"".join(reports[site_id].peaks for site_id in ids)).reshape(-1, DAY_PARTS)
-        most_kw = MAX_PEAK * self._scale_kw[self._rows(ids)]
-        plausible = (reported_kw.min(1) >= 0) & (reported_kw.max(1) <= most_kw)
-        known = {**peaks, **{i: reports[i].peaks for i, good in zip(ids, plausible, strict=True) if good}}
+        plausible = (reported_kw.min(1) >= 0) & (reported_kw.max(1) <= 2 * MAX_READING_KW)
+        counted_kw = np.minimum(reported_kw, self._most_kw[self._rows(ids), None])
+        known = {**peaks, **{ids[row]: pack(counted_kw[row]) for row in np.flatnonzero(plausible)}}
         return {site_id: known[site_id] for site_id in self._index if site_id in known}
 
     def split(self, peaks: Mapping[str, bytes], checked: Iterable[str]) -> tuple[Group, Group]:

@@ -11,9 +11,16 @@ LIMITS_IN_USE = 4  # a farm that missed more outcomes than this is in fallback
 _ALL_CLOSED = pack(np.full(DAY, CLOSED))
 
 
+class Jump(msgspec.Struct, frozen=True):
+    """A large rise in one farm's reported peak."""
+
+    interval: int
+    from_kw: float
+
+
 class State(msgspec.Struct, frozen=True):
     peaks: dict[str, bytes] = {}  # the last plausible report of each farm
-    aim: bytes = b""  # per slot, the allowance expected to meet the nominal cap; empty before a first sum
+    aim: bytes = b""  # the rows of the ladder's `Aim`; empty before a first sum
     lift: bytes = b""  # per slot, the fraction that demand would rise by if the fleet's routine shifted
     error: float = 0.0  # the fleet's demand above its forecast, as a fraction: a fading maximum
     allowances: tuple[bytes, ...] = ()  # of the last LIMITS_IN_USE limits
@@ -21,6 +28,7 @@ class State(msgspec.Struct, frozen=True):
     # The highest fallback allowances of this period of FALLBACK_LIFE and of the one before.
     period: int = 0
     fallback_highs: tuple[bytes, bytes] = (_ALL_CLOSED, _ALL_CLOSED)
+    jumps: dict[str, Jump] = {}  # of the last day, by farm
 
     def recent_allowance(self) -> Floats:
         """The most that a farm which is not in fallback can hold."""

@@ -17,7 +17,7 @@ from lowmere.battery.physics import Site, stored_after
 from lowmere.battery.pilot import Duty, Pilot
 from lowmere.battery.policy import STARTING_POLICY, Limit, Outlook, Policy, unpack
 from lowmere.privacy.cards import Card
-from lowmere.privacy.masks import BadSeeds, Keyring, Refusal
+from lowmere.privacy.masks import MAX_KW, BadSeeds, Keyring, Refusal
 from lowmere.privacy.noise import noise_share
 from lowmere.protocol.codec import Malformed, encode
 from lowmere.protocol.messages import (
@@ -255,6 +255,8 @@ class FarmMachine:
             )
             rng = self._rng("noise", check.round, check.attempt)
             noisy_kw = draw_kw + noise_share(rng, len(draw_kw), check.noise_kw, check.farms)
+            # Left out of the sum, a farm with huge readings would be reserved for at its old size.
+            noisy_kw = noisy_kw.clip(-MAX_KW, MAX_KW)
             context = mask_context(self._identity.card.feeder_id, check.round, check.attempt, check.subject())
             self._draw = Draw(
                 check.round, check.attempt, *self._keyring.mask(noisy_kw, check.keepers, context)

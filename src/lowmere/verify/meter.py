@@ -21,6 +21,7 @@ class Meter:
             fleet.demand_kw[row],
             fleet.solar_kw[row],
         )
+        self._large_kw = np.sqrt(20 * fleet.feeder_of(site_id).cap_kw)
         self._readings = Readings(float(max(self._site.share_kw, self._site.battery.kw)))
         self._end = self._first  # Everything before it has been recorded.
 
@@ -47,12 +48,24 @@ class Meter:
         allowance = np.array([unpack(policy.allowance) for policy in policies])[:, slots]
         stress = np.array([unpack(policy.stress) for policy in policies])[:, None, slots]
         ceiling_kw = np.maximum(week.anchor_kw + allowance * self._need_kwh(week), 0)[:, None]
-        idle_kw = week.demand_kw - week.solar_kw
-        high_kw = np.maximum((1 + stress) * week.demand_kw, idle_kw)
+        demand_kw = self._after_jumps(week.demand_kw)
+        idle_kw = demand_kw - week.solar_kw
+        high_kw = np.maximum((1 + stress) * demand_kw, idle_kw)
         hungry_kw = np.maximum(high_kw, np.minimum(ceiling_kw, high_kw + self._site.battery.kw))
         envelopes_kw = np.empty_like(allowance)
         envelopes_kw[:, slots] = np.where(allowance > CLOSED, hungry_kw.mean(1), idle_kw.mean(0))
         return envelopes_kw
+
+    def _after_jumps(self, demand_kw: Floats) -> Floats:
+        older_kw, last_hour = demand_kw[:-1], np.arange(DAY - 4, DAY)
+        usual_kw, places = older_kw.mean(0), np.arange(older_kw.size)
+        near = np.abs((places - last_hour[:, None] + DAY // 2) % DAY - DAY // 2) <= 8
+        highest_kw = np.where(near & (places >= DAY // 2), older_kw.ravel(), -np.inf).max(1)
+        if (demand_kw[-1, last_hour] >= highest_kw + self._large_kw / 4).all():
+            rise_kw = (demand_kw[-1] - usual_kw)[last_hour].mean()
+            newest_kw = demand_kw[-1] + rise_kw * (demand_kw[-1] < usual_kw + rise_kw / 2)
+            demand_kw = np.vstack([older_kw + rise_kw, newest_kw])
+        return np.where(np.ptp(demand_kw, axis=0) > self._large_kw, demand_kw.max(0), demand_kw)
 
     def _need_kwh(self, week: Week) -> Floats:
         """For each of the week's columns, over the six days that start there."""
