@@ -15,7 +15,7 @@ from tests.deployment.farms import running_farms
 from tests.deployment.test_monitoring import get, status
 from tests.devices.mqtt import Broker, MqttFarm
 
-pytestmark = pytest.mark.cluster
+pytestmark = [pytest.mark.cluster, pytest.mark.tools]
 
 
 def test_a_dead_meter_reaches_the_operator_and_outlives_the_owner_and_the_farm(tmp_path):

@@ -50,7 +50,7 @@ def test_only_known_parts_are_flagged():
         ("\x1b[2J", ()),
         ("(other)", ()),
         ("1.0", ("the load is 12 kW",)),
-        ("1.0", ("meter",) * 9),
+        ("1.0", ("meter",) * 10),
     ],
 )
 def test_a_report_holds_only_a_version_and_known_flags(software, faults):

@@ -62,7 +62,7 @@ class Rejected(Message, frozen=True):
     detail: str = ""
 
 
-Fault = Literal["meter", "solar", "battery", "clock", "control", "check", "disk", "logbook"]
+Fault = Literal["meter", "solar", "battery", "clock", "control", "check", "outcome", "disk", "logbook"]
 FAULTS: tuple[Fault, ...] = get_args(Fault)
 
 
