@@ -144,9 +144,10 @@ def test_a_farm_whose_own_clock_is_set_back_keeps_its_version_and_takes_no_older
     world = after_round_one()
     old = world.head.outcome
     world.play(5)
-    world.round, farm = 1, world.farms[ONE]
+    world.round, farm = 3, world.farms[ONE]
+    world.tell(ONE, of_type(world.heard[ONE], Open)[0])  # A stale owner's, of a round that no clock shows.
     with pytest.raises(Malformed):
-        world.tell(ONE, of_type(world.heard[ONE], Open)[-1])
+        world.tell(ONE, next(each for each in of_type(world.heard[ONE], Open) if each.round == 5))
     assert world.tell(ONE, old) is None
     assert farm.running_version(world.moment) is None
     world.round = 5
