@@ -55,6 +55,12 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "No rounds are being decided on {{ $labels.feeder }}. See `lowmere status`."
+      - alert: LowmereClockProblem
+        expr: min by (feeder) (lowmere_feeder_clock_problem) == 1
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "Rounds on {{ $labels.feeder }} have stopped, and a clock may be wrong. See `lowmere status`."
       - alert: LowmereFeederAlarm
         expr: max by (feeder) (lowmere_last_round_alarms) > 0
         labels: {severity: page}

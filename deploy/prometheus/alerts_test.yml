@@ -68,6 +68,9 @@ tests:
       - {series: 'lowmere_feeder_farms_in_fallback{feeder="north"}', values: 91x120}
       - {series: 'lowmere_feeder_farms{feeder="south"}', values: 900x120}
       - {series: 'lowmere_feeder_farms_in_fallback{feeder="south"}', values: 90x120}
+      - {series: 'lowmere_feeder_clock_problem{instance="a", feeder="north"}', values: 1x120}
+      - {series: 'lowmere_feeder_clock_problem{instance="a", feeder="south"}', values: 1x120}
+      - {series: 'lowmere_feeder_clock_problem{instance="b", feeder="south"}', values: 0x120}
       - {series: 'lowmere_last_round_alarms{instance="a", feeder="north"}', values: 1x120}
       - {series: 'lowmere_last_round_alarms{instance="b", feeder="north"}', values: 1x120}
       - {series: 'lowmere_last_round_alarms{feeder="south"}', values: 0x120}
@@ -79,6 +82,7 @@ tests:
         exp_samples:
           - {value: 1, labels: 'ALERTS{alertstate="firing", alertname="LowmereFeederStopped", severity="page", feeder="north"}'}
           - {value: 1, labels: 'ALERTS{alertstate="firing", alertname="LowmereFeederStopped", severity="page", feeder="east"}'}
+          - {value: 1, labels: 'ALERTS{alertstate="firing", alertname="LowmereClockProblem", severity="page", feeder="north"}'}
           - {value: 1, labels: 'ALERTS{alertstate="firing", alertname="LowmereFeederAlarm", severity="page", feeder="north"}'}
           - {value: 1, labels: 'ALERTS{alertstate="firing", alertname="LowmereFarmsInFallback", severity="ticket", feeder="north"}'}
           - {value: 1, labels: 'ALERTS{alertstate="firing", alertname="LowmereSuspectFarms", severity="ticket", feeder="north"}'}

@@ -13,6 +13,14 @@ def time_at(interval: int) -> datetime:
     return datetime.fromtimestamp(interval * INTERVAL_S, UTC)
 
 
+def duration_in_words(seconds: float) -> str:
+    """Its size in whole days, hours, minutes or seconds, without its sign."""
+    for unit_s, unit in (86400, "days"), (3600, "hours"), (60, "minutes"):
+        if abs(seconds) >= 2 * unit_s:
+            return f"{abs(seconds) / unit_s:.0f} {unit}"
+    return f"{abs(seconds):.0f} s"
+
+
 class Clock(Protocol):
     def now_s(self) -> float:
         """Unix time. It may be wrong, and may jump."""

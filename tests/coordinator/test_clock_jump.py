@@ -16,6 +16,7 @@ from lowmere.coordinator.placement import Seat
 from lowmere.coordinator.presence import Beat
 from lowmere.coordinator.worker import Worker
 from lowmere.protocol.codec import encode
+from lowmere.protocol.orders import Orders
 from lowmere.protocol.records import Opened
 from lowmere.protocol.settings import Timings
 from lowmere.sim.clock import SimulatedClock
@@ -58,12 +59,18 @@ class Store(Etcd):
 
 @pytest.mark.parametrize("hours", [1, 8760])
 @pytest.mark.parametrize("others_jump_too", [True, False])
-def test_a_round_opens_after_a_jump_only_if_other_clocks_agree(monkeypatch, tmp_path, hours, others_jump_too):
+@pytest.mark.parametrize("is_confirmed", [True, False])
+def test_a_round_opens_after_a_jump_only_if_other_clocks_agree_and_the_time_is_vouched_for(
+    monkeypatch, tmp_path, hours, others_jump_too, is_confirmed
+):
     store, clock, opened = Store(), SimulatedClock(SETTINGS.epoch_s), []
     wall = SimpleNamespace(time=time.time, monotonic=time.monotonic)
     monkeypatch.setattr("lowmere.coordinator.owner.time", wall)
     monkeypatch.setattr("lowmere.coordinator.presence.time", wall)
     monkeypatch.setattr("lowmere.coordinator.worker.Client", lambda *_: store)
+
+    orders = Orders(clock_confirmed_s=SETTINGS.epoch_s + hours * 3600 if is_confirmed else None)
+    store.put(layout.FeederKeys(workload.FEEDER_ID).orders, encode(orders))
 
     async def probe(feeder_id, entry, stored):
         if stored and isinstance(entry, Opened):
@@ -85,4 +92,4 @@ def test_a_round_opens_after_a_jump_only_if_other_clocks_agree(monkeypatch, tmp_
         founding = Founding(SETTINGS, (workload.roster(random.Random(0)),))
         path = write_replica(tmp_path / "a", CoopKeys.create(), founding, server, [server], LOOPBACK)
         asyncio.run(asyncio.wait_for(jump(read_replica_config(path)), 60))
-    assert opened == ([1, 1 + hours] if others_jump_too else [1])
+    assert opened == ([1, 1 + hours] if others_jump_too and is_confirmed else [1])

@@ -27,7 +27,8 @@ def running_farms(coop: Coop, sites=FEEDER.sites, reports=None) -> Iterator[list
     farms, stop = [], threading.Event()
     for site in sites:
         folder, secret = coop.folder / site.site_id, secrets.token_bytes(32)
-        path = write_farm(folder, coop.keys, FEEDER.feeder_id, site, coop.servers, secret, coop.settings)
+        if not (path := folder / "farm.toml").exists():  # Otherwise it starts again, from its disk.
+            write_farm(folder, coop.keys, FEEDER.feeder_id, site, coop.servers, secret, coop.settings)
         farms.append(Controller(read_farm_config(path), WallClock()))
         if reports and site.site_id in reports:
             farms[-1].link.report(reports[site.site_id])

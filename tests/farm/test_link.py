@@ -115,7 +115,10 @@ def test_replicas_that_name_each_other_are_not_dialled_without_pause():
 
 @pytest.fixture
 def virtual_time(monkeypatch):
-    monkeypatch.setattr(link, "time", SimpleNamespace(monotonic=lambda: asyncio.get_running_loop().time()))
+    def now_s():
+        return asyncio.get_running_loop().time()
+
+    monkeypatch.setattr(link, "time", SimpleNamespace(monotonic=now_s, time=now_s))
 
 
 def test_the_standby_named_last_is_dialled_while_the_owner_is_silent_and_greeted_after(virtual_time):

@@ -18,9 +18,9 @@ _STATES = {
     "stopped": "NOT RUNNING",
 }
 _MEANINGS = {
-    "Hello": "the farm's name, public key and public sizes",
-    "Ping": "nothing: 'are you there?'",
     "HealthReport": "its software's version, and which parts have a fault, such as 'meter'; no readings",
+    "Hello": "the farm's name, public key and public sizes, and the time by its clock",
+    "Ping": "'are you there?', and the time by its clock",
     "Update": "a step for each learned parameter, two scores, and a rounded peak in kW for each four hours",
     "Draw": "its draw under each candidate, masked so that only the feeder's sum can be read",
     "Masks": "as a keeper, the sum of other farms' masks",

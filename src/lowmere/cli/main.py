@@ -18,7 +18,7 @@ from lowmere.cli.operators import changes, operators
 from lowmere.cli.replica import recover, replica
 from lowmere.cli.replicas import replicas
 from lowmere.cli.report import compare, report
-from lowmere.cli.rounds import go_back, pause, resume, rounds, to_share, why
+from lowmere.cli.rounds import confirm_clock, go_back, pause, resume, rounds, to_share, why
 from lowmere.cli.simulate import simulate, study
 from lowmere.cli.status import status
 from lowmere.cli.tariff import tariff
@@ -34,7 +34,7 @@ app = typer.Typer(
 PANELS: dict[str, list[Callable[..., None] | typer.Typer]] = {
     "Set up and run": [init, replica, farm, farms, feeders, replicas, operators],
     "Operate": [status, rounds, why, pause, to_share, resume, go_back, changes, tariff, caps],
-    "Back up and repair": [backup, restore, recover],
+    "Back up and repair": [backup, restore, recover, confirm_clock],
     "Simulate and study": [fleet, simulate, report, verify, study, compare, direct, part],
 }
 for panel, commands in PANELS.items():

@@ -1,5 +1,7 @@
 """`lowmere rounds` and `lowmere why`, and the orders that steer rounds."""
 
+import time
+from datetime import UTC, datetime
 from typing import Annotated, Any
 
 import typer
@@ -78,6 +80,12 @@ def to_share(feeder: OneOrAll = None, config: OperatorToml = OPERATOR_TOML, json
 def resume(feeder: OneOrAll = None, config: OperatorToml = OPERATOR_TOML, json: Json = False) -> None:
     """Undo `pause` and `to-share`."""
     order(config, json, "POST", "/api/v1/resume", {"feeder_id": feeder})
+
+
+def confirm_clock(config: OperatorToml = OPERATOR_TOML, json: Json = False) -> None:
+    """Vouch for the replicas' clocks, if rounds are held for them. They must agree with this machine's."""
+    now = datetime.fromtimestamp(time.time(), UTC)
+    order(config, json, "POST", "/api/v1/confirm-clock", {"now": now.isoformat()})
 
 
 def go_back(

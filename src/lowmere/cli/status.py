@@ -10,6 +10,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from lowmere.cli.remote import OPERATOR_TOML, Json, OperatorToml, ask, feeder_path, show
+from lowmere.clock import MAX_SKEW_S, duration_in_words
 from lowmere.errors import Unavailable, UserError
 
 if TYPE_CHECKING:
@@ -97,9 +98,9 @@ def _feeder_lines(feeder: "FeederHealth") -> Iterator[str]:
             f", {unreported} not reported" if unreported else ""
         )
     if last := feeder.last:
-        age = f"{last.age_s:.0f} s" if last.age_s < 120 else f"{last.age_s / 60:.0f} min"
+        age = duration_in_words(last.age_s) + (" ago" if last.age_s > -MAX_SKEW_S else " in the FUTURE")
         ending = "published" if last.published else "refused"
-        yield f"  round {last.round} was {ending} {age} ago, with {last.checked} farms checked: {last.reason}"
+        yield f"  round {last.round} was {ending} {age}, with {last.checked} farms checked: {last.reason}"
         if last.suspects:
             yield f"  bad messages came from {', '.join(last.suspects)}"
     if (now := feeder.progress) and now.step != "decided":

@@ -11,6 +11,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
 from lowmere.clock import INTERVAL_S, MAX_SKEW_S, Clock
+from lowmere.coordinator.clock_guard import ClockGuard, Reading, is_in_the_future
 from lowmere.coordinator.gateway import Connection, frame
 from lowmere.coordinator.registrar import Registrar
 from lowmere.privacy.cards import Card
@@ -33,12 +34,25 @@ from lowmere.protocol.terms import Terms
 from lowmere.store.catalogue import Facts, read_facts
 from lowmere.store.client import Client
 from lowmere.store.feeder_log import FeederLog, Fenced, persist
+from lowmere.store.future_rounds import withdraw_future_rounds
+from lowmere.store.gap import first_unused_round
 
 log = logging.getLogger(__name__)
 
 # The one seam for faults. It is called with (feeder, entry, False) before an entry is stored, and with
 # True after, before anything that rests on the entry is sent.
 Probe = Callable[[str, Entry, bool], Awaitable[None]]
+
+CLOCK_LOOK_S = 0.25  # between looks at a clock that is in doubt, or that may have been set
+
+
+class ClockWasSet(Exception):
+    """The owner's state goes by a time that no longer holds, so the feeder must be loaded again."""
+
+
+def read_clocks(clock: Clock) -> Reading:
+    """This machine's clocks, now."""
+    return Reading(clock.now_s(), time.time(), time.monotonic())
 
 
 class Owner:
@@ -52,14 +66,17 @@ class Owner:
         probe: Probe | None,
         *,
         compare_clocks: Callable[[], Awaitable[None]] | None = None,
+        guard: ClockGuard | None = None,
     ) -> None:
-        """`compare_clocks` returns only if the other replicas agree with our clock as it is now."""
+        """`compare_clocks` returns only if the other replicas agree with our clock as it is now. `guard`
+        holds rounds when all their clocks may be wrong together."""
         self.feeder_id, self.fence = feeder_id, fence
         self.fields = {"feeder": feeder_id}  # of its lines in the log
         self.machine: RoundMachine | None = None
         self.welcome: Welcome | None = None
         self.acknowledged: dict[str, int] = {}  # the last round, by farm; only for show
         self.new_reports: dict[str, HealthReport] = {}  # each farm's latest, until it is recorded
+        self.clock_doubt = ""  # why rounds are held, while they are
         self.loaded = asyncio.Event()  # or has given up
         self._client, self._key, self._clock, self._probe = client, key, clock, probe
         self._log = FeederLog(client, feeder_id, fence)
@@ -70,12 +87,13 @@ class Owner:
         self._has_news = False
         self._wall_less_monotonic_s = time.time() - time.monotonic()
         self._compare_clocks, self._jump_s = compare_clocks, 0.0
+        self._guard = guard
 
     async def run(self) -> None:
         """Until another owner takes over, or we are cancelled."""
         try:
             head, entries = await self._log.load()
-            facts = await self._facts()
+            facts = await self._facts(self._clock.now_s())
             terms, first_round = self._terms_of(facts), facts.gap.first_round
             machine = RoundMachine(self._now(), terms, self._key, head, entries, first_round)
             await self._heed(machine)
@@ -86,6 +104,10 @@ class Owner:
                 tasks.create_task(self._follow_clock(machine))
                 tasks.create_task(self._drive(machine))
                 tasks.create_task(self.registrar.free_shares())
+                if self._guard:
+                    tasks.create_task(self._watch_clock(machine, self._guard))
+        except* ClockWasSet:
+            log.warning("a clock was set, so feeder %s is loaded again", self.feeder_id, extra=self.fields)
         except* Fenced:
             log.info("feeder %s has another owner, or newer orders", self.feeder_id, extra=self.fields)
         finally:
@@ -106,6 +128,7 @@ class Owner:
             while (message := await connection.receive()) and self._connections.get(site_id) is connection:
                 match message:
                     case Ping():
+                        self.heard_clock(site_id, message.wall_s)
                         connection.write(frame(Pong()))
                     case Ack():
                         self.acknowledged[site_id] = message.round
@@ -135,6 +158,11 @@ class Owner:
             for connection in self._connections.values():
                 connection.write(framed)
 
+    def heard_clock(self, site_id: str, wall_s: float | None) -> None:
+        """An enrolled farm has said what time it is."""
+        if self._guard and wall_s is not None:
+            self._guard.heard(site_id, wall_s, time.monotonic())
+
     def in_touch(self) -> set[str]:
         return self.machine.attendance.in_touch(self._now()) if self.machine else set()
 
@@ -146,7 +174,9 @@ class Owner:
     async def _heed(self, machine: RoundMachine) -> None:
         """Only between entries, so that each is stored under the orders that it was made under."""
         self._has_news = False
-        machine.heed(await self._log.orders())
+        machine.heed(orders := await self._log.orders())
+        if self._guard:
+            self._guard.confirmed_s = orders.clock_confirmed_s
         self._stir(machine)
 
     async def _drive(self, machine: RoundMachine) -> None:
@@ -180,20 +210,53 @@ class Owner:
 
     async def _follow_clock(self, machine: RoundMachine) -> None:
         while True:
-            await self._clock.sleep_until(machine.terms.settings.start_of(machine.round + 1))
+            if not self.clock_doubt:
+                await self._clock.sleep_until(machine.terms.settings.start_of(machine.round + 1))
+            while self._doubts_clock(machine, read_clocks(self._clock)):
+                await asyncio.sleep(CLOCK_LOOK_S)
             await self._begin(machine)
             self._stirred.set()
 
     async def _begin(self, machine: RoundMachine) -> None:
         await self._doubt_a_jump()
-        now_s = self._clock.now_s()
-        self.registrar.round = machine.terms.settings.round_at(now_s)
-        facts = await self._facts()
+        now, settings = read_clocks(self._clock), machine.terms.settings
+        is_held = self._doubts_clock(machine, now)
+        now_s = min(now.feeder_s, settings.start_of(machine.round + 1) - 1) if is_held else now.feeder_s
+        self.registrar.round = settings.round_at(now_s)
+        facts = await self._facts(now_s)
         await persist(self.registrar.refresh)  # so that no farm hears this round's outcome before its listing
         self.registrar.begin(may_raise=now_s >= facts.gap.no_rises_until_s)
+        if is_held:
+            return
+        if self._guard and not facts.gap.is_restoring and is_in_the_future(machine.round, settings, now_s):
+            await self._withdraw_from(first_unused_round(settings, now_s))
         terms = self._terms_of(facts)
         outlook = outlook_at(int(now_s // INTERVAL_S), terms.feeder.cap_kw, facts.tariff, facts.caps)
         machine.begin(facts.settings.round_at(now_s), outlook, terms)
+
+    def _doubts_clock(self, machine: RoundMachine, now: Reading) -> bool:
+        if not self._guard:
+            return False
+        register = self.registrar.register
+        roster = register.sites.keys() if register else machine.terms.site_ids
+        doubt = self._guard.doubt(now, machine.terms.settings, machine.round, roster)
+        if doubt and not self.clock_doubt:
+            log.warning("the rounds of feeder %s are held: %s", self.feeder_id, doubt, extra=self.fields)
+        self.clock_doubt = doubt
+        return bool(doubt)
+
+    async def _withdraw_from(self, round: int) -> None:
+        if await persist(lambda _: withdraw_future_rounds(self._client, self.feeder_id, self.fence, round)):
+            raise ClockWasSet
+
+    async def _watch_clock(self, machine: RoundMachine, guard: ClockGuard) -> None:
+        """`_now` goes by the clock as it was at our start, and so does the wait for the next round."""
+        while True:
+            await asyncio.sleep(CLOCK_LOOK_S)
+            now = read_clocks(self._clock)
+            was_set = abs(now.offset_s - self._wall_less_monotonic_s) > MAX_SKEW_S
+            if was_set and machine.idle and not guard.jumps.recent_jump_s(now, machine.terms.settings):
+                raise ClockWasSet
 
     async def _doubt_a_jump(self) -> None:
         """A round that is opened early can't be undone, and no earlier one can follow it."""
@@ -202,8 +265,8 @@ class Owner:
             await self._compare_clocks()
             self._jump_s = jump_s
 
-    async def _facts(self) -> Facts:
-        interval = int(self._clock.now_s() // INTERVAL_S)
+    async def _facts(self, now_s: float) -> Facts:
+        interval = int(now_s // INTERVAL_S)
         return await persist(lambda wait_s: read_facts(self._client, self.feeder_id, interval, wait_s))
 
     def _terms_of(self, facts: Facts) -> Terms:

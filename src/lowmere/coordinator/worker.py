@@ -11,10 +11,11 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from lowmere.clock import Clock
 from lowmere.coordinator import gateway, placement
+from lowmere.coordinator.clock_guard import ClockGuard, JumpDetector
 from lowmere.coordinator.config import ReplicaConfig
 from lowmere.coordinator.gateway import Connection, frame
 from lowmere.coordinator.monitoring.progress import record_progress
-from lowmere.coordinator.owner import Owner, Probe
+from lowmere.coordinator.owner import Owner, Probe, read_clocks
 from lowmere.coordinator.placement import Seat
 from lowmere.coordinator.presence import DEAD_AFTER_BEATS, Presence, View
 from lowmere.coordinator.registrar import refusal
@@ -67,6 +68,7 @@ class Worker:
         self._registers: dict[str, Register | None] = {}  # as last read for a renewal, since that is costly
         self._timings = Timings(beat_s=0.25)  # until the store has been read
         self._news = asyncio.Event()
+        self._jumps = JumpDetector(read_clocks(clock))
 
     async def run(self) -> None:
         config = self._config
@@ -103,6 +105,7 @@ class Worker:
                 for owner, _ in self._tenures.values():
                     owner.notice()
             self._view, self._timings = view, view.timings
+            self._jumps.recent_jump_s(read_clocks(self._clock), view.settings)  # so that it can settle
             self._alive_s = {
                 seat: self._alive_s.get(seat, 0.0) if missed else self._view_asked_s
                 for seat, missed in view.missed.items()
@@ -146,6 +149,7 @@ class Worker:
                     self._clock,
                     self._probe,
                     compare_clocks=self._compare_clocks,
+                    guard=ClockGuard(self._jumps),
                 )
                 self._tenures[feeder_id] = owner, tasks.create_task(_run_apart(owner))
                 self._choose_standbys(view)
@@ -234,10 +238,12 @@ class Worker:
         elif reason := refusal(owner.registrar.register, connection, card):
             connection.reject(Rejected(0, "unknown", reason))
         elif card.site_id not in owner.machine.terms.site_ids:
+            owner.heard_clock(card.site_id, hello.wall_s)  # That round may be waiting for farms' clocks.
             connection.write(
                 frame(Rejected(0, "unknown", "this farm is new, and takes part from the next round"))
             )
         else:
+            owner.heard_clock(card.site_id, hello.wall_s)
             connection.write(frame(owner.welcome))
             owner.registrar.greet(connection, hello)
             await owner.attend(owner.machine, connection, card)

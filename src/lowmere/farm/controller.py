@@ -79,7 +79,7 @@ class Controller:
         return self.machine.dispatch(self.moment(), interval, reading)
 
     def hello(self, lost: str | None) -> Hello:
-        return Hello(self._identity.card, self.machine.rebooted, lost, self.machine.site)
+        return Hello(self._identity.card, self.machine.rebooted, lost, self.machine.site, wall_s=time.time())
 
     def hear(self, message: ToFarm) -> FromFarm | None:
         """Raises ConnectionResetError once a wrong clock is right, so the owner repeats what was missed."""

@@ -33,6 +33,7 @@ class Hello(Message, frozen=True):
     rebooted: bool  # It has heard no outcome since it started, so its disk may be old.
     lost: Address | None = None  # the owner that it can no longer reach
     site: Site | None = None  # the share and battery that it goes by
+    wall_s: float | None = None  # its clock, by which the owner judges its own
 
 
 class Welcome(Message, frozen=True):
@@ -47,7 +48,7 @@ class Redirect(Message, frozen=True):
 
 
 class Ping(Message, frozen=True):
-    pass
+    wall_s: float | None = None  # as in Hello, since a clock may be set later
 
 
 class Pong(Message, frozen=True):

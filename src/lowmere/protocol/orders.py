@@ -18,6 +18,7 @@ class Orders(Struct, frozen=True):
     to_share: bool = False
     share_through: int = 0  # a round that opened before a sudden cap was known
     go_back: GoBack | None = None
+    clock_confirmed_s: float | None = None  # when the operator last vouched for the replicas' clocks
 
     def going_back(self, active_version: int) -> GoBack | None:
         return self.go_back if self.go_back and active_version <= self.go_back.replaces else None

@@ -43,6 +43,8 @@ class Publisher:
         """Once it is stored."""
         outcome = verify(head.outcome, self._key.public_key())
         self.head, self.round = head, outcome.round
+        if head.withdrawn_from:
+            self.round, self.first_round = outcome.version, max(self.first_round, head.withdrawn_from)
         self.version, self._policy = outcome.version, outcome.policy
         if self.lost and self.lost.version <= outcome.version:
             self.lost = None

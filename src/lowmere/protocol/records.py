@@ -77,6 +77,7 @@ class Head(Struct, frozen=True):
 
     outcome: Signed
     merge_state: bytes
+    withdrawn_from: int = 0  # If set, the outcome is from the future and not sent; rounds go on from this.
 
 
 class Decided(Record, frozen=True):

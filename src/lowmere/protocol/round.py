@@ -126,7 +126,7 @@ class RoundMachine:
         self.attendance.joined(now, card)
         self._returning.discard(card.site_id)
         self._hold(to)
-        if head := self._publisher.head:
+        if (head := self._publisher.head) and not head.withdrawn_from:
             self._send(to, head.outcome)
         if log:
             self._send(to, self._announcement(now, log))

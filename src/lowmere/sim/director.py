@@ -18,7 +18,7 @@ from lowmere.protocol.settings import Timings
 from lowmere.sim import cues
 from lowmere.sim.cluster import Cluster
 from lowmere.sim.last_look import last_look
-from lowmere.sim.operations import read_operations
+from lowmere.sim.operations import last_change_revision, read_operations
 from lowmere.sim.run_folder import LOGS, RunFolder
 from lowmere.sim.scenario import first_interval_of, tariff_days, temporary_caps
 from lowmere.sim.stage import Stage
@@ -46,7 +46,7 @@ class Director:
         self._stage, self._cluster = stage, cluster
         self._round = 0
         self._began_s: dict[int, float] = {}
-        self._ended_s: list[float] = []
+        self._ended: dict[int, int] = {}  # by round, the revision of the last change before it ended
         self._decided = {feeder.feeder_id: 0 for feeder in run.fleet.feeders}  # the last round in the store
         self._stuck = False  # A majority runs, yet has no quorum: too many disks were lost, say.
         self._rejoining = False
@@ -57,7 +57,9 @@ class Director:
         on_round(0)
         for round in range(1, rounds + 1):
             await self._run_round(round)
-            self._ended_s.append(time.time())
+            with contextlib.suppress(StoreUnavailable):
+                if self._is_up:
+                    self._ended[round] = await self._cluster.ask(last_change_revision)
             on_round(round)
         await self._finish()
         if history:
@@ -219,7 +221,7 @@ class Director:
                     self._run.add_round(evidence, self._began_s[evidence.round])
                     self._decided[feeder_id] = evidence.round
             look = partial(
-                read_operations, feeder_ids=self._decided, known=self._run.operations, ended_s=self._ended_s
+                read_operations, feeder_ids=self._decided, known=self._run.operations, ended=self._ended
             )
             self._run.add_operations(await self._cluster.ask(look))
         except StoreUnavailable:

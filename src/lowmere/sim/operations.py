@@ -1,14 +1,13 @@
 """What an operator did to a running simulation, which its fleet folder can't tell `lowmere verify`."""
 
-from bisect import bisect
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping
 
 from msgspec import Struct
 
 from lowmere.protocol.codec import decode
 from lowmere.store import layout
 from lowmere.store.changes import Change
-from lowmere.store.client import Client, Get, under
+from lowmere.store.client import Client, Get, revision_of, under
 from lowmere.store.feeder_log import orders_in
 
 
@@ -22,10 +21,19 @@ class Operation(Struct, frozen=True):
 Operations = tuple[Operation, ...]  # oldest first
 
 
+async def last_change_revision(client: Client) -> int:
+    """The store's revision at the operator's last change, or 0."""
+    return revision_of(*await client.read(Get(layout.NOTICE)))
+
+
+def _round_of(revision: int, ended: Mapping[int, int]) -> int:
+    return max((round for round, last in ended.items() if last < revision), default=0) + 1
+
+
 async def read_operations(
-    client: Client, feeder_ids: Iterable[str], known: Operations, ended_s: Sequence[float]
+    client: Client, feeder_ids: Iterable[str], known: Operations, ended: Mapping[int, int]
 ) -> Operations:
-    """`ended_s` has the time at which each round so far ended, by the clock that changes are dated by."""
+    """`ended` has `last_change_revision` as each round ended. No clock is used, since any may be wrong."""
     records, gap = await client.read(under(layout.CHANGES), Get(layout.GAP))
     revisions = {decode(item.value, Change): item.revision for item in records}
     for operation in known:
@@ -41,6 +49,6 @@ async def read_operations(
             rosters.append(feeder_id)
         share_through[feeder_id] = orders_in(orders).share_through
     return known + tuple(
-        Operation(change, bisect(ended_s, change.time_s) + 1, tuple(rosters), share_through)
-        for change in revisions
+        Operation(change, _round_of(revision, ended), tuple(rosters), share_through)
+        for change, revision in revisions.items()
     )

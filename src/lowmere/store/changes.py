@@ -7,12 +7,24 @@ from collections.abc import Sequence
 
 from msgspec import Struct
 
+from lowmere.clock import MAX_SKEW_S
 from lowmere.protocol.codec import decode, encode
 from lowmere.store import layout
-from lowmere.store.client import Client, Condition, Get, Operation, Put, RevisionIs, StoreUnavailable, under
+from lowmere.store.client import (
+    Client,
+    Condition,
+    Get,
+    Item,
+    Operation,
+    Put,
+    RevisionIs,
+    StoreUnavailable,
+    under,
+)
 
 TRIES = 4  # enough to outlast an election
 DEADLINE_S = 4.0
+BEAT_LOOKS, BEAT_LOOK_S = 8, 0.25  # for fresh beats, when the stored ones outvote this machine's clock
 
 
 class Change(Struct, frozen=True):
@@ -21,16 +33,22 @@ class Change(Struct, frozen=True):
     what: str
 
 
+class _BeatTime(Struct, frozen=True):
+    """The time in a worker's beat."""
+
+    wall_s: float
+
+
 async def change(
     client: Client, who: str, what: str, conditions: Sequence[Condition], writes: Sequence[Operation]
 ) -> bool:
     """False if a condition failed. After StoreUnavailable it may or may not have been made."""
-    now_ns = time.time_ns()
-    key = f"{layout.CHANGES}{now_ns:020}-{secrets.token_hex(4)}"
-    recorded = [Put(key, encode(Change(now_ns / 1e9, who, what))), Put(layout.NOTICE, b"")]
-    tries_left = TRIES
+    key, tries_left = "", TRIES
     while True:
         try:
+            if not key:
+                key, time_s = await _next_key_and_time(client)
+            recorded = [Put(key, encode(Change(time_s, who, what))), Put(layout.NOTICE, b"")]
             result = await client.txn(
                 [RevisionIs(key, 0), *conditions], [*writes, *recorded], [Get(key)], DEADLINE_S
             )
@@ -39,6 +57,43 @@ async def change(
             if not (tries_left := tries_left - 1):
                 raise
             await asyncio.sleep(0.5)
+
+
+async def _next_key_and_time(client: Client) -> tuple[str, float]:
+    """A key that sorts after every stored change, whatever the clocks say, and the time by most replicas."""
+    every = under(layout.CHANGES)
+    beats, newest = await client.read(under(layout.WORKERS), Get(every.key, every.end, 1, descending=True))
+    time_s = await _agreed_time_s(client, beats)
+    last_ns = int(newest[0].key.removeprefix(layout.CHANGES).partition("-")[0]) if newest else 0
+    return f"{layout.CHANGES}{max(int(time_s * 1e9), last_ns + 1):020}-{secrets.token_hex(4)}", time_s
+
+
+async def _agreed_time_s(client: Client, beats: list[Item]) -> float:
+    """This machine's time, unless more replicas that are beating agree on another."""
+    seen_revision = max((item.revision for item in beats), default=0)
+    if _outvoting_time_s(beats) is not None:
+        for _ in range(BEAT_LOOKS):  # Stopped replicas' last beats agree with each other too.
+            await asyncio.sleep(BEAT_LOOK_S)
+            (beats,) = await client.read(under(layout.WORKERS))
+            if _outvoting_time_s(beats) is None:
+                break
+            if time_s := _outvoting_time_s([item for item in beats if item.revision > seen_revision]):
+                return time_s
+    return time.time()
+
+
+def _outvoting_time_s(beats: list[Item]) -> float | None:
+    """The time in two or more replicas' latest beats, if fewer agree with this machine's clock."""
+    by_replica = {
+        item.key.rpartition("/")[0]: decode(item.value, _BeatTime).wall_s
+        for item in sorted(beats, key=lambda item: item.revision)
+    }
+
+    def votes(time_s: float) -> int:
+        return sum(abs(time_s - other_s) < MAX_SKEW_S for other_s in by_replica.values())
+
+    best_s = max(by_replica.values(), key=lambda time_s: (votes(time_s), time_s), default=0.0)
+    return best_s if votes(best_s) > max(votes(time.time()), 1) else None
 
 
 async def read_changes(client: Client, limit: int) -> list[Change]:

@@ -28,6 +28,9 @@ from lowmere.store.layout import LAST, FeederKeys
 
 T = TypeVar("T")
 
+# After a long break, this many rounds delete no evidence, since the break may be a wrong clock's.
+UNPRUNED_ROUNDS = 24
+
 
 class Fenced(Exception):
     """Another owner has taken the feeder, or an order has overtaken this one. It can store nothing more."""
@@ -38,6 +41,7 @@ class Tip(Struct, frozen=True, array_like=True):
     round: int = 0
     number: int = 0
     decided_round: int = 0
+    skipped_to_round: int = 0  # the last that was opened after a long break
 
 
 class FeederLog:
@@ -69,8 +73,10 @@ class FeederLog:
         keys, last = self._keys, self._tip
         number = 0 if isinstance(entry, Opened) else last.number + 1
         decided_round = entry.round if isinstance(entry, Decided) else last.decided_round
-        tip = Tip(self._fence, entry.round, number, decided_round)
-        writes = [Put(keys.tip, encode(tip)), *self._writes(entry, number, settings)]
+        skips = last.round > 0 and entry.round > last.round + UNPRUNED_ROUNDS
+        skipped_to_round = entry.round if skips else last.skipped_to_round
+        tip = Tip(self._fence, entry.round, number, decided_round, skipped_to_round)
+        writes = [Put(keys.tip, encode(tip)), *self._writes(entry, tip, settings)]
         # The fence stops an old owner. The tip stops a delayed copy of our own earlier transaction.
         conditions = [RevisionIs(keys.owner, self._fence), RevisionIs(keys.tip, self._tip_revision)]
         if isinstance(entry, Decided):
@@ -83,16 +89,18 @@ class FeederLog:
         else:
             raise Fenced
 
-    def _writes(self, entry: Entry, number: int, settings: Settings) -> list[Operation]:
+    def _writes(self, entry: Entry, tip: Tip, settings: Settings) -> list[Operation]:
         keys, round = self._keys, entry.round
         if not isinstance(entry, Decided):
-            return [Put(keys.entry(round, number), encode(entry))]
+            return [Put(keys.entry(round, tip.number), encode(entry))]
         writes: list[Operation] = [
             Put(keys.head, encode(entry.head)),
             Put(keys.evidence(round), zlib.compress(encode(entry.evidence), level=1)),
             Delete(keys.entry(0), keys.entry(max(round - settings.log_rounds + 1, 1))),
-            Delete(keys.evidence(0), keys.evidence(max(round - settings.evidence_rounds + 1, 1))),
         ]
+        if not tip.skipped_to_round or round >= tip.skipped_to_round + UNPRUNED_ROUNDS:
+            oldest_kept = max(round - settings.evidence_rounds + 1, 1)
+            writes.append(Delete(keys.evidence(0), keys.evidence(oldest_kept)))
         if entry.evidence.policy_sha256:
             writes.append(Put(keys.version(round), bytes.fromhex(entry.evidence.policy_sha256)))
         return writes

@@ -8,7 +8,7 @@ caps/F                its temporary caps
 tariff/DAY            Prices
 orders/F              what the operator has told its owner to do
 operators             who may use the API
-changes/TIME          who changed what; kept for ever
+changes/NUMBER        who changed what, in the order that it was stored; kept for ever
 notice                empty; its revision tells workers that something was changed
 gap                   the first round after the last restore or recovery
 workers/W             a worker's latest sign of life

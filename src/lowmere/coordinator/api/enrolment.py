@@ -12,6 +12,7 @@ from cryptography.hazmat.primitives.serialization import load_der_public_key
 from msgspec import Meta, Struct
 from msgspec.structs import replace
 
+from lowmere.coordinator.api.clock import check_clock_against_rounds
 from lowmere.coordinator.api.feeders import home_of, register_of
 from lowmere.coordinator.api.routes import Call, Conflict, Done, NotFound, Routes
 from lowmere.coordinator.presence import Beat
@@ -44,6 +45,7 @@ async def invite_farms(call: Call, feeder_id: str, body: Invitations) -> Done:
     """
     if body.enrolment_key.hex() != call.config.enrolment_key:
         raise Conflict("this enrolment key is not the one that the cluster was founded with")
+    await check_clock_against_rounds(call.client, call.clock.now_s())  # or they could last far too long
     whom = f"farm {next(iter(body.keys))}" if len(body.keys) == 1 else f"{len(body.keys)} farms"
     while True:
         register, until_s = await register_of(call, feeder_id), call.clock.now_s() + body.life_s

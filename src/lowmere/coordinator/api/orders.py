@@ -34,21 +34,21 @@ class Earlier(Struct, frozen=True, forbid_unknown_fields=True):
 @routes.post("/api/v1/pause", role="operator")
 async def pause(call: Call, body: Feeders) -> Done:
     """Publish no more versions. Rounds are still checked, and can still tighten the active one."""
-    await _order(call, body, f"paused publishing on {body}", paused=True)
+    await store_orders(call, body, f"paused publishing on {body}", paused=True)
     return Done(f"Publishing is paused on {body}. `lowmere resume` undoes this.")
 
 
 @routes.post("/api/v1/to-share", role="operator")
 async def to_share(call: Call, body: Feeders) -> Done:
     """Put every farm in fallback, inside its share, without waiting for a round."""
-    await _order(call, body, f"sent the farms of {body} to their shares", to_share=True)
+    await store_orders(call, body, f"sent the farms of {body} to their shares", to_share=True)
     return Done(f"The farms of {body} are being sent to their shares. `lowmere resume` undoes this.")
 
 
 @routes.post("/api/v1/resume", role="operator")
 async def resume(call: Call, body: Feeders) -> Done:
     """End a pause, and let farms leave their shares."""
-    await _order(call, body, f"resumed {body}", paused=False, to_share=False)
+    await store_orders(call, body, f"resumed {body}", paused=False, to_share=False)
     return Done(f"From the next outcome, {body} runs as usual.")
 
 
@@ -80,7 +80,8 @@ async def go_back(call: Call, feeder_id: str, body: Earlier) -> Done:
             return Done(f"The next version of {feeder_id} will be version {version}, checked afresh. {then}")
 
 
-async def _order(call: Call, feeders: Feeders, what: str, **changed: bool) -> None:
+async def store_orders(call: Call, feeders: Feeders, what: str, **changed: float) -> None:
+    """Change these fields of the feeders' orders, and keep the rest."""
     keys = [FeederKeys(each).orders for each in await named_feeders(call.client, feeders.feeder_id)]
     while True:
         found = dict(zip(keys, await call.client.read(*map(Get, keys)), strict=True))

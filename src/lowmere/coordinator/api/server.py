@@ -14,6 +14,7 @@ from lowmere.clock import Clock
 from lowmere.coordinator.api import (
     backup,
     caps,
+    clock,
     enrolment,
     farms,
     operators,
@@ -39,6 +40,7 @@ log = logging.getLogger(__name__)
 ROUTES = [
     *backup.routes,
     *caps.routes,
+    *clock.routes,
     *enrolment.routes,
     *farms.routes,
     *operators.routes,
@@ -88,6 +90,7 @@ class Api:
             who = await self._logins.name(request, route.role) if route.role else ""
             if route.needs_a_sound_clock:
                 await check_clock(self._client, len(current_peers(self._config.member)))
+                await clock.check_clock_against_rounds(self._client, self._clock.now_s())
             if route.role == "operator":
                 request = request.clone(client_max_size=MAX_BODY_BYTES)
             answer = await route.answer(Call(who, self._client, self._config, self._clock, request))

@@ -7,9 +7,12 @@ from collections.abc import Iterator, Sequence
 
 from msgspec import Struct
 
+from lowmere.clock import MAX_SKEW_S, duration_in_words
+from lowmere.coordinator.clock_guard import is_in_the_future, would_skip_rounds
 from lowmere.coordinator.monitoring.farm_reports import ReportCounts
 from lowmere.coordinator.monitoring.progress import RoundProgress
-from lowmere.store.gap import Gap
+from lowmere.protocol.settings import Settings
+from lowmere.store.gap import Gap, first_unused_round
 
 MANY_REFUSALS = 3
 MANY_IN_FALLBACK = 0.1  # of a feeder's farms. A few are always switched off.
@@ -64,6 +67,11 @@ class FeederHealth(Struct, frozen=True):
     progress: RoundProgress | None
     reports: ReportCounts  # what its farms last said of their health and software
     other_software: int  # farms that run a version that no replica runs
+    clock_problem: str = ""  # why a clock keeps its rounds from running, and what to do
+
+    @property
+    def is_running(self) -> bool:
+        return bool(self.owner) and not self.overdue and not self.clock_problem
 
 
 class FeederDetail(Struct, frozen=True):
@@ -90,6 +98,32 @@ class Health(Struct, frozen=True):
     tariff_until_s: float | None = None  # Prices run from now until then with no gap.
 
 
+def clock_problem(settings: Settings, now_s: float, opened: int, version: int, gap: Gap, doubt: str) -> str:
+    """Why a clock keeps a feeder's rounds from running, and what to do; or nothing.
+
+    `opened` is its last round, and `doubt` what its owner says.
+    """
+    advice = "If the replicas' clocks are wrong, set them right. If not, "
+    if gap.is_restoring:
+        return ""
+    if opened and (ahead_s := settings.start_of(opened) - now_s) > 2 * MAX_SKEW_S:
+        what = f"the last round, {opened}, is {duration_in_words(ahead_s)} in the future. {advice}"
+        if not is_in_the_future(opened, settings, now_s):
+            return f"{what}rounds go on after it."
+        if version >= first_unused_round(settings, now_s):
+            return f"{what}version {version} was published by a wrong clock: see the runbook."
+        return f"{what}it is withdrawn once most farms' clocks agree, or on `lowmere confirm-clock`."
+    if gap.first_round > 1 and is_in_the_future(gap.first_round - 1, settings, now_s):
+        distance = duration_in_words(settings.start_of(gap.first_round) - now_s)
+        return f"a restore or recovery holds rounds until {distance} in the future. {advice}see the runbook."
+    if doubt:
+        return f"rounds are held: {doubt}. {advice}wait for more farms, or run `lowmere confirm-clock`."
+    if would_skip_rounds(last := max(opened, gap.first_round - 1), settings, now_s):
+        distance = duration_in_words(now_s - settings.start_of(last))
+        return f"no round has opened for {distance}. Check the replicas' clocks and logs."
+    return ""
+
+
 def problems(health: Health, gap: Gap) -> Iterator[str]:
     """Of a cluster that has a quorum. The gravest come first."""
     replicas, feeders = health.replicas, health.feeders
@@ -98,10 +132,7 @@ def problems(health: Health, gap: Gap) -> Iterator[str]:
     elif gap.first_round > max(health.round, 1):
         yield f"Farms may hold versions that the store has lost, so rounds go on from {gap.first_round}."
     for feeder in feeders:
-        if not feeder.owner:
-            yield f"{feeder.feeder_id} has no owner."
-        elif feeder.overdue:
-            yield f"{feeder.feeder_id}: rounds are not being decided. See the log of {feeder.owner}."
+        yield from _stoppages(feeder)
     for replica in replicas:
         if replica.state != "voting":
             yield f"{replica.name}: {replica.sentence}"
@@ -113,6 +144,15 @@ def problems(health: Health, gap: Gap) -> Iterator[str]:
         yield "There are no prices for now. Run `lowmere tariff load`."
     if len(versions := sorted({replica.software for replica in replicas if replica.software})) > 1:
         yield f"Replicas run different software ({', '.join(versions)}). Finish the upgrade."
+
+
+def _stoppages(feeder: FeederHealth) -> Iterator[str]:
+    if feeder.clock_problem:
+        yield f"{feeder.feeder_id}: {feeder.clock_problem}"
+    if not feeder.owner:
+        yield f"{feeder.feeder_id} has no owner."
+    elif feeder.overdue and not feeder.clock_problem:
+        yield f"{feeder.feeder_id}: rounds are not being decided. See the log of {feeder.owner}."
 
 
 def _troubles(feeder: FeederHealth) -> Iterator[str]:

@@ -35,6 +35,10 @@ REPLICA: Gauges[ReplicaHealth] = {
 FEEDER: Gauges[FeederHealth] = {
     "owned": ("1 if a live worker owns it.", lambda feeder: feeder.owner is not None),
     "overdue": ("1 if two rounds should have been decided since the last.", lambda feeder: feeder.overdue),
+    "clock_problem": (
+        "1 if a clock keeps its rounds from running.",
+        lambda feeder: bool(feeder.clock_problem),
+    ),
     "version": ("The active version.", lambda feeder: feeder.version),
     "refusals_in_a_row": ("Rounds refused since the last version.", lambda feeder: feeder.refusals),
     "paused": ("1 if the operator has paused publishing.", lambda feeder: feeder.orders.paused),

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from lowmere.battery.physics import DAY
 from lowmere.battery.policy import unpack
-from lowmere.clock import INTERVAL_S, Clock
+from lowmere.clock import INTERVAL_S, MAX_SKEW_S, Clock
 from lowmere.coordinator.config import ReplicaConfig
 from lowmere.coordinator.monitoring.farm_reports import ReportCounts, read_reports
 from lowmere.coordinator.monitoring.health import (
@@ -22,6 +22,7 @@ from lowmere.coordinator.monitoring.health import (
     LastRound,
     OrdersInForce,
     ReplicaHealth,
+    clock_problem,
     is_other_software,
     problems,
 )
@@ -36,7 +37,7 @@ from lowmere.protocol.orders import Orders
 from lowmere.protocol.settings import Prices, Settings
 from lowmere.store import layout
 from lowmere.store.client import Client, Get, Item, StoreUnavailable, revision_of, under, value_of
-from lowmere.store.feeder_log import Tip, count_evidence, last_outcome, read_evidence
+from lowmere.store.feeder_log import Tip, count_evidence, last_outcome, read_evidence, read_newest_evidence
 from lowmere.store.gap import Gap, gap_in
 from lowmere.store.member.lineup import current_peers
 from lowmere.store.member.status import Link, Status
@@ -124,10 +125,10 @@ class Monitor:
         replicas = tuple(
             replace(each, workers=sum(seat.replica == each.name for seat in live)) for each in replicas
         )
-        feeders = await self._feeders(client, settings, sizes, live, replicas)
+        feeders = await self._feeders(client, settings, sizes, live, replicas, gap)
         now_s = self._clock.now_s()
         health = Health(
-            running=not gap.is_restoring and all(each.owner and not each.overdue for each in feeders),
+            running=not gap.is_restoring and all(each.is_running for each in feeders),
             quorum=True,
             problems=(),
             answered_by=self._member.name,
@@ -147,23 +148,25 @@ class Monitor:
         sizes: dict[str, int],
         live: frozenset[Seat],
         replicas: Sequence[ReplicaHealth],
+        gap: Gap,
     ) -> tuple[FeederHealth, ...]:
         prefixes = layout.OWNERS, layout.TIPS, layout.ORDERS, layout.PROGRESS, layout.REPORT_COUNTS
         items = await client.read(*map(under, prefixes))
         owners, tips = _by_feeder(items[0], Seat), _by_feeder(items[1], Tip)
         orders, progresses = _by_feeder(items[2], Orders), _by_feeder(items[3], Progress)
         report_counts = _by_feeder(items[4], ReportCounts)
-        timings, feeders = settings.timings, []
+        timings, feeders, now_s = settings.timings, [], self._clock.now_s()
         longest_s = 2 * settings.round_s + timings.upload_window_s + timings.check_window_s
         for feeder_id, farms in sorted(sizes.items()):
-            seat, decided = owners.get(feeder_id), tips.get(feeder_id, Tip()).decided_round
-            ending = await self._ending(client, feeder_id, decided)
+            seat, tip = owners.get(feeder_id), tips.get(feeder_id, Tip())
+            ending = await self._ending(client, feeder_id, tip.decided_round)
             last = replace(ending.last, age_s=time.time() - ending.decided_s) if ending else None
             version = ending.version if ending else 0
             progress = progresses.get(feeder_id, Progress(None, 0, 0, {last.round if last else 0: farms}))
             fallen = [n for each, n in progress.acknowledged.items() if self._means_fallback(settings, each)]
             reports = report_counts.get(feeder_id, ReportCounts())
             others = [n for each, n in reports.software.items() if is_other_software(each, replicas)]
+            problem = clock_problem(settings, now_s, tip.round, version, gap, progress.clock_doubt)
             feeders.append(
                 FeederHealth(
                     feeder_id=feeder_id,
@@ -171,7 +174,7 @@ class Monitor:
                     owner=f"{seat.replica}/{seat.index}" if seat and seat in live else None,
                     version=version,
                     refusals=ending.refusals if ending else 0,
-                    overdue=last is not None and last.age_s > longest_s,
+                    overdue=last is not None and not -MAX_SKEW_S < last.age_s <= longest_s,
                     late=progress.late,
                     silent=progress.silent,
                     in_fallback=sum(fallen),
@@ -180,6 +183,7 @@ class Monitor:
                     progress=progress.round,
                     reports=reports,
                     other_software=sum(others),
+                    clock_problem=problem,
                 )
             )
         return tuple(feeders)
@@ -192,7 +196,8 @@ class Monitor:
         if not heads:
             return None
         outcome = last_outcome(heads[0].value)
-        if not (found := await read_evidence(client, feeder_id, outcome.round, limit=1)):
+        found = await read_evidence(client, feeder_id, outcome.round, limit=1)
+        if not (found := found or await read_newest_evidence(client, feeder_id, limit=1)):  # if withdrawn
             return None
         evidence, verdict = found[0], found[0].verdict
         last = LastRound(

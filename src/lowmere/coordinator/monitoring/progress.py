@@ -54,6 +54,7 @@ class Progress(Struct, frozen=True):
     late: int
     silent: int
     acknowledged: dict[int, int]  # how many farms, by the last round that they acknowledged
+    clock_doubt: str = ""  # why the owner holds the rounds, if it does
 
 
 async def record_progress(client: Client, owners: Callable[[], Iterable[Owner]]) -> None:
@@ -77,13 +78,15 @@ class Recorder:
         self._client, self._owner, self._keys = client, owner, FeederKeys(owner.feeder_id)
         self._inherited: dict[str, int] | None = None
         self._written: dict[str, Struct] = {}
-        self._rested_round, self._rested_until_s = 0, 0.0
         self._reports = ReportRecorder(client, owner)
+        self._rested_state: tuple[int, str] | None = None
+        self._rested_until_s = 0.0
 
     async def record(self) -> None:
         await self._reports.record()
         machine = self._owner.machine
-        if not machine or (machine.round == self._rested_round and time.monotonic() < self._rested_until_s):
+        state = machine.round if machine else 0, self._owner.clock_doubt
+        if not machine or (state == self._rested_state and time.monotonic() < self._rested_until_s):
             return
         if self._inherited is None:
             self._inherited = await self._inherit(machine)
@@ -92,7 +95,9 @@ class Recorder:
         acknowledged[roll.round] += len(machine.terms.site_ids) - len(roll.behind)
         logs, attempt, _ = machine.progress()
         round = _round_progress(logs[-1], attempt) if logs else None
-        progress = Progress(round, len(roll.late), len(roll.silent), dict(acknowledged))
+        progress = Progress(
+            round, len(roll.late), len(roll.silent), dict(acknowledged), self._owner.clock_doubt
+        )
 
         records = {self._keys.roll: roll, self._keys.progress: progress}
         puts = [Put(key, encode(each)) for key, each in records.items() if each != self._written.get(key)]
@@ -101,7 +106,7 @@ class Recorder:
             await self._client.txn([RevisionIs(self._keys.owner, self._owner.fence)], puts)
             self._written = records
         elif machine.idle:
-            self._rested_round, self._rested_until_s = machine.round, time.monotonic() + REST_S
+            self._rested_state, self._rested_until_s = state, time.monotonic() + REST_S
 
     async def _inherit(self, machine: RoundMachine) -> dict[str, int]:
         """Farms that come over say what they hold. For the others, the last owner's word stands."""

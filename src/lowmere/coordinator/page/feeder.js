@@ -2,7 +2,7 @@
 
 import { dayChart } from "./charts.js";
 import { h, roomIn, show } from "./dom.js";
-import { SLOT_S, clock, count, dayAndClock, duration, kw, sentence, unixOf, whole } from "./format.js";
+import { SLOT_S, ago, clock, count, dayAndClock, duration, kw, sentence, unixOf, whole } from "./format.js";
 import { standing } from "./standing.js";
 
 const DAY = 96; // slots
@@ -67,7 +67,7 @@ function showSafety({ feeder, latest, caps }) {
     last &&
       h(
         "p.note",
-        `Decided ${duration(last.age_s)} ago, with ${whole(last.checked)} of ${count(feeder.farms, "farm")} checked.`,
+        `Decided ${ago(last.age_s)}, with ${whole(last.checked)} of ${count(feeder.farms, "farm")} checked.`,
       ),
     !last && h("p", "No battery charges until the first outcome."),
   );

@@ -17,6 +17,10 @@ export const twoPlaces = (value) =>
 export const count = (number, thing) => `${whole(number)} ${thing}${number === 1 ? "" : "s"}`;
 export const sentence = (text) => text.charAt(0).toUpperCase() + text.slice(1).replace(/\.?$/, ".");
 
+/** A clock that was wrong can leave an age that is negative. */
+export const ago = (seconds) =>
+  seconds > -120 ? `${duration(Math.max(seconds, 0))} ago` : `${duration(-seconds)} in the future`;
+
 export function duration(seconds) {
   if (seconds < 120) return `${Math.round(seconds)} s`;
   return seconds < 7200 ? `${Math.round(seconds / 60)} min` : `${Math.round(seconds / 3600)} h`;

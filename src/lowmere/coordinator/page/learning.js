@@ -20,8 +20,8 @@ function movement(published) {
   return Math.max(...Object.keys(newest).map((name) => Math.abs(newest[name] - oldest[name])));
 }
 
-function verdict({ orders, owner, overdue }, recent, published) {
-  if (!owner || overdue) return ["warn", "No rounds are running"];
+function verdict({ orders, owner, overdue, clock_problem }, recent, published) {
+  if (!owner || overdue || clock_problem) return ["warn", "No rounds are running"];
   if (orders.paused) return ["warn", "Paused"];
   if (recent.length < 2) return ["unknown", "Too early to say"];
   if (!recent[0].updates_counted) return ["warn", "No updates are coming"];

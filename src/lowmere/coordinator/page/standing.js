@@ -8,8 +8,9 @@ const LEVELS = ["bad", "warn", "unknown", "good"]; // worst first
 const MANY_REFUSALS = 3;
 const MANY_IN_FALLBACK = 0.1;
 
-export function standing({ last, owner, overdue, refusals, orders, in_fallback, farms }) {
+export function standing({ last, owner, overdue, clock_problem, refusals, orders, in_fallback, farms }) {
   const is = (level, words) => ({ level, words });
+  if (clock_problem) return is("bad", "Stopped: check the clocks");
   if (last?.alarms.length) return is("bad", "Alarm");
   if (!owner || overdue) return is("bad", "Not being checked");
   if (refusals >= MANY_REFUSALS && !orders.paused) return is("bad", `${count(refusals, "round")} refused`);

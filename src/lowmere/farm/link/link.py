@@ -194,7 +194,7 @@ class Link:
     async def _answers_a_ping(self, wire: Wire) -> bool:
         heard_s = self._heard_s
         async with asyncio.timeout(self._patience_s):  # `wait_for` can swallow our cancellation.
-            await wire.send(Ping())
+            await wire.send(Ping(time.time()))
         for _ in range(4):
             await asyncio.sleep(self._patience_s / 4)
             if self._heard_s != heard_s:

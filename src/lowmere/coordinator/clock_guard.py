@@ -1,0 +1,103 @@
+"""Whether an owner may believe its clock enough to open a round. It does no I/O, and reads no clock.
+
+A version bears its round's number, and farms never go back to a lower one, so a round that is opened early
+stops rounds until its time has come. Replicas often share a time server, so their agreement is not enough.
+"""
+
+import math
+from collections.abc import Collection
+from typing import NamedTuple
+
+from lowmere.clock import MAX_SKEW_S, duration_in_words
+from lowmere.privacy.keepers import MIN_SUM
+from lowmere.protocol.settings import Settings
+from lowmere.store.gap import first_unused_round
+
+SETTLE_ROUNDS = 0.25  # A jump that has lasted this long is taken for a clock that was set on purpose.
+
+
+class Reading(NamedTuple):
+    """A machine's clocks, read together."""
+
+    feeder_s: float  # that rounds go by: the wall clock, except in a simulation
+    wall_s: float
+    monotonic_s: float
+
+    @property
+    def offset_s(self) -> float:
+        """The wall clock less the monotonic one. It changes only when the clock is set, or on a suspend."""
+        return self.wall_s - self.monotonic_s
+
+
+class JumpDetector:
+    """Compares a worker's wall clock with its monotonic one."""
+
+    def __init__(self, now: Reading) -> None:
+        self._settled_offset_s = self._offset_s = now.offset_s
+        self._jumped_s = -math.inf
+
+    def recent_jump_s(self, now: Reading, settings: Settings) -> float:
+        """By how much the clock has jumped; 0 once it has jumped back, or has kept its new time."""
+        if abs(now.offset_s - self._offset_s) > MAX_SKEW_S:
+            self._jumped_s = now.monotonic_s
+        self._offset_s = now.offset_s
+        if now.monotonic_s >= self._jumped_s + SETTLE_ROUNDS * settings.round_s:
+            self._settled_offset_s = now.offset_s
+        jump_s = now.offset_s - self._settled_offset_s
+        return jump_s if abs(jump_s) > MAX_SKEW_S else 0.0
+
+
+def is_confirmed(confirmed_s: float | None, settings: Settings, now_s: float) -> bool:
+    """Whether the operator has vouched for this time. That lasts a round, so it covers no later jump."""
+    return confirmed_s is not None and -MAX_SKEW_S < now_s - confirmed_s < MAX_SKEW_S + settings.round_s
+
+
+def is_in_the_future(round: int, settings: Settings, now_s: float) -> bool:
+    """Whether no clock that agrees with ours can have opened this round, or reserved it after a restore."""
+    return round > first_unused_round(settings, now_s + MAX_SKEW_S)
+
+
+def would_skip_rounds(last_round: int, settings: Settings, now_s: float) -> bool:
+    """Whether a round at `now_s` would leave out others. A feeder's first round leaves out none."""
+    late_s = now_s - settings.start_of(last_round + 1)
+    return last_round > 0 and late_s >= max(settings.round_s, MAX_SKEW_S)
+
+
+class ClockGuard:
+    """One owner's evidence about its clock: the last round, a jump, farms' clocks and the operator's word."""
+
+    def __init__(self, jumps: JumpDetector) -> None:
+        self.confirmed_s: float | None = None  # by `lowmere confirm-clock`
+        self.jumps = jumps
+        self._farm_offsets_s: dict[str, float] = {}  # each one's wall clock less our monotonic one
+        self._newest_farm_s = -math.inf
+
+    def heard(self, site_id: str, wall_s: float, monotonic_s: float) -> None:
+        """A farm has said what time it is. A farm has one vote, and NaN is none."""
+        if math.isfinite(wall_s):
+            if site_id not in self._farm_offsets_s:
+                self._newest_farm_s = monotonic_s
+            self._farm_offsets_s[site_id] = wall_s - monotonic_s
+
+    def doubt(self, now: Reading, settings: Settings, last_round: int, roster: Collection[str]) -> str:
+        """Why no round may be opened now, for the operator to read. It is empty if one may."""
+        jump_s = self.jumps.recent_jump_s(now, settings)
+        skips = would_skip_rounds(last_round, settings, now.feeder_s)
+        is_ahead = is_in_the_future(last_round, settings, now.feeder_s)
+        if not (jump_s or skips or is_ahead) or is_confirmed(self.confirmed_s, settings, now.feeder_s):
+            return ""
+        offsets_s = [offset_s for site_id, offset_s in self._farm_offsets_s.items() if site_id in roster]
+        agreeing = sum(abs(offset_s - now.offset_s) < MAX_SKEW_S for offset_s in offsets_s)
+        # After an outage many farms may stay away, so once no more are arriving, those that came decide.
+        have_gathered = now.monotonic_s >= self._newest_farm_s + settings.timings.grace_s
+        voters = len(offsets_s) if have_gathered and agreeing >= MIN_SUM else len(roster)
+        # Farms may have jumped with us, so a large jump must also last.
+        if 2 * agreeing > voters and not (jump_s and (skips or is_ahead)):
+            return ""
+        if jump_s:
+            what = f"has just jumped {'forward' if jump_s > 0 else 'back'} by {duration_in_words(jump_s)}"
+        else:
+            distance = duration_in_words(now.feeder_s - settings.start_of(last_round))
+            what = f"is {distance} {'before' if is_ahead else 'past'} the start of round {last_round}"
+        votes = f"of {len(roster)} farms, {agreeing} agree with it and {len(offsets_s) - agreeing} don't"
+        return f"the owner's clock {what}; {votes}"

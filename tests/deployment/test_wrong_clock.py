@@ -1,0 +1,159 @@
+"""Real replicas whose wall clocks are wrong, while the farms' and the operator's are right."""
+
+import contextlib
+import json
+import os
+import subprocess
+import time
+from collections.abc import Iterator
+from datetime import UTC, datetime, timedelta
+from pathlib import Path
+
+import pytest
+
+from tests.deployment.coop import FEEDER, LOWMERE, Coop, eventually
+from tests.deployment.farms import in_fallback, running_farms
+
+pytestmark = pytest.mark.cluster
+
+MONTH_S = 30 * 86400
+
+
+class WrongCoop(Coop):
+    def start(self, *arguments: object) -> subprocess.Popen:
+        error_file = Path(str(arguments[-1])).with_name("clock-error")
+        if not error_file.exists():
+            error_file.write_text("0")
+        return self.start_with_clock(error_file, *arguments)
+
+    def start_with_clock(self, error_file: Path, *arguments: object) -> subprocess.Popen:
+        seam = {
+            "PYTHONPATH": str(Path(__file__).with_name("wrong_clock")),
+            "CLOCK_ERROR_FILE": str(error_file),
+        }
+        environment = os.environ | seam | {"LOWMERE_OPERATOR": str(self.operator)}
+        process = self._stack.enter_context(
+            subprocess.Popen([LOWMERE, *map(str, arguments)], env=environment)
+        )
+        self._stack.callback(process.terminate)
+        return process
+
+    def set_clocks(self, error_s: int, configs: list[Path] | None = None) -> None:
+        for config in configs or self.configs:
+            config.with_name("next").write_text(str(error_s))
+            config.with_name("next").replace(config.with_name("clock-error"))
+
+    def restart(self) -> None:
+        for replica in self.replicas:
+            replica.terminate()
+        for replica in self.replicas:
+            replica.wait()
+        self.replicas = [self.start("replica", config) for config in self.configs]
+
+    def health(self) -> dict:
+        return {"running": False, "problems": []} | json.loads(self.run("status", "--json").stdout)
+
+    def await_stopped(self, words: str) -> None:
+        health = eventually(lambda: words in " ".join((found := self.health())["problems"]) and found)
+        assert not health["running"]
+
+    def rounds(self) -> list[int]:
+        return [each["round"] for each in self.ask("rounds", "feeder", "--last", 500)]
+
+    def await_a_version(self, farms) -> None:
+        """One from now on, and not from the future."""
+        first = self.settings.round_at(time.time()) + 1
+        eventually(lambda: min(farm.machine.version for farm in farms) >= first)
+        eventually(lambda: self.health()["running"] and in_fallback(farms) == {False})
+        assert max(self.rounds()) <= self.settings.round_at(time.time())
+        assert not any(farm.clock_is_wrong for farm in farms)
+
+
+@contextlib.contextmanager
+def wrong_coop(folder: Path, replicas: int) -> Iterator[WrongCoop]:
+    with contextlib.ExitStack() as stack:
+        coop = WrongCoop(folder, stack, replicas, (FEEDER,), round_s=3)
+        eventually(lambda: coop.run("changes").returncode == 0)
+        yield coop
+
+
+@pytest.mark.parametrize(
+    ("error_s", "restarts", "words"),
+    [
+        (MONTH_S, False, "0 agree with it and 9 don't"),
+        (MONTH_S, True, "0 agree with it and 9 don't"),
+        (-MONTH_S, False, "30 days in the future"),
+        (-MONTH_S, True, "30 days in the future"),
+    ],
+)
+def test_the_cluster_gets_over_a_jump_of_every_replicas_clock(tmp_path, error_s, restarts, words):
+    with wrong_coop(tmp_path, replicas=3) as coop, running_farms(coop) as farms:
+        coop.await_a_version(farms)
+        end = f"{datetime.now(UTC) + timedelta(days=2):%Y-%m-%dT%H:00Z}"
+        coop.ask("caps", "add", "feeder", 590, "--end", end)
+        before = coop.rounds()
+
+        coop.set_clocks(error_s)
+        if restarts:
+            coop.restart()
+        coop.await_stopped(words)
+        assert "from the last round" in coop.run("caps", "add", "feeder", 580).stderr
+        assert "30 days" in coop.run("confirm-clock").stderr
+
+        coop.set_clocks(0)
+        coop.await_a_version(farms)
+        assert set(before) <= set(coop.rounds())
+        assert [cap["cap_kw"] for cap in coop.ask("caps", "list", "feeder")] == [590]
+
+
+def test_a_round_from_the_future_is_flagged_and_then_withdrawn(tmp_path):
+    with wrong_coop(tmp_path, replicas=3) as coop:
+        with running_farms(coop) as farms:
+            coop.await_a_version(farms)
+        before, held = coop.rounds(), farms[0].machine.version
+        coop.set_clocks(MONTH_S)
+        coop.await_stopped("rounds are held")
+        # The operator's clock is wrong too.
+        assert coop.start_with_clock(coop.configs[0].with_name("clock-error"), "confirm-clock").wait() == 0
+        eventually(lambda: max(coop.rounds()) > MONTH_S / 3)
+        coop.set_clocks(0)
+        coop.restart()
+        coop.await_stopped("30 days in the future")
+        assert "in the FUTURE" in coop.run("status").stdout
+
+        with running_farms(coop) as farms:
+            coop.await_a_version(farms)
+            assert farms[0].machine.version > held
+        assert set(before) <= set(coop.rounds())
+        withdrawal, confirmation = (each["what"] for each in coop.ask("changes")[:2])
+        assert withdrawal.startswith("withdrew the rounds of feeder") and confirmation.startswith("confirmed")
+
+
+def test_rounds_resume_by_themselves_after_a_real_outage(tmp_path, monkeypatch):
+    """A cluster whose last round was a month ago: it was founded and run with its clock a month slow."""
+    true_time = time.time
+    with contextlib.ExitStack() as stack:
+        monkeypatch.setattr(time, "time", lambda: true_time() - MONTH_S)
+        monkeypatch.setattr(WrongCoop, "start", lambda *_: None)
+        coop = WrongCoop(tmp_path, stack, 3, (FEEDER,), round_s=3)
+        monkeypatch.undo()
+        coop.set_clocks(-MONTH_S)
+        coop.replicas = [coop.start("replica", config) for config in coop.configs]
+        eventually(lambda: coop.run("changes").returncode == 0 and coop.rounds())
+        coop.set_clocks(0)
+        coop.restart()
+        coop.await_stopped("30 days past the start of round")
+        with running_farms(coop) as farms:
+            coop.await_a_version(farms)
+
+
+def test_a_change_through_a_replica_with_a_slow_clock_is_dated_by_the_others(tmp_path):
+    with wrong_coop(tmp_path, replicas=3) as coop:
+        eventually(lambda: [each["workers"] for each in coop.health().get("replicas", [])] == [1, 1, 1])
+        coop.ask("pause")
+        coop.set_clocks(-600, coop.configs[:1])  # The command asks this one first.
+        began = datetime.now(UTC)
+        coop.ask("resume")
+        newest = coop.ask("changes")[0]
+        assert newest["what"].startswith("resumed")
+        assert abs(datetime.fromisoformat(newest["time"]) - began) < timedelta(seconds=120)
