@@ -45,7 +45,7 @@ changes through an outvoted replica would have been simpler, but `to-share` and 
 ## Measured
 
 `tests/deployment/test_wrong_clock.py` runs three real replicas and nine farms, with rounds of 3 s: a month forward and back, with and
-without a restart; a stored future round; a real month's outage. In one run by hand with one replica, `status` said that rounds
+without a restart; a stored future round; a real month's outage. On fa4d0f9 the plain jump and the dating of a change were tried, and both fail. In one run by hand with one replica, `status` said that rounds
 were held 3.2 s after the jump, and farms saved a new version 1.2 s after the clock came back.
 
 The error is added to Python's clock only. etcd and TLS kept the true time, so a jump outside the certificates' dates, which
