@@ -38,6 +38,39 @@ and no certificate, a farm had not connected after 30 s. A shorter timeout would
 more places only raise the price a little. Now [addresses take turns](../src/lowmere/coordinator/door.py), and the
 busiest gives up its oldest handshake after 2 s. Behind 15,000 idle sockets from four addresses, the farm waited 0.1 s.
 
+## Floods of the API
+
+An independent check grew the API's process by 620 MiB in 2.6 s with unfinished requests. aiohttp keeps up to 128
+headers of 16 KB for each connection, and nothing limited connections. I considered, and did not build:
+
+- *A cap on connections alone.* The flood takes every place, and the operator is shut out.
+- *Smaller headers alone.* TLS buffers and answers that are never read cost memory too.
+- *A few KiB for each connection until it logs in.* A restore's body arrives before its login has been checked.
+
+Instead, connections with no login [share a budget](../docs/security.md#the-apis-limits), and addresses take turns.
+Growth in MiB under 1,000 connections from four addresses, one run each, on a busy machine:
+
+| flood | before | with the limits |
+|---|---|---|
+| unfinished headers | 553 when the test stopped it | 95 |
+| unfinished bodies | 68 | 57 |
+| requests whose answers are never read | 69, and the operator's handshake timed out | 109 |
+| unfinished handshakes | 168 when the test stopped it | 13 |
+
+The runs before shared one process, so all but the first could reuse freed memory; each run after had a new one.
+A wrong guess: that closing a connection frees its buffers. With the limits alone, unfinished headers still passed
+150 MiB. Collecting reference cycles after every 16 connections brought that to 95.
+
+## One farm could hold a check for five grace periods
+
+Each of a farm's first four messages began the wait again, so one that withheld its draw held a check for 50 s.
+Counting only one message, or only a draw, still lets it double the wait whenever another farm is silent. Now the wait ends a
+grace period after the last farm *but one* was heard. On a large feeder that is the same moment. The price is at the tail:
+draws that come one by one must now be under half a grace period apart, and not a whole one, to be sure of a place.
+
+I did not stop waiting for farms that often miss checks. A hostile one would send its draw at the last moment, at the
+same cost, and only slow honest ones would lose. For that reason too the log names such a farm, but it is no suspect.
+
 ## Smaller ones
 
 - After an implausible sum, the limit came from reported peaks alone and was looser than the last in most slots

@@ -44,6 +44,9 @@ machine would have been handed an operator's full rights. It now holds a digest 
 in the store would let a logout cancel a copied cookie, but nobody could log in without a quorum, which is when the
 page is needed most.
 
+The cookie was first made from the token's stored digest, so a backup gave a login. It is now made from the token, and
+the store holds a digest of each. A key on each replica would also have done, but a replica's folder would then be a login.
+
 ## P5
 
 The page has per-slot sums, the median reward, the parameters and lists of names. A browser test reads every answer that

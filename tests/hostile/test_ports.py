@@ -153,6 +153,13 @@ async def test_a_replayed_update_counts_once_and_in_no_later_round(target):
     assert [each.round for each in await target.evidence() if "bad-6" in each.counted] == [opened.round]
 
 
+async def test_a_connected_farm_that_withholds_its_draw_is_named_in_the_log(target):
+    before = len(target.log)
+    async with connected(target, target.farms["bad-6"]):
+        await target.next_version()
+        assert re.search(r"sent no draw \(\d+\): .*bad-6", target.log[before:])
+
+
 async def test_fuzzed_messages_leave_the_connection_answering(target, record_property):
     farm = target.farms["bad-7"]
     async with connected(target, farm) as websocket:

@@ -75,7 +75,7 @@ class Connection:
     """Stands in for `gateway.Connection`. It is worse than TCP: it loses, repeats and reorders."""
 
     def __init__(self, schedule: "Schedule", tenure: Tenure, farm: "Farm") -> None:
-        self.site_id = farm.site_id
+        self.site_id, self.fingerprint = farm.site_id, b""
         self._schedule, self._tenure, self._farm = schedule, tenure, farm
         self._inbox: asyncio.Queue[FromFarm | None] = asyncio.Queue()
         self._last_heard: FromFarm | None = None

@@ -10,17 +10,14 @@ import time
 from collections import Counter
 from collections.abc import Awaitable, Callable
 from functools import cached_property, partial
-from typing import cast
 
 from aiohttp import WSCloseCode, WSMsgType, hdrs, web
-from cryptography import x509
-from cryptography.hazmat.primitives.asymmetric.ec import EllipticCurvePublicKey
 
-from lowmere.coordinator.door import Door
+from lowmere.coordinator.door import CONNECTIONS_PER_FARM, Door
 from lowmere.protocol.codec import Malformed, encode
 from lowmere.protocol.messages import MAX_FARM_MESSAGE_BYTES, SUSPECT, FromFarm, Rejected, ToFarm, from_farm
 from lowmere.trust.authority import fingerprint
-from lowmere.trust.tls import common_name
+from lowmere.trust.tls import common_name, peer_key
 
 log = logging.getLogger(__name__)
 
@@ -46,6 +43,7 @@ class Complaints:
     def __init__(self) -> None:
         self._logged_s: dict[str, float] = {}
         self._unlogged: Counter[str] = Counter()
+        self._key_logged_s: dict[bytes, float] = {}
 
     def add(self, site_id: str, what: str) -> None:
         if time.monotonic() < self._logged_s.get(site_id, -math.inf) + COMPLAINT_S:
@@ -54,6 +52,14 @@ class Complaints:
         self._logged_s[site_id], more = time.monotonic(), self._unlogged.pop(site_id, 0)
         message = "farm %s misbehaved: %r (and %d times since it was last named)"
         log.warning(message, site_id, what, more, extra={"farm": site_id})
+
+    def add_excess(self, site_id: str, key: bytes, refusal: str | None) -> None:
+        """Log a key with too many connections. If the register refuses it, its holder is not the farm."""
+        if time.monotonic() >= self._key_logged_s.get(key, -math.inf) + COMPLAINT_S:
+            self._key_logged_s[key] = time.monotonic()
+            message = "key %s, in the name of farm %s, opened more than %d connections at once%s"
+            why = f": {refusal}" if refusal else ""
+            log.warning(message, key.hex()[:16], site_id, CONNECTIONS_PER_FARM, why, extra={"farm": site_id})
 
 
 class Connection:
@@ -66,13 +72,8 @@ class Connection:
     ) -> None:
         self.site_id = site_id  # from its certificate
         self._websocket, self._transport, self._complaints = websocket, transport, complaints
-        self._certificate: bytes = transport.get_extra_info("ssl_object").getpeercert(binary_form=True)
+        self.key = peer_key(transport)
         self._messages, self._counted_since_s = 0, time.monotonic()
-
-    @property
-    def key(self) -> EllipticCurvePublicKey:
-        """From its certificate. The farms' authority signs no other kind."""
-        return cast(EllipticCurvePublicKey, x509.load_der_x509_certificate(self._certificate).public_key())
 
     @cached_property
     def fingerprint(self) -> bytes:
@@ -127,8 +128,13 @@ class Connection:
 
 
 async def serve(
-    host: str, port: int, tls: ssl.SSLContext, converse: Callable[[Connection], Awaitable[None]]
+    host: str,
+    port: int,
+    tls: ssl.SSLContext,
+    converse: Callable[[Connection], Awaitable[None]],
+    refusal: Callable[[str, bytes], str | None],
 ) -> None:
+    """`refusal` says, for the log, why a key's fingerprint is known not to speak for a farm."""
     complaints = Complaints()
 
     def turn_away(request: web.BaseRequest) -> web.Response:
@@ -165,7 +171,8 @@ async def serve(
 
     loop, server = asyncio.get_running_loop(), web.Server(handle)
     http = partial(Http, server, loop=loop, access_log=None, keepalive_timeout=5)  # type: ignore[arg-type]
-    await Door(tls, http).serve(host, port)
+    door = Door(tls, http, lambda site_id, key: complaints.add_excess(site_id, key, refusal(site_id, key)))
+    await door.serve(host, port)
 
 
 def _is_plain(request: web.BaseRequest, websocket: web.WebSocketResponse) -> bool:

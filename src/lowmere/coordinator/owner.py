@@ -27,7 +27,7 @@ from lowmere.protocol.messages import (
     Renew,
     Welcome,
 )
-from lowmere.protocol.records import Decided, Entry, Opened
+from lowmere.protocol.records import Decided, Entry, Opened, Summed
 from lowmere.protocol.round import RoundMachine
 from lowmere.protocol.settings import outlook_at
 from lowmere.protocol.terms import Terms
@@ -38,6 +38,8 @@ from lowmere.store.future_rounds import withdraw_future_rounds
 from lowmere.store.gap import first_unused_round
 
 log = logging.getLogger(__name__)
+
+MAX_NAMED = 20  # farms in one line of the log
 
 # The one seam for faults. It is called with (feeder, entry, False) before an entry is stored, and with
 # True after, before anything that rests on the entry is sent.
@@ -203,10 +205,20 @@ class Owner:
                     self._connections[site_id].close()
             machine.stored(self._now(), entry)
             self._stir(machine)
+            if isinstance(entry, Summed):
+                self._log_missing_draws(machine, entry.round)
             if isinstance(entry, Decided):
                 fields = {**self.fields, "round": entry.round, "version": entry.evidence.version}
                 reason = entry.evidence.verdict.reason
                 log.info("feeder %s, round %d: %s", self.feeder_id, entry.round, reason, extra=fields)
+
+    def _log_missing_draws(self, machine: RoundMachine, round: int) -> None:
+        """Name the connected farms that the check waited for in vain. They may only be slow."""
+        _, attempt, _ = machine.progress()
+        if attempt and (site_ids := sorted(attempt.missing & self._connections.keys())):
+            message = "feeder %s, round %d: the check waited for connected farms that sent no draw (%d): %s"
+            names, fields = ", ".join(site_ids[:MAX_NAMED]), {**self.fields, "round": round}
+            log.info(message, self.feeder_id, round, len(site_ids), names, extra=fields)
 
     async def _follow_clock(self, machine: RoundMachine) -> None:
         while True:

@@ -20,13 +20,21 @@ def refusal(register: Register | None, connection: Connection, card: Card | None
     """Why this certificate may not speak for its farm."""
     if not register or connection.site_id not in register.sites:
         return "not on the roster of its feeder"
+    if reason := key_refusal(register, connection.site_id, connection.fingerprint):
+        return reason
     enrolment = register.of(connection.site_id)
-    if enrolment.revoked:
-        return "this farm has been revoked"
-    if enrolment.key is not None and enrolment.key != connection.fingerprint:
-        return "this is not the key that the farm last joined with"
     if card and enrolment.mask_key and enrolment.mask_key != card.key:
         return "this is not the card that the farm last joined with"
+    return None
+
+
+def key_refusal(register: Register, site_id: str, fingerprint: bytes) -> str | None:
+    """Why this TLS key may not speak for a farm on the roster."""
+    enrolment = register.of(site_id)
+    if enrolment.revoked:
+        return "this farm has been revoked"
+    if enrolment.key is not None and enrolment.key != fingerprint:
+        return "this is not the key that the farm last joined with"
     return None
 
 

@@ -11,6 +11,7 @@ import time
 from collections.abc import Callable, Coroutine
 from functools import partial
 from multiprocessing.process import BaseProcess
+from pathlib import Path
 
 import uvloop
 
@@ -38,6 +39,8 @@ async def work_on_wall_clock(config: ReplicaConfig, index: int) -> None:
 
 
 async def serve_on_wall_clock(config: ReplicaConfig) -> None:
+    with contextlib.suppress(OSError):  # If memory runs out, the kernel ends this process, and not etcd.
+        Path("/proc/self/oom_score_adj").write_text("1000")
     await Api(config, WallClock()).run()
 
 

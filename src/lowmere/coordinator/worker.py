@@ -18,7 +18,7 @@ from lowmere.coordinator.monitoring.progress import record_progress
 from lowmere.coordinator.owner import Owner, Probe, read_clocks
 from lowmere.coordinator.placement import Seat
 from lowmere.coordinator.presence import DEAD_AFTER_BEATS, Presence, View
-from lowmere.coordinator.registrar import refusal
+from lowmere.coordinator.registrar import key_refusal, refusal
 from lowmere.protocol.codec import decode
 from lowmere.protocol.messages import Hello, Redirect, Rejected, Renew, Renewed, Welcome
 from lowmere.protocol.settings import Timings
@@ -71,14 +71,10 @@ class Worker:
         self._jumps = JumpDetector(read_clocks(clock))
 
     async def run(self) -> None:
-        config = self._config
+        host, tls = self._config.member.listen_host, self._config.farm_tls.server()
         try:
             async with asyncio.TaskGroup() as tasks:
-                tasks.create_task(
-                    gateway.serve(
-                        config.member.listen_host, self._port, config.farm_tls.server(), self._converse
-                    )
-                )
+                tasks.create_task(gateway.serve(host, self._port, tls, self._converse, self._key_refusal))
                 tasks.create_task(
                     record_progress(self._client, lambda: [owner for owner, _ in self._tenures.values()])
                 )
@@ -196,6 +192,13 @@ class Worker:
 
     def _owner_of(self, feeder_id: str) -> Owner | None:
         return self._tenures[feeder_id][0] if feeder_id in self._tenures else None
+
+    def _key_refusal(self, site_id: str, fingerprint: bytes) -> str | None:
+        """Why the key may not speak for the farm, if the farm is on a feeder that we own."""
+        for owner, _ in self._tenures.values():
+            if (register := owner.registrar.register) and site_id in register.sites:
+                return key_refusal(register, site_id, fingerprint)
+        return None
 
     async def _converse(self, connection: Connection) -> None:
         try:

@@ -15,7 +15,8 @@ class Attendance:
         self._grace_s = grace_s
         # Until when each farm is waited for. A new owner expects its predecessor's farms to find it.
         self._awaited = dict.fromkeys(expected, math.inf)
-        self._stirred_s = now
+        self._stirred_s = now  # when the last farm but one was heard
+        self._last_heard = now, ""  # and the last, with its name
         self._stirs: Counter[str] = Counter()
 
     def joined(self, now: float, card: Card) -> None:
@@ -23,11 +24,18 @@ class Attendance:
         self.heard(now, card.site_id)
 
     def heard(self, now: float, site_id: str) -> None:
-        """Waiting goes on while farms keep arriving, so that a large feeder needs no longer settings."""
+        """Waiting goes on while farms keep arriving, so that a large feeder needs no longer settings.
+
+        It takes two farms to prolong a wait: it ends a grace period after the last farm but one was heard.
+        So whatever one farm sends, it ends no later than if that farm had connected and kept silent.
+        """
         self._awaited[site_id] = math.inf
         self._stirs[site_id] += 1
-        if self._stirs[site_id] <= STIRS_PER_FARM:  # or one that chatters could keep everyone waiting
-            self._stirred_s = now
+        if self._stirs[site_id] <= STIRS_PER_FARM:  # or two that chatter could keep everyone waiting
+            last_s, last_site_id = self._last_heard
+            if site_id != last_site_id:
+                self._stirred_s = last_s
+            self._last_heard = now, site_id
 
     def left(self, now: float, site_id: str) -> None:
         self.present.pop(site_id, None)
@@ -36,7 +44,7 @@ class Attendance:
 
     def stir(self, now: float) -> None:
         """A new wait begins."""
-        self._stirred_s = now
+        self._stirred_s, self._last_heard = now, (now, "")
         self._stirs.clear()
 
     def awaited(self) -> set[str]:

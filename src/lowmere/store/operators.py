@@ -1,4 +1,4 @@
-"""Who may use the operator's API. The store holds only the digests of their tokens."""
+"""Who may use the operator's API. The store holds only the digests of their tokens and cookies."""
 
 import hashlib
 import secrets
@@ -16,12 +16,21 @@ class Operator(Struct, frozen=True):
     name: str
     role: Role
     token_sha256: str
+    cookie_sha256: str = ""
 
 
 def new_operator(name: str, role: Role) -> tuple[Operator, str]:
     """And their token. It is random and long, so a fast hash is enough."""
     token = secrets.token_hex(24)
-    return Operator(name, role, token_sha256(token)), token
+    return Operator(name, role, token_sha256(token), token_sha256(cookie_for(token))), token
+
+
+def cookie_for(token: str) -> str:
+    """The page's cookie. It can be made only from the token, and not from anything that is stored.
+
+    It is not the token itself, since a browser sends its cookies to every port of a host.
+    """
+    return token_sha256(f"page {token}")
 
 
 def token_sha256(token: str) -> str:

@@ -1,9 +1,12 @@
 """Mutual TLS. Replicas and farms have separate authorities, so a farm's certificate opens nothing on etcd."""
 
+import asyncio
 import ssl
 from pathlib import Path
-from typing import Any
+from typing import Any, cast
 
+from cryptography import x509
+from cryptography.hazmat.primitives.asymmetric.ec import EllipticCurvePublicKey
 from msgspec import Struct
 
 
@@ -35,6 +38,12 @@ class TlsFiles(Struct, frozen=True, forbid_unknown_fields=True):
         context.load_cert_chain(self.certificate, self.key)
         context.load_verify_locations(self.trusted)
         return context
+
+
+def peer_key(transport: asyncio.BaseTransport) -> EllipticCurvePublicKey:
+    """The public key in a verified peer's certificate. Our authorities sign no other kind."""
+    der = transport.get_extra_info("ssl_object").getpeercert(binary_form=True)
+    return cast(EllipticCurvePublicKey, x509.load_der_x509_certificate(der).public_key())
 
 
 def common_name(peer_certificate: dict[str, Any]) -> str:

@@ -17,11 +17,6 @@ def bearer_token(request: web.Request) -> str:
     return request.headers.get("Authorization", "").removeprefix("Bearer ")
 
 
-def cookie_for(digest: str) -> str:
-    """Not the token itself, since a browser sends its cookies to every port of a host."""
-    return token_sha256(f"page {digest}")
-
-
 class Logins:
     """Health matters most when there is no quorum, so reading then goes by the last operators seen."""
 
@@ -41,12 +36,12 @@ class Logins:
         except StoreUnavailable:
             if role != "viewer" or not self._known:
                 raise
-        shown = (cookie_for(token_sha256(token)) if token else cookie).encode(errors="replace")
+        shown = token_sha256(token or cookie)
         found = next(
             (
                 each
                 for each in self._known
-                if hmac.compare_digest(cookie_for(each.token_sha256).encode(), shown)
+                if hmac.compare_digest(each.token_sha256 if token else each.cookie_sha256, shown)
             ),
             None,
         )

@@ -5,9 +5,9 @@ from importlib.resources import files
 from aiohttp import web
 from msgspec import Struct
 
-from lowmere.coordinator.api.login import COOKIE, bearer_token, cookie_for
+from lowmere.coordinator.api.login import COOKIE, bearer_token
 from lowmere.coordinator.api.routes import Call, NotFound, Routes
-from lowmere.store.operators import token_sha256
+from lowmere.store.operators import cookie_for
 
 routes = Routes()
 
@@ -51,7 +51,7 @@ async def session(call: Call) -> Session:
 @routes.post("/api/v1/session", role="viewer")
 async def log_in(call: Call) -> web.Response:
     """Set the page's cookie, which is good for reading only, for as long as the token is."""
-    response, cookie = web.Response(), cookie_for(token_sha256(bearer_token(call.request)))
+    response, cookie = web.Response(), cookie_for(bearer_token(call.request))
     response.set_cookie(COOKIE, cookie, httponly=True, samesite="Strict", secure=call.request.secure)
     return response
 

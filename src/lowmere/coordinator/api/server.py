@@ -7,7 +7,7 @@ from functools import partial
 from pathlib import Path
 
 import msgspec
-from aiohttp import web
+from aiohttp import hdrs, web
 from aiohttp.http import HttpProcessingError
 
 from lowmere.clock import Clock
@@ -25,7 +25,8 @@ from lowmere.coordinator.api import (
     status,
     tariff,
 )
-from lowmere.coordinator.api.login import Logins
+from lowmere.coordinator.api.connections import ConnectionLimiter
+from lowmere.coordinator.api.login import Logins, bearer_token
 from lowmere.coordinator.api.openapi import describe
 from lowmere.coordinator.api.routes import Call, Conflict, Failure, NotFound, Route
 from lowmere.coordinator.config import ReplicaConfig
@@ -53,6 +54,7 @@ ROUTES = [
 ]
 MAX_BODY_BYTES = 16 * 2**20
 MAX_STRANGERS_BODY_BYTES = 64 * 2**10
+MAX_HEADERS = 64
 STORE_DEADLINE_S = 2.0
 REFRESH_S = 5.0
 
@@ -64,6 +66,7 @@ class Api:
         self._config, self._clock = config, clock
         self._client = Client(config.member.local_client_url, config.member.tls.client(), STORE_DEADLINE_S)
         self._logins = Logins(self._client, Path(config.member.data_dir) / "operators")
+        self._connections = ConnectionLimiter()
 
     async def run(self) -> None:
         api, app = self._config.api, web.Application(client_max_size=MAX_STRANGERS_BODY_BYTES)
@@ -72,22 +75,43 @@ class Api:
         app.router.add_get("/api/v1/openapi.json", _description)
         app[status.MONITOR] = monitor = Monitor(self._config, self._clock)
         log.addFilter(_is_our_fault)
-        runner = web.AppRunner(app, logger=log, access_log=None, keepalive_timeout=30, shutdown_timeout=1)
+        app.on_response_prepare.append(self._close_if_anonymous)
+        runner = web.AppRunner(
+            app,
+            logger=log,
+            access_log=None,
+            keepalive_timeout=30,
+            shutdown_timeout=1,
+            max_headers=MAX_HEADERS,
+            auto_decompress=False,  # or a few bytes received could be many in memory
+        )
         await runner.setup()
+        assert runner.server
         try:
-            await web.TCPSite(runner, api.listen_host, api.port, ssl_context=api.tls()).start()
-            while True:
-                with contextlib.suppress(StoreUnavailable):
-                    await self._logins.refresh()
-                await asyncio.sleep(REFRESH_S)
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(
+                    self._connections.serve(api.listen_host, api.port, api.tls(), runner.server)
+                )
+                while True:
+                    with contextlib.suppress(StoreUnavailable):
+                        await self._logins.refresh()
+                    await asyncio.sleep(REFRESH_S)
         finally:
             await runner.cleanup()
             await monitor.close()
             await self._client.close()
 
+    async def _close_if_anonymous(self, request: web.Request, response: web.StreamResponse) -> None:
+        """Allow one request without a login, or answers that are never read would pile up."""
+        if self._connections.is_anonymous(request.protocol):
+            response.force_close()
+            response.headers[hdrs.CONNECTION] = "close"
+
     async def _handle(self, route: Route, request: web.Request) -> web.StreamResponse:
         try:
             who = await self._logins.name(request, route.role) if route.role else ""
+            if who:  # A cookie is counted apart, so that a copy of one can't close its token's connections.
+                self._connections.log_in(request.protocol, (who, bool(bearer_token(request))))
             if route.needs_a_sound_clock:
                 await check_clock(self._client, len(current_peers(self._config.member)))
                 await clock.check_clock_against_rounds(self._client, self._clock.now_s())
