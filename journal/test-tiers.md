@@ -9,11 +9,11 @@
 
 | tests | number | their times, added up |
 |---|---|---|
-| `cluster` | 152 | about 2,000 s; the longest, the deployment guide, 192 s |
-| whole studies of hard fleets | 41 | over 200 s |
+| `cluster` | 152 | 1,983 s; the longest, the deployment guide, 192 s |
+| whole studies of hard fleets | 41 | 308 s |
 | random schedules, and their planted bugs | 24 | 108 s |
 | privacy attacks, and `compare` | 3 | 49 s |
-| the rest | 810 | about 200 s |
+| the rest | 810 | 209 s |
 
 | option | verdict |
 |---|---|
@@ -28,6 +28,14 @@ unchanged, and a new quick test runs its first 20 seeds.
 **Workers.** pytest's `-n auto` counts the machine's cores even under `taskset`, so `scripts/count-cores` counts those that may be used.
 Its default scheduler hands out tests in long runs: with three workers, one was still working through the hard fleets after the others
 had finished. `--dist worksteal` shares them out. Cluster tests get four cores each, where they had eight; the run above gave them fewer than two.
+
+**Result.** `make test` at 66f9c1f, in a fresh clone after `make setup`, with cold numba and mypy caches, on two cores of the same machine
+(load 57), as an unprivileged user with no broker, browser or checker on the PATH: 888 tests in 122 s, lint included. Temporary files peaked at
+740 MB, beside 983 MB for the clone and `.venv`. Three new studies added 56 s of test time within minutes, and are now marked `slow`: watch the
+list of the slowest tests.
+
+`.ci/run` has not been timed on 32 free cores. The figures above suggest 7 to 9 minutes: the two tests of the deployment guide (192 s, and 143 s
+under systemd) may fall to one worker. On two cores, cluster tests run one at a time, for what should be about 40 minutes.
 
 **What failed.** One cluster test failed in that run: `test_transactions` expected no answer from a replica that it had just sent SIGSTOP.
 `kill` returns before the threads have stopped, and on the busy machine etcd still answered 10 of 200 such reads. The test now waits until

@@ -30,6 +30,7 @@ def jumped(case, part, start=JUMP):
     return case
 
 
+@pytest.mark.slow
 def test_a_jump_causes_no_breach_costs_about_its_headroom_and_is_told(tmp_path):
     case = jumped(ordinary(), 0.15)
     result = Result(case, tmp_path / "jump")
@@ -41,6 +42,7 @@ def test_a_jump_causes_no_breach_costs_about_its_headroom_and_is_told(tmp_path):
     assert sum(told[first + 1 : first + 25]) >= 22
 
 
+@pytest.mark.slow
 def test_a_farm_that_misses_the_check_after_its_jump_is_reserved_for_at_its_new_size(tmp_path):
     Result(jumped(ordinary(), 0.3).cut_off([0], at(1, 18), 8), tmp_path)
 
@@ -51,6 +53,7 @@ def test_no_reading_keeps_a_farm_out_of_the_sum(tmp_path):
     assert max(each["sites_checked"] for each in Result(case, tmp_path).rounds[-12:]) == 12
 
 
+@pytest.mark.slow
 def test_a_deep_cap_on_a_roomy_feeder_leaves_the_charging_that_fits_under_it(tmp_path):
     def charged_that_evening(case, name):
         evening = slice(at(1, 20) - HISTORY, at(1, 23) - HISTORY)
