@@ -154,20 +154,21 @@ async def test_being_held_to_the_share_is_not_put_down_to_the_operator_alone(rig
 
 
 async def test_a_farm_that_cannot_answer_a_check_says_so_and_charges_nothing_until_it_can(rig):
-    async def check(attempt: int, demand_kw: float):
+    async def check(attempt: int, demand_kw: float, keepers=KEEPERS):
         week = {NOW - back: (demand_kw + back * demand_kw / 2000, 0) for back in range(1, 7 * 96)}
         rig.logbook.add_history(week, True)
         rig.time_s += 900
         await rig.program.loop.recall()
-        answer = rig.program.controller.hear(Check(2, attempt, 1, (STARTING_POLICY,), KEEPERS, 0.0, 8))
+        answer = rig.program.controller.hear(Check(2, attempt, 1, (STARTING_POLICY,), keepers, 0.0, 8))
         await rig.run(3)
         return answer
 
     rig.open(2)
-    assert await check(1, 60_000) is None
+    assert await check(1, USUAL_KW, KEEPERS[:1]) is None  # One keeper could read its draw.
     assert rig.battery_kw == 0 and set(await troubles(rig)) == {"check"}
     assert isinstance(await check(2, USUAL_KW), Draw)
     assert rig.battery_kw > 0 and not await troubles(rig)
+    assert isinstance(await check(3, 60_000), Draw)  # No reading keeps it out of the sum.
 
 
 async def test_a_save_that_fails_is_shown_until_one_works(rig, monkeypatch):

@@ -100,10 +100,7 @@ class Program:
         if (waited_s := self._clock.uptime_s() - (self.loop.turned_s or self._started_s)) > HOLD_S:
             troubles["control"] = f"the driver has not answered for {waited_s:.0f} s, so the battery is idle"
         if why := self.controller.check_trouble:
-            troubles["check"] = (
-                f"it could not answer the last one, and charges nothing until it can ({why}); "
-                "if the imported history is wrong, use `lowmere farm import --replace`"
-            )
+            troubles["check"] = f"it could not answer the last one, and charges nothing until it can ({why})"
         if why := self.controller.outcome_trouble:
             troubles["outcome"] = f"it refused the last one: {why}"
         if why := self.controller.save_trouble:
