@@ -90,6 +90,7 @@ def replay(site: Site, week: Week, now: int, candidates: Sequence[Policy], cap_k
         open slot:    mean over days of  max(high, min(ceiling, high + battery kW))
                       high = (1 + stress) * demand, with no sun
 
+    The ceiling here is not cut to `import_kw`, which can only take the farm further under its envelope.
     It bounds every plan and state of charge, and it rises with the allowance, so a mix of two versions is
     bounded by the larger of their sums. The stress costs little, because it shows only in the load that
     no ceiling absorbs. A closed slot needs none: batteries that don't charge can't cause a breach.
