@@ -29,7 +29,8 @@ from lowmere.protocol.messages import (
 from lowmere.protocol.outcome import Outcome
 from lowmere.protocol.records import Entry, Evidence, Head
 from lowmere.store.catalogue import Founding
-from lowmere.store.member import wal
+from lowmere.store.member import protobuf, wal
+from lowmere.store.member.wal_records import CHECKSUM, Damaged, encode_records
 from tests.hostile.mutate import bytes_mutant, encoded_mutant, tries
 from tests.protocol.world import SETTINGS, World
 
@@ -114,18 +115,17 @@ def test_a_damaged_config_is_read_or_explained(program, tmp_path, record_propert
 
 
 def wal_file(records: list[tuple[int, bytes]]) -> bytes:
-    frames = [wal._encode(kind, 1, data) for kind, data in records]
-    return b"".join(len(frame).to_bytes(8, "little") + frame for frame in frames)
+    return encode_records([(CHECKSUM, b""), *records])
 
 
 def test_a_damaged_write_ahead_log_is_read_or_called_damaged(tmp_path, record_property):
     def records(context: bytes) -> list[tuple[int, bytes]]:
-        entries = [wal._encode(1, 1, index, wal._encode(0, 0, index, context)) for index in (1, 2, 3)]
+        entries = [protobuf.encode(1, 1, index, protobuf.encode(0, 0, index, context)) for index in (1, 2, 3)]
         return [
-            (1, wal._encode(2)),
-            (5, wal._encode(0, 0)),
+            (1, protobuf.encode(2)),
+            (5, protobuf.encode(0, 0)),
             *((2, e) for e in entries),
-            (3, wal._encode(1, 0, 3)),
+            (3, protobuf.encode(1, 0, 3)),
         ]
 
     context, path = json.dumps({"id": 1}).encode(), tmp_path / "0.wal"
@@ -136,4 +136,5 @@ def test_a_damaged_write_ahead_log_is_read_or_called_damaged(tmp_path, record_pr
         at = rng.randrange(len(changed))
         changed[at] = changed[at][0], rng.choice([changed[at][1], bytes_mutant(rng, changed[at][1])])
         path.write_bytes(rng.choice([wal_file(changed), bytes_mutant(rng, wal_file(changed))]))
-        assert isinstance(wal.read_log(tmp_path), wal.Log | None)
+        with contextlib.suppress(Damaged):
+            assert isinstance(wal.read_log(tmp_path), wal.Log)

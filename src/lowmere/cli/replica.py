@@ -38,7 +38,7 @@ def recover(
     member = read_replica_config(config).member
     if not yes:
         typer.confirm(
-            "Whatever only the silent replicas hold will be lost. Are they gone for good?",
+            "Whatever only the silent or damaged replicas hold will be lost. Are they gone for good?",
             abort=True,
             err=True,
         )

@@ -13,6 +13,7 @@ import msgspec
 from msgspec import Struct
 
 from lowmere.protocol.codec import decode
+from lowmere.store.checksum import with_checksum, without_checksum
 
 MAX_OPERATIONS = 1024  # in each branch of a transaction
 MAX_REQUEST_BYTES = 16 * 2**20
@@ -208,13 +209,15 @@ def _failure(body: bytes) -> Exception:
 
 def _compare(condition: Condition) -> dict[str, object]:
     if isinstance(condition, ValueIs):
-        return {"key": condition.key.encode(), "target": "VALUE", "value": condition.value}
+        key = condition.key.encode()
+        return {"key": key, "target": "VALUE", "value": with_checksum(key, condition.value)}
     return {"key": condition.key.encode(), "target": "MOD", "mod_revision": condition.revision}
 
 
 def _request(operation: Operation) -> dict[str, object]:
     if isinstance(operation, Put):
-        return {"request_put": {"key": operation.key.encode(), "value": operation.value}}
+        key = operation.key.encode()
+        return {"request_put": {"key": key, "value": with_checksum(key, operation.value)}}
     span = {"key": operation.key.encode(), "range_end": (operation.end or "").encode()}
     if isinstance(operation, Get):
         order = {"sort_order": "DESCEND"} if operation.descending else {}
@@ -225,4 +228,13 @@ def _request(operation: Operation) -> dict[str, object]:
 def _items(response: _Response) -> list[Item]:
     if response.response_range is None:
         return []
-    return [Item(pair.key.decode(), pair.value, pair.mod_revision) for pair in response.response_range.kvs]
+    return [_item(pair) for pair in response.response_range.kvs]
+
+
+def _item(pair: _Pair) -> Item:
+    if (value := without_checksum(pair.key, pair.value)) is None:
+        raise StoreUnavailable(
+            f"the value of {pair.key.decode(errors='replace')} fails its checksum on this replica; "
+            "restart the replica, which then copies the store from the others"
+        )
+    return Item(pair.key.decode(), value, pair.mod_revision)

@@ -8,6 +8,8 @@ no disk is trusted, and a stopped member has only three ways in:
   They can elect nobody without that log's vote, so nobody who lacks a confirmed write.
 - Every replica is marked as new and none has been in an election: found the cluster.
 
+A disk that fails its checks reports no log, and so is treated as an empty one.
+
 The voters are always all the replicas or all but one, so among 3 or 5 their quorum is a majority of
 the replicas. A replica is added only while all the others vote, and then counts as that one.
 """
@@ -16,6 +18,7 @@ from collections.abc import Iterable, Mapping
 from enum import Enum, auto
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from lowmere.store.member.membership import Member, Membership
 from lowmere.store.member.status import Status
@@ -61,6 +64,14 @@ class Observation(Struct, frozen=True):
 
 
 def decide(seen: Observation) -> Step:
+    step = _decide(seen)
+    if seen.me.damage:
+        damage = f"This replica's data is damaged ({seen.me.damage}), so it counts as an empty disk."
+        return replace(step, sentence=f"{damage} {step.sentence}")
+    return step
+
+
+def _decide(seen: Observation) -> Step:
     if not seen.is_in_lineup:
         return Step(
             Action.WAIT if seen.me.state == "waiting" else Action.STOP,
@@ -85,6 +96,11 @@ def blocker(seen: Observation, membership: Membership) -> str | None:
 def rank(status: Status) -> tuple[int, int, int, int, str]:
     """Higher for the more advanced log, as Raft compares them. The rest makes everyone break ties alike."""
     return (*_position(status), status.log.commit if status.log else 0, status.name)
+
+
+def is_ahead(status: Status, other: Status) -> bool:
+    """Whether the first log may hold entries that the other lacks."""
+    return _position(status) > _position(other)
 
 
 def _position(status: Status) -> tuple[int, int, int]:
@@ -189,7 +205,7 @@ def _restart(me: Status, everyone: list[Status]) -> Step:
     if len(sure) < majority:
         lost = _list(status.name for status in everyone if status not in sure)
         return Step(Action.WAIT, f"No quorum, and no working voter on {lost}. Repair that, or {RECOVER}.")
-    if _position(maybe[0]) > _position(sure[0]):
+    if is_ahead(maybe[0], sure[0]):
         if maybe[0].is_failing:
             return Step(
                 Action.WAIT,
@@ -206,7 +222,7 @@ def _fill_majority(me: Status, everyone: list[Status], voters: list[Status], maj
         return Step(Action.WAIT, "A majority is running but has no leader. If this lasts, check peer links.")
     # One more running member could make a quorum that leaves out the most advanced log.
     if extra := [status for status in running if status not in voters]:
-        if me in extra and me.log:
+        if me in extra and (me.log or me.damage):
             return Step(Action.STOP, "Stopping until the voters have a quorum again.")
         return Step(Action.WAIT, f"Waiting for {_list(status.name for status in extra)} to stop.")
     chosen = [status for status in voters if status not in running][: majority - len(running)]

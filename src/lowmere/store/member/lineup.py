@@ -24,6 +24,14 @@ class Lineup(Struct, frozen=True):
     def includes(self, peer: Peer) -> bool:
         return any((each.name, each.peer_url) == (peer.name, peer.peer_url) for each in self.peers)
 
+    def placeholder_url(self, name: str) -> str:
+        """An address at which connections are refused at once, for a voter that never starts.
+
+        An empty etcd member asks every other for its version, and waits 10 s for each that is frozen.
+        A replica keeps its position in every later lineup, so the address still names it.
+        """
+        return f"https://127.0.0.1:{[peer.name for peer in self.peers].index(name) + 1}"
+
     def with_peer(self, peer: Peer) -> "Lineup":
         """The next lineup: one more replica, or one at a new address."""
         old = self.named(peer.name)

@@ -122,11 +122,13 @@ class Admin:
         """Those at former addresses come first, so that a replica with two members removes that one."""
         lineup = lineup or self._lineup
         peers = {peer.peer_url: peer for peer in (*lineup.former, *lineup.peers)}
+        peers |= {lineup.placeholder_url(peer.name): peer for peer in lineup.peers}
         members = []
         for each in (await self.client.call(f"cluster/member/{verb}", request, _Members)).members:
             if (peer := peers.get(each.peer_urls[0])) is None:
                 raise StoreUnavailable(
                     f"the cluster has a member at {each.peer_urls[0]}, which is not in peers"
                 )
-            members.append(Member(each.id, peer.name, each.is_learner, peer.peer_url, peer in lineup.former))
+            url = each.peer_urls[0]
+            members.append(Member(each.id, peer.name, each.is_learner, url, peer in lineup.former))
         return tuple(sorted(members, key=lambda member: not member.is_former))

@@ -8,15 +8,17 @@ import time
 import msgspec
 from msgspec import Struct
 
+from lowmere.errors import Unavailable
 from lowmere.store.client import StoreUnavailable
 from lowmere.store.member.config import MemberConfig, Peer, SetupError
 from lowmere.store.member.disk import Disk
-from lowmere.store.member.gate import rank
+from lowmere.store.member.gate import is_ahead, rank
 from lowmere.store.member.lineup import Learn, Lineup, read_lineup
 from lowmere.store.member.status import Link, Status
 
 STEP_DEADLINE_S = 20.0
-HALT_S = 3 * STEP_DEADLINE_S  # after which a supervisor gives up on a recovery that was interrupted
+START_DEADLINE_S = 40.0  # An empty member waits 6 s for each running one that has no quorum yet.
+HALT_S = STEP_DEADLINE_S + START_DEADLINE_S  # after which a supervisor takes a recovery to be interrupted
 
 
 class Halt(Struct, frozen=True, tag=True):
@@ -35,6 +37,7 @@ class Follow(Struct, frozen=True, tag=True):
     """Keep your data aside, and start empty as one of the new voters."""
 
     era: int
+    peer_urls: tuple[str, ...] = ()  # of all the voters
 
 
 class Found(Struct, frozen=True, tag=True):
@@ -54,26 +57,44 @@ def mark_new_cluster(config: MemberConfig) -> None:
 async def recover(config: MemberConfig) -> str:
     """Go on from the most advanced log among the replicas that answer, and return that replica's name.
 
-    Writes that only the lost replicas held are lost. A majority of the supervisors must answer, with or
+    Writes that only lost or damaged disks held are lost. A majority of the supervisors must answer, with or
     without data: that keeps the old cluster from living on. If it is interrupted, run it again.
     """
     async with Link(config.tls, 2 * config.deadline_s) as link:
         lineup, found = await link.survey_lineup(read_lineup(config), config.cluster_id)
-    peers = {peer.name: peer for peer in lineup.peers}
     _check(lineup, list(found.values()))
     async with Link(config.tls, STEP_DEADLINE_S) as link:
-        halted = await asyncio.gather(*(link.ask(peers[name], Halt()) for name in found))
-        source = peers[_source(halted).name]
-        era = max(status.era for status in halted) + 1
-        term = max(status.log.term for status in halted if status.log) + 1
-        peer_urls = {secrets.randbits(63): peer.peer_url for peer in lineup.peers if peer != source}
-        await link.ask(source, Lead(era, term, peer_urls))
-        await _await_members(link, source, set(peer_urls))
-        # One at a time: two empty members that start together wait for each other's version for ever.
-        for peer in (peers[name] for name in found if name != source.name):
-            await link.ask(peer, Follow(era))
-            await _await_members(link, peer, set(peer_urls))
-    return source.name
+        try:
+            return await _recover(link, lineup, [peer for peer in lineup.peers if peer.name in found])
+        except StoreUnavailable as error:
+            raise Unavailable(f"The recovery was interrupted: {error}. Run it again.") from None
+
+
+async def _recover(link: Link, lineup: Lineup, answering: list[Peer]) -> str:
+    halted = await _halt(link, answering)
+    name = _source(halted).name
+    source = next(peer for peer in answering if peer.name == name)
+    era = max(status.era for status in halted) + 1
+    term = max(status.log.term for status in halted if status.log) + 1
+    peer_urls = {
+        secrets.randbits(63): peer.peer_url if peer in answering else lineup.placeholder_url(peer.name)
+        for peer in lineup.peers
+        if peer != source
+    }
+    await link.ask(source, Lead(era, term, peer_urls))
+    await _await_members(link, source, set(peer_urls))
+    # One at a time: two empty members that start together wait for each other's version for ever.
+    followers = [peer for peer in answering if peer != source]
+    while followers:
+        await _halt(link, followers)  # again, so that no halt runs out however long the steps take
+        peer = followers.pop(0)
+        await link.ask(peer, Follow(era, (source.peer_url, *peer_urls.values())))
+        await _await_members(link, peer, set(peer_urls))
+    return name
+
+
+async def _halt(link: Link, peers: list[Peer]) -> list[Status]:
+    return await asyncio.gather(*(link.ask(peer, Halt()) for peer in peers))
 
 
 async def found_again(config: MemberConfig) -> int:
@@ -124,8 +145,18 @@ def _source(found: list[Status]) -> Status:
         each for each in found if each.log and each.log.member_id in each.log.voters | each.log.learners
     ]
     if not usable:
-        raise SetupError("None of the replicas that answer has a log to recover from. Restore a backup.")
-    return max(usable, key=rank)
+        damage = "".join(f" That of {each.name} is damaged: {each.damage}." for each in found if each.damage)
+        raise SetupError(
+            f"None of the replicas that answer has a log to recover from.{damage} Restore a backup."
+        )
+    latest = max(usable, key=rank)
+    working = max((each for each in usable if not each.has_failed), key=rank, default=None)
+    if working is None or is_ahead(latest, working):
+        raise SetupError(
+            f"The latest log is on {latest.name}, where etcd fails; see its etcd.log. Repair that and "
+            "restart the replica. To go on without what only that log holds, move its data folder away."
+        )
+    return working
 
 
 class _Listed(Struct):
@@ -134,10 +165,17 @@ class _Listed(Struct):
 
 async def _await_members(link: Link, peer: Peer, ids: set[int]) -> None:
     """An empty member takes its id from this list, so the list must be the new one first."""
-    for _ in range(int(STEP_DEADLINE_S / 0.1)):
-        with contextlib.suppress(StoreUnavailable, msgspec.DecodeError):  # While it starts, it says `null`.
-            listed = msgspec.json.decode(await link.fetch(f"{peer.peer_url}/members"), type=list[_Listed])
-            if ids <= {member.id for member in listed}:
-                return
-        await asyncio.sleep(0.1)
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(START_DEADLINE_S):
+            while not ids <= await _listed_ids(link, peer):
+                await asyncio.sleep(0.1)
+            return
     raise SetupError(f"etcd did not start on {peer.name}; see etcd.log in its data folder.")
+
+
+async def _listed_ids(link: Link, peer: Peer) -> set[int]:
+    try:
+        listed = msgspec.json.decode(await link.fetch(f"{peer.peer_url}/members"), type=list[_Listed])
+    except (StoreUnavailable, msgspec.DecodeError):  # While it starts, it says `null`.
+        return set()
+    return {member.id for member in listed}

@@ -37,6 +37,8 @@ class Status(Struct, frozen=True):
     lineup: Lineup | None = None  # the newest that it has saved
     software: str = ""
     expires_s: float = 0.0  # its certificate
+    damage: str = ""  # which of etcd's files failed its check; there is then no `log`
+    has_failed: bool = False  # etcd's last start ended in an error, so no recovery may rest on this log
 
 
 @cache  # It is asked ten times a second.

@@ -111,7 +111,7 @@ class Supervisor:
             if time.monotonic() - began_s > 10 * self._config.deadline_s:
                 return 0.0  # We were paused, and what we saw may no longer hold.
             step = decide(seen)
-            self._say(step.sentence)
+            self._say(step.sentence + self._disk.note_on_damaged_copies())
             if step.action is Action.WAIT:
                 return VOTING_TURN_S if seen.me.state == "voting" else WAITING_TURN_S
             await self._act(step, seen, link)
@@ -169,18 +169,23 @@ class Supervisor:
         if self._etcd and not is_copying and await self._confirm_voting(self._etcd):
             return
         self._reap()
-        log, is_new = await asyncio.to_thread(lambda: (self._disk.log(), self._disk.is_new()))
+        found = await asyncio.to_thread(self._disk.contents, is_running=self._etcd is not None)
         state: State = "waiting" if self._etcd is None else "catching_up" if self._learner else "no_quorum"
         self.status = replace(
             self.status,
             state=state,
             is_leader=False,
             etcd_pid=self._etcd.pid if self._etcd else None,
-            is_new=is_new,
+            is_new=self._disk.is_new(found.log),
             is_failing=self._failures >= MAX_FAILURES and time.monotonic() < self._retry_s,
             era=self._disk.era(),
-            log=log,
+            log=found.log,
+            damage=found.damage,
+            has_failed=self._has_failed(),
         )
+
+    def _has_failed(self) -> bool:
+        return self._failures >= (MAX_FAILURES if self._etcd else 1)
 
     async def _confirm_voting(self, etcd: Etcd) -> bool:
         own = self._admin(self._config.name)
@@ -202,6 +207,8 @@ class Supervisor:
             size_bytes=progress.size_bytes,
             is_new=False,
             log=None,
+            damage="",
+            has_failed=False,
         )
         return True
 
@@ -349,8 +356,9 @@ class Supervisor:
             self._adopt(order.lineup)
             return
         if isinstance(order, Halt):
+            self._failures = self._failures if self._has_failed() else 0
             await self._stop()
-            self._halted_until_s, self._failures = time.monotonic() + HALT_S, 0
+            self._halted_until_s = time.monotonic() + HALT_S
             await self._look_at_self()
             return
         if isinstance(order, Found):
@@ -369,6 +377,6 @@ class Supervisor:
             self._disk.set_aside(order.era)
         else:
             raise SetupError("This replica has no log to recover from.")
-        self._halted_until_s, self._sponsor = 0.0, ""
+        self._halted_until_s, self._sponsor, self._failures = 0.0, "", 0
         self.status = replace(self.status, era=order.era, log=None)
-        self._start()
+        self._start(order.peer_urls if isinstance(order, Follow) else ())
