@@ -89,7 +89,7 @@ rounds lost none while a majority ran.
    Each one's etcd waited for the other's version, with no timeout. The tests had only one empty replica. Fixed in 832e7a4. The check
    proposed that fix, so it is not independent of it.
 4. By reading: 7584589 refused changes during a restore, and could say that a renewal was recorded when it was not. Fixed in 832e7a4.
-5. **Open.** On five replicas whose two lost ones are frozen instead of off, `recover` ends after 71 s with a traceback and no quorum. Each empty member
+5. [Since fixed](damaged-disks.md#recovery-with-frozen-replicas). On five replicas whose two lost ones are frozen instead of off, `recover` ends after 71 s with a traceback and no quorum. Each empty member
    waits 10 s a time for each frozen one, and the 60 s halt runs out. The runbook says that they must be off. When they dropped packets, as a
    machine that is off does, it took 40 s.
 6. Once, uvloop logged a traceback in a farm process for a connection that had closed (O 73). No claim failed.

@@ -15,6 +15,7 @@ from lowmere.sim.ports import LOOPBACK, claim_ports
 from lowmere.trust.checks import expiry_s
 from tests.deployment.coop import SITES, Coop, eventually, running_coop
 from tests.deployment.farms import running_farms
+from tests.store.test_damage import flip
 
 pytestmark = pytest.mark.cluster
 
@@ -121,3 +122,18 @@ def test_a_lost_quorum_comes_back_through_replacements_at_the_same_addresses(tmp
         eventually(lambda: coop.run("recover", coop.configs[0], "--yes").returncode == 0)
         assert len(settled(coop)) == 3
         assert "colleague" in {each["name"] for each in coop.ask("operators", "list")}
+
+
+def test_all_restart_with_a_damaged_log_and_status_names_it(tmp_path: Path) -> None:
+    with running_coop(tmp_path, replicas=3) as coop:
+        settled(coop)
+        coop.ask("operators", "add", "colleague")
+        for process in coop.replicas:
+            stop(process)
+        [log] = (coop.configs[1].parent / "data").glob("etcd/member/wal/*.wal")
+        flip(log, log.read_bytes().index(b"peerURLs"))
+        for i in range(3):
+            start(coop, f"replica-{i}")
+        assert len(settled(coop)) == 3
+        assert "colleague" in {each["name"] for each in coop.ask("operators", "list")}
+        eventually(lambda: "Damaged data was set aside in" in coop.run("status").stdout)

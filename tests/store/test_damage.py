@@ -47,6 +47,8 @@ def damage(cluster: Cluster, i: int, place: str) -> None:
         flip(log, records[len(records) // 2][3] + 2)
     elif place == "snapshot":
         flip(max(snap.glob("*.snap")), 100)
+    elif place == "meta page":
+        flip(snap / "db", 32)
     elif place == "value":
         flip_each(snap / "db", cluster.confirmed[min(cluster.confirmed)])
     elif place == "key":
@@ -71,7 +73,7 @@ async def fill(cluster: Cluster) -> None:
         await cluster.write(0, 20)
 
 
-@pytest.mark.parametrize("place", ["last term", "a length", "snapshot", "value", "key", "era"])
+@pytest.mark.parametrize("place", ["last term", "a length", "snapshot", "meta page", "value", "key", "era"])
 async def test_all_restart_with_no_operator_though_one_is_damaged(tmp_path: Path, place: str) -> None:
     async with new_cluster(tmp_path, 3, snapshot_entries=50) as cluster:
         await fill(cluster)

@@ -91,9 +91,9 @@ class _Tree:
     def __init__(self, stream: BinaryIO) -> None:
         self._stream, self._used = stream, set[int]()
         self._file_size = stream.seek(0, 2)
-        # As in bbolt, a meta page that fails its checksum is taken for an unfinished write.
-        if not (metas := [meta for offset in (0, *_PAGE_SIZES) if (meta := self._meta(offset))]):
-            raise ValueError("neither meta page passes its checksum")
+        # What a meta page holds fits in one sector, so no power cut leaves it half written.
+        if len(metas := [meta for offset in (0, *_PAGE_SIZES) if (meta := self._meta(offset))]) != 2:
+            raise ValueError("a meta page fails its checksum")
         _, self._page_size, self.root = max(metas)
 
     def _meta(self, offset: int) -> tuple[int, int, int] | None:

@@ -81,7 +81,7 @@ class Disk:
         self._write(self._owner, encode_json(_Owner.of(self._config.cluster_id, self._config.name, era)))
 
     def contents(self, is_running: bool) -> Contents:
-        """The log, if every file is sound. While etcd is running, only the log can be checked."""
+        """The log, if every file is sound. While etcd is running, only the log's tail is checked."""
         stats = [file.stat() for file in wal.segments(self.wal_dir)[-1:]]
         stamp = (is_running, [(stat.st_ino, stat.st_ctime_ns, stat.st_size) for stat in stats])
         if stamp != self._cached[0]:
@@ -93,7 +93,7 @@ class Disk:
 
     def _check(self, is_running: bool) -> Contents:
         try:
-            if (log := wal.read_log(self.wal_dir)) and not is_running:
+            if (log := wal.read_log(self.wal_dir, check_all=not is_running)) and not is_running:
                 if self._read_owner() is None:
                     raise Damaged(f"{self._owner.name} is missing or fails its checksum")
                 check_snapshots(self._snap_dir, log)

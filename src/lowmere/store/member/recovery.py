@@ -84,12 +84,15 @@ async def _recover(link: Link, lineup: Lineup, answering: list[Peer]) -> str:
     await link.ask(source, Lead(era, term, peer_urls))
     await _await_members(link, source, set(peer_urls))
     # One at a time: two empty members that start together wait for each other's version for ever.
-    followers = [peer for peer in answering if peer != source]
+    started, followers = [source], [peer for peer in answering if peer != source]
     while followers:
         await _halt(link, followers)  # again, so that no halt runs out however long the steps take
-        peer = followers.pop(0)
+        started.append(peer := followers.pop(0))
         await link.ask(peer, Follow(era, (source.peer_url, *peer_urls.values())))
-        await _await_members(link, peer, set(peer_urls))
+        if len(started) <= len(lineup.peers) // 2:
+            await _await_members(link, peer, set(peer_urls))
+        else:
+            await _await_voting(link, started)
     return name
 
 
@@ -157,6 +160,19 @@ def _source(found: list[Status]) -> Status:
             "restart the replica. To go on without what only that log holds, move its data folder away."
         )
     return working
+
+
+async def _await_voting(link: Link, peers: list[Peer]) -> None:
+    """While a member replays the log it lists past members, and the next could take its id from those."""
+    deadline_s = time.monotonic() + START_DEADLINE_S
+    for peer in peers:
+        while (status := await link.ask(peer)).state != "voting":
+            if time.monotonic() > deadline_s:
+                raise Unavailable(
+                    f"{peer.name} does not vote yet, and may still be copying. It says: {status.sentence} "
+                    "If `lowmere status` goes on asking for a recovery, run it again."
+                )
+            await asyncio.sleep(0.1)
 
 
 class _Listed(Struct):

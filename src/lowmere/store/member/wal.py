@@ -43,20 +43,24 @@ def segments(wal_dir: Path) -> list[Path]:
     return sorted(wal_dir.glob("*.wal"))
 
 
-def read_log(wal_dir: Path) -> Log | None:
-    """None if there is no log. Raises Damaged for any bad record but one of an unfinished last write."""
+def read_log(wal_dir: Path, check_all: bool = True) -> Log | None:
+    """None if there is no log. Raises Damaged for any bad record but one of an unfinished last write.
+
+    Without `check_all`, the files from before the last snapshot are not read.
+    """
     if not (files := segments(wal_dir)):
         return None
     try:
-        return _read_log(files)
+        return _read_log(files, check_all)
     except (ValueError, AttributeError, RecursionError) as error:
         raise Damaged(f"in the log, {error}") from None
 
 
-def _read_log(files: list[Path]) -> Log:
+def _read_log(files: list[Path], check_all: bool) -> Log:
     newest_first = _records_backwards(files)
     state, snapshot, entries = _read_tail(newest_first)
-    deque(newest_first, maxlen=0)  # etcd reads every file when it starts, so all must be sound.
+    if check_all:  # as etcd does when it starts
+        deque(newest_first, maxlen=0)
     _, (_, metadata, _, _) = islice(read_records(files[-1], is_last=True), 2)
     member_id = Message(metadata).number(1)
     members = Message(snapshot.blob(3))
