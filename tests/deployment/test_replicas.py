@@ -132,8 +132,8 @@ def test_all_restart_with_a_damaged_log_and_status_names_it(tmp_path: Path) -> N
             stop(process)
         [log] = (coop.configs[1].parent / "data").glob("etcd/member/wal/*.wal")
         flip(log, log.read_bytes().index(b"peerURLs"))
-        for i in range(3):
-            start(coop, f"replica-{i}")
+        for config in coop.configs:
+            coop.start("replica", config)
         assert len(settled(coop)) == 3
         assert "colleague" in {each["name"] for each in coop.ask("operators", "list")}
         eventually(lambda: "Damaged data was set aside in" in coop.run("status").stdout)
