@@ -60,7 +60,7 @@ def test_the_page_follows_a_simulation_and_explains_a_refusal(address, page, tmp
     assert "token" not in page.url
     expect(page.locator("#day rect.draw")).to_have_count(96)
     expect(page.locator("#signals .parameter")).to_have_count(6)
-    expect(page.locator("#farms li", has_text="by what they last")).to_contain_text("farm-")
+    expect(page.locator("#farms li", has_text="by what they last acknowledged")).to_contain_text("farm-")
     expect(page.locator("#progress .verdict")).not_to_have_text(page.inner_text("#progress .verdict"))
 
     shown = datetime.fromisoformat(re.search(r"[\d-]+ [\d:]+", page.inner_text("#masthead"))[0] + "Z")
