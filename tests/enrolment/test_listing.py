@@ -28,7 +28,7 @@ ONE = "farm-03"
 class Scene(Etcd):
     """The store, and farm a's connection."""
 
-    site_id = "a"
+    site_id, fingerprint = "a", b""
 
     def __init__(self) -> None:
         super().__init__()
