@@ -11,13 +11,13 @@ from pathlib import Path
 
 import numpy as np
 
-from lowmere.battery.policy import unpack
 from lowmere.fleet.faults import Faults, SiteEvent
 from lowmere.fleet.folder import Fleet
-from lowmere.merge.merger import Merger
-from lowmere.privacy.masks import STEPS_PER_KW
+from lowmere.limits.check import Merger
 from lowmere.protocol.attempt import Attempt
 from lowmere.protocol.messages import Check, Draw, Masks, Unmask, Update
+from lowmere.protocol.policy import unpack
+from lowmere.secagg.masks import STEPS_PER_KW
 from lowmere.sim.study import Study, StudyOptions
 
 MISSED, TARGET_MISSED, RETRY_EVERY = 0.05, 1 / 3, 3

@@ -18,8 +18,6 @@ import numpy as np
 import psutil
 from msgspec.structs import replace
 
-from lowmere.battery.physics import DAY
-from lowmere.battery.pilot import warm_up
 from lowmere.clock import INTERVAL_S, WallClock
 from lowmere.config import write_config
 from lowmere.coop.folders import Server, write_farm, write_replica
@@ -31,8 +29,10 @@ from lowmere.farm.records.logbook import Logbook
 from lowmere.fleet.folder import Fleet
 from lowmere.fleet.synthetic import generate
 from lowmere.fleet.tables import time_of
-from lowmere.privacy.keepers import draw_keepers
+from lowmere.grid.site import DAY
+from lowmere.protocol.local import warm_up
 from lowmere.protocol.settings import Settings, Timings
+from lowmere.secagg.keepers import draw_keepers
 from lowmere.sim.ports import LOOPBACK, claim_ports
 from lowmere.sim.scenario import tariff_days
 from lowmere.store.catalogue import Founding, put_tariff

@@ -10,14 +10,14 @@ from functools import partial
 
 import numpy as np
 
-from lowmere.battery import steering
-from lowmere.battery.physics import DAY, stored_after
-from lowmere.battery.pilot import Duty, Pilot
-from lowmere.battery.policy import STARTING_POLICY, Limit, pack
-from lowmere.battery.steering import Flows, Helm, saving_per_h
+from lowmere.control import realtime as steering
+from lowmere.control.realtime import Flows, Helm, saving_per_h
 from lowmere.farm.live.loop import SAMPLE_S
 from lowmere.fleet.folder import HISTORY, Fleet
 from lowmere.fleet.synthetic import generate
+from lowmere.grid.site import DAY, stored_after
+from lowmere.protocol.local import Duty, Pilot
+from lowmere.protocol.policy import STARTING_POLICY, Limit, pack
 from lowmere.protocol.settings import outlook_at
 from lowmere.sim.scenario import tariff_days
 

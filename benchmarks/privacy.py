@@ -8,9 +8,9 @@ import numpy as np
 
 from benchmarks.eavesdrop import Seen, eavesdrop, set_noise
 from benchmarks.rebuild import Attacker
-from lowmere.battery.physics import INTERVALS_PER_HOUR
 from lowmere.fleet.folder import Fleet
 from lowmere.fleet.synthetic import HISTORY_DAYS, generate
+from lowmere.grid.site import INTERVALS_PER_HOUR
 from lowmere.report.yardsticks import planning_alone
 from lowmere.sim.ledger import Ledger
 from lowmere.sim.study import Study, StudyOptions

@@ -9,11 +9,11 @@ the sum.
 - A farm never charges above `anchor(t) + allowance(t) * need(t)`. Anchor and need are fixed formulas of
   readings at least a day old.
 - The check sums each farm's **envelope**: its draw on its last seven days with a battery that is always
-  hungry (`battery/allowance.py`). That bounds every plan and state of charge, rises with the allowance, and
+  hungry (`limits/worst_case.py`). That bounds every plan and state of charge, rises with the allowance, and
   is separate for each slot.
-- Where charging is allowed, the envelope assumes no sun and raised demand (`merge/stress.py`). Ceilings
+- Where charging is allowed, the envelope assumes no sun and raised demand (`limits/margins.py`). Ceilings
   absorb most of that, so the margin is large only where the feeder is really exposed.
-- The reserve (`merge/reserve.py`, `reserve.md`) covers unchecked farms in any state open to them, checked farms that miss
+- The reserve (`limits/reserve.py`, `reserve.md`) covers unchecked farms in any state open to them, checked farms that miss
   the outcome, and four standard deviations of farms' own noise.
 - Each round checks a ladder of four allowances and a retreat. The limit is read from the ladder under every
   rule, so `fedavg` and `penalty`, which restrain nothing, are refused on a congested feeder and it stays safe.

@@ -3,7 +3,7 @@
 **Problem.** Only NaN was treated as a fault. A meter stuck at zero lowered its farm's part of the checked sum
 for a week. One spike on every meter (5,000 kW, once, in the history) refused all 72 rounds of a run.
 
-**Choice** (`battery/readings.py`). Only *sound* readings make the anchor. The rest are mended towards more load.
+**Choice** (`grid/history.py`). Only *sound* readings make the anchor. The rest are mended towards more load.
 
 | reading | in the check | when it is the present one |
 |---|---|---|

@@ -105,7 +105,7 @@ The change to how `lowmere verify` judges an operated run (d9a674b) was read, an
 | An interrupted join; expired invitations; the 25 hours for which a share is held | `tests/enrolment` (run at 832e7a4) |
 | Growing from one replica; replacing without a quorum | `tests/store/test_lineup.py`, `tests/deployment/test_replicas.py` |
 | The live loop, drivers, importing, `farm status` | `tests/farm`, `tests/drivers`; no real hardware |
-| What sums give away; hostile clients | `tests/privacy`, `tests/hostile` |
+| What sums give away; hostile clients | `tests/secagg`, `tests/hostile` |
 | The page, metrics, alerts, systemd units, the deployment guide | `tests/page`, `tests/deployment` |
 | Many busy feeders; the saving and the speed | [scale](scale.md), [the merge](../docs/merge.md), [performance](../docs/performance.md) |
 | Hour-long rounds; an upgrade between two releases; replicas whose certificates have all expired | nothing that this check found |

@@ -31,14 +31,14 @@ The first three fixes went in together, so which one cured which case is reasoni
 
 ## The fixes
 
-- **Firm cap** (`merge/limit.py`). Fallback charges only where the feeder would stay under half its nominal
+- **Firm cap** (`limits/safety_limits.py`). Fallback charges only where the feeder would stay under half its nominal
   cap, and under any cap already announced, with no sun.
 - **One-day life.** A limit lapses after a day, not seven, because an outlook sees a day ahead. The farm
   then only discharges.
 - **Relief.** When deaf farms may charge through a cap, the hearing farms spend their energy on cancelling
   that, not on shaving load. Without a sum, relief and the alarm come from reported peaks. An alarm says when
   load alone is over the cap, in a published round too.
-- **Unreported farms** (`merge/roster.py`). A large herd with no battery and an equal share was reserved for
+- **Unreported farms** (`limits/fleet_bounds.py`). A large herd with no battery and an equal share was reserved for
   at 75 kW. Such farms are now taken to fill the feeder to 95% between them. The old guess was also too high
   for large batteries: with the largest tenth never heard, `drift` published no round. The guess now shrinks
   to fit, and 57% publish, with temporary caps in force for 42% of that run.

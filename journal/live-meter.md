@@ -4,7 +4,7 @@
 knows only the load at this instant, and a milking plant starts in a second. The check's bound on a farm's draw
 holds only if charging never lifts the interval's mean above the ceiling.
 
-**Choice.** Plan again at every sample, 3 s apart, and pass the result through `battery/steering.py`: back off at
+**Choice.** Plan again at every sample, 3 s apart, and pass the result through `control/realtime.py`: back off at
 once, give back what this interval has charged if the mean would otherwise end too high, and take as the load the
 worst of the last 15 s.
 

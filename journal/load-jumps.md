@@ -12,7 +12,7 @@ alarm. At 900 farms it crashed `study`. There were four causes:
 - The fleet's demand was then above its usual level, and that error raised the stress on every other farm.
 - The farm's new peak was over 15 times its share, so the coordinator ignored it and reserved for the old one.
 
-**Choice** (`battery/load_jumps.py`). The farm counts its week as if the jump had been there throughout. That mends the
+**Choice** (`limits/load_jumps.py`). The farm counts its week as if the jump had been there throughout. That mends the
 mean, the variance, the error and the peaks at once, and needs no new state and no new values in the sum. Peaks are now
 bounded by the connection, and a report over the bound counts as the bound.
 
@@ -45,7 +45,7 @@ that is off for part of every hour is seen only from its second day.
 at full power and the draw is flat. It came down by `excess / kWh` a round, which is the step for the steepest part. After
 a cut from 13.5 to 4.5 MW nothing charged that evening.
 
-**Choice** (`merge/ladder.py`). The aim now keeps the cap that it was found for, and one point of the curve. A lower cap,
+**Choice** (`limits/candidates.py`). The aim now keeps the cap that it was found for, and one point of the curve. A lower cap,
 temporary or not, or a ladder that failed on every rung, moves it down along the public curve of what the batteries could
 charge. Rungs are spaced by the slot's own cap.
 

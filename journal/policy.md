@@ -5,7 +5,7 @@ the outside `window`, `market` and `drift` fleets, and an early probe with a lin
 that. So the policy had to be a planner, cheap enough to run at 900 farms on a few cores.
 
 **Choice.** For a known day, the value of stored energy is concave and piecewise linear, so a backward pass
-over sorted slopes is exact (`battery/planner.py`). A farm does that for each of its last seven days, bent
+over sorted slopes is exact (`control/planner.py`). A farm does that for each of its last seven days, bent
 to meet the present reading, and averages the marginal values. It plans again in every interval. Six
 parameters shape the forecast. Each farm reruns yesterday with them nudged both ways and asks for a bounded
 step to the better side. Nothing learned touches the allowance (see `allowance-and-check.md`).

@@ -2,7 +2,7 @@
 
 The cap check needs the sum of the farms' per-interval draws. One farm's draw is its meter trace, so no
 replica may read it (P5). Each farm adds three masks, and each mask's seed opens only for one group of up
-to three keeper farms. The code is `src/lowmere/privacy/`. Times are from one core of a busy machine,
+to three keeper farms. The code is `src/lowmere/secagg/`. Times are from one core of a busy machine,
 with 500 values a farm.
 
 | step | 900 farms | 10,000 farms |

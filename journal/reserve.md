@@ -4,7 +4,7 @@
 0.15 of the optimum to a crude reserve. The coordinator knows only their public figures and six peaks each.
 
 **Choice.** Reported peaks in the shape of the checked farms' load, plus all that the public battery sizes
-would let them charge (`merge/reserve.py`). All four options are in 4f4d988; e1fe8f3 removed the losers.
+would let them charge (`limits/reserve.py`). All four options are in 4f4d988; e1fe8f3 removed the losers.
 
 ## Options
 

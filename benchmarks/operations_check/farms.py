@@ -16,15 +16,15 @@ import numpy as np
 import uvloop
 
 from benchmarks.operations_check.record import Recorder
-from lowmere.battery.physics import DAY
-from lowmere.battery.policy import Outlook, unpack
 from lowmere.clock import INTERVAL_S, WallClock
 from lowmere.farm.config import read_farm_config
 from lowmere.farm.controller import Controller
 from lowmere.farm.link.wire import Wire, dialler
+from lowmere.grid.site import DAY
 from lowmere.protocol import messages
 from lowmere.protocol.codec import decode, encode
 from lowmere.protocol.outcome import Outcome
+from lowmere.protocol.policy import Outlook, unpack
 
 LOOK_S = 1.0
 

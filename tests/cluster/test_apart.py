@@ -13,9 +13,9 @@ import numpy as np
 import pyarrow.parquet as pq
 import pytest
 
-from lowmere.battery.physics import stored_after
 from lowmere.fleet.folder import write_fleet
 from lowmere.fleet.synthetic import generate
+from lowmere.grid.site import stored_after
 from lowmere.sim.history import Booted, Dispatched, read_events
 from lowmere.sim.ports import LOOPBACK, claim_ports
 

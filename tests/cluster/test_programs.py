@@ -11,13 +11,13 @@ from pathlib import Path
 
 import pytest
 
-from lowmere.battery.physics import Battery, Site
 from lowmere.cli.farm import import_history
 from lowmere.coop.folders import Server, write_farm, write_replica
 from lowmere.coop.keys import CoopKeys
 from lowmere.farm.disk import Disk
 from lowmere.fleet.tables import time_of
-from lowmere.merge.feeder import Feeder
+from lowmere.grid.feeder import Feeder
+from lowmere.grid.site import Battery, Site
 from lowmere.protocol.codec import decode
 from lowmere.protocol.outcome import Outcome
 from lowmere.protocol.settings import Settings, Timings

@@ -3,11 +3,11 @@
 import numpy as np
 import pytest
 
-from lowmere.battery.physics import DAY, Battery, Site
 from lowmere.fleet.faults import Faults, SiteFaults
 from lowmere.fleet.folder import Fleet
 from lowmere.fleet.synthetic import generate
-from lowmere.merge.feeder import Feeder
+from lowmere.grid.feeder import Feeder
+from lowmere.grid.site import DAY, Battery, Site
 from tests.cluster.runs import simulate
 
 pytestmark = pytest.mark.cluster

@@ -1,10 +1,10 @@
 from collections import Counter
 from pathlib import Path
 
-from lowmere.battery.physics import Battery, Site
 from lowmere.coop.folders import Server, write_farm
 from lowmere.coop.keys import CoopKeys
 from lowmere.farm.config import read_farm_config
+from lowmere.grid.site import Battery, Site
 from lowmere.protocol.settings import Settings
 
 

@@ -8,8 +8,6 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
-from lowmere.battery.physics import DAY
-from lowmere.battery.policy import pack
 from lowmere.clock import INTERVAL_S
 from lowmere.coop.folders import Server, write_replica
 from lowmere.coop.keys import CoopKeys
@@ -20,7 +18,9 @@ from lowmere.coordinator.monitoring.progress import Recorder
 from lowmere.coordinator.owner import Owner
 from lowmere.coordinator.placement import Seat
 from lowmere.coordinator.presence import Beat
+from lowmere.grid.site import DAY
 from lowmere.protocol.codec import encode
+from lowmere.protocol.policy import pack
 from lowmere.protocol.settings import Prices, Timings
 from lowmere.sim.clock import SimulatedClock
 from lowmere.sim.ports import LOOPBACK

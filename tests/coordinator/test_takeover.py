@@ -13,10 +13,10 @@ from lowmere.coordinator.config import read_replica_config
 from lowmere.coordinator.placement import Seat
 from lowmere.coordinator.presence import DEAD_AFTER_BEATS, Beat
 from lowmere.coordinator.worker import DESERTED_AFTER_BEATS, Worker
-from lowmere.privacy.cards import public_key
 from lowmere.protocol.codec import decode, encode
 from lowmere.protocol.messages import Hello, Redirect, to_farm
 from lowmere.protocol.settings import Timings
+from lowmere.secagg.cards import public_key
 from lowmere.sim.clock import SimulatedClock
 from lowmere.sim.ports import LOOPBACK
 from lowmere.store import layout

@@ -10,11 +10,11 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
-from lowmere.battery.physics import Battery, Site
 from lowmere.coop.folders import Server, write_replica
 from lowmere.coop.keys import CoopKeys
 from lowmere.coop.operator import write_operator
-from lowmere.merge.feeder import Feeder
+from lowmere.grid.feeder import Feeder
+from lowmere.grid.site import Battery, Site
 from lowmere.protocol.settings import Settings, Timings
 from lowmere.sim.ports import LOOPBACK, claim_ports
 from lowmere.store.catalogue import Founding

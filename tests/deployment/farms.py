@@ -9,11 +9,11 @@ from collections.abc import Iterator
 
 import numpy as np
 
-from lowmere.battery.physics import DAY
 from lowmere.clock import INTERVAL_S, WallClock
 from lowmere.coop.folders import write_farm
 from lowmere.farm.config import read_farm_config
 from lowmere.farm.controller import Controller
+from lowmere.grid.site import DAY
 from lowmere.protocol.farm import Moment
 from tests.deployment.coop import FEEDER, Coop
 

@@ -22,9 +22,9 @@ from lowmere.farm.config import read_farm_config
 from lowmere.farm.link.addresses import Addresses
 from lowmere.farm.link.wire import dialler
 from lowmere.farm.renewal import keep_renewed
-from lowmere.privacy.cards import Invitation
 from lowmere.protocol.joining import Token
 from lowmere.protocol.messages import Hello, Rejected, Renew
+from lowmere.secagg.cards import Invitation
 from lowmere.trust.authority import load_key, new_key, public_der, write_certificate
 
 pytestmark = pytest.mark.cluster

@@ -6,15 +6,15 @@ import os
 import pytest
 from msgspec.structs import replace
 
-from lowmere.battery.physics import Battery, Site
 from lowmere.coordinator.api.farms import FarmChange, change_farm
 from lowmere.coordinator.api.routes import Call, Conflict
 from lowmere.coordinator.registrar import Registrar
 from lowmere.farm.live.refitting import RefittingDriver
-from lowmere.merge.feeder import Feeder
-from lowmere.privacy.cards import Invitation, mask_public_key, public_key
+from lowmere.grid.feeder import Feeder
+from lowmere.grid.site import Battery, Site
 from lowmere.protocol.farm import Reading
 from lowmere.protocol.messages import Hello, Listing, Noted, to_farm
+from lowmere.secagg.cards import Invitation, mask_public_key, public_key
 from lowmere.sim.clock import SimulatedClock
 from lowmere.store.catalogue import Founding, found
 from lowmere.store.register import read_register

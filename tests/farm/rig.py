@@ -8,8 +8,6 @@ import numpy as np
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
-from lowmere.battery.physics import DAY, Battery, Site, stored_after
-from lowmere.battery.policy import STARTING_POLICY, Limit, Outlook, pack
 from lowmere.coop.folders import Server, write_farm
 from lowmere.coop.keys import CoopKeys
 from lowmere.farm.config import read_farm_config
@@ -17,8 +15,10 @@ from lowmere.farm.drivers import Sample
 from lowmere.farm.live.loop import SAMPLE_S
 from lowmere.farm.program import Program
 from lowmere.farm.records.logbook import Logbook
+from lowmere.grid.site import DAY, Battery, Site, stored_after
 from lowmere.protocol.messages import Open
 from lowmere.protocol.outcome import Outcome, sign
+from lowmere.protocol.policy import STARTING_POLICY, Limit, Outlook, pack
 from lowmere.protocol.settings import Settings
 
 NOW = 20_000 * DAY

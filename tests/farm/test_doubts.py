@@ -6,11 +6,11 @@ import numpy as np
 import pytest
 from pytest import approx
 
-from lowmere.battery.policy import STARTING_POLICY
 from lowmere.farm.disk import Disk
-from lowmere.privacy.cards import mask_public_key, sign_card
-from lowmere.privacy.masks import GROUPS
 from lowmere.protocol.messages import Check, Draw, FallBack
+from lowmere.protocol.policy import STARTING_POLICY
+from lowmere.secagg.cards import mask_public_key, sign_card
+from lowmere.secagg.masks import GROUPS
 from tests.farm.rig import CEILING_KW, CHEAP_FIRST, KEYS, NOW, SITE, USUAL_KW, Rig
 from tests.farm.test_loop import troubles
 

@@ -6,8 +6,8 @@ import pytest
 from pytest import approx
 from typer.testing import CliRunner
 
-from lowmere.battery.steering import Flows, Tally
 from lowmere.cli.farm import farm
+from lowmere.control.realtime import Flows, Tally
 from lowmere.errors import UserError
 from lowmere.farm.records import logbook
 from lowmere.farm.records.logbook import Entry, Logbook, Sent

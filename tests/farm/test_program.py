@@ -11,7 +11,6 @@ import numpy as np
 import pytest
 from typer.testing import CliRunner
 
-from lowmere.battery.policy import unpack
 from lowmere.cli.farm import farm, import_history
 from lowmere.clock import WallClock
 from lowmere.config import BadConfig
@@ -21,6 +20,7 @@ from lowmere.farm.records.scribe import Scribe
 from lowmere.fleet.tables import time_of
 from lowmere.protocol.codec import encode
 from lowmere.protocol.messages import Ping
+from lowmere.protocol.policy import unpack
 from tests.deployment.coop import LOWMERE, SITES, eventually, running_coop
 from tests.devices.sunspec import SunSpecFarm
 from tests.farm.rig import SITE, Rig, farm_toml

@@ -2,10 +2,10 @@ import time
 
 import pytest
 
-from lowmere.battery.physics import Battery, Site
 from lowmere.coop.folders import Server, write_farm
 from lowmere.coop.keys import CoopKeys
 from lowmere.farm.config import check_farm, read_farm_config
+from lowmere.grid.site import Battery, Site
 from lowmere.protocol.settings import Settings
 
 

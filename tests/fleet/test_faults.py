@@ -8,11 +8,11 @@ import msgspec
 import numpy as np
 import pytest
 
-from lowmere.battery.policy import Contribution
 from lowmere.fleet.faults import NO_FAULTS, Event, Faults, SiteFaults, lie, read_faults
 from lowmere.fleet.random_faults import random_faults
 from lowmere.fleet.synthetic import generate
 from lowmere.fleet.tables import BadInput
+from lowmere.protocol.policy import Contribution
 
 FLEET = generate(sites=200, days=8)
 KILL = {"round": 1, "do": "kill", "replica": 0}

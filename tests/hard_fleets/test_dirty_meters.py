@@ -5,11 +5,11 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from lowmere.battery import allowance
-from lowmere.battery.physics import DAY, Battery, Site
-from lowmere.battery.pilot import Pilot
-from lowmere.battery.policy import CLOSED, OPEN, STARTING_POLICY, Limit, Outlook, Policy, flaw, pack, unpack
-from lowmere.battery.readings import KEPT, WEEK, Readings
+from lowmere.grid.history import KEPT, WEEK, Readings
+from lowmere.grid.site import DAY, Battery, Site
+from lowmere.limits import worst_case as allowance
+from lowmere.protocol.local import Pilot
+from lowmere.protocol.policy import CLOSED, OPEN, STARTING_POLICY, Limit, Outlook, Policy, flaw, pack, unpack
 
 NOW = 20_000 * DAY
 SITE = Site("a", 30.0, Battery(100.0, 50.0, 0.95, 0.03))

@@ -6,10 +6,10 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from lowmere.battery.load_jumps import demand_after_jumps, large_load_kw
-from lowmere.battery.physics import DAY
 from lowmere.fleet.folder import HISTORY
 from lowmere.fleet.synthetic import generate
+from lowmere.grid.site import DAY
+from lowmere.limits.load_jumps import demand_after_jumps, large_load_kw
 from tests.hard_fleets.cases import Case, at
 from tests.hard_fleets.test_hard_fleets import Result
 

@@ -15,14 +15,14 @@ import numpy as np
 import psutil
 import pytest
 
-from lowmere.battery.physics import DAY, Battery, Site
 from lowmere.clock import INTERVAL_S, WallClock
 from lowmere.coop.folders import Server, write_farm, write_replica
 from lowmere.coop.keys import CoopKeys
 from lowmere.coordinator.config import read_replica_config
 from lowmere.farm.config import read_farm_config
 from lowmere.farm.controller import Controller
-from lowmere.merge.feeder import Feeder
+from lowmere.grid.feeder import Feeder
+from lowmere.grid.site import DAY, Battery, Site
 from lowmere.protocol.records import Evidence
 from lowmere.protocol.settings import Settings, Timings
 from lowmere.sim.ports import LOOPBACK, claim_ports

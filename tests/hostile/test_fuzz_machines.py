@@ -6,10 +6,9 @@ import numpy as np
 import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from lowmere.battery.physics import DAY
-from lowmere.battery.policy import MAX_STEP, flaw, unpack
-from lowmere.merge.merger import Merger
-from lowmere.merge.rules import rule_names
+from lowmere.grid.site import DAY
+from lowmere.learning.rules import rule_names
+from lowmere.limits.check import Merger
 from lowmere.protocol.codec import Malformed, decode, encode
 from lowmere.protocol.farm import Reading
 from lowmere.protocol.messages import (
@@ -25,6 +24,7 @@ from lowmere.protocol.messages import (
     to_farm,
 )
 from lowmere.protocol.outcome import Outcome, sign
+from lowmere.protocol.policy import MAX_STEP, flaw, unpack
 from lowmere.protocol.screen import screen_outcome
 from tests.hostile.mutate import encoded_mutant, mutant, tries
 from tests.protocol.world import FIRST, SETTINGS, SIGNING, World, of_type

@@ -4,10 +4,10 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from lowmere.battery.policy import unpack
-from lowmere.privacy.masks import STEPS_PER_KW
 from lowmere.protocol.messages import Draw, Masks, Update
+from lowmere.protocol.policy import unpack
 from lowmere.protocol.records import Attempted
+from lowmere.secagg.masks import STEPS_PER_KW
 from tests.protocol.world import SETTINGS, World, of_type
 
 

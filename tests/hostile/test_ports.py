@@ -14,7 +14,6 @@ import aiohttp
 import pytest
 from msgspec.structs import replace
 
-from lowmere.battery.policy import Contribution
 from lowmere.coop.keys import CoopKeys
 from lowmere.coordinator.door import CONNECTIONS_PER_FARM, HANDSHAKE_S, MAX_HANDSHAKES
 from lowmere.farm.link.wire import dialler
@@ -33,6 +32,7 @@ from lowmere.protocol.messages import (
     Welcome,
     to_farm,
 )
+from lowmere.protocol.policy import Contribution
 from lowmere.sim.ports import LOOPBACK
 from lowmere.trust.authority import new_key, write_certificate, write_key
 from tests.hostile.mutate import SCALE, TEXTS, bytes_mutant, encoded_mutant, tries

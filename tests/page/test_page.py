@@ -8,7 +8,7 @@ import pytest
 from msgspec.structs import replace
 from playwright.sync_api import Error, expect
 
-from lowmere.merge.feeder import Feeder
+from lowmere.grid.feeder import Feeder
 from lowmere.protocol.messages import HealthReport
 from tests.deployment.coop import SITES, Coop, eventually, running_coop
 from tests.deployment.farms import running_farms

@@ -2,9 +2,9 @@
 
 from msgspec.structs import replace
 
-from lowmere.battery.policy import STARTING_POLICY
 from lowmere.protocol.farm import Reading
 from lowmere.protocol.messages import Ack
+from lowmere.protocol.policy import STARTING_POLICY
 from lowmere.protocol.terms import Terms
 from tests.protocol.world import FIRST, SETTINGS, World
 

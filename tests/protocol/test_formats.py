@@ -15,7 +15,7 @@ from msgspec import inspect
 from lowmere.coordinator.monitoring.farm_reports import ReportCounts, ReportGroup
 from lowmere.coordinator.monitoring.progress import Progress, Roll
 from lowmere.coordinator.presence import Beat
-from lowmere.merge.state import State
+from lowmere.limits.state import State
 from lowmere.protocol.codec import FORMAT, NewerFormat, decode, decode_json, encode, encode_json
 from lowmere.protocol.farm import Saved
 from lowmere.protocol.joining import Token

@@ -5,12 +5,12 @@ import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
-from lowmere.battery.physics import DAY
-from lowmere.battery.policy import pack
+from lowmere.grid.site import DAY
 from lowmere.protocol.codec import Malformed
 from lowmere.protocol.farm import Moment
 from lowmere.protocol.messages import Ack, Check, FallBack, Listing, Masks, Open, Unmask
 from lowmere.protocol.outcome import Outcome, sign
+from lowmere.protocol.policy import pack
 from tests.protocol.world import FIRST, SETTINGS, SIGNING, World, of_type
 
 ONE, NEXT_MONTH = "farm-03", 721

@@ -2,10 +2,10 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from lowmere.battery.physics import DAY
-from lowmere.battery.policy import OPEN, pack, unpack
+from lowmere.grid.site import DAY
 from lowmere.protocol.messages import Draw
 from lowmere.protocol.orders import GoBack, Orders
+from lowmere.protocol.policy import OPEN, pack, unpack
 from lowmere.protocol.records import Decided, Proposed
 from tests.protocol.world import World
 

@@ -5,10 +5,8 @@ from collections.abc import Callable
 import numpy as np
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from lowmere.battery.physics import DAY, Battery, Site
-from lowmere.battery.policy import pack
-from lowmere.merge.feeder import Feeder
-from lowmere.privacy.cards import mask_public_key, public_key, sign_card
+from lowmere.grid.feeder import Feeder
+from lowmere.grid.site import DAY, Battery, Site
 from lowmere.protocol.codec import encode
 from lowmere.protocol.farm import FarmMachine, Identity, Moment, Saved
 from lowmere.protocol.messages import (
@@ -20,10 +18,12 @@ from lowmere.protocol.messages import (
     from_farm,
     to_farm,
 )
+from lowmere.protocol.policy import pack
 from lowmere.protocol.records import Decided, Entry, Evidence, Head
 from lowmere.protocol.round import RoundMachine
 from lowmere.protocol.settings import Prices, Settings, Timings, outlook_at
 from lowmere.protocol.terms import Terms
+from lowmere.secagg.cards import mask_public_key, public_key, sign_card
 
 FIRST = 20_000 * DAY
 SIGNING, ENROLMENT = b"s" * 32, b"e" * 32

@@ -3,10 +3,10 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from lowmere.battery.physics import DAY, Battery, Site
 from lowmere.fleet.folder import HISTORY, CapChange, Fleet
 from lowmere.fleet.synthetic import FIRST_INTERVAL, generate
-from lowmere.merge.feeder import Feeder
+from lowmere.grid.feeder import Feeder
+from lowmere.grid.site import DAY, Battery, Site
 from lowmere.report.optimum import _pooled, optimum
 from lowmere.report.score import score
 from lowmere.report.yardsticks import planning_alone, uncoordinated

@@ -5,13 +5,13 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
-from lowmere.battery.physics import DAY
-from lowmere.battery.policy import STARTING_POLICY, Contribution, Policy, unpack
-from lowmere.merge.rules import rule_named
+from lowmere.grid.site import DAY
+from lowmere.learning.rules import rule_named
 from lowmere.protocol.codec import decode
 from lowmere.protocol.farm import Saved
 from lowmere.protocol.messages import Ack, Check, Draw, Masks, Open, Receipt, Rejected, Signed, Unmask, Update
 from lowmere.protocol.outcome import Outcome, policy_sha256
+from lowmere.protocol.policy import STARTING_POLICY, Contribution, Policy, unpack
 from lowmere.protocol.records import Accepted, Attempted, Decided, Evidence, Opened, Sealed, Summed
 from tests.schedules import history as events
 from tests.schedules import workload

@@ -8,13 +8,13 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from lowmere.merge import merger
-from lowmere.privacy import masks
+from lowmere.limits import check as merger
 from lowmere.protocol import farm
 from lowmere.protocol.farm import FarmMachine, Moment, Reaction
 from lowmere.protocol.messages import Masks, Signed, Unmask
 from lowmere.protocol.records import Attempted, Opened, RoundLog
 from lowmere.protocol.round import RoundMachine
+from lowmere.secagg import masks
 from lowmere.store.feeder_log import FeederLog
 from tests.schedules.etcd import Etcd
 from tests.schedules.schedule import KEYS, Schedule

@@ -8,8 +8,8 @@ from collections.abc import Iterable
 
 from msgspec import Struct
 
-from lowmere.privacy.cards import Card
 from lowmere.protocol.records import Decided
+from lowmere.secagg.cards import Card
 from tests.schedules.checker import Breach, check
 from tests.schedules.history import Committed, History, OwnerSaid, TookOver
 from tests.schedules.schedule import Schedule

@@ -5,16 +5,16 @@ from functools import cache
 
 import numpy as np
 
-from lowmere.battery import allowance
-from lowmere.battery.physics import DAY, Battery, Site
-from lowmere.battery.policy import DAY_PARTS, MAX_STEP, PARAMETERS, Contribution, Floats, Policy, pack
-from lowmere.battery.readings import Readings, Week
-from lowmere.merge.feeder import Feeder
-from lowmere.privacy.cards import Card, mask_public_key, public_key, sign_card
-from lowmere.privacy.masks import Keyring
+from lowmere.grid.feeder import Feeder
+from lowmere.grid.history import Readings, Week
+from lowmere.grid.site import DAY, Battery, Site
+from lowmere.limits import worst_case as allowance
 from lowmere.protocol.farm import Identity
+from lowmere.protocol.policy import DAY_PARTS, MAX_STEP, PARAMETERS, Contribution, Floats, Policy, pack
 from lowmere.protocol.settings import Settings, TemporaryCap, Timings
 from lowmere.protocol.timetable import Timetable
+from lowmere.secagg.cards import Card, mask_public_key, public_key, sign_card
+from lowmere.secagg.masks import Keyring
 
 FEEDER_ID, CAP_KW, PEAK_KW = "feeder", 600.0, 30.0
 FIRST = 20_000 * DAY

@@ -7,13 +7,13 @@ import time
 
 import pytest
 
-from lowmere.battery.physics import Battery, Site
 from lowmere.coordinator import presence
 from lowmere.coordinator.api import enrolment, farms, routes
 from lowmere.coordinator.api.routes import Call, Conflict
 from lowmere.coordinator.placement import Seat
 from lowmere.errors import UserError
-from lowmere.merge.feeder import Feeder
+from lowmere.grid.feeder import Feeder
+from lowmere.grid.site import Battery, Site
 from lowmere.protocol.codec import encode
 from lowmere.sim.clock import SimulatedClock
 from lowmere.store import layout

@@ -33,7 +33,7 @@ NO_CEILING = Bug(
 )
 NO_LEARNING = Bug(  # after the first round
     "",
-    "merge/merger.py",
+    "limits/check.py",
     "return pack(np.clip(before + step",
     "from lowmere.battery import policy; step *= active.parameters == policy.STARTING_POLICY.parameters",
     {Claim.MERGE},

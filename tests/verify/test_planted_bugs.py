@@ -86,7 +86,7 @@ BUGS = {
         {Claim.ONE_OUTCOME},
         stalls=True,
     ),
-    "no reserve": Bug("farms", "merge/reserve.py", "return total_kw", "total_kw *= 0", {Claim.RESERVE}),
+    "no reserve": Bug("farms", "limits/reserve.py", "return total_kw", "total_kw *= 0", {Claim.RESERVE}),
     "no start gate": Bug(
         "old disk",
         "store/member/gate.py",
@@ -104,7 +104,7 @@ BUGS = {
     ),
     "no mask": Bug(
         "farms",
-        "privacy/masks.py",
+        "secagg/masks.py",
         "return np.frombuffer(AESGCM(seed)",
         "return np.zeros(self._length, _WORD)",
         {Claim.MASKED},

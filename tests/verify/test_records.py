@@ -8,11 +8,11 @@ import pytest
 from msgspec.structs import replace
 from typer.testing import CliRunner
 
-from lowmere.battery.policy import pack, unpack
 from lowmere.cli.main import app
 from lowmere.fleet.folder import read_fleet, write_fleet
 from lowmere.fleet.synthetic import generate
 from lowmere.protocol.codec import encode
+from lowmere.protocol.policy import pack, unpack
 from lowmere.sim.history import Dispatched, History, read_events
 from lowmere.sim.run_folder import EVIDENCE, stored_evidence
 from lowmere.verify.inquiry import verify_run

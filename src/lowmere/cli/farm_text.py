@@ -6,10 +6,10 @@ from itertools import groupby
 from statistics import fmean
 from typing import Any
 
-from lowmere.battery.physics import UNSTATED_KW
 from lowmere.clock import INTERVAL_S
 from lowmere.farm.account import Account
 from lowmere.farm.status import Live, Step
+from lowmere.grid.site import UNSTATED_KW
 
 IDLE_KW = 0.5
 _STATES = {

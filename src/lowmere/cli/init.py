@@ -57,10 +57,10 @@ def init(
 
     from lowmere.coop.founding import write_coop
     from lowmere.fleet.rosters import read_rosters
-    from lowmere.merge.feeder import checked_id
-    from lowmere.merge.rules import rule_named
-    from lowmere.privacy.keepers import MIN_SUM
+    from lowmere.grid.feeder import checked_id
+    from lowmere.learning.rules import rule_named
     from lowmere.protocol.settings import Settings, Timings
+    from lowmere.secagg.keepers import MIN_SUM
 
     servers = _servers(replica, workers)
     site_ids, rosters = read_rosters(feeders, sites, checked_id, is_real=True)

@@ -45,7 +45,7 @@ def compare(
     ] = None,
 ) -> None:
     """Study several rules and seeds, with and without the check, into one table and one plot."""
-    from lowmere.merge.rules import rule_names
+    from lowmere.learning.rules import rule_names
     from lowmere.report.compare import compare as run_trials
     from lowmere.report.comparison import markdown, write_comparison
 

@@ -7,15 +7,15 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
-from lowmere.battery.physics import Site
 from lowmere.config import write_config
 from lowmere.coop.keys import CoopKeys
 from lowmere.coordinator.config import ApiConfig, ReplicaConfig, read_replica_config
 from lowmere.errors import UserError
 from lowmere.farm.config import FarmConfig
-from lowmere.privacy.cards import mask_public_key, public_key, sign_card
+from lowmere.grid.site import Site
 from lowmere.protocol.codec import encode
 from lowmere.protocol.settings import Settings
+from lowmere.secagg.cards import mask_public_key, public_key, sign_card
 from lowmere.store.catalogue import Founding
 from lowmere.store.member.config import MemberConfig, Peer
 from lowmere.store.member.recovery import mark_new_cluster

@@ -9,7 +9,7 @@ from lowmere.coop.keys import CoopKeys
 from lowmere.coop.operator import write_operator
 from lowmere.errors import UserError
 from lowmere.files import sync_folder
-from lowmere.merge.feeder import Feeder
+from lowmere.grid.feeder import Feeder
 from lowmere.protocol.settings import Settings
 from lowmere.store.catalogue import Founding
 from lowmere.store.operators import new_operator

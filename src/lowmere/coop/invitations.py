@@ -9,8 +9,8 @@ from cryptography.hazmat.primitives.serialization import Encoding
 
 from lowmere.coop.operator import OperatorConfig
 from lowmere.errors import UserError
-from lowmere.privacy.cards import Invitation, public_key
 from lowmere.protocol.joining import Token
+from lowmere.secagg.cards import Invitation, public_key
 
 
 class Inviter:

@@ -14,7 +14,6 @@ from lowmere.clock import INTERVAL_S, MAX_SKEW_S, Clock
 from lowmere.coordinator.clock_guard import ClockGuard, Reading, is_in_the_future
 from lowmere.coordinator.gateway import Connection, frame
 from lowmere.coordinator.registrar import Registrar
-from lowmere.privacy.cards import Card
 from lowmere.protocol.messages import (
     Ack,
     HealthReport,
@@ -31,6 +30,7 @@ from lowmere.protocol.records import Decided, Entry, Opened, Summed
 from lowmere.protocol.round import RoundMachine
 from lowmere.protocol.settings import outlook_at
 from lowmere.protocol.terms import Terms
+from lowmere.secagg.cards import Card
 from lowmere.store.catalogue import Facts, read_facts
 from lowmere.store.client import Client
 from lowmere.store.feeder_log import FeederLog, Fenced, persist

@@ -8,8 +8,8 @@ from typing import NoReturn
 from msgspec.structs import replace
 
 from lowmere.coordinator.gateway import Connection, frame
-from lowmere.privacy.cards import Card
 from lowmere.protocol.messages import Hello, Listing, Noted
+from lowmere.secagg.cards import Card
 from lowmere.store.changes import change
 from lowmere.store.client import Client
 from lowmere.store.feeder_log import persist

@@ -22,10 +22,10 @@ def _fill_planner_cache() -> None:
     With no cache to hand the code over, it is compiled in this process, before the first round.
     """
     if has_cache_folder():
-        script = "from lowmere.battery.pilot import warm_up; warm_up()"
+        script = "from lowmere.protocol.local import warm_up; warm_up()"
         subprocess.run([sys.executable, "-Pc", script], check=False)
     else:
-        from lowmere.battery.pilot import warm_up
+        from lowmere.protocol.local import warm_up
 
         warm_up()
 

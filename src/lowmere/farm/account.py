@@ -5,11 +5,11 @@ from typing import Literal
 
 from msgspec import Struct
 
-from lowmere.battery.physics import DAY
 from lowmere.clock import INTERVAL_S
 from lowmere.farm.config import FarmConfig
 from lowmere.farm.records.logbook import Logbook, Sent, Total
 from lowmere.farm.status import Live, ask, is_claimed
+from lowmere.grid.site import DAY
 
 
 class Saving(Struct, frozen=True):

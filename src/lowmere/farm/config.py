@@ -8,15 +8,15 @@ from typing import Annotated, Any
 from msgspec import Meta, Struct, to_builtins
 from msgspec.structs import replace
 
-from lowmere.battery.physics import Battery, Site
 from lowmere.clock import Clock
 from lowmere.config import BadConfig, Hex, naming, read_config
 from lowmere.farm.disk import Disk
 from lowmere.farm.drivers import Driver, Farm, open_driver
-from lowmere.privacy.cards import Card, mask_public_key
+from lowmere.grid.site import Battery, Site
 from lowmere.protocol.farm import Identity
 from lowmere.protocol.settings import Seconds
 from lowmere.protocol.timetable import Timetable
+from lowmere.secagg.cards import Card, mask_public_key
 from lowmere.trust.checks import check_file, check_folder, check_tls
 from lowmere.trust.tls import TlsFiles
 

@@ -15,9 +15,9 @@ from lowmere.config import BadConfig, config_bytes, read_config
 from lowmere.errors import Unavailable, UserError
 from lowmere.farm.config import FarmConfig
 from lowmere.files import sync_folder, write_atomically
-from lowmere.privacy.cards import Card, mask_public_key, public_key
 from lowmere.protocol.codec import Malformed
 from lowmere.protocol.joining import JOIN_PATH, Admission, Application, Token
+from lowmere.secagg.cards import Card, mask_public_key, public_key
 from lowmere.trust.authority import key_pem, load_key, new_key, public_der
 from lowmere.trust.tls import TlsFiles
 

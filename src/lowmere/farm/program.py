@@ -6,8 +6,6 @@ from collections.abc import Callable
 from importlib.metadata import version
 from pathlib import Path
 
-from lowmere.battery.physics import DAY, Site
-from lowmere.battery.prices import prices
 from lowmere.clock import INTERVAL_S, Clock
 from lowmere.farm.config import FarmConfig
 from lowmere.farm.controller import Controller
@@ -20,6 +18,8 @@ from lowmere.farm.records.logbook import LOCK_WAIT_S, Logbook
 from lowmere.farm.records.scribe import SEND_WAIT_S, Scribe
 from lowmere.farm.renewal import keep_renewed
 from lowmere.farm.status import Live, Step, answering
+from lowmere.grid.prices import prices
+from lowmere.grid.site import DAY, Site
 from lowmere.protocol.messages import HealthReport
 
 HEALTH_EVERY_S = 1.0

@@ -13,9 +13,9 @@ import msgspec
 import numpy as np
 from msgspec import Meta, Struct
 
-from lowmere.battery.policy import Contribution
 from lowmere.fleet.folder import Fleet
 from lowmere.fleet.tables import BadInput, read_text
+from lowmere.protocol.policy import Contribution
 
 Fraction = Annotated[float, Meta(ge=0, le=1)]
 Rounds = Annotated[int, Meta(ge=1, le=10**9)]

@@ -3,10 +3,10 @@
 from collections.abc import Callable, Mapping
 from pathlib import Path
 
-from lowmere.battery.physics import MAX_AMOUNT, Battery, Site
 from lowmere.fleet import tables
 from lowmere.fleet.tables import bad_cell, read_rows
-from lowmere.merge.feeder import SHARE_ROUNDING, Feeder
+from lowmere.grid.feeder import SHARE_ROUNDING, Feeder
+from lowmere.grid.site import MAX_AMOUNT, Battery, Site
 
 FEEDER_COLUMNS = ("feeder_id", "cap_kw")
 SITE_COLUMNS = ("site_id", "feeder_id", "share_kw", "battery_kwh", "battery_kw", "efficiency", "wear_per_kwh")

@@ -5,12 +5,12 @@ from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 
-from lowmere.battery.physics import DAY, Battery, Site
-from lowmere.battery.policy import Floats
 from lowmere.fleet import dairy, tables
 from lowmere.fleet.folder import HISTORY, Fleet, with_connections
-from lowmere.merge.feeder import Feeder
-from lowmere.privacy.keepers import MIN_SUM
+from lowmere.grid.feeder import Feeder
+from lowmere.grid.site import DAY, Battery, Site
+from lowmere.protocol.policy import Floats
+from lowmere.secagg.keepers import MIN_SUM
 
 FIRST_INTERVAL = tables.interval("2025-04-07")
 HISTORY_DAYS = HISTORY // DAY

@@ -11,10 +11,10 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 from numpy.typing import NDArray
 
-from lowmere.battery.policy import Floats
 from lowmere.clock import INTERVAL_S
 from lowmere.fleet import tables
 from lowmere.fleet.tables import BadInput, bad_cell
+from lowmere.protocol.policy import Floats
 
 COLUMNS = ["site_id", "time", "demand_kw", "solar_kw"]
 BATCH_ROWS = 1 << 20

@@ -6,11 +6,11 @@ from collections.abc import Callable
 
 import numpy as np
 
-from lowmere.battery.congestion import sum_length
-from lowmere.battery.policy import Floats
-from lowmere.privacy.cards import Card
-from lowmere.privacy.masks import MaskedSum
+from lowmere.control.congestion import sum_length
 from lowmere.protocol.messages import Check, Draw, Masks, Reason, Unmask
+from lowmere.protocol.policy import Floats
+from lowmere.secagg.cards import Card
+from lowmere.secagg.masks import MaskedSum
 
 WITNESSES = 2  # keepers of one group whose word is taken, for a total or against a farm
 

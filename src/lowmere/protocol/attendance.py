@@ -4,7 +4,7 @@ import math
 from collections import Counter
 from collections.abc import Iterable
 
-from lowmere.privacy.cards import Card
+from lowmere.secagg.cards import Card
 
 STIRS_PER_FARM = 4  # from one check to the next: enough to join, draw, unmask and upload
 

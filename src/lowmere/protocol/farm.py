@@ -13,13 +13,9 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 from msgspec import Struct
 from msgspec.structs import replace
 
-from lowmere.battery.physics import Site, stored_after
-from lowmere.battery.pilot import Duty, Pilot
-from lowmere.battery.policy import STARTING_POLICY, Limit, Outlook, Policy, unpack
-from lowmere.privacy.cards import Card
-from lowmere.privacy.masks import MAX_KW, BadSeeds, Keyring, Refusal
-from lowmere.privacy.noise import noise_share
+from lowmere.grid.site import Site, stored_after
 from lowmere.protocol.codec import Malformed, encode
+from lowmere.protocol.local import Duty, Pilot
 from lowmere.protocol.messages import (
     Ack,
     Check,
@@ -39,8 +35,12 @@ from lowmere.protocol.messages import (
     mask_context,
 )
 from lowmere.protocol.outcome import Outcome, verify
+from lowmere.protocol.policy import STARTING_POLICY, Limit, Outlook, Policy, unpack
 from lowmere.protocol.screen import screen_check, screen_open, screen_outcome, screen_round
 from lowmere.protocol.timetable import Timetable
+from lowmere.secagg.cards import Card
+from lowmere.secagg.masks import MAX_KW, BadSeeds, Keyring, Refusal
+from lowmere.secagg.noise import noise_share
 
 # From the start of the last round heard: that round, two missed ones, and half of a third to be sure of it.
 CONTACT_ROUNDS = 3.5

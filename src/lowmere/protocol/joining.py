@@ -6,10 +6,10 @@ from typing import Annotated, Self
 
 from msgspec import Meta, Struct
 
-from lowmere.battery.physics import Site
-from lowmere.privacy.cards import Card, Invitation
+from lowmere.grid.site import Site
 from lowmere.protocol.codec import Malformed, decode, encode
 from lowmere.protocol.settings import Seconds
+from lowmere.secagg.cards import Card, Invitation
 
 JOIN_PATH = "/api/v1/join"
 _PREFIX = "lowmere-"

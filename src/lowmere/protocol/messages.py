@@ -5,10 +5,10 @@ from typing import Annotated, Literal, cast, get_args
 
 from msgspec import Meta, Struct
 
-from lowmere.battery.physics import Site
-from lowmere.battery.policy import Contribution, Outlook, Policy
-from lowmere.privacy.cards import Card
+from lowmere.grid.site import Site
 from lowmere.protocol.codec import decode, encode
+from lowmere.protocol.policy import Contribution, Outlook, Policy
+from lowmere.secagg.cards import Card
 
 MAX_FARM_MESSAGE_BYTES = 64 * 2**10
 MAX_COORDINATOR_MESSAGE_BYTES = 8 * 2**20  # a keeper's list of cards for the largest feeder

@@ -3,8 +3,8 @@
 from msgspec import Struct
 from msgspec.structs import replace
 
-from lowmere.battery.policy import Policy
-from lowmere.merge.merger import Decision, Proposal
+from lowmere.limits.check import Decision, Proposal
+from lowmere.protocol.policy import Policy
 
 
 class GoBack(Struct, frozen=True):

@@ -6,9 +6,9 @@ from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 from msgspec import Struct
 
-from lowmere.battery.policy import Limit, Policy
 from lowmere.protocol.codec import Malformed, decode, encode
 from lowmere.protocol.messages import Number, Signed
+from lowmere.protocol.policy import Limit, Policy
 
 _PURPOSE = b"lowmere outcome"
 

@@ -2,10 +2,10 @@
 
 from collections.abc import Iterable, Mapping
 
-from lowmere.privacy.cards import Card
-from lowmere.privacy.keepers import draw_keepers
 from lowmere.protocol.messages import Meet
 from lowmere.protocol.records import Opened
+from lowmere.secagg.cards import Card
+from lowmere.secagg.keepers import draw_keepers
 
 
 class Panel:

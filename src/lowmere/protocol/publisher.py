@@ -7,12 +7,12 @@ import numpy as np
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
-from lowmere.battery.policy import STARTING_POLICY, Floats
-from lowmere.merge.merger import Proposal
+from lowmere.limits.check import Proposal
 from lowmere.protocol.codec import Malformed
 from lowmere.protocol.messages import SUSPECT, Reason, Signed
 from lowmere.protocol.orders import Orders
 from lowmere.protocol.outcome import Outcome, policy_sha256, sign, verify
+from lowmere.protocol.policy import STARTING_POLICY, Floats
 from lowmere.protocol.records import Decided, Evidence, Head, Opened, RoundLog
 from lowmere.protocol.terms import Terms
 

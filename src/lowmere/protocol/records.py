@@ -5,9 +5,9 @@ from typing import assert_never
 
 from msgspec import Struct
 
-from lowmere.battery.policy import Contribution, Limit, Outlook, Policy
-from lowmere.merge.merger import Proposal, Verdict
+from lowmere.limits.check import Proposal, Verdict
 from lowmere.protocol.messages import Signed
+from lowmere.protocol.policy import Contribution, Limit, Outlook, Policy
 
 
 class Record(Struct, frozen=True, array_like=True, tag=True):

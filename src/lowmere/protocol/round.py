@@ -11,10 +11,7 @@ from typing import NamedTuple
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from lowmere.battery.policy import Contribution, Outlook, flaw
-from lowmere.merge.merger import Proposal
-from lowmere.privacy.cards import Card
-from lowmere.privacy.keepers import MIN_SUM
+from lowmere.limits.check import Proposal
 from lowmere.protocol.attempt import Attempt
 from lowmere.protocol.attendance import Attendance
 from lowmere.protocol.messages import (
@@ -32,6 +29,7 @@ from lowmere.protocol.messages import (
 )
 from lowmere.protocol.orders import Orders
 from lowmere.protocol.panel import Panel
+from lowmere.protocol.policy import Contribution, Outlook, flaw
 from lowmere.protocol.publisher import Publisher
 from lowmere.protocol.records import (
     Accepted,
@@ -46,6 +44,8 @@ from lowmere.protocol.records import (
     Summed,
 )
 from lowmere.protocol.terms import Terms
+from lowmere.secagg.cards import Card
+from lowmere.secagg.keepers import MIN_SUM
 
 BATCH_S = 0.25  # Updates wait this long for company, since a transaction costs far more than an update.
 MAX_ATTEMPTS = 3  # by one owner in one round

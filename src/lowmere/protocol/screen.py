@@ -8,8 +8,11 @@ import math
 
 import numpy as np
 
-from lowmere.battery.physics import DAY
-from lowmere.battery.policy import (
+from lowmere.grid.site import DAY
+from lowmere.protocol.codec import Malformed
+from lowmere.protocol.messages import MAX_FARM_MESSAGE_BYTES, Check, Open
+from lowmere.protocol.outcome import Outcome
+from lowmere.protocol.policy import (
     CLOSED,
     HORIZON,
     MAX_STRESS,
@@ -19,9 +22,6 @@ from lowmere.battery.policy import (
     Outlook,
     Policy,
 )
-from lowmere.protocol.codec import Malformed
-from lowmere.protocol.messages import MAX_FARM_MESSAGE_BYTES, Check, Open
-from lowmere.protocol.outcome import Outcome
 from lowmere.protocol.timetable import Timetable
 from lowmere.timebase import INTERVAL_S
 

@@ -2,10 +2,10 @@
 
 from dataclasses import dataclass
 
-from lowmere.merge.feeder import Feeder
-from lowmere.merge.merger import Merger
-from lowmere.privacy.noise import noise_for
+from lowmere.grid.feeder import Feeder
+from lowmere.limits.check import Merger
 from lowmere.protocol.settings import Settings
+from lowmere.secagg.noise import noise_for
 
 
 @dataclass(frozen=True)

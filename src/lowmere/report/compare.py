@@ -10,10 +10,10 @@ from functools import lru_cache
 from itertools import product
 from pathlib import Path
 
-from lowmere.battery.physics import INTERVALS_PER_HOUR
 from lowmere.errors import UserError
 from lowmere.fleet.faults import NO_FAULTS, Faults, read_faults
 from lowmere.fleet.folder import Fleet, read_fleet
+from lowmere.grid.site import INTERVALS_PER_HOUR
 from lowmere.report.run import read_run
 from lowmere.report.score import score
 from lowmere.report.yardsticks import planning_alone

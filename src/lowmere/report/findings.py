@@ -5,8 +5,8 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
-from lowmere.battery.policy import Floats
 from lowmere.clock import INTERVAL_S
+from lowmere.protocol.policy import Floats
 from lowmere.report.run import Run
 from lowmere.report.score import Score, score
 from lowmere.report.yardsticks import planning_alone, uncoordinated

@@ -10,7 +10,7 @@ import numpy as np
 from matplotlib.axes import Axes
 from matplotlib.figure import Figure
 
-from lowmere.battery.physics import DAY, INTERVALS_PER_HOUR
+from lowmere.grid.site import DAY, INTERVALS_PER_HOUR
 from lowmere.report import plots
 from lowmere.report.findings import Findings
 from lowmere.report.score import WORSE_OFF

@@ -8,11 +8,11 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from lowmere.battery.physics import INTERVALS_PER_HOUR
-from lowmere.battery.policy import Floats
 from lowmere.clock import INTERVAL_S
 from lowmere.errors import UserError
 from lowmere.fleet.folder import Fleet
+from lowmere.grid.site import INTERVALS_PER_HOUR
+from lowmere.protocol.policy import Floats
 from lowmere.sim.run_folder import named_fleet, read_manifest
 from lowmere.sim.scenario import first_interval_of
 

@@ -5,9 +5,9 @@ Every six hours a farm plans on the mean of its last seven days, with the prices
 
 import numpy as np
 
-from lowmere.battery.physics import DAY, INTERVALS_PER_HOUR
-from lowmere.battery.policy import Floats
 from lowmere.fleet.folder import HISTORY
+from lowmere.grid.site import DAY, INTERVALS_PER_HOUR
+from lowmere.protocol.policy import Floats
 from lowmere.report.foresight import follow
 from lowmere.sim.ledger import Ledger
 from lowmere.sim.scenario import NOTICE

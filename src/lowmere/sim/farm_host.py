@@ -18,18 +18,18 @@ import msgspec
 import numpy as np
 import uvloop
 
-from lowmere.battery.pilot import warm_up
 from lowmere.clock import INTERVAL_S
 from lowmere.farm.config import read_farm_config
 from lowmere.farm.controller import Controller
 from lowmere.farm.link.wire import dialler
 from lowmere.fleet.faults import FarmDisk
 from lowmere.logs import log_to_stderr
-from lowmere.privacy.cards import mask_public_key, sign_card
 from lowmere.protocol.codec import encode
 from lowmere.protocol.farm import Dispatch, Reading
+from lowmere.protocol.local import warm_up
 from lowmere.protocol.messages import Pong, to_farm
 from lowmere.protocol.outcome import Outcome, policy_sha256
+from lowmere.secagg.cards import mask_public_key, sign_card
 from lowmere.sim import cues
 from lowmere.sim.clock import SimulatedClock
 from lowmere.sim.crashing_disk import CrashingDisk

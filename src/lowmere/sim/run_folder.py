@@ -12,10 +12,10 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from lowmere.battery.physics import INTERVALS_PER_HOUR
 from lowmere.clock import INTERVAL_S
 from lowmere.errors import UserError
 from lowmere.fleet.folder import Fleet, read_fleet
+from lowmere.grid.site import INTERVALS_PER_HOUR
 from lowmere.protocol.codec import decode, encode
 from lowmere.protocol.farm import Dispatch
 from lowmere.protocol.records import Evidence

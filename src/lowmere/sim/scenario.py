@@ -2,11 +2,11 @@
 
 import hashlib
 
-from lowmere.battery.physics import DAY, INTERVALS_PER_HOUR
-from lowmere.battery.policy import pack
 from lowmere.errors import UserError
 from lowmere.fleet.folder import HISTORY, Fleet
-from lowmere.merge.rules import rule_names
+from lowmere.grid.site import DAY, INTERVALS_PER_HOUR
+from lowmere.learning.rules import rule_names
+from lowmere.protocol.policy import pack
 from lowmere.protocol.settings import Prices, TemporaryCap
 
 NOTICE = 11 * INTERVALS_PER_HOUR  # A day's prices are known from 13:00 the day before.

@@ -12,9 +12,8 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from lowmere.clock import INTERVAL_S
 from lowmere.fleet.faults import NO_FAULTS, Faults
 from lowmere.fleet.folder import Fleet
-from lowmere.merge.feeder import Feeder
-from lowmere.merge.merger import Merger
-from lowmere.privacy.cards import mask_public_key, public_key, sign_card
+from lowmere.grid.feeder import Feeder
+from lowmere.limits.check import Merger
 from lowmere.protocol.codec import encode
 from lowmere.protocol.farm import Identity
 from lowmere.protocol.messages import Draw, Masks, Update, from_farm
@@ -22,6 +21,7 @@ from lowmere.protocol.records import Decided
 from lowmere.protocol.round import RoundMachine
 from lowmere.protocol.settings import Settings, outlook_at
 from lowmere.protocol.terms import Terms
+from lowmere.secagg.cards import mask_public_key, public_key, sign_card
 from lowmere.sim.run_folder import RunFolder
 from lowmere.sim.scenario import check_request, farm_secret, first_interval_of, tariff_days, temporary_caps
 from lowmere.sim.study_farms import Herd, Herds, forked_herds

@@ -9,12 +9,12 @@ from contextlib import contextmanager, suppress
 from multiprocessing.connection import Connection
 from typing import Any, NamedTuple, TypeVar
 
-from lowmere.battery.pilot import warm_up
 from lowmere.clock import INTERVAL_S
 from lowmere.fleet.faults import SiteFaults
 from lowmere.fleet.folder import Fleet
 from lowmere.protocol.codec import encode
 from lowmere.protocol.farm import Dispatch, FarmMachine, Identity, Moment, Reading, Saved
+from lowmere.protocol.local import warm_up
 from lowmere.protocol.messages import FromFarm, Instruction, ToFarm, to_farm
 from lowmere.sim.misbehaviour import Misbehaviour
 from lowmere.sim.yard import Yard

@@ -4,7 +4,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from lowmere.battery.physics import INTERVALS_PER_HOUR
+from lowmere.grid.site import INTERVALS_PER_HOUR
 from lowmere.sim.ledger import Ledger
 from lowmere.sim.run_folder import RunFolder
 

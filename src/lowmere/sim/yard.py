@@ -2,11 +2,11 @@
 
 from collections.abc import Callable
 
-from lowmere.battery.physics import INTERVALS_PER_HOUR, Battery, stored_after
-from lowmere.battery.pilot import Pilot
-from lowmere.battery.policy import Floats
 from lowmere.fleet.folder import HISTORY
+from lowmere.grid.site import INTERVALS_PER_HOUR, Battery, stored_after
 from lowmere.protocol.farm import Dispatch, Reading
+from lowmere.protocol.local import Pilot
+from lowmere.protocol.policy import Floats
 
 
 class Yard:

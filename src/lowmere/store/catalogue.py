@@ -5,10 +5,10 @@ from dataclasses import dataclass
 
 from msgspec import Struct
 
-from lowmere.battery.physics import DAY
-from lowmere.battery.policy import HORIZON, PRICE_HISTORY
-from lowmere.merge.feeder import Feeder
+from lowmere.grid.feeder import Feeder
+from lowmere.grid.site import DAY
 from lowmere.protocol.codec import decode, encode
+from lowmere.protocol.policy import HORIZON, PRICE_HISTORY
 from lowmere.protocol.settings import Prices, Settings, TemporaryCap
 from lowmere.store import layout
 from lowmere.store.client import Client, Get, Put, RevisionIs, value_of

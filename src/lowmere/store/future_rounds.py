@@ -5,7 +5,7 @@ Only refused rounds are withdrawn. They gave no version a number, so none can co
 
 from msgspec.structs import replace
 
-from lowmere.merge.state import dump_state, load_state
+from lowmere.limits.state import dump_state, load_state
 from lowmere.protocol.codec import encode
 from lowmere.protocol.records import Head
 from lowmere.store.changes import change

@@ -9,10 +9,10 @@ from functools import cached_property
 
 from msgspec import Struct
 
-from lowmere.battery.allowance import FALLBACK_LIFE
-from lowmere.battery.physics import Site
 from lowmere.clock import INTERVAL_S
-from lowmere.merge.feeder import Feeder
+from lowmere.grid.feeder import Feeder
+from lowmere.grid.site import Site
+from lowmere.limits.worst_case import FALLBACK_LIFE
 from lowmere.protocol.codec import decode, encode
 from lowmere.store.client import Client, Get, Put, RevisionIs, revision_of, value_of
 from lowmere.store.layout import FeederKeys

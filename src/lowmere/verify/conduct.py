@@ -2,10 +2,10 @@
 
 import math
 
-from lowmere.battery.physics import DAY, INTERVALS_PER_HOUR, Site
-from lowmere.battery.policy import CLOSED, unpack
 from lowmere.clock import INTERVAL_S
+from lowmere.grid.site import DAY, INTERVALS_PER_HOUR, Site
 from lowmere.protocol.outcome import Outcome
+from lowmere.protocol.policy import CLOSED, unpack
 from lowmere.sim.history import Dispatched
 from lowmere.verify.meter import Meter
 from lowmere.verify.operated import Operated

@@ -11,8 +11,8 @@ from typing import NamedTuple
 
 import numpy as np
 
-from lowmere.battery.physics import INTERVALS_PER_HOUR
 from lowmere.fleet.folder import Fleet
+from lowmere.grid.site import INTERVALS_PER_HOUR
 from lowmere.sim.history import AnyEvent, read_events
 from lowmere.sim.ledger import Ledger
 from lowmere.verify.archive import Archive

@@ -7,10 +7,10 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from lowmere.battery.physics import DAY, INTERVALS_PER_HOUR
-from lowmere.battery.policy import CLOSED, Floats, Policy, unpack
-from lowmere.battery.readings import Readings, Week
 from lowmere.fleet.folder import Fleet
+from lowmere.grid.history import Readings, Week
+from lowmere.grid.site import DAY, INTERVALS_PER_HOUR
+from lowmere.protocol.policy import CLOSED, Floats, Policy, unpack
 
 
 class Meter:

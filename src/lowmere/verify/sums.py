@@ -5,10 +5,10 @@ from collections import Counter
 import numpy as np
 from numpy.typing import NDArray
 
-from lowmere.battery.physics import DAY
-from lowmere.battery.policy import CLOSED, DAY_PARTS, Floats, Policy, unpack
-from lowmere.merge.feeder import Feeder
+from lowmere.grid.feeder import Feeder
+from lowmere.grid.site import DAY
 from lowmere.protocol.messages import Check
+from lowmere.protocol.policy import CLOSED, DAY_PARTS, Floats, Policy, unpack
 from lowmere.protocol.records import Evidence
 from lowmere.verify.archive import Archive
 from lowmere.verify.promises import Claim, Tally

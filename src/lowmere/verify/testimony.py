@@ -5,9 +5,9 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
-from lowmere.battery.physics import DAY
-from lowmere.battery.policy import Floats
+from lowmere.grid.site import DAY
 from lowmere.protocol.messages import Update
+from lowmere.protocol.policy import Floats
 
 
 @dataclass(slots=True)

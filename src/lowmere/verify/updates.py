@@ -6,8 +6,8 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from lowmere.battery.policy import STARTING_POLICY, Contribution, Floats, Policy, flaw, unpack
 from lowmere.protocol.messages import Check
+from lowmere.protocol.policy import STARTING_POLICY, Contribution, Floats, Policy, flaw, unpack
 from lowmere.protocol.records import Evidence
 from lowmere.verify.archive import Archive
 from lowmere.verify.promises import Claim, Tally

@@ -4,10 +4,10 @@ from collections import defaultdict
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
-from lowmere.battery.policy import STARTING_POLICY
 from lowmere.protocol.codec import Malformed, decode, encode
 from lowmere.protocol.messages import Signed
 from lowmere.protocol.outcome import Outcome, policy_sha256, verify
+from lowmere.protocol.policy import STARTING_POLICY
 from lowmere.protocol.settings import Settings
 from lowmere.sim.history import name_of
 from lowmere.sim.last_look import Stored

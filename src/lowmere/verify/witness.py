@@ -5,9 +5,8 @@ from collections.abc import Iterable
 
 import numpy as np
 
-from lowmere.battery.physics import DAY, INTERVALS_PER_HOUR
-from lowmere.battery.policy import DAY_PARTS, PARAMETERS, Floats, Policy, unpack
 from lowmere.clock import INTERVAL_S, MAX_SKEW_S
+from lowmere.grid.site import DAY, INTERVALS_PER_HOUR
 from lowmere.protocol.codec import Malformed, encode
 from lowmere.protocol.messages import (
     Ack,
@@ -25,6 +24,7 @@ from lowmere.protocol.messages import (
     to_farm,
 )
 from lowmere.protocol.outcome import Outcome
+from lowmere.protocol.policy import DAY_PARTS, PARAMETERS, Floats, Policy, unpack
 from lowmere.sim.history import AnyEvent, Booted, Dispatched, Heard, OnDisk, Received, Sent, name_of
 from lowmere.sim.scenario import farm_secret
 from lowmere.verify.archive import Archive, Lost

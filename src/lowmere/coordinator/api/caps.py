@@ -8,13 +8,13 @@ from typing import Annotated
 from msgspec import Meta, Struct
 from msgspec.structs import replace
 
-from lowmere.battery.physics import DAY
 from lowmere.clock import INTERVAL_S, MAX_SKEW_S, time_at
 from lowmere.coordinator.api.feeders import named_feeders
 from lowmere.coordinator.api.routes import Call, Done, NotFound, Routes
 from lowmere.errors import UserError
-from lowmere.merge.feeder import Feeder
-from lowmere.merge.limit import FIRM
+from lowmere.grid.feeder import Feeder
+from lowmere.grid.site import DAY
+from lowmere.limits.safety_limits import FIRM
 from lowmere.protocol.codec import decode, encode
 from lowmere.protocol.settings import Settings, TemporaryCap
 from lowmere.store import layout

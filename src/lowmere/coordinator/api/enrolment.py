@@ -17,10 +17,10 @@ from lowmere.coordinator.api.feeders import home_of, register_of
 from lowmere.coordinator.api.routes import Call, Conflict, Done, NotFound, Routes
 from lowmere.coordinator.presence import Beat
 from lowmere.errors import UserError
-from lowmere.privacy.cards import Key, public_key
 from lowmere.protocol.codec import decode
 from lowmere.protocol.joining import JOIN_PATH, Admission, Application
 from lowmere.protocol.settings import Settings
+from lowmere.secagg.cards import Key, public_key
 from lowmere.store import layout
 from lowmere.store.client import Get, StoreUnavailable, under
 from lowmere.store.gap import gap_in

@@ -8,11 +8,11 @@ from typing import Annotated, Literal
 from msgspec import Meta, Struct
 from msgspec.structs import asdict, replace
 
-from lowmere.battery.physics import MAX_AMOUNT, Amount, Battery, Efficiency, Site
 from lowmere.coordinator.api.feeders import find_home, home_of, read_sizes, register_of
 from lowmere.coordinator.api.routes import Call, Conflict, Done, Routes
 from lowmere.coordinator.monitoring.farm_reports import Report, read_reports
-from lowmere.merge.feeder import Feeder, checked_id
+from lowmere.grid.feeder import Feeder, checked_id
+from lowmere.grid.site import MAX_AMOUNT, Amount, Battery, Efficiency, Site
 from lowmere.protocol.codec import encode
 from lowmere.store import layout
 from lowmere.store.client import Put, RevisionIs

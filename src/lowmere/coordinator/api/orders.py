@@ -3,13 +3,13 @@
 from msgspec import Struct
 from msgspec.structs import replace
 
-from lowmere.battery.policy import STARTING_POLICY
 from lowmere.coordinator.api.feeders import named_feeders
 from lowmere.coordinator.api.rounds import evidence_of
 from lowmere.coordinator.api.routes import Call, Done, NotFound, Routes
 from lowmere.protocol.codec import encode
 from lowmere.protocol.messages import Number
 from lowmere.protocol.orders import GoBack
+from lowmere.protocol.policy import STARTING_POLICY
 from lowmere.store import layout
 from lowmere.store.client import Get, Put, unchanged
 from lowmere.store.feeder_log import last_outcome, orders_in

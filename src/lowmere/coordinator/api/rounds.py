@@ -6,10 +6,10 @@ from typing import Annotated, Literal
 from msgspec import Meta, Struct
 from msgspec.structs import asdict
 
-from lowmere.battery.policy import PARAMETERS, unpack
 from lowmere.coordinator.api.feeders import named_feeders
 from lowmere.coordinator.api.routes import Call, NotFound, Routes
 from lowmere.protocol.messages import Number
+from lowmere.protocol.policy import PARAMETERS, unpack
 from lowmere.protocol.records import Evidence
 from lowmere.store.client import Client
 from lowmere.store.feeder_log import read_evidence, read_newest_evidence

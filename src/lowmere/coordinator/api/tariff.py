@@ -7,12 +7,12 @@ from typing import Annotated
 import numpy as np
 from msgspec import Meta, Struct
 
-from lowmere.battery.physics import DAY
-from lowmere.battery.policy import Floats, pack, unpack
 from lowmere.clock import INTERVAL_S, time_at
 from lowmere.coordinator.api.routes import Call, Done, Routes
 from lowmere.errors import UserError
+from lowmere.grid.site import DAY
 from lowmere.protocol.codec import decode, encode
+from lowmere.protocol.policy import Floats, pack, unpack
 from lowmere.protocol.settings import Prices
 from lowmere.store import layout
 from lowmere.store.client import Get, Item, Put, unchanged

@@ -6,8 +6,8 @@ from typing import Annotated, Any, Literal, NamedTuple, Protocol
 
 from msgspec import Meta
 
-from lowmere.battery.physics import Site
 from lowmere.clock import Clock
+from lowmere.grid.site import Site
 
 Host = Annotated[str, Meta(pattern=r"^([0-9a-fA-F:]*:[0-9a-fA-F:]*|[-\w]{1,63}(\.[-\w]{1,63})*)$")]
 Port = Annotated[int, Meta(ge=1, le=65535)]

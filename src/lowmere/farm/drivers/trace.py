@@ -7,10 +7,10 @@ from pathlib import Path
 
 from msgspec import Struct
 
-from lowmere.battery.physics import stored_after
 from lowmere.clock import INTERVAL_S
 from lowmere.config import BadConfig
 from lowmere.farm.drivers.driver import Farm, Kind, Sample
+from lowmere.grid.site import stored_after
 
 
 class TraceConfig(Struct, frozen=True, forbid_unknown_fields=True):

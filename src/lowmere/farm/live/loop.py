@@ -5,16 +5,16 @@ import contextlib
 import logging
 import math
 
-from lowmere.battery.physics import stored_after
-from lowmere.battery.prices import prices
-from lowmere.battery.readings import MAX_READING_KW
-from lowmere.battery.steering import Aim, Flows, Helm, saving_per_h
 from lowmere.clock import INTERVAL_S, Clock
+from lowmere.control.realtime import Aim, Flows, Helm, saving_per_h
 from lowmere.farm.controller import Controller
 from lowmere.farm.drivers import Driver, Sample
 from lowmere.farm.live.meter_judge import MeterJudge, Verdict, below_zero
 from lowmere.farm.records.logbook import Entry
 from lowmere.farm.records.scribe import Scribe
+from lowmere.grid.history import MAX_READING_KW
+from lowmere.grid.prices import prices
+from lowmere.grid.site import stored_after
 from lowmere.protocol.farm import Reading
 
 log = logging.getLogger(__name__)

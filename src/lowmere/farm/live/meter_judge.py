@@ -3,8 +3,8 @@
 import math
 from typing import NamedTuple
 
-from lowmere.battery.physics import Site
 from lowmere.farm.drivers import Sample
+from lowmere.grid.site import Site
 
 LAG_S = 15.0  # by which the meter's figure and the battery's may be out of step
 WILD = 10.0  # times the farm's size

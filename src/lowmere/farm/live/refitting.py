@@ -3,8 +3,8 @@
 import contextlib
 from collections.abc import Callable
 
-from lowmere.battery.physics import Site
 from lowmere.farm.drivers import Driver, Sample
+from lowmere.grid.site import Site
 from lowmere.protocol.farm import FarmMachine
 
 

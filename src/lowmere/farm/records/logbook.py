@@ -13,10 +13,10 @@ from typing import Any, NamedTuple
 
 import msgspec
 
-from lowmere.battery.physics import DAY
-from lowmere.battery.steering import Flows, Tally
 from lowmere.clock import INTERVAL_S
+from lowmere.control.realtime import Flows, Tally
 from lowmere.errors import UserError
+from lowmere.grid.site import DAY
 
 FORMAT = 1
 ENOUGH_S = INTERVAL_S / 2  # of an interval, for its mean to count as a reading

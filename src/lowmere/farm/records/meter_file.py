@@ -13,10 +13,10 @@ from statistics import median
 from typing import NamedTuple
 from zoneinfo import ZoneInfo
 
-from lowmere.battery.readings import MAX_READING_KW
 from lowmere.clock import INTERVAL_S
 from lowmere.errors import UserError
 from lowmere.farm.records.logbook import ENOUGH_S, Readings
+from lowmere.grid.history import MAX_READING_KW
 
 LONGEST_STEP_S = 3600
 CHANGED_STEP_ROWS = 8  # so many rows, evenly but differently spaced, are a new step and not a run of gaps

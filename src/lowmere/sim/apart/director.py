@@ -11,10 +11,10 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from lowmere.battery.physics import INTERVALS_PER_HOUR
 from lowmere.clock import INTERVAL_S
 from lowmere.coop.folders import Server
 from lowmere.fleet.faults import Faults
+from lowmere.grid.site import INTERVALS_PER_HOUR
 from lowmere.protocol.farm import Dispatch
 from lowmere.protocol.settings import Timings
 from lowmere.sim import cues

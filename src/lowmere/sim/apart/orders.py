@@ -2,8 +2,8 @@
 
 from msgspec import Struct
 
-from lowmere.battery.physics import Site
 from lowmere.coop.folders import Server
+from lowmere.grid.site import Site
 from lowmere.protocol.settings import Settings
 from lowmere.sim.framed import Framed
 from lowmere.store.catalogue import Founding

@@ -10,7 +10,6 @@ from pathlib import Path
 
 import msgspec
 
-from lowmere.battery.physics import INTERVALS_PER_HOUR, stored_after
 from lowmere.clock import INTERVAL_S
 from lowmere.coop.folders import Server, write_replica
 from lowmere.coop.keys import CoopKeys
@@ -18,6 +17,7 @@ from lowmere.coop.operator import write_operator
 from lowmere.errors import UserError
 from lowmere.fleet.faults import Faults
 from lowmere.fleet.folder import Fleet
+from lowmere.grid.site import INTERVALS_PER_HOUR, stored_after
 from lowmere.protocol.settings import Settings, Timings
 from lowmere.sim import cues
 from lowmere.sim.apart import orders

@@ -1,1 +1,0 @@
-"""Physics, the policy and local training. No I/O."""

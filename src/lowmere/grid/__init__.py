@@ -1,0 +1,1 @@
+"""Sites, batteries, feeders, meter history and prices. No I/O."""

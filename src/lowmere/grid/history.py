@@ -1,0 +1,183 @@
+"""One farm's recent meter readings. They never leave the farm.
+
+A reading is *sound* unless it is missing, zero or negative, one of a stuck run, or a spike. Only sound
+readings make the anchor. Any other is replaced by the worst sound one at its time of day, so a bad meter
+can't shrink the checked sum.
+"""
+
+from typing import NamedTuple
+
+import numba
+import numpy as np
+
+from lowmere.grid.site import DAY
+from lowmere.protocol.policy import Floats
+
+WEEK_DAYS = 7
+# Training replays yesterday with the week before it; one more day lets a round be answered late.
+KEPT = (WEEK_DAYS + 2) * DAY
+MAX_READING_KW = 100_000.0  # no farm draws this: it is a meter fault
+STUCK = 4  # equal readings in a row
+SPIKE = 3.0  # times the farm's ordinary peak
+LONGEST_SPIKE = 3  # intervals; a longer one is taken for real load
+WEEK = WEEK_DAYS * DAY
+
+
+class Week(NamedTuple):
+    """The seven days before some interval `now`, oldest first, gaps filled. Column j is the time of day
+    of `now + j`, so it holds only readings that are at least a day older than that interval."""
+
+    demand_kw: Floats  # day x column
+    solar_kw: Floats
+    anchor_kw: Floats  # mean of demand - solar over the sound readings; 0 where there are none
+    known: int  # columns with at least one reading
+
+
+class Readings:
+    def __init__(self, unknown_kw: float) -> None:
+        """`unknown_kw` is the least demand assumed at a time of day that has never been metered."""
+        self._unknown_kw = unknown_kw
+        self._intervals = np.full(KEPT, np.iinfo(np.int64).min, np.int64)
+        self._kw = np.full((2, KEPT), np.nan)
+
+    def record(self, first_interval: int, demand_kw: Floats, solar_kw: Floats) -> None:
+        intervals = (first_interval + np.arange(len(demand_kw)))[-KEPT:]
+        kw = np.array([demand_kw[-KEPT:], solar_kw[-KEPT:]], np.float64)
+        kw[:, ~(np.abs(kw) <= MAX_READING_KW).all(0)] = np.nan
+        self._intervals[intervals % KEPT] = intervals
+        self._kw[:, intervals % KEPT] = kw
+
+    def at(self, interval: int) -> tuple[float, float]:
+        """Demand and solar; both NaN if either is missing, or if the meter seems to be hiding load."""
+        if self._intervals[interval % KEPT] != interval or _hides_load(self._intervals, self._kw, interval):
+            return np.nan, np.nan
+        return float(self._kw[0, interval % KEPT]), float(self._kw[1, interval % KEPT])
+
+    def week_before(self, now: int) -> Week:
+        *week, peak_kw = _clean_week(self._intervals, self._kw, now, self._unknown_kw)
+        self._unknown_kw = max(self._unknown_kw, peak_kw)  # A meter may die for longer than we keep readings.
+        return Week(*week)
+
+
+@numba.njit(cache=True)
+def _span(intervals, kw, first, count):  # type: ignore[no-untyped-def]
+    demand, solar, place = np.empty(count), np.empty(count), first % KEPT
+    for index in range(count):
+        held = intervals[place] == first + index
+        demand[index], solar[index] = (kw[0, place], kw[1, place]) if held else (np.nan, np.nan)
+        place = place + 1 if place + 1 < KEPT else 0
+    return demand, solar
+
+
+@numba.njit(cache=True)
+def _hides_load(intervals, kw, interval):  # type: ignore[no-untyped-def]
+    """Dead for a day, or dead or stuck at under half of what the farm has drawn at this time of day."""
+    demand, _ = _span(intervals, kw, interval - DAY + 1, DAY)
+    if _alive(demand)[-1]:
+        return False
+    if not (demand > 0).any():
+        return True  # The plan would buy energy for load that is only assumed.
+    for day in range(1, WEEK_DAYS + 1):
+        place = (interval - day * DAY) % KEPT
+        if intervals[place] == interval - day * DAY and kw[0, place] > max(2 * demand[-1], 0.0):
+            return True
+    return False
+
+
+@numba.njit(cache=True)
+def _alive(demand):  # type: ignore[no-untyped-def]
+    alive, run = np.empty(len(demand), np.bool_), 0
+    for index in range(len(demand)):
+        alive[index] = demand[index] > 0
+        run = run + 1 if index and demand[index] == demand[index - 1] else 1
+        if run >= STUCK:
+            for back in range(STUCK):
+                alive[index - back] = False
+    return alive
+
+
+@numba.njit(cache=True)
+def _ordinary_peak(values, alive):  # type: ignore[no-untyped-def]
+    """A level that the farm reaches on every day, or always at some time of day. Spikes can't raise it."""
+    every_day, always = np.inf, 0.0
+    for day in range(WEEK_DAYS):
+        highest = 0.0
+        for index in range(day * DAY, (day + 1) * DAY):
+            if alive[index]:
+                highest = max(highest, values[index])
+        if highest > 0:
+            every_day = min(every_day, highest)
+    for column in range(DAY):
+        lowest, count = np.inf, 0
+        for index in range(column, WEEK, DAY):
+            if alive[index]:
+                lowest, count = min(lowest, values[index]), count + 1
+        if count > 1:
+            always = max(always, lowest)
+    return max(every_day, always)
+
+
+@numba.njit(cache=True)
+def _drop_spikes(values, above_kw, demand, alive):  # type: ignore[no-untyped-def]
+    run = 0
+    for index in range(WEEK + 1):
+        if index < WEEK and abs(values[index]) > above_kw:
+            run += 1
+            continue
+        if run <= LONGEST_SPIKE:
+            for spike in range(index - run, index):
+                demand[spike], alive[spike] = np.nan, False
+        run = 0
+
+
+@numba.njit(cache=True)
+def _clean_week(intervals, kw, now, unknown_kw):  # type: ignore[no-untyped-def]
+    # Runs are found from a little earlier, so that a reading's verdict doesn't change as it ages.
+    demand, solar = _span(intervals, kw, now - WEEK - STUCK, WEEK + STUCK)
+    sound, demand, solar = _alive(demand)[STUCK:], demand[STUCK:], solar[STUCK:]
+    peak_kw = _ordinary_peak(demand, sound)
+    _drop_spikes(demand, SPIKE * peak_kw, demand, sound)
+    _drop_spikes(solar, SPIKE * peak_kw + 2 * SPIKE * _noon_kw(solar), demand, sound)
+    highest_kw, working = unknown_kw, False
+    for index in range(WEEK):
+        if demand[index] > 0:
+            highest_kw, working = max(highest_kw, demand[index]), True
+    anchor, known = np.zeros(DAY), 0
+    for column in range(DAY):
+        anchor[column], metered = _fill_column(demand, solar, sound, column, working, highest_kw)
+        known += metered
+    shape = (WEEK_DAYS, DAY)
+    return demand.reshape(shape), solar.reshape(shape), anchor, known, peak_kw if peak_kw < np.inf else 0.0
+
+
+@numba.njit(cache=True)
+def _noon_kw(solar):  # type: ignore[no-untyped-def]
+    """The most sun that lasted an hour or so: a dull day says nothing about the panels."""
+    noon_kw = 0.0
+    for index in range(0, WEEK, 4):
+        level_kw = min(solar[index], solar[index + 3])
+        if level_kw > noon_kw and solar[index + 3] >= level_kw:
+            noon_kw = level_kw
+    return noon_kw
+
+
+@numba.njit(cache=True, inline="always")
+def _fill_column(demand, solar, sound, column, working, highest_kw):  # type: ignore[no-untyped-def]
+    """Mends one time of day in place. Returns its anchor, and whether it was ever metered."""
+    any_sound = False
+    for index in range(column, WEEK, DAY):
+        any_sound |= sound[index]
+    count, total_kw, most_kw, least_sun_kw = 0, 0.0, 0.0, np.inf
+    for index in range(column, WEEK, DAY):
+        # A working meter that is flat at this time on every day shows a steady load, not a fault.
+        sound[index] |= working and not any_sound and demand[index] >= 0
+        if sound[index]:
+            count, total_kw = count + 1, total_kw + demand[index] - solar[index]
+            most_kw, least_sun_kw = max(most_kw, demand[index]), min(least_sun_kw, solar[index])
+    if not count:
+        most_kw, least_sun_kw = highest_kw, 0.0
+    for index in range(column, WEEK, DAY):
+        if not sound[index]:
+            demand[index] = demand[index] if demand[index] > most_kw else most_kw
+            solar[index] = least_sun_kw
+    return total_kw / max(count, 1), count > 0

@@ -1,0 +1,27 @@
+"""Prices for a plan, which looks further ahead than the tariff is known."""
+
+import numpy as np
+
+from lowmere.grid.site import DAY
+from lowmere.protocol.policy import Floats, Outlook, unpack
+
+
+def prices(outlook: Outlook | None, first: int, count: int) -> tuple[Floats, Floats] | None:
+    """Import and export prices for `count` intervals from `first`, or None if none is known.
+
+    An unknown price is the last known one at that time of day, or failing that the mean of all.
+    """
+    if outlook is None:
+        return None
+    given = min(len(outlook.import_price), len(outlook.export_price))
+    bought, sold = unpack(outlook.import_price[:given]), unpack(outlook.export_price[:given])
+    known = np.flatnonzero(np.isfinite(bought) & np.isfinite(sold))
+    if not len(known):
+        return None
+    latest = np.full(DAY, -1)
+    np.maximum.at(latest, known % DAY, known)
+    wanted = first - outlook.first + np.arange(count)
+    exact = known[np.minimum(np.searchsorted(known, wanted), len(known) - 1)] == wanted
+    source = np.where(exact, wanted, latest[wanted % DAY])
+    # Index -1 is the mean, which is appended for this.
+    return np.append(bought, bought[known].mean())[source], np.append(sold, sold[known].mean())[source]

@@ -1,0 +1,1 @@
+"""Ways to weigh farms' updates and aggregate them into new parameters, one file each."""

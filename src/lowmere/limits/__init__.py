@@ -1,0 +1,1 @@
+"""What the feeder allows: operating envelopes and the cap check. Nothing learned is computed here. No I/O."""

@@ -1,0 +1,125 @@
+"""A feeder's farms as arrays, and what public figures and reported peaks say about any group of them."""
+
+from collections.abc import Iterable, Mapping
+
+import numpy as np
+from numpy.typing import NDArray
+
+from lowmere.grid.feeder import Feeder
+from lowmere.grid.history import MAX_READING_KW
+from lowmere.grid.site import DAY, UNSTATED_KW
+from lowmere.protocol.policy import DAY_PARTS, Contribution, Floats, pack, unpack
+
+# In units of a farm's scale: the larger of its share and its battery's kW.
+UNREPORTED_PEAK = 1.5
+MAX_PEAK = 15.0  # a large farm's own load is many times an equal share, but a liar's is unbounded
+CONNECTION_SLACK = 1.1  # a report may be this far over the farm's connection, since it is rounded
+FULL = 0.95  # of the cap: the load that a feeder with unreported farms may already carry
+UNSEEN_GIANT = 3.0  # times the largest reported peak: the most that one unreported farm is taken to draw
+NEWCOMER = 3.0  # times the mean reported peak: the most for one that is checked, and will soon report
+
+
+class Group:
+    """Some of a feeder's farms. Arrays are per slot."""
+
+    def __init__(self, kwh: Floats, kw: Floats, scale_kw: Floats, peaks_kw: Floats) -> None:
+        self.count = len(kwh)
+        self.scale_kw = float(scale_kw.sum())
+        self.peak_kw = np.repeat(peaks_kw.sum(0), DAY // DAY_PARTS)
+        self.peak_squares = np.repeat((peaks_kw**2).sum(0), DAY // DAY_PARTS)
+        self._farms = kwh, kw, peaks_kw
+        # What all would charge is concave in the allowance, with a bend where each reaches its full power.
+        owners = (kwh > 0) & (kw > 0)
+        order = np.argsort(kw[owners] / kwh[owners], kind="stable")
+        kwh, kw = kwh[owners][order], kw[owners][order]
+        self.kwh = float(kwh.sum())
+        self._bends = np.concatenate([[0], kw / kwh])
+        self._bends_kw = np.concatenate([[0], kw.cumsum() + kw / kwh * (self.kwh - kwh.cumsum())])
+
+    def charging_kw(self, allowance: Floats) -> Floats:
+        """sum over farms of clip(allowance * kWh, 0, kW)"""
+        return np.asarray(np.interp(allowance, self._bends, self._bends_kw))
+
+    def allowance_for(self, charging_kw: Floats) -> Floats:
+        """The least allowance at which the group could charge `charging_kw`; 0 if that is not positive."""
+        return np.asarray(np.interp(charging_kw, self._bends_kw, self._bends))
+
+    def unabsorbed_kw(self, rise: Floats, allowance: Floats) -> Floats:
+        """What gets past the ceilings when each farm's load rises by `rise` times its peak."""
+        kwh, kw, peaks_kw = self._farms
+        rise_kw = rise[:, None] * np.repeat(peaks_kw.T, DAY // DAY_PARTS, axis=0)
+        room_kw = allowance.clip(0)[..., None] * kwh
+        above_usual_kw = room_kw.clip(rise_kw, rise_kw + kw).sum(-1)
+        return np.asarray(above_usual_kw - self.charging_kw(allowance))
+
+
+class Roster:
+    def __init__(self, feeder: Feeder) -> None:
+        sites = feeder.sites
+        self._index = {site.site_id: index for index, site in enumerate(sites)}
+        self._kwh = np.array([site.battery.kwh for site in sites], np.float64)
+        self._kw = np.array([site.battery.kw for site in sites], np.float64)
+        self._scale_kw = np.maximum([site.share_kw for site in sites], self._kw)
+        self._share_kw = np.array([site.share_kw for site in sites], np.float64)
+        stated_kw = np.array([site.import_kw if site.import_kw < UNSTATED_KW else 0.0 for site in sites])
+        self._most_kw = np.maximum(MAX_PEAK * self._scale_kw, CONNECTION_SLACK * stated_kw)
+        self._cap_kw = feeder.cap_kw
+        self.count = len(sites)
+        self.kwh = float(self._kwh[self._kw > 0].sum())
+        self.batteries = Group(self._kwh, self._kw, self._scale_kw, np.zeros((self.count, DAY_PARTS)))
+
+    def remember(self, peaks: Mapping[str, bytes], reports: Mapping[str, Contribution]) -> dict[str, bytes]:
+        """The peaks of the farms now on the feeder.
+
+        A report over what its farm could draw counts as that much. One that no meter could have made leaves
+        the last one standing.
+        """
+        ids = [site_id for site_id, report in reports.items() if report.peaks and site_id in self._index]
+        reported_kw = unpack(b"".join(reports[site_id].peaks for site_id in ids)).reshape(-1, DAY_PARTS)
+        plausible = (reported_kw.min(1) >= 0) & (reported_kw.max(1) <= 2 * MAX_READING_KW)
+        counted_kw = np.minimum(reported_kw, self._most_kw[self._rows(ids), None])
+        known = {**peaks, **{ids[row]: pack(counted_kw[row]) for row in np.flatnonzero(plausible)}}
+        return {site_id: known[site_id] for site_id in self._index if site_id in known}
+
+    def split(self, peaks: Mapping[str, bytes], checked: Iterable[str]) -> tuple[Group, Group]:
+        """The checked farms and the rest."""
+        peaks_kw = np.repeat(UNREPORTED_PEAK * self._scale_kw[:, None], DAY_PARTS, axis=1)
+        ids = [site_id for site_id in peaks if site_id in self._index]
+        peaks_kw[self._rows(ids)] = unpack(b"".join(peaks[i] for i in ids)).reshape(-1, DAY_PARTS)
+        inside = np.zeros(self.count, bool)
+        inside[self._rows(checked)] = True
+        unreported = np.ones(self.count, bool)
+        unreported[self._rows(ids)] = False
+        present = Group(self._kwh[inside], self._kw[inside], self._scale_kw[inside], peaks_kw[inside])
+        hidden_kw = self._hidden_kw(peaks_kw[~unreported], int(unreported.sum()))
+        # A checked farm with no history put its scale in the sum, and the rest is reserved for.
+        usual_kw = peaks_kw[~unreported].sum(0) / max(len(ids), 1)
+        newcomer_kw = np.minimum(hidden_kw, NEWCOMER * usual_kw)
+        newcomers_kw = (newcomer_kw - self._scale_kw[unreported & inside, None]).clip(0).sum(0)
+        peaks_kw[unreported] = np.maximum(self._guesses_kw(peaks_kw, unreported), hidden_kw)
+        absent = Group(self._kwh[~inside], self._kw[~inside], self._scale_kw[~inside], peaks_kw[~inside])
+        absent.peak_kw += np.repeat(newcomers_kw, DAY // DAY_PARTS)
+        return present, absent
+
+    def _guesses_kw(self, peaks_kw: Floats, unreported: NDArray[np.bool_]) -> Floats:
+        """Guesses shrink towards the shares where they would overfill the feeder and refuse every round."""
+        guesses_kw: Floats = peaks_kw[unreported]
+        if unreported.all() or not unreported.any():
+            return guesses_kw
+        room_kw = FULL * self._cap_kw - peaks_kw[~unreported].sum(0)
+        fit = (room_kw / np.maximum(guesses_kw.sum(0), 1e-9)).clip(0, 1)
+        fitted_kw: Floats = np.maximum(fit * guesses_kw, self._share_kw[unreported, None])
+        return fitted_kw
+
+    def _hidden_kw(self, reported_kw: Floats, unreported: int) -> Floats:
+        """The peaks of a farm that never reported any. Its share and battery say little about its herd,
+        so such farms are taken to fill the feeder between them, in the shape of the others' load."""
+        total_kw = reported_kw.sum(0)
+        if not unreported or total_kw.max() <= 0:
+            return np.zeros(DAY_PARTS)
+        each_kw = (FULL * self._cap_kw - total_kw.max()) / unreported
+        hidden_kw: Floats = min(each_kw, UNSEEN_GIANT * reported_kw.max()) * total_kw / total_kw.max()
+        return hidden_kw
+
+    def _rows(self, site_ids: Iterable[str]) -> NDArray[np.intp]:
+        return np.array([self._index[site_id] for site_id in site_ids if site_id in self._index], np.intp)

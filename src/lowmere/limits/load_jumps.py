@@ -1,0 +1,67 @@
+"""A farm's demand as the check counts it, when its load has jumped: a new plant, a dryer, a charger.
+
+A weekly mean shows a seventh of a jump on its second day and none of it on its first, while the variance that
+the jump adds would take far more of the cap than the load does. So, with `large` from `large_load_kw`:
+
+    first day    if every reading of the last hour is over the week's highest near that time of day by
+                 large / 4, the rise is added to every reading that doesn't have it yet
+    later days   at a time of day whose readings span more than `large`, every day counts as the highest
+"""
+
+import math
+
+import numba
+import numpy as np
+
+from lowmere.grid.history import LONGEST_SPIKE, WEEK, WEEK_DAYS
+from lowmere.grid.site import DAY
+from lowmere.protocol.policy import Floats
+
+LASTING = LONGEST_SPIKE + 1  # intervals that a rise must have lasted
+NEAR = 8  # intervals either side: a routine that has only moved is no jump
+FIRST_DAY_PART = 0.25  # of a large load; no variance covers a jump on its first day, so less counts then
+_LARGE_PER_CAP_KW = 20.0
+
+
+def large_load_kw(cap_kw: float) -> float:
+    """The size from which one farm's load no longer averages out among the others on a feeder with this cap.
+
+    Independent loads add in quadrature, so it grows as the root of the cap: 170 kW at 1.5 MW, 950 at 45 MW.
+    """
+    return math.sqrt(_LARGE_PER_CAP_KW * cap_kw)
+
+
+def demand_after_jumps(demand_kw: Floats, cap_kw: float) -> Floats:
+    """A week's demand (day x column, oldest first) as it would be had its jumps been there throughout."""
+    counted_kw: Floats = _after_jumps(demand_kw, large_load_kw(cap_kw))
+    return counted_kw
+
+
+@numba.njit(cache=True)
+def _after_jumps(demand, large_kw):  # type: ignore[no-untyped-def]
+    counted, rise_kw = demand.copy(), _lasting_rise_kw(demand, FIRST_DAY_PART * large_kw)
+    for column in range(DAY):
+        days = counted[:, column]
+        if rise_kw > 0:
+            halfway_kw = days[:-1].mean() + rise_kw / 2
+            days[:-1] += rise_kw
+            days[-1] += rise_kw if days[-1] < halfway_kw else 0.0
+        if days.max() - days.min() > large_kw:
+            days[:] = days.max()
+    return counted
+
+
+@numba.njit(cache=True)
+def _lasting_rise_kw(demand, least_kw):  # type: ignore[no-untyped-def]
+    """How far the last hour is above its usual level; 0 unless all of it is out of the ordinary."""
+    readings, rise_kw = demand.ravel(), 0.0
+    for index in range(WEEK - LASTING, WEEK):
+        highest_kw = -np.inf
+        for day in range(1, WEEK_DAYS):
+            then = index - day * DAY
+            # Nothing of the last day is compared with, since the jump may be in it.
+            highest_kw = max(highest_kw, readings[then - NEAR : min(then + NEAR + 1, WEEK - DAY)].max())
+        if readings[index] < highest_kw + least_kw:
+            return 0.0
+        rise_kw += (readings[index] - demand[:-1, index % DAY].mean()) / LASTING
+    return rise_kw

@@ -1,0 +1,61 @@
+"""What to add to a checked sum before it is held against the cap. Arrays are per slot, or rung x slot."""
+
+import numpy as np
+
+from lowmere.grid.site import DAY
+from lowmere.limits.fleet_bounds import Group
+from lowmere.limits.margins import SURPRISE, shifted, stress
+from lowmere.limits.state import State
+from lowmere.limits.worst_case import Replay
+from lowmere.protocol.policy import CLOSED, DAY_PARTS, Floats
+
+SIGMAS = 4.0
+FARM_SPREAD = 0.25  # standard deviation of an unchecked farm's load, as a fraction of its peak
+ONE_OFF_FARMS = 1.5  # average farms' peaks: a load that a week never showed matters on a small feeder
+LOWEST_SHAPE = 0.4  # an unchecked farm is never taken to draw less of its peak than this
+MISSING_THE_OUTCOME = 0.1  # of the checked farms
+
+
+def reserve_kw(allowances: Floats, summed: Replay, checked: Group, absent: Group, state: State) -> Floats:
+    """The reserve for each candidate, the last of which is closed throughout.
+
+    Unchecked farms draw their peaks in the shape of the checked farms' load, charge by the most generous
+    allowance that they could hold, and overshoot their ceilings as the checked farms do, or by what their
+    own batteries can't absorb of the stress if that is more. Their need is private, so their kWh stands in
+    for it. Some checked farms will miss this outcome and keep an older allowance. Farms' own day-to-day
+    noise is independent, so it is added in quadrature.
+    """
+    idle_kw = summed.draw_kw[-1]
+    shape = _shape(idle_kw, absent.count / (absent.count + checked.count))
+    load_kw = absent.peak_kw * shape
+    charging_kw = absent.charging_kw(np.maximum(allowances, state.any_allowance()))
+    planned_kw = checked.charging_kw(allowances)
+    proportion = np.maximum(
+        absent.peak_kw / np.maximum(checked.peak_kw, 1e-9) * (checked.peak_kw > 0),
+        absent.scale_kw / max(checked.scale_kw, 1e-9),
+    )
+    overshoot_kw = np.maximum(
+        proportion * np.maximum(summed.draw_kw - idle_kw - planned_kw, 0),
+        absent.unabsorbed_kw(stress(state) * shape, allowances),
+    )
+    stale_kw = MISSING_THE_OUTCOME * np.maximum(checked.charging_kw(state.recent_allowance()) - planned_kw, 0)
+    spread_kw = SIGMAS * np.sqrt(np.maximum(summed.variance, 0) + FARM_SPREAD**2 * absent.peak_squares)
+    one_off_kw = ONE_OFF_FARMS * (checked.peak_kw + absent.peak_kw).max() / (checked.count + absent.count)
+    margin_kw = np.where(allowances > CLOSED, overshoot_kw + np.hypot(spread_kw, one_off_kw), 0)
+    total_kw: Floats = load_kw + charging_kw + stale_kw + margin_kw
+    return total_kw
+
+
+def _shape(idle_kw: Floats, absent_share: float) -> Floats:
+    """Load as a fraction of its peak in that part of the day. The fewer farms it was measured on, the
+    less it is trusted."""
+    peak_kw = np.repeat(idle_kw.reshape(DAY_PARTS, -1).max(1), DAY // DAY_PARTS)
+    shape = np.where(peak_kw > 0, np.clip(idle_kw / np.maximum(peak_kw, 1e-9), LOWEST_SHAPE, 1), 1)
+    trusted: Floats = shape + (1 - shape) * absent_share
+    return trusted
+
+
+def unchecked_load_kw(everyone: Group, state: State) -> Floats:
+    """A bound on the feeder's own load when there is no sum at all: every farm at its peak at once."""
+    spread_kw = SIGMAS * FARM_SPREAD * np.sqrt(everyone.peak_squares)
+    return shifted((1 + SURPRISE + state.error) * everyone.peak_kw + spread_kw)

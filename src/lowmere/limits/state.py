@@ -1,0 +1,63 @@
+"""What the merge remembers from one outcome to the next."""
+
+import msgspec
+import numpy as np
+
+from lowmere.grid.site import DAY
+from lowmere.limits.worst_case import FALLBACK_LIFE
+from lowmere.protocol.policy import CLOSED, Floats, Limit, pack, unpack
+
+LIMITS_IN_USE = 4  # a farm that missed more outcomes than this is in fallback
+_ALL_CLOSED = pack(np.full(DAY, CLOSED))
+
+
+class Jump(msgspec.Struct, frozen=True):
+    """A large rise in one farm's reported peak."""
+
+    interval: int
+    from_kw: float
+
+
+class State(msgspec.Struct, frozen=True):
+    peaks: dict[str, bytes] = {}  # the last plausible report of each farm
+    aim: bytes = b""  # the rows of the ladder's `Aim`; empty before a first sum
+    lift: bytes = b""  # per slot, the fraction that demand would rise by if the fleet's routine shifted
+    error: float = 0.0  # the fleet's demand above its forecast, as a fraction: a fading maximum
+    allowances: tuple[bytes, ...] = ()  # of the last LIMITS_IN_USE limits
+    finding: bytes = b""  # the rows of the last `Finding`, for the rule
+    # The highest fallback allowances of this period of FALLBACK_LIFE and of the one before.
+    period: int = 0
+    fallback_highs: tuple[bytes, bytes] = (_ALL_CLOSED, _ALL_CLOSED)
+    jumps: dict[str, Jump] = {}  # of the last day, by farm
+
+    def recent_allowance(self) -> Floats:
+        """The most that a farm which is not in fallback can hold."""
+        return _highest(_ALL_CLOSED, *self.allowances)
+
+    def any_allowance(self) -> Floats:
+        """The most that any farm can hold, however long it has been silent."""
+        return _highest(*self.allowances, *self.fallback_highs)
+
+    def after(self, limit: Limit) -> "State":
+        period, (this, last) = limit.issued // FALLBACK_LIFE, self.fallback_highs
+        if period > self.period:
+            this, last = _ALL_CLOSED, this
+        return msgspec.structs.replace(
+            self,
+            allowances=(*self.allowances, limit.allowance)[-LIMITS_IN_USE:],
+            period=max(period, self.period),
+            fallback_highs=(pack(_highest(this, limit.fallback_allowance)), last),
+        )
+
+
+def _highest(*allowances: bytes) -> Floats:
+    highest: Floats = np.max([unpack(allowance) for allowance in allowances], axis=0)
+    return highest
+
+
+def load_state(data: bytes) -> State:
+    return msgspec.msgpack.decode(data, type=State) if data else State()
+
+
+def dump_state(state: State) -> bytes:
+    return msgspec.msgpack.encode(state)

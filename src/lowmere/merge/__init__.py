@@ -1,1 +1,0 @@
-"""Merge rules, candidates and the cap check. No I/O."""

@@ -1,1 +1,0 @@
-"""The private sum: masks, keepers and noise. No I/O."""

@@ -1,0 +1,1 @@
+"""Secure aggregation: masks, keepers, noise and the layout of a sum. No I/O."""

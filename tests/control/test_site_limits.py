@@ -1,0 +1,72 @@
+"""A farm's own limits: its connection and its backup."""
+
+import numpy as np
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+from msgspec.structs import replace
+from pytest import approx
+
+from lowmere.grid.site import DAY, Battery, stored_after
+from lowmere.limits.worst_case import split_replay
+from lowmere.protocol.local import Duty
+from lowmere.protocol.policy import STARTING_POLICY
+from tests.protocol.test_local import CHEAP_FIRST, NOW, SITE, WEEK, limit, outlook, pilot, policy
+
+TIGHT = replace(SITE, import_kw=35.0, backup_kwh=30.0)
+DEAR_FIRST = 0.4 - CHEAP_FIRST
+
+
+def setpoint(stored_kwh, demand_kw=20.0, prices=CHEAP_FIRST, held=None, fallback=False, site=TIGHT):
+    farm = pilot(site=site)
+    farm.observe(NOW, demand_kw, 0.0)
+    return farm.setpoint(NOW, stored_kwh, STARTING_POLICY, held or limit(), outlook(prices), fallback)
+
+
+@pytest.mark.parametrize(("demand_kw", "battery_kw"), [(20, 15), (34, 1), (40, 0)])
+def test_charging_stops_at_the_connection(demand_kw, battery_kw):
+    assert setpoint(30, demand_kw) == approx(battery_kw)
+
+
+@pytest.mark.parametrize(
+    "reason",
+    [{"prices": DEAR_FIRST}, {"held": limit(relief=1.0)}, {"fallback": True}],
+    ids=["price", "relief", "fallback"],
+)
+def test_no_reason_to_discharge_spends_the_backup(reason):
+    assert stored_after(SITE.battery, 31, setpoint(31, 60, **reason)) == approx(30)
+    assert setpoint(30, 60, **reason) == setpoint(10, 60, **reason) == 0
+
+
+@pytest.mark.parametrize(("stored_kwh", "battery_kw"), [(0, 15), (27.05, 4), (29, 0)])
+def test_a_low_backup_is_refilled_at_any_price_but_within_the_ceiling(stored_kwh, battery_kw):
+    assert setpoint(stored_kwh, prices=DEAR_FIRST) == approx(battery_kw)
+    assert setpoint(stored_kwh, prices=DEAR_FIRST, held=limit(-1000)) == 0
+
+
+def test_a_battery_that_is_all_backup_is_idle():
+    assert setpoint(100, 60, fallback=True, site=replace(SITE, backup_kwh=100)) == 0
+
+
+def test_it_plans_and_trains_as_a_battery_of_its_usable_size():
+    demand_kw, results = np.random.default_rng(0).uniform(5, 30, WEEK + DAY), []
+    smaller = replace(TIGHT, battery=Battery(70, 50, 0.95, 0.03), backup_kwh=0)
+    for site, stored_kwh in (TIGHT, 40), (smaller, 10):
+        farm = pilot(site=site)
+        farm.recall(NOW - WEEK - DAY, demand_kw, 0 * demand_kw)
+        farm.observe(NOW, 20, 0)
+        plan = farm.forecast(NOW, stored_kwh, Duty(STARTING_POLICY, limit(), outlook(), False))
+        lesson = farm.train(STARTING_POLICY, limit(), outlook(), stored_kwh, np.random.default_rng(0))
+        assert plan.ceiling_kw.max() == 35 and lesson.reward > 0
+        results.append((list(plan.battery_kw), lesson))
+    assert results[0] == results[1]
+
+
+@settings(deadline=None)
+@given(st.floats(0, 80), st.floats(0, 99), st.floats(0, 100), st.floats(0, 1))
+def test_the_envelope_still_bounds_the_draw(import_kw, backup_kwh, stored_kwh, allowance):
+    site, held = replace(SITE, import_kw=import_kw, backup_kwh=backup_kwh), policy(allowance)
+    farm = pilot(site=site)
+    envelope_kw = split_replay(farm.replay([held], held, limit(), outlook(), stored_kwh)).draw_kw[0, 0]
+    farm.observe(NOW, 20, 0)
+    assert 20 + farm.setpoint(NOW, stored_kwh, held, limit(), outlook(), False) <= envelope_kw + 1e-6

@@ -1,0 +1,35 @@
+"""A small version of benchmarks/privacy. Each attack must also succeed once its defence is taken away."""
+
+import numpy as np
+import pytest
+
+from benchmarks.eavesdrop import eavesdrop
+from benchmarks.rebuild import Attacker
+from lowmere.fleet.synthetic import generate
+from lowmere.protocol import local as pilot
+from lowmere.secagg import masks
+
+
+def attack(noise_kw=None):
+    fleet = generate(24, days=11)
+    seen = eavesdrop(fleet, noise_kw, processes=1)
+    attacker, farm = Attacker(fleet, seen), seen.targets["middling"]
+    assert len(seen.rounds) > fleet.rounds, "retried checks must have been opened too"
+    summed = attacker.from_sums(farm) + attacker.from_retries(farm)
+    return (
+        attacker.recovered(farm, attacker.from_draws(farm), day_to_day=True),
+        attacker.recovered(farm, summed, day_to_day=True),
+        attacker.exact_leaks(farm),
+    )
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("defended", [True, False])
+def test_readings_can_be_rebuilt_only_without_masks_noise_and_rounding(defended, monkeypatch):
+    if not defended:
+        monkeypatch.setattr(masks._Masks, "expand", lambda self, seed: np.zeros(self._length, "<u4"))
+        monkeypatch.setattr(pilot, "PEAK_GRAIN", 1 + 1e-9)
+    from_draws, from_sums, exact_leaks = attack(None if defended else 0.0)
+    assert (from_draws < 0.25) == defended
+    assert (from_sums < 0.25) == defended
+    assert (exact_leaks == 0) == defended
