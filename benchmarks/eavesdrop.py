@@ -13,10 +13,10 @@ import numpy as np
 
 from lowmere.fleet.faults import Faults, SiteEvent
 from lowmere.fleet.folder import Fleet
-from lowmere.limits.check import Merger
+from lowmere.grid.arrays import unpack
 from lowmere.protocol.attempt import Attempt
+from lowmere.protocol.merge import CheckedMerge
 from lowmere.protocol.messages import Check, Draw, Masks, Unmask, Update
-from lowmere.protocol.policy import unpack
 from lowmere.secagg.masks import STEPS_PER_KW
 from lowmere.sim.study import Study, StudyOptions
 
@@ -115,5 +115,5 @@ def eavesdrop(fleet: Fleet, noise_kw: float | None = None, processes: int | None
 
 def set_noise(study: Study, noise_kw: float | None) -> None:
     for owner in study._owners.values() if noise_kw is not None else ():
-        merger = Merger(owner.terms.feeder, noise_kw=noise_kw)
-        owner.terms = replace(owner.terms, noise_kw=noise_kw, merger=merger)
+        merge = CheckedMerge(owner.terms.feeder, noise_kw=noise_kw)
+        owner.terms = replace(owner.terms, noise_kw=noise_kw, merge=merge)

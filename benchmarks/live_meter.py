@@ -15,9 +15,12 @@ from lowmere.control.realtime import Flows, Helm, saving_per_h
 from lowmere.farm.live.loop import SAMPLE_S
 from lowmere.fleet.folder import HISTORY, Fleet
 from lowmere.fleet.synthetic import generate
+from lowmere.grid.arrays import pack
 from lowmere.grid.site import DAY, stored_after
-from lowmere.protocol.local import Duty, Pilot
-from lowmere.protocol.policy import STARTING_POLICY, Limit, pack
+from lowmere.limits.envelope import SafetyLimits
+from lowmere.protocol import local
+from lowmere.protocol.local import ActiveLimits, StandaloneFarm
+from lowmere.protocol.policy import STARTING_POLICY
 from lowmere.protocol.settings import outlook_at
 from lowmere.sim.scenario import tariff_days
 
@@ -44,36 +47,38 @@ def run_farm(fleet: Fleet, given: argparse.Namespace, way: str, row: int) -> np.
     """For each interval: kW that charging put over the ceiling, kW exported, the saving, the share."""
     site, rng = fleet.site(fleet.site_ids[row]), np.random.default_rng([given.seed, row])
     lag, steering.STEADY_S = WAYS[way]
-    pilot, helm, battery, tariff = Pilot(site), Helm(), site.battery, tariff_days(fleet)
-    pilot.recall(fleet.first_interval, fleet.demand_kw[row, :HISTORY], fleet.solar_kw[row, :HISTORY])
+    farm, helm, battery, tariff = StandaloneFarm.of(site), Helm(), site.battery, tariff_days(fleet)
+    farm.history.record(fleet.first_interval, fleet.demand_kw[row, :HISTORY], fleet.solar_kw[row, :HISTORY])
     allowance, ones = pack(np.full(DAY, given.allowance)), np.ones(DAY)
     stored_kwh, power_kw, results = battery.kwh / 2, 0.0, []
     meter_kw, figures_kw = deque(maxlen=max(lag, 0) + 1), deque(maxlen=max(-lag, 0) + 1)
     for column in range(HISTORY, HISTORY + given.days * DAY):
         interval, solar_kw = fleet.first_interval + column, fleet.solar_kw[row, column]
-        limit = Limit(interval, allowance, allowance, pack(ones), pack(0 * ones))
-        duty = Duty(STARTING_POLICY, limit, outlook_at(interval, 1, tariff, ()), False)
+        limit = SafetyLimits(interval, allowance, allowance, pack(ones), pack(0 * ones))
+        active = ActiveLimits(STARTING_POLICY, limit, outlook_at(interval, 1, tariff, ()), False)
         demands_kw = by_sample(fleet.demand_kw[row, column], rng, given.swing * (way != next(iter(WAYS))))
         loads_kw, powers_kw = demands_kw - solar_kw, np.empty(SAMPLES)
-        pilot.observe(interval, demands_kw[0], solar_kw)
-        if not (first := pilot.aim(interval, stored_kwh, loads_kw[0], 1.0, duty)):  # a gap in the trace
+        farm.history.observe(interval, demands_kw[0], solar_kw)
+        if not (
+            first := local.aim(farm, interval, stored_kwh, loads_kw[0], 1.0, active)
+        ):  # a gap in the trace
             results.append((0, 0, 0, site.share_kw))
             continue
         if way in list(WAYS)[:2]:
-            powers_kw[:] = power_kw = pilot.setpoint(interval, stored_kwh, *duty)
+            powers_kw[:] = power_kw = local.setpoint(farm, interval, stored_kwh, *active)
             stored_kwh = stored_after(battery, stored_kwh, power_kw)
         for step in range(SAMPLES * (way not in list(WAYS)[:2])):
             meter_kw.append(loads_kw[max(step - 1, 0)] + power_kw)
             figures_kw.append(power_kw)
             flows = Flows(meter_kw[0] - figures_kw[0] + solar_kw, solar_kw, figures_kw[0])
             helm.note(interval * 900 + step * SAMPLE_S, flows, power_kw, 0.0)
-            pilot.observe(interval, *helm.tally.mean[:2])
+            farm.history.observe(interval, *helm.tally.mean[:2])
             if way == "back off only":
                 helm.tally = helm.tally._replace(mean=helm.tally.mean._replace(battery_kw=0.0))
-            aim = pilot.aim(interval, stored_kwh, helm.load_kw, helm.left, duty)
+            aim = local.aim(farm, interval, stored_kwh, helm.load_kw, helm.left, active)
             powers_kw[step] = power_kw = helm.steer(aim, battery, stored_kwh) if aim else 0.0
             stored_kwh = stored_after(battery, stored_kwh, power_kw / SAMPLES)
-        pilot.observe(interval, demands_kw.mean(), solar_kw)
+        farm.history.observe(interval, demands_kw.mean(), solar_kw)
         prices = fleet.import_price[column], fleet.export_price[column]
         flows = map(Flows, demands_kw, [solar_kw] * SAMPLES, powers_kw)
         saving = np.mean([saving_per_h(each, *prices, battery) for each in flows]) / 4

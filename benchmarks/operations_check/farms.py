@@ -20,11 +20,12 @@ from lowmere.clock import INTERVAL_S, WallClock
 from lowmere.farm.config import read_farm_config
 from lowmere.farm.controller import Controller
 from lowmere.farm.link.wire import Wire, dialler
+from lowmere.grid.arrays import unpack
+from lowmere.grid.outlook import Outlook
 from lowmere.grid.site import DAY
 from lowmere.protocol import messages
 from lowmere.protocol.codec import decode, encode
 from lowmere.protocol.outcome import Outcome
-from lowmere.protocol.policy import Outlook, unpack
 
 LOOK_S = 1.0
 
@@ -86,7 +87,7 @@ class _Farm:
         )
         day = np.sin((first + np.arange(9 * DAY)) * 2 * np.pi / DAY)
         demand_kw = rng.uniform(0.7, 1.3, len(day)) * (14 + 6 * day)
-        self.controller.machine.pilot.recall(first, demand_kw[: 8 * DAY + 1], np.zeros(8 * DAY + 1))
+        self.controller.machine.history.record(first, demand_kw[: 8 * DAY + 1], np.zeros(8 * DAY + 1))
         self.note("share", kw=self.controller.machine.site.share_kw)
         self._task = asyncio.create_task(self._run())
 

@@ -8,18 +8,18 @@ from msgspec.structs import replace
 from pytest import approx
 
 from lowmere.grid.site import DAY, Battery, stored_after
-from lowmere.limits.worst_case import split_replay
-from lowmere.protocol.local import Duty
+from lowmere.protocol.local import ActiveLimits
 from lowmere.protocol.policy import STARTING_POLICY
-from tests.protocol.test_local import CHEAP_FIRST, NOW, SITE, WEEK, limit, outlook, pilot, policy
+from tests.one_farm import checked, flat_policy
+from tests.protocol.test_local import CHEAP_FIRST, NOW, SITE, WEEK, limit, metered, outlook
 
 TIGHT = replace(SITE, import_kw=35.0, backup_kwh=30.0)
 DEAR_FIRST = 0.4 - CHEAP_FIRST
 
 
 def setpoint(stored_kwh, demand_kw=20.0, prices=CHEAP_FIRST, held=None, fallback=False, site=TIGHT):
-    farm = pilot(site=site)
-    farm.observe(NOW, demand_kw, 0.0)
+    farm = metered(site=site)
+    farm.history.observe(NOW, demand_kw, 0.0)
     return farm.setpoint(NOW, stored_kwh, STARTING_POLICY, held or limit(), outlook(prices), fallback)
 
 
@@ -30,7 +30,7 @@ def test_charging_stops_at_the_connection(demand_kw, battery_kw):
 
 @pytest.mark.parametrize(
     "reason",
-    [{"prices": DEAR_FIRST}, {"held": limit(relief=1.0)}, {"fallback": True}],
+    [{"prices": DEAR_FIRST}, {"held": limit(required_discharge=1.0)}, {"fallback": True}],
     ids=["price", "relief", "fallback"],
 )
 def test_no_reason_to_discharge_spends_the_backup(reason):
@@ -52,21 +52,21 @@ def test_it_plans_and_trains_as_a_battery_of_its_usable_size():
     demand_kw, results = np.random.default_rng(0).uniform(5, 30, WEEK + DAY), []
     smaller = replace(TIGHT, battery=Battery(70, 50, 0.95, 0.03), backup_kwh=0)
     for site, stored_kwh in (TIGHT, 40), (smaller, 10):
-        farm = pilot(site=site)
-        farm.recall(NOW - WEEK - DAY, demand_kw, 0 * demand_kw)
-        farm.observe(NOW, 20, 0)
-        plan = farm.forecast(NOW, stored_kwh, Duty(STARTING_POLICY, limit(), outlook(), False))
+        farm = metered(site=site)
+        farm.history.record(NOW - WEEK - DAY, demand_kw, 0 * demand_kw)
+        farm.history.observe(NOW, 20, 0)
+        plan = farm.forecast(NOW, stored_kwh, ActiveLimits(STARTING_POLICY, limit(), outlook(), False))
         lesson = farm.train(STARTING_POLICY, limit(), outlook(), stored_kwh, np.random.default_rng(0))
-        assert plan.ceiling_kw.max() == 35 and lesson.reward > 0
+        assert plan.import_limit_kw.max() == 35 and lesson.reward > 0
         results.append((list(plan.battery_kw), lesson))
     assert results[0] == results[1]
 
 
 @settings(deadline=None)
 @given(st.floats(0, 80), st.floats(0, 99), st.floats(0, 100), st.floats(0, 1))
-def test_the_envelope_still_bounds_the_draw(import_kw, backup_kwh, stored_kwh, allowance):
-    site, held = replace(SITE, import_kw=import_kw, backup_kwh=backup_kwh), policy(allowance)
-    farm = pilot(site=site)
-    envelope_kw = split_replay(farm.replay([held], held, limit(), outlook(), stored_kwh)).draw_kw[0, 0]
-    farm.observe(NOW, 20, 0)
-    assert 20 + farm.setpoint(NOW, stored_kwh, held, limit(), outlook(), False) <= envelope_kw + 1e-6
+def test_the_worst_case_still_bounds_the_draw(import_kw, backup_kwh, stored_kwh, allowance):
+    site, held = replace(SITE, import_kw=import_kw, backup_kwh=backup_kwh), flat_policy(allowance)
+    farm = metered(site=site)
+    worst_kw = checked(farm, [held], outlook(), stored_kwh).draw_kw[0, 0]
+    farm.history.observe(NOW, 20, 0)
+    assert 20 + farm.setpoint(NOW, stored_kwh, held, limit(), outlook(), False) <= worst_kw + 1e-6

@@ -18,9 +18,9 @@ from lowmere.coordinator.monitoring.progress import Recorder
 from lowmere.coordinator.owner import Owner
 from lowmere.coordinator.placement import Seat
 from lowmere.coordinator.presence import Beat
+from lowmere.grid.arrays import pack
 from lowmere.grid.site import DAY
 from lowmere.protocol.codec import encode
-from lowmere.protocol.policy import pack
 from lowmere.protocol.settings import Prices, Timings
 from lowmere.sim.clock import SimulatedClock
 from lowmere.sim.ports import LOOPBACK

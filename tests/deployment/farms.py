@@ -33,7 +33,7 @@ def running_farms(coop: Coop, sites=FEEDER.sites, reports=None) -> Iterator[list
         if reports and site.site_id in reports:
             farms[-1].link.report(reports[site.site_id])
         first, demand_kw = int(time.time() // INTERVAL_S) - 8 * DAY, np.full(8 * DAY + 8, 20.0)
-        farms[-1].machine.pilot.recall(first, demand_kw, 0 * demand_kw)
+        farms[-1].machine.history.record(first, demand_kw, 0 * demand_kw)
 
     async def run() -> None:
         links = [asyncio.create_task(farm.link.run()) for farm in farms]

@@ -15,10 +15,13 @@ from lowmere.farm.drivers import Sample
 from lowmere.farm.live.loop import SAMPLE_S
 from lowmere.farm.program import Program
 from lowmere.farm.records.logbook import Logbook
+from lowmere.grid.arrays import pack
+from lowmere.grid.outlook import Outlook
 from lowmere.grid.site import DAY, Battery, Site, stored_after
+from lowmere.limits.envelope import SafetyLimits
 from lowmere.protocol.messages import Open
 from lowmere.protocol.outcome import Outcome, sign
-from lowmere.protocol.policy import STARTING_POLICY, Limit, Outlook, pack
+from lowmere.protocol.policy import STARTING_POLICY
 from lowmere.protocol.settings import Settings
 
 NOW = 20_000 * DAY
@@ -94,7 +97,7 @@ class Rig:
 
     def hear_outcome(self, round: int, allowance: float = 0.2) -> None:
         now = NOW + 4 * (round - 1)
-        limit = Limit(now, flat(allowance), flat(min(allowance, 0.1)), flat(1), flat(0))
+        limit = SafetyLimits(now, flat(allowance), flat(min(allowance, 0.1)), flat(1), flat(0))
         outcome = Outcome("feeder", round, now * 900, 3600, round, STARTING_POLICY, limit)
         self.program.controller.hear(sign(outcome, Ed25519PrivateKey.from_private_bytes(KEYS.signing)))
 

@@ -18,9 +18,9 @@ from lowmere.coop.folders import write_farm
 from lowmere.farm.live.loop import HOLD_S
 from lowmere.farm.records.scribe import Scribe
 from lowmere.fleet.tables import time_of
+from lowmere.grid.arrays import unpack
 from lowmere.protocol.codec import encode
 from lowmere.protocol.messages import Ping
-from lowmere.protocol.policy import unpack
 from tests.deployment.coop import LOWMERE, SITES, eventually, running_coop
 from tests.devices.sunspec import SunSpecFarm
 from tests.farm.rig import SITE, Rig, farm_toml

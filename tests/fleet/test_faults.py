@@ -12,7 +12,7 @@ from lowmere.fleet.faults import NO_FAULTS, Event, Faults, SiteFaults, lie, read
 from lowmere.fleet.random_faults import random_faults
 from lowmere.fleet.synthetic import generate
 from lowmere.fleet.tables import BadInput
-from lowmere.protocol.policy import Contribution
+from lowmere.learning.update import LocalUpdate
 
 FLEET = generate(sites=200, days=8)
 KILL = {"round": 1, "do": "kill", "replica": 0}
@@ -133,7 +133,7 @@ def test_random_faults_hit_a_minority_or_restart_everything_together(read, repli
 
 
 def test_a_liar_claims_the_best_score_for_three_kinds_of_hostile_step():
-    honest = Contribution(np.array([0.5, -0.25], "<f4").tobytes(), reward=0.1, violation=0.2, peaks=b"")
+    honest = LocalUpdate(np.array([0.5, -0.25], "<f4").tobytes(), reward=0.1, violation=0.2, peaks=b"")
     lies = {lie(honest, "farm", round) for round in range(1, 40)}
     assert all(told.reward > 1e6 and told.violation == 0 for told in lies)
     steps = ([-1e30, 1e30], [np.nan, np.nan], [-0.5, 0.25])

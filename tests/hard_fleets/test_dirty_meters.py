@@ -5,11 +5,16 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from lowmere.grid.history import KEPT, WEEK, Readings
+from lowmere.grid.arrays import pack, unpack
+from lowmere.grid.history import KEPT, WEEK, MeterHistory
+from lowmere.grid.outlook import Outlook
 from lowmere.grid.site import DAY, Battery, Site
-from lowmere.limits import worst_case as allowance
-from lowmere.protocol.local import Pilot
-from lowmere.protocol.policy import CLOSED, OPEN, STARTING_POLICY, Limit, Outlook, Policy, flaw, pack, unpack
+from lowmere.learning.update import flaw
+from lowmere.limits.envelope import SafetyLimits
+from lowmere.limits.scales import CLOSED, OPEN
+from lowmere.protocol.local import envelope_of
+from lowmere.protocol.policy import STARTING_POLICY
+from tests.one_farm import Farm, flat_policy, read_sum
 
 NOW = 20_000 * DAY
 SITE = Site("a", 30.0, Battery(100.0, 50.0, 0.95, 0.03))
@@ -24,8 +29,8 @@ def flat(value):
     return pack(np.full(DAY, value))
 
 
-LIMIT = Limit(NOW, flat(OPEN), flat(OPEN), flat(1.0), flat(0.0))
-CANDIDATES = [Policy(STARTING_POLICY.parameters, flat(each), flat(0.1)) for each in (0.2, CLOSED)]
+LIMIT = SafetyLimits(NOW, flat(OPEN), flat(OPEN), flat(1.0), flat(0.0))
+CANDIDATES = [flat_policy(each, 0.1) for each in (0.2, CLOSED)]
 
 
 def clean():
@@ -34,18 +39,18 @@ def clean():
     return np.resize(MILKING_KW, WEEK + 1) * wobble, np.resize(SUN_KW, WEEK + 1)
 
 
-def pilot(demand_kw, solar_kw):
-    farm = Pilot(SITE)
-    farm.recall(NOW - WEEK, demand_kw, solar_kw)
+def metered(demand_kw, solar_kw):
+    farm = Farm.of(SITE)
+    farm.history.record(NOW - WEEK, demand_kw, solar_kw)
     return farm
 
 
 def checked(farm):
-    return allowance.split_replay(farm.replay(CANDIDATES, STARTING_POLICY, None, OUTLOOK, 0.0))
+    return read_sum(farm.check_vector(CANDIDATES, OUTLOOK, 0.0), CANDIDATES)
 
 
 def week(demand_kw, solar_kw):
-    readings = Readings(unknown_kw=50.0)
+    readings = MeterHistory(unknown_kw=50.0)
     readings.record(NOW - WEEK, demand_kw, solar_kw)
     return readings.week_before(NOW)
 
@@ -71,19 +76,21 @@ def test_dirt_never_shrinks_the_load_in_the_sum_or_raises_the_anchor(faults):
         spoilt[span] = True
         values = {"zero": 0.0, "negative": -5.0, "stuck": demand_kw[start], "spike": 900, "solar spike": 900}
         (solar_kw if "solar" in kind else demand_kw)[span] = values.get(kind, np.nan)
-    dirty, true = checked(pilot(demand_kw, solar_kw)), checked(pilot(*clean()))
+    dirty, true = checked(metered(demand_kw, solar_kw)), checked(metered(*clean()))
     assert (dirty.draw_kw[-1] >= true.draw_kw[-1] - 0.2).all()
     assert (dirty.demand_kw >= true.demand_kw - 0.2).all()
-    anchor_kw = week(demand_kw, solar_kw).anchor_kw
-    assert anchor_kw == pytest.approx(week(*clean()).anchor_kw, abs=0.2)
-    ceiling_kw = allowance.ceilings(SITE, week(demand_kw, solar_kw), NOW, CANDIDATES[0], LIMIT, False)
+    baseline_kw = week(demand_kw, solar_kw).baseline_kw
+    assert baseline_kw == pytest.approx(week(*clean()).baseline_kw, abs=0.2)
+    ceiling_kw = envelope_of(
+        Farm.of(SITE), week(demand_kw, solar_kw), NOW, CANDIDATES[0], LIMIT, False
+    ).import_limit_kw
     assert (dirty.draw_kw[0] >= ceiling_kw - 1e-3).all()
 
 
 @settings(deadline=None, max_examples=60)
 @given(st.lists(st.floats(), min_size=1, max_size=9), st.lists(st.floats(), min_size=1, max_size=9))
 def test_no_readings_can_crash_a_farm(demands_kw, solars_kw):
-    farm = pilot(np.resize(demands_kw, WEEK + 1), np.resize(solars_kw, WEEK + 1))
+    farm = metered(np.resize(demands_kw, WEEK + 1), np.resize(solars_kw, WEEK + 1))
     assert flaw(farm.train(STARTING_POLICY, LIMIT, OUTLOOK, 50.0, np.random.default_rng(0))) is None
     assert np.isfinite(checked(farm).draw_kw).all()
     assert abs(farm.setpoint(NOW, 50.0, STARTING_POLICY, LIMIT, OUTLOOK, False)) <= SITE.battery.kw + 1e-9
@@ -92,19 +99,19 @@ def test_no_readings_can_crash_a_farm(demands_kw, solars_kw):
 def test_a_spike_leaves_no_mark_but_a_lasting_rise_is_believed():
     demand_kw, solar_kw = clean()
     demand_kw[WEEK - 3] = 5000
-    spiked, true = checked(pilot(demand_kw, solar_kw)), checked(pilot(*clean()))
+    spiked, true = checked(metered(demand_kw, solar_kw)), checked(metered(*clean()))
     assert spiked.draw_kw == pytest.approx(true.draw_kw, abs=0.2)
     assert spiked.recent_kw == pytest.approx(true.recent_kw, abs=0.2)
     demand_kw = clean()[0]
     demand_kw[-DAY - 1 :] *= 8
-    assert checked(pilot(demand_kw, solar_kw)).demand_kw.sum() == pytest.approx(8 * MILKING_KW.sum(), 0.05)
+    assert checked(metered(demand_kw, solar_kw)).demand_kw.sum() == pytest.approx(8 * MILKING_KW.sum(), 0.05)
 
 
 @pytest.mark.parametrize("dead_kw", [np.nan, 0.0])
 def test_a_meter_dead_for_weeks_still_counts_for_the_peak_it_once_showed(dead_kw):
-    farm = pilot(*clean())
+    farm = metered(*clean())
     checked(farm)
-    farm.recall(NOW - KEPT + 1, np.full(KEPT, dead_kw), np.zeros(KEPT))
+    farm.history.record(NOW - KEPT + 1, np.full(KEPT, dead_kw), np.zeros(KEPT))
     assert checked(farm).draw_kw.min() >= 0.99 * MILKING_KW.max()
     assert not unpack(farm.train(STARTING_POLICY, LIMIT, OUTLOOK, 0.0, np.random.default_rng(0)).peaks).size
 
@@ -112,11 +119,11 @@ def test_a_meter_dead_for_weeks_still_counts_for_the_peak_it_once_showed(dead_kw
 @pytest.mark.parametrize("reading_kw", [0.0, -3.0, 2.0])
 def test_a_farm_does_not_charge_on_top_of_load_that_its_meter_hides(reading_kw):
     demand_kw, solar_kw = clean()
-    assert pilot(demand_kw, solar_kw).setpoint(NOW, 0.0, STARTING_POLICY, LIMIT, OUTLOOK, False) > 0
+    assert metered(demand_kw, solar_kw).setpoint(NOW, 0.0, STARTING_POLICY, LIMIT, OUTLOOK, False) > 0
     demand_kw[-4:] = reading_kw
-    assert pilot(demand_kw, solar_kw).setpoint(NOW, 0.0, STARTING_POLICY, LIMIT, OUTLOOK, False) == 0
+    assert metered(demand_kw, solar_kw).setpoint(NOW, 0.0, STARTING_POLICY, LIMIT, OUTLOOK, False) == 0
 
 
 def test_a_farm_that_shows_no_demand_buys_no_energy():
-    farm = pilot(np.zeros(WEEK + 1), np.zeros(WEEK + 1))
+    farm = metered(np.zeros(WEEK + 1), np.zeros(WEEK + 1))
     assert farm.setpoint(NOW, 0.0, STARTING_POLICY, LIMIT, OUTLOOK, False) == 0

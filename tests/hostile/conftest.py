@@ -93,7 +93,7 @@ class Target:
         controllers = [Controller(self.farms[name], WallClock()) for name in HONEST]
         for controller in controllers:
             first, demand_kw = int(time.time() // INTERVAL_S) - 7 * DAY, np.full(7 * DAY + 8, 20.0)
-            controller.machine.pilot.recall(first, demand_kw, 0 * demand_kw)
+            controller.machine.history.record(first, demand_kw, 0 * demand_kw)
         async with asyncio.TaskGroup() as tasks:
             links = [tasks.create_task(controller.link.run()) for controller in controllers]
             await asyncio.to_thread(stop.wait)

@@ -6,11 +6,13 @@ import numpy as np
 import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
+from lowmere.grid.arrays import unpack
 from lowmere.grid.site import DAY
 from lowmere.learning.rules import rule_names
-from lowmere.limits.check import Merger
+from lowmere.learning.update import MAX_STEP, flaw
 from lowmere.protocol.codec import Malformed, decode, encode
 from lowmere.protocol.farm import Reading
+from lowmere.protocol.merge import CheckedMerge
 from lowmere.protocol.messages import (
     Check,
     Draw,
@@ -24,7 +26,6 @@ from lowmere.protocol.messages import (
     to_farm,
 )
 from lowmere.protocol.outcome import Outcome, sign
-from lowmere.protocol.policy import MAX_STEP, flaw, unpack
 from lowmere.protocol.screen import screen_outcome
 from tests.hostile.mutate import encoded_mutant, mutant, tries
 from tests.protocol.world import FIRST, SETTINGS, SIGNING, World, of_type
@@ -92,17 +93,17 @@ def test_a_farm_that_only_lies_stops_no_round_and_gets_no_honest_farm_named(reco
 def test_extreme_updates_and_sums_give_a_sound_outcome_and_a_bounded_step(rule, record_property):
     world = World()
     sums = []
-    decide = world.terms.merger.decide
-    world.terms.merger.decide = lambda *arguments: sums.append(arguments[-1]) or decide(*arguments)
+    decide = world.terms.merge.decide
+    world.terms.merge.decide = lambda *arguments: sums.append(arguments[-1]) or decide(*arguments)
     policy = world.play(1).policy
     outlook = of_type(world.heard[BAD], Open)[0].outlook
     honest = {site: of_type(said, Update)[0].contribution for site, said in world.said.items()}
-    merger, state = Merger(world.terms.feeder, rule, world.terms.noise_kw), b""
+    merge, state = CheckedMerge(world.terms.feeder, rule, world.terms.noise_kw), b""
     for rng in tries(f"merge {rule}", 60, record_property):
         reports = {site: mutant(rng, each) if rng.random() < 0.5 else each for site, each in honest.items()}
-        proposal = merger.propose(state, policy, outlook, {s: c for s, c in reports.items() if not flaw(c)})
+        proposal = merge.propose(state, policy, outlook, {s: c for s, c in reports.items() if not flaw(c)})
         summed_kw = hostile_sum(rng, sums[0], proposal.candidates)
-        decision = merger.decide(proposal, policy, outlook, tuple(honest)[rng.randrange(4) :], summed_kw)
+        decision = merge.decide(proposal, policy, outlook, tuple(honest)[rng.randrange(4) :], summed_kw)
         new = decision.policy or policy
         outcome = Outcome("feeder", 1, SETTINGS.epoch_s, SETTINGS.round_s, 1, new, decision.limit)
         screen_outcome(outcome, SETTINGS.timetable)

@@ -4,8 +4,8 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from lowmere.grid.arrays import unpack
 from lowmere.protocol.messages import Draw, Masks, Update
-from lowmere.protocol.policy import unpack
 from lowmere.protocol.records import Attempted
 from lowmere.secagg.masks import STEPS_PER_KW
 from tests.protocol.world import SETTINGS, World, of_type

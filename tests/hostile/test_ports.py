@@ -17,6 +17,7 @@ from msgspec.structs import replace
 from lowmere.coop.keys import CoopKeys
 from lowmere.coordinator.door import CONNECTIONS_PER_FARM, HANDSHAKE_S, MAX_HANDSHAKES
 from lowmere.farm.link.wire import dialler
+from lowmere.learning.update import LocalUpdate
 from lowmere.protocol.codec import encode
 from lowmere.protocol.messages import (
     Ack,
@@ -32,7 +33,6 @@ from lowmere.protocol.messages import (
     Welcome,
     to_farm,
 )
-from lowmere.protocol.policy import Contribution
 from lowmere.sim.ports import LOOPBACK
 from lowmere.trust.authority import new_key, write_certificate, write_key
 from tests.hostile.mutate import SCALE, TEXTS, bytes_mutant, encoded_mutant, tries
@@ -43,7 +43,7 @@ UPGRADE = (
     b"GET / HTTP/1.1\r\nHost: x\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n"
     b"Sec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\nSec-WebSocket-Version: 13\r\n\r\n"
 )
-CONTRIBUTION = Contribution(bytes(24), 0.0, 0.0, b"")
+CONTRIBUTION = LocalUpdate(bytes(24), 0.0, 0.0, b"")
 
 
 def hello(farm) -> Hello:

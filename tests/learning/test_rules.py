@@ -6,12 +6,14 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from lowmere.control.congestion import sum_length
+from lowmere.grid.arrays import pack, unpack
 from lowmere.grid.feeder import Feeder
 from lowmere.grid.site import DAY
-from lowmere.learning.rules import Finding, rule_named, rule_names
-from lowmere.limits.check import Merger
-from lowmere.protocol.policy import MAX_STEP, PARAMETERS, STARTING_POLICY, Contribution, pack, unpack
+from lowmere.learning.rules import rule_named, rule_names
+from lowmere.learning.update import MAX_STEP, PARAMETERS, LocalUpdate
+from lowmere.limits.candidates import LastCheck
+from lowmere.protocol.merge import CheckedMerge
+from lowmere.protocol.policy import STARTING_POLICY, sum_layout
 from tests.limits.test_check import World
 
 COUNT = len(PARAMETERS)
@@ -20,11 +22,13 @@ CHEAP = slice(80, 92)
 
 def learned(rule, honest_steps, liars, rounds=200):
     """Liars push every parameter up, with the best score. Honest farms have the least weight."""
-    rule, parameters = rule_named(rule), np.zeros(COUNT)
+    rule, parameters = rule_named(rule).strategy, np.zeros(COUNT)
     for _ in range(rounds):
         steps = np.vstack([np.full((liars, COUNT), MAX_STEP), honest_steps()])
         rewards = np.where(np.arange(len(steps)) < liars, 1e9, 0.0)
-        parameters = rule.learn(parameters, steps, rule.weigh(rewards, np.zeros(len(steps)))).clip(-1, 1)
+        parameters = rule.aggregate(parameters, steps, rule.weights(rewards, np.zeros(len(steps)))).clip(
+            -1, 1
+        )
     return parameters
 
 
@@ -51,7 +55,7 @@ def test_the_default_follows_clear_evidence_against_liars_and_ignores_noise():
 
 @pytest.mark.parametrize("rule", ["penalty", "softmax", "default"])
 def test_reward_raises_a_weight_and_violation_lowers_it(rule):
-    weigh, rising = rule_named(rule).weigh, np.linspace(0, 1, 20)
+    weigh, rising = rule_named(rule).strategy.weights, np.linspace(0, 1, 20)
     by_reward, by_violation = weigh(rising, np.zeros(20)), weigh(np.zeros(20), rising)
     assert by_reward[5] < by_reward[10] and by_violation[5] > by_violation[10]
     assert by_reward.min() > 0 and by_reward.sum() <= 1 + 1e-9
@@ -59,8 +63,8 @@ def test_reward_raises_a_weight_and_violation_lowers_it(rule):
 
 def test_switching_steps_down_where_the_sum_was_over_and_up_elsewhere():
     spare = np.where(np.arange(DAY) < 48, -0.1, 0.2)
-    last = Finding(np.full(DAY, 0.5), np.zeros(DAY), spare, np.zeros(DAY))
-    (allowance,) = rule_named("switching").steer(np.zeros((4, DAY)), last).allowances
+    last = LastCheck(np.full(DAY, 0.5), np.zeros(DAY), spare, np.zeros(DAY))
+    (allowance,) = rule_named("switching").propose(np.zeros((4, DAY)), last).allowances
     assert (allowance[:48] < 0.4).all()
     assert ((allowance[48:] > 0.5) & (allowance[48:] < 0.7)).all()
 
@@ -71,17 +75,17 @@ def test_the_price_rises_where_farms_plan_too_much_and_they_plan_less_there():
     priced, outlook = world.active, world.outlook()
     assert unpack(priced.price)[CHEAP].min() > 0 and not unpack(priced.price)[68:72].any()
     free_kw, priced_kw = (
-        sum(pilot.replay([policy], priced, None, outlook, 0) for pilot in world.pilots)
+        sum(farm.check_vector([policy], outlook, 0) for farm in world.farms)
         for policy in (replace(priced, price=pack(np.zeros(DAY))), priced)
     )
-    assert len(priced_kw) == sum_length([priced]) == sum_length([STARTING_POLICY]) + DAY
+    assert len(priced_kw) == sum_layout([priced]).length == sum_layout([STARTING_POLICY]).length + DAY
     dearest = unpack(priced.price).argmax()
     assert priced_kw[dearest] < free_kw[dearest]
 
 
 def test_without_the_check_plain_averaging_is_published_and_breaches():
     world = World()
-    world.merger = Merger(Feeder("f", world.cap_kw, world.sites), "fedavg", noise_kw=2.0, check=False)
+    world.merge = CheckedMerge(Feeder("f", world.cap_kw, world.sites), "fedavg", noise_kw=2.0, check=False)
     world.run(24)
     assert all(decision.policy for decision in world.decisions)
     assert world.draw_kw().max() > 1.2 * world.cap_kw
@@ -92,7 +96,8 @@ def other_package(tmp_path, monkeypatch):
     """A distribution laid out as an installer leaves it."""
     (tmp_path / "their_rules.py").write_text(
         "from lowmere.learning.rules import rule_named\n"
-        "LEAP = rule_named('default')._replace(learn=lambda parameters, steps, weights: parameters + 50)\n"
+        "rule = rule_named('default')\n"
+        "LEAP = rule._replace(strategy=rule.strategy._replace(aggregate=lambda now, *_: now + 50))\n"
         "JUNK = 3\n"
     )
     (info := tmp_path / "their_rules-1.0.dist-info").mkdir()
@@ -107,13 +112,13 @@ def other_package(tmp_path, monkeypatch):
 
 def test_another_package_adds_a_rule_and_its_step_is_bounded(other_package):
     assert "leap" in rule_names()
-    world, update = World(rule="leap"), Contribution(pack(np.zeros(COUNT)), 0.0, 0.0, b"")
-    proposal = world.merger.propose(b"", STARTING_POLICY, world.outlook(), {"000": update})
+    world, update = World(rule="leap"), LocalUpdate(pack(np.zeros(COUNT)), 0.0, 0.0, b"")
+    proposal = world.merge.propose(b"", STARTING_POLICY, world.outlook(), {"000": update})
     assert unpack(proposal.candidates[0].parameters) == pytest.approx(MAX_STEP)
 
 
 def test_another_package_cannot_replace_a_rule_or_add_junk(other_package):
-    assert not rule_named("frozen").learn(np.zeros(COUNT), np.ones((1, COUNT)), np.ones(1)).any()
+    assert not rule_named("frozen").strategy.aggregate(np.zeros(COUNT), np.ones((1, COUNT)), np.ones(1)).any()
     with pytest.raises(ValueError, match="their_rules:JUNK"):
         rule_named("junk")
     with pytest.raises(ValueError, match=r"choose from .*leap"):
@@ -123,7 +128,7 @@ def test_another_package_cannot_replace_a_rule_or_add_junk(other_package):
 def test_grossly_false_peaks_raise_an_alarm():
     world, farms = World().run(1), range(24)
     assert not any("overstate" in alarm for alarm in world.decisions[0].verdict.alarms)
-    lies = {i: Contribution(pack(np.zeros(COUNT)), 0.0, 0.0, pack([700] * 6)) for i in world.ids[:3]}
-    world.state = world.merger.propose(world.state, world.active, world.outlook(), lies).state
+    lies = {i: LocalUpdate(pack(np.zeros(COUNT)), 0.0, 0.0, pack([700] * 6)) for i in world.ids[:3]}
+    world.state = world.merge.propose(world.state, world.active, world.outlook(), lies).state
     decision = world.decide(*world.check(farms), farms)
     assert any("overstate" in alarm for alarm in decision.verdict.alarms)

@@ -1,17 +1,20 @@
-"""Real pilots and a real merger in one process, judged by the feeder's true draw."""
+"""Real farms and a real merge in one process, judged by the feeder's true draw."""
 
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from lowmere.grid.arrays import pack, unpack
 from lowmere.grid.feeder import Feeder
+from lowmere.grid.outlook import Outlook
 from lowmere.grid.site import DAY, Battery, Site, stored_after
 from lowmere.learning.rules import rule_names
-from lowmere.limits.check import Merger
+from lowmere.learning.update import MAX_STEP, LocalUpdate
+from lowmere.limits.scales import CLOSED
 from lowmere.limits.state import load_state
-from lowmere.limits.worst_case import split_replay
-from lowmere.protocol.local import Pilot
-from lowmere.protocol.policy import CLOSED, MAX_STEP, STARTING_POLICY, Contribution, Outlook, pack, unpack
+from lowmere.protocol.merge import CheckedMerge
+from lowmere.protocol.policy import STARTING_POLICY
+from tests.one_farm import Farm, read_sum
 
 START = 20_000 * DAY
 WEEK = 7 * DAY
@@ -33,10 +36,10 @@ class World:
         kw = 70 * self.size * (np.arange(farms) % 8 != 7)
         self.sites = tuple(Site(f"{i:03}", 50.0, Battery(2.5 * p, p, 0.95, 0.03)) for i, p in enumerate(kw))
         self.ids = [site.site_id for site in self.sites]
-        self.merger = Merger(Feeder("f", self.cap_kw, self.sites), rule, noise_kw=2.0)
-        self.pilots = [Pilot(site) for site in self.sites]
-        for pilot, demand_kw in zip(self.pilots, self.demand_kw, strict=True):
-            pilot.recall(START, demand_kw[:WEEK], np.zeros(WEEK))
+        self.merge = CheckedMerge(Feeder("f", self.cap_kw, self.sites), rule, noise_kw=2.0)
+        self.farms = [Farm.of(site) for site in self.sites]
+        for farm, demand_kw in zip(self.farms, self.demand_kw, strict=True):
+            farm.history.record(START, demand_kw[:WEEK], np.zeros(WEEK))
         self.stored_kwh = [site.battery.kwh / 2 for site in self.sites]
         self.held = [(STARTING_POLICY, None, None, -9)] * farms
         self.state, self.active, self.hour = b"", STARTING_POLICY, 0
@@ -56,7 +59,7 @@ class World:
     def contributions(self, farms):
         outlook = self.outlook()
         return {
-            self.ids[i]: self.pilots[i].train(*self.held[i][:2], outlook, self.stored_kwh[i], self.rng)
+            self.ids[i]: self.farms[i].train(*self.held[i][:2], outlook, self.stored_kwh[i], self.rng)
             for i in farms
         }
 
@@ -64,16 +67,14 @@ class World:
         outlook = self.outlook()
         # Training is the slow part, and safety doesn't rest on it.
         contributions = self.contributions(farms if self.hour % 6 == 0 else ())
-        proposal = self.merger.propose(self.state, self.active, outlook, contributions)
+        proposal = self.merge.propose(self.state, self.active, outlook, contributions)
         if len(farms) < 8:
             return proposal, None
-        summed_kw = sum(
-            self.pilots[i].replay(proposal.candidates, self.active, None, outlook, 0) for i in farms
-        )
+        summed_kw = sum(self.farms[i].check_vector(proposal.candidates, outlook, 0) for i in farms)
         return proposal, summed_kw + self.rng.exponential(2.0, len(summed_kw))
 
     def decide(self, proposal, summed_kw, farms):
-        return self.merger.decide(
+        return self.merge.decide(
             proposal, self.active, self.outlook(), [self.ids[i] for i in farms], summed_kw
         )
 
@@ -92,8 +93,8 @@ class World:
 
     def dispatch(self, i, step):
         *held, heard = self.held[i]
-        self.pilots[i].observe(START + step, self.demand_kw[i, step], 0.0)
-        power_kw = self.pilots[i].setpoint(START + step, self.stored_kwh[i], *held, self.hour - heard > 3)
+        self.farms[i].history.observe(START + step, self.demand_kw[i, step], 0.0)
+        power_kw = self.farms[i].setpoint(START + step, self.stored_kwh[i], *held, self.hour - heard > 3)
         self.stored_kwh[i] = stored_after(self.sites[i].battery, self.stored_kwh[i], power_kw)
         return power_kw
 
@@ -159,7 +160,7 @@ def test_a_clock_change(shift):
     world.run(HOURS).assert_safe_and_still_charging()
 
 
-def test_a_cold_spell_raises_the_stress():
+def test_a_cold_spell_raises_the_demand_margin():
     world = World()
     world.demand_kw[:, WEEK + DAY + 60 :] *= 1.3
     world.run(HOURS).assert_safe_and_still_charging()
@@ -192,10 +193,12 @@ def test_every_published_slot_passed_the_check():
     world = World().run(3)
     proposal, summed_kw = world.check(range(20))
     decision = world.decide(proposal, summed_kw, range(20))
-    offered = np.array([unpack(candidate.allowance) for candidate in proposal.candidates])
-    rows = (offered == unpack(decision.policy.allowance)).argmax(0)
-    assert (offered[rows, SLOTS] == unpack(decision.policy.allowance)).all()
-    total_kw = split_replay(summed_kw).draw_kw[rows, SLOTS] + unpack(decision.verdict.reserve_kw)
+    offered = np.array([unpack(candidate.allowances.firm) for candidate in proposal.candidates])
+    rows = (offered == unpack(decision.policy.allowances.firm)).argmax(0)
+    assert (offered[rows, SLOTS] == unpack(decision.policy.allowances.firm)).all()
+    total_kw = read_sum(summed_kw, proposal.candidates).draw_kw[rows, SLOTS] + unpack(
+        decision.verdict.reserve_kw
+    )
     assert total_kw.max() == pytest.approx(decision.verdict.checked_peak_kw)
     assert total_kw.max() <= world.cap_kw + 1e-3
     assert (offered[-1] == CLOSED).all()
@@ -217,9 +220,9 @@ def test_an_implausible_sum_refuses_tightens_and_raises_an_alarm(spoil):
 def test_order_makes_no_difference_and_a_liar_is_bounded(rule):
     world = World(rule=rule)
     honest = world.contributions(range(24))
-    lying = honest | {"003": Contribution(pack([1e30] * 6), 1e308, -1e308, pack([1e30] * 6))}
+    lying = honest | {"003": LocalUpdate(pack([1e30] * 6), 1e308, -1e308, pack([1e30] * 6))}
     first, second, backwards = (
-        world.merger.propose(b"", STARTING_POLICY, world.outlook(), contributions)
+        world.merge.propose(b"", STARTING_POLICY, world.outlook(), contributions)
         for contributions in (honest, lying, dict(reversed(lying.items())))
     )
     assert second == backwards
@@ -232,7 +235,7 @@ def test_order_makes_no_difference_and_a_liar_is_bounded(rule):
 def test_the_state_survives_a_change_of_roster():
     world = World().run(2)
     sites = (*world.sites[1:], replace(world.sites[0], site_id="new"))
-    world.merger = Merger(Feeder("f", world.cap_kw, sites), noise_kw=2.0)
+    world.merge = CheckedMerge(Feeder("f", world.cap_kw, sites), noise_kw=2.0)
     world.run(1, silent=[0])
     assert world.decisions[-1].policy
     assert sorted(load_state(world.state).peaks) == world.ids[1:]

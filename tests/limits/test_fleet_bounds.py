@@ -5,7 +5,7 @@ import pytest
 
 from lowmere.grid.site import DAY
 from lowmere.limits.fleet_bounds import Group
-from lowmere.protocol.policy import DAY_PARTS
+from lowmere.limits.scales import DAY_PARTS
 
 
 @pytest.mark.parametrize(

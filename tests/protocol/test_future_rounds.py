@@ -5,12 +5,12 @@ import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
+from lowmere.grid.arrays import pack
 from lowmere.grid.site import DAY
 from lowmere.protocol.codec import Malformed
 from lowmere.protocol.farm import Moment
 from lowmere.protocol.messages import Ack, Check, FallBack, Listing, Masks, Open, Unmask
 from lowmere.protocol.outcome import Outcome, sign
-from lowmere.protocol.policy import pack
 from tests.protocol.world import FIRST, SETTINGS, SIGNING, World, of_type
 
 ONE, NEXT_MONTH = "farm-03", 721
@@ -27,6 +27,11 @@ def dated(outcome: Outcome, round: int) -> Outcome:
     return replace(outcome, round=round, version=round, start_s=SETTINGS.start_of(round), limit=limit)
 
 
+def with_field(struct, path, value):
+    name, _, rest = path.partition(".")
+    return replace(struct, **{name: with_field(getattr(struct, name), rest, value) if rest else value})
+
+
 def after_round_one() -> World:
     world = World()
     world.play(1)
@@ -37,7 +42,7 @@ def is_running(world: World, version: int) -> bool:
     return all(
         farm.running_version(world.moment) == version
         and not farm.in_fallback(world.moment)
-        and farm.duty(world.moment).limit
+        and farm.active_limits(world.moment).limit
         for farm in world.farms.values()
     )
 
@@ -53,21 +58,19 @@ def is_running(world: World, version: int) -> bool:
         ("limit.share_scale", flat(-1)),
         ("limit.allowance", flat(5)),
         ("limit.fallback_allowance", flat(5)),
-        ("limit.relief", flat(1.5)),
-        ("limit.relief", flat(np.nan)),
-        ("policy.allowance", flat(-2)),
-        ("policy.stress", flat(-0.1)),
-        ("policy.stress", flat(1e6)),
+        ("limit.required_discharge", flat(1.5)),
+        ("limit.required_discharge", flat(np.nan)),
+        ("policy.allowances.firm", flat(-2)),
+        ("policy.allowances.demand_margin", flat(-0.1)),
+        ("policy.allowances.demand_margin", flat(1e6)),
     ],
     ids=lambda each: each if isinstance(each, str) else "",
 )
 def test_a_signed_outcome_that_no_honest_owner_could_make_is_refused(field, value):
     world = after_round_one()
     world.round, disk, sound = 2, world.disks[ONE], dated(world.farms[ONE].outcome, 2)
-    part, _, name = field.rpartition(".")
-    change = {part: replace(getattr(sound, part), **{name: value})} if part else {name: value}
     with pytest.raises(Malformed, match=f"`{field}` is"):
-        world.tell(ONE, sign(replace(sound, **change), KEY))
+        world.tell(ONE, sign(with_field(sound, field, value), KEY))
     assert world.disks[ONE] == disk
     assert world.tell(ONE, sign(sound, KEY)) == Ack(2, 2)
 
@@ -119,7 +122,7 @@ def test_farms_whose_clocks_were_ahead_with_the_replicas_get_over_it(reboots):
     world.round, (world.head, world.entries, world.evidence) = 2, stored
     if reboots:
         world.farms = {site_id: world.boot(site_id) for site_id in world.sites}
-    assert {farm.duty(world.moment).limit for farm in world.farms.values()} == {None}
+    assert {farm.active_limits(world.moment).limit for farm in world.farms.values()} == {None}
     world.take_over()
     world.play(2)
     assert {farm.heard_round for farm in world.farms.values()} == {2}

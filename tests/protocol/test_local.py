@@ -4,22 +4,14 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from lowmere.grid.arrays import pack, unpack
+from lowmere.grid.outlook import Outlook
 from lowmere.grid.site import DAY, Battery, Site, stored_after
-from lowmere.limits.worst_case import FALLBACK_LIFE, replay_length, split_replay
-from lowmere.protocol.local import Pilot
-from lowmere.protocol.policy import (
-    CLOSED,
-    MAX_STEP,
-    OPEN,
-    STARTING_POLICY,
-    Contribution,
-    Limit,
-    Outlook,
-    Policy,
-    flaw,
-    pack,
-    unpack,
-)
+from lowmere.learning.update import MAX_STEP, LocalUpdate, flaw
+from lowmere.limits.envelope import SafetyLimits
+from lowmere.limits.scales import CLOSED, FALLBACK_LIFE, OPEN
+from lowmere.protocol.policy import STARTING_POLICY
+from tests.one_farm import Farm, checked, flat_policy
 
 NOW = 20_000 * DAY
 WEEK = 7 * DAY
@@ -31,12 +23,8 @@ def flat(value):
     return pack(np.full(DAY, value))
 
 
-def limit(allowance=OPEN, share_scale=1.0, relief=0.0):
-    return Limit(NOW, flat(allowance), flat(allowance), flat(share_scale), flat(relief))
-
-
-def policy(allowance, stress=0.0):
-    return Policy(STARTING_POLICY.parameters, flat(allowance), flat(stress))
+def limit(allowance=OPEN, share_scale=1.0, required_discharge=0.0):
+    return SafetyLimits(NOW, flat(allowance), flat(allowance), flat(share_scale), flat(required_discharge))
 
 
 def outlook(day=CHEAP_FIRST):
@@ -44,22 +32,22 @@ def outlook(day=CHEAP_FIRST):
     return Outlook(NOW, NOW - DAY, pack(bought), pack(np.minimum(bought, 0.05)), 1000.0, flat(1000.0))
 
 
-def pilot(demand_kw=20.0, solar_kw=0.0, site=SITE):
-    made = Pilot(site)
-    made.recall(NOW - WEEK, np.broadcast_to(demand_kw, WEEK), np.broadcast_to(solar_kw, WEEK))
+def metered(demand_kw=20.0, solar_kw=0.0, site=SITE):
+    made = Farm.of(site)
+    made.history.record(NOW - WEEK, np.broadcast_to(demand_kw, WEEK), np.broadcast_to(solar_kw, WEEK))
     return made
 
 
 def setpoint(held_limit, demand_kw=20.0, stored_kwh=0.0, fallback=False, held=STARTING_POLICY):
-    farm = pilot()
-    farm.observe(NOW, demand_kw, 0.0)
+    farm = metered()
+    farm.history.observe(NOW, demand_kw, 0.0)
     return farm.setpoint(NOW, stored_kwh, held, held_limit, outlook(), fallback)
 
 
 def run_day(day_prices, stored_kwh=0.0):
-    farm, powers_kw = pilot(), []
+    farm, powers_kw = metered(), []
     for interval in range(NOW, NOW + DAY):
-        farm.observe(interval, 20.0, 0.0)
+        farm.history.observe(interval, 20.0, 0.0)
         power_kw = farm.setpoint(interval, stored_kwh, STARTING_POLICY, limit(), outlook(day_prices), False)
         stored_kwh = stored_after(SITE.battery, stored_kwh, power_kw)
         powers_kw.append(power_kw)
@@ -88,8 +76,8 @@ def test_it_waits_for_a_negative_price():
 
 
 def test_the_lower_of_version_and_limit_binds():
-    assert setpoint(limit(0.1), held=policy(0.2)) == pytest.approx(10)
-    assert setpoint(limit(0.2), held=policy(0.1)) == pytest.approx(10)
+    assert setpoint(limit(0.1), held=flat_policy(0.2)) == pytest.approx(10)
+    assert setpoint(limit(0.2), held=flat_policy(0.1)) == pytest.approx(10)
     assert setpoint(limit(0.1), demand_kw=26) == pytest.approx(4)
 
 
@@ -105,13 +93,13 @@ def test_fallback_stays_inside_the_share_and_discharges_to_get_under_it():
     assert setpoint(limit(), fallback=True) == pytest.approx(10)
     assert setpoint(limit(share_scale=0.75), fallback=True) == pytest.approx(2.5)
     assert setpoint(limit(), demand_kw=45, stored_kwh=50, fallback=True) == pytest.approx(-15)
-    farm = pilot()
-    farm.observe(NOW, 45.0, 0.0)
+    farm = metered()
+    farm.history.observe(NOW, 45.0, 0.0)
     assert farm.setpoint(NOW, 50, STARTING_POLICY, None, None, True) == pytest.approx(-15)
 
 
 def test_relief_discharges_even_when_power_is_cheap():
-    assert setpoint(limit(CLOSED, relief=0.5), stored_kwh=50) == pytest.approx(-10)
+    assert setpoint(limit(CLOSED, required_discharge=0.5), stored_kwh=50) == pytest.approx(-10)
 
 
 def need_kwh(demand_kw, solar_kw, column):
@@ -123,18 +111,18 @@ def need_kwh(demand_kw, solar_kw, column):
     ("demand_kw", "solar_kw", "need"), [(20.0, 0.0, 100), (20.0, 8.0, 72), (20.0, 15.0, 60), (5.0, 0.0, 66)]
 )
 def test_cheap_energy_goes_by_need(demand_kw, solar_kw, need):
-    farm = pilot(demand_kw, solar_kw)
-    farm.observe(NOW, demand_kw, solar_kw)
-    power_kw = farm.setpoint(NOW, 0, policy(0.1), limit(), outlook(), False)
+    farm = metered(demand_kw, solar_kw)
+    farm.history.observe(NOW, demand_kw, solar_kw)
+    power_kw = farm.setpoint(NOW, 0, flat_policy(0.1), limit(), outlook(), False)
     assert power_kw == pytest.approx(0.1 * need)
 
 
 def test_any_open_slot_lets_a_farm_store_its_own_surplus():
-    farm, flat_day = Pilot(SITE), outlook(np.full(DAY, 0.3))
-    farm.recall(NOW - WEEK, np.full(WEEK, 20.0), np.tile(np.where(np.arange(DAY) < 2, 50.0, 0.0), 7))
-    farm.observe(NOW, 20.0, 50.0)
-    assert farm.setpoint(NOW, 0, policy(0.01), limit(), flat_day, False) == pytest.approx(30)
-    assert farm.setpoint(NOW, 0, policy(CLOSED), limit(), flat_day, False) == 0
+    farm, flat_day = Farm.of(SITE), outlook(np.full(DAY, 0.3))
+    farm.history.record(NOW - WEEK, np.full(WEEK, 20.0), np.tile(np.where(np.arange(DAY) < 2, 50.0, 0.0), 7))
+    farm.history.observe(NOW, 20.0, 50.0)
+    assert farm.setpoint(NOW, 0, flat_policy(0.01), limit(), flat_day, False) == pytest.approx(30)
+    assert farm.setpoint(NOW, 0, flat_policy(CLOSED), limit(), flat_day, False) == 0
 
 
 @settings(deadline=None, max_examples=40)
@@ -142,48 +130,46 @@ def test_any_open_slot_lets_a_farm_store_its_own_surplus():
 def test_any_day_obeys_physics_and_the_ceiling(seed, allowance, fallback):
     rng = np.random.default_rng(seed)
     demand_kw, solar_kw = rng.uniform(0, 60, WEEK + DAY), rng.uniform(0, 26, WEEK + DAY)
-    anchor_kw = (demand_kw - solar_kw)[:WEEK].reshape(7, DAY).mean(0)
-    farm, ahead = pilot(demand_kw[:WEEK], solar_kw[:WEEK]), outlook(rng.normal(0.1, 0.3, DAY))
-    held, stored_kwh = Policy(pack(rng.uniform(-1, 1, 6)), flat(allowance), flat(0)), 50.0
+    baseline_kw = (demand_kw - solar_kw)[:WEEK].reshape(7, DAY).mean(0)
+    farm, ahead = metered(demand_kw[:WEEK], solar_kw[:WEEK]), outlook(rng.normal(0.1, 0.3, DAY))
+    held, stored_kwh = flat_policy(allowance, 0, pack(rng.uniform(-1, 1, 6))), 50.0
     for slot in range(DAY):
-        farm.observe(NOW + slot, demand_kw[WEEK + slot], solar_kw[WEEK + slot])
+        farm.history.observe(NOW + slot, demand_kw[WEEK + slot], solar_kw[WEEK + slot])
         net_kw = demand_kw[WEEK + slot] - solar_kw[WEEK + slot]
         power_kw = farm.setpoint(NOW + slot, stored_kwh, held, limit(), ahead, fallback)
         room_kw = allowance * need_kwh(demand_kw, solar_kw, slot)
-        ceiling_kw = min(max(anchor_kw[slot] + room_kw, 0), 30 if fallback else np.inf)
+        ceiling_kw = min(max(baseline_kw[slot] + room_kw, 0), 30 if fallback else np.inf)
         assert min(net_kw, 0) - 1e-4 <= net_kw + power_kw <= max(net_kw, ceiling_kw) + 1e-4
         stored_kwh += (power_kw * 0.95 if power_kw > 0 else power_kw / 0.95) / 4
         assert abs(power_kw) <= 50 + 1e-9
         assert -1e-6 <= stored_kwh <= 100 + 1e-6
 
 
-def test_the_replay_is_the_documented_envelope():
+def test_the_worst_case_draw_is_as_documented():
     rng = np.random.default_rng(0)
     demand_kw, solar_kw = rng.uniform(0, 60, (7, DAY)), rng.uniform(0, 26, (7, DAY))
-    farm, now = Pilot(SITE), NOW + 10
-    farm.recall(now - WEEK, demand_kw.ravel(), solar_kw.ravel())
+    farm, now = Farm.of(SITE), NOW + 10
+    farm.history.record(now - WEEK, demand_kw.ravel(), solar_kw.ravel())
     ahead = msgspec.structs.replace(outlook(), now=now)
-    values = farm.replay([policy(0.4, 0.2), policy(CLOSED, 0.2)], STARTING_POLICY, None, ahead, 0)
-    anchor_kw, high_kw = (demand_kw - solar_kw).mean(0), 1.2 * demand_kw
+    found = checked(farm, [flat_policy(0.4, 0.2), flat_policy(CLOSED, 0.2)], ahead)
+    baseline_kw, high_kw = (demand_kw - solar_kw).mean(0), 1.2 * demand_kw
     room_kw = 0.4 * np.array([need_kwh(demand_kw, solar_kw, column) for column in range(DAY)])
-    hungry_kw = np.maximum(high_kw, np.minimum(anchor_kw + room_kw, high_kw + 50)).mean(0)
-    assert len(values) == replay_length(2)
-    assert split_replay(values).draw_kw == pytest.approx(np.roll([hungry_kw, anchor_kw], 10, 1), abs=1e-4)
+    hungry_kw = np.maximum(high_kw, np.minimum(baseline_kw + room_kw, high_kw + 50)).mean(0)
+    assert found.draw_kw == pytest.approx(np.roll([hungry_kw, baseline_kw], 10, 1), abs=1e-4)
 
 
 def test_a_gap_is_never_zero_load():
     demand_kw = np.full((7, DAY), 20.0)
     demand_kw[2:, 5], demand_kw[:, 6], demand_kw[3, 7] = np.nan, np.nan, np.inf
-    for farm in (pilot(demand_kw.ravel()), Pilot(SITE)):
-        values = farm.replay([policy(CLOSED)], STARTING_POLICY, None, outlook(), 0)
-        assert split_replay(values).draw_kw.min() >= 20 - 1e-9
+    for farm in (metered(demand_kw.ravel()), Farm.of(SITE)):
+        assert checked(farm, [flat_policy(CLOSED)], outlook()).draw_kw.min() >= 20 - 1e-9
 
 
 def test_training_takes_a_bounded_step_and_repeats_exactly():
     demand_kw = np.random.default_rng(0).uniform(0, 40, WEEK)
     dear_evening = outlook(CHEAP_FIRST + 0.2 * (np.arange(DAY) // 8 == 11))  # so that the forecast matters
     first, second = (
-        pilot(demand_kw).train(STARTING_POLICY, limit(), dear_evening, 0, np.random.default_rng(1))
+        metered(demand_kw).train(STARTING_POLICY, limit(), dear_evening, 0, np.random.default_rng(1))
         for _ in "12"
     )
     assert first == second
@@ -192,13 +178,13 @@ def test_training_takes_a_bounded_step_and_repeats_exactly():
     assert first.violation > 0  # it charges at 50 kW with a share of 30
 
 
-@pytest.mark.parametrize("farm", [Pilot(SITE), pilot(site=Site("b", 30, Battery(0, 0, 0.95, 0.03)))])
+@pytest.mark.parametrize("farm", [Farm.of(SITE), metered(site=Site("b", 30, Battery(0, 0, 0.95, 0.03)))])
 @pytest.mark.parametrize("ahead", [outlook(), Outlook(NOW, NOW, b"", b"", 1000.0, flat(1000))])
 def test_no_history_no_battery_and_no_prices_all_work(farm, ahead):
     contribution = farm.train(STARTING_POLICY, None, ahead, 0, np.random.default_rng(0))
     assert flaw(contribution) is None
     assert not unpack(contribution.step).any()
-    farm.observe(NOW, 20.0, 0.0)
+    farm.history.observe(NOW, 20.0, 0.0)
     assert 0 <= farm.setpoint(NOW, 0, STARTING_POLICY, limit(0.1), ahead, False) <= 10
 
 
@@ -206,6 +192,17 @@ def test_no_history_no_battery_and_no_prices_all_work(farm, ahead):
     "change", [{"step": b"x"}, {"step": pack([np.nan] * 6)}, {"peaks": pack([1])}, {"reward": np.inf}]
 )
 def test_a_malformed_contribution_has_a_flaw(change):
-    good = Contribution(pack(np.zeros(6)), 1.0, 0.0, b"")
+    good = LocalUpdate(pack(np.zeros(6)), 1.0, 0.0, b"")
     assert flaw(good) is None
     assert flaw(msgspec.structs.replace(good, **change))
+
+
+@pytest.mark.parametrize(("claim_kwh", "counted_kwh"), [(40, 40), (1e9, 100), (-5, 0), (np.nan, 0)])
+def test_any_claim_counts_the_same_at_the_check_and_at_dispatch_and_within_the_battery(
+    claim_kwh, counted_kwh
+):
+    farm, held = metered(), flat_policy(0.1)
+    farm.model.claim = lambda *_: np.full(DAY, claim_kwh)
+    farm.history.observe(NOW, 20.0, 0.0)
+    assert checked(farm, [held], outlook()).draw_kw[0, 0] == pytest.approx(20 + 0.1 * counted_kwh)
+    assert farm.setpoint(NOW, 0, held, limit(), outlook(), False) == pytest.approx(0.1 * counted_kwh)

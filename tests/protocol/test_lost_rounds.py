@@ -5,10 +5,10 @@ import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
+from lowmere.grid.arrays import unpack
 from lowmere.limits.state import load_state
 from lowmere.protocol.messages import Held, Open, Update
 from lowmere.protocol.outcome import sign
-from lowmere.protocol.policy import unpack
 from lowmere.protocol.records import Summed
 from tests.protocol.world import SIGNING, World, of_type
 

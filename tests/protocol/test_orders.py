@@ -2,11 +2,13 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from lowmere.grid.arrays import pack, unpack
 from lowmere.grid.site import DAY
+from lowmere.limits.scales import OPEN
 from lowmere.protocol.messages import Draw
 from lowmere.protocol.orders import GoBack, Orders
-from lowmere.protocol.policy import OPEN, pack, unpack
 from lowmere.protocol.records import Decided, Proposed
+from tests.one_farm import with_allowance
 from tests.protocol.world import World
 
 
@@ -71,20 +73,25 @@ def test_a_sudden_cap_holds_farms_only_through_the_round_that_did_not_know_of_it
 def test_an_earlier_policy_comes_back_once_under_a_new_number_even_in_a_pause():
     world = World()
     first = world.play(1).policy
-    earlier = replace(first, parameters=pack([0.7] * 6), allowance=pack(unpack(first.allowance) - 0.05))
+    earlier = with_allowance(
+        replace(first, parameters=pack([0.7] * 6)), pack(unpack(first.allowances.firm) - 0.05)
+    )
     world.play(2)
     world.run(3, until=Proposed)
     world.owner.heed(Orders(paused=True, go_back=GoBack(1, earlier, replaces=2)))
     assert world.play().version is None  # Its candidates were made before the order.
     back = world.play(4)
     assert back.version == 4
-    assert (back.policy.parameters, back.policy.allowance) == (earlier.parameters, earlier.allowance)
+    assert (back.policy.parameters, back.policy.allowances.firm) == (
+        earlier.parameters,
+        earlier.allowances.firm,
+    )
     assert world.play(5).version is None
 
 
 def test_an_earlier_policy_that_no_longer_fits_is_cut_and_one_that_cannot_be_checked_waits():
     world = World()
-    reckless = replace(world.play(1).policy, allowance=pack(np.full(DAY, OPEN)))
+    reckless = with_allowance(world.play(1).policy, pack(np.full(DAY, OPEN)))
     world.owner.heed(Orders(go_back=GoBack(1, reckless, replaces=1)))
     world.network = lambda site, message: [] if isinstance(message, Draw) else [message]
     assert world.play(2).version is None
@@ -93,5 +100,5 @@ def test_an_earlier_policy_that_no_longer_fits_is_cut_and_one_that_cannot_be_che
     back = world.evidence[-1]
     assert back.version == 3
     assert "cut" in back.verdict.reason
-    assert unpack(back.policy.allowance).max() < OPEN
+    assert unpack(back.policy.allowances.firm).max() < OPEN
     assert back.verdict.checked_peak_kw <= back.verdict.cap_kw

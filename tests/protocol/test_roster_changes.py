@@ -1,7 +1,7 @@
 from msgspec.structs import replace
 
+from lowmere.grid.arrays import unpack
 from lowmere.protocol.messages import Receipt, Rejected, Update
-from lowmere.protocol.policy import unpack
 from lowmere.protocol.records import Accepted, Attempted, Proposed
 from lowmere.protocol.terms import Terms
 from tests.protocol.world import SETTINGS, World, of_type

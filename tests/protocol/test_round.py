@@ -4,8 +4,8 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from lowmere.grid.arrays import pack, unpack
 from lowmere.protocol.messages import Check, Draw, Masks, Meet, Receipt, Rejected, Signed, Unmask, Update
-from lowmere.protocol.policy import pack, unpack
 from lowmere.protocol.records import Accepted, Attempted, Decided, Opened, Proposed, Sealed, Summed
 from tests.protocol.world import World, of_type
 

@@ -1,5 +1,5 @@
+from lowmere.grid.arrays import pack, unpack
 from lowmere.grid.site import DAY
-from lowmere.protocol.policy import pack, unpack
 from lowmere.protocol.settings import Prices, TemporaryCap, outlook_at
 
 TODAY = 20_000 * DAY

@@ -5,6 +5,7 @@ from collections.abc import Callable
 import numpy as np
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
+from lowmere.grid.arrays import pack
 from lowmere.grid.feeder import Feeder
 from lowmere.grid.site import DAY, Battery, Site
 from lowmere.protocol.codec import encode
@@ -18,7 +19,6 @@ from lowmere.protocol.messages import (
     from_farm,
     to_farm,
 )
-from lowmere.protocol.policy import pack
 from lowmere.protocol.records import Decided, Entry, Evidence, Head
 from lowmere.protocol.round import RoundMachine
 from lowmere.protocol.settings import Prices, Settings, Timings, outlook_at
@@ -59,7 +59,7 @@ class World:
     def boot(self, site_id: str) -> FarmMachine:
         farm = FarmMachine(self.sites[site_id], self.identities[site_id], self.disks[site_id])
         rng = np.random.default_rng(int(site_id[-2:]))
-        farm.pilot.recall(FIRST - 7 * DAY, rng.uniform(15, 30, 7 * DAY), np.zeros(7 * DAY))
+        farm.history.record(FIRST - 7 * DAY, rng.uniform(15, 30, 7 * DAY), np.zeros(7 * DAY))
         return farm
 
     def take_over(self, first_round: int = 1) -> None:

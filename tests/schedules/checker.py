@@ -5,13 +5,15 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
+from lowmere.grid.arrays import unpack
 from lowmere.grid.site import DAY
 from lowmere.learning.rules import rule_named
+from lowmere.learning.update import LocalUpdate
 from lowmere.protocol.codec import decode
 from lowmere.protocol.farm import Saved
 from lowmere.protocol.messages import Ack, Check, Draw, Masks, Open, Receipt, Rejected, Signed, Unmask, Update
 from lowmere.protocol.outcome import Outcome, policy_sha256
-from lowmere.protocol.policy import STARTING_POLICY, Contribution, Policy, unpack
+from lowmere.protocol.policy import STARTING_POLICY, Policy
 from lowmere.protocol.records import Accepted, Attempted, Decided, Evidence, Opened, Sealed, Summed
 from tests.schedules import history as events
 from tests.schedules import workload
@@ -33,7 +35,7 @@ def require(kept: object, breach: str) -> None:
 @dataclass
 class Round:
     opened: Opened
-    accepted: dict[str, Contribution] = field(default_factory=dict)
+    accepted: dict[str, LocalUpdate] = field(default_factory=dict)
     sealed: bool = False
     attempts: dict[int, int] = field(default_factory=dict)  # and whose each is
     sums: dict[int, tuple[str, ...]] = field(default_factory=dict)
@@ -145,9 +147,9 @@ class Checker:
     def _merged(self, round: Round, policy: Policy) -> None:
         expected = unpack(self._policy.parameters)
         if updates := [round.accepted[site_id] for site_id in sorted(round.accepted)]:
-            rule, steps = rule_named("default"), np.array([unpack(each.step) for each in updates])
-            weights = rule.weigh(*np.array([(each.reward, each.violation) for each in updates]).T)
-            expected = rule.learn(expected, steps, weights)
+            rule, steps = rule_named("default").strategy, np.array([unpack(each.step) for each in updates])
+            weights = rule.weights(*np.array([(each.reward, each.violation) for each in updates]).T)
+            expected = rule.aggregate(expected, steps, weights)
         merged = np.allclose(unpack(policy.parameters), expected, rtol=0, atol=1e-6)
         require(merged, "P2: the parameters are not the merge of the accepted updates")
 

@@ -188,7 +188,7 @@ class Farm:
         site_id = self.site_id
         identity = workload.identity(site_id, self._schedule.settings.timetable)
         self._machine = FarmMachine(workload.SITES[site_id], identity, self._saves[-1])
-        self._machine.pilot = workload.QuickPilot(site_id, self._schedule.rng)
+        workload.make_quick(self._machine, self._schedule.rng)
         self._schedule.record(Booted(site_id))
         self.dispatch()
 

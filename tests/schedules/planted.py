@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from lowmere.limits import check as merger
+from lowmere.limits import check
 from lowmere.protocol import farm
 from lowmere.protocol.farm import FarmMachine, Moment, Reaction
 from lowmere.protocol.messages import Masks, Signed, Unmask
@@ -97,7 +97,7 @@ def the_present_roster_decides_who_counts(merge, machine, log):
     return merge(machine, RoundLog(log.opened, kept))
 
 
-@around(merger, "reserve_kw", "P3: published over the cap")
+@around(check, "reserve_kw", "P3: published over the cap")
 def no_reserve(reserve_kw, *arguments):
     return 0 * reserve_kw(*arguments)
 

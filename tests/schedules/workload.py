@@ -1,16 +1,20 @@
-"""A small feeder. Its farms' replays are real. Their training and planning are not, since they are slow."""
+"""A small feeder. Its farms' worst-case draws are real; their slow training and planning are not."""
 
 import random
 from functools import cache
 
 import numpy as np
 
+from lowmere.grid.arrays import Floats, pack
 from lowmere.grid.feeder import Feeder
-from lowmere.grid.history import Readings, Week
+from lowmere.grid.history import MeterHistory, Week
 from lowmere.grid.site import DAY, Battery, Site
-from lowmere.limits import worst_case as allowance
-from lowmere.protocol.farm import Identity
-from lowmere.protocol.policy import DAY_PARTS, MAX_STEP, PARAMETERS, Contribution, Floats, Policy, pack
+from lowmere.learning.model import ScenarioPlanner
+from lowmere.learning.update import MAX_STEP, PARAMETERS, LocalUpdate
+from lowmere.limits.scales import DAY_PARTS
+from lowmere.limits.worst_case import worst_case_draw
+from lowmere.protocol.farm import FarmMachine, Identity
+from lowmere.protocol.policy import Policy, sum_layout
 from lowmere.protocol.settings import Settings, TemporaryCap, Timings
 from lowmere.protocol.timetable import Timetable
 from lowmere.secagg.cards import Card, mask_public_key, public_key, sign_card
@@ -60,34 +64,28 @@ keyring = cache(Keyring)
 
 
 def replay_kw(site_id: str, candidates: tuple[Policy, ...]) -> Floats:
-    return allowance.replay(SITES[site_id], _week(site_id), FIRST, candidates, CAP_KW)
+    site, week, model = SITES[site_id], _week(site_id), ScenarioPlanner()
+    allowances = [candidate.allowances for candidate in candidates]
+    sections = worst_case_draw(site, week, FIRST, model.claim(model.initial, site, week), allowances, CAP_KW)
+    return sum_layout(candidates).pack(planned_kw=[], **sections)
 
 
-def contribution(rng: random.Random) -> Contribution:
+def contribution(rng: random.Random) -> LocalUpdate:
     """Never the same twice, as after a reboot."""
     step = [rng.uniform(-MAX_STEP, MAX_STEP) for _ in PARAMETERS]
-    return Contribution(pack(step), rng.random(), rng.random() / 10, pack([PEAK_KW] * DAY_PARTS))
-
-
-class QuickPilot:
-    def __init__(self, site_id: str, rng: random.Random) -> None:
-        self._site_id, self._rng = site_id, rng
-
-    def train(self, *_: object) -> Contribution:
-        return contribution(self._rng)
-
-    def replay(self, candidates: tuple[Policy, ...], *_: object) -> Floats:
-        return replay_kw(self._site_id, candidates)
-
-    def observe(self, *_: object) -> None:
-        """Every week is the same."""
-
-    def setpoint(self, *_: object) -> float:
-        return 0.0
+    return LocalUpdate(pack(step), rng.random(), rng.random() / 10, pack([PEAK_KW] * DAY_PARTS))
 
 
 @cache
 def _week(site_id: str) -> Week:
-    readings, rng = Readings(unknown_kw=50.0), np.random.default_rng(int(site_id[-2:]))
+    readings, rng = MeterHistory(unknown_kw=50.0), np.random.default_rng(int(site_id[-2:]))
     readings.record(FIRST - 7 * DAY, rng.uniform(PEAK_KW / 2, PEAK_KW, 7 * DAY), np.zeros(7 * DAY))
     return readings.week_before(FIRST)
+
+
+def make_quick(machine: FarmMachine, rng: random.Random) -> None:
+    """Every week is the same, updates are random, and the battery is idle."""
+    site_id = machine.site.site_id
+    machine._local_update = lambda *_: contribution(rng)
+    machine._check_vector = lambda candidates, *_: replay_kw(site_id, candidates)
+    machine._setpoint = lambda *_: 0.0

@@ -6,7 +6,7 @@ import pytest
 from benchmarks.eavesdrop import eavesdrop
 from benchmarks.rebuild import Attacker
 from lowmere.fleet.synthetic import generate
-from lowmere.protocol import local as pilot
+from lowmere.limits import peaks
 from lowmere.secagg import masks
 
 
@@ -28,7 +28,7 @@ def attack(noise_kw=None):
 def test_readings_can_be_rebuilt_only_without_masks_noise_and_rounding(defended, monkeypatch):
     if not defended:
         monkeypatch.setattr(masks._Masks, "expand", lambda self, seed: np.zeros(self._length, "<u4"))
-        monkeypatch.setattr(pilot, "PEAK_GRAIN", 1 + 1e-9)
+        monkeypatch.setattr(peaks, "PEAK_GRAIN", 1 + 1e-9)
     from_draws, from_sums, exact_leaks = attack(None if defended else 0.0)
     assert (from_draws < 0.25) == defended
     assert (from_sums < 0.25) == defended

@@ -33,9 +33,9 @@ NO_CEILING = Bug(
 )
 NO_LEARNING = Bug(  # after the first round
     "",
-    "limits/check.py",
+    "learning/strategies/strategy.py",
     "return pack(np.clip(before + step",
-    "from lowmere.battery import policy; step *= active.parameters == policy.STARTING_POLICY.parameters",
+    "step *= not before.any()",
     {Claim.MERGE},
 )
 

@@ -11,13 +11,14 @@ from typer.testing import CliRunner
 from lowmere.cli.main import app
 from lowmere.fleet.folder import read_fleet, write_fleet
 from lowmere.fleet.synthetic import generate
+from lowmere.grid.arrays import pack, unpack
 from lowmere.protocol.codec import encode
-from lowmere.protocol.policy import pack, unpack
 from lowmere.sim.history import Dispatched, History, read_events
 from lowmere.sim.run_folder import EVIDENCE, stored_evidence
 from lowmere.verify.inquiry import verify_run
 from lowmere.verify.promises import Claim
 from tests.cluster.runs import simulate
+from tests.one_farm import with_allowance
 
 pytestmark = pytest.mark.cluster
 
@@ -53,7 +54,7 @@ FORGERIES = {
         each, verdict=replace(each.verdict, reserve_kw=shifted(each.verdict.reserve_kw, 1000))
     ),
     Claim.CANDIDATE: lambda each: replace(
-        each, policy=replace(each.policy, allowance=shifted(each.policy.allowance, 0.001))
+        each, policy=with_allowance(each.policy, shifted(each.policy.allowances.firm, 0.001))
     ),
 }
 

@@ -20,6 +20,7 @@ from lowmere.farm.renewal import keep_renewed
 from lowmere.farm.status import Live, Step, answering
 from lowmere.grid.prices import prices
 from lowmere.grid.site import DAY, Site
+from lowmere.protocol import local
 from lowmere.protocol.messages import HealthReport
 
 HEALTH_EVERY_S = 1.0
@@ -113,12 +114,12 @@ class Program:
         link, machine, troubles = self.controller.link, self.controller.machine, self._faults()
         if not link.owner:
             troubles["link"] = link.trouble or "not connected yet"
-        if (known := machine.pilot.metered_slots(self._interval())) < DAY:
+        if (known := machine.history.metered_slots(self._interval())) < DAY:
             troubles["history"] = (
                 f"the last week has readings for {known} of the day's {DAY} quarter-hours, so the plan is "
                 "a guess; wait a day, or use `lowmere farm import`"
             )
-        outlook = machine.duty(self.controller.moment()).outlook
+        outlook = machine.active_limits(self.controller.moment()).outlook
         if outlook and not prices(outlook, self._interval(), 1):
             troubles["prices"] = (
                 "the co-op has sent none, so there is nothing to plan for; "
@@ -128,9 +129,9 @@ class Program:
 
     def _plan(self) -> list[Step]:
         machine, now = self.controller.machine, self._interval()
-        duty = machine.duty(self.controller.moment())
+        active = machine.active_limits(self.controller.moment())
         is_planning = self.loop.aim and not self.controller.check_trouble
-        forecast = machine.pilot.forecast(now, self.loop.stored_kwh, duty) if is_planning else None
+        forecast = local.forecast(machine, now, self.loop.stored_kwh, active) if is_planning else None
         return [
             Step((now + step) * INTERVAL_S, float(price), float(load), float(battery), _finite(ceiling))
             for step, (price, load, battery, ceiling) in enumerate(zip(*forecast or (), strict=True))

@@ -15,7 +15,7 @@ from msgspec import Meta, Struct
 
 from lowmere.fleet.folder import Fleet
 from lowmere.fleet.tables import BadInput, read_text
-from lowmere.protocol.policy import Contribution
+from lowmere.learning.update import LocalUpdate
 
 Fraction = Annotated[float, Meta(ge=0, le=1)]
 Rounds = Annotated[int, Meta(ge=1, le=10**9)]
@@ -115,7 +115,7 @@ def copy_round(event: Event | SiteEvent) -> int:
     return max(event.round - OLD_DISK_ROUNDS, 1)
 
 
-def lie(contribution: Contribution, site_id: str, round: int) -> Contribution:
+def lie(contribution: LocalUpdate, site_id: str, round: int) -> LocalUpdate:
     """A huge reward, no violation, and a step that is huge, NaN or sign-flipped, a third of the time each."""
     step = np.frombuffer(contribution.step, "<f4")
     # Huge, yet finite, so that it gets past a check for finite values and tests the merge itself.

@@ -17,9 +17,9 @@ from lowmere.fleet import tables
 from lowmere.fleet.rosters import FEEDER_COLUMNS, LIMIT_COLUMNS, SITE_COLUMNS, known_feeder, read_rosters
 from lowmere.fleet.tables import BadInput, bad_cell, read_rows, time_of
 from lowmere.fleet.traces import Mark, read_span, read_traces, write_traces
+from lowmere.grid.arrays import Floats
 from lowmere.grid.feeder import Feeder
 from lowmere.grid.site import INTERVALS_PER_HOUR, MAX_AMOUNT, UNSTATED_KW, Site
-from lowmere.protocol.policy import Floats
 from lowmere.tariff_checks import USUAL_PRICE, PriceRow, find_wrong_unit
 
 HISTORY = 672  # The first 7 days of the traces, which farms hold at the start.

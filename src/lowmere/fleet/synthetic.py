@@ -7,9 +7,9 @@ import numpy as np
 
 from lowmere.fleet import dairy, tables
 from lowmere.fleet.folder import HISTORY, Fleet, with_connections
+from lowmere.grid.arrays import Floats
 from lowmere.grid.feeder import Feeder
 from lowmere.grid.site import DAY, Battery, Site
-from lowmere.protocol.policy import Floats
 from lowmere.secagg.keepers import MIN_SUM
 
 FIRST_INTERVAL = tables.interval("2025-04-07")
@@ -73,7 +73,7 @@ def modest_faults(seed: int) -> dict[str, object]:
 
 
 def _feeder_sizes(sites: int, feeders: int) -> list[int]:
-    """Uneven, but each large enough for a private sum if there are farms enough."""
+    """Uneven, but each large enough for a secure sum if there are farms enough."""
     least = min(MIN_SUM, sites // feeders)
     weights = np.arange(1, feeders + 1) ** -FEEDER_SKEW
     sizes = [least + int(extra) for extra in (sites - least * feeders) * weights / weights.sum()]

@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 from lowmere.clock import INTERVAL_S
 from lowmere.fleet import tables
 from lowmere.fleet.tables import BadInput, bad_cell
-from lowmere.protocol.policy import Floats
+from lowmere.grid.arrays import Floats
 
 COLUMNS = ["site_id", "time", "demand_kw", "solar_kw"]
 BATCH_ROWS = 1 << 20

@@ -1,7 +1,7 @@
 """One farm's recent meter readings. They never leave the farm.
 
 A reading is *sound* unless it is missing, zero or negative, one of a stuck run, or a spike. Only sound
-readings make the anchor. Any other is replaced by the worst sound one at its time of day, so a bad meter
+readings make the baseline. Any other is replaced by the worst sound one at its time of day, so a bad meter
 can't shrink the checked sum.
 """
 
@@ -10,8 +10,8 @@ from typing import NamedTuple
 import numba
 import numpy as np
 
-from lowmere.grid.site import DAY
-from lowmere.protocol.policy import Floats
+from lowmere.grid.arrays import Floats
+from lowmere.grid.site import DAY, Site
 
 WEEK_DAYS = 7
 # Training replays yesterday with the week before it; one more day lets a round be answered late.
@@ -29,18 +29,34 @@ class Week(NamedTuple):
 
     demand_kw: Floats  # day x column
     solar_kw: Floats
-    anchor_kw: Floats  # mean of demand - solar over the sound readings; 0 where there are none
+    baseline_kw: Floats  # mean of demand - solar over the sound readings; 0 where there are none
     known: int  # columns with at least one reading
 
 
-class Readings:
+class MeterHistory:
+    """The last nine days of one farm's demand and solar, in kW by interval."""
+
     def __init__(self, unknown_kw: float) -> None:
         """`unknown_kw` is the least demand assumed at a time of day that has never been metered."""
         self._unknown_kw = unknown_kw
         self._intervals = np.full(KEPT, np.iinfo(np.int64).min, np.int64)
         self._kw = np.full((2, KEPT), np.nan)
 
+    @classmethod
+    def of(cls, site: Site) -> "MeterHistory":
+        """An empty history, which assumes the larger of the site's share and its battery's kW."""
+        return cls(unknown_kw=float(max(site.share_kw, site.battery.kw)))
+
+    def observe(self, interval: int, demand_kw: float, solar_kw: float) -> None:
+        """Records one interval's mean kW. NaN is a missing reading. The same interval again replaces it."""
+        self.record(interval, np.array([demand_kw]), np.array([solar_kw]))
+
+    def metered_slots(self, now: int) -> int:
+        """How many times of day have a reading in the week before `now`."""
+        return self.week_before(now).known
+
     def record(self, first_interval: int, demand_kw: Floats, solar_kw: Floats) -> None:
+        """Records the mean kW of consecutive intervals."""
         intervals = (first_interval + np.arange(len(demand_kw)))[-KEPT:]
         kw = np.array([demand_kw[-KEPT:], solar_kw[-KEPT:]], np.float64)
         kw[:, ~(np.abs(kw) <= MAX_READING_KW).all(0)] = np.nan
@@ -54,6 +70,7 @@ class Readings:
         return float(self._kw[0, interval % KEPT]), float(self._kw[1, interval % KEPT])
 
     def week_before(self, now: int) -> Week:
+        """The seven days before interval `now`, with faulty readings mended."""
         *week, peak_kw = _clean_week(self._intervals, self._kw, now, self._unknown_kw)
         self._unknown_kw = max(self._unknown_kw, peak_kw)  # A meter may die for longer than we keep readings.
         return Week(*week)
@@ -142,12 +159,12 @@ def _clean_week(intervals, kw, now, unknown_kw):  # type: ignore[no-untyped-def]
     for index in range(WEEK):
         if demand[index] > 0:
             highest_kw, working = max(highest_kw, demand[index]), True
-    anchor, known = np.zeros(DAY), 0
+    baseline, known = np.zeros(DAY), 0
     for column in range(DAY):
-        anchor[column], metered = _fill_column(demand, solar, sound, column, working, highest_kw)
+        baseline[column], metered = _fill_column(demand, solar, sound, column, working, highest_kw)
         known += metered
     shape = (WEEK_DAYS, DAY)
-    return demand.reshape(shape), solar.reshape(shape), anchor, known, peak_kw if peak_kw < np.inf else 0.0
+    return demand.reshape(shape), solar.reshape(shape), baseline, known, peak_kw if peak_kw < np.inf else 0.0
 
 
 @numba.njit(cache=True)
@@ -163,7 +180,7 @@ def _noon_kw(solar):  # type: ignore[no-untyped-def]
 
 @numba.njit(cache=True, inline="always")
 def _fill_column(demand, solar, sound, column, working, highest_kw):  # type: ignore[no-untyped-def]
-    """Mends one time of day in place. Returns its anchor, and whether it was ever metered."""
+    """Mends one time of day in place. Returns its baseline, and whether it was ever metered."""
     any_sound = False
     for index in range(column, WEEK, DAY):
         any_sound |= sound[index]

@@ -2,8 +2,9 @@
 
 import numpy as np
 
+from lowmere.grid.arrays import Floats, unpack
+from lowmere.grid.outlook import Outlook
 from lowmere.grid.site import DAY
-from lowmere.protocol.policy import Floats, Outlook, unpack
 
 
 def prices(outlook: Outlook | None, first: int, count: int) -> tuple[Floats, Floats] | None:

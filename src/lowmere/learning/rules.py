@@ -1,29 +1,45 @@
-"""Merge rules, one file each, chosen by name. Another package adds one through an entry point."""
+"""Merge rules, chosen by name. Another package adds one through an entry point."""
 
 from importlib.metadata import entry_points
+from typing import NamedTuple
 
-from lowmere.learning.strategies.fedavg import FEDAVG
+from lowmere.learning.strategies.fedavg import FEDAVG, equal_weights
 from lowmere.learning.strategies.frozen import FROZEN
 from lowmere.learning.strategies.penalty import PENALTY
-from lowmere.learning.strategies.price import PRICE
 from lowmere.learning.strategies.softmax import SOFTMAX
-from lowmere.learning.strategies.strategy import Finding, Offer, Rule
-from lowmere.learning.strategies.switching import SWITCHING
-from lowmere.learning.strategies.variants import VARIANTS
-from lowmere.learning.strategies.vote import DEFAULT
-
-__all__ = ["Finding", "Offer", "Rule", "rule_named", "rule_names"]
+from lowmere.learning.strategies.strategy import Strategy
+from lowmere.learning.strategies.vote import VOTE
+from lowmere.limits.candidates import (
+    Proposer,
+    line_search,
+    priced,
+    priced_line_search,
+    switched,
+    unrestrained,
+)
 
 ENTRY_POINT_GROUP = "lowmere.rules"
+
+
+class Rule(NamedTuple):
+    """A way to aggregate parameters, and a way to propose allowances. The cap check applies to every rule."""
+
+    strategy: Strategy
+    propose: Proposer
+
+
 _BUILT_IN = {
-    "fedavg": FEDAVG,
-    "penalty": PENALTY,
-    "softmax": SOFTMAX,
-    "price": PRICE,
-    "switching": SWITCHING,
-    "frozen": FROZEN,
-    "default": DEFAULT,
-    **VARIANTS,
+    "fedavg": Rule(FEDAVG, unrestrained),
+    "penalty": Rule(PENALTY, unrestrained),
+    "softmax": Rule(SOFTMAX, unrestrained),
+    "price": Rule(PENALTY, priced),
+    "switching": Rule(PENALTY, switched),
+    "frozen": Rule(FROZEN, line_search),
+    "default": Rule(VOTE, line_search),
+    # The default with one ingredient changed, to show what that ingredient adds.
+    "default-equal": Rule(VOTE._replace(weights=equal_weights), line_search),
+    "default-mean": Rule(PENALTY, line_search),
+    "default-price": Rule(VOTE, priced_line_search),
 }
 
 

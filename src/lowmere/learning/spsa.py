@@ -1,86 +1,87 @@
-"""A farm's step: run yesterday again with the parameters nudged both ways, and lean to the better side."""
-
-from typing import NamedTuple
+"""Local training by simultaneous perturbation (SPSA): rerun yesterday with the parameters moved both ways."""
 
 import numba
 import numpy as np
 
-from lowmere.control.planner import CELLS, Plant, Terms, best_move, marginal_values, scenarios
+from lowmere.control.forecast import scenarios
+from lowmere.control.planner import CELLS, BatteryParams, PlanInputs, best_move, marginal_values
+from lowmere.grid.arrays import Floats, pack
 from lowmere.grid.history import Week
 from lowmere.grid.site import DAY, INTERVALS_PER_HOUR
-from lowmere.protocol.policy import MAX_STEP, Floats
+from lowmere.learning.update import MAX_STEP, LocalUpdate
 
-NUDGE = 0.4
+PERTURBATION = 0.4
 REPLAN = 12  # intervals between plans in a rerun; a real farm plans in every one
 FULL_STEP_GAIN = 0.01  # a difference in reward that earns the largest step
 
 
-class Lesson(NamedTuple):
-    step: Floats
-    reward: float
-    violation: float
-
-
-def learn(
+def spsa_update(
     before: Week,
     week: Week,
-    terms: Terms,
-    plant: Plant,
+    inputs: PlanInputs,
+    battery: BatteryParams,
     share_kw: float,
     parameters: Floats,
     stored_kwh: float,
     rng: np.random.Generator,
-) -> Lesson:
-    """`before` is the week before yesterday, `week` ends with yesterday, and `terms` cover two days."""
+) -> LocalUpdate:
+    """A step towards the better of the two reruns, with no peaks.
+
+    `before` is the week before yesterday, `week` ends with yesterday, and `inputs` cover two days.
+    """
     demand_kw = np.concatenate([before.demand_kw.ravel(), week.demand_kw[-1]])
     solar_kw = np.concatenate([before.solar_kw.ravel(), week.solar_kw[-1]])
     net_kw = week.demand_kw[-1] - week.solar_kw[-1]
     # Both runs' leftovers are valued by one plan, so that neither gains by ending emptier.
-    today = Terms(*(row[DAY:] for row in terms))
+    today = PlanInputs(*(row[DAY:] for row in inputs))
     net_today = week.demand_kw - week.solar_kw
-    cells = marginal_values(net_today, today, plant, np.zeros_like(parameters), 1)[0]
-    levels_kwh = np.linspace(0, plant.kwh, CELLS + 1)
-    worth = np.concatenate([[0], cells.cumsum() * plant.kwh / CELLS])
-    fill_price = plant.kwh * max(float(np.abs(terms.import_price).mean()), 1e-6)
+    cells = marginal_values(net_today, today, battery, np.zeros_like(parameters), 1)[0]
+    levels_kwh = np.linspace(0, battery.kwh, CELLS + 1)
+    worth = np.concatenate([[0], cells.cumsum() * battery.kwh / CELLS])
+    fill_price = battery.kwh * max(float(np.abs(inputs.import_price).mean()), 1e-6)
     direction = rng.choice([-1.0, 1.0], len(parameters))
     rewards, violations = [], []
-    for side in (NUDGE, -NUDGE):
-        nudged = np.clip(parameters + side * direction, -1, 1)
-        power_kw, left_kwh = _rerun(demand_kw, solar_kw, terms, plant, nudged, stored_kwh)
+    for side in (PERTURBATION, -PERTURBATION):
+        perturbed = np.clip(parameters + side * direction, -1, 1)
+        power_kw, left_kwh = _rerun(demand_kw, solar_kw, inputs, battery, perturbed, stored_kwh)
         start, end = np.interp([stored_kwh, left_kwh], levels_kwh, worth)
-        rewards.append((_saving(net_kw, power_kw, terms, plant) + end - start) / fill_price)
+        rewards.append((_saving(net_kw, power_kw, inputs, battery) + end - start) / fill_price)
         beyond_kw = np.clip(net_kw + power_kw - share_kw, 0, np.maximum(power_kw, 0))
-        violations.append(beyond_kw.sum() / INTERVALS_PER_HOUR / plant.kwh)
-    lean = np.clip((rewards[0] - rewards[1]) / FULL_STEP_GAIN, -1, 1)
-    return Lesson(MAX_STEP * lean * direction, float(np.mean(rewards)), float(np.mean(violations)))
+        violations.append(beyond_kw.sum() / INTERVALS_PER_HOUR / battery.kwh)
+    gradient = np.clip((rewards[0] - rewards[1]) / FULL_STEP_GAIN, -1, 1)
+    return LocalUpdate(
+        pack(MAX_STEP * gradient * direction), float(np.mean(rewards)), float(np.mean(violations)), b""
+    )
 
 
-def _saving(net_kw: Floats, power_kw: Floats, terms: Terms, plant: Plant) -> float:
+def _saving(net_kw: Floats, power_kw: Floats, inputs: PlanInputs, battery: BatteryParams) -> float:
     """The bill with an idle battery, less the bill with this one and its wear."""
     draws_kw = np.array([net_kw, net_kw + power_kw])
-    idle, run = (np.where(draws_kw > 0, terms.import_price[:DAY], terms.export_price[:DAY]) * draws_kw).sum(1)
-    return float(idle - run + plant.wear_per_kwh * np.minimum(power_kw, 0).sum()) / INTERVALS_PER_HOUR
+    idle, run = (np.where(draws_kw > 0, inputs.import_price[:DAY], inputs.export_price[:DAY]) * draws_kw).sum(
+        1
+    )
+    return float(idle - run + battery.wear_per_kwh * np.minimum(power_kw, 0).sum()) / INTERVALS_PER_HOUR
 
 
 @numba.njit(cache=True)
-def _rerun(demand_kw, solar_kw, terms, plant, parameters, stored_kwh):  # type: ignore[no-untyped-def]
+def _rerun(demand_kw, solar_kw, inputs, battery, parameters, stored_kwh):  # type: ignore[no-untyped-def]
     """Dispatch the last day of the readings, each plan seeing only the week before it."""
     power_kw, past = np.empty(DAY), len(demand_kw) - DAY
     for start in range(0, DAY, REPLAN):
         now, end = past + start, start + DAY
         demand, solar = demand_kw[start:now].reshape(-1, DAY), solar_kw[start:now].reshape(-1, DAY)
-        ahead = Terms(
-            terms.import_price[start:end],
-            terms.export_price[start:end],
-            terms.ceiling_kw[start:end],
-            terms.relief[start:end],
+        ahead = PlanInputs(
+            inputs.import_price[start:end],
+            inputs.export_price[start:end],
+            inputs.import_limit_kw[start:end],
+            inputs.required_discharge[start:end],
         )
         net = scenarios(demand, solar, demand_kw[now], solar_kw[now], parameters)
-        values = marginal_values(net, ahead, plant, parameters, REPLAN)
+        values = marginal_values(net, ahead, battery, parameters, REPLAN)
         for step in range(REPLAN):
             net_kw = demand_kw[now + step] - solar_kw[now + step]
-            move_kw = best_move(values[step], stored_kwh, net_kw, ahead, step, plant)
-            flow_kw = move_kw * plant.efficiency if move_kw > 0 else move_kw / plant.efficiency
+            move_kw = best_move(values[step], stored_kwh, net_kw, ahead, step, battery)
+            flow_kw = move_kw * battery.efficiency if move_kw > 0 else move_kw / battery.efficiency
             stored_kwh += flow_kw / INTERVALS_PER_HOUR
             power_kw[start + step] = move_kw
     return power_kw, stored_kwh

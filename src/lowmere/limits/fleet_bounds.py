@@ -5,10 +5,11 @@ from collections.abc import Iterable, Mapping
 import numpy as np
 from numpy.typing import NDArray
 
+from lowmere.grid.arrays import Floats, pack, unpack
 from lowmere.grid.feeder import Feeder
 from lowmere.grid.history import MAX_READING_KW
 from lowmere.grid.site import DAY, UNSTATED_KW
-from lowmere.protocol.policy import DAY_PARTS, Contribution, Floats, pack, unpack
+from lowmere.limits.scales import DAY_PARTS
 
 # In units of a farm's scale: the larger of its share and its battery's kW.
 UNREPORTED_PEAK = 1.5
@@ -45,7 +46,7 @@ class Group:
         return np.asarray(np.interp(charging_kw, self._bends_kw, self._bends))
 
     def unabsorbed_kw(self, rise: Floats, allowance: Floats) -> Floats:
-        """What gets past the ceilings when each farm's load rises by `rise` times its peak."""
+        """What gets past the import limits when each farm's load rises by `rise` times its peak."""
         kwh, kw, peaks_kw = self._farms
         rise_kw = rise[:, None] * np.repeat(peaks_kw.T, DAY // DAY_PARTS, axis=0)
         room_kw = allowance.clip(0)[..., None] * kwh
@@ -54,6 +55,8 @@ class Group:
 
 
 class Roster:
+    """A feeder's sites as arrays, to be split into the checked farms and the rest."""
+
     def __init__(self, feeder: Feeder) -> None:
         sites = feeder.sites
         self._index = {site.site_id: index for index, site in enumerate(sites)}
@@ -68,14 +71,14 @@ class Roster:
         self.kwh = float(self._kwh[self._kw > 0].sum())
         self.batteries = Group(self._kwh, self._kw, self._scale_kw, np.zeros((self.count, DAY_PARTS)))
 
-    def remember(self, peaks: Mapping[str, bytes], reports: Mapping[str, Contribution]) -> dict[str, bytes]:
+    def remember(self, peaks: Mapping[str, bytes], reports: Mapping[str, bytes]) -> dict[str, bytes]:
         """The peaks of the farms now on the feeder.
 
         A report over what its farm could draw counts as that much. One that no meter could have made leaves
         the last one standing.
         """
-        ids = [site_id for site_id, report in reports.items() if report.peaks and site_id in self._index]
-        reported_kw = unpack(b"".join(reports[site_id].peaks for site_id in ids)).reshape(-1, DAY_PARTS)
+        ids = [site_id for site_id, report in reports.items() if report and site_id in self._index]
+        reported_kw = unpack(b"".join(reports[site_id] for site_id in ids)).reshape(-1, DAY_PARTS)
         plausible = (reported_kw.min(1) >= 0) & (reported_kw.max(1) <= 2 * MAX_READING_KW)
         counted_kw = np.minimum(reported_kw, self._most_kw[self._rows(ids), None])
         known = {**peaks, **{ids[row]: pack(counted_kw[row]) for row in np.flatnonzero(plausible)}}

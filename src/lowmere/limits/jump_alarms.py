@@ -3,10 +3,12 @@
 import numpy as np
 from msgspec.structs import replace
 
+from lowmere.grid.arrays import unpack
+from lowmere.grid.outlook import Outlook
 from lowmere.grid.site import DAY
 from lowmere.limits.load_jumps import large_load_kw
+from lowmere.limits.scales import DAY_PARTS
 from lowmere.limits.state import Jump, State
-from lowmere.protocol.policy import DAY_PARTS, Outlook, unpack
 
 TOLD_FOR = DAY  # intervals
 MOST_NAMED = 3

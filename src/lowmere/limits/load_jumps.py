@@ -1,4 +1,4 @@
-"""A farm's demand as the check counts it, when its load has jumped: a new plant, a dryer, a charger.
+"""A farm's demand as the check counts it, when its load has jumped: a new battery, a dryer, a charger.
 
 A weekly mean shows a seventh of a jump on its second day and none of it on its first, while the variance that
 the jump adds would take far more of the cap than the load does. So, with `large` from `large_load_kw`:
@@ -13,9 +13,9 @@ import math
 import numba
 import numpy as np
 
+from lowmere.grid.arrays import Floats
 from lowmere.grid.history import LONGEST_SPIKE, WEEK, WEEK_DAYS
 from lowmere.grid.site import DAY
-from lowmere.protocol.policy import Floats
 
 LASTING = LONGEST_SPIKE + 1  # intervals that a rise must have lasted
 NEAR = 8  # intervals either side: a routine that has only moved is no jump

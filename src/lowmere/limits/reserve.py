@@ -1,13 +1,14 @@
-"""What to add to a checked sum before it is held against the cap. Arrays are per slot, or rung x slot."""
+"""The kW added to a checked sum before it is held against the cap, per slot or candidate x slot."""
 
 import numpy as np
 
+from lowmere.grid.arrays import Floats
 from lowmere.grid.site import DAY
 from lowmere.limits.fleet_bounds import Group
-from lowmere.limits.margins import SURPRISE, shifted, stress
+from lowmere.limits.margins import SURPRISE, demand_margin, shifted
+from lowmere.limits.scales import CLOSED, DAY_PARTS
 from lowmere.limits.state import State
-from lowmere.limits.worst_case import Replay
-from lowmere.protocol.policy import CLOSED, DAY_PARTS, Floats
+from lowmere.limits.worst_case import CheckVector
 
 SIGMAS = 4.0
 FARM_SPREAD = 0.25  # standard deviation of an unchecked farm's load, as a fraction of its peak
@@ -16,13 +17,17 @@ LOWEST_SHAPE = 0.4  # an unchecked farm is never taken to draw less of its peak 
 MISSING_THE_OUTCOME = 0.1  # of the checked farms
 
 
-def reserve_kw(allowances: Floats, summed: Replay, checked: Group, absent: Group, state: State) -> Floats:
+def reserve_kw(
+    allowances: Floats, summed: CheckVector, checked: Group, absent: Group, state: State
+) -> Floats:
     """The reserve for each candidate, the last of which is closed throughout.
 
     Unchecked farms draw their peaks in the shape of the checked farms' load, charge by the most generous
-    allowance that they could hold, and overshoot their ceilings as the checked farms do, or by what their
-    own batteries can't absorb of the stress if that is more. Their need is private, so their kWh stands in
-    for it. Some checked farms will miss this outcome and keep an older allowance. Farms' own day-to-day
+    allowance that they could hold, and overshoot their limits as the checked farms do, or by what their
+    own batteries can't absorb of the demand margin if that is more. Their claim is private, so their kWh
+    stands in for it.
+
+    Some checked farms will miss this outcome and keep an older allowance. Farms' own day-to-day
     noise is independent, so it is added in quadrature.
     """
     idle_kw = summed.draw_kw[-1]
@@ -36,7 +41,7 @@ def reserve_kw(allowances: Floats, summed: Replay, checked: Group, absent: Group
     )
     overshoot_kw = np.maximum(
         proportion * np.maximum(summed.draw_kw - idle_kw - planned_kw, 0),
-        absent.unabsorbed_kw(stress(state) * shape, allowances),
+        absent.unabsorbed_kw(demand_margin(state) * shape, allowances),
     )
     stale_kw = MISSING_THE_OUTCOME * np.maximum(checked.charging_kw(state.recent_allowance()) - planned_kw, 0)
     spread_kw = SIGMAS * np.sqrt(np.maximum(summed.variance, 0) + FARM_SPREAD**2 * absent.peak_squares)

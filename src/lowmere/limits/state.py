@@ -1,11 +1,12 @@
-"""What the merge remembers from one outcome to the next."""
+"""What the cap check remembers from one outcome to the next."""
 
 import msgspec
 import numpy as np
 
+from lowmere.grid.arrays import Floats, pack, unpack
 from lowmere.grid.site import DAY
-from lowmere.limits.worst_case import FALLBACK_LIFE
-from lowmere.protocol.policy import CLOSED, Floats, Limit, pack, unpack
+from lowmere.limits.envelope import SafetyLimits
+from lowmere.limits.scales import CLOSED, FALLBACK_LIFE
 
 LIMITS_IN_USE = 4  # a farm that missed more outcomes than this is in fallback
 _ALL_CLOSED = pack(np.full(DAY, CLOSED))
@@ -19,12 +20,14 @@ class Jump(msgspec.Struct, frozen=True):
 
 
 class State(msgspec.Struct, frozen=True):
+    """The reported peaks, the margins, and the allowances that farms may still hold."""
+
     peaks: dict[str, bytes] = {}  # the last plausible report of each farm
-    aim: bytes = b""  # the rows of the ladder's `Aim`; empty before a first sum
-    lift: bytes = b""  # per slot, the fraction that demand would rise by if the fleet's routine shifted
+    search_centre: bytes = b""  # the rows of `SearchCentre`; empty before a first sum
+    time_shift_margin: bytes = b""  # per slot, the fraction that a shifted routine would add to demand
     error: float = 0.0  # the fleet's demand above its forecast, as a fraction: a fading maximum
     allowances: tuple[bytes, ...] = ()  # of the last LIMITS_IN_USE limits
-    finding: bytes = b""  # the rows of the last `Finding`, for the rule
+    last_check: bytes = b""  # the rows of the last `LastCheck`, for the rule
     # The highest fallback allowances of this period of FALLBACK_LIFE and of the one before.
     period: int = 0
     fallback_highs: tuple[bytes, bytes] = (_ALL_CLOSED, _ALL_CLOSED)
@@ -38,7 +41,8 @@ class State(msgspec.Struct, frozen=True):
         """The most that any farm can hold, however long it has been silent."""
         return _highest(*self.allowances, *self.fallback_highs)
 
-    def after(self, limit: Limit) -> "State":
+    def after(self, limit: SafetyLimits) -> "State":
+        """The state once `limit` has been issued."""
         period, (this, last) = limit.issued // FALLBACK_LIFE, self.fallback_highs
         if period > self.period:
             this, last = _ALL_CLOSED, this
@@ -56,8 +60,10 @@ def _highest(*allowances: bytes) -> Floats:
 
 
 def load_state(data: bytes) -> State:
+    """The state from its stored bytes; a new one if they are empty."""
     return msgspec.msgpack.decode(data, type=State) if data else State()
 
 
 def dump_state(state: State) -> bytes:
+    """The state's stored bytes."""
     return msgspec.msgpack.encode(state)

@@ -1,4 +1,4 @@
-"""One attempt at the private sum. It lives in memory: a new owner starts another, with new masks."""
+"""One attempt at the secure sum. It lives in memory: a new owner starts another, with new masks."""
 
 import itertools
 from collections import Counter
@@ -6,9 +6,9 @@ from collections.abc import Callable
 
 import numpy as np
 
-from lowmere.control.congestion import sum_length
+from lowmere.grid.arrays import Floats
 from lowmere.protocol.messages import Check, Draw, Masks, Reason, Unmask
-from lowmere.protocol.policy import Floats
+from lowmere.protocol.policy import sum_layout
 from lowmere.secagg.cards import Card
 from lowmere.secagg.masks import MaskedSum
 
@@ -22,7 +22,7 @@ class Attempt:
         self.ends_s = ends_s  # of the wait for draws, and then of the wait for keepers
         self.closed = False  # No more draws are taken.
         self.asked = False  # The set is stored, and the keepers have it.
-        self._length = sum_length(check.candidates)
+        self._length = sum_layout(check.candidates).length
         self._groups = [[card.site_id for card in group] for group in check.keepers]
         self._group_of = {site_id: i for i, group in enumerate(self._groups) for site_id in group}
         self._sum = MaskedSum(self._length, self._groups)

@@ -13,9 +13,15 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 from msgspec import Struct
 from msgspec.structs import replace
 
+from lowmere.grid.arrays import unpack
+from lowmere.grid.history import MeterHistory
+from lowmere.grid.outlook import Outlook
 from lowmere.grid.site import Site, stored_after
+from lowmere.learning.model import Model, ScenarioPlanner
+from lowmere.limits.envelope import SafetyLimits
+from lowmere.protocol import local
 from lowmere.protocol.codec import Malformed, encode
-from lowmere.protocol.local import Duty, Pilot
+from lowmere.protocol.local import ActiveLimits
 from lowmere.protocol.messages import (
     Ack,
     Check,
@@ -35,7 +41,7 @@ from lowmere.protocol.messages import (
     mask_context,
 )
 from lowmere.protocol.outcome import Outcome, verify
-from lowmere.protocol.policy import STARTING_POLICY, Limit, Outlook, Policy, unpack
+from lowmere.protocol.policy import STARTING_POLICY, Policy
 from lowmere.protocol.screen import screen_check, screen_open, screen_outcome, screen_round
 from lowmere.protocol.timetable import Timetable
 from lowmere.secagg.cards import Card
@@ -94,9 +100,15 @@ class Dispatch(NamedTuple):
 
 
 class FarmMachine:
+    # What it computes from its site, history and model. A test of the protocol alone can replace these.
+    _local_update = local.local_update
+    _check_vector = local.check_vector
+    _setpoint = local.setpoint
+
     def __init__(self, site: Site, identity: Identity, saved: Saved) -> None:
         self.site = site = saved.site or site
-        self.pilot = Pilot(site)
+        self.history = MeterHistory.of(site)
+        self.model: Model = ScenarioPlanner()
         self.outcome: Outcome | None = None
         self.discarded = ""  # a saved outcome that it has given up, and why, until that is logged
         self._identity, self._saved, self._timetable = identity, saved, identity.timetable
@@ -150,29 +162,29 @@ class FarmMachine:
         silent_s = max(moment.now_s - self.outcome.start_s, moment.uptime_s - self._heard_uptime_s)
         return silent_s >= CONTACT_ROUNDS * self.outcome.length_s
 
-    def duty(self, moment: Moment) -> Duty:
+    def active_limits(self, moment: Moment) -> ActiveLimits:
         if self.running_version(moment) is None:  # Neutral parameters, and with no limit it doesn't charge.
-            return Duty(STARTING_POLICY, None, self._outlook, fallback=True)
+            return ActiveLimits(STARTING_POLICY, None, self._outlook, fallback=True)
         limit = self._limit
         if limit and self._has_missed_this_round(moment):
             # The round may have brought a lower cap. The version stays, but within fallback's allowance.
             limit = replace(limit, allowance=limit.fallback_allowance)
-        return Duty(self._policy, limit, self._outlook, self.in_fallback(moment))
+        return ActiveLimits(self._policy, limit, self._outlook, self.in_fallback(moment))
 
     def observe(self, interval: int, reading: Reading) -> None:
-        """For a live loop, which steers by `duty` itself: the interval's means so far."""
-        self.pilot.observe(interval, reading.demand_kw, reading.solar_kw)
+        """For a live loop, which steers by `active_limits` itself: the interval's means so far."""
+        self.history.observe(interval, reading.demand_kw, reading.solar_kw)
         self._stored_kwh = reading.stored_kwh
 
     def dispatch(self, moment: Moment, interval: int, reading: Reading) -> Dispatch:
         """For a simulation, where an interval's load is steady and known at its start."""
-        duty, version = self.duty(moment), self.running_version(moment)
-        self.pilot.observe(interval, reading.demand_kw, reading.solar_kw)
+        active, version = self.active_limits(moment), self.running_version(moment)
+        self.history.observe(interval, reading.demand_kw, reading.solar_kw)
         if not math.isfinite(reading.stored_kwh):
-            return Dispatch(0.0, version, duty.fallback)
-        battery_kw = self.pilot.setpoint(interval, reading.stored_kwh, *duty)
+            return Dispatch(0.0, version, active.fallback)
+        battery_kw = self._setpoint(interval, reading.stored_kwh, *active)
         self._stored_kwh = stored_after(self.site.battery, reading.stored_kwh, battery_kw)
-        return Dispatch(battery_kw, version, duty.fallback)
+        return Dispatch(battery_kw, version, active.fallback)
 
     def received(self, moment: Moment, message: Instruction) -> Reaction:
         """Raises Malformed, changing nothing, if the message is forged, impossible or a risk to privacy."""
@@ -238,7 +250,9 @@ class FarmMachine:
             return Reaction()
         if not self._update or self._update.round != opened.round:
             rng = self._rng("train", opened.round)
-            contribution = self.pilot.train(self._policy, self._limit, opened.outlook, self._stored_kwh, rng)
+            contribution = self._local_update(
+                self._policy, self._limit, opened.outlook, self._stored_kwh, rng
+            )
             self._update = Update(opened.round, opened.base_version, contribution)
         return Reaction(reply=self._update)
 
@@ -250,9 +264,7 @@ class FarmMachine:
         if (check.round, check.attempt) < answered:
             return Reaction()
         if (check.round, check.attempt) > answered:
-            draw_kw = self.pilot.replay(
-                check.candidates, self._policy, self._limit, self._outlook, self._stored_kwh
-            )
+            draw_kw = self._check_vector(check.candidates, self._outlook, self._stored_kwh)
             rng = self._rng("noise", check.round, check.attempt)
             noisy_kw = draw_kw + noise_share(rng, len(draw_kw), check.noise_kw, check.farms)
             # Left out of the sum, a farm with huge readings would be reserved for at its old size.
@@ -297,7 +309,6 @@ class FarmMachine:
         if replace(listing.site, share_kw=self.site.share_kw) != self.site:  # The check knew the old figures.
             self._saved = replace(self._saved, refitted_round=listing.round)
         self.site, self._saved = listing.site, replace(self._saved, site=listing.site)
-        self.pilot.refit(listing.site)
         return Reaction(self._saved, Noted(listing.edition))
 
     def _verify(self, signed: Signed) -> Outcome:
@@ -328,7 +339,7 @@ class FarmMachine:
         return self.outcome.policy if self.outcome else STARTING_POLICY
 
     @property
-    def _limit(self) -> Limit | None:
+    def _limit(self) -> SafetyLimits | None:
         """An allowance is per kWh of battery, so one that was checked for another battery is not used."""
         is_ours = self.outcome and self.outcome.round > self._saved.refitted_round
         return self.outcome.limit if self.outcome and is_ours else None

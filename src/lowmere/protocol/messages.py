@@ -5,9 +5,11 @@ from typing import Annotated, Literal, cast, get_args
 
 from msgspec import Meta, Struct
 
+from lowmere.grid.outlook import Outlook
 from lowmere.grid.site import Site
+from lowmere.learning.update import LocalUpdate
 from lowmere.protocol.codec import decode, encode
-from lowmere.protocol.policy import Contribution, Outlook, Policy
+from lowmere.protocol.policy import Policy
 from lowmere.secagg.cards import Card
 
 MAX_FARM_MESSAGE_BYTES = 64 * 2**10
@@ -116,7 +118,7 @@ class Open(Message, frozen=True):
 class Update(Message, frozen=True):
     round: Number
     base_version: Number
-    contribution: Contribution
+    contribution: LocalUpdate
 
     def digest(self) -> bytes:
         return hashlib.sha256(encode(self.contribution)).digest()[:16]

@@ -3,7 +3,7 @@
 from msgspec import Struct
 from msgspec.structs import replace
 
-from lowmere.limits.check import Decision, Proposal
+from lowmere.protocol.merge import Decision, Proposal
 from lowmere.protocol.policy import Policy
 
 
@@ -36,9 +36,9 @@ class Orders(Struct, frozen=True):
             return decision
         if not back:
             return _explained(decision, None, "publishing is paused")
-        if (first.parameters, first.allowance) != (back.policy.parameters, back.policy.allowance):
+        if (first.parameters, first.allowances.firm) != (back.policy.parameters, back.policy.allowances.firm):
             return _explained(decision, None, f"held back, to go back to version {back.version} next")
-        cut = "" if decision.policy.allowance == first.allowance else ", cut where it no longer passes"
+        cut = "" if decision.policy.allowances == first.allowances else ", cut where it no longer passes"
         return _explained(decision, decision.policy, f"back to version {back.version}{cut}")
 
 

@@ -6,9 +6,10 @@ from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 from msgspec import Struct
 
+from lowmere.limits.envelope import SafetyLimits
 from lowmere.protocol.codec import Malformed, decode, encode
 from lowmere.protocol.messages import Number, Signed
-from lowmere.protocol.policy import Limit, Policy
+from lowmere.protocol.policy import Policy
 
 _PURPOSE = b"lowmere outcome"
 
@@ -22,7 +23,7 @@ class Outcome(Struct, frozen=True, array_like=True):
     length_s: float
     version: Number  # the active one: this round's, or an earlier one if it was refused
     policy: Policy
-    limit: Limit
+    limit: SafetyLimits
 
     @property
     def published(self) -> bool:

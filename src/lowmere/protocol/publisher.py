@@ -7,12 +7,13 @@ import numpy as np
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
-from lowmere.limits.check import Proposal
+from lowmere.grid.arrays import Floats
 from lowmere.protocol.codec import Malformed
+from lowmere.protocol.merge import Proposal
 from lowmere.protocol.messages import SUSPECT, Reason, Signed
 from lowmere.protocol.orders import Orders
 from lowmere.protocol.outcome import Outcome, policy_sha256, sign, verify
-from lowmere.protocol.policy import STARTING_POLICY, Floats
+from lowmere.protocol.policy import STARTING_POLICY
 from lowmere.protocol.records import Decided, Evidence, Head, Opened, RoundLog
 from lowmere.protocol.terms import Terms
 
@@ -64,7 +65,7 @@ class Publisher:
     def propose(self, terms: Terms, log: RoundLog) -> Proposal:
         state, back = self.head.merge_state if self.head else b"", self.orders.going_back(self.version)
         earlier = back.policy if back else None
-        return terms.merger.propose(state, self._policy, log.opened.outlook, log.contributions, earlier)
+        return terms.merge.propose(state, self._policy, log.opened.outlook, log.contributions, earlier)
 
     def decide(
         self, now: float, terms: Terms, log: RoundLog, checked: tuple[str, ...], summed_kw: Floats | None
@@ -72,8 +73,8 @@ class Publisher:
         assert log.sealed and log.proposal
         opened, proposal, feeder_id = log.opened, log.proposal, terms.feeder.feeder_id
         if self.lost or self.first_round > max(self.round, 1):
-            proposal = terms.merger.after_gap(proposal, opened.outlook)
-        decision = terms.merger.decide(proposal, self._policy, opened.outlook, checked, summed_kw)
+            proposal = terms.merge.after_gap(proposal, opened.outlook)
+        decision = terms.merge.decide(proposal, self._policy, opened.outlook, checked, summed_kw)
         decision = self.orders.applied(decision, proposal, self.version)
         new, verdict = decision.policy, decision.verdict
         version, policy = (opened.round, new) if new else (self.version, self._policy)

@@ -5,9 +5,13 @@ from typing import assert_never
 
 from msgspec import Struct
 
-from lowmere.limits.check import Proposal, Verdict
+from lowmere.grid.outlook import Outlook
+from lowmere.learning.update import LocalUpdate
+from lowmere.limits.check import CheckResult
+from lowmere.limits.envelope import SafetyLimits
+from lowmere.protocol.merge import Proposal
 from lowmere.protocol.messages import Signed
-from lowmere.protocol.policy import Contribution, Limit, Outlook, Policy
+from lowmere.protocol.policy import Policy
 
 
 class Record(Struct, frozen=True, array_like=True, tag=True):
@@ -23,7 +27,7 @@ class Opened(Record, frozen=True):
 
 
 class Accepted(Record, frozen=True):
-    contributions: dict[str, Contribution]
+    contributions: dict[str, LocalUpdate]
 
 
 class Sealed(Record, frozen=True):
@@ -58,8 +62,8 @@ class Evidence(Struct, frozen=True):
     version: int | None  # None if the round was refused
     policy: Policy | None
     policy_sha256: str | None
-    limit: Limit
-    verdict: Verdict
+    limit: SafetyLimits
+    verdict: CheckResult
     counted: tuple[str, ...]
     weights: bytes  # float32, in the order of `counted`
     checked: tuple[str, ...]
@@ -95,7 +99,7 @@ class RoundLog:
     """One round, as far as it is known to be stored."""
 
     opened: Opened
-    contributions: dict[str, Contribution] = field(default_factory=dict)
+    contributions: dict[str, LocalUpdate] = field(default_factory=dict)
     sealed: Sealed | None = None
     proposal: Proposal | None = None
     attempts: int = 0

@@ -11,9 +11,11 @@ from typing import NamedTuple
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from lowmere.limits.check import Proposal
+from lowmere.grid.outlook import Outlook
+from lowmere.learning.update import LocalUpdate, flaw
 from lowmere.protocol.attempt import Attempt
 from lowmere.protocol.attendance import Attendance
+from lowmere.protocol.merge import Proposal
 from lowmere.protocol.messages import (
     Check,
     Draw,
@@ -29,7 +31,6 @@ from lowmere.protocol.messages import (
 )
 from lowmere.protocol.orders import Orders
 from lowmere.protocol.panel import Panel
-from lowmere.protocol.policy import Contribution, Outlook, flaw
 from lowmere.protocol.publisher import Publisher
 from lowmere.protocol.records import (
     Accepted,
@@ -76,7 +77,7 @@ class RoundMachine:
         self._last: RoundLog | None = None
         self._coming: tuple[int, Outlook, Terms] | None = None
         self._outbox: list[Send] = []
-        self._unstored: dict[str, Contribution] = {}  # taken, but not yet accepted
+        self._unstored: dict[str, LocalUpdate] = {}  # taken, but not yet accepted
         self._batch_s = self._all_in_s = math.inf
         self._sealing = False
         self._attempt: Attempt | None = None
@@ -260,7 +261,7 @@ class RoundMachine:
         if not attempt.unanswered():
             if self.attendance.present.keys() & attempt.awaited() and not self._reached(now, attempt.ends_s):
                 return None
-            judge = partial(self.terms.merger.is_plausible, proposal, log.opened.outlook, attempt.sites)
+            judge = partial(self.terms.merge.is_plausible, proposal, log.opened.outlook, attempt.sites)
             summed_kw, wrong_keepers = attempt.reveal(judge)
             self._publisher.conduct.suspects |= wrong_keepers
             return self._publisher.decide(now, self.terms, log, attempt.sites, summed_kw)

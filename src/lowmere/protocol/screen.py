@@ -8,20 +8,14 @@ import math
 
 import numpy as np
 
+from lowmere.grid.outlook import HORIZON, PRICE_HISTORY, Outlook
 from lowmere.grid.site import DAY
+from lowmere.learning.update import PARAMETERS
+from lowmere.limits.scales import CLOSED, MAX_DEMAND_MARGIN, OPEN
 from lowmere.protocol.codec import Malformed
 from lowmere.protocol.messages import MAX_FARM_MESSAGE_BYTES, Check, Open
 from lowmere.protocol.outcome import Outcome
-from lowmere.protocol.policy import (
-    CLOSED,
-    HORIZON,
-    MAX_STRESS,
-    OPEN,
-    PARAMETERS,
-    PRICE_HISTORY,
-    Outlook,
-    Policy,
-)
+from lowmere.protocol.policy import Policy
 from lowmere.protocol.timetable import Timetable
 from lowmere.timebase import INTERVAL_S
 
@@ -63,7 +57,7 @@ def screen_outcome(outcome: Outcome, timetable: Timetable) -> None:
     _require_row("limit.allowance", limit.allowance, CLOSED, OPEN)
     _require_row("limit.fallback_allowance", limit.fallback_allowance, CLOSED, OPEN)
     _require_row("limit.share_scale", limit.share_scale, 0, 1)
-    _require_row("limit.relief", limit.relief, 0, 1)
+    _require_row("limit.required_discharge", limit.required_discharge, 0, 1)
     _screen_policy(outcome.policy)
 
 
@@ -76,8 +70,8 @@ def screen_round(round: int, timetable: Timetable, now_s: float) -> None:
 def _screen_policy(policy: Policy) -> None:
     _require(_holds(policy.parameters, len(PARAMETERS), most=1), "a policy's parameters")
     _require(not policy.price or _holds(policy.price, DAY), "a policy's price")
-    _require_row("policy.allowance", policy.allowance, CLOSED, OPEN)
-    _require_row("policy.stress", policy.stress, 0, MAX_STRESS)
+    _require_row("policy.allowances.firm", policy.allowances.firm, CLOSED, OPEN)
+    _require_row("policy.allowances.demand_margin", policy.allowances.demand_margin, 0, MAX_DEMAND_MARGIN)
 
 
 def _require_within_round(field: str, interval: int, round: int, timetable: Timetable) -> None:

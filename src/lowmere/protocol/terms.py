@@ -3,7 +3,7 @@
 from dataclasses import dataclass
 
 from lowmere.grid.feeder import Feeder
-from lowmere.limits.check import Merger
+from lowmere.protocol.merge import CheckedMerge
 from lowmere.protocol.settings import Settings
 from lowmere.secagg.noise import noise_for
 
@@ -12,11 +12,11 @@ from lowmere.secagg.noise import noise_for
 class Terms:
     settings: Settings
     feeder: Feeder
-    merger: Merger
+    merge: CheckedMerge
     site_ids: frozenset[str]
     noise_kw: float
 
     @classmethod
     def of(cls, settings: Settings, feeder: Feeder) -> "Terms":
         noise_kw, site_ids = noise_for(feeder.cap_kw), frozenset(site.site_id for site in feeder.sites)
-        return cls(settings, feeder, Merger(feeder, settings.rule, noise_kw), site_ids, noise_kw)
+        return cls(settings, feeder, CheckedMerge(feeder, settings.rule, noise_kw), site_ids, noise_kw)

@@ -6,7 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from lowmere.clock import INTERVAL_S
-from lowmere.protocol.policy import Floats
+from lowmere.grid.arrays import Floats
 from lowmere.report.run import Run
 from lowmere.report.score import Score, score
 from lowmere.report.yardsticks import planning_alone, uncoordinated

@@ -16,8 +16,8 @@ import highspy
 import numpy as np
 from numpy.typing import NDArray
 
+from lowmere.grid.arrays import Floats
 from lowmere.grid.site import INTERVALS_PER_HOUR
-from lowmere.protocol.policy import Floats
 from lowmere.report.foresight import plan
 from lowmere.sim.ledger import Ledger
 

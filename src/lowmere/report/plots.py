@@ -8,8 +8,8 @@ from matplotlib.figure import Figure
 from matplotlib.layout_engine import ConstrainedLayoutEngine
 from matplotlib.ticker import MaxNLocator, PercentFormatter, StrMethodFormatter
 
+from lowmere.grid.arrays import Floats
 from lowmere.grid.site import DAY, INTERVALS_PER_HOUR
-from lowmere.protocol.policy import Floats
 from lowmere.report.findings import Findings
 from lowmere.report.score import Score, second_half
 from lowmere.report.style import ALONE, IDLE, INK, LOWMERE, RED, UNCOORDINATED, head, styled

@@ -11,8 +11,8 @@ import pyarrow.parquet as pq
 from lowmere.clock import INTERVAL_S
 from lowmere.errors import UserError
 from lowmere.fleet.folder import Fleet
+from lowmere.grid.arrays import Floats
 from lowmere.grid.site import INTERVALS_PER_HOUR
-from lowmere.protocol.policy import Floats
 from lowmere.sim.run_folder import named_fleet, read_manifest
 from lowmere.sim.scenario import first_interval_of
 

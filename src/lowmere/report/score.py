@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass
 
-from lowmere.protocol.policy import Floats
+from lowmere.grid.arrays import Floats
 from lowmere.report.optimum import optimum
 from lowmere.sim.ledger import Ledger
 

@@ -6,8 +6,8 @@ Every six hours a farm plans on the mean of its last seven days, with the prices
 import numpy as np
 
 from lowmere.fleet.folder import HISTORY
+from lowmere.grid.arrays import Floats
 from lowmere.grid.site import DAY, INTERVALS_PER_HOUR
-from lowmere.protocol.policy import Floats
 from lowmere.report.foresight import follow
 from lowmere.sim.ledger import Ledger
 from lowmere.sim.scenario import NOTICE

@@ -1,4 +1,4 @@
-"""The private sum. With x a farm's draw in fixed point, and all arithmetic modulo 2**32:
+"""The secure sum. With x a farm's draw in fixed point, and all arithmetic modulo 2**32:
 
     farm i sends       x_i + sum over groups g of mask(seed_ig), and seed_ig wrapped for each member of g
     a keeper of g      returns the sum over farms i of mask(seed_ig)

@@ -4,8 +4,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from lowmere.fleet.folder import HISTORY, Fleet
+from lowmere.grid.arrays import Floats
 from lowmere.grid.site import INTERVALS_PER_HOUR
-from lowmere.protocol.policy import Floats
 from lowmere.sim.scenario import first_interval_of, temporary_caps
 
 SLACK_KW = 0.01

@@ -4,9 +4,9 @@ import hashlib
 
 from lowmere.errors import UserError
 from lowmere.fleet.folder import HISTORY, Fleet
+from lowmere.grid.arrays import pack
 from lowmere.grid.site import DAY, INTERVALS_PER_HOUR
 from lowmere.learning.rules import rule_names
-from lowmere.protocol.policy import pack
 from lowmere.protocol.settings import Prices, TemporaryCap
 
 NOTICE = 11 * INTERVALS_PER_HOUR  # A day's prices are known from 13:00 the day before.

@@ -13,9 +13,9 @@ from lowmere.clock import INTERVAL_S
 from lowmere.fleet.faults import NO_FAULTS, Faults
 from lowmere.fleet.folder import Fleet
 from lowmere.grid.feeder import Feeder
-from lowmere.limits.check import Merger
 from lowmere.protocol.codec import encode
 from lowmere.protocol.farm import Identity
+from lowmere.protocol.merge import CheckedMerge
 from lowmere.protocol.messages import Draw, Masks, Update, from_farm
 from lowmere.protocol.records import Decided
 from lowmere.protocol.round import RoundMachine
@@ -128,7 +128,7 @@ class Study:
         terms = Terms.of(self._settings, feeder)
         if self._options.check:
             return terms
-        return replace(terms, merger=Merger(feeder, rule, terms.noise_kw, check=False))
+        return replace(terms, merge=CheckedMerge(feeder, rule, terms.noise_kw, check=False))
 
 
 def _processes(farms: int) -> int:

@@ -3,10 +3,10 @@
 from collections.abc import Callable
 
 from lowmere.fleet.folder import HISTORY
+from lowmere.grid.arrays import Floats
+from lowmere.grid.history import MeterHistory
 from lowmere.grid.site import INTERVALS_PER_HOUR, Battery, stored_after
 from lowmere.protocol.farm import Dispatch, Reading
-from lowmere.protocol.local import Pilot
-from lowmere.protocol.policy import Floats
 
 
 class Yard:
@@ -19,10 +19,10 @@ class Yard:
     def resume(self, interval: int, stored_kwh: float) -> None:
         self._columns_metered, self._stored_kwh = interval - self._first_interval, stored_kwh
 
-    def give_history(self, pilot: Pilot) -> None:
+    def give_history(self, history: MeterHistory) -> None:
         span = slice(self._columns_metered - HISTORY, self._columns_metered)
         first = self._first_interval + span.start
-        pilot.recall(first, self._demand_kw[span].copy(), self._solar_kw[span].copy())
+        history.record(first, self._demand_kw[span].copy(), self._solar_kw[span].copy())
 
     def run_hour(self, first: int, dispatch: Callable[[int, Reading], Dispatch]) -> tuple[Dispatch, ...]:
         dispatches = []

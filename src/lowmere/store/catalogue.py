@@ -6,9 +6,9 @@ from dataclasses import dataclass
 from msgspec import Struct
 
 from lowmere.grid.feeder import Feeder
+from lowmere.grid.outlook import HORIZON, PRICE_HISTORY
 from lowmere.grid.site import DAY
 from lowmere.protocol.codec import decode, encode
-from lowmere.protocol.policy import HORIZON, PRICE_HISTORY
 from lowmere.protocol.settings import Prices, Settings, TemporaryCap
 from lowmere.store import layout
 from lowmere.store.client import Client, Get, Put, RevisionIs, value_of

@@ -12,7 +12,7 @@ from msgspec import Struct
 from lowmere.clock import INTERVAL_S
 from lowmere.grid.feeder import Feeder
 from lowmere.grid.site import Site
-from lowmere.limits.worst_case import FALLBACK_LIFE
+from lowmere.limits.scales import FALLBACK_LIFE
 from lowmere.protocol.codec import decode, encode
 from lowmere.store.client import Client, Get, Put, RevisionIs, revision_of, value_of
 from lowmere.store.layout import FeederKeys

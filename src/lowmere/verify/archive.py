@@ -9,11 +9,11 @@ import numpy as np
 
 from lowmere.errors import UserError
 from lowmere.fleet.folder import Fleet
+from lowmere.grid.arrays import Floats
 from lowmere.grid.site import DAY, INTERVALS_PER_HOUR
 from lowmere.protocol.codec import Malformed, decode
 from lowmere.protocol.messages import Signed, ToFarm, to_farm
 from lowmere.protocol.outcome import Outcome
-from lowmere.protocol.policy import Floats
 from lowmere.protocol.records import Evidence
 from lowmere.sim.history import HISTORY_FOLDER, LARGE, STORE, name_of
 from lowmere.sim.last_look import Stored

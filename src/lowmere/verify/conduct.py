@@ -3,9 +3,10 @@
 import math
 
 from lowmere.clock import INTERVAL_S
+from lowmere.grid.arrays import unpack
 from lowmere.grid.site import DAY, INTERVALS_PER_HOUR, Site
+from lowmere.limits.scales import CLOSED
 from lowmere.protocol.outcome import Outcome
-from lowmere.protocol.policy import CLOSED, unpack
 from lowmere.sim.history import Dispatched
 from lowmere.verify.meter import Meter
 from lowmere.verify.operated import Operated
@@ -96,7 +97,7 @@ class Conduct:
         waiting = self.open_round == outcome.round + 1
         missed = self._rounds_of_silence(interval) >= 1 + WAIT_ROUNDS * waiting
         limit = outcome.limit.fallback_allowance if fallback or missed else outcome.limit.allowance
-        return float(min(unpack(outcome.policy.allowance)[slot], unpack(limit)[slot]))
+        return float(min(unpack(outcome.policy.allowances.firm)[slot], unpack(limit)[slot]))
 
     def _rounds_of_silence(self, interval: int) -> float:
         if self.outcome is None:

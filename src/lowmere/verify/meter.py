@@ -1,6 +1,6 @@
-"""One farm's ceiling and envelope, from its traces and the equations in docs/merge.md.
+"""One farm's import limit and worst-case draw, from its traces and the equations in docs/merge.md.
 
-The one thing borrowed from the farm's own code is `Readings`, which mends a faulty meter's week.
+The one thing borrowed from the farm's own code is `MeterHistory`, which mends a faulty meter's week.
 """
 
 from collections.abc import Sequence
@@ -8,9 +8,11 @@ from collections.abc import Sequence
 import numpy as np
 
 from lowmere.fleet.folder import Fleet
-from lowmere.grid.history import Readings, Week
+from lowmere.grid.arrays import Floats, unpack
+from lowmere.grid.history import MeterHistory, Week
 from lowmere.grid.site import DAY, INTERVALS_PER_HOUR
-from lowmere.protocol.policy import CLOSED, Floats, Policy, unpack
+from lowmere.limits.scales import CLOSED
+from lowmere.protocol.policy import Policy
 
 
 class Meter:
@@ -22,7 +24,7 @@ class Meter:
             fleet.solar_kw[row],
         )
         self._large_kw = np.sqrt(20 * fleet.feeder_of(site_id).cap_kw)
-        self._readings = Readings(float(max(self._site.share_kw, self._site.battery.kw)))
+        self._readings = MeterHistory(float(max(self._site.share_kw, self._site.battery.kw)))
         self._end = self._first  # Everything before it has been recorded.
 
     def net_kw(self, interval: int) -> float:
@@ -39,22 +41,22 @@ class Meter:
         if allowance <= CLOSED:
             return -np.inf
         week = self._week_before(interval)
-        return max(0.0, float(week.anchor_kw[0] + allowance * self._need_kwh(week)[0]))
+        return max(0.0, float(week.baseline_kw[0] + allowance * self._need_kwh(week)[0]))
 
-    def envelopes_kw(self, now: int, policies: Sequence[Policy]) -> Floats:
+    def worst_cases_kw(self, now: int, policies: Sequence[Policy]) -> Floats:
         """Policy x slot."""
         week = self._week_before(now)
         slots = (now + np.arange(DAY)) % DAY  # of the week's columns
-        allowance = np.array([unpack(policy.allowance) for policy in policies])[:, slots]
-        stress = np.array([unpack(policy.stress) for policy in policies])[:, None, slots]
-        ceiling_kw = np.maximum(week.anchor_kw + allowance * self._need_kwh(week), 0)[:, None]
+        allowance = np.array([unpack(policy.allowances.firm) for policy in policies])[:, slots]
+        margin = np.array([unpack(policy.allowances.demand_margin) for policy in policies])[:, None, slots]
+        ceiling_kw = np.maximum(week.baseline_kw + allowance * self._need_kwh(week), 0)[:, None]
         demand_kw = self._after_jumps(week.demand_kw)
         idle_kw = demand_kw - week.solar_kw
-        high_kw = np.maximum((1 + stress) * demand_kw, idle_kw)
+        high_kw = np.maximum((1 + margin) * demand_kw, idle_kw)
         hungry_kw = np.maximum(high_kw, np.minimum(ceiling_kw, high_kw + self._site.battery.kw))
-        envelopes_kw = np.empty_like(allowance)
-        envelopes_kw[:, slots] = np.where(allowance > CLOSED, hungry_kw.mean(1), idle_kw.mean(0))
-        return envelopes_kw
+        worst_cases_kw = np.empty_like(allowance)
+        worst_cases_kw[:, slots] = np.where(allowance > CLOSED, hungry_kw.mean(1), idle_kw.mean(0))
+        return worst_cases_kw
 
     def _after_jumps(self, demand_kw: Floats) -> Floats:
         older_kw, last_hour = demand_kw[:-1], np.arange(DAY - 4, DAY)

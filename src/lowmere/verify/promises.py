@@ -32,12 +32,12 @@ class Claim(Enum):
     LATE_DROPPED = "P2", "late, stale or rejected updates are left out"
     MERGE = "P2", "merges are recomputed from the accepted updates"
 
-    DRAW = "P3", "draws are the farm's own envelope plus its noise"
+    DRAW = "P3", "draws are the farm's own worst case plus its noise"
     CANDIDATE = "P3", "published policies are made of checked candidates"
     SUM = "P3", "checked sums are recomputed from the traces"
     UNDER_CAP = "P3", "published sums and their reserves are under the cap"
     RESERVE = "P3", "reserves hold the unchecked farms' peaks and charging"
-    WHOLE_FEEDER = "P3", "published versions fit with unchecked farms' true envelopes"
+    WHOLE_FEEDER = "P3", "published versions fit with unchecked farms' true worst cases"
     REFUSAL = "P3", "refusals keep the previous version"
 
     NEVER_BACK = "P4", "acknowledgements never go back, through reboots too"

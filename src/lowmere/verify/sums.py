@@ -5,10 +5,12 @@ from collections import Counter
 import numpy as np
 from numpy.typing import NDArray
 
+from lowmere.grid.arrays import Floats, unpack
 from lowmere.grid.feeder import Feeder
 from lowmere.grid.site import DAY
+from lowmere.limits.scales import CLOSED, DAY_PARTS
 from lowmere.protocol.messages import Check
-from lowmere.protocol.policy import CLOSED, DAY_PARTS, Floats, Policy, unpack
+from lowmere.protocol.policy import Policy
 from lowmere.protocol.records import Evidence
 from lowmere.verify.archive import Archive
 from lowmere.verify.promises import Claim, Tally
@@ -46,7 +48,7 @@ class Sums:
             return
         cap_kw = self._archive.caps_kw(self._feeder.feeder_id, self._feeder.cap_kw, round)
         self._expect_under(Claim.UNDER_CAP, round, summed_kw + reserve_kw, cap_kw)
-        told, is_open = self._testimony.rounds[round], unpack(evidence.policy.allowance) > CLOSED
+        told, is_open = self._testimony.rounds[round], unpack(evidence.policy.allowances.firm) > CLOSED
         # In a closed slot no battery charges, so whatever is drawn there is not the version's doing.
         self._expect_under(Claim.WHOLE_FEEDER, round, (summed_kw + told.unchecked_kw) * is_open, cap_kw)
         idle_kw = self._judge_sum(evidence, evidence.policy, summed_kw)
@@ -116,8 +118,11 @@ def _rows(policy: Policy, check: Check) -> NDArray[np.bool_] | None:
     """Candidate x slot: where the policy is that candidate. None if in some slot it is none of them."""
     rows = np.array(
         [
-            (unpack(each.allowance) == unpack(policy.allowance))
-            & ((each.parameters, each.stress, each.price) == (policy.parameters, policy.stress, policy.price))
+            (unpack(each.allowances.firm) == unpack(policy.allowances.firm))
+            & (
+                (each.parameters, each.allowances.demand_margin, each.price)
+                == (policy.parameters, policy.allowances.demand_margin, policy.price)
+            )
             for each in check.candidates
         ]
     )

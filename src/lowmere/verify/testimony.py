@@ -5,9 +5,9 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
+from lowmere.grid.arrays import Floats
 from lowmere.grid.site import DAY
 from lowmere.protocol.messages import Update
-from lowmere.protocol.policy import Floats
 
 
 @dataclass(slots=True)
@@ -29,9 +29,9 @@ class RoundTestimony:
     uploads: dict[str, Upload] = field(default_factory=dict)
     # Of the checked farms, in the attempt that decided the round.
     drew: int = 0
-    drawn_kw: Floats | float = 0.0  # candidate x slot: envelopes and noise
+    drawn_kw: Floats | float = 0.0  # candidate x slot: worst cases and noise
     # Of the unchecked farms, under the published version.
-    unchecked_kw: Floats = field(default_factory=lambda: np.zeros(DAY))  # their true envelopes
+    unchecked_kw: Floats = field(default_factory=lambda: np.zeros(DAY))  # their true worst cases
     charging_kw: Floats = field(default_factory=lambda: np.zeros(DAY))  # by it, or by what they really held
 
     def add(self, other: "RoundTestimony") -> None:

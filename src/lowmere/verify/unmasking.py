@@ -10,9 +10,9 @@ from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 from cryptography.hazmat.primitives.hashes import SHA256
 from cryptography.hazmat.primitives.kdf.hkdf import HKDF
 
+from lowmere.grid.arrays import Floats
 from lowmere.protocol.codec import encode
 from lowmere.protocol.messages import Check, Draw, mask_context
-from lowmere.protocol.policy import Floats
 
 STEP_KW = 1 / 256
 WRAPPED_BYTES = 44  # a nonce of 12, a seed of 16 and a tag of 16

@@ -6,8 +6,10 @@ from collections.abc import Sequence
 
 import numpy as np
 
+from lowmere.grid.arrays import Floats, unpack
+from lowmere.learning.update import LocalUpdate, flaw
 from lowmere.protocol.messages import Check
-from lowmere.protocol.policy import STARTING_POLICY, Contribution, Floats, Policy, flaw, unpack
+from lowmere.protocol.policy import STARTING_POLICY, Policy
 from lowmere.protocol.records import Evidence
 from lowmere.verify.archive import Archive
 from lowmere.verify.promises import Claim, Tally
@@ -26,7 +28,7 @@ RULES = {
 }
 MOST_GUESSES = 256  # at which of their unanswered updates the farms had counted
 
-Choices = dict[str, list[Contribution]]  # for each counted farm, those that may be the one; none if unknown
+Choices = dict[str, list[LocalUpdate]]  # for each counted farm, those that may be the one; none if unknown
 
 
 class Updates:
@@ -54,7 +56,7 @@ class Updates:
 
     def _judge_farm(
         self, site_id: str, evidence: Evidence, upload: Upload, counted: int
-    ) -> list[Contribution]:
+    ) -> list[LocalUpdate]:
         def expect(claim: Claim, holds: object, example: str) -> None:
             self._tally.expect(claim, holds, "{}, round {}: {}", site_id, evidence.round, example)
 
@@ -96,7 +98,7 @@ class Updates:
         self._tally.expect(Claim.MERGE, matches, example, self._feeder_id, evidence.round)
 
     def _matches(
-        self, base: Policy, contributions: Sequence[Contribution], evidence: Evidence, made: list[Policy]
+        self, base: Policy, contributions: Sequence[LocalUpdate], evidence: Evidence, made: list[Policy]
     ) -> bool:
         due_weights, parameters = merge(self._archive.rule, unpack(base.parameters), contributions)
         weights, earlier = unpack(evidence.weights), self._gone_back_to(evidence.round)
@@ -129,7 +131,7 @@ class Updates:
             self._sent_back = later
 
 
-def merge(rule: str, parameters: Floats, contributions: Sequence[Contribution]) -> tuple[Floats, Floats]:
+def merge(rule: str, parameters: Floats, contributions: Sequence[LocalUpdate]) -> tuple[Floats, Floats]:
     """The weights, and the new parameters."""
     if not (count := len(contributions)):
         return np.zeros(0), parameters

@@ -6,7 +6,10 @@ from collections.abc import Iterable
 import numpy as np
 
 from lowmere.clock import INTERVAL_S, MAX_SKEW_S
+from lowmere.grid.arrays import Floats, unpack
 from lowmere.grid.site import DAY, INTERVALS_PER_HOUR
+from lowmere.learning.update import PARAMETERS
+from lowmere.limits.scales import DAY_PARTS
 from lowmere.protocol.codec import Malformed, encode
 from lowmere.protocol.messages import (
     Ack,
@@ -24,7 +27,7 @@ from lowmere.protocol.messages import (
     to_farm,
 )
 from lowmere.protocol.outcome import Outcome
-from lowmere.protocol.policy import DAY_PARTS, PARAMETERS, Floats, Policy, unpack
+from lowmere.protocol.policy import Policy
 from lowmere.sim.history import AnyEvent, Booted, Dispatched, Heard, OnDisk, Received, Sent, name_of
 from lowmere.sim.scenario import farm_secret
 from lowmere.verify.archive import Archive, Lost
@@ -35,7 +38,7 @@ from lowmere.verify.testimony import Testimony, Upload
 from lowmere.verify.unmasking import STEP_KW, Unmasker, shows_through
 
 GROUPS, MIN_SUM = 3, 8
-AFTER_ENVELOPES = DAY + 2  # values in a draw, which feed the stress and the spread
+AFTER_WORST_CASES = DAY + 2  # values in a draw, which feed the demand margin and the spread
 
 
 class Witness:
@@ -211,11 +214,11 @@ class Witness:
 
     def _judge_draw(self, check: Check, draw: Draw) -> Floats:
         """Returns what the draw should have held, as candidate x slot."""
-        envelopes_kw = self._meter.envelopes_kw(self._archive.start_of(check.round), check.candidates)
+        worst_cases_kw = self._meter.worst_cases_kw(self._archive.start_of(check.round), check.candidates)
         first = DAY if check.candidates[0].price else 0  # A rule with a price sums the farms' plans too.
-        span = slice(first, first + envelopes_kw.size)
-        noise_kw = self._unmasker.noise_kw(check, span.stop + AFTER_ENVELOPES)
-        due_kw = np.ceil((envelopes_kw.ravel() + noise_kw[span]) / STEP_KW) * STEP_KW
+        span = slice(first, first + worst_cases_kw.size)
+        noise_kw = self._unmasker.noise_kw(check, span.stop + AFTER_WORST_CASES)
+        due_kw = np.ceil((worst_cases_kw.ravel() + noise_kw[span]) / STEP_KW) * STEP_KW
         values_kw, seeds = self._unmasker.open(check, draw) or (np.zeros(0), [])
         keepers = [card.site_id for group in check.keepers for card in group]
         fresh = len(set(seeds) - self._seeds) == GROUPS and len(set(keepers)) == len(keepers)
@@ -224,14 +227,14 @@ class Witness:
         self._expect(Claim.MASKED, hidden, draw.round, "attempt {} is not hidden", draw.attempt)
         error_kw = np.abs(values_kw[span] - due_kw).max() if len(values_kw) == len(noise_kw) else np.inf
         self._expect(Claim.DRAW, error_kw <= 2 * STEP_KW, draw.round, "out by {:.3f} kW", error_kw)
-        return due_kw.reshape(envelopes_kw.shape)
+        return due_kw.reshape(worst_cases_kw.shape)
 
     def _account_for_absences(self) -> None:
         meter, battery = Meter(self._archive.fleet, self._site_id), self._site.battery
         for round, evidence in self._archive.evidence[self._feeder_id].items():
             if evidence.policy and self._site_id not in self._archive.checked[self._feeder_id, round]:
                 testimony = self._testimony.rounds[round]
-                testimony.unchecked_kw += meter.envelopes_kw(
+                testimony.unchecked_kw += meter.worst_cases_kw(
                     self._archive.start_of(round), [evidence.policy]
                 )[0]
                 allowance = self._most_generous(evidence.policy, round)
@@ -239,11 +242,11 @@ class Witness:
 
     def _most_generous(self, published: Policy, round: int) -> Floats:
         """The published allowance, or what this farm would go on with if it never heard of that."""
-        allowance, rounds_a_day = unpack(published.allowance), DAY // INTERVALS_PER_HOUR
+        allowance, rounds_a_day = unpack(published.allowances.firm), DAY // INTERVALS_PER_HOUR
         for earlier in range(round - 1, round - rounds_a_day, -1):
             if held := self._acknowledged.get(earlier):
                 limit = held.limit.allowance if earlier == round - 1 else held.limit.fallback_allowance
-                return np.maximum(allowance, np.minimum(unpack(held.policy.allowance), unpack(limit)))
+                return np.maximum(allowance, np.minimum(unpack(held.policy.allowances.firm), unpack(limit)))
         return allowance
 
     def _upload(self, round: int) -> Upload:

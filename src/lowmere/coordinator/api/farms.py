@@ -162,7 +162,7 @@ async def remove_farm(call: Call, site_id: str) -> Done:
 
 @routes.post("/api/v1/feeders", role="operator")
 async def add_feeder(call: Call, body: NewFeeder) -> Done:
-    """Add a feeder with no farms. Its rounds are refused until it has enough for a private sum."""
+    """Add a feeder with no farms. Its rounds are refused until it has enough for a secure sum."""
     feeder = Feeder(body.feeder_id, body.cap_kw, ())
     what = f"added feeder {feeder.feeder_id}, with a cap of {feeder.cap_kw:g} kW"
     while True:

@@ -8,8 +8,9 @@ from msgspec.structs import asdict
 
 from lowmere.coordinator.api.feeders import named_feeders
 from lowmere.coordinator.api.routes import Call, NotFound, Routes
+from lowmere.grid.arrays import unpack
+from lowmere.learning.update import PARAMETERS
 from lowmere.protocol.messages import Number
-from lowmere.protocol.policy import PARAMETERS, unpack
 from lowmere.protocol.records import Evidence
 from lowmere.store.client import Client
 from lowmere.store.feeder_log import read_evidence, read_newest_evidence

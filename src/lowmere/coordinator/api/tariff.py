@@ -10,9 +10,9 @@ from msgspec import Meta, Struct
 from lowmere.clock import INTERVAL_S, time_at
 from lowmere.coordinator.api.routes import Call, Done, Routes
 from lowmere.errors import UserError
+from lowmere.grid.arrays import Floats, pack, unpack
 from lowmere.grid.site import DAY
 from lowmere.protocol.codec import decode, encode
-from lowmere.protocol.policy import Floats, pack, unpack
 from lowmere.protocol.settings import Prices
 from lowmere.store import layout
 from lowmere.store.client import Get, Item, Put, unchanged

@@ -55,8 +55,8 @@ LAST_ROUND: Gauges[LastRound] = {
     "age_seconds": ("Since it was decided.", lambda last: last.age_s),
     "turnaround_seconds": ("From when uploads were due to the decision.", lambda last: last.turnaround_s),
     "counted_farms": ("Farms whose updates were merged.", lambda last: last.counted),
-    "checked_farms": ("Farms in the private sum.", lambda last: last.checked),
-    "check_attempts": ("Attempts at the private sum.", lambda last: last.attempts),
+    "checked_farms": ("Farms in the secure sum.", lambda last: last.checked),
+    "check_attempts": ("Attempts at the secure sum.", lambda last: last.attempts),
     "peak_watts": (
         "Checked draw and reserve, where the least was to spare.",
         lambda last: last.checked_peak_kw * WATTS_PER_KW,

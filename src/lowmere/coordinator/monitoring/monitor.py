@@ -28,12 +28,12 @@ from lowmere.coordinator.monitoring.onlooker import Onlooker
 from lowmere.coordinator.monitoring.progress import Progress, Roll
 from lowmere.coordinator.placement import Seat
 from lowmere.coordinator.presence import timings_for
+from lowmere.grid.arrays import unpack
 from lowmere.grid.feeder import Feeder
 from lowmere.grid.site import DAY
 from lowmere.protocol.codec import decode
 from lowmere.protocol.farm import CONTACT_ROUNDS
 from lowmere.protocol.orders import Orders
-from lowmere.protocol.policy import unpack
 from lowmere.protocol.settings import Prices, Settings
 from lowmere.store import layout
 from lowmere.store.client import Client, Get, Item, StoreUnavailable, revision_of, under, value_of

@@ -15,6 +15,7 @@ from lowmere.farm.records.scribe import Scribe
 from lowmere.grid.history import MAX_READING_KW
 from lowmere.grid.prices import prices
 from lowmere.grid.site import stored_after
+from lowmere.protocol import local
 from lowmere.protocol.farm import Reading
 
 log = logging.getLogger(__name__)
@@ -57,7 +58,7 @@ class Loop:
         if (state := (now, self._scribe.last_change_ns())) != self._recalled:
             with contextlib.suppress(OSError):  # The planner keeps what it has, and we try again.
                 history = await self._scribe.history(now)
-                self._machine.pilot.recall(*history)
+                self._machine.history.record(*history)
                 self._recalled = state
 
     async def keep_recalling(self) -> None:
@@ -146,8 +147,8 @@ class Loop:
 
     def _aim(self, flows: Flows) -> Aim | None:
         machine, helm, moment = self._machine, self._helm, self._controller.moment()
-        duty, interval = machine.duty(moment), int(moment.now_s // INTERVAL_S)
-        tariff = prices(duty.outlook, interval, 1)
+        active, interval = machine.active_limits(moment), int(moment.now_s // INTERVAL_S)
+        tariff = prices(active.outlook, interval, 1)
         per_h = (
             saving_per_h(flows, float(tariff[0][0]), float(tariff[1][0]), machine.site.battery)
             if tariff
@@ -159,6 +160,6 @@ class Loop:
         if demand_kw <= 0:  # as it can be early in an interval, while a late figure has yet to show a step
             demand_kw = helm.load_kw + flows.solar_kw
         machine.observe(interval, Reading(demand_kw, solar_kw, self.stored_kwh))
-        aim = machine.pilot.aim(interval, self.stored_kwh, helm.load_kw, helm.left, duty)
+        aim = local.aim(machine, interval, self.stored_kwh, helm.load_kw, helm.left, active)
         # The ceiling is made of the same readings as the draw that the check could not be given.
         return aim._replace(ceiling_kw=-math.inf) if aim and self._controller.check_trouble else aim

@@ -14,10 +14,11 @@ import numpy as np
 from lowmere.clock import Clock
 from lowmere.farm.link.wire import Dial, Wire
 from lowmere.farm.records.logbook import ENOUGH_S, Entry, Logbook, Sent
+from lowmere.grid.arrays import Floats, unpack
 from lowmere.grid.history import KEPT
+from lowmere.learning.update import PARAMETERS
 from lowmere.protocol.codec import encode
 from lowmere.protocol.messages import Draw, FromFarm, HealthReport, Hello, Masks, Ping, ToFarm, Update
-from lowmere.protocol.policy import PARAMETERS, Floats, unpack
 
 log = logging.getLogger(__name__)
 

@@ -1,10 +1,9 @@
-"""Plain averaging. Nothing in it restrains charging, so a congested feeder refuses it."""
+"""Federated averaging: equal weights, and the weighted mean of the steps."""
 
 import numpy as np
 
-from lowmere.grid.site import DAY
-from lowmere.learning.strategies.strategy import Finding, Offer, Rule
-from lowmere.protocol.policy import OPEN, Floats
+from lowmere.grid.arrays import Floats
+from lowmere.learning.strategies.strategy import Strategy
 
 
 def equal_weights(rewards: Floats, violations: Floats) -> Floats:
@@ -17,8 +16,4 @@ def mean_step(parameters: Floats, steps: Floats, weights: Floats) -> Floats:
     return moved
 
 
-def unrestrained(ladder: Floats, last: Finding | None) -> Offer:
-    return Offer(np.full((1, DAY), OPEN))
-
-
-FEDAVG = Rule(equal_weights, mean_step, unrestrained)
+FEDAVG = Strategy(equal_weights, mean_step)

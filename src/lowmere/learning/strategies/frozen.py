@@ -1,9 +1,9 @@
-"""The default rule with the farms' steps ignored: the yardstick for what their learning adds."""
+"""The farms' steps are ignored: the baseline for what their learning adds."""
 
 import numpy as np
 
-from lowmere.learning.strategies.vote import DEFAULT
-from lowmere.protocol.policy import Floats
+from lowmere.grid.arrays import Floats
+from lowmere.learning.strategies.strategy import Strategy
 
 
 def no_weights(rewards: Floats, violations: Floats) -> Floats:
@@ -14,4 +14,4 @@ def unchanged(parameters: Floats, steps: Floats, weights: Floats) -> Floats:
     return parameters
 
 
-FROZEN = DEFAULT._replace(weigh=no_weights, learn=unchanged)
+FROZEN = Strategy(no_weights, unchanged)

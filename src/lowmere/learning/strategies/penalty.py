@@ -3,8 +3,8 @@ hold a cap on a sum."""
 
 import numpy as np
 
+from lowmere.grid.arrays import Floats
 from lowmere.learning.strategies.fedavg import FEDAVG
-from lowmere.protocol.policy import Floats
 
 ALPHA = 0.5
 TRIM = 0.15  # more than the share of farms that may lie
@@ -12,7 +12,7 @@ MAX_RATIO = 2.0  # of the largest weight to the smallest
 _MAX_REPORT = 1e6  # keeps arithmetic on a lie finite
 
 
-def standing(rewards: Floats, violations: Floats) -> Floats:
+def normalised_score(rewards: Floats, violations: Floats) -> Floats:
     """Where reward - ALPHA * violation lies between two quantiles of the fleet's, from 0 to 1."""
     scores = np.clip(rewards, -_MAX_REPORT, _MAX_REPORT) - ALPHA * np.clip(violations, 0, _MAX_REPORT)
     low, high = np.quantile(scores, [TRIM, 1 - TRIM])
@@ -21,8 +21,8 @@ def standing(rewards: Floats, violations: Floats) -> Floats:
 
 
 def penalty_weights(rewards: Floats, violations: Floats) -> Floats:
-    weights = 1 + (MAX_RATIO - 1) * standing(rewards, violations)
+    weights = 1 + (MAX_RATIO - 1) * normalised_score(rewards, violations)
     return weights / float(weights.sum())
 
 
-PENALTY = FEDAVG._replace(weigh=penalty_weights)
+PENALTY = FEDAVG._replace(weights=penalty_weights)

@@ -2,18 +2,18 @@
 
 import numpy as np
 
+from lowmere.grid.arrays import Floats
 from lowmere.learning.strategies.fedavg import FEDAVG
-from lowmere.learning.strategies.penalty import MAX_RATIO, standing
-from lowmere.protocol.policy import Floats
+from lowmere.learning.strategies.penalty import MAX_RATIO, normalised_score
 
 TEMPERATURE = 0.4
 
 
 def softmax_weights(rewards: Floats, violations: Floats) -> Floats:
-    """weight ~ exp(standing / TEMPERATURE), but never more than a farm could get under `penalty`"""
-    weights = np.exp(standing(rewards, violations) / TEMPERATURE)
+    """weight ~ exp(score / TEMPERATURE), but never more than a farm could get under `penalty`"""
+    weights = np.exp(normalised_score(rewards, violations) / TEMPERATURE)
     bounded: Floats = np.minimum(weights / weights.sum(), MAX_RATIO / (len(weights) - 1 + MAX_RATIO))
     return bounded
 
 
-SOFTMAX = FEDAVG._replace(weigh=softmax_weights)
+SOFTMAX = FEDAVG._replace(weights=softmax_weights)

@@ -1,32 +1,32 @@
-"""The interface of a merge rule: three pure functions, any of which can be swapped for another rule's.
+"""The interface of an aggregation strategy, and the bound on steps that applies to all of them."""
 
-The bound on steps, the check and the limit apply to every rule.
-"""
-
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
-from lowmere.protocol.policy import Floats
+import numpy as np
+
+from lowmere.grid.arrays import Floats, pack, unpack
+from lowmere.learning.update import MAX_STEP, LocalUpdate
 
 
-class Finding(NamedTuple):
-    """What the last usable sum said about the rule's first choice. Arrays are per slot."""
+class Strategy(NamedTuple):
+    """Two pure functions, either of which can be swapped for another strategy's."""
 
-    allowance: Floats
-    price: Floats  # zero if the rule set none
-    spare: Floats  # cap less envelope and reserve, in kW for each kWh of battery: the unit of an allowance
-    planned_load: Floats  # what farms plan to draw at that price, as a fraction of the cap; zero without one
-
-
-class Offer(NamedTuple):
-    allowances: Floats  # choice x slot, first choice first; each slot publishes the highest that passes
-    price: Floats | None = None  # per slot, as a fraction of the mean tariff; asks farms for their plans
-
-
-class Rule(NamedTuple):
     # (rewards, violations) -> each counted farm's weight. They add up to at most 1.
-    weigh: Callable[[Floats, Floats], Floats]
+    weights: Callable[[Floats, Floats], Floats]
     # (parameters, steps as farm x parameter, weights) -> new parameters
-    learn: Callable[[Floats, Floats, Floats], Floats]
-    # (the coordinator's ladder, the last finding if there is one) -> what to check
-    steer: Callable[[Floats, Finding | None], Offer]
+    aggregate: Callable[[Floats, Floats, Floats], Floats]
+
+
+def aggregated(strategy: Strategy, parameters: bytes, updates: Sequence[LocalUpdate]) -> tuple[bytes, bytes]:
+    """The new parameters, each moved by at most MAX_STEP, and each update's weight; both packed."""
+    if not (count := len(updates)):
+        return parameters, b""
+    steps = unpack(b"".join(each.step for each in updates)).reshape(count, -1)
+    rewards, violations = np.array([(each.reward, each.violation) for each in updates], np.float64).T
+    weights = strategy.weights(rewards, violations)
+    before = unpack(parameters)
+    wanted = strategy.aggregate(before.copy(), steps.clip(-MAX_STEP, MAX_STEP), weights)
+    # The strategy may be another package's, so its step is bounded here too.
+    step = np.nan_to_num(wanted - before).clip(-MAX_STEP, MAX_STEP)
+    return pack(np.clip(before + step, -1, 1)), pack(weights)

@@ -1,16 +1,16 @@
-"""Penalty weights, a vote on each parameter, and an allowance steered by the summed draw."""
+"""Penalty weights, and a vote on the sign of each parameter's step."""
 
 import numpy as np
 
+from lowmere.grid.arrays import Floats
 from lowmere.learning.strategies.penalty import PENALTY
-from lowmere.learning.strategies.strategy import Finding, Offer
-from lowmere.protocol.policy import MAX_STEP, Floats
+from lowmere.learning.update import MAX_STEP
 
 MAJORITY = 0.2  # a tenth of the farms, at twice everyone else's weight, hold 0.18 of the vote
 DOUBT_FARMS = 20  # a vote of few farms is mostly noise, so it is shrunk by n / (n + this)
 
 
-def clear_majority(parameters: Floats, steps: Floats, weights: Floats) -> Floats:
+def sign_vote(parameters: Floats, steps: Floats, weights: Floats) -> Floats:
     """Only a step's sign counts, and every round pulls a parameter back to neutral by MAJORITY.
 
     So a parameter leaves neutral only while the fleet's net vote stays above MAJORITY, which liars can't
@@ -22,8 +22,4 @@ def clear_majority(parameters: Floats, steps: Floats, weights: Floats) -> Floats
     return shrunk
 
 
-def whole_ladder(ladder: Floats, last: Finding | None) -> Offer:
-    return Offer(ladder)
-
-
-DEFAULT = PENALTY._replace(learn=clear_majority, steer=whole_ladder)
+VOTE = PENALTY._replace(aggregate=sign_vote)

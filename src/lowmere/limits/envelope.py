@@ -1,0 +1,87 @@
+"""A farm's operating envelope: the bounds that its battery must keep to, interval by interval.
+
+    import limit(t) = clip(baseline(t) + allowance(t) * claim(t), 0, import_kw)    charging stops at this draw
+
+The baseline is the farm's mean net load at that time of day over the seven days before. The claim is the kWh
+that the farm asks to shift in a day. It is an input, and is only clipped here to the battery's kWh, which is
+the public bound for a farm that isn't in the sum. The check bounds a farm's draw only if its claim at
+dispatch is no higher than the one that it put in the sum. An envelope binds the battery, not the farm's load.
+"""
+
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+
+from lowmere.grid.arrays import Floats, slots_from, unpack
+from lowmere.grid.history import Week
+from lowmere.grid.site import DAY, Site
+from lowmere.limits.scales import CLOSED, FALLBACK_LIFE
+
+
+class Allowances(msgspec.Struct, frozen=True):
+    """The feeder-wide coefficients that size each farm's envelope. Each is packed, one value per slot."""
+
+    firm: bytes  # kW above the baseline for each kWh of claim, from CLOSED to OPEN
+    demand_margin: bytes  # the check raises demand by this fraction wherever charging is allowed
+
+
+class SafetyLimits(msgspec.Struct, frozen=True):
+    """Bounds that travel with every outcome, and can only tighten the active version. Arrays are per slot."""
+
+    issued: int  # interval
+    allowance: bytes  # a farm obeys the lower of this and its version's
+    fallback_allowance: bytes  # likewise, in fallback
+    share_scale: bytes  # below 1 under a temporary cap
+    required_discharge: (
+        bytes  # the fraction of its import that a battery takes on, where load is over the cap
+    )
+
+
+class OperatingEnvelope(NamedTuple):
+    """One farm's bounds in each of the DAY intervals from now."""
+
+    import_limit_kw: Floats  # the highest draw that charging may cause; -inf where it is disabled
+    share_kw: Floats  # the battery discharges to keep the draw under this; inf unless in fallback
+    required_discharge: Floats  # the fraction of the farm's import that the battery must take on
+
+
+def envelope_for(
+    site: Site,
+    week: Week,
+    now: int,
+    claim_kwh: Floats,
+    allowances: Allowances,
+    limits: SafetyLimits | None,
+    fallback: bool,
+) -> OperatingEnvelope:
+    """The tightest of a version's allowances, the safety limits and fallback. `claim_kwh` is by interval."""
+    share_kw, slots = shares_kw(site, now, limits, fallback), slots_from(now)
+    # In fallback the share says when to discharge, and the limits' forecast may be days old.
+    discharge = np.zeros(DAY) if limits is None or fallback else unpack(limits.required_discharge)[slots]
+    if limits is None or now - limits.issued >= FALLBACK_LIFE:
+        return OperatingEnvelope(np.full(DAY, -np.inf), share_kw, discharge)
+    limited = unpack(limits.fallback_allowance if fallback else limits.allowance)
+    allowance = np.minimum(unpack(allowances.firm), limited)[slots]
+    import_kw = _import_limits_kw(site, week, claim_kwh, allowance)
+    return OperatingEnvelope(np.minimum(import_kw, share_kw), share_kw, discharge)
+
+
+def shares_kw(site: Site, now: int, limits: SafetyLimits | None, fallback: bool) -> Floats:
+    """The share in each interval from `now`, scaled by known temporary caps; inf unless in fallback."""
+    if not fallback:
+        return np.full(DAY, np.inf)
+    if limits is None:
+        return np.full(DAY, float(site.share_kw))
+    return site.share_kw * unpack(limits.share_scale)[slots_from(now)]
+
+
+def bounded_claim_kwh(site: Site, claim_kwh: Floats) -> Floats:
+    """The claim, held between 0 and the battery's kWh. NaN counts as 0."""
+    return np.fmin(np.fmax(claim_kwh, 0.0), site.battery.kwh)
+
+
+def _import_limits_kw(site: Site, week: Week, claim_kwh: Floats, allowance: Floats) -> Floats:
+    # The check assumes no sun in an open slot, so storing one's own surplus costs it nothing.
+    open_kw = np.clip(week.baseline_kw + allowance * bounded_claim_kwh(site, claim_kwh), 0.0, site.import_kw)
+    return np.where(allowance > CLOSED, open_kw, -np.inf)

@@ -1,0 +1,33 @@
+"""The named sections of the flat vector that farms mask and the coordinator sums."""
+
+import math
+
+import numpy as np
+from numpy.typing import ArrayLike
+
+from lowmere.grid.arrays import Floats
+
+
+class SumLayout:
+    """Section names and shapes, in the order of their values. `()` is one number, and `(0,)` is none."""
+
+    def __init__(self, **shapes: tuple[int, ...]) -> None:
+        self.shapes = shapes
+        self.length = sum(math.prod(shape) for shape in shapes.values())
+
+    def pack(self, **sections: ArrayLike) -> Floats:
+        """One vector of `length` values. Every section must be given, in its shape."""
+        found = {name: np.shape(values) for name, values in sections.items()}
+        if found != self.shapes:
+            raise ValueError(f"the sections are {found}, but must be {self.shapes}")
+        return np.concatenate([np.ravel(sections[name]) for name in self.shapes], dtype=np.float64)
+
+    def unpack(self, vector: Floats) -> dict[str, Floats]:
+        """Each section in its shape, as a view of `vector`."""
+        if vector.shape != (self.length,):
+            raise ValueError(f"the vector's shape is {vector.shape}, but must be {(self.length,)}")
+        sections, start = {}, 0
+        for name, shape in self.shapes.items():
+            end = start + math.prod(shape)
+            sections[name], start = vector[start:end].reshape(shape), end
+        return sections

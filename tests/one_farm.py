@@ -1,0 +1,36 @@
+"""One farm's computations as methods, with no round around them."""
+
+import numpy as np
+from msgspec.structs import replace
+
+from lowmere.grid.arrays import pack
+from lowmere.grid.site import DAY
+from lowmere.limits.envelope import Allowances
+from lowmere.limits.worst_case import read_check_vector
+from lowmere.protocol import local
+from lowmere.protocol.local import StandaloneFarm
+from lowmere.protocol.policy import STARTING_POLICY, Policy, sum_layout
+
+
+class Farm(StandaloneFarm):
+    train = local.local_update
+    check_vector = local.check_vector
+    setpoint = local.setpoint
+    forecast = local.forecast
+
+
+def flat_policy(allowance, demand_margin=0.0, parameters=STARTING_POLICY.parameters):
+    return Policy(parameters, Allowances(pack(np.full(DAY, allowance)), pack(np.full(DAY, demand_margin))))
+
+
+def with_allowance(policy, firm: bytes):
+    return replace(policy, allowances=replace(policy.allowances, firm=firm))
+
+
+def read_sum(values, candidates):
+    return read_check_vector(sum_layout(candidates).unpack(values))
+
+
+def checked(farm, candidates, outlook, stored_kwh=0.0):
+    """The farm's part of the sum, as the check reads it."""
+    return read_sum(farm.check_vector(candidates, outlook, stored_kwh), candidates)
