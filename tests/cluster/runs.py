@@ -1,6 +1,7 @@
 """Running a small fleet on the real cluster, and reading back only what the run left on disk."""
 
 import json
+from collections.abc import Collection
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -38,7 +39,8 @@ class Run:
         published, rounds = self.published(), range(1, self.manifest["rounds"] + 1)
         return [n for n in rounds if all((each.feeder_id, n) in published for each in self.fleet.feeders)]
 
-    def assert_promises_kept(self) -> None:
+    def assert_promises_kept(self, crashed: Collection[str] = ()) -> None:
+        """Only the farms in `crashed` may ever run no version."""
         published, held = self.published(), dict.fromkeys(self.fleet.site_ids, 0)
         assert self.manifest["summary"]["breaches"] == 0
         for row in sorted(self.rows("adoptions"), key=lambda row: row["held_s"]):
@@ -46,8 +48,10 @@ class Run:
             assert row["version"] > held[row["site_id"]]
             held[row["site_id"]] = row["version"]
         for row in self.rows("dispatch"):
-            assert row["version"] in (0, None) or self._key(row) in published
-            assert row["version"] is not None or (row["mode"] == "fallback" and row["battery_kw"] <= 0)
+            if row["version"] is None:
+                assert row["site_id"] in crashed and row["mode"] == "fallback" and row["battery_kw"] <= 0
+            else:
+                assert row["version"] == 0 or self._key(row) in published
         active = {feeder.feeder_id: 0 for feeder in self.fleet.feeders}
         for row in self.rows("rounds"):
             assert row["base_version"] == active[row["feeder_id"]], "a published version was forgotten"

@@ -180,5 +180,6 @@ async def test_a_save_that_fails_is_shown_until_one_works(rig, monkeypatch):
         rig.publish(2)
     assert "no space left" in (await troubles(rig))["disk"]
     rig.publish(2)
+    assert "disk" not in await troubles(rig)
     await rig.run(3)
     assert not await troubles(rig)
