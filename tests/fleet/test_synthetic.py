@@ -48,6 +48,8 @@ def test_the_default_is_900_very_uneven_farms_on_45_megawatts():
         {"sites": 30, "days": 9, "drift": True},
         {"sites": 200, "feeders": 7, "days": 8},
         {"sites": 100, "market": True},
+        {"sites": 12, "days": 9, "spiky": True},
+        {"sites": 300, "feeders": 2, "spiky": True, "drift": True},
     ],
 )
 def test_uncoordinated_batteries_breach_the_cap_and_idle_ones_do_not(options, seed):
@@ -86,6 +88,19 @@ def test_drift_grows_the_load_and_the_market_goes_negative():
     assert daily_kw[[6, -1]] / daily_kw[0] == pytest.approx([1, 1.25], abs=0.04)
     assert fleet.import_price.min() < 0
     assert (fleet.export_price < fleet.import_price).all()
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_a_spiky_fleet_is_as_hard_to_forecast_as_measured_meters(seed):
+    """The lower bounds are a little under the measured figures in journal/spiky-fleet.md."""
+    fleet = generate(sites=269, seed=seed, spiky=True)
+    demand = np.nan_to_num(fleet.demand_kw) / fleet.feeders[0].cap_kw
+    assert 5.5 < np.median(demand.max(axis=1) / demand.mean(axis=1)) < 8
+    days = demand.sum(axis=0).reshape(-1, 96)
+    assert 0.11 < days.mean(axis=1).std() / days.mean() < 0.2
+    errors = [days[day] - days[day - 7 : day].mean(axis=0) for day in range(7, len(days))]
+    assert 0.065 < np.sqrt(np.mean(np.square(errors))) < 0.12
+    assert 0.2 < np.quantile(abs(np.diff(days.ravel())), 0.99) < 0.35
 
 
 def test_the_command_writes_a_readable_folder_and_overwrites_only_when_told(tmp_path):

@@ -47,6 +47,19 @@ def test_no_breach(name, tmp_path):
     Result(HOSTILE[name](ordinary()), tmp_path)
 
 
+SPIKY = {
+    "as-it-is": lambda c: c,
+    "few-batteries": lambda c: c.batteries(3, without=c.everyone[c.everyone % 4 > 0]),
+    "half-cut-off": lambda c: c.cut_off(c.half, at(0, 12)),
+    "cap-at-short-notice": lambda c: c.cap(0.7, at(1, 20), 4, notice_h=1),
+}
+
+
+@pytest.mark.parametrize("name", SPIKY)
+def test_no_breach_with_spiky_loads(name, tmp_path):
+    Result(SPIKY[name](Case(generate(FARMS, days=10, seed=1, spiky=True))), tmp_path)
+
+
 def test_uneven_and_tiny_feeders(tmp_path):
     case = ordinary(farms=22, feeders=5).cheap(16, 20, 0.05).weather(at(1), demand=1.15)
     assert Result(case.cap(0.6, at(2, 2.25), 19, notice_h=1), tmp_path).savings.min() > -1

@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 
-from lowmere.fleet import dairy, tables
+from lowmere.fleet import dairy, switched_loads, tables
 from lowmere.fleet.folder import HISTORY, Fleet, with_connections
 from lowmere.grid.arrays import Floats
 from lowmere.grid.feeder import Feeder
@@ -16,6 +16,7 @@ FIRST_INTERVAL = tables.interval("2025-04-07")
 HISTORY_DAYS = HISTORY // DAY
 SHARE_KW = 50.0  # 900 farms on 45 MW.
 PEAK_DEMAND_OF_CAP = 0.72
+SPIKY_PEAK_DEMAND_OF_CAP = 0.9
 BATTERY_POWER_OF_CAP = 1.15
 DRIFT_GROWTH = 0.25  # By the last day. It leaves the peak at 0.9 of the cap at most.
 DRIFT_DELAY_H = 2.0
@@ -31,14 +32,22 @@ def generate(
     *,
     market: bool = False,
     drift: bool = False,
+    spiky: bool = False,
 ) -> Fleet:
-    """`days` includes the 7 of history. With `drift`, load then grows and evening milking gets later."""
+    """A fleet for `days`, which include the 7 of history.
+
+    With `drift`, load then grows and evening milking gets later. With `spiky`, most load switches on and off
+    and follows the weather, and shares go by the size of the herd.
+    """
     if not 1 <= feeders <= sites:
         raise ValueError(f"{sites} sites can't fill {feeders} feeders")
     if days <= HISTORY_DAYS:
         raise ValueError(f"a fleet needs more than its {HISTORY_DAYS} days of history")
     weather_rng, market_rng, *feeder_rngs = np.random.default_rng(seed).spawn(2 + feeders)
     sky = dairy.sky(weather_rng, days)
+    shared = None
+    if spiky:
+        shared = switched_loads.cold(weather_rng, days), switched_loads.switch_hours(weather_rng, days)
     drifted = drift * (np.arange(days) + 1.0 - HISTORY_DAYS).clip(0) / (days - HISTORY_DAYS)
     demand_kw, solar_kw = np.empty((2, sites, days * DAY))
     bounds = np.cumsum([0, *_feeder_sizes(sites, feeders)])
@@ -46,10 +55,11 @@ def generate(
     def make(index: int) -> Feeder:
         rows, rng = slice(bounds[index], bounds[index + 1]), feeder_rngs[index]
         cows = rng.lognormal(np.log(150), 0.85, rows.stop - rows.start).clip(25, 3000)
-        _fill_demand(rng, cows, drifted, demand_kw[rows])
+        _fill_demand(rng, cows, drifted, shared, demand_kw[rows])
         _fill_solar(rng, demand_kw[rows, :HISTORY].mean(axis=1), sky, solar_kw[rows])
         _lose_readings(rng, demand_kw[rows], solar_kw[rows])
-        return _feeder(rng, f"feeder-{index:03}", cows, rows.start)
+        shares_kw = np.floor(4 * SHARE_KW * cows / cows.mean()) / 4 if spiky else np.full(len(cows), SHARE_KW)
+        return _feeder(rng, f"feeder-{index:03}", cows, shares_kw, rows.start)
 
     with ThreadPoolExecutor(8) as pool:
         made = tuple(pool.map(make, range(feeders)))
@@ -81,14 +91,24 @@ def _feeder_sizes(sites: int, feeders: int) -> list[int]:
     return sizes
 
 
-def _fill_demand(rng: np.random.Generator, cows: Floats, drifted: Floats, demand_kw: Floats) -> None:
-    """`drifted` runs, day by day, from 0 to 1 as the drift takes hold."""
+def _fill_demand(
+    rng: np.random.Generator,
+    cows: Floats,
+    drifted: Floats,
+    shared: tuple[Floats, Floats] | None,
+    demand_kw: Floats,
+) -> None:
+    """`drifted` runs, day by day, from 0 to 1. `shared` is a spiky fleet's cold and its switch hours."""
     for start in range(0, len(cows), _FARMS_AT_ONCE):
         some = slice(start, start + _FARMS_AT_ONCE)
         per_cow = dairy.demand_kw_per_cow(rng, len(cows[some]), DRIFT_DELAY_H * drifted)
+        if shared:
+            per_cow = switched_loads.demand_kw_per_cow(rng, per_cow, *shared)
         demand_kw[some] = cows[some, None] * per_cow
-    scale = PEAK_DEMAND_OF_CAP * SHARE_KW * len(cows) / demand_kw.sum(axis=0).max()
-    demand_kw *= scale * np.repeat(1 + DRIFT_GROWTH * drifted, DAY)
+    growth = np.repeat(1 + DRIFT_GROWTH * drifted, DAY)
+    peak_of_cap = SPIKY_PEAK_DEMAND_OF_CAP / growth.max() if shared else PEAK_DEMAND_OF_CAP
+    scale = peak_of_cap * SHARE_KW * len(cows) / demand_kw.sum(axis=0).max()
+    demand_kw *= scale * growth
     demand_kw.round(2, out=demand_kw)
 
 
@@ -111,7 +131,9 @@ def _lose_readings(rng: np.random.Generator, demand_kw: Floats, solar_kw: Floats
         demand_kw[farm, gap] = solar_kw[farm, gap] = np.nan
 
 
-def _feeder(rng: np.random.Generator, feeder_id: str, cows: Floats, first_number: int) -> Feeder:
+def _feeder(
+    rng: np.random.Generator, feeder_id: str, cows: Floats, shares_kw: Floats, first_number: int
+) -> Feeder:
     farms = len(cows)
     power_kw = cows * rng.uniform(0.6, 1.4, farms)
     power_kw[rng.choice(farms, farms // 12, replace=False)] = 0
@@ -120,8 +142,8 @@ def _feeder(rng: np.random.Generator, feeder_id: str, cows: Floats, first_number
     efficiency, wear = rng.uniform(0.93, 0.97, farms).round(3), rng.uniform(0.02, 0.04, farms).round(3)
     batteries = np.column_stack([size_kwh, power_kw, efficiency, wear]).tolist()
     sites = tuple(
-        Site(f"farm-{number:06}", SHARE_KW, Battery(*battery))
-        for number, battery in enumerate(batteries, first_number)
+        Site(f"farm-{first_number + row:06}", float(shares_kw[row]), Battery(*battery))
+        for row, battery in enumerate(batteries)
     )
     return Feeder(feeder_id, SHARE_KW * farms, sites)
 
