@@ -51,6 +51,14 @@ def test_a_jump_that_the_farms_share_must_last():
     assert [opens(guard, MONTH_S, later_s) for later_s in (0, 899, 900)] == [False, False, True]
 
 
+def test_so_must_a_jump_back_to_the_wrong_time_that_the_replica_started_with():
+    guard = guard_started_with(MONTH_S, [0] * 100)
+    assert opens(guard, 0, later_s=15)
+    for site_id in ROSTER:
+        guard.heard(site_id, NEXT_S + MONTH_S + 60, 60)
+    assert [opens(guard, MONTH_S, later_s) for later_s in (60, 959, 960)] == [False, False, True]
+
+
 def test_a_farm_has_one_vote_and_a_stranger_none():
     guard = guard_started_with(MONTH_S, [math.nan] * 100)
     for number in range(100):

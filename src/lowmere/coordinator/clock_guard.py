@@ -41,10 +41,14 @@ class JumpDetector:
         if abs(now.offset_s - self._offset_s) > MAX_SKEW_S:
             self._jumped_s = now.monotonic_s
         self._offset_s = now.offset_s
-        if now.monotonic_s >= self._jumped_s + SETTLE_ROUNDS * settings.round_s:
+        if self.is_steady(now, settings):
             self._settled_offset_s = now.offset_s
         jump_s = now.offset_s - self._settled_offset_s
         return jump_s if abs(jump_s) > MAX_SKEW_S else 0.0
+
+    def is_steady(self, now: Reading, settings: Settings) -> bool:
+        """Whether `recent_jump_s` has seen no jump lately, not even one back to an earlier setting."""
+        return now.monotonic_s >= self._jumped_s + SETTLE_ROUNDS * settings.round_s
 
 
 def is_confirmed(confirmed_s: float | None, settings: Settings, now_s: float) -> bool:
@@ -91,8 +95,9 @@ class ClockGuard:
         # After an outage many farms may stay away, so once no more are arriving, those that came decide.
         have_gathered = now.monotonic_s >= self._newest_farm_s + settings.timings.grace_s
         voters = len(offsets_s) if have_gathered and agreeing >= MIN_SUM else len(roster)
-        # Farms may have jumped with us, so a large jump must also last.
-        if 2 * agreeing > voters and not (jump_s and (skips or is_ahead)):
+        # Farms may have jumped with us, so a large jump must also last. So must a jump back to an earlier
+        # setting, since that may have been the wrong one.
+        if 2 * agreeing > voters and (self.jumps.is_steady(now, settings) or not (skips or is_ahead)):
             return ""
         if jump_s:
             what = f"has just jumped {'forward' if jump_s > 0 else 'back'} by {duration_in_words(jump_s)}"
