@@ -36,8 +36,6 @@ class Conduct:
         newest = version == held and (version is None or version >= highest_version)
         example = "{}: ran {}, held {}, acknowledged {}"
         expect(Claim.RUNS_ACKNOWLEDGED, newest, example, where, version, held, highest_version)
-        if version is None:
-            self._tally.notes["dispatches on no version, by farms that had heard none since booting"] += 1
         silence = self._rounds_of_silence(event.interval)
         ordered = self._is_ordered_to_share(round)
         if ordered:
