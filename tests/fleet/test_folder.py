@@ -266,3 +266,13 @@ def test_prices_per_mwh_are_refused_unless_the_file_says_that_they_are_usual(tmp
     edit_csv(tmp_path / "tariff.csv", lambda rows: [[*rows[0], "usual_price"], *([*r, ""] for r in rows[1:])])
     set_cell(tmp_path / "tariff.csv", 2, "usual_price", "250")
     assert_same(read_fleet(tmp_path), dear)
+
+
+def test_a_tariff_may_name_one_currency(tmp_path):
+    write_fleet(replace(FLEET, currency=""), tmp_path)
+    assert read_fleet(tmp_path).money(1234.4) == "1,234"
+    set_cell(tmp_path / "tariff.csv", 2, "currency", "NZD")
+    assert read_fleet(tmp_path).money(1234.4) == "1,234 NZD"
+    set_cell(tmp_path / "tariff.csv", 5, "currency", "EUR")
+    with pytest.raises(BadInput, match="row 5, column currency: 'EUR' differs from the 'NZD'"):
+        read_fleet(tmp_path)

@@ -2,6 +2,7 @@ import csv
 import json
 import re
 import shutil
+from dataclasses import replace
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -13,7 +14,10 @@ from lowmere.errors import UserError
 from lowmere.fleet.folder import read_fleet, write_fleet
 from lowmere.fleet.synthetic import generate
 from lowmere.report.findings import examine
+from lowmere.report.page import answers
 from lowmere.report.run import read_run
+from lowmere.report.score import score
+from lowmere.report.yardsticks import planning_alone, uncoordinated
 from lowmere.sim.study import Study, StudyOptions
 
 PNG = b"\x89PNG"
@@ -40,6 +44,19 @@ def test_the_report_agrees_with_the_runs_own_summary(run):
     summary, got = json.loads((run / "run.json").read_text())["summary"], examine(read_run(run)).lowmere
     assert (got.breaches, got.peak_over_cap) == (summary["breaches"], summary["peak_over_cap"])
     assert got.saving_by_farm.sum() == pytest.approx(summary["saving"])
+
+
+def test_the_saving_is_the_summarys_in_the_tariffs_currency(run):
+    saving = json.loads((run / "run.json").read_text())["summary"]["saving"]
+    assert re.search(rf"How much was saved\? +{saving:,.0f} EUR\.", lowmere("report", run))
+
+
+def test_a_rival_that_breaches_is_not_called_safe(run):
+    found = examine(read_run(run))
+    assert found.fixed.breaches == 0
+    assert "Safe fixed limits would save" in str(answers(found))
+    breaching = replace(found, fixed=score(found.ledger, uncoordinated(found.ledger)))
+    assert "safe" not in str(answers(breaching)).lower()
 
 
 def test_the_page_stands_alone_and_gives_refusals_and_alarms(run):
@@ -81,7 +98,9 @@ def test_compare_scores_what_a_study_and_its_report_would(made, tmp_path):
     assert [(row["rule"], row["check"]) for row in rows] == expected
     found = examine(read_run(made / "run"))
     assert float(rows[0]["of_optimum"]) == pytest.approx(found.lowmere.of_optimum, abs=1e-3)
-    assert float(rows[2]["of_optimum"]) == pytest.approx(found.alone.of_optimum)
+    assert float(rows[2]["of_optimum"]) == pytest.approx(
+        score(found.ledger, planning_alone(found.ledger)).of_optimum
+    )
     assert (tmp_path / "compare.md").read_text() in printed
     assert (tmp_path / "compare.png").read_bytes().startswith(PNG)
 

@@ -9,7 +9,7 @@ from lowmere.grid.feeder import Feeder
 from lowmere.grid.site import DAY, Battery, Site
 from lowmere.report.optimum import _pooled, optimum
 from lowmere.report.score import score
-from lowmere.report.yardsticks import planning_alone, uncoordinated
+from lowmere.report.yardsticks import planning_alone, safe_part, uncoordinated
 from lowmere.sim.ledger import Ledger
 
 PRICES = [0.1] * 4 + [0.5] * 4  # a cheap hour, then a dear one
@@ -60,7 +60,8 @@ def test_so_do_the_yardsticks(yardstick):
 
 
 def test_a_dispatch_is_scored_between_its_own_first_and_last_charge():
-    got = score(two_farms(100), np.array([[2.0] * 4 + [-4.0] * 4, [4.0] * 2 + [0.0] * 6]))
+    battery_kw = np.array([[2.0] * 4 + [-4.0] * 4, [4.0] * 2 + [0.0] * 6])
+    got = score(two_farms(100), battery_kw, span=slice(4, 8))
     assert got.saving.sum() == pytest.approx(4 * 0.45)
     assert got.of_optimum == pytest.approx(1, abs=1e-4)
     assert got.saving_by_farm == pytest.approx([1.6, -0.2])
@@ -114,6 +115,16 @@ def test_the_yardsticks_obey_physics_and_only_shares_keep_the_cap():
     assert (ledger.load_kw + alone_kw)[alone_kw > 0].max() < 50 + 1e-9
     assert ledger.breaches(ledger.draw_kw(free_kw)) > ledger.breaches(ledger.draw_kw(alone_kw))
     assert 0.5 < score(ledger, alone_kw).of_optimum < 1
+
+
+def test_the_safe_part_of_the_shares_has_no_breach_where_whole_shares_have():
+    fleet = generate(16, seed=1, spiky=True)
+    ledger, part = Ledger(fleet, 14 * DAY), safe_part(fleet)
+    breaches = [
+        ledger.breaches(ledger.draw_kw(planning_alone(ledger, each))) for each in (part, part + 0.02, 1)
+    ]
+    assert part > 0
+    assert breaches[0] == 0 < min(breaches[1:])
 
 
 def test_planning_alone_uses_no_later_reading_and_no_unpublished_price():

@@ -58,7 +58,7 @@ def direct(
     log_to_stderr("director")
     direction = Direction(farms, out, layout, plan, planned)
     print_page(out)
-    print_result(direction.run(), planned, plan.rounds, out)
+    print_result(direction.run(), farms, planned, plan.rounds, out)
 
 
 def part(

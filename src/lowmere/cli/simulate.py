@@ -8,6 +8,7 @@ import typer
 
 if TYPE_CHECKING:
     from lowmere.fleet.faults import Faults
+    from lowmere.fleet.folder import Fleet
     from lowmere.sim.simulation import Result
     from lowmere.sim.summary import Summary
 
@@ -50,7 +51,7 @@ def simulate(
         f"{_count(len(farms.feeders), 'feeder')}, for {_count(simulation.rounds, 'round')}."
     )
     result = _run_with_progress(simulation.run, simulation.rounds, out, on_start=lambda: print_page(out))
-    print_result(result, planned, simulation.rounds, out)
+    print_result(result, farms, planned, simulation.rounds, out)
 
 
 def study(
@@ -71,7 +72,8 @@ def study(
     farms = read_fleet(fleet)
     planned = read_faults(faults, farms, None) if faults else NO_FAULTS
     experiment = Study(farms, out, StudyOptions(rounds, rule, seed, check, processes), planned)
-    _print([*_figures(_run_with_progress(experiment.run, experiment.rounds, out)), ("Run folder", str(out))])
+    summary = _run_with_progress(experiment.run, experiment.rounds, out)
+    _print([*_figures(summary, farms), ("Run folder", str(out))])
 
 
 def print_page(out: Path) -> None:
@@ -90,8 +92,8 @@ def print_page(out: Path) -> None:
     )
 
 
-def print_result(result: "Result", faults: "Faults", rounds: int, out: Path) -> None:
-    _print([*_figures(result.summary), *_faults(result, faults, rounds), ("Run folder", str(out))])
+def print_result(result: "Result", fleet: "Fleet", faults: "Faults", rounds: int, out: Path) -> None:
+    _print([*_figures(result.summary, fleet), *_faults(result, faults, rounds), ("Run folder", str(out))])
 
 
 def _print(lines: list[tuple[str, str]]) -> None:
@@ -127,11 +129,14 @@ def _run_with_progress(
             raise typer.Exit(130) from None
 
 
-def _figures(summary: "Summary") -> list[tuple[str, str]]:
+def _figures(summary: "Summary", fleet: "Fleet") -> list[tuple[str, str]]:
     lines = [
         ("Rounds", f"{summary.published} published, {summary.refused} refused, {summary.missed} missed"),
         ("Feeder", f"peak {summary.peak_over_cap:.1%} of the cap, breaches: {summary.breaches}"),
-        ("Saving", f"{summary.saving:,.0f} against idle batteries; {summary.fallback_share:.1%} in fallback"),
+        (
+            "Saving",
+            f"{fleet.money(summary.saving)} against idle batteries; {summary.fallback_share:.1%} in fallback",
+        ),
     ]
     if summary.turnaround_p50_s is not None:
         lines += [

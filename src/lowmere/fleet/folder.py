@@ -50,11 +50,16 @@ class Fleet:
     export_price: Floats
     caps: tuple[CapChange, ...] = ()
     folder: Path | None = None  # that it was read from
+    currency: str = ""  # of the prices, such as EUR; empty if the tariff doesn't say
 
     @property
     def rounds(self) -> int:
         """Whole hours after the history."""
         return int(self.demand_kw.shape[1] - HISTORY) // INTERVALS_PER_HOUR
+
+    def money(self, amount: float) -> str:
+        """The amount as text, in whole units of the tariff's currency."""
+        return f"{round(amount):,} {self.currency}".rstrip()
 
     def site(self, site_id: str) -> Site:
         return self._homes[site_id][1]
@@ -91,11 +96,11 @@ def read_fleet(path: Path | str) -> Fleet:
         problem = f"the traces end after {len(span)} intervals, short of 7 days' history and one hour to run"
         raise bad_cell(folder / "traces.parquet", last.row, "time", problem)
     # The tariff comes first: it catches a stray time that would make the traces' arrays enormous.
-    import_price, export_price = _read_tariff(folder / "tariff.csv", first, last)
+    prices, currency = _read_tariff(folder / "tariff.csv", first, last)
     demand_kw, solar_kw = read_traces(folder / "traces.parquet", site_ids, span)
     caps = tuple(change for change in changes if change.feeder_id in in_use)
     fleet = Fleet(
-        feeders, site_ids, span.start, demand_kw, solar_kw, import_price, export_price, caps, folder.resolve()
+        feeders, site_ids, span.start, demand_kw, solar_kw, *prices, caps, folder.resolve(), currency
     )
     return with_connections(fleet)
 
@@ -134,9 +139,8 @@ def write_fleet(fleet: Fleet, path: Path | str) -> None:
         (_site_cells(fleet, site_id) for site_id in fleet.site_ids),
     )
     times = [time_of(fleet.first_interval + offset) for offset in range(len(fleet.import_price))]
-    _write_csv(
-        folder / "tariff.csv", _TARIFF, zip(times, fleet.import_price, fleet.export_price, strict=True)
-    )
+    prices = zip(times, fleet.import_price, fleet.export_price, strict=True)
+    _write_csv(folder / "tariff.csv", (*_TARIFF, "currency"), ((*row, fleet.currency) for row in prices))
     if fleet.caps:
         _write_csv(folder / "caps.csv", _CAPS, map(_cap_cells, fleet.caps))
     else:
@@ -163,10 +167,11 @@ def _read_caps(path: Path, caps_kw: Mapping[str, float]) -> list[CapChange]:
     return changes
 
 
-def _read_tariff(path: Path, first: Mark, last: Mark) -> tuple[Floats, Floats]:
+def _read_tariff(path: Path, first: Mark, last: Mark) -> tuple[tuple[Floats, Floats], str]:
+    """The import and export prices from `first` on, and their currency."""
     prices: dict[int, tuple[float, float]] = {}
     row_numbers: dict[int, int] = {}
-    usual_price = USUAL_PRICE
+    usual_price, currency = USUAL_PRICE, ""
     for row in read_rows(path, _TARIFF):
         interval = row.get("time", tables.interval)
         if interval in prices:
@@ -175,6 +180,10 @@ def _read_tariff(path: Path, first: Mark, last: Mark) -> tuple[Floats, Floats]:
         row_numbers[interval] = row.number
         if row.cells.get("usual_price"):
             usual_price = row.get("usual_price", tables.positive)
+        if named := row.cells.get("currency"):
+            if currency not in ("", named):
+                raise row.bad("currency", f"{named!r} differs from the {currency!r} of earlier rows")
+            currency = named
     end = first.interval
     while end in prices:
         end += 1
@@ -189,7 +198,7 @@ def _read_tariff(path: Path, first: Mark, last: Mark) -> tuple[Floats, Floats]:
     if wrong := find_wrong_unit(rows, usual_price, "say what is usual in a column usual_price"):
         raise bad_cell(path, *wrong)
     known = np.array([prices[interval] for interval in range(first.interval, end)])
-    return known[:, 0].copy(), known[:, 1].copy()
+    return (known[:, 0].copy(), known[:, 1].copy()), currency
 
 
 def _site_cells(fleet: Fleet, site_id: str) -> tuple[object, ...]:

@@ -65,7 +65,9 @@ def generate(
         made = tuple(pool.map(make, range(feeders)))
     site_ids = tuple(site.site_id for feeder in made for site in feeder.sites)
     prices = _market_prices(market_rng, sky) if market else _window_prices(days)
-    return with_connections(Fleet(made, site_ids, FIRST_INTERVAL, demand_kw, solar_kw, *prices))
+    return with_connections(
+        Fleet(made, site_ids, FIRST_INTERVAL, demand_kw, solar_kw, *prices, currency="EUR")
+    )
 
 
 def modest_faults(seed: int) -> dict[str, object]:

@@ -9,7 +9,7 @@ from lowmere.clock import INTERVAL_S
 from lowmere.grid.arrays import Floats
 from lowmere.report.run import Run
 from lowmere.report.score import Score, score
-from lowmere.report.yardsticks import planning_alone, uncoordinated
+from lowmere.report.yardsticks import planning_alone, safe_part, uncoordinated
 from lowmere.sim.ledger import Ledger
 from lowmere.sim.scenario import first_interval_of
 
@@ -19,14 +19,21 @@ class Findings:
     run: Run
     ledger: Ledger
     lowmere: Score
-    alone: Score
-    uncoordinated_kw: Floats  # feeder x interval
+    fixed: Score  # of farms that plan alone, and charge within `fixed_part` of their shares
+    fixed_part: float
+    alone_kw: Floats  # feeder x interval, with whole shares
+    uncoordinated_kw: Floats  # likewise
 
     @property
     def times(self) -> NDArray[np.datetime64]:
         """The start of each interval, and the end of the last."""
         intervals = first_interval_of(self.run.fleet, 1) + np.arange(self.ledger.intervals + 1)
         return (intervals * INTERVAL_S).astype("datetime64[s]")
+
+    @property
+    def fixed_name(self) -> str:
+        """What to call the rival, which is called safe only if it had no breach."""
+        return "Fixed limits that breach the cap" if self.fixed.breaches else "Safe fixed limits"
 
     @property
     def tightest(self) -> tuple[int, int]:
@@ -38,5 +45,7 @@ class Findings:
 
 def examine(run: Run) -> Findings:
     ledger = Ledger(run.fleet, run.battery_kw.shape[1])
-    lowmere, alone = score(ledger, run.battery_kw), score(ledger, planning_alone(ledger))
-    return Findings(run, ledger, lowmere, alone, ledger.draw_kw(uncoordinated(ledger)))
+    lowmere, part = score(ledger, run.battery_kw), safe_part(run.fleet)
+    alone_kw, uncoordinated_kw = (ledger.draw_kw(each(ledger)) for each in (planning_alone, uncoordinated))
+    fixed = score(ledger, planning_alone(ledger, part))
+    return Findings(run, ledger, lowmere, fixed, part, alone_kw, uncoordinated_kw)

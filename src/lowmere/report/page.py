@@ -6,14 +6,13 @@ from html import escape
 from importlib.resources import files
 from typing import Any, NamedTuple
 
-import numpy as np
 from matplotlib.axes import Axes
 from matplotlib.figure import Figure
 
 from lowmere.grid.site import DAY, INTERVALS_PER_HOUR
 from lowmere.report import plots
 from lowmere.report.findings import Findings
-from lowmere.report.score import WORSE_OFF
+from lowmere.report.score import WORSE_OFF, scored
 from lowmere.report.style import styled, svg
 
 MOST_ROWS = 1000  # in a folded table; the run folder has the rest
@@ -25,8 +24,11 @@ _TERMS = {
     "currency. Energy left in a battery at the end is not counted, which matters in a run of a day or two.",
     "Optimum": "The most that could have been saved under the cap, knowing every load and price beforehand, "
     "and starting and ending with the same charge as the batteries being scored. It is an upper bound.",
-    "Planning alone": "Each farm plans on its last week, and keeps inside its fixed share of the cap.",
-    "Uncoordinated batteries": "The same, with no share: each farm minds only its own bill.",
+    "Uncoordinated batteries": "Each farm plans on its last week, and minds only its own bill.",
+    "Planning alone": "The same, inside the farm's fixed share of the cap. That can still breach the cap, "
+    "because a farm with an empty battery draws what it must while the others charge.",
+    "Safe fixed limits": "Planning alone, but charging only up to a part of the share: the largest part that "
+    "has no breach on any day of the fleet's traces. Nobody could know that part beforehand.",
     "Fallback": "A farm that can't reach the coordinator keeps inside its share until it can.",
 }
 
@@ -45,8 +47,10 @@ def answers(found: Findings) -> list[Answer]:
 def _cap_answer(found: Findings) -> Answer:
     ours, others = found.lowmere, found.ledger.over_cap(found.uncoordinated_kw).max()
     detail = (
-        f"The peak was {ours.peak_over_cap:.1%} of the cap. Uncoordinated batteries would reach {others:.0%}."
+        f"The peak was {ours.peak_over_cap:.1%} of the cap. Uncoordinated batteries would reach {others:.0%}"
     )
+    hours = found.ledger.breaches(found.uncoordinated_kw) / INTERVALS_PER_HOUR
+    detail += f", and be in breach for {hours:,g} h." if hours else "."
     if ours.breaches:
         return Answer("Did the cap hold?", _count(ours.breaches, "breach", "breaches"), detail, "bad")
     if round(ours.peak_over_cap, 4) > 1:
@@ -55,22 +59,26 @@ def _cap_answer(found: Findings) -> Answer:
 
 
 def _saving_answer(found: Findings) -> Answer:
-    ours, alone, question = found.lowmere, found.alone, "How much was saved?"
-    detail = f"{ours.saving.sum():,.0f} in the run's second half."
-    if ours.of_optimum is None or alone.of_optimum is None:
-        return Answer(question, "Too early to say", f"{detail} Not even the optimum saves in it.", "watch")
-    detail += f" Planning alone gets {alone.of_optimum:.0%}."
-    if len(ours.saving) < DAY:
-        detail += " Less than a day says little about either."
-    tone = "good" if ours.of_optimum > alone.of_optimum else "watch"
-    return Answer(question, f"{ours.of_optimum:.0%} of optimum", detail, tone)
+    """The run's one sum of money: all farms, over the whole run."""
+    ours, fixed, money = found.lowmere, found.fixed, found.run.fleet.money
+    saving, fixed_saving = ours.saving_by_farm.sum(), fixed.saving_by_farm.sum()
+    detail = f"By all farms, against idle batteries. {found.fixed_name} would save {money(fixed_saving)}."
+    if ours.of_optimum is not None:
+        when = " in the run's second half" if scored(found.ledger.intervals).start else ""
+        detail += f" Lowmere got {ours.of_optimum:.0%} of the optimum{when}."
+    if found.ledger.intervals < DAY:
+        detail += " Less than a day says little."
+    tone = "good" if saving > max(0 if fixed.breaches else fixed_saving, 0) else "watch"
+    return Answer("How much was saved?", money(saving), detail, tone)
 
 
 def _farms_answer(found: Findings) -> Answer:
     ours, owners = found.lowmere, (found.ledger.batteries[:, :2] > 0).all(1)
-    median = np.median(ours.saving_by_farm[owners]) if owners.any() else 0
+    gains = ours.saving_by_farm - found.fixed.saving_by_farm
+    more, less = int((-gains < WORSE_OFF).sum()), int((gains < WORSE_OFF).sum())
     detail = (
-        f"Against an idle battery. The median farm with a battery saved {median:,.0f} over the whole run."
+        f"That is against an idle battery. Against {found.fixed_name.lower()}, {more:,} of the "
+        f"{_count(int(owners.sum()), 'farm')} with a battery saved more, and {less:,} less."
     )
     if not ours.farms_worse_off:
         return Answer("Is any farm worse off?", "None", detail, "good")
@@ -132,7 +140,8 @@ def _cap_section(found: Findings) -> Iterable[str]:
         yield _figure(plots.tightest_day, found)
     draws_kw = {
         "Lowmere": found.lowmere.draw_kw,
-        "Planning alone": found.alone.draw_kw,
+        f"{found.fixed_name} ({found.fixed_part:.0%} of each share)": found.fixed.draw_kw,
+        "Planning alone in whole shares": found.alone_kw,
         "Uncoordinated batteries": found.uncoordinated_kw,
         "Idle batteries": ledger.idle_kw,
     }
@@ -165,26 +174,26 @@ def _feeder_table(found: Findings) -> str:
 
 
 def _saving_section(found: Findings) -> Iterable[str]:
-    fleet, ours, alone = found.run.fleet, found.lowmere.saving_by_farm, found.alone.saving_by_farm
+    fleet, ours, fixed = found.run.fleet, found.lowmere.saving_by_farm, found.fixed.saving_by_farm
     yield "<h2>Saving</h2>"
     yield (
-        "<p>In the tariff's currency, against idle batteries. The first half is left out, while the farms "
-        "learn. A line dips when batteries charge, and rises when they deliver. Each percentage is of the "
-        "optimum from and to that line's own charge; the dotted line is Lowmere's.</p>"
+        "<p>Against idle batteries. A line dips when batteries charge, and rises when they deliver. The "
+        "dotted line is the optimum. Each percentage compares a line with an optimum whose batteries start "
+        "and end as full as its own.</p>"
     )
+    if scored(found.ledger.intervals).start:
+        yield "<p>The first plot leaves out the run's first half, in which the farms learn.</p>"
+    else:
+        yield "<p>Batteries start half full. In so short a run, that is a large part of every saving.</p>"
     yield _figure(plots.saving_over_time, found)
     yield _figure(plots.saving_by_farm, found)
-    more, less = int((alone - ours < WORSE_OFF).sum()), int((ours - alone < WORSE_OFF).sum())
-    yield f"<p>Against planning alone, {_count(more, 'farm')} saved more and {less:,} saved less.</p>"
-    if found.ledger.intervals <= 2 * DAY:
-        yield "<p>In so short a run, the charge left at the end can sway that count.</p>"
     batteries_kwh = found.ledger.batteries[:, 0]
     rows = [
-        (fleet.site_ids[row], f"{batteries_kwh[row]:,.0f}", f"{ours[row]:,.2f}", f"{alone[row]:,.2f}")
+        (fleet.site_ids[row], f"{batteries_kwh[row]:,.0f}", f"{ours[row]:,.2f}", f"{fixed[row]:,.2f}")
         for row in ours.argsort()
         if batteries_kwh[row] > 0
     ]
-    columns = ["Farm", "Battery, kWh", "Lowmere", "Planning alone"]
+    columns = ["Farm", "Battery, kWh", "Lowmere", found.fixed_name]
     yield _folded("Every farm with a battery, smallest saving first", columns, rows)
 
 

@@ -11,7 +11,7 @@ from matplotlib.ticker import MaxNLocator, PercentFormatter, StrMethodFormatter
 from lowmere.grid.arrays import Floats
 from lowmere.grid.site import DAY, INTERVALS_PER_HOUR
 from lowmere.report.findings import Findings
-from lowmere.report.score import Score, second_half
+from lowmere.report.score import Score, scored
 from lowmere.report.style import ALONE, IDLE, INK, LOWMERE, RED, UNCOORDINATED, head, styled
 
 
@@ -42,6 +42,8 @@ def _draw(axes: Axes, found: Findings, span: slice, when: str) -> None:
     )
     axes.fill_between(times, idle, step="post", color=IDLE, alpha=0.6, lw=0, label="Idle batteries")
     axes.step(times, cap, where="post", color=INK, lw=1.2, ls="--", zorder=4, label="Cap")
+    allowed = np.minimum(others, np.maximum(cap, idle))
+    axes.fill_between(times, allowed, others, step="post", color=UNCOORDINATED, alpha=0.3, lw=0)
     if (breached := ledger.breached(found.lowmere.draw_kw)[feeder, span]).any():
         axes.plot(times[:-1][breached], draw[:-1][breached], "o", color=RED, ms=4, zorder=5, label="Breach")
     axes.set(ylabel=f"Draw, {unit}", xlim=times[[0, -1]])
@@ -68,7 +70,8 @@ def feeder_peaks(axes: Axes, found: Findings) -> None:
 
 
 def saving_over_time(axes: Axes, found: Findings) -> None:
-    times = found.times[second_half(found.ledger.intervals).start :]
+    start = scored(found.ledger.intervals).start
+    times = found.times[start:]
 
     def line(saving: Floats, colour: str, style: str, label: str) -> None:
         axes.plot(times, np.append(0, saving.cumsum()), style, color=colour, lw=1.6, label=label)
@@ -78,24 +81,26 @@ def saving_over_time(axes: Axes, found: Findings) -> None:
 
     line(found.lowmere.optimum, INK, ":", "Optimum")
     line(found.lowmere.saving, LOWMERE, "-", named("Lowmere", found.lowmere))
-    line(found.alone.saving, ALONE, "-", named("Planning alone", found.alone))
-    axes.set(ylabel="Saving so far, all farms", xlim=times[[0, -1]])
+    line(found.fixed.saving, ALONE, "-", named(found.fixed_name, found.fixed))
+    axes.set(ylabel=_in_currency("Saving so far, all farms", found), xlim=times[[0, -1]])
     axes.yaxis.set_major_formatter(StrMethodFormatter("{x:,.0f}"))
-    head(axes, "Saving over the run's second half")
+    head(axes, "Saving over the run's second half" if start else "Saving over the run")
+
+
+def _in_currency(label: str, found: Findings) -> str:
+    return f"{label}, {found.run.fleet.currency}".removesuffix(", ")
 
 
 def saving_by_farm(axes: Axes, found: Findings) -> None:
     owners = (found.ledger.batteries[:, :2] > 0).all(1)
-    ours, alone = found.lowmere.saving_by_farm[owners], found.alone.saving_by_farm[owners]
+    ours, fixed = found.lowmere.saving_by_farm[owners], found.fixed.saving_by_farm[owners]
     order, edges = (-ours).argsort(), np.arange(len(ours) + 1) + 0.5
     axes.stairs(
         ours[order], edges, fill=True, facecolor="#b7d6ea", edgecolor=LOWMERE, lw=1.2, label="Lowmere"
     )
     size = 4.5 if len(ours) < 150 else 2.5
-    axes.plot(
-        edges[1:] - 0.5, alone[order], "o", color=ALONE, ms=size, mew=0, label="The same farm planning alone"
-    )
-    axes.set(xlabel="Farms with a battery, largest saving first", ylabel="Saving")
+    axes.plot(edges[1:] - 0.5, fixed[order], "o", color=ALONE, ms=size, mew=0, label=found.fixed_name)
+    axes.set(xlabel="Farms with a battery, largest saving first", ylabel=_in_currency("Saving", found))
     axes.margins(x=0.01)
     axes.xaxis.set_major_locator(MaxNLocator(integer=True))
     axes.yaxis.set_major_formatter(StrMethodFormatter("{x:,g}"))
@@ -121,6 +126,15 @@ def rounds(axes: Axes, found: Findings) -> None:
     head(axes, "How each hour's round ended")
 
 
+def _headline(found: Findings) -> str:
+    ours, money = found.lowmere, found.run.fleet.money
+    cap = f"breached the cap in {ours.breaches:,} intervals" if ours.breaches else "had no breach of the cap"
+    return (
+        f"In {found.run.hours:,} hours Lowmere {cap}, and saved {money(ours.saving_by_farm.sum())}. "
+        f"{found.fixed_name}: {money(found.fixed.saving_by_farm.sum())}."
+    )
+
+
 def write_picture(found: Findings, path: Path) -> None:
     """The report at a glance."""
     with styled():
@@ -129,4 +143,5 @@ def write_picture(found: Findings, path: Path) -> None:
         (tightest_day if found.ledger.intervals > 4 * DAY else whole_run)(axes["draw"], found)
         saving_over_time(axes["time"], found)
         saving_by_farm(axes["farms"], found)
+        figure.suptitle(_headline(found), x=0.012, ha="left", size=14, weight="bold")
         figure.savefig(path, dpi=130)

@@ -1,12 +1,14 @@
-"""A dispatch's score. Breaches count over the whole run; money over its second half, after the learning."""
+"""A dispatch's score. Breaches and savings count over the whole run, and the optimum over `scored`."""
 
 from dataclasses import dataclass
 
 from lowmere.grid.arrays import Floats
+from lowmere.grid.site import DAY
 from lowmere.report.optimum import optimum
 from lowmere.sim.ledger import Ledger
 
 WORSE_OFF = -1.0  # a smaller loss is rounding
+SHORT_RUN = 4 * DAY  # intervals
 
 
 @dataclass(frozen=True, eq=False)
@@ -15,7 +17,7 @@ class Score:
     peak_over_cap: float
     breaches: int
     saving_by_farm: Floats  # over the whole run
-    saving: Floats  # by interval of the second half
+    saving: Floats  # by interval of the scored span
     optimum: Floats  # likewise
 
     @property
@@ -29,15 +31,19 @@ class Score:
         return float(self.saving.sum()) / best if best > -WORSE_OFF else None
 
 
-def second_half(intervals: int) -> slice:
-    return slice(intervals // 2, intervals)
+def scored(intervals: int) -> slice:
+    """What is set against the optimum: a run's second half, after the learning, or all of a short run.
+
+    Half of a short run may hold no cheap hours, so a dispatch that missed them would score as well as any.
+    """
+    return slice(0 if intervals < SHORT_RUN else intervals // 2, intervals)
 
 
-def score(ledger: Ledger, battery_kw: Floats) -> Score:
+def score(ledger: Ledger, battery_kw: Floats, *, span: slice | None = None) -> Score:
     draw_kw, savings, late = (
         ledger.draw_kw(battery_kw),
         ledger.savings(battery_kw),
-        second_half(ledger.intervals),
+        span or scored(ledger.intervals),
     )
     return Score(
         draw_kw=draw_kw,

@@ -5,7 +5,7 @@ Every six hours a farm plans on the mean of its last seven days, with the prices
 
 import numpy as np
 
-from lowmere.fleet.folder import HISTORY
+from lowmere.fleet.folder import HISTORY, Fleet
 from lowmere.grid.arrays import Floats
 from lowmere.grid.site import DAY, INTERVALS_PER_HOUR
 from lowmere.report.foresight import follow
@@ -14,22 +14,48 @@ from lowmere.sim.scenario import NOTICE
 
 REPLAN = 6 * INTERVALS_PER_HOUR
 AHEAD = DAY + REPLAN
+PART_STEPS = 50
 
 
-def planning_alone(ledger: Ledger) -> Floats:
-    """Battery kW by site and interval, with each farm inside its share as far as its battery can keep it."""
+def planning_alone(ledger: Ledger, part: float = 1.0) -> Floats:
+    """Battery kW by site and interval, with each farm inside its share as far as its battery can keep it.
+
+    With a `part` below 1, a farm also charges only while its draw is under that part of its share.
+    """
     fleet, share_kw = ledger.fleet, np.empty(ledger.load_kw.shape)
     for feeder, rows, cap_kw in zip(fleet.feeders, ledger.rows, ledger.cap_kw, strict=True):
         share_kw[rows] = np.outer([site.share_kw for site in feeder.sites], cap_kw / feeder.cap_kw)
-    return _dispatch(ledger, share_kw)
+    if part == 1:
+        return _dispatch(ledger, share_kw, ledger.import_kw)
+    nominal_kw = np.array([fleet.site(site_id).share_kw for site_id in fleet.site_ids])
+    return _dispatch(ledger, share_kw, np.minimum(ledger.import_kw, part * nominal_kw))
+
+
+def safe_part(fleet: Fleet) -> float:
+    """The part of their shares in which farms can plan alone with no breach, found by bisection.
+
+    Whole shares are not always safe: a farm with an empty battery draws what it must, while others charge.
+    A fixed limit is set once, so it must hold to the end of the fleet's traces, however short the run. Only
+    hindsight can know the part, which favours this rival. It is 0 if no other that was tried is safe.
+    """
+    ledger = Ledger(fleet, fleet.rounds * INTERVALS_PER_HOUR)
+
+    def is_safe(steps: int) -> bool:
+        return not ledger.breaches(ledger.draw_kw(planning_alone(ledger, steps / PART_STEPS)))
+
+    safe, unsafe = (PART_STEPS, PART_STEPS + 1) if is_safe(PART_STEPS) else (0, PART_STEPS)
+    while unsafe - safe > 1:
+        middle = (safe + unsafe) // 2
+        safe, unsafe = (middle, unsafe) if is_safe(middle) else (safe, middle)
+    return safe / PART_STEPS
 
 
 def uncoordinated(ledger: Ledger) -> Floats:
     """Likewise, with each farm minding nothing but its bill, its connection and its backup."""
-    return _dispatch(ledger, np.full(ledger.load_kw.shape, np.inf))
+    return _dispatch(ledger, np.full(ledger.load_kw.shape, np.inf), ledger.import_kw)
 
 
-def _dispatch(ledger: Ledger, ceiling_kw: Floats) -> Floats:
+def _dispatch(ledger: Ledger, ceiling_kw: Floats, import_kw: Floats) -> Floats:
     fleet, battery_kw = ledger.fleet, np.zeros(ledger.load_kw.shape)
     batteries, stored_kwh = ledger.batteries.copy(), ledger.batteries[:, 0] / 2 - ledger.backup_kwh
     batteries[:, 0] -= ledger.backup_kwh
@@ -43,7 +69,5 @@ def _dispatch(ledger: Ledger, ceiling_kw: Floats) -> Floats:
         forecast = usual_kw[:, ahead % DAY], fleet.import_price[times], fleet.export_price[times]
         ceilings_kw = ceiling_kw.take(now + ahead, axis=1, mode="clip")
         readings_kw = np.where(ledger.metered[:, span], ledger.load_kw[:, span], np.nan)
-        battery_kw[:, span] = follow(
-            *forecast, ceilings_kw, ledger.import_kw, readings_kw, batteries, stored_kwh
-        )
+        battery_kw[:, span] = follow(*forecast, ceilings_kw, import_kw, readings_kw, batteries, stored_kwh)
     return battery_kw
