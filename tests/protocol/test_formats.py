@@ -18,8 +18,9 @@ from lowmere.coordinator.presence import Beat
 from lowmere.limits.state import State
 from lowmere.protocol.codec import FORMAT, NewerFormat, decode, decode_json, encode, encode_json
 from lowmere.protocol.farm import Saved
-from lowmere.protocol.joining import Token
+from lowmere.protocol.joining import MeterToken, Token
 from lowmere.protocol.messages import FromFarm, ToFarm
+from lowmere.protocol.meter_messages import FromMeter, ToMeter
 from lowmere.protocol.orders import Orders
 from lowmere.protocol.outcome import Outcome
 from lowmere.protocol.records import Entry
@@ -32,14 +33,18 @@ from lowmere.store.gap import Gap
 from lowmere.store.member.config import Peer
 from lowmere.store.member.recovery import Order
 from lowmere.store.member.status import Status
+from lowmere.store.meters import MeterEnrolment
 from lowmere.store.register import Enrolment
 
 GOLDEN = Path(__file__).with_name("formats.json")
-UNIONS = [kind for union in (FromFarm, ToFarm, Entry, Order) for kind in typing.get_args(union)]
+UNIONS = [
+    kind for union in (FromFarm, ToFarm, FromMeter, ToMeter, Entry, Order) for kind in typing.get_args(union)
+]
 # With all that they hold: Founding has the settings, rosters and operators, and Status has the lineup.
 RECORDS = [Backup, Beat, Change, Enrolment, Founding, Gap, Orders, Outcome, Prices, Progress, Roll]
 RECORDS += [Saved, State, Status, TemporaryCap, Tip, Token]
 RECORDS += [ReportCounts, ReportGroup]
+RECORDS += [MeterEnrolment, MeterToken]
 KINDS = {kind.__name__: kind for kind in UNIONS + RECORDS}
 # Their fields are checked against each other. Peer is a table of the config too, so it can't gain a field.
 FIXED = {

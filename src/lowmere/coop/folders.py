@@ -1,4 +1,4 @@
-"""The folder that each replica and each farm runs from. It can be copied to another machine whole."""
+"""The folder that each replica, farm and meter runs from. It can be copied to another machine whole."""
 
 import hashlib
 import re
@@ -13,6 +13,7 @@ from lowmere.coordinator.config import ApiConfig, ReplicaConfig, read_replica_co
 from lowmere.errors import UserError
 from lowmere.farm.config import FarmConfig
 from lowmere.grid.site import Site
+from lowmere.meter.config import MeterConfig
 from lowmere.protocol.codec import encode
 from lowmere.protocol.settings import Settings
 from lowmere.secagg.cards import mask_public_key, public_key, sign_card
@@ -167,3 +168,15 @@ def write_farm(
     )
     write_config(folder / "farm.toml", config)
     return folder / "farm.toml"
+
+
+def write_meter(
+    folder: Path, keys: CoopKeys, feeder_id: str, cap_kw: float, meter_id: str, servers: Sequence[Server]
+) -> Path:
+    """Returns the path of the config, which has no source. `Founding.meters` must name the meter."""
+    folder.mkdir(mode=0o700, parents=True)
+    keys.farms.issue(meter_id, folder / "meter", meter_of=feeder_id)
+    write_certificate(folder / "replicas.crt", keys.replicas.certificate)
+    replicas = tuple(f"{server.host}:{server.farm_port}" for server in servers)
+    write_config(folder / "meter.toml", MeterConfig(feeder_id, meter_id, cap_kw, replicas))
+    return folder / "meter.toml"

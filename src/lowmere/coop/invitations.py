@@ -13,6 +13,12 @@ from lowmere.protocol.joining import Token
 from lowmere.secagg.cards import Invitation, public_key
 
 
+def trusted_der(operator: OperatorConfig) -> bytes:
+    """The authorities that the operator trusts, as a token holds them."""
+    trusted = x509.load_pem_x509_certificates(Path(operator.trusted).read_bytes()) if operator.trusted else []
+    return b"".join(each.public_bytes(Encoding.DER) for each in trusted)
+
+
 class Inviter:
     """Farms will reach the replicas as the operator does, and trust the same authority."""
 
@@ -24,13 +30,7 @@ class Inviter:
             raise UserError(
                 f"{keys} holds no enrolment.key; give --keys the folder that `init` made"
             ) from None
-        trusted = (
-            x509.load_pem_x509_certificates(Path(operator.trusted).read_bytes()) if operator.trusted else []
-        )
-        self._urls, self._trusted = (
-            operator.replicas,
-            b"".join(each.public_bytes(Encoding.DER) for each in trusted),
-        )
+        self._urls, self._trusted = operator.replicas, trusted_der(operator)
 
     def invite(self, feeder_id: str, site_ids: Iterable[str]) -> tuple[dict[str, str], dict[str, bytes]]:
         """Each farm's token, and the public key by which the cluster will know it."""

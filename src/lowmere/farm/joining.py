@@ -6,8 +6,9 @@ import shutil
 import ssl
 import urllib.error
 import urllib.request
+from collections.abc import Sequence
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar
 
 import msgspec
 
@@ -23,6 +24,8 @@ from lowmere.trust.tls import TlsFiles
 
 ANSWER_S = 10.0  # and then the next replica is asked, which is harmless
 KEY_FILES = ("secret", "farm.key")
+
+T = TypeVar("T")
 
 
 class InstallerSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -104,19 +107,24 @@ def _application(token: Token, folder: Path) -> Application:
 
 
 def _apply(token: Token, application: Application) -> Admission:
-    tls = ssl.create_default_context(cadata=token.trusted or None)
+    return apply_to(token.urls, token.trusted, JOIN_PATH, application, Admission)
+
+
+def apply_to(urls: Sequence[str], trusted: bytes, path: str, application: object, answer: type[T]) -> T:
+    """The first answer from these replicas' APIs. `trusted` is as in a token."""
+    tls = ssl.create_default_context(cadata=trusted or None)
     opener = urllib.request.build_opener(
         urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=tls)
     )
     failures = []
-    for url in token.urls:
+    for url in urls:
         request = urllib.request.Request(
-            url + JOIN_PATH, msgspec.json.encode(application), {"Content-Type": "application/json"}
+            url + path, msgspec.json.encode(application), {"Content-Type": "application/json"}
         )
         try:
             try:
                 with opener.open(request, timeout=ANSWER_S) as response:
-                    return msgspec.json.decode(response.read(), type=Admission)
+                    return msgspec.json.decode(response.read(), type=answer)
             except urllib.error.HTTPError as failure:
                 reason = msgspec.json.decode(failure.read(), type=dict[str, str]).get("error")
                 raise (UserError if failure.code < 500 else ConnectionError)(reason) from None

@@ -1,4 +1,4 @@
-"""Joining: the token that an installer is given, and the one call that a farm makes to the operator's API."""
+"""Joining: the token that an installer is given, and the one call to the API that uses it."""
 
 import base64
 import zlib
@@ -12,14 +12,11 @@ from lowmere.protocol.settings import Seconds
 from lowmere.secagg.cards import Card, Invitation
 
 JOIN_PATH = "/api/v1/join"
+METER_JOIN_PATH = "/api/v1/join-meter"
 _PREFIX = "lowmere-"
 
 
-class Token(Struct, frozen=True, array_like=True):
-    invitation: Invitation
-    urls: tuple[str, ...]  # of the replicas' APIs
-    trusted: bytes  # DER: the authorities behind those; if empty, the system's
-
+class _Printable(Struct, frozen=True, array_like=True):
     def text(self) -> str:
         """zlib is there for its checksum, since tokens are copied by hand."""
         return _PREFIX + base64.urlsafe_b64encode(zlib.compress(encode(self))).decode().rstrip("=")
@@ -31,6 +28,36 @@ class Token(Struct, frozen=True, array_like=True):
             return decode(zlib.decompress(packed), cls)
         except (ValueError, zlib.error) as error:
             raise Malformed(str(error)) from None
+
+
+class Token(_Printable, frozen=True):
+    invitation: Invitation
+    urls: tuple[str, ...]  # of the replicas' APIs
+    trusted: bytes  # DER: the authorities behind those; if empty, the system's
+
+
+class MeterToken(_Printable, frozen=True):
+    """What a substation's installer is given. `urls` and `trusted` are as in a farm's."""
+
+    feeder_id: str
+    meter_id: str
+    secret: str
+    urls: tuple[str, ...]
+    trusted: bytes
+
+
+class MeterApplication(Struct, frozen=True):
+    feeder_id: str
+    meter_id: str
+    secret: str
+    tls_key: Annotated[bytes, Meta(max_length=200)]  # P-256, as DER
+
+
+class MeterAdmission(Struct, frozen=True):
+    cap_kw: float
+    replicas: tuple[str, ...]  # where it asks for its feeder's owner
+    certificate: bytes  # PEM
+    trusted: bytes  # PEM: the replicas' authority
 
 
 class Application(Struct, frozen=True):

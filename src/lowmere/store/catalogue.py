@@ -13,6 +13,7 @@ from lowmere.protocol.settings import Prices, Settings, TemporaryCap
 from lowmere.store import layout
 from lowmere.store.client import Client, Get, Put, RevisionIs, value_of
 from lowmere.store.gap import Gap, gap_in
+from lowmere.store.meters import MeterEnrolment, Meters
 from lowmere.store.operators import Operator
 from lowmere.store.register import NEW, put_enrolments
 
@@ -27,6 +28,7 @@ class Founding(Struct, frozen=True):
     feeders: tuple[Feeder, ...]
     operators: tuple[Operator, ...] = ()
     by_invitation: bool = False  # Otherwise its farms' folders were made with the co-op's keys.
+    meters: dict[str, tuple[str, ...]] = {}  # by feeder: the ids of those whose folders were made likewise
 
 
 @dataclass(frozen=True)
@@ -51,6 +53,8 @@ async def found(client: Client, founding: Founding) -> None:
         puts = [Put(layout.FeederKeys(feeder.feeder_id).roster, encode(feeder))]
         if founding.by_invitation:
             puts.append(put_enrolments(feeder.feeder_id, {site.site_id: NEW for site in feeder.sites}))
+        if meter_ids := founding.meters.get(feeder.feeder_id):
+            puts.append(Meters(feeder.feeder_id, {}).put(dict.fromkeys(meter_ids, MeterEnrolment())))
         if not (await client.txn(unfounded, puts, deadline_s=_WRITE_DEADLINE_S)).succeeded:
             return
     sizes = {feeder.feeder_id: len(feeder.sites) for feeder in founding.feeders}

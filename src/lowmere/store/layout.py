@@ -4,6 +4,7 @@ settings              Settings
 feeders               how many farms each feeder has
 roster/F              Feeder: its cap and its farms' public facts
 register/F            who may speak for its farms, their invitations, and shares that are still held
+meters/F              the meters at its head, and who may speak for each
 caps/F                its temporary caps
 tariff/DAY            Prices
 orders/F              what the operator has told its owner to do
@@ -61,6 +62,7 @@ class FeederKeys:
         self._name = name = quote(feeder_id, safe="")
         self.roster = f"{ROOT}roster/{name}"
         self.register = f"{ROOT}register/{name}"
+        self.meters = f"{ROOT}meters/{name}"
         self.caps = CAPS + name
         self.orders = ORDERS + name
         self.owner = OWNERS + name

@@ -40,7 +40,7 @@ class Authority:
     def create(cls, name: str) -> Self:
         key = new_key()
         builder = (
-            _builder(name, _name(name), key.public_key(), AUTHORITY_LIFE)
+            _builder(_name(name), _name(name), key.public_key(), AUTHORITY_LIFE)
             .add_extension(x509.BasicConstraints(ca=True, path_length=0), critical=True)
             .add_extension(SIGNS_CERTIFICATES, critical=True)
             .add_extension(x509.SubjectKeyIdentifier.from_public_key(key.public_key()), critical=False)
@@ -63,10 +63,11 @@ class Authority:
         key: ec.EllipticCurvePublicKey,
         hosts: Sequence[str] = (),
         life: timedelta = CERTIFICATE_LIFE,
+        meter_of: str | None = None,
     ) -> x509.Certificate:
-        """A client certificate; with `hosts`, it is a server's too."""
+        """A client certificate. With `hosts` it is a server's too; with `meter_of`, that feeder's meter's."""
         uses = [ExtendedKeyUsageOID.CLIENT_AUTH]
-        builder = _builder(name, self.certificate.subject, key, life).add_extension(
+        builder = _builder(_name(name, meter_of), self.certificate.subject, key, life).add_extension(
             x509.AuthorityKeyIdentifier.from_issuer_public_key(self.key.public_key()), critical=False
         )
         if hosts:
@@ -75,11 +76,11 @@ class Authority:
         builder = builder.add_extension(x509.ExtendedKeyUsage(uses), critical=False)
         return builder.sign(self.key, hashes.SHA256())
 
-    def issue(self, name: str, stem: Path, hosts: Sequence[str] = ()) -> None:
+    def issue(self, name: str, stem: Path, hosts: Sequence[str] = (), meter_of: str | None = None) -> None:
         """Write a new key and its certificate to `stem`.key and `stem`.crt."""
         key = new_key()
         write_key(Path(f"{stem}.key"), key)
-        write_certificate(Path(f"{stem}.crt"), self.sign(name, key.public_key(), hosts))
+        write_certificate(Path(f"{stem}.crt"), self.sign(name, key.public_key(), hosts, meter_of=meter_of))
 
 
 def new_key() -> ec.EllipticCurvePrivateKey:
@@ -125,8 +126,9 @@ def write_secret(path: Path, secret: bytes) -> None:
         file.write(secret)
 
 
-def _name(name: str) -> x509.Name:
-    return x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, name)])
+def _name(name: str, unit: str | None = None) -> x509.Name:
+    units = [] if unit is None else [x509.NameAttribute(NameOID.ORGANIZATIONAL_UNIT_NAME, unit)]
+    return x509.Name([*units, x509.NameAttribute(NameOID.COMMON_NAME, name)])
 
 
 def _host(host: str) -> x509.GeneralName:
@@ -137,9 +139,9 @@ def _host(host: str) -> x509.GeneralName:
 
 
 def _builder(
-    name: str, issuer: x509.Name, key: ec.EllipticCurvePublicKey, life: timedelta
+    subject: x509.Name, issuer: x509.Name, key: ec.EllipticCurvePublicKey, life: timedelta
 ) -> x509.CertificateBuilder:
     now = datetime.now(UTC)
     return x509.CertificateBuilder(
-        issuer, _name(name), key, x509.random_serial_number(), now - CLOCK_SLACK, now + life
+        issuer, subject, key, x509.random_serial_number(), now - CLOCK_SLACK, now + life
     )

@@ -48,4 +48,13 @@ def peer_key(transport: asyncio.BaseTransport) -> EllipticCurvePublicKey:
 
 def common_name(peer_certificate: dict[str, Any]) -> str:
     """The name that a verified peer's certificate gives it."""
-    return str(dict(field[0] for field in peer_certificate["subject"])["commonName"])
+    return _subject(peer_certificate)["commonName"]
+
+
+def metered_feeder(peer_certificate: dict[str, Any]) -> str | None:
+    """The feeder whose meter a verified peer is, or None if it is a farm."""
+    return _subject(peer_certificate).get("organizationalUnitName")
+
+
+def _subject(peer_certificate: dict[str, Any]) -> dict[str, str]:
+    return dict(field[0] for field in peer_certificate["subject"])

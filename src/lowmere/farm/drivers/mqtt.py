@@ -6,38 +6,29 @@ it expires, for when the broker has died too.
 
 import asyncio
 import math
-import ssl
 from collections.abc import Callable
 from contextlib import suppress
-from pathlib import Path
 from typing import NamedTuple
 
 from aiomqtt import Client, Message, MqttError, ProtocolVersion, Will
-from msgspec import Struct
 from paho.mqtt.packettypes import PacketTypes
 from paho.mqtt.properties import Properties
 
 from lowmere.config import BadConfig
-from lowmere.farm.drivers.driver import Farm, Host, Kind, Port, Sample
+from lowmere.farm.drivers.driver import Farm, Kind, Sample
 from lowmere.farm.drivers.home_assistant import HomeAssistant
+from lowmere.farm.drivers.mqtt_broker import Broker
 from lowmere.farm.drivers.mqtt_topics import Power, Setpoint, Source, Stored, Topic
 
-TIMEOUT_S = 3.0
-_KEEPALIVE_S = 5  # A broker sends the will of a client that is silent for 1.5 times this.
 _RETRY_S = 1.0
 
 
-class MqttConfig(Struct, frozen=True, forbid_unknown_fields=True):
-    host: Host
+class MqttConfig(Broker, frozen=True):
     grid: Power
     battery: Power
     stored: Stored
     setpoint: Setpoint
     solar: Power | None = None
-    port: Port | None = None  # 1883, or 8883 with `ca`
-    username: str | None = None
-    password_file: str | None = None
-    ca: str | None = None  # path of the certificate that signed the broker's; it turns TLS on
     home_assistant: bool = True
     discovery_prefix: Topic = "homeassistant"
 
@@ -50,8 +41,7 @@ class _Heard(NamedTuple):
 class MqttDriver:
     def __init__(self, config: MqttConfig, farm: Farm) -> None:
         self._config, self._farm = config, farm
-        self._port = config.port or (8883 if config.ca else 1883)
-        self._password, self._tls = _password(config, farm.folder), _tls(config, farm.folder)
+        self._connect = config.connector("driver", farm.folder)
         sources = (config.grid, config.solar, config.battery, config.stored)
         self._topics = {source.topic for source in sources if source}
         if config.setpoint.topic in self._topics:
@@ -85,7 +75,7 @@ class MqttDriver:
 
     @property
     def _broker(self) -> str:
-        return f"the MQTT broker at {self._config.host}:{self._port}"
+        return self._config.name
 
     def _sample(self) -> Sample:
         config, troubles = self._config, []
@@ -136,18 +126,11 @@ class MqttDriver:
 
     def _new_client(self) -> Client:
         config, shadow = self._config, self._farm.shadow
-        return Client(
-            config.host,
-            self._port,
-            username=config.username,
-            password=self._password,
-            tls_context=self._tls,
+        return self._connect(
             # Under the same name as before, so that an old connection's will comes now, not mid-command.
             identifier=f"lowmere-{self._farm.site.site_id}{'-shadow' if shadow else ''}",
             will=None if shadow else Will(config.setpoint.topic, config.setpoint.text(0, 0, 0), qos=1),
             protocol=ProtocolVersion.V5,
-            keepalive=_KEEPALIVE_S,
-            timeout=TIMEOUT_S,
         )
 
     async def _listen(self, client: Client) -> None:
@@ -177,24 +160,6 @@ class MqttDriver:
     async def _announce(self, client: Client) -> None:
         for topic, payload in self._home.discovery().items() if self._home else ():
             await client.publish(topic, payload, retain=True)
-
-
-def _password(config: MqttConfig, folder: Path) -> str | None:
-    if not config.password_file:
-        return None
-    if not config.username:
-        raise BadConfig("`driver.password_file` needs `driver.username`")
-    try:
-        return (folder / config.password_file).read_text().rstrip("\r\n")
-    except (OSError, ValueError) as error:
-        raise BadConfig(f"`driver.password_file`: {error}") from None
-
-
-def _tls(config: MqttConfig, folder: Path) -> ssl.SSLContext | None:
-    try:
-        return ssl.create_default_context(cafile=folder / config.ca) if config.ca else None
-    except (OSError, ValueError) as error:
-        raise BadConfig(f"`driver.ca`: {config.ca}: {error}") from None
 
 
 KIND = Kind(MqttConfig, MqttDriver)

@@ -13,6 +13,17 @@ Topic = Annotated[str, Meta(pattern=r"^[^#+\x00-\x1f]+$", max_length=1000)]  # n
 _PER_KILO = {"W": 1000, "kW": 1, "Wh": 1000, "kWh": 1}
 
 
+def value_at(payload: bytes, path: str) -> Any:
+    """What a JSON payload holds at `path`, or with no path the payload's text. None if there is nothing."""
+    try:
+        value: Any = msgspec.json.decode(payload) if path else payload.decode()
+        for key in path.split(".") if path else ():
+            value = value[int(key) if isinstance(value, list) else key]
+    except (msgspec.DecodeError, ValueError, LookupError, TypeError, RecursionError):
+        return None
+    return value
+
+
 class Source(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
     topic: Topic
     path: str = ""  # into a JSON payload, such as "meters.0.power"; empty if the payload is the number
@@ -20,11 +31,9 @@ class Source(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
 
     def _number(self, payload: bytes) -> float:
         try:
-            value: Any = msgspec.json.decode(payload) if self.path else payload.decode()
-            for key in self.path.split(".") if self.path else ():
-                value = value[int(key) if isinstance(value, list) else key]
+            value = value_at(payload, self.path)
             number = math.nan if isinstance(value, bool) else float(value)
-        except (msgspec.DecodeError, ValueError, LookupError, TypeError, OverflowError, RecursionError):
+        except (ValueError, TypeError, OverflowError):
             return math.nan
         return number if math.isfinite(number) else math.nan
 

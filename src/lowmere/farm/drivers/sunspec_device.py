@@ -3,6 +3,7 @@
 import logging
 import math
 from collections.abc import Awaitable, Callable
+from typing import Literal
 
 from pymodbus.client import AsyncModbusTcpClient
 from pymodbus.exceptions import ModbusException
@@ -46,6 +47,17 @@ class Connection:
         if isinstance(response, PDUexception):
             raise Refused(f"refuses a request, with Modbus exception {response.exception_code}")
         return list(response.registers)
+
+    async def read(
+        self, unit: int, address: int, count: int, table: Literal["holding", "input"] = "holding"
+    ) -> list[int]:
+        def request(client: AsyncModbusTcpClient) -> Awaitable[ModbusPdu]:
+            read = client.read_holding_registers if table == "holding" else client.read_input_registers
+            return read(address, count=count, device_id=unit)
+
+        if len(registers := await self.ask(request)) != count:
+            raise OSError(f"sent {len(registers)} registers when asked for {count}")
+        return registers
 
     def close(self) -> None:
         if self._client:
@@ -126,9 +138,4 @@ class Device:
         raise OSError("shows no SunSpec marker: check the unit, and that SunSpec is switched on")
 
     async def _read(self, address: int, count: int) -> list[int]:
-        registers = await self._connection.ask(
-            lambda client: client.read_holding_registers(address, count=count, device_id=self._unit)
-        )
-        if len(registers) != count:
-            raise OSError(f"sent {len(registers)} registers when asked for {count}")
-        return registers
+        return await self._connection.read(self._unit, address, count)

@@ -9,6 +9,7 @@ import aiohttp
 
 from lowmere.protocol.codec import encode
 from lowmere.protocol.messages import MAX_COORDINATOR_MESSAGE_BYTES, FromFarm, ToFarm, to_farm
+from lowmere.trust.websocket import open_websocket, receive_bytes
 
 
 class Wire(Protocol):
@@ -30,23 +31,13 @@ class _WebSocket:
         await self._websocket.send_bytes(encode(message))
 
     async def receive(self) -> ToFarm:
-        message = await self._websocket.receive()
-        if message.type is not aiohttp.WSMsgType.BINARY:
-            raise ConnectionResetError("the coordinator closed the connection")
-        return to_farm(message.data)
+        return to_farm(await receive_bytes(self._websocket))
 
 
 def dialler(tls: ssl.SSLContext) -> Dial:
     @asynccontextmanager
     async def dial(address: str) -> AsyncIterator[Wire]:
-        # Closing the session drops the socket at once. A polite goodbye would wait on a paused replica.
-        async with aiohttp.ClientSession(timeout=aiohttp.ClientTimeout()) as session:
-            try:
-                websocket = await session.ws_connect(
-                    f"wss://{address}/", ssl=tls, max_msg_size=MAX_COORDINATOR_MESSAGE_BYTES
-                )
-            except (aiohttp.ClientError, ValueError) as error:  # A Redirect can hold any address.
-                raise ConnectionError(str(error)) from None
+        async with open_websocket(address, tls, MAX_COORDINATOR_MESSAGE_BYTES) as websocket:
             yield _WebSocket(websocket)
 
     return dial

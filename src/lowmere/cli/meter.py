@@ -1,0 +1,93 @@
+"""The commands that are run on the computer at a feeder's substation."""
+
+import contextlib
+import math
+import sys
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from lowmere.cli.remote import Json, show
+from lowmere.errors import UserError
+
+meter = typer.Typer(
+    name="meter", help="At a substation: read the feeder's draw, and send it on.", no_args_is_help=True
+)
+
+Config = Annotated[Path, typer.Argument(help="The meter's meter.toml.")]
+
+
+@meter.command()
+def join(
+    token: Annotated[str, typer.Argument(help="From `lowmere meters add`; `-` reads it from stdin.")],
+    out: Annotated[Path, typer.Option(help="The folder for its key and meter.toml.", file_okay=False)],
+    json: Json = False,
+) -> None:
+    """Make this meter's key, and join its feeder. If it fails or is interrupted, run it again."""
+    from lowmere.meter import joining
+
+    config, path = joining.join(sys.stdin.read() if token == "-" else token, out), out / "meter.toml"
+    show(
+        {"feeder_id": config.feeder_id, "meter_id": config.meter_id, "config": str(path)},
+        json,
+        f"Meter {config.meter_id} has joined feeder {config.feeder_id}. Delete the token.\n"
+        f"Next, add a [source] table to {path}, and run `lowmere meter check {path}`.",
+    )
+
+
+@meter.command()
+def check(
+    config: Config,
+    expect_kw: Annotated[
+        float | None, typer.Option(help="The draw that another instrument shows now; import is positive.")
+    ] = None,
+    seconds: Annotated[float, typer.Option(min=1, max=3600, help="How long to read for.")] = 15,
+    json: Json = False,
+) -> None:
+    """Read the meter, send nothing, and judge its sign and scale. Exits 1 if something looks wrong."""
+    import uvloop
+
+    from lowmere.clock import WallClock
+    from lowmere.meter.commissioning import Observed, findings, observe, summary
+    from lowmere.meter.config import read_meter_config
+    from lowmere.meter.sources import open_source
+
+    if expect_kw is not None and not (math.isfinite(expect_kw) and expect_kw):
+        raise UserError(f"--expect-kw is {expect_kw}, but must be a finite number other than 0")
+    settings, clock = read_meter_config(config), WallClock()
+    source = open_source(config, settings, clock)
+
+    def print_reading(reading: Observed) -> None:
+        if not json:
+            share = reading.kw / settings.cap_kw
+            typer.echo(f"{reading.kw:12,.1f} kW  {share:6.1%} of the cap  {reading.age_s:.1f} s old")
+
+    readings, trouble = uvloop.run(observe(source, clock, settings.period_s, seconds, print_reading))
+    problems = findings(readings, trouble, seconds, settings.cap_kw, expect_kw)
+    result = {"readings_kw": [each.kw for each in readings], "problems": problems}
+    show(result, json, "\n".join(problems) or summary(readings, expect_kw))
+    raise typer.Exit(1 if problems else 0)
+
+
+@meter.command()
+def run(config: Config) -> None:
+    """Send the feeder's draw to its owner about once a second, until it is stopped."""
+    import asyncio
+    import signal
+
+    import uvloop
+
+    from lowmere.clock import WallClock
+    from lowmere.logs import log_to_stderr
+    from lowmere.meter.program import MeterProgram
+
+    async def until_stopped() -> None:
+        running = asyncio.create_task(MeterProgram(config, WallClock()).run())
+        for number in (signal.SIGTERM, signal.SIGINT):
+            asyncio.get_running_loop().add_signal_handler(number, running.cancel)
+        with contextlib.suppress(asyncio.CancelledError):
+            await running
+
+    log_to_stderr("meter")
+    uvloop.run(until_stopped())

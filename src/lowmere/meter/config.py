@@ -1,0 +1,33 @@
+"""A feeder meter's config. Relative paths start from the config's folder."""
+
+from pathlib import Path
+from typing import Annotated, Any
+
+from msgspec import Meta, Struct
+from msgspec.structs import replace
+
+from lowmere.config import naming, read_config
+from lowmere.trust.checks import check_tls
+from lowmere.trust.tls import TlsFiles
+
+TLS_FILES = TlsFiles("meter.crt", "meter.key", "replicas.crt")
+Address = Annotated[str, Meta(pattern=r"^([\w.-]+|\[[0-9a-fA-F:.]+\]):[0-9]{1,5}$")]
+
+
+class MeterConfig(Struct, frozen=True, forbid_unknown_fields=True):
+    feeder_id: str  # The certificate decides both ids. These are for the installer and the log.
+    meter_id: str
+    cap_kw: Annotated[float, Meta(gt=0)]  # as it joined; only for judging whether readings are plausible
+    replicas: Annotated[tuple[Address, ...], Meta(min_length=1)]  # host:port
+    tls: TlsFiles = TLS_FILES
+    period_s: Annotated[float, Meta(ge=0.2, le=5)] = 1.0  # between readings
+    source: dict[str, Any] | None = None  # see sources/
+
+
+def read_meter_config(path: Path) -> MeterConfig:
+    """The config, with absolute paths. Raises BadConfig if it or its certificates can't be used."""
+    config = read_config(path, MeterConfig)
+    config = replace(config, tls=config.tls.within(path.resolve().parent))
+    with naming(path):
+        check_tls("tls", config.tls)
+    return config
