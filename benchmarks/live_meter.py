@@ -10,8 +10,7 @@ from functools import partial
 
 import numpy as np
 
-from lowmere.control import realtime as steering
-from lowmere.control.realtime import Flows, Helm, saving_per_h
+from lowmere.control import realtime, tracking
 from lowmere.farm.live.loop import SAMPLE_S
 from lowmere.fleet.folder import HISTORY, Fleet
 from lowmere.fleet.synthetic import generate
@@ -25,15 +24,13 @@ from lowmere.protocol.settings import outlook_at
 from lowmere.sim.scenario import tariff_days
 
 SAMPLES = round(900 / SAMPLE_S)
-WAYS = {  # the samples by which the meter lags (the battery, if below 0), and the seconds of the worst load
-    "simulated (steady load)": (0, 0),
-    "set once": (0, 0),
-    "back off only": (0, steering.STEADY_S),
-    "live": (0, steering.STEADY_S),
-    "live, meter 6 s late": (2, steering.STEADY_S),
-    "live, battery 6 s late": (-2, steering.STEADY_S),
-    "live, last sample only": (0, 0),
-    "the same, meter 6 s late": (2, 0),
+WAYS = {  # the samples by which the meter lags; the battery's figure, if below 0
+    "simulated (steady load)": 0,
+    "set once": 0,
+    "back off only": 0,
+    "live": 0,
+    "live, meter 6 s late": 2,
+    "live, battery 6 s late": -2,
 }
 
 
@@ -46,8 +43,8 @@ def by_sample(mean_kw: float, rng: np.random.Generator, swing: float) -> np.ndar
 def run_farm(fleet: Fleet, given: argparse.Namespace, way: str, row: int) -> np.ndarray:
     """For each interval: kW that charging put over the ceiling, kW exported, the saving, the share."""
     site, rng = fleet.site(fleet.site_ids[row]), np.random.default_rng([given.seed, row])
-    lag, steering.STEADY_S = WAYS[way]
-    farm, helm, battery, tariff = StandaloneFarm.of(site), Helm(), site.battery, tariff_days(fleet)
+    lag, state = WAYS[way], tracking.new_states(1)[0]
+    farm, battery, tariff = StandaloneFarm.of(site), site.battery, tariff_days(fleet)
     farm.history.record(fleet.first_interval, fleet.demand_kw[row, :HISTORY], fleet.solar_kw[row, :HISTORY])
     allowance, ones = pack(np.full(DAY, given.allowance)), np.ones(DAY)
     stored_kwh, power_kw, results = battery.kwh / 2, 0.0, []
@@ -59,30 +56,30 @@ def run_farm(fleet: Fleet, given: argparse.Namespace, way: str, row: int) -> np.
         demands_kw = by_sample(fleet.demand_kw[row, column], rng, given.swing * (way != next(iter(WAYS))))
         loads_kw, powers_kw = demands_kw - solar_kw, np.empty(SAMPLES)
         farm.history.observe(interval, demands_kw[0], solar_kw)
-        if not (
-            first := local.aim(farm, interval, stored_kwh, loads_kw[0], 1.0, active)
-        ):  # a gap in the trace
+        first = local.step_inputs(farm, interval, active)
+        if not first.battery.kw:  # a gap in the trace, or no battery
             results.append((0, 0, 0, site.share_kw))
             continue
         if way in list(WAYS)[:2]:
-            powers_kw[:] = power_kw = local.setpoint(farm, interval, stored_kwh, *active)
+            powers_kw[:] = power_kw = local.steady_step(first, interval, demands_kw[0], solar_kw, stored_kwh)
             stored_kwh = stored_after(battery, stored_kwh, power_kw)
         for step in range(SAMPLES * (way not in list(WAYS)[:2])):
             meter_kw.append(loads_kw[max(step - 1, 0)] + power_kw)
             figures_kw.append(power_kw)
-            flows = Flows(meter_kw[0] - figures_kw[0] + solar_kw, solar_kw, figures_kw[0])
-            helm.note(interval * 900 + step * SAMPLE_S, flows, power_kw, 0.0)
-            farm.history.observe(interval, *helm.tally.mean[:2])
+            flows_kw = meter_kw[0] - figures_kw[0] + solar_kw, solar_kw, figures_kw[0], power_kw
+            sample = tracking.Sample(*map(float, (interval * 900 + step * SAMPLE_S, *flows_kw, stored_kwh)))
+            farm.history.observe(interval, *tracking.with_sample(state, sample)[0][:2])
             if way == "back off only":
-                helm.tally = helm.tally._replace(mean=helm.tally.mean._replace(battery_kw=0.0))
-            aim = local.aim(farm, interval, stored_kwh, helm.load_kw, helm.left, active)
-            powers_kw[step] = power_kw = helm.steer(aim, battery, stored_kwh) if aim else 0.0
+                state["mean"][tracking.BATTERY] = 0.0
+            inputs = local.step_inputs(farm, interval, active)
+            powers_kw[step] = power_kw = realtime.step(state, sample, inputs, realtime.NO_SIGNAL)
             stored_kwh = stored_after(battery, stored_kwh, power_kw / SAMPLES)
         farm.history.observe(interval, demands_kw.mean(), solar_kw)
-        prices = fleet.import_price[column], fleet.export_price[column]
-        flows = map(Flows, demands_kw, [solar_kw] * SAMPLES, powers_kw)
-        saving = np.mean([saving_per_h(each, *prices, battery) for each in flows]) / 4
-        over_kw = (loads_kw + powers_kw).mean() - max(first.ceiling_kw, loads_kw.mean())
+        draws_kw = np.array([loads_kw, loads_kw + powers_kw])
+        prices = np.where(draws_kw > 0, fleet.import_price[column], fleet.export_price[column])
+        idle, run = (prices * draws_kw).mean(1)
+        saving = (idle - run + battery.wear_per_kwh * powers_kw.clip(max=0).mean()) / 4
+        over_kw = (loads_kw + powers_kw).mean() - max(first.bounds.firm_kw, loads_kw.mean())
         exported_kw = (-powers_kw - loads_kw.clip(0)).clip(0).mean()
         results.append((max(over_kw, 0), exported_kw, saving, site.share_kw))
     return np.array(results)

@@ -15,8 +15,12 @@ from lowmere.protocol.policy import STARTING_POLICY, Policy, sum_layout
 class Farm(StandaloneFarm):
     train = local.local_update
     check_vector = local.check_vector
-    setpoint = local.setpoint
     forecast = local.forecast
+
+    def setpoint(self, interval, stored_kwh, *active):
+        """One control step for a whole interval that has been observed."""
+        inputs = local.step_inputs(self, interval, local.ActiveLimits(*active))
+        return local.steady_step(inputs, interval, *self.history.at(interval), stored_kwh)
 
 
 def flat_policy(allowance, demand_margin=0.0, parameters=STARTING_POLICY.parameters):

@@ -1,4 +1,5 @@
 import math
+from typing import NamedTuple
 
 import numpy as np
 import pytest
@@ -6,12 +7,24 @@ from hypothesis import example, given, settings
 from hypothesis import strategies as st
 from pytest import approx
 
-from lowmere.control.realtime import STEADY_S, Aim, Flows, Helm
+from lowmere.control.planner import BatteryParams
+from lowmere.control.realtime import NO_SIGNAL, Bounds, bounded_kw
+from lowmere.control.tracking import STEADY_S, Sample, interval_means, new_states, track
 from lowmere.farm.live.loop import HOLD_S
 from lowmere.grid.site import Battery, stored_after
 
 BATTERY = Battery(400.0, 50.0, 0.9, 0.0)
 START_S, STEP_S = 900.0 * 10**6, 3
+
+
+class Aim(NamedTuple):
+    """A steady wish for the battery's power, and the bounds on it."""
+
+    battery_kw: float
+    ceiling_kw: float
+    share_kw: float
+    import_kw: float = math.inf
+    backup_kwh: float = 0.0
 
 
 def between(low, high):
@@ -29,11 +42,15 @@ def play(loads_kw, aim: Aim, stored_kwh: float = 200.0, lag: int = 0):
 
     The meter is `lag` samples late; or if that is negative, the battery's figure is.
     """
-    helm, powers_kw, meter_kw = Helm(), [0.0], [loads_kw[0]]
+    state, powers_kw, meter_kw = new_states(1)[0], [0.0], [loads_kw[0]]
+    bounds = Bounds(*map(float, (aim.ceiling_kw, *aim[1:])))
+    battery = BatteryParams(BATTERY.kwh - aim.backup_kwh, BATTERY.kw, BATTERY.efficiency, 0.0)
     for step, load_kw in enumerate(loads_kw):
         grid_kw, figure_kw = meter_kw[np.clip(step - lag, 0, step)], powers_kw[np.clip(step + lag, 0, step)]
-        helm.note(START_S + step * STEP_S, Flows(grid_kw - figure_kw, 0.0, figure_kw), powers_kw[-1], 0.0)
-        powers_kw.append(helm.steer(aim, BATTERY, stored_kwh))
+        flows_kw = grid_kw - figure_kw, 0.0, figure_kw, powers_kw[-1]
+        sample = Sample(*map(float, (START_S + step * STEP_S, *flows_kw, stored_kwh)))
+        track(state, sample, 0.0)
+        powers_kw.append(bounded_kw(state, sample, float(aim.battery_kw), bounds, battery, NO_SIGNAL))
         meter_kw.append(load_kw + powers_kw[-1])
         stored_kwh = stored_after(BATTERY, stored_kwh, powers_kw[-1] * STEP_S / 900)
     return np.array(powers_kw[1:])
@@ -153,10 +170,14 @@ def test_no_command_would_spend_the_backup_even_if_it_were_the_last(loads_kw, ai
 
 
 def test_a_sample_is_split_at_the_end_of_an_interval_and_a_long_gap_counts_for_nothing():
-    helm = Helm()
-    helm.note(START_S - 100, Flows(99), 0, 0)
-    helm.note(START_S - 12, Flows(99), 0, 0)
-    helm.note(START_S - 2, Flows(10), 0, 0)
-    ended, begun = helm.note(START_S + 3, Flows(40), 0, 3600)
+    state = new_states(1)[0]
+    for into_s, demand_kw, saving_per_h in (
+        (-100, 99.0, 0.0),
+        (-12, 99.0, 0.0),
+        (-2, 10.0, 0.0),
+        (3, 40.0, 3600.0),
+    ):
+        track(state, Sample(START_S + into_s, demand_kw, 0.0, 0.0, 0.0, 0.0), saving_per_h)
+    ended, begun = interval_means(state)
     assert (ended.covered_s, ended.mean.demand_kw, ended.saving) == approx((12, 15, 2))
     assert (begun.covered_s, begun.mean.demand_kw, begun.saving) == approx((3, 40, 3))

@@ -7,7 +7,7 @@ from pytest import approx
 from typer.testing import CliRunner
 
 from lowmere.cli.farm import farm
-from lowmere.control.realtime import Flows, Tally
+from lowmere.control.tracking import Flows, IntervalMean
 from lowmere.errors import UserError
 from lowmere.farm.records import logbook
 from lowmere.farm.records.logbook import Entry, Logbook, Sent
@@ -161,7 +161,7 @@ def test_a_harmless_oddity_is_accepted(load, stamp, oddity):
 
 
 def test_an_import_never_overwrites_what_was_measured_and_an_earlier_import_only_when_told(load):
-    tallies = [Tally(FIRST, 0, 900, Flows(50)), Tally(FIRST + 1, 0, 60, Flows(60))]
+    tallies = [IntervalMean(FIRST, 0, 900, Flows(50)), IntervalMean(FIRST + 1, 0, 60, Flows(60))]
     load.logbook.write([Entry(tally, 0, False) for tally in tallies], [])
     assert load(rows([1, 2]))["already_measured"] == 1
     assert load(rows([1, 2]))["unchanged"] == 1
@@ -175,7 +175,7 @@ def test_an_import_never_overwrites_what_was_measured_and_an_earlier_import_only
 def test_the_logbook_keeps_only_its_newest_rows(load, monkeypatch):
     monkeypatch.setattr(logbook, "KEPT_READINGS", 10)
     monkeypatch.setattr(logbook, "KEPT_MESSAGES", 3)
-    entries = [Entry(Tally(FIRST - back, 0, 900, Flows(1)), 0, False) for back in range(30, -1, -1)]
+    entries = [Entry(IntervalMean(FIRST - back, 0, 900, Flows(1)), 0, False) for back in range(30, -1, -1)]
     load.logbook.write(entries, [Sent(time_s, "a:1", "Ping", 1, {}) for time_s in range(9)])
     assert list(load.demand_kw()) == list(range(-9, 1))
     assert [sent.time_s for sent in load.logbook.messages(None)] == [6, 7, 8]

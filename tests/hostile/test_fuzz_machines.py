@@ -94,7 +94,7 @@ def test_extreme_updates_and_sums_give_a_sound_outcome_and_a_bounded_step(rule, 
     world = World()
     sums = []
     decide = world.terms.merge.decide
-    world.terms.merge.decide = lambda *arguments: sums.append(arguments[-1]) or decide(*arguments)
+    world.terms.merge.decide = lambda *arguments: sums.append(arguments[4]) or decide(*arguments)
     policy = world.play(1).policy
     outlook = of_type(world.heard[BAD], Open)[0].outlook
     honest = {site: of_type(said, Update)[0].contribution for site, said in world.said.items()}

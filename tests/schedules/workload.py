@@ -5,6 +5,8 @@ from functools import cache
 
 import numpy as np
 
+from lowmere.control.planner import BatteryParams, Targets
+from lowmere.control.realtime import Bounds, StepInputs
 from lowmere.grid.arrays import Floats, pack
 from lowmere.grid.feeder import Feeder
 from lowmere.grid.history import MeterHistory, Week
@@ -25,6 +27,7 @@ FIRST = 20_000 * DAY
 SIGNING, ENROLMENT = b"s" * 32, b"e" * 32
 SITES = {f"farm-{i:02}": Site(f"farm-{i:02}", 50, Battery(100, 50, 0.95, 0.03)) for i in range(12)}
 SMALLEST_ROSTER = 9
+IDLE = StepInputs(Targets(), Bounds(-np.inf, -np.inf), BatteryParams(0.0, 0.0, 1.0, 0.0))
 
 
 def settings(rng: random.Random) -> Settings:
@@ -67,7 +70,7 @@ def replay_kw(site_id: str, candidates: tuple[Policy, ...]) -> Floats:
     site, week, model = SITES[site_id], _week(site_id), ScenarioPlanner()
     allowances = [candidate.allowances for candidate in candidates]
     sections = worst_case_draw(site, week, FIRST, model.claim(model.initial, site, week), allowances, CAP_KW)
-    return sum_layout(candidates).pack(planned_kw=[], **sections)
+    return sum_layout(candidates).pack(planned_kw=[], last_hour_kw=[], **sections)
 
 
 def contribution(rng: random.Random) -> LocalUpdate:
@@ -88,4 +91,4 @@ def make_quick(machine: FarmMachine, rng: random.Random) -> None:
     site_id = machine.site.site_id
     machine._local_update = lambda *_: contribution(rng)
     machine._check_vector = lambda candidates, *_: replay_kw(site_id, candidates)
-    machine._setpoint = lambda *_: 0.0
+    machine._step_inputs = lambda *_: IDLE

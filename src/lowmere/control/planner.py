@@ -51,6 +51,17 @@ class Plan(NamedTuple):
     values: Floats  # money per kWh, step x cell
 
 
+class Targets(NamedTuple):
+    """A plan for one interval, as levels of charge. They hold whatever the load turns out to be."""
+
+    keep_kwh: float = np.inf  # discharge down to this
+    from_surplus_kwh: float = 0.0  # charge up to this from the farm's own surplus
+    from_grid_kwh: float = 0.0  # and up to this from the grid
+    required_discharge: float = 0.0  # the fraction of the farm's import to take on, whatever the levels
+    import_price: float = 0.0  # the tariff, by which the saving is counted
+    export_price: float = 0.0
+
+
 @numba.njit(cache=True)
 def marginal_values(net, inputs, battery, parameters, steps):  # type: ignore[no-untyped-def]
     """What one more stored kWh is worth after each of the first `steps` intervals, cell by cell."""
@@ -73,14 +84,24 @@ def marginal_values(net, inputs, battery, parameters, steps):  # type: ignore[no
 
 
 @numba.njit(cache=True, inline="always")
-def _offers(net_kw, inputs, step, battery):  # type: ignore[no-untyped-def]
-    """The kW open to the battery (from surplus, from the grid, to the farm), and each one's price per
-    stored kWh. Prices are held in that order so that the value stays concave when they go negative."""
-    room_kw = max(0.0, min(battery.kw, inputs.import_limit_kw[step] - net_kw))
-    surplus_kw = min(room_kw, max(-net_kw, 0.0))
+def _prices(inputs, step, battery):  # type: ignore[no-untyped-def]
+    """Per stored kWh: the cost from surplus, the cost from the grid, and the gain from discharging.
+
+    Neither of the others exceeds the cost from the grid, so that the value stays concave at negative prices.
+    """
     grid_cost = inputs.import_price[step] / battery.efficiency
     surplus_cost = min(inputs.export_price[step] / battery.efficiency, grid_cost)
     gain = min((inputs.import_price[step] - battery.wear_per_kwh) * battery.efficiency, grid_cost)
+    return surplus_cost, grid_cost, gain
+
+
+@numba.njit(cache=True, inline="always")
+def _offers(net_kw, inputs, step, battery):  # type: ignore[no-untyped-def]
+    """The kW open to the battery (from surplus, from the grid, to the farm), and each one's price per
+    stored kWh."""
+    room_kw = max(0.0, min(battery.kw, inputs.import_limit_kw[step] - net_kw))
+    surplus_kw = min(room_kw, max(-net_kw, 0.0))
+    surplus_cost, grid_cost, gain = _prices(inputs, step, battery)
     return surplus_kw, room_kw - surplus_kw, min(battery.kw, max(net_kw, 0.0)), surplus_cost, grid_cost, gain
 
 
@@ -141,19 +162,43 @@ def _worth_holding_kwh(cells, price, kwh):  # type: ignore[no-untyped-def]
 
 
 @numba.njit(cache=True)
-def best_move(cells, stored_kwh, net_kw, inputs, step, battery):  # type: ignore[no-untyped-def]
-    """The battery's kW. It never charges above the import limit and never discharges into the grid."""
-    surplus_kw, grid_kw, load_kw, surplus_cost, grid_cost, gain = _offers(net_kw, inputs, step, battery)
-    kw_in, kw_out = INTERVALS_PER_HOUR / battery.efficiency, INTERVALS_PER_HOUR * battery.efficiency
-    spare_kw = (stored_kwh - _worth_holding_kwh(cells, gain + _TIE, battery.kwh)) * kw_out
-    discharge_kw = min(
-        load_kw, stored_kwh * kw_out, max(spare_kw, inputs.required_discharge[step] * max(net_kw, 0.0))
+def targets_at(cells, inputs, step, battery):  # type: ignore[no-untyped-def]
+    """The `Targets` for one step, from the marginal values after it."""
+    surplus_cost, grid_cost, gain = _prices(inputs, step, battery)
+    return Targets(
+        _worth_holding_kwh(cells, gain + _TIE, battery.kwh),
+        _worth_holding_kwh(cells, surplus_cost - _TIE, battery.kwh),
+        _worth_holding_kwh(cells, grid_cost - _TIE, battery.kwh),
+        inputs.required_discharge[step],
+        inputs.import_price[step],
+        inputs.export_price[step],
     )
+
+
+@numba.njit(cache=True)
+def move_kw(targets, stored_kwh, net_kw, import_limit_kw, battery, left):  # type: ignore[no-untyped-def]
+    """The battery's kW that reaches the targets in the part of the interval that is `left`.
+
+    It never charges above the import limit and never discharges into the grid.
+    """
+    kw_in, kw_out = (
+        INTERVALS_PER_HOUR / battery.efficiency / left,
+        INTERVALS_PER_HOUR * battery.efficiency / left,
+    )
+    wanted_kw = max((stored_kwh - targets.keep_kwh) * kw_out, targets.required_discharge * max(net_kw, 0.0))
+    discharge_kw = min(battery.kw, max(net_kw, 0.0), stored_kwh * kw_out, wanted_kw)
     if discharge_kw > 0:
         return -discharge_kw
-    from_surplus_kw = (_worth_holding_kwh(cells, surplus_cost - _TIE, battery.kwh) - stored_kwh) * kw_in
-    from_grid_kw = (_worth_holding_kwh(cells, grid_cost - _TIE, battery.kwh) - stored_kwh) * kw_in
-    return max(0.0, min(from_surplus_kw, surplus_kw), min(from_grid_kw, surplus_kw + grid_kw))
+    room_kw = max(0.0, min(battery.kw, import_limit_kw - net_kw))
+    from_surplus_kw = min((targets.from_surplus_kwh - stored_kwh) * kw_in, room_kw, max(-net_kw, 0.0))
+    return max(0.0, from_surplus_kw, min((targets.from_grid_kwh - stored_kwh) * kw_in, room_kw))
+
+
+@numba.njit(cache=True)
+def best_move(cells, stored_kwh, net_kw, inputs, step, battery):  # type: ignore[no-untyped-def]
+    """The battery's kW through one whole interval of steady load, as a plan or a rerun imagines it."""
+    targets = targets_at(cells, inputs, step, battery)
+    return move_kw(targets, stored_kwh, net_kw, inputs.import_limit_kw[step], battery, 1.0)
 
 
 @numba.njit(cache=True)

@@ -79,7 +79,7 @@ class Program:
             load_kw=loop.flows.load_kw if loop.flows else None,
             setpoint_kw=loop.setpoint_kw,
             stored_kwh=loop.stored_kwh if loop.flows else None,
-            ceiling_kw=_finite(loop.aim.ceiling_kw) if loop.aim else None,
+            ceiling_kw=_finite(loop.bounds.firm_kw) if loop.bounds else None,
             plan=self._plan(),
         )
 
@@ -130,7 +130,7 @@ class Program:
     def _plan(self) -> list[Step]:
         machine, now = self.controller.machine, self._interval()
         active = machine.active_limits(self.controller.moment())
-        is_planning = self.loop.aim and not self.controller.check_trouble
+        is_planning = self.loop.bounds and not self.controller.check_trouble
         forecast = local.forecast(machine, now, self.loop.stored_kwh, active) if is_planning else None
         return [
             Step((now + step) * INTERVAL_S, float(price), float(load), float(battery), _finite(ceiling))

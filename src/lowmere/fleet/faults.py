@@ -25,6 +25,7 @@ ReplicaAction = Literal[
     "kill", "pause", "isolate", "wipe", "rollback", "mute", "deafen", "kill_worker", "kill_store"
 ]
 SiteAction = Literal["cut_off", "lie", "crash", "lose_keepers"]
+MeterFailure = Literal["silent", "stuck", "half", "reversed"]
 MidRejoin = Literal["supervisor", "store", "voter"]
 FarmDisk = Literal["kept", "old", "empty", "corrupt"]
 
@@ -42,6 +43,23 @@ class Chances(Struct, frozen=True, forbid_unknown_fields=True):
     reconnect: Fraction = 0.0
     duplicate: Fraction = 0.0
     stale_base: Fraction = 0.0
+
+
+class MeterErrors(Struct, frozen=True, forbid_unknown_fields=True):
+    """How every feeder's meter and live signal fall short."""
+
+    noise: Fraction = 0.01  # of each reading
+    bias: Annotated[float, Meta(ge=-1, le=1)] = -0.01
+    delay_s: Annotated[float, Meta(ge=0, le=3600)] = 10.0  # from a reading until batteries answer it
+    deaf: Fraction = 0.08  # the chance that a site hears no signal in a round
+
+
+class MeterEvent(Struct, frozen=True):
+    """A failure of every feeder's meter, from the start of `round`."""
+
+    round: int
+    how: MeterFailure
+    rounds: int = 1
 
 
 class Event(Struct, frozen=True):
@@ -75,6 +93,7 @@ class SiteFaults(Struct, frozen=True):
     crash: FarmDisk | None = None
     copy_disk: bool = False  # for a later crash to bring back
     lose_keepers: bool = False
+    deaf: bool = False  # to the live signal
 
 
 class Faults(Struct, frozen=True):
@@ -82,6 +101,12 @@ class Faults(Struct, frozen=True):
     chances: Chances = Chances()
     site_events: tuple[SiteEvent, ...] = ()
     replica_events: tuple[Event, ...] = ()  # By round, then in file order.
+    meter: MeterErrors = MeterErrors()
+    meter_events: tuple[MeterEvent, ...] = ()
+
+    def meter_fault(self, round: int) -> MeterFailure | None:
+        """How the feeders' meters fail in this round, if they do."""
+        return next((e.how for e in self.meter_events if e.round <= round < e.round + e.rounds), None)
 
     def for_site(self, site_id: str, round: int) -> SiteFaults:
         late, reconnect, duplicate, stale_base = _draws(f"chance {self.seed} {round} {site_id}")
@@ -104,6 +129,7 @@ class Faults(Struct, frozen=True):
                 for each in self.site_events
             ),
             lose_keepers="lose_keepers" in under_way,
+            deaf=_draws(f"deaf {self.seed} {round} {site_id}")[0] < self.meter.deaf,
         )
 
 
@@ -128,7 +154,7 @@ def lie(contribution: LocalUpdate, site_id: str, round: int) -> LocalUpdate:
 
 class _Entry(Struct, forbid_unknown_fields=True):
     round: Rounds
-    do: Literal[ReplicaAction, SiteAction]
+    do: Literal[ReplicaAction, SiteAction, "meter"]
     replica: Replica | None = None
     sites: Fraction | list[str] | None = None
     phase: Phase = "collect"
@@ -137,22 +163,26 @@ class _Entry(Struct, forbid_unknown_fields=True):
     mid_rejoin: MidRejoin | None = None
     by_snapshot: bool = False
     disk: FarmDisk | None = None
+    how: MeterFailure | None = None
 
 
 class _File(Struct, forbid_unknown_fields=True):
     seed: Annotated[int, Meta(ge=-(2**63), le=2**63 - 1)] = 0
     sites: Chances = Chances()
+    meter: MeterErrors = MeterErrors()
     events: tuple[_Entry, ...] = ()
 
 
 def read_faults(path: Path | str, fleet: Fleet, replicas: int | None) -> Faults:
     """Raises BadInput. `replicas` is None where replica faults are ignored, and any number will do."""
     file = _parse(Path(path))
-    site_events, replica_events = [], []
+    site_events, replica_events, meter_events = [], [], []
     for index, entry in enumerate(file.events):
         where = f"{path}, at events[{index}]"
         _check_options(where, entry)
-        if entry.do == "cut_off" or entry.do == "lie" or entry.do == "crash" or entry.do == "lose_keepers":
+        if entry.do == "meter":
+            meter_events.append(_meter_event(where, entry))
+        elif entry.do == "cut_off" or entry.do == "lie" or entry.do == "crash" or entry.do == "lose_keepers":
             sites = _sites(where, entry, fleet, f"sites {file.seed} {index}")
             site_events.append(SiteEvent(entry.round, entry.do, sites, entry.rounds, entry.disk or "kept"))
         else:
@@ -160,7 +190,8 @@ def read_faults(path: Path | str, fleet: Fleet, replicas: int | None) -> Faults:
             options = entry.committed, entry.mid_rejoin, entry.by_snapshot
             replica_events.append(Event(entry.round, entry.do, replica, entry.phase, entry.rounds, *options))
     replica_events.sort(key=lambda event: event.round)
-    return Faults(file.seed, file.sites, tuple(site_events), tuple(replica_events))
+    events = tuple(site_events), tuple(replica_events)
+    return Faults(file.seed, file.sites, *events, file.meter, tuple(meter_events))
 
 
 def _parse(path: Path) -> _File:
@@ -176,9 +207,19 @@ def _parse(path: Path) -> _File:
 def _check_options(where: str, entry: _Entry) -> None:
     if entry.disk and entry.do != "crash":
         raise BadInput(f"{where}.disk: only a crash takes a disk")
+    if entry.how and entry.do != "meter":
+        raise BadInput(f"{where}.how: only a meter's failure takes a how")
     for key in ("mid_rejoin", "by_snapshot"):
         if getattr(entry, key) and (entry.do not in STOPPING or entry.replica == "all"):
             raise BadInput(f"{where}.{key}: only for a kill, wipe or rollback of one replica")
+
+
+def _meter_event(where: str, entry: _Entry) -> MeterEvent:
+    if entry.replica is not None or entry.sites is not None:
+        raise BadInput(f"{where}: meter hits every feeder's meter, not a replica or sites")
+    if entry.how is None:
+        raise BadInput(f'{where}.how: meter needs "silent", "stuck", "half" or "reversed"')
+    return MeterEvent(entry.round, entry.how, entry.rounds)
 
 
 def _replica(where: str, entry: _Entry, replicas: int | None) -> Replica:

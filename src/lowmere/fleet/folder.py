@@ -14,7 +14,14 @@ from msgspec.structs import replace
 
 from lowmere.clock import INTERVAL_S
 from lowmere.fleet import tables
-from lowmere.fleet.rosters import FEEDER_COLUMNS, LIMIT_COLUMNS, SITE_COLUMNS, known_feeder, read_rosters
+from lowmere.fleet.rosters import (
+    FEEDER_COLUMNS,
+    LIMIT_COLUMNS,
+    METER_COLUMNS,
+    SITE_COLUMNS,
+    known_feeder,
+    read_rosters,
+)
 from lowmere.fleet.tables import BadInput, bad_cell, read_rows, time_of
 from lowmere.fleet.traces import Mark, read_span, read_traces, write_traces
 from lowmere.grid.arrays import Floats
@@ -130,9 +137,8 @@ def with_connections(fleet: Fleet) -> Fleet:
 def write_fleet(fleet: Fleet, path: Path | str) -> None:
     folder = Path(path)
     folder.mkdir(parents=True, exist_ok=True)
-    _write_csv(
-        folder / "feeders.csv", FEEDER_COLUMNS, ((each.feeder_id, each.cap_kw) for each in fleet.feeders)
-    )
+    feeders = ((each.feeder_id, each.cap_kw, int(each.metered), each.response_s) for each in fleet.feeders)
+    _write_csv(folder / "feeders.csv", FEEDER_COLUMNS + METER_COLUMNS, feeders)
     _write_csv(
         folder / "sites.csv",
         SITE_COLUMNS + LIMIT_COLUMNS,

@@ -3,12 +3,15 @@
 from collections.abc import Callable, Mapping
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from lowmere.fleet import tables
 from lowmere.fleet.tables import bad_cell, read_rows
-from lowmere.grid.feeder import SHARE_ROUNDING, Feeder
+from lowmere.grid.feeder import MAX_RESPONSE_S, SHARE_ROUNDING, Feeder
 from lowmere.grid.site import MAX_AMOUNT, Battery, Site
 
 FEEDER_COLUMNS = ("feeder_id", "cap_kw")
+METER_COLUMNS = ("metered", "response_s")  # of feeders.csv; they may be left out, or empty
 SITE_COLUMNS = ("site_id", "feeder_id", "share_kw", "battery_kwh", "battery_kw", "efficiency", "wear_per_kwh")
 LIMIT_COLUMNS = ("import_kw", "export_kw", "backup_kwh")  # of sites.csv; they may be left out, or empty
 
@@ -23,21 +26,27 @@ def read_rosters(
     return _read_sites(sites, _read_feeders(feeders, parse_id), parse_id, is_real)
 
 
-def _read_feeders(path: Path, parse_id: Callable[[str], str]) -> dict[str, float]:
-    caps_kw: dict[str, float] = {}
+def _read_feeders(path: Path, parse_id: Callable[[str], str]) -> dict[str, Feeder]:
+    feeders: dict[str, Feeder] = {}
     for row in read_rows(path, FEEDER_COLUMNS):
         feeder_id = row.get("feeder_id", parse_id)
-        if feeder_id in caps_kw:
+        if feeder_id in feeders:
             raise row.bad("feeder_id", f"{feeder_id!r} is listed twice")
-        caps_kw[feeder_id] = row.get("cap_kw", tables.positive)
-    if not caps_kw:
+        feeder = Feeder(feeder_id, row.get("cap_kw", tables.positive), ())
+        if row.cells.get("metered"):
+            feeder = replace(feeder, metered=row.get("metered", _flag))
+        if row.cells.get("response_s"):
+            feeder = replace(feeder, response_s=row.get("response_s", _response_s))
+        feeders[feeder_id] = feeder
+    if not feeders:
         raise bad_cell(path, 2, "feeder_id", "the file lists no feeder")
-    return caps_kw
+    return feeders
 
 
 def _read_sites(
-    path: Path, caps_kw: Mapping[str, float], parse_id: Callable[[str], str], is_real: bool
+    path: Path, feeders: Mapping[str, Feeder], parse_id: Callable[[str], str], is_real: bool
 ) -> tuple[tuple[str, ...], tuple[Feeder, ...]]:
+    caps_kw = {feeder_id: feeder.cap_kw for feeder_id, feeder in feeders.items()}
     sites: dict[str, Site] = {}
     members: dict[str, list[str]] = {feeder_id: [] for feeder_id in caps_kw}
     shared_kw = dict.fromkeys(caps_kw, 0.0)
@@ -54,7 +63,7 @@ def _read_sites(
     if not sites:
         raise bad_cell(path, 2, "site_id", "the file lists no site")
     return tuple(sites), tuple(
-        Feeder(feeder_id, caps_kw[feeder_id], tuple(sites[site_id] for site_id in sorted(site_ids)))
+        replace(feeders[feeder_id], sites=tuple(sites[site_id] for site_id in sorted(site_ids)))
         for feeder_id, site_ids in members.items()
     )
 
@@ -85,6 +94,18 @@ def known_feeder(row: tables.Row, caps_kw: Mapping[str, float]) -> str:
     if feeder_id not in caps_kw:
         raise row.bad("feeder_id", f"{feeder_id!r} is not in feeders.csv")
     return feeder_id
+
+
+def _flag(text: str) -> bool:
+    if text.strip() not in ("0", "1", "0.0", "1.0"):
+        raise ValueError(f"found {text!r}; expected 0 or 1")
+    return float(text) == 1
+
+
+def _response_s(text: str) -> float:
+    if (value := tables.non_negative(text)) > MAX_RESPONSE_S:
+        raise ValueError(f"found {text}; expected at most {MAX_RESPONSE_S:g} seconds")
+    return value
 
 
 def _amount(text: str) -> float:

@@ -1,10 +1,13 @@
 """The public facts of one feeder."""
 
+from typing import Annotated
+
 import msgspec
 
 from lowmere.grid.site import Site
 
 SHARE_ROUNDING = 1e-6  # Of the cap: enough for shares that were once float32.
+MAX_RESPONSE_S = 60.0  # slower batteries can't be steered within an interval
 MAX_ID_BYTES = 64  # as much as a certificate's name holds
 
 
@@ -12,6 +15,9 @@ class Feeder(msgspec.Struct, frozen=True):
     feeder_id: str
     cap_kw: float
     sites: tuple[Site, ...]  # sorted by site_id
+    metered: bool = False  # A meter at its head reports its draw, so it has a live signal.
+    # From a signal's being sent until the batteries have answered it. It sets the live loop's margin.
+    response_s: Annotated[float, msgspec.Meta(ge=0, le=MAX_RESPONSE_S)] = 5.0
 
 
 def checked_id(text: str) -> str:

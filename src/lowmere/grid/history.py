@@ -16,6 +16,7 @@ from lowmere.grid.site import DAY, Site
 WEEK_DAYS = 7
 # Training replays yesterday with the week before it; one more day lets a round be answered late.
 KEPT = (WEEK_DAYS + 2) * DAY
+KEPT_BATTERY = 12  # intervals of the battery's power, for the last hour's draw in a late round
 MAX_READING_KW = 100_000.0  # no farm draws this: it is a meter fault
 STUCK = 4  # equal readings in a row
 SPIKE = 3.0  # times the farm's ordinary peak
@@ -41,15 +42,24 @@ class MeterHistory:
         self._unknown_kw = unknown_kw
         self._intervals = np.full(KEPT, np.iinfo(np.int64).min, np.int64)
         self._kw = np.full((2, KEPT), np.nan)
+        self._battery_kw: dict[int, float] = {}  # of the last few intervals
 
     @classmethod
     def of(cls, site: Site) -> "MeterHistory":
         """An empty history, which assumes the larger of the site's share and its battery's kW."""
         return cls(unknown_kw=float(max(site.share_kw, site.battery.kw)))
 
-    def observe(self, interval: int, demand_kw: float, solar_kw: float) -> None:
+    def observe(self, interval: int, demand_kw: float, solar_kw: float, battery_kw: float = 0.0) -> None:
         """Records one interval's mean kW. NaN is a missing reading. The same interval again replaces it."""
         self.record(interval, np.array([demand_kw]), np.array([solar_kw]))
+        self._battery_kw[interval] = battery_kw
+        if len(self._battery_kw) > KEPT_BATTERY:
+            del self._battery_kw[next(iter(self._battery_kw))]
+
+    def draw_kw(self, interval: int) -> float:
+        """The mean draw in a recent interval, battery included; NaN if the reading is missing."""
+        demand_kw, solar_kw = self.at(interval)
+        return demand_kw - solar_kw + self._battery_kw.get(interval, 0.0)
 
     def metered_slots(self, now: int) -> int:
         """How many times of day have a reading in the week before `now`."""

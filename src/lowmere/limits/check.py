@@ -10,7 +10,8 @@ from msgspec.structs import replace
 from lowmere.grid.arrays import Floats, pack, unpack
 from lowmere.grid.feeder import Feeder
 from lowmere.grid.outlook import Outlook
-from lowmere.grid.site import DAY
+from lowmere.grid.site import DAY, INTERVALS_PER_HOUR
+from lowmere.limits.bold import UNMEASURED, Choice, Metering, bold_choice
 from lowmere.limits.candidates import (
     OFFSETS,
     LastCheck,
@@ -25,7 +26,8 @@ from lowmere.limits.envelope import Allowances, SafetyLimits
 from lowmere.limits.fleet_bounds import Group, Roster
 from lowmere.limits.jump_alarms import jump_alarms, with_peaks
 from lowmere.limits.margins import demand_margin, measured
-from lowmere.limits.reserve import reserve_kw, unchecked_load_kw
+from lowmere.limits.reconciliation import Reconciliation, reconciled
+from lowmere.limits.reserve import bold_reserve_kw, reserve_kw, unchecked_load_kw
 from lowmere.limits.safety_limits import FIRM, caps_kw, checked_limit, expected_load_kw, unchecked_limit
 from lowmere.limits.scales import CLOSED, OPEN
 from lowmere.limits.state import State, dump_state, load_state
@@ -34,6 +36,7 @@ from lowmere.secagg.layout import SumLayout
 
 INFLATED = 2.0  # times the summed demand: honest peaks add up to less, though they don't coincide
 NOISE_TAIL = 30  # standard deviations that the sum's noise never reaches
+_SEARCH = slice(-1 - len(OFFSETS), -1)  # the candidates of the line search
 
 
 class CheckResult(msgspec.Struct, frozen=True):
@@ -45,19 +48,23 @@ class CheckResult(msgspec.Struct, frozen=True):
     summed_kw: bytes  # empty without a usable sum
     reserve_kw: bytes
     alarms: tuple[str, ...]
+    # The same for the bold allowance, if there is one. Where it is no higher, they are the firm one's.
+    bold_summed_kw: bytes = b""
+    bold_reserve_kw: bytes = b""
 
 
 class Trial(NamedTuple):
     """The allowances that one round checks."""
 
     candidates: tuple[Allowances, ...]  # the rule's own if any, the line search, and last no charging
+    # On a metered feeder each point of the line search has a bold allowance too, from a search of its own.
     offered: int  # how many of them, from the first, the rule would publish
     price: bytes  # per slot, a congestion price; mostly empty
     state: bytes
 
     @property
     def layout(self) -> SumLayout:
-        return check_layout(len(self.candidates), with_plan=bool(self.price))
+        return check_layout(self.candidates, with_plan=bool(self.price))
 
 
 class Checked(NamedTuple):
@@ -74,7 +81,7 @@ class CapCheck:
 
     def __init__(self, feeder: Feeder, proposer: Proposer = line_search, noise_kw: float = 100.0) -> None:
         self._proposer, self._roster, self._noise_kw = proposer, Roster(feeder), noise_kw
-        self._kwh = max(self._roster.kwh, 1.0)
+        self._kwh, self._is_metered = max(self._roster.kwh, 1.0), feeder.metered
 
     def propose(
         self, state: bytes, outlook: Outlook, peaks: Mapping[str, bytes], earlier: Allowances | None = None
@@ -85,7 +92,9 @@ class CapCheck:
         """
         before = load_state(state)
         known = with_peaks(before, self._roster.remember(before.peaks, peaks), outlook)
-        points = search_points(self._centre(known, outlook), caps_kw(outlook), self._roster.count, self._kwh)
+        if not self._is_metered:
+            known = replace(known, bold_centre=b"", live_rows=b"", reconciliation=Reconciliation())
+        points = self._points(known.search_centre, known, outlook)
         own, price = self._proposer(points, _last_check(known))
         priced = b"" if price is None else pack(np.nan_to_num(price, posinf=0, neginf=0))
         if earlier:
@@ -95,7 +104,11 @@ class CapCheck:
         # The line search is checked under every rule, because the safety limits are read from it.
         is_search = np.array_equal(own, points)
         rows = [*([] if is_search else own), *points, np.full(DAY, CLOSED)]
-        candidates = tuple(Allowances(pack(row), pack(demand_margin(known))) for row in rows)
+        bold = [b""] * len(rows)
+        if self._is_metered:
+            bold[_SEARCH] = map(pack, self._points(known.bold_centre or known.search_centre, known, outlook))
+        margin = pack(demand_margin(known))
+        candidates = tuple(Allowances(pack(row), margin, each) for row, each in zip(rows, bold, strict=True))
         return Trial(candidates, len(candidates) if is_search else len(own), priced, dump_state(known))
 
     def check(
@@ -105,10 +118,13 @@ class CapCheck:
         outlook: Outlook,
         checked: Sequence[str],
         summed_kw: Floats | None,
+        metering: Metering = UNMEASURED,
     ) -> Checked:
         """What may be published, given the sum of the `checked` farms' vectors, or None if there is none."""
-        found = self._check(trial, active, outlook, checked, summed_kw)
-        alarms = found.result.alarms + jump_alarms(load_state(trial.state))
+        found = self._check(trial, active, outlook, checked, summed_kw, metering)
+        state = load_state(found.state)
+        of_meters = metering.alarms + state.reconciliation.alarms(outlook.nominal_cap_kw)
+        alarms = found.result.alarms + jump_alarms(state) + of_meters
         return found._replace(result=replace(found.result, alarms=alarms))
 
     def after_gap(self, state: bytes, outlook: Outlook) -> bytes:
@@ -129,6 +145,7 @@ class CapCheck:
         outlook: Outlook,
         checked: Sequence[str],
         summed_kw: Floats | None,
+        metering: Metering,
     ) -> Checked:
         """Slots are checked apart from each other, so the published allowance takes, in each slot, the
         highest candidate that passed there. If none passed in some slot, the round is refused."""
@@ -141,44 +158,99 @@ class CapCheck:
             return self._refuse_unchecked(state, outlook, alarm, (alarm,))
         summed, slots = read_check_vector(trial.layout.unpack(summed_kw)), np.arange(DAY)
         allowances = np.array([unpack(candidate.firm) for candidate in trial.candidates])
+        state = self._reconciled(state, outlook, summed, absent, metering)
         reserves_kw = reserve_kw(allowances, summed, present, absent, state)
         spare_kw = cap_kw - summed.draw_kw - reserves_kw
         passes = summed.draw_kw + reserves_kw <= cap_kw
 
-        safe = allowances[highest_passing(allowances, passes), slots]
-        limit = checked_limit(outlook, safe, summed, reserves_kw[-1], present, absent, state)
-        state = self._updated(state, outlook, summed, allowances, cap_kw - spare_kw).after(limit)
+        rows = highest_passing(allowances, passes)
+        safe = Choice(allowances[rows, slots], summed.draw_kw[rows, slots], reserves_kw[rows, slots])
+        limit = checked_limit(outlook, safe.allowance, summed, reserves_kw[-1], present, absent, state)
+        bold, state = self._bold(trial, state, outlook, summed, (present, absent), safe, metering)
+        limit = replace(limit, bold_allowance=pack(bold.allowance)) if bold else limit
+        centre = self._next_centre(
+            state.search_centre, state, outlook, allowances[_SEARCH], (cap_kw - spare_kw)[_SEARCH]
+        )
+        state = measured(replace(state, search_centre=centre), summed, outlook.nominal_cap_kw).after(limit)
         planned_load = (summed.planned_kw + reserves_kw[-1]) / cap_kw if trial.price else np.zeros(DAY)
         price = unpack(trial.price) if trial.price else np.zeros(DAY)
         last = LastCheck(allowances[0], price, spare_kw[0] / self._kwh, planned_load)
         state = replace(state, last_check=pack(last))
 
         rows = highest_passing(allowances[: trial.offered], passes[: trial.offered])
-        result = _result(summed.draw_kw[rows, slots], reserves_kw[rows, slots], cap_kw)
+        result = _result(summed.draw_kw[rows, slots], reserves_kw[rows, slots], cap_kw, bold)
         alarms = _overload("load alone is", expected_load_kw(summed), cap_kw)
         result = replace(result, alarms=alarms + _inflated(present, summed, outlook.nominal_cap_kw))
         if passes[rows, slots].all():
-            passed = replace(trial.candidates[0], firm=pack(allowances[rows, slots]))
+            passed = replace(
+                trial.candidates[0], firm=pack(allowances[rows, slots]), bold=limit.bold_allowance
+            )
             return Checked(passed, limit, dump_state(state), result)
-        alarms = result.alarms + _alarms(unpack(active.firm), safe, passes[-1])
+        alarms = result.alarms + _alarms(unpack(active.firm), safe.allowance, passes[-1])
         return Checked(None, limit, dump_state(state), replace(result, alarms=alarms))
 
-    def _centre(self, state: State, outlook: Outlook) -> Floats:
-        if state.search_centre:
-            centre = SearchCentre(*unpack(state.search_centre).reshape(-1, DAY))
-            return centre.under(unpack(pack(caps_kw(outlook))), self._roster.batteries)
+    def _reconciled(
+        self, state: State, outlook: Outlook, summed: CheckVector, absent: Group, metering: Metering
+    ) -> State:
+        """The state once the meter has been held against the farms' own draw of the last hour."""
+        if not len(summed.last_hour_kw):
+            return state
+        slots = np.arange(outlook.now - INTERVALS_PER_HOUR, outlook.now) % DAY
+        absent_kw = (absent.peak_kw + absent.charging_kw(state.any_allowance()))[slots]
+        compared = (
+            metering.measured_kw,
+            summed.last_hour_kw,
+            absent_kw,
+            self._noise_kw,
+            outlook.nominal_cap_kw,
+        )
+        return replace(state, reconciliation=reconciled(state.reconciliation, outlook.now, *compared))
+
+    def _bold(
+        self,
+        trial: Trial,
+        state: State,
+        outlook: Outlook,
+        summed: CheckVector,
+        groups: tuple[Group, Group],
+        firm: Choice,
+        metering: Metering,
+    ) -> tuple[Choice | None, State]:
+        """The bold allowance, or None with no meter to steer by; and the state with the `LiveTerms`."""
+        if not len(summed.bold_kw):
+            return None, state
+        points = np.array([unpack(candidate.bold) for candidate in trial.candidates if candidate.bold])
+        reserves_kw = bold_reserve_kw(points, summed, *groups, state)
+        before = state.bold_centre or state.search_centre
+        centre = self._next_centre(before, state, outlook, points, summed.bold_kw + reserves_kw)
+        bold = bold_choice(Choice(points, summed.bold_kw, reserves_kw), firm, caps_kw(outlook))
+        is_granted = metering.is_reading and not state.reconciliation.short_kw
+        used = bold if is_granted else firm
+        idle_kw = expected_load_kw(summed) + state.reconciliation.other_load_kw()
+        span_kw = (used.summed_kw - summed.draw_kw[-1]).clip(0)
+        beyond_firm_kw = (used.allowance - firm.allowance) * self._kwh
+        state = replace(state, bold_centre=centre, live_rows=pack([idle_kw, span_kw, beyond_firm_kw]))
+        return bold if is_granted else None, state
+
+    def _points(self, centre: bytes, state: State, outlook: Outlook) -> Floats:
+        middle = self._centre(centre, state, outlook)
+        return search_points(middle, caps_kw(outlook), self._roster.count, self._kwh)
+
+    def _centre(self, centre: bytes, state: State, outlook: Outlook) -> Floats:
+        """The allowance that a stored `SearchCentre` expects to meet this round's cap."""
+        if centre:
+            rows = SearchCentre(*unpack(centre).reshape(-1, DAY))
+            return rows.under(unpack(pack(caps_kw(outlook))), self._roster.batteries)
         _, everyone = self._roster.split(state.peaks, ())
         headroom_kw: Floats = caps_kw(outlook) - everyone.peak_kw
         return headroom_kw / self._kwh
 
-    def _updated(
-        self, state: State, outlook: Outlook, summed: CheckVector, allowances: Floats, drawn_kw: Floats
-    ) -> State:
-        """The state with the search centre where this sum met the cap, and the margins that it showed."""
-        points = slice(-1 - len(OFFSETS), -1)
-        before, batteries = self._centre(state, outlook), self._roster.batteries
-        centre = next_centre(before, allowances[points], drawn_kw[points], caps_kw(outlook), batteries)
-        return measured(replace(state, search_centre=pack(centre)), summed, outlook.nominal_cap_kw)
+    def _next_centre(
+        self, centre: bytes, state: State, outlook: Outlook, points: Floats, drawn_kw: Floats
+    ) -> bytes:
+        """The stored `SearchCentre`, moved to where this sum met the cap."""
+        before = self._centre(centre, state, outlook)
+        return pack(next_centre(before, points, drawn_kw, caps_kw(outlook), self._roster.batteries))
 
     def _doubt(self, summed_kw: Floats, layout: SumLayout, present: Group, outlook: Outlook) -> str | None:
         """Why honest farms can't have made this sum. A careful lie inside a masked draw is not caught."""
@@ -189,7 +261,8 @@ class CapCheck:
         if np.abs(summed.draw_kw[-1]).max() > 5 * outlook.nominal_cap_kw + slack_kw:
             return "the load is many times the cap"
         least_kw = min(sections["demand_kw"].min(), summed.recent_kw, summed.usual_kw)
-        if (summed.draw_kw < summed.draw_kw[-1] - slack_kw).any() or least_kw < -slack_kw:
+        draws_kw = np.concatenate([summed.draw_kw, summed.bold_kw])
+        if (draws_kw < summed.draw_kw[-1] - slack_kw).any() or least_kw < -slack_kw:
             return "it falls as charging rises, or holds a negative amount"
         if summed.draw_kw[-1].max() < 0.1 * min(present.peak_kw.max(), present.scale_kw):
             return "the load is far below the peaks that the same farms reported"
@@ -211,14 +284,19 @@ def _last_check(state: State) -> LastCheck | None:
     return LastCheck(*unpack(state.last_check).reshape(-1, DAY)) if state.last_check else None
 
 
-def _result(summed_kw: Floats, reserve_kw: Floats, cap_kw: Floats) -> CheckResult:
+def _result(summed_kw: Floats, reserve_kw: Floats, cap_kw: Floats, bold: Choice | None = None) -> CheckResult:
     total_kw = summed_kw + reserve_kw
+    if bold:
+        total_kw = np.maximum(total_kw, bold.summed_kw + bold.reserve_kw)
     slot = int((total_kw - cap_kw).argmax())
     side = "under" if total_kw[slot] <= cap_kw[slot] else "over"
     reason = f"{side} the cap: {total_kw[slot]:.0f} of {cap_kw[slot]:.0f} kW at {_clock(slot)}"
-    return CheckResult(
+    result = CheckResult(
         reason, float(total_kw[slot]), float(cap_kw[slot]), pack(summed_kw), pack(reserve_kw), ()
     )
+    if bold:
+        return replace(result, bold_summed_kw=pack(bold.summed_kw), bold_reserve_kw=pack(bold.reserve_kw))
+    return result
 
 
 def _alarms(active: Floats, safe: Floats, idle_passes: np.ndarray) -> tuple[str, ...]:

@@ -6,6 +6,8 @@ The baseline is the farm's mean net load at that time of day over the seven days
 that the farm asks to shift in a day. It is an input, and is only clipped here to the battery's kWh, which is
 the public bound for a farm that isn't in the sum. The check bounds a farm's draw only if its claim at
 dispatch is no higher than the one that it put in the sum. An envelope binds the battery, not the farm's load.
+
+There are two import limits: a firm one, and a bold one that holds only while there is a fresh live signal.
 """
 
 from typing import NamedTuple
@@ -24,6 +26,7 @@ class Allowances(msgspec.Struct, frozen=True):
 
     firm: bytes  # kW above the baseline for each kWh of claim, from CLOSED to OPEN
     demand_margin: bytes  # the check raises demand by this fraction wherever charging is allowed
+    bold: bytes = b""  # as `firm`, with a fresh live signal; empty if there is nothing beyond `firm`
 
 
 class SafetyLimits(msgspec.Struct, frozen=True):
@@ -33,15 +36,15 @@ class SafetyLimits(msgspec.Struct, frozen=True):
     allowance: bytes  # a farm obeys the lower of this and its version's
     fallback_allowance: bytes  # likewise, in fallback
     share_scale: bytes  # below 1 under a temporary cap
-    required_discharge: (
-        bytes  # the fraction of its import that a battery takes on, where load is over the cap
-    )
+    required_discharge: bytes  # the part of its import that a battery takes on, where load is over the cap
+    bold_allowance: bytes = b""  # as `allowance`, for the version's bold one; empty if it is the same
 
 
 class OperatingEnvelope(NamedTuple):
     """One farm's bounds in each of the DAY intervals from now."""
 
     import_limit_kw: Floats  # the highest draw that charging may cause; -inf where it is disabled
+    bold_limit_kw: Floats  # the same, with a fresh live signal
     share_kw: Floats  # the battery discharges to keep the draw under this; inf unless in fallback
     required_discharge: Floats  # the fraction of the farm's import that the battery must take on
 
@@ -60,11 +63,14 @@ def envelope_for(
     # In fallback the share says when to discharge, and the limits' forecast may be days old.
     discharge = np.zeros(DAY) if limits is None or fallback else unpack(limits.required_discharge)[slots]
     if limits is None or now - limits.issued >= FALLBACK_LIFE:
-        return OperatingEnvelope(np.full(DAY, -np.inf), share_kw, discharge)
+        return OperatingEnvelope(np.full(DAY, -np.inf), np.full(DAY, -np.inf), share_kw, discharge)
     limited = unpack(limits.fallback_allowance if fallback else limits.allowance)
     allowance = np.minimum(unpack(allowances.firm), limited)[slots]
-    import_kw = _import_limits_kw(site, week, claim_kwh, allowance)
-    return OperatingEnvelope(np.minimum(import_kw, share_kw), share_kw, discharge)
+    firm_kw = bold_kw = np.minimum(_import_limits_kw(site, week, claim_kwh, allowance), share_kw)
+    if allowances.bold and limits.bold_allowance and not fallback:
+        bold = np.minimum(unpack(allowances.bold), unpack(limits.bold_allowance))[slots]
+        bold_kw = np.maximum(firm_kw, _import_limits_kw(site, week, claim_kwh, bold))
+    return OperatingEnvelope(firm_kw, bold_kw, share_kw, discharge)
 
 
 def shares_kw(site: Site, now: int, limits: SafetyLimits | None, fallback: bool) -> Floats:

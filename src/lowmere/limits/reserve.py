@@ -29,6 +29,8 @@ def reserve_kw(
 
     Some checked farms will miss this outcome and keep an older allowance. Farms' own day-to-day
     noise is independent, so it is added in quadrature.
+
+    Load that is no member's is added as a meter has seen it.
     """
     idle_kw = summed.draw_kw[-1]
     shape = _shape(idle_kw, absent.count / (absent.count + checked.count))
@@ -47,7 +49,28 @@ def reserve_kw(
     spread_kw = SIGMAS * np.sqrt(np.maximum(summed.variance, 0) + FARM_SPREAD**2 * absent.peak_squares)
     one_off_kw = ONE_OFF_FARMS * (checked.peak_kw + absent.peak_kw).max() / (checked.count + absent.count)
     margin_kw = np.where(allowances > CLOSED, overshoot_kw + np.hypot(spread_kw, one_off_kw), 0)
-    total_kw: Floats = load_kw + charging_kw + stale_kw + margin_kw
+    total_kw: Floats = load_kw + charging_kw + stale_kw + margin_kw + state.reconciliation.other_load_kw()
+    return total_kw
+
+
+def bold_reserve_kw(
+    allowances: Floats, summed: CheckVector, checked: Group, absent: Group, state: State
+) -> Floats:
+    """The reserve for each bold candidate. It has no margin for error, since the live signal answers for it.
+
+    Unchecked farms draw as in `reserve_kw`. They charge by the most generous allowance that they could hold,
+    or as the checked farms do if that is more. A farm that misses this outcome hears no signal that it can
+    use, so it holds only an older firm allowance.
+    """
+    idle_kw = summed.draw_kw[-1]
+    load_kw = absent.peak_kw * _shape(idle_kw, absent.count / (absent.count + checked.count))
+    charging_kw = np.maximum(
+        absent.charging_kw(np.maximum(allowances, state.any_allowance())),
+        (summed.bold_kw - idle_kw) * absent.kwh / max(checked.kwh, 1.0),
+    )
+    held_kw = checked.charging_kw(state.recent_allowance()) - checked.charging_kw(allowances)
+    stale_kw = MISSING_THE_OUTCOME * np.maximum(held_kw, 0)
+    total_kw: Floats = load_kw + charging_kw + stale_kw + state.reconciliation.other_load_kw()
     return total_kw
 
 
@@ -63,4 +86,5 @@ def _shape(idle_kw: Floats, absent_share: float) -> Floats:
 def unchecked_load_kw(everyone: Group, state: State) -> Floats:
     """A bound on the feeder's own load when there is no sum at all: every farm at its peak at once."""
     spread_kw = SIGMAS * FARM_SPREAD * np.sqrt(everyone.peak_squares)
-    return shifted((1 + SURPRISE + state.error) * everyone.peak_kw + spread_kw)
+    other_kw = state.reconciliation.other_load_kw()
+    return shifted((1 + SURPRISE + state.error) * everyone.peak_kw + spread_kw + other_kw)

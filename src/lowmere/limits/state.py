@@ -6,6 +6,7 @@ import numpy as np
 from lowmere.grid.arrays import Floats, pack, unpack
 from lowmere.grid.site import DAY
 from lowmere.limits.envelope import SafetyLimits
+from lowmere.limits.reconciliation import Reconciliation
 from lowmere.limits.scales import CLOSED, FALLBACK_LIFE
 
 LIMITS_IN_USE = 4  # a farm that missed more outcomes than this is in fallback
@@ -32,6 +33,10 @@ class State(msgspec.Struct, frozen=True):
     period: int = 0
     fallback_highs: tuple[bytes, bytes] = (_ALL_CLOSED, _ALL_CLOSED)
     jumps: dict[str, Jump] = {}  # of the last day, by farm
+    # Only on a metered feeder.
+    bold_centre: bytes = b""  # as `search_centre`, for the bold allowance
+    live_rows: bytes = b""  # the arrays of `LiveTerms`
+    reconciliation: Reconciliation = Reconciliation()
 
     def recent_allowance(self) -> Floats:
         """The most that a farm which is not in fallback can hold."""

@@ -11,7 +11,7 @@ import numpy as np
 
 from lowmere.grid.arrays import Floats, unpack
 from lowmere.grid.history import WEEK_DAYS, Week
-from lowmere.grid.site import DAY, Site
+from lowmere.grid.site import DAY, INTERVALS_PER_HOUR, Site
 from lowmere.limits.envelope import Allowances, bounded_claim_kwh
 from lowmere.limits.load_jumps import demand_after_jumps
 from lowmere.limits.scales import CLOSED
@@ -31,17 +31,22 @@ class CheckVector(NamedTuple):
     demand_kw: Floats  # per slot, the week's mean
     recent_kw: float  # mean demand over the last RECENT intervals
     usual_kw: float  # and over the same intervals of the whole week
+    bold_kw: Floats  # the draw under each bold candidate, on the week as it was; none with no meter
+    last_hour_kw: Floats  # the real draw in each of the last four intervals; empty with no meter
 
 
-def check_layout(candidate_count: int, with_plan: bool) -> SumLayout:
+def check_layout(candidates: Sequence[Allowances], with_plan: bool) -> SumLayout:
     """The sections of the secure sum. `CheckVector` says what each one means."""
+    bold_count = sum(bool(candidate.bold) for candidate in candidates)
     return SumLayout(
         planned_kw=(DAY if with_plan else 0,),
-        draw_kw=(candidate_count, DAY),
+        draw_kw=(len(candidates), DAY),
         variance=(HALF_HOURS,),
         demand_kw=(HALF_HOURS,),
         recent_kw=(),
         usual_kw=(),
+        bold_kw=(bold_count, DAY),
+        last_hour_kw=(INTERVALS_PER_HOUR if bold_count else 0,),
     )
 
 
@@ -56,19 +61,23 @@ def read_check_vector(sections: Mapping[str, Floats]) -> CheckVector:
         ),
         recent_kw=float(sections["recent_kw"]),
         usual_kw=float(sections["usual_kw"]),
+        bold_kw=sections["bold_kw"],
+        last_hour_kw=sections["last_hour_kw"],
     )
 
 
 def worst_case_draw(
     site: Site, week: Week, now: int, claim_kwh: Floats, candidates: Sequence[Allowances], cap_kw: float
 ) -> dict[str, Floats]:
-    """Every section of `check_layout` but the plan.
+    """Every section of `check_layout` but the plan and the last hour.
 
     A candidate's worst-case draw is that of the last seven days with a battery that is never full:
 
         closed slot:  mean over days of  demand - solar
         open slot:    mean over days of  max(high, min(import limit, high + battery kW))
                       high = (1 + demand margin) * demand, with no sun
+
+    Under a bold allowance it is the same with `high = demand - solar`, as the week really was.
 
     The import limit here is not cut to `import_kw`, which can only take the farm further under this bound.
     It bounds every plan and state of charge, and it rises with the allowance, so a mix of two versions is
@@ -83,13 +92,29 @@ def worst_case_draw(
     demand_kw = demand_after_jumps(week.demand_kw, cap_kw)
     draw_kw, variance = _worst_cases(demand_kw, *week[1:3], now % DAY, allowances, margins, *battery)
     recent = demand_kw[:, -RECENT:]
+    bold = unpack(b"".join(candidate.bold for candidate in candidates)).reshape(-1, DAY)
     return {
         "draw_kw": draw_kw,
         "variance": (variance / VARIANCE_UNIT_KW).reshape(-1, 2).mean(1),
         "demand_kw": np.roll(demand_kw.mean(0), now % DAY).reshape(-1, 2).mean(1),
         "recent_kw": recent[-1].mean(),
         "usual_kw": recent.mean(),
+        "bold_kw": _bold_cases(demand_kw, *week[1:3], now % DAY, bold, *battery),
     }
+
+
+@numba.njit(cache=True)
+def _bold_cases(demand, solar, baseline, first_slot, allowances, claim, kw):  # type: ignore[no-untyped-def]
+    draw = np.zeros(allowances.shape)
+    for candidate in range(len(allowances)):
+        for column in range(DAY):
+            slot = (first_slot + column) % DAY
+            allowance = allowances[candidate, slot]
+            limit = max(baseline[column] + allowance * claim[column], 0.0) if allowance > CLOSED else -np.inf
+            for day in range(WEEK_DAYS):
+                net = demand[day, column] - solar[day, column]
+                draw[candidate, slot] += max(net, min(limit, net + kw)) / WEEK_DAYS
+    return draw
 
 
 @numba.njit(cache=True)

@@ -13,6 +13,8 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 from msgspec import Struct
 from msgspec.structs import replace
 
+from lowmere.control.realtime import NO_SIGNAL, StepInputs, step
+from lowmere.control.tracking import Sample, new_states
 from lowmere.grid.arrays import unpack
 from lowmere.grid.history import MeterHistory
 from lowmere.grid.outlook import Outlook
@@ -35,6 +37,7 @@ from lowmere.protocol.messages import (
     Meet,
     Noted,
     Open,
+    Signal,
     Signed,
     Unmask,
     Update,
@@ -43,6 +46,7 @@ from lowmere.protocol.messages import (
 from lowmere.protocol.outcome import Outcome, verify
 from lowmere.protocol.policy import STARTING_POLICY, Policy
 from lowmere.protocol.screen import screen_check, screen_open, screen_outcome, screen_round
+from lowmere.protocol.signal import SignalReceiver
 from lowmere.protocol.timetable import Timetable
 from lowmere.secagg.cards import Card
 from lowmere.secagg.masks import MAX_KW, BadSeeds, Keyring, Refusal
@@ -91,19 +95,21 @@ class Reading(NamedTuple):
     demand_kw: float
     solar_kw: float
     stored_kwh: float
+    battery_kw: float = 0.0  # its mean in the interval so far
 
 
 class Dispatch(NamedTuple):
     battery_kw: float
     version: int | None  # None while it runs no version
     fallback: bool
+    cycled_kw: float = 0.0  # the mean power that went both in and out
 
 
 class FarmMachine:
     # What it computes from its site, history and model. A test of the protocol alone can replace these.
     _local_update = local.local_update
     _check_vector = local.check_vector
-    _setpoint = local.setpoint
+    _step_inputs = local.step_inputs
 
     def __init__(self, site: Site, identity: Identity, saved: Saved) -> None:
         self.site = site = saved.site or site
@@ -114,6 +120,8 @@ class FarmMachine:
         self._identity, self._saved, self._timetable = identity, saved, identity.timetable
         self._keyring = Keyring(identity.secret, identity.card, identity.enrolment_key)
         self._cluster_key = Ed25519PublicKey.from_public_bytes(identity.cluster_key)
+        self.signal = SignalReceiver(identity.card.feeder_id, self._cluster_key)
+        self.control_state = new_states(1)[0]
         self._outlook = saved.outlook
         self._open_round = 0
         self._held_through = -1  # the last round that the operator wants spent in fallback
@@ -168,23 +176,35 @@ class FarmMachine:
         limit = self._limit
         if limit and self._has_missed_this_round(moment):
             # The round may have brought a lower cap. The version stays, but within fallback's allowance.
-            limit = replace(limit, allowance=limit.fallback_allowance)
+            limit = replace(limit, allowance=limit.fallback_allowance, bold_allowance=b"")
         return ActiveLimits(self._policy, limit, self._outlook, self.in_fallback(moment))
 
     def observe(self, interval: int, reading: Reading) -> None:
-        """For a live loop, which steers by `active_limits` itself: the interval's means so far."""
-        self.history.observe(interval, reading.demand_kw, reading.solar_kw)
+        """Files an interval's means, as far as it has run."""
+        self.history.observe(interval, reading.demand_kw, reading.solar_kw, reading.battery_kw)
         self._stored_kwh = reading.stored_kwh
 
+    def step_inputs(self, moment: Moment, interval: int) -> StepInputs:
+        """Plans for an interval that has been observed. It holds until the limits or the mean load change."""
+        return self._step_inputs(interval, self.active_limits(moment))
+
+    def signal_level(self, moment: Moment) -> float:
+        """The level of a fresh live signal for the outcome that it runs, or NO_SIGNAL."""
+        level = self.signal.level(moment.uptime_s, None if self.rebooted else self.outcome)
+        return NO_SIGNAL if level is None else level
+
+    def step(self, moment: Moment, sample: Sample, inputs: StepInputs) -> float:
+        """One control step: the battery's kW until the next sample."""
+        return float(step(self.control_state, sample, inputs, self.signal_level(moment)))
+
     def dispatch(self, moment: Moment, interval: int, reading: Reading) -> Dispatch:
-        """For a simulation, where an interval's load is steady and known at its start."""
-        active, version = self.active_limits(moment), self.running_version(moment)
+        """One control step for a whole interval, whose load is steady and known at its start."""
         self.history.observe(interval, reading.demand_kw, reading.solar_kw)
-        if not math.isfinite(reading.stored_kwh):
-            return Dispatch(0.0, version, active.fallback)
-        battery_kw = self._setpoint(interval, reading.stored_kwh, *active)
-        self._stored_kwh = stored_after(self.site.battery, reading.stored_kwh, battery_kw)
-        return Dispatch(battery_kw, version, active.fallback)
+        battery_kw = local.steady_step(self.step_inputs(moment, interval), interval, *reading[:3])
+        if math.isfinite(reading.stored_kwh):
+            stored_kwh = stored_after(self.site.battery, reading.stored_kwh, battery_kw)
+            self.observe(interval, reading._replace(stored_kwh=stored_kwh, battery_kw=battery_kw))
+        return Dispatch(battery_kw, self.running_version(moment), self.in_fallback(moment))
 
     def received(self, moment: Moment, message: Instruction) -> Reaction:
         """Raises Malformed, changing nothing, if the message is forged, impossible or a risk to privacy."""
@@ -210,6 +230,9 @@ class FarmMachine:
                     return self._adopt(moment, message)
                 case FallBack():
                     self._held_through = max(self._held_through, message.round, self.heard_round)
+                    return Reaction()
+                case Signal():
+                    self.signal.heard(moment.uptime_s, message)
                     return Reaction()
                 case Listing():
                     return self._note(message)

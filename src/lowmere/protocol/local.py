@@ -9,9 +9,10 @@ import numpy as np
 from msgspec.structs import replace
 
 from lowmere.control.congestion import congested
-from lowmere.control.dispatch import Forecast, above_backup_kwh, day_ahead, has_battery, move_kw
-from lowmere.control.planner import Plan, PlanInputs
-from lowmere.control.realtime import Aim
+from lowmere.control.dispatch import Forecast, above_backup_kwh, day_ahead, has_battery
+from lowmere.control.planner import BatteryParams, Plan, PlanInputs, Targets, targets_at
+from lowmere.control.realtime import HOLD_S, NO_SIGNAL, Bounds, StepInputs, step
+from lowmere.control.tracking import Sample, new_states
 from lowmere.grid.arrays import Floats, pack, unpack
 from lowmere.grid.history import MeterHistory, Week
 from lowmere.grid.outlook import Outlook
@@ -24,6 +25,9 @@ from lowmere.limits.peaks import reported_peaks_kw
 from lowmere.limits.scales import OPEN
 from lowmere.limits.worst_case import worst_case_draw
 from lowmere.protocol.policy import STARTING_POLICY, Policy, sum_layout
+from lowmere.timebase import INTERVAL_S
+
+_UNUSED = new_states(1)
 
 
 class ActiveLimits(NamedTuple):
@@ -69,7 +73,7 @@ def local_update(
     days = [envelope_of(farm, each, now, policy, limit, False) for each in (before, week)]
     inputs = PlanInputs(
         *congested(tariff, policy.price, now),
-        np.concatenate([day.import_limit_kw for day in days]),
+        np.concatenate([day.bold_limit_kw for day in days]),
         np.concatenate([day.required_discharge for day in days]),
     )
     update = farm.model.train(parameters, site, before, week, inputs, above_backup_kwh(site, stored_kwh), rng)
@@ -85,71 +89,73 @@ def check_vector(
     allowances = [candidate.allowances for candidate in candidates]
     sections = worst_case_draw(farm.site, week, outlook.now, claim_kwh, allowances, outlook.nominal_cap_kw)
     planned_kw = _planned_kw(farm, week, first, outlook, stored_kwh) if first.price else np.empty(0)
-    return sum_layout(candidates).pack(planned_kw=planned_kw, **sections)
+    last_hour_kw = _last_hour_kw(farm, week, outlook.now) if len(sections["bold_kw"]) else np.empty(0)
+    return sum_layout(candidates).pack(planned_kw=planned_kw, last_hour_kw=last_hour_kw, **sections)
 
 
-def plan_for(farm: LocalFarm, interval: int, active: ActiveLimits, steps: int) -> Plan | None:
-    """The plan from `interval`, with values for `steps` intervals; None if something is missing."""
-    policy, limit, outlook, fallback = active
-    reading = farm.history.at(interval)
-    if (
-        not has_battery(farm.site)
-        or math.isnan(reading[0])
-        or (tariff := prices(outlook, interval, DAY)) is None
-    ):
-        return None
-    week = farm.history.week_before(interval)
-    envelope = envelope_of(farm, week, interval, policy, limit, fallback)
-    inputs = PlanInputs(
-        *congested(tariff, policy.price, interval), envelope.import_limit_kw, envelope.required_discharge
-    )
-    return farm.model.plan(unpack(policy.parameters), farm.site, week, reading, inputs, steps)
+def _last_hour_kw(farm: LocalFarm, week: Week, now: int) -> Floats:
+    """The real draw in each of the four intervals before `now`, or the usual load where it is unknown."""
+    draw_kw = np.array([farm.history.draw_kw(each) for each in range(now - INTERVALS_PER_HOUR, now)])
+    return np.where(np.isfinite(draw_kw), draw_kw, week.baseline_kw[-INTERVALS_PER_HOUR:])
 
 
-def setpoint(
-    farm: LocalFarm,
-    interval: int,
-    stored_kwh: float,
-    policy: Policy,
-    limit: SafetyLimits | None,
-    outlook: Outlook | None,
-    fallback: bool,
-) -> float:
-    """The battery's kW (positive is charging) for an interval that has been observed."""
-    site, (demand_kw, solar_kw) = farm.site, farm.history.at(interval)
-    if not has_battery(site) or math.isnan(demand_kw):
-        return 0.0
-    net_kw, power_kw = demand_kw - solar_kw, 0.0
-    if plan := plan_for(farm, interval, ActiveLimits(policy, limit, outlook, fallback), 1):
-        power_kw = move_kw(site, plan, stored_kwh, net_kw, 1.0)
-    if (over_kw := net_kw - shares_kw(site, interval, limit, fallback)[0]) > 0:
-        lasting_kw = above_backup_kwh(site, stored_kwh) * site.battery.efficiency * INTERVALS_PER_HOUR
-        power_kw = min(power_kw, -min(over_kw, site.battery.kw, lasting_kw))
-    return float(power_kw)
+def step_inputs(farm: LocalFarm, interval: int, active: ActiveLimits) -> StepInputs:
+    """What the control step needs in an interval that has been observed.
 
-
-def aim(
-    farm: LocalFarm, interval: int, stored_kwh: float, load_kw: float, left: float, active: ActiveLimits
-) -> Aim | None:
-    """As `setpoint`, for the live load and the part of the interval that is `left`.
-
-    None if the meter's readings can't be trusted.
+    With a reading that can't be trusted the battery stays idle. With no prices it only keeps to the share.
     """
-    site = farm.site
-    if math.isnan(farm.history.at(interval)[0]):
-        return None
-    share_kw = shares_kw(site, interval, active.limit, active.fallback)[0]
-    idle = Aim(0.0, -math.inf, float(share_kw), site.import_kw, site.backup_kwh)
-    if not (plan := plan_for(farm, interval, active, 1)):
-        return idle
-    power_kw = move_kw(site, plan, stored_kwh, load_kw, left)
-    return idle._replace(battery_kw=power_kw, ceiling_kw=float(plan.inputs.import_limit_kw[0]))
+    site, battery = farm.site, BatteryParams.of(farm.site)
+    share_kw = float(shares_kw(site, interval, active.limit, active.fallback)[0])
+    bounds = Bounds(-math.inf, -math.inf, share_kw, float(site.import_kw), float(site.backup_kwh))
+    if not has_battery(site) or math.isnan(farm.history.at(interval)[0]):
+        return StepInputs(Targets(), bounds, battery._replace(kw=0.0))
+    if (tariff := prices(active.outlook, interval, DAY)) is None:
+        return StepInputs(Targets(), bounds, battery)
+    plan, envelope = _plan(farm, interval, active, tariff, 1)
+    targets = targets_at(plan.values[0], plan.inputs, 0, battery)
+    return StepInputs(
+        targets._replace(import_price=float(tariff[0][0]), export_price=float(tariff[1][0])),
+        bounds._replace(
+            firm_kw=float(envelope.import_limit_kw[0]),
+            bold_kw=float(envelope.bold_limit_kw[0]),
+            hold_s=HOLD_S if active.limit and active.limit.bold_allowance else 0.0,
+        ),
+        battery,
+    )
+
+
+def steady_step(
+    inputs: StepInputs, interval: int, demand_kw: float, solar_kw: float, stored_kwh: float
+) -> float:
+    """The battery's kW from one control step that lasts a whole interval of steady load, with no signal."""
+    if not math.isfinite(demand_kw + solar_kw + stored_kwh):
+        return 0.0
+    sample = Sample(
+        float(interval * INTERVAL_S), float(demand_kw), float(solar_kw), 0.0, 0.0, float(stored_kwh)
+    )
+    unheld = inputs._replace(bounds=inputs.bounds._replace(hold_s=0.0))
+    return float(step(_UNUSED.copy()[0], sample, unheld, NO_SIGNAL))
 
 
 def forecast(farm: LocalFarm, interval: int, stored_kwh: float, active: ActiveLimits) -> Forecast | None:
-    """The day from `interval`, if the limits stay as they are."""
-    plan = plan_for(farm, interval, active, DAY)
-    return day_ahead(farm.site, plan, stored_kwh) if plan else None
+    """The day from `interval`, if the limits stay as they are; None with no battery, reading or prices."""
+    tariff = prices(active.outlook, interval, DAY)
+    if not has_battery(farm.site) or math.isnan(farm.history.at(interval)[0]) or tariff is None:
+        return None
+    return day_ahead(farm.site, _plan(farm, interval, active, tariff, DAY)[0], stored_kwh)
+
+
+def _plan(
+    farm: LocalFarm, interval: int, active: ActiveLimits, tariff: tuple[Floats, Floats], steps: int
+) -> tuple[Plan, OperatingEnvelope]:
+    """The plan from `interval`, with values for `steps` intervals. It counts on the live signal."""
+    policy, week = active.policy, farm.history.week_before(interval)
+    envelope = envelope_of(farm, week, interval, policy, active.limit, active.fallback)
+    inputs = PlanInputs(
+        *congested(tariff, policy.price, interval), envelope.bold_limit_kw, envelope.required_discharge
+    )
+    reading = farm.history.at(interval)
+    return farm.model.plan(unpack(policy.parameters), farm.site, week, reading, inputs, steps), envelope
 
 
 def _planned_kw(farm: LocalFarm, week: Week, policy: Policy, outlook: Outlook, stored_kwh: float) -> Floats:
@@ -189,4 +195,4 @@ def warm_up() -> None:
     outlook = Outlook(now, now, pack(ones), pack(ones), 1.0, pack(ones))
     local_update(farm, STARTING_POLICY, limit, outlook, 1.0, np.random.default_rng(0))
     check_vector(farm, [replace(STARTING_POLICY, price=pack(ones))], outlook, 1.0)
-    setpoint(farm, now, 1.0, STARTING_POLICY, limit, outlook, False)
+    steady_step(step_inputs(farm, now, ActiveLimits(STARTING_POLICY, limit, outlook, False)), now, 1, 0, 1)

@@ -13,6 +13,7 @@ from lowmere.grid.site import DAY
 from lowmere.learning.rules import rule_named
 from lowmere.learning.strategies.strategy import aggregated
 from lowmere.learning.update import LocalUpdate
+from lowmere.limits.bold import UNMEASURED, Metering
 from lowmere.limits.check import CapCheck, CheckResult, Trial
 from lowmere.limits.envelope import SafetyLimits
 from lowmere.limits.scales import OPEN
@@ -72,9 +73,12 @@ class CheckedMerge:
         outlook: Outlook,
         checked: Sequence[str],
         summed_kw: Floats | None,
+        metering: Metering = UNMEASURED,
     ) -> Decision:
         """What to publish, given the sum of the `checked` farms' vectors, or None if there is none."""
-        found = self._cap_check.check(_trial(proposal), active.allowances, outlook, checked, summed_kw)
+        found = self._cap_check.check(
+            _trial(proposal), active.allowances, outlook, checked, summed_kw, metering
+        )
         first = proposal.candidates[0]
         if self._is_checked:
             policy = replace(first, allowances=found.allowances) if found.allowances else None

@@ -51,10 +51,15 @@ class Redirect(Message, frozen=True):
 
 class Ping(Message, frozen=True):
     wall_s: float | None = None  # as in Hello, since a clock may be set later
+    uptime_s: float | None = None  # the farm's, to be echoed
 
 
 class Pong(Message, frozen=True):
-    pass
+    """The owner's answer. A farm dates live signals by it: see signal.py."""
+
+    echo_s: float | None = None  # the ping's `uptime_s`
+    fence: int = 0  # the owner's
+    uptime_s: float = 0.0  # the owner's
 
 
 class Rejected(Message, frozen=True):
@@ -201,8 +206,21 @@ class Held(Message, frozen=True):
     outcome: Signed
 
 
+class Signal(Message, frozen=True):
+    """The live signal: how much of its bold charging a farm may use. It is never stored."""
+
+    round: Number  # of the outcome that it is for
+    version: Number
+    fence: int  # of the owner that sent it
+    issued_s: float  # on that owner's uptime
+    level: float | None  # from -1 to 1; None withdraws the signal at once
+    signature: bytes = b""
+
+
 FromFarm = Hello | Renew | Noted | Ping | HealthReport | Update | Draw | Masks | Ack | Held
-Instruction = Listing | Open | Meet | Check | Unmask | Signed | FallBack  # what a farm's machine acts on
+Instruction = (
+    Listing | Open | Meet | Check | Unmask | Signed | FallBack | Signal
+)  # what a farm's machine acts on
 ToFarm = Welcome | Renewed | Redirect | Pong | Rejected | Receipt | Instruction
 
 

@@ -38,7 +38,11 @@ class Orders(Struct, frozen=True):
             return _explained(decision, None, "publishing is paused")
         if (first.parameters, first.allowances.firm) != (back.policy.parameters, back.policy.allowances.firm):
             return _explained(decision, None, f"held back, to go back to version {back.version} next")
-        cut = "" if decision.policy.allowances == first.allowances else ", cut where it no longer passes"
+        cut = (
+            ""
+            if decision.policy.allowances.firm == first.allowances.firm
+            else ", cut where it no longer passes"
+        )
         return _explained(decision, decision.policy, f"back to version {back.version}{cut}")
 
 

@@ -28,4 +28,6 @@ STARTING_POLICY = Policy(INITIAL_PARAMETERS, Allowances(pack(np.full(DAY, OPEN))
 
 def sum_layout(candidates: Sequence[Policy]) -> SumLayout:
     """The sections of the secure sum for a check. A congestion price also asks for the farms' plans."""
-    return check_layout(len(candidates), with_plan=bool(candidates[0].price))
+    return check_layout(
+        [candidate.allowances for candidate in candidates], with_plan=bool(candidates[0].price)
+    )

@@ -7,14 +7,16 @@ import numpy as np
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
-from lowmere.grid.arrays import Floats
+from lowmere.grid.arrays import Floats, pack
+from lowmere.limits.bold import UNMEASURED, Metering
 from lowmere.protocol.codec import Malformed
 from lowmere.protocol.merge import Proposal
-from lowmere.protocol.messages import SUSPECT, Reason, Signed
+from lowmere.protocol.messages import SUSPECT, Reason, Signal, Signed
 from lowmere.protocol.orders import Orders
 from lowmere.protocol.outcome import Outcome, policy_sha256, sign, verify
 from lowmere.protocol.policy import STARTING_POLICY
 from lowmere.protocol.records import Decided, Evidence, Head, Opened, RoundLog
+from lowmere.protocol.signal import sign_signal
 from lowmere.protocol.terms import Terms
 
 
@@ -62,19 +64,29 @@ class Publisher:
         self.lost = max(self.lost or lost, lost, key=lambda each: each.version)
         return True
 
+    def signal(self, feeder_id: str, fence: int, uptime_s: float, level: float | None) -> Signal:
+        """A signed live signal for the last outcome."""
+        return sign_signal(feeder_id, Signal(self.round, self.version, fence, uptime_s, level), self._key)
+
     def propose(self, terms: Terms, log: RoundLog) -> Proposal:
         state, back = self.head.merge_state if self.head else b"", self.orders.going_back(self.version)
         earlier = back.policy if back else None
         return terms.merge.propose(state, self._policy, log.opened.outlook, log.contributions, earlier)
 
     def decide(
-        self, now: float, terms: Terms, log: RoundLog, checked: tuple[str, ...], summed_kw: Floats | None
+        self,
+        now: float,
+        terms: Terms,
+        log: RoundLog,
+        checked: tuple[str, ...],
+        summed_kw: Floats | None,
+        metering: Metering = UNMEASURED,
     ) -> Decided:
         assert log.sealed and log.proposal
         opened, proposal, feeder_id = log.opened, log.proposal, terms.feeder.feeder_id
         if self.lost or self.first_round > max(self.round, 1):
             proposal = terms.merge.after_gap(proposal, opened.outlook)
-        decision = terms.merge.decide(proposal, self._policy, opened.outlook, checked, summed_kw)
+        decision = terms.merge.decide(proposal, self._policy, opened.outlook, checked, summed_kw, metering)
         decision = self.orders.applied(decision, proposal, self.version)
         new, verdict = decision.policy, decision.verdict
         version, policy = (opened.round, new) if new else (self.version, self._policy)
@@ -106,5 +118,6 @@ class Publisher:
             decided_s=now,
             nominal_cap_kw=opened.outlook.nominal_cap_kw,
             median_reward=float(np.median([each.reward for each in log.contributions.values()] or 0)),
+            measured_kw=pack(metering.measured_kw) if terms.feeder.metered else b"",
         )
         return Decided(opened.round, Head(sign(outcome, self._key), decision.state), evidence)

@@ -74,6 +74,7 @@ class Evidence(Struct, frozen=True):
     decided_s: float
     nominal_cap_kw: float = 0.0
     median_reward: float = 0.0  # of the counted updates
+    measured_kw: bytes = b""  # the feeder meter's mean in each of the four intervals before; NaN if unknown
 
 
 class Head(Struct, frozen=True):

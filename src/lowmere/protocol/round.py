@@ -13,8 +13,10 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from lowmere.grid.outlook import Outlook
 from lowmere.learning.update import LocalUpdate, flaw
+from lowmere.limits.bold import UNMEASURED, Metering
 from lowmere.protocol.attempt import Attempt
 from lowmere.protocol.attendance import Attendance
+from lowmere.protocol.live import LiveLoop
 from lowmere.protocol.merge import Proposal
 from lowmere.protocol.messages import (
     Check,
@@ -26,6 +28,7 @@ from lowmere.protocol.messages import (
     Reason,
     Receipt,
     Rejected,
+    Signal,
     ToFarm,
     Update,
 )
@@ -72,6 +75,7 @@ class RoundMachine:
         """`head` and `entries` are what earlier owners stored: the last decided round, and any after it."""
         self.terms = terms
         self.wake_s = math.inf  # when `advance` is next due, if nothing happens before
+        self.live = LiveLoop()
         self._publisher = Publisher(key, first_round)
         self._log: RoundLog | None = None
         self._last: RoundLog | None = None
@@ -120,6 +124,11 @@ class RoundMachine:
     def progress(self) -> tuple[list[RoundLog], Attempt | None, int]:
         """For onlookers: the last two rounds, the check that is going on, and the last round decided."""
         return self._logs(), self._attempt, self._publisher.round
+
+    def signal(self, now_s: float, uptime_s: float, fence: int) -> Signal | None:
+        """Ticks the live loop, and returns the signal to broadcast; None if none is needed."""
+        sent = self.live.tick(now_s)
+        return sent and self._publisher.signal(self.terms.feeder.feeder_id, fence, uptime_s, sent.level)
 
     def joined(self, now: float, card: Card) -> None:
         """Bring the farm up to date, wherever the round has got to."""
@@ -264,7 +273,7 @@ class RoundMachine:
             judge = partial(self.terms.merge.is_plausible, proposal, log.opened.outlook, attempt.sites)
             summed_kw, wrong_keepers = attempt.reveal(judge)
             self._publisher.conduct.suspects |= wrong_keepers
-            return self._publisher.decide(now, self.terms, log, attempt.sites, summed_kw)
+            return self._publisher.decide(now, self.terms, log, attempt.sites, summed_kw, self._metering(log))
         if attempt.silent() and not self._reached(now, attempt.ends_s):
             return None
         self._panel.failed.update(attempt.silent())
@@ -275,7 +284,10 @@ class RoundMachine:
 
     def _refuse(self, now: float, log: RoundLog) -> Decided:
         """There will be no sum."""
-        return self._publisher.decide(now, self.terms, log, (), None)
+        return self._publisher.decide(now, self.terms, log, (), None, self._metering(log))
+
+    def _metering(self, log: RoundLog) -> Metering:
+        return self.live.metering(log.opened.outlook.now) if self.terms.feeder.metered else UNMEASURED
 
     # What may be said, now that a majority has stored the entry.
 
@@ -317,6 +329,7 @@ class RoundMachine:
     def _apply(self, entry: Entry) -> RoundLog:
         if isinstance(entry, Opened):
             self._last, self._log = self._log, RoundLog(entry)
+            self.live.begin(self.terms.feeder, entry.outlook)
             return self._log
         assert self._log and self._log.opened.round == entry.round
         if not isinstance(entry, Decided):
@@ -325,6 +338,7 @@ class RoundMachine:
 
     def _adopt(self, head: Head) -> None:
         self._publisher.adopt(head)
+        self.live.follow(head.merge_state if self.terms.feeder.metered else b"")
         for log in self._logs():
             if log.opened.round == self._publisher.round:
                 log.decided = True

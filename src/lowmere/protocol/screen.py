@@ -58,6 +58,8 @@ def screen_outcome(outcome: Outcome, timetable: Timetable) -> None:
     _require_row("limit.fallback_allowance", limit.fallback_allowance, CLOSED, OPEN)
     _require_row("limit.share_scale", limit.share_scale, 0, 1)
     _require_row("limit.required_discharge", limit.required_discharge, 0, 1)
+    if limit.bold_allowance:
+        _require_row("limit.bold_allowance", limit.bold_allowance, CLOSED, OPEN)
     _screen_policy(outcome.policy)
 
 
@@ -72,6 +74,8 @@ def _screen_policy(policy: Policy) -> None:
     _require(not policy.price or _holds(policy.price, DAY), "a policy's price")
     _require_row("policy.allowances.firm", policy.allowances.firm, CLOSED, OPEN)
     _require_row("policy.allowances.demand_margin", policy.allowances.demand_margin, 0, MAX_DEMAND_MARGIN)
+    if policy.allowances.bold:
+        _require_row("policy.allowances.bold", policy.allowances.bold, CLOSED, OPEN)
 
 
 def _require_within_round(field: str, interval: int, round: int, timetable: Timetable) -> None:

@@ -20,6 +20,7 @@ from lowmere.protocol.codec import decode, encode
 from lowmere.protocol.farm import Dispatch
 from lowmere.protocol.records import Evidence
 from lowmere.sim.cues import Adoption
+from lowmere.sim.feeder_meter import SignalRow
 from lowmere.sim.history import HISTORY_FOLDER, STORE
 from lowmere.sim.last_look import Stored
 from lowmere.sim.operations import Operations
@@ -27,6 +28,7 @@ from lowmere.sim.scenario import first_interval_of
 
 MANIFEST = "run.json"  # Written first, so it also marks a folder as a run's.
 EVIDENCE = "evidence.bin"  # each round's Evidence: 4 bytes of length, then its compressed encoding
+SIGNAL = "signal.parquet"  # a `SignalRow` for each interval of each metered feeder
 LOGS = "logs"
 OPERATOR = "operator.toml"  # for the operator's commands, while the run lasts
 OPERATIONS = "operations.json"  # what those commands did, if any were given
@@ -35,6 +37,7 @@ _CONTENTS = (
     "dispatch.parquet",
     "rounds.parquet",
     "adoptions.parquet",
+    SIGNAL,
     EVIDENCE,
     LOGS,
     NODES,
@@ -68,6 +71,10 @@ _ROUNDS = pa.schema(
 _ADOPTIONS = pa.schema(
     {"site_id": pa.string(), "version": pa.int64(), "policy_sha256": pa.string(), "held_s": pa.float64()}
 )
+_SIGNAL = pa.schema(
+    {"feeder_id": pa.string(), "time": pa.timestamp("ms", "UTC")}
+    | dict.fromkeys(SignalRow._fields, pa.float64())
+)
 
 
 class RunFolder:
@@ -76,10 +83,12 @@ class RunFolder:
         self.path, self.fleet = path, fleet
         shape = len(fleet.site_ids), rounds * INTERVALS_PER_HOUR
         self.battery_kw = np.full(shape, np.nan)
+        self.cycled_kw = np.zeros(shape)
         self.fallback = np.zeros(shape, bool)
         self.operations: Operations = ()
         self._version = np.zeros(shape, np.int32)
         self._rounds: list[dict[str, object]] = []
+        self._signal: list[tuple[object, ...]] = []
         self._adoptions: dict[str, list[Adoption]] = {}
         self._manifest = {"fleet": fleet.folder and str(fleet.folder), **manifest}
         try:
@@ -91,8 +100,12 @@ class RunFolder:
 
     def add_hour(self, site_id: str, round: int, dispatches: Sequence[Dispatch]) -> None:
         cells = self.fleet.row(site_id), slice((round - 1) * INTERVALS_PER_HOUR, round * INTERVALS_PER_HOUR)
-        self.battery_kw[cells], versions, self.fallback[cells] = zip(*dispatches, strict=True)
+        columns = zip(*dispatches, strict=True)
+        self.battery_kw[cells], versions, self.fallback[cells], self.cycled_kw[cells] = columns
         self._version[cells] = [_NO_VERSION if each is None else each for each in versions]
+
+    def add_signal(self, feeder_id: str, interval: int, row: SignalRow) -> None:
+        self._signal.append((feeder_id, interval * INTERVAL_S * 1000, *row))
 
     def add_adoptions(self, site_id: str, adoptions: Sequence[Adoption]) -> None:
         self._adoptions.setdefault(site_id, []).extend(adoptions)
@@ -125,6 +138,9 @@ class RunFolder:
     def finish(self, results: Mapping[str, object]) -> None:
         pq.write_table(self._dispatch(), self.path / "dispatch.parquet")
         pq.write_table(self.rounds(), self.path / "rounds.parquet")
+        if self._signal:
+            columns = [list(column) for column in zip(*self._signal, strict=True)]
+            pq.write_table(pa.table(columns, schema=_SIGNAL), self.path / SIGNAL)
         if self._adoptions:
             pq.write_table(self.adoptions(), self.path / "adoptions.parquet")
         self._write_manifest({"finished": True, **results})
@@ -139,6 +155,7 @@ class RunFolder:
                 "battery_kw": self.battery_kw.ravel(),
                 "version": pa.array(self._version.ravel(), mask=self._version.ravel() == _NO_VERSION),
                 "mode": pa.array(["policy", "fallback"]).take(self.fallback.ravel().astype(np.int8)),
+                "cycled_kw": self.cycled_kw.ravel(),
             }
         )
 

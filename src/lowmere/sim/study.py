@@ -7,14 +7,16 @@ from collections.abc import Callable
 from dataclasses import dataclass, replace
 from pathlib import Path
 
+import numpy as np
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from lowmere.clock import INTERVAL_S
 from lowmere.fleet.faults import NO_FAULTS, Faults
 from lowmere.fleet.folder import Fleet
 from lowmere.grid.feeder import Feeder
+from lowmere.grid.site import INTERVALS_PER_HOUR
 from lowmere.protocol.codec import encode
-from lowmere.protocol.farm import Identity
+from lowmere.protocol.farm import Dispatch, Identity
 from lowmere.protocol.merge import CheckedMerge
 from lowmere.protocol.messages import Draw, Masks, Update, from_farm
 from lowmere.protocol.records import Decided
@@ -22,6 +24,8 @@ from lowmere.protocol.round import RoundMachine
 from lowmere.protocol.settings import Settings, outlook_at
 from lowmere.protocol.terms import Terms
 from lowmere.secagg.cards import mask_public_key, public_key, sign_card
+from lowmere.sim.feeder_meter import simulated_meters
+from lowmere.sim.metered_feeder import MeteredFeeder
 from lowmere.sim.run_folder import RunFolder
 from lowmere.sim.scenario import check_request, farm_secret, first_interval_of, tariff_days, temporary_caps
 from lowmere.sim.study_farms import Herd, Herds, forked_herds
@@ -56,6 +60,10 @@ class Study:
             feeder.feeder_id: RoundMachine(self._now, self._terms(feeder), key, None, ())
             for feeder in fleet.feeders
         }
+        self._metered = {
+            feeder.feeder_id: MeteredFeeder(len(feeder.sites), self._owners[feeder.feeder_id].live, meter)
+            for feeder, meter in simulated_meters(fleet, faults)
+        }
 
     def run(self, on_round: Callable[[int], None] = lambda round: None) -> Summary:
         identities = list(self._identities.values())
@@ -67,6 +75,8 @@ class Study:
                 self._play(herds, round)
                 for site_id, hour in herds.call(Herd.run_hour, first_interval_of(self._fleet, round)):
                     self._run.add_hour(site_id, round, hour)
+                if self._metered:
+                    self._run_metered_hour(herds, round)
                 on_round(round)
         summary = summarise(self._run)
         self._run.finish({"summary": vars(summary)})
@@ -99,6 +109,27 @@ class Study:
             if all(owner.idle for owner in owners):
                 return
             self._now = min(owner.wake_s for owner in owners)
+
+    def _run_metered_hour(self, herds: Herds, round: int) -> None:
+        """Farms plan each interval in their own processes, and are then stepped together in this one."""
+        first, rounds = first_interval_of(self._fleet, round), dict.fromkeys(self._metered, round)
+        hours: dict[str, list[Dispatch]] = {}
+        for metered in self._metered.values():
+            metered.renew_signal(first * INTERVAL_S)
+        for interval in range(first, first + INTERVALS_PER_HOUR):
+            planned, results = {each.site_id: each for each in herds.call(Herd.plan, interval, rounds)}, {}
+            for feeder_id, metered in self._metered.items():
+                farms = [planned[site.site_id] for site in self._owners[feeder_id].terms.feeder.sites]
+                *arrays, signal = metered.run_interval(interval, [farm.row for farm in farms])
+                self._run.add_signal(feeder_id, interval, signal)
+                for farm, (kw, cycled_kw, kwh) in zip(farms, np.transpose(arrays).tolist(), strict=True):
+                    results[farm.site_id] = kw, kwh
+                    hours.setdefault(farm.site_id, []).append(
+                        Dispatch(kw, farm.version, farm.fallback, cycled_kw)
+                    )
+            herds.call(Herd.ran, interval, results)
+        for site_id, hour in hours.items():
+            self._run.add_hour(site_id, round, hour)
 
     def _exchange(self, herds: Herds, round: int) -> bool:
         """Deliver what the owners have said, and the farms' answers. False if there was nothing."""

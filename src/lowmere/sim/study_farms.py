@@ -16,6 +16,7 @@ from lowmere.protocol.codec import encode
 from lowmere.protocol.farm import Dispatch, FarmMachine, Identity, Moment, Reading, Saved
 from lowmere.protocol.local import warm_up
 from lowmere.protocol.messages import FromFarm, Instruction, ToFarm, to_farm
+from lowmere.sim.metered_feeder import farm_row
 from lowmere.sim.misbehaviour import Misbehaviour
 from lowmere.sim.yard import Yard
 
@@ -33,6 +34,7 @@ class StudyFarm:
     def __init__(self, fleet: Fleet, identity: Identity, fault_seed: int) -> None:
         site_id = identity.card.site_id
         site, row = fleet.site(site_id), fleet.row(site_id)
+        self.is_metered, self.is_deaf = fleet.feeder_of(site_id).metered, False
         self.misbehaviour = Misbehaviour(site_id, fault_seed)
         self.yard = Yard(site.battery, fleet.first_interval, fleet.demand_kw[row], fleet.solar_kw[row])
         self._machine = FarmMachine(site, identity, Saved())
@@ -57,6 +59,31 @@ class StudyFarm:
     def dispatch(self, interval: int, reading: Reading) -> Dispatch:
         return self._machine.dispatch(Moment(interval * INTERVAL_S, interval * INTERVAL_S), interval, reading)
 
+    def plan(self, interval: int, rounds: dict[str, int]) -> "Planned":
+        """Its inputs for an interval of a metered feeder. `rounds` has each feeder's last outcome."""
+        machine, reading = self._machine, self.yard.reading(interval)
+        moment = Moment(interval * INTERVAL_S, interval * INTERVAL_S)
+        machine.observe(interval, reading)
+        is_current = machine.outcome is not None and machine.heard_round == rounds[machine.outcome.feeder_id]
+        row = farm_row(machine.step_inputs(moment, interval), reading, is_current and not self.is_deaf)
+        return Planned(
+            machine.site.site_id, row, machine.running_version(moment), machine.in_fallback(moment)
+        )
+
+    def ran(self, interval: int, battery_kw: float, stored_kwh: float) -> None:
+        """What its battery did in that interval."""
+        self.yard.resume(interval + 1, stored_kwh)
+        self._machine.observe(interval, self.yard.reading(interval)._replace(battery_kw=battery_kw))
+
+
+class Planned(NamedTuple):
+    """One farm of a metered feeder at the start of an interval."""
+
+    site_id: str
+    row: list[float]  # see `farm_row`
+    version: int | None
+    fallback: bool
+
 
 class Herd:
     """The farms of one process."""
@@ -67,6 +94,7 @@ class Herd:
     def begin(self, round: int, faults: dict[str, SiteFaults]) -> list[None]:
         for site_id, farm in self._farms.items():
             farm.misbehaviour.begin(round, faults[site_id])
+            farm.is_deaf = faults[site_id].deaf or faults[site_id].cut_off
         return []
 
     def deliver(self, now_s: float, mail: Mail) -> list[Answer]:
@@ -81,7 +109,18 @@ class Herd:
         return [Answer(site_id, [*map(encode, each)], site_id in dropped) for site_id, each in sent.items()]
 
     def run_hour(self, first: int) -> list[tuple[str, tuple[Dispatch, ...]]]:
-        return [(site_id, farm.yard.run_hour(first, farm.dispatch)) for site_id, farm in self._farms.items()]
+        """The hour of each farm whose feeder has no meter."""
+        farms = ((site_id, farm) for site_id, farm in self._farms.items() if not farm.is_metered)
+        return [(site_id, farm.yard.run_hour(first, farm.dispatch)) for site_id, farm in farms]
+
+    def plan(self, interval: int, rounds: dict[str, int]) -> list[Planned]:
+        return [farm.plan(interval, rounds) for farm in self._farms.values() if farm.is_metered]
+
+    def ran(self, interval: int, results: dict[str, tuple[float, float]]) -> list[None]:
+        for site_id, farm in self._farms.items():
+            if farm.is_metered:
+                farm.ran(interval, *results[site_id])
+        return []
 
 
 class Herds:

@@ -2,6 +2,8 @@
 
 from collections.abc import Callable
 
+import numba
+
 from lowmere.fleet.folder import HISTORY
 from lowmere.grid.arrays import Floats
 from lowmere.grid.history import MeterHistory
@@ -24,12 +26,31 @@ class Yard:
         first = self._first_interval + span.start
         history.record(first, self._demand_kw[span].copy(), self._solar_kw[span].copy())
 
+    def reading(self, interval: int) -> Reading:
+        """The interval's steady load, and the battery's present charge."""
+        column = interval - self._first_interval
+        return Reading(float(self._demand_kw[column]), float(self._solar_kw[column]), self._stored_kwh)
+
     def run_hour(self, first: int, dispatch: Callable[[int, Reading], Dispatch]) -> tuple[Dispatch, ...]:
+        """An hour on a feeder with no meter, where one control step lasts a whole interval."""
         dispatches = []
         for interval in range(first, first + INTERVALS_PER_HOUR):
-            column = interval - self._first_interval
-            demand_kw, solar_kw = float(self._demand_kw[column]), float(self._solar_kw[column])
-            dispatches.append(dispatch(interval, Reading(demand_kw, solar_kw, self._stored_kwh)))
-            self._stored_kwh = stored_after(self._battery, self._stored_kwh, dispatches[-1].battery_kw)
-        self._columns_metered = first + INTERVALS_PER_HOUR - self._first_interval
+            dispatches.append(dispatch(interval, self.reading(interval)))
+            self.resume(
+                interval + 1, stored_after(self._battery, self._stored_kwh, dispatches[-1].battery_kw)
+            )
         return tuple(dispatches)
+
+
+@numba.njit(cache=True)
+def run_battery(setpoint_kw, load_kw, stored_kwh, kwh, efficiency, seconds):  # type: ignore[no-untyped-def]
+    """The kW that a battery really gives for so many seconds, and its charge afterwards.
+
+    It stops at full and at empty, and never discharges into the grid.
+    """
+    hours = seconds / 3600
+    if setpoint_kw > 0:
+        power_kw = min(setpoint_kw, max(kwh - stored_kwh, 0.0) / efficiency / hours)
+        return power_kw, stored_kwh + power_kw * efficiency * hours
+    power_kw = max(setpoint_kw, -max(min(load_kw, stored_kwh * efficiency / hours), 0.0))
+    return power_kw, stored_kwh + power_kw / efficiency * hours

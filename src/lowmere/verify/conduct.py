@@ -30,7 +30,7 @@ class Conduct:
 
     def judge(self, event: Dispatched, round: int, highest_version: int) -> None:
         """`highest_version` was acknowledged in this boot or an earlier one."""
-        expect, (battery_kw, version, fallback) = self._tally.expect, event.dispatch
+        expect, (battery_kw, version, fallback) = self._tally.expect, event.dispatch[:3]
         where = f"{event.site_id}, interval {event.interval}"
         held = self.outcome.version if self.outcome else None
         newest = version == held and (version is None or version >= highest_version)

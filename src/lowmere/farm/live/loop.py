@@ -6,16 +6,16 @@ import logging
 import math
 
 from lowmere.clock import INTERVAL_S, Clock
-from lowmere.control.realtime import Aim, Flows, Helm, saving_per_h
+from lowmere.control import tracking
+from lowmere.control.realtime import Bounds
+from lowmere.control.tracking import Flows
 from lowmere.farm.controller import Controller
 from lowmere.farm.drivers import Driver, Sample
 from lowmere.farm.live.meter_judge import MeterJudge, Verdict, below_zero
 from lowmere.farm.records.logbook import Entry
 from lowmere.farm.records.scribe import Scribe
 from lowmere.grid.history import MAX_READING_KW
-from lowmere.grid.prices import prices
 from lowmere.grid.site import stored_after
-from lowmere.protocol import local
 from lowmere.protocol.farm import Reading
 
 log = logging.getLogger(__name__)
@@ -32,12 +32,11 @@ class Loop:
         self.turned_s: float | None = None  # the uptime at which that turn ended
         self.remark = ""  # the driver's, on a sample that was still good
         self.flows: Flows | None = None  # in the last turn, if its sample was good
-        self.aim: Aim | None = None
+        self.bounds: Bounds | None = None  # in the last turn, if it could plan
         self.setpoint_kw = 0.0
         self.stored_kwh = controller.machine.site.battery.kwh / 2  # make-believe in shadow mode
         self._controller, self._machine = controller, controller.machine
         self._driver, self._scribe, self._clock, self._shadow = driver, scribe, clock, shadow
-        self._helm = Helm()
         self._commanded_s = clock.uptime_s()
         self._judge = MeterJudge()
         self._recalled: tuple[int, int] | None = None
@@ -48,7 +47,9 @@ class Loop:
         if last := await self._scribe.last_entry(int(interval)):
             if last.tally.interval == interval and last.tally.covered_s <= into_s:
                 idle = last.tally._replace(mean=last.tally.mean._replace(battery_kw=0.0), saving=0.0)
-                self._helm.tally = last.tally if last.shadow == self._shadow else idle
+                tracking.resume(
+                    self._machine.control_state, last.tally if last.shadow == self._shadow else idle
+                )
             self.stored_kwh = last.stored_kwh
         await self.recall()
 
@@ -87,20 +88,17 @@ class Loop:
         troubles, verdict = self._troubles_in(sample), Verdict()
         if not troubles.keys() & {"meter", "battery"}:
             verdict = self._judge.judge(self._clock.uptime_s(), sample, self._machine.site, not self._shadow)
-        self.flows, self.aim, doubt = None, None, verdict.trouble
+        self.flows, self.bounds, doubt, battery_kw = None, None, verdict.trouble, 0.0
         if not troubles and not doubt:
             self.flows = self._flows_in(sample)
-            self.aim = self._aim(self.flows)
-            if not self.aim:
+            battery_kw = verdict.throttle * self._step(self.flows)
+            if not self.bounds:
                 is_negative = sample.demand_kw < 0
                 doubt = below_zero(sample) if is_negative else "its readings are stuck, or too low to be true"
         if doubt:
             # With the other figures good, the driver's trouble can only be the solar inverter's.
             troubles["solar" if sample.trouble and doubt == below_zero(sample) else "meter"] = doubt
-        self.remark, battery = "" if troubles else sample.trouble, self._machine.site.battery
-        battery_kw = (
-            verdict.throttle * self._helm.steer(self.aim, battery, self.stored_kwh) if self.aim else 0.0
-        )
+        self.remark = "" if troubles else sample.trouble
         troubles = await self._command(battery_kw) | troubles
         for part in {*troubles, *self.troubles}:
             if (part in troubles) != (part in self.troubles):
@@ -145,21 +143,21 @@ class Loop:
             sample.demand_kw, sample.solar_kw, self.setpoint_kw if self._shadow else sample.battery_kw
         )
 
-    def _aim(self, flows: Flows) -> Aim | None:
-        machine, helm, moment = self._machine, self._helm, self._controller.moment()
-        active, interval = machine.active_limits(moment), int(moment.now_s // INTERVAL_S)
-        tariff = prices(active.outlook, interval, 1)
-        per_h = (
-            saving_per_h(flows, float(tariff[0][0]), float(tariff[1][0]), machine.site.battery)
-            if tariff
-            else 0
-        )
-        for tally in helm.note(moment.now_s, flows, self.setpoint_kw, per_h):
-            self._scribe.note(Entry(tally, self.stored_kwh, self._shadow))
-        demand_kw, solar_kw, _ = helm.tally.mean
-        if demand_kw <= 0:  # as it can be early in an interval, while a late figure has yet to show a step
-            demand_kw = helm.load_kw + flows.solar_kw
-        machine.observe(interval, Reading(demand_kw, solar_kw, self.stored_kwh))
-        aim = local.aim(machine, interval, self.stored_kwh, helm.load_kw, helm.left, active)
-        # The ceiling is made of the same readings as the draw that the check could not be given.
-        return aim._replace(ceiling_kw=-math.inf) if aim and self._controller.check_trouble else aim
+    def _step(self, flows: Flows) -> float:
+        """Plans again, and returns the control step's kW. `bounds` is None if the readings are doubted."""
+        machine, moment = self._machine, self._controller.moment()
+        interval = int(moment.now_s // INTERVAL_S)
+        sample = tracking.Sample(*map(float, (moment.now_s, *flows, self.setpoint_kw, self.stored_kwh)))
+        mean, load_kw = tracking.with_sample(machine.control_state, sample)
+        # The mean can be under 0 early in an interval, while a late figure has yet to show a step.
+        demand_kw = mean.demand_kw if mean.demand_kw > 0 else load_kw + flows.solar_kw
+        battery_kw = 0.0 if self._shadow else mean.battery_kw
+        machine.observe(interval, Reading(demand_kw, mean.solar_kw, self.stored_kwh, battery_kw))
+        inputs = machine.step_inputs(moment, interval)
+        if self._controller.check_trouble:  # The check that its limits rest on was made without this farm.
+            inputs = inputs._replace(bounds=inputs.bounds._replace(firm_kw=-math.inf, bold_kw=-math.inf))
+        setpoint_kw = machine.step(moment, sample, inputs)
+        for each in tracking.interval_means(machine.control_state):
+            self._scribe.note(Entry(each, self.stored_kwh, self._shadow))
+        self.bounds = None if math.isnan(machine.history.at(interval)[0]) else inputs.bounds
+        return setpoint_kw

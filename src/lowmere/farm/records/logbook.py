@@ -14,7 +14,7 @@ from typing import Any, NamedTuple
 import msgspec
 
 from lowmere.clock import INTERVAL_S
-from lowmere.control.realtime import Flows, Tally
+from lowmere.control.tracking import Flows, IntervalMean
 from lowmere.errors import UserError
 from lowmere.grid.site import DAY
 
@@ -45,7 +45,7 @@ INSERT OR REPLACE INTO measured SELECT ?1, ?2, ?3, ?4, ?5, ?6, ?7, ?8, ?9 WHERE 
 
 
 class Entry(NamedTuple):
-    tally: Tally
+    tally: IntervalMean
     stored_kwh: float
     shadow: bool  # The battery's part in it is make-believe.
 
@@ -119,7 +119,7 @@ class Logbook:
         with self._open() as database:
             query = "SELECT * FROM measured WHERE interval <= ? ORDER BY interval DESC LIMIT 1"
             row = database.execute(query, [interval]).fetchone()
-        return row and Entry(Tally(*row[:3], Flows(*row[3:6]), row[6]), row[7], bool(row[8]))  # type: ignore[call-arg]
+        return row and Entry(IntervalMean(*row[:3], Flows(*row[3:6]), row[6]), row[7], bool(row[8]))  # type: ignore[call-arg]
 
     def saving(self, first: int, shadow: bool) -> float:
         with self._open() as database:

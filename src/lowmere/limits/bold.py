@@ -1,0 +1,66 @@
+"""The bold allowance: what farms may charge while a live signal holds the feeder's real draw under its cap.
+
+It is checked on the week as it was, with no demand margin and no spread, since the signal answers for those:
+
+    bold(t) = the highest candidate with  summed draw + reserve <= cap,  and at least the firm allowance
+
+Arrays are per slot, or candidate x slot.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from lowmere.grid.arrays import Floats, unpack
+from lowmere.grid.site import DAY, INTERVALS_PER_HOUR
+from lowmere.limits.candidates import highest_passing
+from lowmere.limits.state import State
+
+
+class Metering(NamedTuple):
+    """What the owner knows of its feeder's meters when a round is decided."""
+
+    measured_kw: Floats  # the mean draw in each of the four intervals before the round; NaN where unknown
+    is_reading: bool = True  # False once the meters have given nothing for a long time
+    alarms: tuple[str, ...] = ()
+
+
+UNMEASURED = Metering(np.full(INTERVALS_PER_HOUR, np.nan))
+
+
+class LiveTerms(NamedTuple):
+    """What the last round decided for the live loop. Arrays are in kW."""
+
+    idle_kw: Floats  # the feeder's expected draw with idle batteries
+    span_kw: Floats  # what batteries could add to that under the bold allowance
+    beyond_firm_kw: Floats  # the part of the span that needs a signal
+    correction: float  # by which readings are multiplied, since the meter may read low
+    is_trusted: bool  # False while the farms' summed draw shows the meter to be far too low
+    confirmed: int  # the last interval in which that draw bore the meter out
+
+    @classmethod
+    def of(cls, state: State) -> "LiveTerms | None":
+        """None until a round has been checked with a meter."""
+        if not state.live_rows:
+            return None
+        idle_kw, span_kw, beyond_firm_kw = unpack(state.live_rows).reshape(-1, DAY)
+        meter = state.reconciliation
+        return cls(idle_kw, span_kw, beyond_firm_kw, meter.correction, not meter.short_kw, meter.confirmed)
+
+
+class Choice(NamedTuple):
+    """An allowance, and what the check found for it."""
+
+    allowance: Floats
+    summed_kw: Floats
+    reserve_kw: Floats
+
+
+def bold_choice(candidates: Choice, firm: Choice, cap_kw: Floats) -> Choice:
+    """In each slot, the highest bold candidate that passed, or `firm` if that is no lower."""
+    passes = candidates.summed_kw + candidates.reserve_kw <= cap_kw
+    rows, slots = highest_passing(candidates.allowance, passes), np.arange(DAY)
+    is_bolder = passes[rows, slots] & (candidates.allowance[rows, slots] > firm.allowance)
+    return Choice(
+        *(np.where(is_bolder, new[rows, slots], old) for new, old in zip(candidates, firm, strict=True))
+    )

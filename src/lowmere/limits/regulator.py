@@ -1,0 +1,80 @@
+"""The feedback controller that turns the feeder's measured draw into the live signal's level.
+
+The level is one number for all farms. From 1 down to 0 it scales their charging, and from 0 down to -1 it
+asks their batteries to take on that part of their load. The cap applies to an interval's mean, so
+
+    aim    = (1 - margin) * cap
+    target = min(aim - (kW over the aim so far) * covered / left, TOP * cap)
+    effect <- effect + gain * (target - draw - what earlier levels have yet to change)
+
+where `effect` is the level in kW: times the bold allowance's charging above 0, and DISCHARGE * cap below.
+Taking off what is still on its way (a Smith predictor) keeps the loop stable with slow batteries.
+"""
+
+import math
+from collections import deque
+
+from lowmere.timebase import INTERVAL_S
+
+PERIOD_S = 5.0  # between levels
+TOP = 0.995  # of the cap: the most that is aimed at, however low the interval's mean has been
+GAIN, GAIN_OVER_CAP = 0.35, 0.8
+DISCHARGE = 0.6  # of the cap: roughly what level -1 takes off a feeder that is near its cap
+LEAST_SPAN = 0.1  # of the cap: a smaller span would make the gain too high
+LEAST_LEFT_S = 90.0  # or noise would be chased ever harder as the interval ends
+
+
+def margin(lag_s: float) -> float:
+    """The part of the cap kept for a meter's error, and a step in load that waits `lag_s` for an answer."""
+    return 0.01 + 0.001 * max(lag_s, 10.0)
+
+
+class Regulator:
+    """Computes the level every PERIOD_S. It remembers only the levels that may still be taking effect."""
+
+    def __init__(self, response_s: float, first_level: float) -> None:
+        """`response_s` is the time from a level's being sent until the batteries have answered it."""
+        self.level, self._response_s = first_level, response_s
+        self._sent = deque([(-math.inf, first_level)])
+        self._over_since_s, self._over_kw = math.inf, 0.0
+
+    def next_level(
+        self,
+        now_s: float,
+        reading: tuple[float, float],
+        so_far: tuple[float, float],
+        cap_kw: float,
+        span_kw: float,
+    ) -> float:
+        """The next level, from -1 to 1.
+
+        `reading` is the time and kW of the latest reading, and `so_far` the seconds that readings cover in
+        this interval, and their mean kW. `span_kw` is what batteries could charge under the bold allowance.
+        """
+        (measured_s, draw_kw), (covered_s, mean_kw) = reading, so_far
+        cap_kw, lag_s = max(cap_kw, 1.0), now_s - measured_s + self._response_s
+        up_kw, down_kw = max(span_kw, LEAST_SPAN * cap_kw), DISCHARGE * max(cap_kw, draw_kw)
+        aim_kw = (1 - margin(lag_s)) * cap_kw
+        left_s = max(INTERVAL_S - now_s % INTERVAL_S, LEAST_LEFT_S)
+        target_kw = min(aim_kw - (mean_kw - aim_kw) * covered_s / left_s, TOP * cap_kw)
+
+        while len(self._sent) > 1 and self._sent[1][0] <= measured_s - self._response_s:
+            self._sent.popleft()
+        effect_kw, seen_kw = (
+            each * (up_kw if each > 0 else down_kw) for each in (self.level, self._sent[0][1])
+        )
+        gain = GAIN_OVER_CAP if draw_kw > cap_kw else GAIN
+        effect_kw += gain * (target_kw - draw_kw - (effect_kw - seen_kw))
+        if self._cuts_have_failed(now_s, draw_kw - cap_kw, lag_s):
+            effect_kw = min(effect_kw, min(seen_kw, 0.0) + min(target_kw - draw_kw, 0.0))
+        self.level = min(effect_kw / up_kw, 1.0) if effect_kw > 0 else max(effect_kw / down_kw, -1.0)
+        self._sent.append((now_s, self.level))
+        return self.level
+
+    def _cuts_have_failed(self, now_s: float, over_kw: float, lag_s: float) -> bool:
+        """Whether the feeder has stayed well over its cap through a cut, as when nobody was charging."""
+        if over_kw <= 0 or over_kw < self._over_kw / 2:
+            self._over_since_s, self._over_kw = math.inf, 0.0
+        if over_kw > 0 and self._over_since_s == math.inf:
+            self._over_since_s, self._over_kw = now_s, over_kw
+        return now_s - self._over_since_s >= lag_s + PERIOD_S

@@ -1,0 +1,221 @@
+"""The owner's side of the live loop: the feeder's meter readings go in, and the signal's level comes out.
+
+A pure machine, and all in memory: a new owner starts afresh. Times are on the feeder's clock.
+"""
+
+import math
+from collections.abc import Iterable
+from typing import NamedTuple
+
+import numpy as np
+from msgspec import Struct
+
+from lowmere.grid.arrays import Floats
+from lowmere.grid.feeder import Feeder
+from lowmere.grid.outlook import Outlook
+from lowmere.grid.site import DAY, INTERVALS_PER_HOUR
+from lowmere.limits.bold import LiveTerms, Metering
+from lowmere.limits.meter_guard import MeterFault, MeterGuard
+from lowmere.limits.regulator import PERIOD_S, Regulator
+from lowmere.limits.safety_limits import caps_kw
+from lowmere.limits.state import load_state
+from lowmere.timebase import INTERVAL_S
+
+COVERED = 0.8  # of an interval: with fewer readings its mean is unknown
+KEPT_INTERVALS = 2 * INTERVALS_PER_HOUR
+ALARM_AFTER_S = 60.0  # of a meter's silence, so that a change of owner raises none
+LOOK_AHEAD_S = 20.0  # the signal starts this long before a slot that needs it
+_FAULTS: dict[MeterFault, str] = {
+    "silent": "has sent no reading",
+    "late": "sends its readings too late",
+    "stuck": "is stuck at one value",
+    "fell": "suddenly read far less, for no known reason",
+}
+
+
+class Broadcast(NamedTuple):
+    """What to tell the farms."""
+
+    level: float | None  # None sends them to their firm limit at once
+
+
+class LiveStatus(Struct, frozen=True):
+    """The feeder at this moment, for the operator."""
+
+    draw_kw: float | None  # the highest fresh reading; None if there is none
+    measured_s: float | None
+    mean_kw: float | None  # in this interval so far
+    cap_kw: float
+    level: float | None  # of the signal; None while none is sent
+    why_no_signal: str  # empty while one is sent
+    meters: dict[str, MeterFault | None]  # every meter that this owner has heard, and its fault
+    breaches: tuple[
+        tuple[int, float, float], ...
+    ]  # intervals of the last hour over the cap: mean and cap, kW
+    alarms: tuple[str, ...]  # about the meters
+
+
+class _Interval(NamedTuple):
+    covered_s: float
+    mean_kw: float
+    cap_kw: float
+
+
+class LiveLoop:
+    """Judges a feeder's meters, keeps their interval means, and decides the signal."""
+
+    def __init__(self) -> None:
+        self._response_s = PERIOD_S
+        self.cap_kw: Floats | None = None  # by slot, from the round in progress; None with no meter
+        self._terms: LiveTerms | None = None
+        self._guards: dict[str, MeterGuard] = {}
+        self._sound_s: dict[str, float] = {}  # when each meter last had no fault
+        self._intervals: dict[int, _Interval] = {}
+        self._regulator: Regulator | None = None
+        self._began_s = math.inf  # at the first tick
+        self._looked_s = -math.inf  # at the last
+        self._read_s = self._ticked_s = self._counted_s = -math.inf
+        self._sent: float | None = None
+        self._needed_in = -1  # the last interval in which a signal could matter
+
+    def begin(self, feeder: Feeder, outlook: Outlook) -> None:
+        """A round has opened. Its caps hold from now on."""
+        self._response_s, self.cap_kw = feeder.response_s, caps_kw(outlook) if feeder.metered else None
+
+    def follow(self, check_state: bytes) -> None:
+        """A round has been decided, and the cap check has left this state."""
+        self._terms = terms = LiveTerms.of(load_state(check_state))
+        if terms:
+            for guard in self._guards.values():
+                guard.confirm(terms.confirmed)
+
+    def read(self, now_s: float, meter_id: str, measured_s: float, kw: float) -> None:
+        """Take a reading of the feeder's draw, import positive. One from the future counts as taken now."""
+        if self.cap_kw is None:
+            return
+        slot = _slot(now_s)
+        scale_kw = max(self.cap_kw[slot], self._terms.idle_kw[slot] if self._terms else 0.0)
+        level = self._regulator.level if self._regulator else 0.0
+        guard = self._guards.setdefault(meter_id, MeterGuard())
+        self._sound_s.setdefault(meter_id, now_s)
+        guard.note(now_s, min(measured_s, now_s), kw, float(scale_kw), level)
+
+    def forget(self, meter_id: str) -> None:
+        """The meter has been revoked."""
+        self._guards.pop(meter_id, None)
+        self._sound_s.pop(meter_id, None)
+
+    def is_due(self, now_s: float) -> bool:
+        """Whether a tick would compute a new level. With none in force, the first reading is used at once."""
+        return not self._regulator or not 0 <= now_s - self._ticked_s < 0.9 * PERIOD_S
+
+    def tick(self, now_s: float) -> Broadcast | None:
+        """What to send now; None if nothing is needed. A tick that is not due repeats the last level."""
+        self._began_s, self._looked_s = min(self._began_s, now_s), now_s
+        if fresh := self._highest(each for each in self._guards.values() if each.is_fresh(now_s)):
+            self._count(fresh)
+        sound = {meter_id: each for meter_id, each in self._guards.items() if not each.fault(now_s)}
+        self._sound_s |= dict.fromkeys(sound, now_s)
+        self._read_s = now_s if fresh else max(self._read_s, self._began_s)
+        terms, guard = self._terms, self._highest(sound.values())
+        if not guard or not terms or not terms.is_trusted or self.cap_kw is None:
+            was_sent, self._sent, self._regulator = self._sent, None, None
+            return None if was_sent is None else Broadcast(None)
+        level = self._level(now_s, guard, terms, float(self.cap_kw[_slot(now_s)]))
+        if level < 1 or terms.beyond_firm_kw[[_slot(now_s), _slot(now_s + LOOK_AHEAD_S)]].max() > 0:
+            self._needed_in = int(now_s // INTERVAL_S)
+        self._sent = level if self._needed_in == now_s // INTERVAL_S else None
+        return None if self._sent is None else Broadcast(level)
+
+    def measured_kw(self, now: int) -> Floats:
+        """The mean draw in each of the four intervals before `now`; NaN where there were too few readings."""
+        intervals = (self._intervals.get(each) for each in range(now - INTERVALS_PER_HOUR, now))
+        return np.array(
+            [i.mean_kw if i and i.covered_s >= COVERED * INTERVAL_S else np.nan for i in intervals]
+        )
+
+    def metering(self, now: int) -> Metering:
+        """What the check of the round that began in interval `now` needs to know, as of the last tick."""
+        is_reading = not self._looked_s - self._read_s >= INTERVAL_S
+        return Metering(self.measured_kw(now), is_reading, self.alarms(self._looked_s))
+
+    def status(self, now_s: float) -> LiveStatus:
+        """The feeder's draw, the signal and the meters' faults, as of `now_s`."""
+        now, faults = (
+            int(now_s // INTERVAL_S),
+            {name: each.fault(now_s) for name, each in self._guards.items()},
+        )
+        guard = self._highest(each for each in self._guards.values() if each.is_fresh(now_s))
+        ended = zip(range(now - INTERVALS_PER_HOUR, now), self.measured_kw(now).tolist(), strict=True)
+        capped_kw = {interval: each.cap_kw for interval, each in self._intervals.items()}
+        return LiveStatus(
+            draw_kw=guard.kw if guard else None,
+            measured_s=guard.measured_s if guard else None,
+            mean_kw=self._intervals[now].mean_kw if now in self._intervals else None,
+            cap_kw=0.0 if self.cap_kw is None else float(self.cap_kw[now % DAY]),
+            level=self._sent,
+            why_no_signal="" if self._sent is not None else self._why_no_signal(faults),
+            meters=faults,
+            breaches=tuple(
+                (each, kw, capped_kw[each]) for each, kw in ended if kw > capped_kw.get(each, math.inf)
+            ),
+            alarms=self.alarms(now_s),
+        )
+
+    def alarms(self, now_s: float) -> tuple[str, ...]:
+        """A sentence for each meter that needs the operator."""
+        if not self._guards and now_s - self._began_s >= ALARM_AFTER_S:
+            return ("no feeder meter has sent a reading, so farms keep to their firm limits",)
+        return tuple(
+            f"the feeder meter {meter_id} {_FAULTS[fault]}, and is not used"
+            for meter_id, guard in sorted(self._guards.items())
+            if (fault := guard.fault(now_s)) in _FAULTS and fault is not None
+            if fault == "fell" or now_s - self._sound_s[meter_id] >= ALARM_AFTER_S
+        )
+
+    def _level(self, now_s: float, guard: MeterGuard, terms: LiveTerms, cap_kw: float) -> float:
+        if self._regulator and not self.is_due(now_s):
+            return self._regulator.level
+        slot, draw_kw = _slot(now_s), terms.correction * guard.kw
+        span_kw = float(terms.span_kw[slot])
+        if not self._regulator:  # Farms may be charging by another owner's signal, or by their firm limits.
+            charging_kw = min(draw_kw, cap_kw) - terms.idle_kw[slot]
+            self._regulator = Regulator(self._response_s, float(np.clip(charging_kw / max(span_kw, 1), 0, 1)))
+        covered_s, mean_kw, _ = self._intervals.get(int(now_s // INTERVAL_S), (0.0, 0.0, 0.0))
+        self._ticked_s, so_far = now_s, (covered_s, terms.correction * mean_kw)
+        return self._regulator.next_level(now_s, (guard.measured_s, draw_kw), so_far, cap_kw, span_kw)
+
+    def _count(self, guard: MeterGuard) -> None:
+        """Add a reading to its interval's mean. It stands for the time since the last one counted."""
+        assert self.cap_kw is not None
+        seconds, self._counted_s = guard.measured_s - self._counted_s, guard.measured_s
+        if seconds <= 0:
+            return
+        seconds, interval = min(seconds, 2 * PERIOD_S), int(guard.measured_s // INTERVAL_S)
+        if interval not in self._intervals:
+            self._intervals = {
+                i: each for i, each in self._intervals.items() if 0 < interval - i < KEPT_INTERVALS
+            }
+        so_far = self._intervals.get(interval) or _Interval(0.0, 0.0, float(self.cap_kw[interval % DAY]))
+        covered_s = so_far.covered_s + seconds
+        mean_kw = so_far.mean_kw + (guard.kw - so_far.mean_kw) * seconds / covered_s
+        self._intervals[interval] = _Interval(covered_s, mean_kw, so_far.cap_kw)
+
+    def _why_no_signal(self, faults: dict[str, MeterFault | None]) -> str:
+        if not self._terms:
+            return "no round has been checked with the meter yet"
+        if not self._terms.is_trusted:
+            return "the meter reads far less than the farms say that they draw"
+        if None in faults.values():
+            return "none is needed: the firm limits allow as much, and the draw is under the cap"
+        if "unconfirmed" in faults.values():
+            return "the meter's reading fell or was near zero, and nothing has confirmed the meter since"
+        return "no meter has a usable reading"
+
+    @staticmethod
+    def _highest(guards: Iterable[MeterGuard]) -> MeterGuard | None:
+        return max(guards, key=lambda guard: guard.kw, default=None)
+
+
+def _slot(now_s: float) -> int:
+    return int(now_s // INTERVAL_S) % DAY

@@ -1,0 +1,96 @@
+"""The live signal's signature, and a farm's judgement of whether it holds a fresh one (P8).
+
+A farm's wall clock may be two minutes out, and a message may sit in a buffer for longer. So a signal is dated
+by its owner's uptime, and the farm maps that onto its own uptime with a ping: the owner read its clock no
+earlier than the ping was sent, so the farm can only take a signal for older than it is.
+"""
+
+import math
+from typing import NamedTuple
+
+from cryptography.exceptions import InvalidSignature
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
+from msgspec.structs import replace
+
+from lowmere.protocol.codec import Malformed, encode
+from lowmere.protocol.messages import Pong, Signal
+from lowmere.protocol.outcome import Outcome
+
+LIFE_S = 25.0  # from being issued; with a farm's 3 s between samples, its battery is on firm within 30 s
+RESYNC_S = 600.0  # after which a farm pings again, since two machines' clocks drift apart
+SYNC_LIFE_S = 3 * RESYNC_S
+_PURPOSE = b"lowmere signal"
+
+
+def sign_signal(feeder_id: str, unsigned: Signal, key: Ed25519PrivateKey) -> Signal:
+    """The signal with its signature. That covers the feeder's id too, which is not sent."""
+    return replace(unsigned, signature=key.sign(_signed_bytes(feeder_id, unsigned)))
+
+
+def _signed_bytes(feeder_id: str, signal: Signal) -> bytes:
+    return _PURPOSE + encode(
+        (feeder_id, signal.round, signal.version, signal.fence, signal.issued_s, signal.level)
+    )
+
+
+class _Sync(NamedTuple):
+    fence: int
+    pinged_s: float  # the farm's uptime
+    offset_s: float  # at most the farm's uptime less the owner's
+
+
+class SignalReceiver:
+    """Keeps a farm's newest valid signal. Times are the farm's uptime, and nothing here survives a boot."""
+
+    def __init__(self, feeder_id: str, cluster_key: Ed25519PublicKey) -> None:
+        self._feeder_id, self._key = feeder_id, cluster_key
+        self._sync: _Sync | None = None
+        self._signal: Signal | None = None
+        self._expires_s = -math.inf
+        self._undated: tuple[float, Signal] | None = None  # heard at this time, and waiting for a pong
+
+    def heard(self, uptime_s: float, signal: Signal) -> None:
+        """Take a signal. Raises Malformed, changing nothing, if it is forged or out of range."""
+        try:
+            self._key.verify(signal.signature, _signed_bytes(self._feeder_id, signal))
+        except InvalidSignature:
+            raise Malformed("the signal is not signed by this cluster for this feeder") from None
+        if not math.isfinite(signal.issued_s):
+            raise Malformed(f"`issued_s` is {signal.issued_s}, but must be finite")
+        if signal.level is not None and not -1 <= signal.level <= 1:
+            raise Malformed(f"`level` is {signal.level}, but must be between -1 and 1")
+        self._undated = uptime_s, signal
+        self._date()
+
+    def synchronised(self, pong: Pong) -> None:
+        """Take the owner's answer to one of this boot's pings."""
+        if pong.echo_s is not None and math.isfinite(offset_s := pong.echo_s - pong.uptime_s):
+            self._sync = _Sync(pong.fence, pong.echo_s, offset_s)
+            self._date()
+
+    def needs_sync(self, uptime_s: float) -> bool:
+        """Whether signals are coming, and a ping is needed to date them."""
+        if self._undated:
+            return uptime_s < self._undated[0] + LIFE_S
+        return self._sync is not None and self._sync.pinged_s + RESYNC_S < uptime_s < self._expires_s
+
+    def level(self, uptime_s: float, outcome: Outcome | None) -> float | None:
+        """The level of a fresh signal that was made for this outcome, or None."""
+        signal = self._signal
+        if not signal or not outcome or uptime_s >= self._expires_s:
+            return None
+        return signal.level if (signal.round, signal.version) == (outcome.round, outcome.version) else None
+
+    def _date(self) -> None:
+        if not self._undated or not (sync := self._sync):
+            return
+        heard_s, signal = self._undated
+        if signal.fence != sync.fence or heard_s > sync.pinged_s + SYNC_LIFE_S:
+            return
+        self._undated, held = None, self._signal
+        if (
+            not held
+            or held.fence != signal.fence
+            or (held.issued_s, held.round) < (signal.issued_s, signal.round)
+        ):
+            self._signal, self._expires_s = signal, min(signal.issued_s + sync.offset_s, heard_s) + LIFE_S
