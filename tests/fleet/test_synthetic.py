@@ -116,5 +116,6 @@ def test_the_command_writes_a_readable_folder_and_overwrites_only_when_told(tmp_
     fleet = read_fleet(tmp_path)
     assert (len(fleet.site_ids), len(fleet.feeders)) == (20, 2)
     assert read_faults(tmp_path / "faults.json", fleet, replicas=1).replica_events
-    assert run("--sites", "10", "--force") == 0
-    assert len(read_fleet(tmp_path).site_ids) == 10
+    assert not any(feeder.metered for feeder in fleet.feeders)
+    assert run("--sites", "10", "--spiky", "--meter", "--force") == 0
+    assert [(len(each.sites), each.metered) for each in read_fleet(tmp_path).feeders] == [(10, True)]

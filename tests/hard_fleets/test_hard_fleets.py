@@ -55,9 +55,10 @@ SPIKY = {
 }
 
 
+@pytest.mark.parametrize("meter", [False, True])
 @pytest.mark.parametrize("name", SPIKY)
-def test_no_breach_with_spiky_loads(name, tmp_path):
-    Result(SPIKY[name](Case(generate(FARMS, days=10, seed=1, spiky=True))), tmp_path)
+def test_no_breach_with_spiky_loads(name, meter, tmp_path):
+    Result(SPIKY[name](Case(generate(FARMS, days=10, seed=1, spiky=True, meter=meter))), tmp_path)
 
 
 def test_uneven_and_tiny_feeders(tmp_path):

@@ -16,6 +16,7 @@ def fleet(
     market: Annotated[bool, typer.Option("--market", help="Day-ahead prices, not a cheap window.")] = False,
     drift: Annotated[bool, typer.Option("--drift", help="Load grows and moves later in the day.")] = False,
     spiky: Annotated[bool, typer.Option("--spiky", help="Load switches, and follows the weather.")] = False,
+    meter: Annotated[bool, typer.Option("--meter", help="Every feeder has a meter at its head.")] = False,
     force: Annotated[bool, typer.Option("--force", help="Write into a folder that is not empty.")] = False,
 ) -> None:
     """Generate a synthetic dairy fleet, with a faults.json."""
@@ -27,7 +28,7 @@ def fleet(
     # A fleet folder may hold real meter readings, which can't be made again.
     if not force and out.exists() and any(out.iterdir()):
         raise typer.BadParameter(f"{out} is not empty; --force overwrites it", param_hint="OUT")
-    made = generate(sites, feeders, days, seed, market=market, drift=drift, spiky=spiky)
+    made = generate(sites, feeders, days, seed, market=market, drift=drift, spiky=spiky, meter=meter)
     try:
         write_fleet(made, out)
         (out / "faults.json").write_text(json.dumps(modest_faults(seed), indent=2) + "\n")

@@ -4,6 +4,7 @@ cap and uncoordinated ones break it."""
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
+from msgspec.structs import replace
 
 from lowmere.fleet import dairy, switched_loads, tables
 from lowmere.fleet.folder import HISTORY, Fleet, with_connections
@@ -33,11 +34,12 @@ def generate(
     market: bool = False,
     drift: bool = False,
     spiky: bool = False,
+    meter: bool = False,
 ) -> Fleet:
     """A fleet for `days`, which include the 7 of history.
 
     With `drift`, load then grows and evening milking gets later. With `spiky`, most load switches on and off
-    and follows the weather, and shares go by the size of the herd.
+    and follows the weather, and shares go by the size of the herd. With `meter`, every feeder has one.
     """
     if not 1 <= feeders <= sites:
         raise ValueError(f"{sites} sites can't fill {feeders} feeders")
@@ -59,7 +61,7 @@ def generate(
         _fill_solar(rng, demand_kw[rows, :HISTORY].mean(axis=1), sky, solar_kw[rows])
         _lose_readings(rng, demand_kw[rows], solar_kw[rows])
         shares_kw = np.floor(4 * SHARE_KW * cows / cows.mean()) / 4 if spiky else np.full(len(cows), SHARE_KW)
-        return _feeder(rng, f"feeder-{index:03}", cows, shares_kw, rows.start)
+        return replace(_feeder(rng, f"feeder-{index:03}", cows, shares_kw, rows.start), metered=meter)
 
     with ThreadPoolExecutor(8) as pool:
         made = tuple(pool.map(make, range(feeders)))
