@@ -6,6 +6,7 @@ import logging
 import math
 import time
 from collections.abc import Awaitable, Callable
+from functools import partial
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
@@ -13,7 +14,9 @@ from msgspec.structs import replace
 from lowmere.clock import INTERVAL_S, MAX_SKEW_S, Clock
 from lowmere.coordinator.clock_guard import ClockGuard, Reading, is_in_the_future
 from lowmere.coordinator.gateway import Connection, frame
+from lowmere.coordinator.lease import Lease
 from lowmere.coordinator.registrar import Registrar
+from lowmere.coordinator.signal_sender import SignalSender
 from lowmere.protocol.messages import (
     Ack,
     HealthReport,
@@ -84,6 +87,7 @@ class Owner:
         self._log = FeederLog(client, feeder_id, fence)
         self._connections: dict[str, Connection] = {}
         self.registrar = Registrar(client, feeder_id, self._connections)
+        self._signals: SignalSender | None = None  # while there is a machine
         self._terms: tuple[tuple[int, int], Terms] | None = None
         self._stirred = asyncio.Event()
         self._has_news = False
@@ -100,11 +104,14 @@ class Owner:
             machine = RoundMachine(self._now(), terms, self._key, head, entries, first_round)
             await self._heed(machine)
             await self._begin(machine)
+            lease = Lease(self._log.confirm_fence, partial(read_clocks, self._clock))
+            self._signals = signals = SignalSender(machine, self.fence, lease, self._clock, self._connections)
             self.machine = machine
             self.loaded.set()
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._follow_clock(machine))
-                tasks.create_task(self._drive(machine))
+                tasks.create_task(self._drive(machine, signals))
+                tasks.create_task(signals.run())
                 tasks.create_task(self.registrar.free_shares())
                 if self._guard:
                     tasks.create_task(self._watch_clock(machine, self._guard))
@@ -113,7 +120,7 @@ class Owner:
         except* Fenced:
             log.info("feeder %s has another owner, or newer orders", self.feeder_id, extra=self.fields)
         finally:
-            self.machine = None
+            self.machine = self._signals = None
             self.loaded.set()
             for connection in self._connections.values():
                 connection.close()
@@ -126,12 +133,14 @@ class Owner:
         self._connections[site_id] = connection
         machine.joined(self._now(), card)
         self._stir(machine)
+        if self._signals:
+            self._signals.greet(connection)
         try:
             while (message := await connection.receive()) and self._connections.get(site_id) is connection:
                 match message:
                     case Ping():
                         self.heard_clock(site_id, message.wall_s)
-                        connection.write(frame(Pong()))
+                        connection.write(frame(Pong(message.uptime_s, self.fence, self._clock.uptime_s())))
                     case Ack():
                         self.acknowledged[site_id] = message.round
                         continue
@@ -152,6 +161,14 @@ class Owner:
                 del self._connections[site_id]
                 machine.attendance.left(self._now(), site_id)
                 self._stirred.set()
+
+    def read_meter(self, meter_id: str, measured_s: float, kw: float) -> None:
+        """Take a reading of the feeder's draw, import positive, dated on the feeder's clock.
+
+        It never waits. A reading is dropped while the feeder is being loaded, and once it has been left.
+        """
+        if self._signals:
+            self._signals.read_meter(meter_id, measured_s, kw)
 
     def announce(self, welcome: Welcome) -> None:
         """Farms that are already here must hear of a new standby too."""
@@ -181,7 +198,7 @@ class Owner:
             self._guard.confirmed_s = orders.clock_confirmed_s
         self._stir(machine)
 
-    async def _drive(self, machine: RoundMachine) -> None:
+    async def _drive(self, machine: RoundMachine, signals: SignalSender) -> None:
         while True:
             while self._has_news:
                 await self._heed(machine)
@@ -205,9 +222,12 @@ class Owner:
                     self._connections[site_id].close()
             machine.stored(self._now(), entry)
             self._stir(machine)
+            if isinstance(entry, Opened):
+                signals.follow_roster()
             if isinstance(entry, Summed):
                 self._log_missing_draws(machine, entry.round)
             if isinstance(entry, Decided):
+                signals.tick()  # A signal is bound to its round, so the last one has just stopped counting.
                 fields = {**self.fields, "round": entry.round, "version": entry.evidence.version}
                 reason = entry.evidence.verdict.reason
                 log.info("feeder %s, round %d: %s", self.feeder_id, entry.round, reason, extra=fields)

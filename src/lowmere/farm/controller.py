@@ -22,8 +22,11 @@ from lowmere.protocol.messages import (
     Instruction,
     Listing,
     Open,
+    Ping,
+    Pong,
     Receipt,
     Rejected,
+    Signal,
     Signed,
     ToFarm,
 )
@@ -59,6 +62,7 @@ class Controller:
         self._true_boot_s: float | None = None
         self.check_trouble = ""  # why it gave the last check no answer
         self.outcome_trouble = ""  # why it refused the last outcome
+        self.signal_trouble = ""  # why it refused the last live signal
         self._missed_by_clock = False  # An outcome may have gone unused because the clocks differed.
         self.save_trouble = ""  # with the last save
         self.news = asyncio.Event()  # set when what the battery must obey may have changed
@@ -87,6 +91,8 @@ class Controller:
             self._missed_by_clock = False
             raise ConnectionResetError("connecting again, now that the clocks agree")
         match message:
+            case Signal() | Pong():
+                return self._take_signal(message)
             case Open():
                 self._note(message)
             case Receipt() if self._open and self._open.round == message.round:
@@ -105,6 +111,26 @@ class Controller:
         if self._open.round <= self.machine.heard_round:
             return self._clock.now_s() >= self._open.next_round_s
         return time.monotonic() >= self._quiet_until_s
+
+    def _take_signal(self, message: Signal | Pong) -> Ping | None:
+        """Wakes the live loop if the level has changed. Only a signal is answered, so pings can't loop."""
+        receiver, uptime_s = self.machine.signal, self._clock.uptime_s()
+        was = receiver.level(uptime_s, self.machine.outcome)
+        if isinstance(message, Pong):
+            receiver.synchronised(message)
+        else:
+            try:
+                receiver.heard(uptime_s, message)
+            except Malformed as error:
+                if not self.signal_trouble:
+                    log.error("ignoring live signals until one is valid: %s", error)
+                self.signal_trouble = str(error)
+                return None
+            self.signal_trouble = ""
+        if receiver.level(uptime_s, self.machine.outcome) != was:
+            self.news.set()
+        must_ping = isinstance(message, Signal) and receiver.needs_sync(uptime_s)
+        return Ping(time.time(), uptime_s) if must_ping else None
 
     def _note(self, opened: Open) -> None:
         self._open, self._quiet_until_s = opened, -math.inf

@@ -68,6 +68,10 @@ class FeederLog:
         self._orders_revision = revision_of(items)
         return orders_in(items)
 
+    async def confirm_fence(self, wait_s: float) -> None:
+        """Returns if the fence was still ours at some moment during the call. One try; it may be Fenced."""
+        await self._read(wait_s, Get(self._keys.owner))
+
     async def append(self, entry: Entry, settings: Settings) -> None:
         """Returns once a majority has stored the entry, however long that takes."""
         keys, last = self._keys, self._tip

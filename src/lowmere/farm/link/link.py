@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import math
 import random
 import time
 from collections.abc import Sequence
@@ -12,8 +13,20 @@ from typing import NoReturn, Protocol
 from lowmere.farm.link.addresses import Addresses
 from lowmere.farm.link.spare import Spare
 from lowmere.farm.link.wire import Dial, Wire
+from lowmere.limits.regulator import PERIOD_S
 from lowmere.protocol.codec import Malformed, NewerFormat
-from lowmere.protocol.messages import FromFarm, HealthReport, Hello, Ping, Redirect, Rejected, ToFarm, Welcome
+from lowmere.protocol.messages import (
+    FromFarm,
+    HealthReport,
+    Hello,
+    Ping,
+    Redirect,
+    Rejected,
+    Signal,
+    ToFarm,
+    Welcome,
+)
+from lowmere.protocol.signal import LIFE_S
 
 log = logging.getLogger(__name__)
 
@@ -23,6 +36,9 @@ MAX_CONNECT_S = 120.0
 # giving up our place there would only add to its work.
 GUESS_WAIT, TURN_WAIT = 2, 8
 GUESSES_PER_DOUBLING = 3  # that time out, after which our own line may be what is slow
+# Live signals are the owner's heartbeat, at no extra cost in traffic. One may be this late before the farm
+# pings, and the ping has twice as long: in seconds, or in patiences if that is more.
+SIGNAL_LATE_S, SIGNAL_LATE = 1.0, 0.2
 
 
 class Speaker(Protocol):
@@ -54,6 +70,7 @@ class Link:
         self._spare: Spare | None = None
         self._failures = self._timeouts = 0
         self._heard_s = 0.0
+        self._signalled_s = -math.inf  # when the last live signal came, unless it was a withdrawal
         self._report: HealthReport | None = None
         self._report_is_due = asyncio.Event()
 
@@ -173,6 +190,8 @@ class Link:
                 continue
             reply = self._speaker.hear(message)
             self._heard_s = time.monotonic()
+            if isinstance(message, Signal):
+                self._signalled_s = -math.inf if message.level is None else self._heard_s
             if reply:
                 await wire.send(reply)
 
@@ -182,21 +201,28 @@ class Link:
         with contextlib.suppress(OSError):
             while True:
                 now_s = time.monotonic()
-                due_s = self._heard_s + (
-                    self._patience_s if self._speaker.is_owed_a_message() else IDLE_PING_S
-                )
-                if now_s < due_s:
+                silence_s, answer_s = self._waits_s(now_s)
+                if now_s < (due_s := self._heard_s + silence_s):
                     await asyncio.sleep(min(max(due_s - now_s, 0.002), self._patience_s / 4))
-                elif not await self._answers_a_ping(wire):
+                elif not await self._answers_a_ping(wire, answer_s):
                     break
         deadline.reschedule(0)
 
-    async def _answers_a_ping(self, wire: Wire) -> bool:
+    def _waits_s(self, now_s: float) -> tuple[float, float]:
+        """How long the owner may be silent before a ping, and how long it then has to answer."""
+        is_owed = self._speaker.is_owed_a_message()
+        silence_s, answer_s = self._patience_s if is_owed else IDLE_PING_S, self._patience_s
+        if now_s >= self._signalled_s + LIFE_S:
+            return silence_s, answer_s
+        late_s = max(SIGNAL_LATE_S, SIGNAL_LATE * self._patience_s)
+        return min(silence_s, PERIOD_S + late_s), min(answer_s, 2 * late_s)
+
+    async def _answers_a_ping(self, wire: Wire, answer_s: float) -> bool:
         heard_s = self._heard_s
         async with asyncio.timeout(self._patience_s):  # `wait_for` can swallow our cancellation.
             await wire.send(Ping(time.time()))
         for _ in range(4):
-            await asyncio.sleep(self._patience_s / 4)
+            await asyncio.sleep(answer_s / 4)
             if self._heard_s != heard_s:
                 self._drop_spare()
                 return True

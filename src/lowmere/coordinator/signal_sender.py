@@ -1,0 +1,87 @@
+"""Sends a feeder's live signal to its farms (P8). The round machine decides the level, and signs it."""
+
+import asyncio
+from collections.abc import Mapping
+
+from lowmere.clock import Clock
+from lowmere.coordinator.gateway import Connection, frame
+from lowmere.coordinator.lease import Lease
+from lowmere.limits.regulator import PERIOD_S
+from lowmere.protocol.round import RoundMachine
+
+# The timer is this much late, so that a reading which comes at the same moment is used by that tick.
+TIE_S = 0.001
+
+
+class SignalSender:
+    """Ticks the live loop and broadcasts its signal. It runs beside the round, and never waits for it."""
+
+    def __init__(
+        self,
+        machine: RoundMachine,
+        fence: int,
+        lease: Lease,
+        clock: Clock,
+        connections: Mapping[str, Connection],
+    ) -> None:
+        self._machine, self._fence, self._lease, self._clock = machine, fence, lease, clock
+        self._connections = connections
+        self._was_metered = asyncio.Event()
+        self._with_battery: frozenset[str] = frozenset()
+        self._framed: bytes | None = None  # the last tick's signal
+        self._due_s = clock.now_s()  # the timer's next tick, on the feeder's clock
+        self._awaits_lease = False
+        self.follow_roster()
+
+    async def run(self) -> None:
+        """Until cancelled, or Fenced. A feeder that has had no meter costs no timer and no read."""
+        await self._was_metered.wait()
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._lease.keep_renewed(self._make_up_tick))
+            tasks.create_task(self._keep_ticking())
+
+    def follow_roster(self) -> None:
+        """Take up the feeder of the round that has just opened."""
+        feeder = self._machine.terms.feeder
+        self._with_battery = frozenset(site.site_id for site in feeder.sites if site.battery.kwh)
+        if feeder.metered:
+            self._was_metered.set()
+
+    def read_meter(self, meter_id: str, measured_s: float, kw: float) -> None:
+        """Take a reading, and tick at once if a new level is due."""
+        now_s = self._clock.now_s()
+        self._machine.live.read(now_s, meter_id, measured_s, kw)
+        if self._machine.live.is_due(now_s):
+            self._due_s = now_s + PERIOD_S + TIE_S
+            self.tick()
+
+    def greet(self, connection: Connection) -> None:
+        """Give a farm that has just joined the last signal. It is dated, so the farm knows its age."""
+        if self._framed and connection.site_id in self._with_battery:
+            connection.write(self._framed)
+
+    def tick(self) -> None:
+        """Sign the signal once, and write it to every farm with a battery; without the lease, do nothing."""
+        if not self._was_metered.is_set():
+            return
+        # In this order, a pause at any point either fails the lease or leaves the signal dated before it.
+        uptime_s, now_s = self._clock.uptime_s(), self._clock.now_s()
+        self._awaits_lease = not self._lease.is_held()
+        if self._awaits_lease:
+            return
+        signal = self._machine.signal(now_s, uptime_s, self._fence)
+        self._framed = frame(signal) if signal else None
+        if signal:
+            for connection in self._connections.values():
+                self.greet(connection)
+
+    def _make_up_tick(self) -> None:
+        if self._awaits_lease:
+            self.tick()
+
+    async def _keep_ticking(self) -> None:
+        while True:
+            await self._clock.sleep_until(self._due_s)
+            if (now_s := self._clock.now_s()) >= self._due_s:
+                self._due_s = max(self._due_s + PERIOD_S, now_s + TIE_S)
+                self.tick()
