@@ -4,7 +4,8 @@
     history/large/HEX   a large message, once however many farms received it
     history/store       what the store still held when the run ended (last_look.py)
 
-Nothing is buffered, so a kill loses nothing. A power cut may lose or tear a tail, which a reader skips.
+Only a farm's control steps and live signals are buffered, until its next event or the interval's end, so a
+kill loses nothing else. A power cut may lose or tear a tail, which a reader skips.
 Folders from separate machines are joined by copying one over the other.
 """
 
@@ -12,6 +13,7 @@ import hashlib
 import os
 import time
 import zlib
+from array import array
 from collections.abc import AsyncIterator, Callable, Iterator
 from contextlib import asynccontextmanager, suppress
 from itertools import count
@@ -26,12 +28,13 @@ from lowmere.farm.disk import Disk
 from lowmere.farm.link.wire import Dial, Wire
 from lowmere.protocol.codec import decode, encode
 from lowmere.protocol.farm import Dispatch, Reading
-from lowmere.protocol.messages import Ack, FromFarm, Instruction, Masks, ToFarm
+from lowmere.protocol.messages import Ack, FromFarm, Instruction, Masks, Pong, Signal, ToFarm
 
 HISTORY_FOLDER = "history"
 LARGE = "large"
 STORE = "store"
 _MARKER = b"\xf0LM\x0f"
+_REMEMBERED_SIGNALS = 1000  # An older one that comes again is stored again, under a new number.
 
 
 class OnDisk(Struct, frozen=True, array_like=True):
@@ -76,13 +79,39 @@ class Heard(Event, frozen=True):
     message: str
 
 
+class SignalSeen(Event, frozen=True):
+    """A live signal has reached one of this host's farms for the first time. `Stepped` names it by number."""
+
+    now_s: float
+    number: int  # begins again when the host does
+    signal: Signal
+
+
+class Synchronised(Event, frozen=True):
+    """A pong got past the faults, to the controller."""
+
+    now_s: float
+    pong: Pong
+
+
+class Stepped(Event, frozen=True):
+    """Consecutive control steps of one interval, and the live signals that the controller got among them."""
+
+    first_s: float  # the first step's time; the rest follow at `feeder_meter.STEP_S`
+    stored_kwh: float  # before it
+    battery_kw: bytes  # what the battery gave in each step: float32, compressed
+    signals: bytes  # for each, the count of these steps before it and its number: uint32, compressed
+
+
 class Dispatched(Event, frozen=True):
+    """One interval. On a metered feeder it follows the interval's steps, and has their means."""
+
     interval: int
-    reading: Reading
+    reading: Reading  # with the charge at its start
     dispatch: Dispatch
 
 
-AnyEvent = Booted | Dialled | Sent | Received | Heard | Dispatched
+AnyEvent = Booted | Dialled | Sent | Received | Heard | SignalSeen | Synchronised | Stepped | Dispatched
 
 
 class History:
@@ -91,6 +120,8 @@ class History:
     def __init__(self, folder: str | None, host: int) -> None:
         self.folder = Path(folder) if folder else None
         self._names: dict[type, tuple[Instruction, str]] = {}  # the last of each kind
+        self._signals: dict[Signal, int] = {}
+        self._signal_numbers = count()
         if self.folder:
             (self.folder / LARGE).mkdir(parents=True, exist_ok=True)
             self._file = os.open(self.folder / f"host-{host}", os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o644)
@@ -100,6 +131,15 @@ class History:
             data = encode(event)
             with suppress(OSError):  # A full disk is a fault for the farm to meet, not its recorder.
                 os.write(self._file, _MARKER + len(data).to_bytes(4) + zlib.crc32(data).to_bytes(4) + data)
+
+    def number(self, signal: Signal, site_id: str, now_s: float) -> int:
+        """The signal's number in this file, to which it is added if it is new."""
+        if (number := self._signals.get(signal)) is None:
+            if len(self._signals) >= _REMEMBERED_SIGNALS:
+                self._signals.clear()
+            number = self._signals[signal] = next(self._signal_numbers)
+            self.add(SignalSeen(site_id, time.time(), now_s, number, signal))
+        return number
 
     def name(self, message: Instruction) -> str:
         last = self._names.get(type(message))
@@ -126,17 +166,19 @@ class Recorder:
         self._disk = Disk(Path(config.data_dir))
         self._connections = count()
         self._cluster_key = config.cluster_key
+        self._first_step = 0.0, 0.0  # its time, and the charge before it
+        self._steps_kw, self._signals = array("f"), array("I")
         self.booted()
 
     def booted(self) -> None:
-        self._history.add(Booted(*self._stamp(), self._clock.now_s(), self._cluster_key, self._on_disk()))
+        self._add(Booted(*self._stamp(), self._clock.now_s(), self._cluster_key, self._on_disk()))
 
     def below_faults(self, dial: Dial) -> Dial:
         @asynccontextmanager
         async def recorded(address: str) -> AsyncIterator[Wire]:
             async with dial(address) as wire:
                 number = next(self._connections)
-                self._history.add(Dialled(*self._stamp(), number, address))
+                self._add(Dialled(*self._stamp(), number, address))
                 yield _Watched(
                     wire, lambda sent: self._sent(number, sent), lambda got: self._received(number, got)
                 )
@@ -151,21 +193,45 @@ class Recorder:
 
         return recorded if self._history.folder else dial
 
+    def stepped(self, now_s: float, stored_kwh: float, battery_kw: float) -> None:
+        """One control step: the charge before it, and what the battery gave from `now_s` until the next.
+
+        Call `dispatched` after an interval's last step. Signals and pongs are recorded by `above_faults`.
+        """
+        if not self._steps_kw:
+            self._first_step = now_s, stored_kwh
+        self._steps_kw.append(battery_kw)
+
     def dispatched(self, interval: int, reading: Reading, dispatch: Dispatch) -> Dispatch:
-        self._history.add(Dispatched(*self._stamp(), interval, reading, dispatch))
+        self._add(Dispatched(*self._stamp(), interval, reading, dispatch))
         return dispatch
 
     def _sent(self, connection: int, message: FromFarm) -> None:
         disk = self._on_disk() if isinstance(message, Ack | Masks) else None
-        self._history.add(Sent(*self._stamp(), connection, encode(message), disk))
+        self._add(Sent(*self._stamp(), connection, encode(message), disk))
 
     def _received(self, connection: int, message: ToFarm) -> None:
+        if isinstance(message, Signal):  # There are too many to keep twice.
+            return
         kept = self._history.name(message) if isinstance(message, Instruction) else encode(message)
-        self._history.add(Received(*self._stamp(), connection, kept))
+        self._add(Received(*self._stamp(), connection, kept))
 
     def _heard(self, message: ToFarm) -> None:
-        if isinstance(message, Instruction):
-            self._history.add(Heard(*self._stamp(), self._clock.now_s(), self._history.name(message)))
+        now_s = self._clock.now_s()
+        if isinstance(message, Signal):
+            self._signals.extend((len(self._steps_kw), self._history.number(message, self._site_id, now_s)))
+        elif isinstance(message, Pong):
+            self._add(Synchronised(*self._stamp(), now_s, message))
+        elif isinstance(message, Instruction):
+            self._add(Heard(*self._stamp(), now_s, self._history.name(message)))
+
+    def _add(self, event: AnyEvent) -> None:
+        """Buffered steps and signals go first, so that the file keeps the farm's own order."""
+        if self._steps_kw or self._signals:
+            packed = (zlib.compress(each.tobytes(), 1) for each in (self._steps_kw, self._signals))
+            self._history.add(Stepped(*self._stamp(), *self._first_step, *packed))
+            del self._steps_kw[:], self._signals[:]
+        self._history.add(event)
 
     def _on_disk(self) -> OnDisk:
         saved = self._disk.load()
