@@ -67,33 +67,27 @@ class MeterLink:
         self._replicas, self._tls, self._clock = tuple(replicas), tls, clock
         self._workers: dict[str, _Worker] = {}  # by address, once they have admitted us
         self._latest: Sample | None = None
-        self._taken: Sample | None = None
+        self._given = self._taken = 0  # the numbers of the latest reading, and of the last that was taken
         self._certificate: bytes | None = None
         self._changed = asyncio.Event()
 
-    def send(self, measured_s: float, kw: float) -> Sample:
+    def send(self, measured_s: float, kw: float) -> None:
         """Send a reading that was measured at `measured_s` on our `Clock.now_s`. It never waits."""
-        sample = Sample(self._clock.uptime_s() - (self._clock.now_s() - measured_s), kw)
-        self.send_sample(sample)
-        return sample
+        self.send_sample(Sample(self._clock.uptime_s() - (self._clock.now_s() - measured_s), kw))
 
     def send_sample(self, sample: Sample) -> None:
         """Send a reading, in place of any that still waits for an owner."""
         if not (math.isfinite(sample.taken_s) and math.isfinite(sample.kw)):
             raise ValueError(f"{sample} is not finite")
-        self._latest = sample
+        self._latest, self._given = sample, self._given + 1
         self._notify()
 
     async def deliver(self, measured_s: float, kw: float, within_s: float) -> bool:
         """As `send`, and says whether an owner took it, or a later one, within this many real seconds."""
-        sample = self.send(measured_s, kw)
-
-        def is_taken() -> bool:
-            taken = self._taken
-            return taken is sample or (taken is not None and taken.taken_s > sample.taken_s)
-
-        await self._wait_for(lambda: is_taken() or bool(self.refusal), within_s)
-        return is_taken()
+        self.send(measured_s, kw)
+        number = self._given
+        await self._wait_for(lambda: self._taken >= number or bool(self.refusal), within_s)
+        return self._taken >= number
 
     async def renewed_certificate(self) -> bytes:
         """A new certificate for our key, as PEM. Raises OSError if no worker gives one."""
@@ -170,19 +164,19 @@ class MeterLink:
 
     async def _keep_sending(self, address: str, worker: _Worker) -> None:
         """One message at a time, so that readings never queue behind a worker that has stopped reading."""
-        sent: Sample | None = None
+        sent = 0
 
         def is_due() -> bool:
-            return worker.is_owner and self._latest is not sent
+            return worker.is_owner and self._given > sent
 
         while True:
             await self._wait_for(is_due, IDLE_PING_S)
             if not is_due() or not self._latest:
                 await self._ask(worker, MeterPing())
                 continue
-            sent = self._latest
-            if await self._ask(worker, reading_at(sent.taken_s, sent.kw, worker.heard_s, worker.uptime_s)):
-                self._taken, self.owner = sent, address
+            sent = self._given
+            if await self._ask(worker, reading_at(*self._latest, worker.heard_s, worker.uptime_s)):
+                self._taken, self.owner = max(self._taken, sent), address
                 self._notify()
 
     async def _ask(self, worker: _Worker, message: FromMeter) -> bool:

@@ -8,7 +8,7 @@ import pytest
 from tests.deployment.coop import LOWMERE
 
 UNITS = Path(__file__).parents[2] / "deploy" / "systemd"
-pytestmark = pytest.mark.parametrize("name", ["lowmere-replica.service", "lowmere-farm.service"])
+pytestmark = pytest.mark.parametrize("name", sorted(path.name for path in UNITS.glob("*.service")))
 
 
 def installed(name: str, folder: Path) -> Path:

@@ -13,7 +13,9 @@ from lowmere.errors import UserError
 farms = typer.Typer(
     name="farms", help="The farms on the rosters, and who may speak for them.", no_args_is_help=True
 )
-feeders = typer.Typer(name="feeders", help="Feeders and their permanent caps.", no_args_is_help=True)
+feeders = typer.Typer(
+    name="feeders", help="Feeders, their permanent caps and their live loops.", no_args_is_help=True
+)
 
 SiteId = Annotated[str, typer.Argument(metavar="SITE", help="The farm's site_id.")]
 EFFICIENCY = typer.Option(help="The battery's, one way.")
@@ -137,6 +139,24 @@ def add_feeder(feeder: str, cap_kw: float, config: OperatorToml = OPERATOR_TOML,
 def set_cap(feeder: str, cap_kw: float, config: OperatorToml = OPERATOR_TOML, json: Json = False) -> None:
     """Change a feeder's cap for good, if its shares fit. For a temporary cap, see `lowmere caps`."""
     order(config, json, "POST", f"{feeder_path(feeder)}/nominal-cap", {"cap_kw": cap_kw})
+
+
+@feeders.command()
+def set_loop(
+    feeder: str,
+    metered: Annotated[
+        bool | None, typer.Option("--metered/--not-metered", help="Whether to steer by the feeder's meters.")
+    ] = None,
+    response_s: Annotated[
+        float | None, typer.Option(help="From a signal's being sent until the batteries have answered it.")
+    ] = None,
+    config: OperatorToml = OPERATOR_TOML,
+    json: Json = False,
+) -> None:
+    """Turn a feeder's live loop on or off, or say how fast its batteries are. From the next round."""
+    if response_s is not None and not math.isfinite(response_s):
+        raise UserError(f"--response-s is {response_s}, but must be a finite number")
+    order(config, json, "POST", f"{feeder_path(feeder)}/loop", {"metered": metered, "response_s": response_s})
 
 
 def _invite(config: Path, keys: Path, days: float, listed: list[dict[str, Any]]) -> dict[str, str]:

@@ -34,7 +34,9 @@ def init(
             help="Give 1, 3 or 5. Each uses 4 ports from PORT (7400) on, and one more per worker.",
         ),
     ],
-    feeders: Annotated[Path, typer.Option(help="feeder_id, cap_kw")] = Path("feeders.csv"),
+    feeders: Annotated[
+        Path, typer.Option(help="feeder_id, cap_kw; and if wanted metered (0 or 1), response_s")
+    ] = Path("feeders.csv"),
     sites: Annotated[
         Path,
         typer.Option(
@@ -91,6 +93,11 @@ def init(
         f"{MIN_SUM} are running. Add more with `lowmere farms add`."
         for each in rosters
         if len(each.sites) < MIN_SUM
+    )
+    warnings += "".join(
+        f"\nFeeder {each.feeder_id} is metered: run `lowmere meters add {each.feeder_id} NAME` for its meter."
+        for each in rosters
+        if each.metered
     )
     show(
         {"operator": str(folder / "operator.toml"), "keys": str(folder / "keys"), "replicas": configs},

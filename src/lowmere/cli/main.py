@@ -14,6 +14,8 @@ from lowmere.cli.farm import farm
 from lowmere.cli.farms import farms, feeders
 from lowmere.cli.fleet import fleet
 from lowmere.cli.init import init
+from lowmere.cli.meter import meter
+from lowmere.cli.meters import meters
 from lowmere.cli.operators import changes, operators
 from lowmere.cli.replica import recover, replica
 from lowmere.cli.replicas import replicas
@@ -32,7 +34,7 @@ app = typer.Typer(
     pretty_exceptions_enable=False,
 )
 PANELS: dict[str, list[Callable[..., None] | typer.Typer]] = {
-    "Set up and run": [init, replica, farm, farms, feeders, replicas, operators],
+    "Set up and run": [init, replica, farm, farms, feeders, meter, meters, replicas, operators],
     "Operate": [status, rounds, why, pause, to_share, resume, go_back, changes, tariff, caps],
     "Back up and repair": [backup, restore, recover, confirm_clock],
     "Simulate and study": [fleet, simulate, report, verify, study, compare, direct, part],

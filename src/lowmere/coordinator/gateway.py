@@ -1,4 +1,4 @@
-"""Farms' connections: WebSockets over mutual TLS, with bounded buffers."""
+"""Farms' and feeder meters' connections: WebSockets over mutual TLS, with bounded buffers."""
 
 import asyncio
 import contextlib
@@ -16,8 +16,9 @@ from aiohttp import WSCloseCode, WSMsgType, hdrs, web
 from lowmere.coordinator.door import CONNECTIONS_PER_FARM, Door
 from lowmere.protocol.codec import Malformed, encode
 from lowmere.protocol.messages import MAX_FARM_MESSAGE_BYTES, SUSPECT, FromFarm, Rejected, ToFarm, from_farm
+from lowmere.protocol.meter_messages import ToMeter
 from lowmere.trust.authority import fingerprint
-from lowmere.trust.tls import common_name, peer_key
+from lowmere.trust.tls import common_name, metered_feeder, peer_key
 
 log = logging.getLogger(__name__)
 
@@ -27,7 +28,7 @@ MAX_UNSENT_BYTES = 2 * 2**20  # already waiting when we have more to say
 COMPLAINT_S = 600.0  # between lines in the log about one farm
 
 
-def frame(message: ToFarm) -> bytes:
+def frame(message: ToFarm | ToMeter) -> bytes:
     """A binary WebSocket frame. Made once, it can be written to any number of farms."""
     data = encode(message)
     if len(data) < 126:
@@ -70,7 +71,7 @@ class Connection:
         transport: asyncio.Transport,
         complaints: Complaints,
     ) -> None:
-        self.site_id = site_id  # from its certificate
+        self.site_id = site_id  # from its certificate; or the id of a meter
         self._websocket, self._transport, self._complaints = websocket, transport, complaints
         self.key = peer_key(transport)
         self._messages, self._counted_since_s = 0, time.monotonic()
@@ -81,6 +82,14 @@ class Connection:
 
     async def receive(self) -> FromFarm | Rejected | None:
         """The next message, or the answer that it deserves if it can't be read, or None at the end."""
+        data = await self.receive_bytes()
+        try:
+            return from_farm(data) if isinstance(data, bytes) else data
+        except Malformed as error:
+            return Rejected(0, "malformed", str(error))
+
+    async def receive_bytes(self) -> bytes | Rejected | None:
+        """As `receive`, but a message is left encoded."""
         while True:
             await self._throttle()
             message = await self._websocket.receive()
@@ -98,10 +107,7 @@ class Connection:
             return Rejected(0, "oversized", f"at most {MAX_FARM_MESSAGE_BYTES} bytes")
         if message.type is WSMsgType.TEXT:
             return Rejected(0, "malformed", "messages are binary")
-        try:
-            return from_farm(message.data)
-        except Malformed as error:
-            return Rejected(0, "malformed", str(error))
+        return bytes(message.data)
 
     def reject(self, answer: Rejected) -> None:
         if answer.reason in SUSPECT or answer.reason == "unknown":
@@ -133,8 +139,12 @@ async def serve(
     tls: ssl.SSLContext,
     converse: Callable[[Connection], Awaitable[None]],
     refusal: Callable[[str, bytes], str | None],
+    converse_with_meter: Callable[[str, Connection], Awaitable[None]],
 ) -> None:
-    """`refusal` says, for the log, why a key's fingerprint is known not to speak for a farm."""
+    """`refusal` says, for the log, why a key's fingerprint is known not to speak for a farm.
+
+    The certificate alone decides whether a connection is a farm's or a meter's, and a meter's feeder.
+    """
     complaints = Complaints()
 
     def turn_away(request: web.BaseRequest) -> web.Response:
@@ -166,7 +176,9 @@ async def serve(
             return turn_away(request)
         with contextlib.suppress(ConnectionError):
             await websocket.prepare(request)
-            await converse(Connection(common_name(certificate), websocket, transport, complaints))
+            connection = Connection(common_name(certificate), websocket, transport, complaints)
+            feeder_id = metered_feeder(certificate)
+            await (converse(connection) if feeder_id is None else converse_with_meter(feeder_id, connection))
         return websocket if websocket.prepared else web.Response(status=400)
 
     loop, server = asyncio.get_running_loop(), web.Server(handle)

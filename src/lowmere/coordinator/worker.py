@@ -14,6 +14,7 @@ from lowmere.coordinator import gateway, placement
 from lowmere.coordinator.clock_guard import ClockGuard, JumpDetector
 from lowmere.coordinator.config import ReplicaConfig
 from lowmere.coordinator.gateway import Connection, frame
+from lowmere.coordinator.meters import MeterServer
 from lowmere.coordinator.monitoring.progress import record_progress
 from lowmere.coordinator.owner import Owner, Probe, read_clocks
 from lowmere.coordinator.placement import Seat
@@ -68,13 +69,19 @@ class Worker:
         self._registers: dict[str, Register | None] = {}  # as last read for a renewal, since that is costly
         self._timings = Timings(beat_s=0.25)  # until the store has been read
         self._news = asyncio.Event()
+        self._meters = MeterServer(config, self._client, clock, self._owner_of)
         self._jumps = JumpDetector(read_clocks(clock))
 
     async def run(self) -> None:
         host, tls = self._config.member.listen_host, self._config.farm_tls.server()
         try:
             async with asyncio.TaskGroup() as tasks:
-                tasks.create_task(gateway.serve(host, self._port, tls, self._converse, self._key_refusal))
+                tasks.create_task(
+                    gateway.serve(
+                        host, self._port, tls, self._converse, self._key_refusal, self._meters.converse
+                    )
+                )
+                tasks.create_task(self._meters.run())
                 tasks.create_task(
                     record_progress(self._client, lambda: [owner for owner, _ in self._tenures.values()])
                 )
@@ -118,6 +125,7 @@ class Worker:
                 for feeder_id in list(self._tenures):
                     self._leave(feeder_id)
         finally:
+            self._meters.follow(self._view)
             self._news.set()
             self._news = asyncio.Event()
 

@@ -25,6 +25,7 @@ from lowmere.store import layout
 from lowmere.store.client import Get, StoreUnavailable, under
 from lowmere.store.gap import gap_in
 from lowmere.store.member.lineup import current_peers
+from lowmere.store.meters import MeterEnrolment
 from lowmere.store.register import Enrolment, Register
 from lowmere.trust.authority import certificate_pem, fingerprint
 
@@ -65,8 +66,8 @@ async def join(call: Call, body: Application) -> Admission:
     card, enrolment_key = body.card, bytes.fromhex(call.config.enrolment_key)
     if not card.is_signed_by(enrolment_key) or not card.claims(body.tls_key, body.claim):
         raise UserError("this token was not made by this co-op")
-    site_id, tls_key = card.site_id, _tls_key(body.tls_key)
-    key, doors = fingerprint(tls_key), await _doors(call, site_id)
+    site_id, tls_key = card.site_id, offered_key(body.tls_key)
+    key, doors = fingerprint(tls_key), await worker_addresses(call, site_id)
     while True:
         register = await register_of(call, card.feeder_id)
         enrolment = register.of(site_id)
@@ -74,7 +75,7 @@ async def join(call: Call, body: Application) -> Admission:
             raise Conflict("this token has been withdrawn or replaced; ask the operator for another")
         if not enrolment.invited_until_s and (enrolment.key, enrolment.mask_key) == (key, card.key):
             break
-        _must_be_open(call, enrolment, key)
+        must_be_open("farm", enrolment, key, call.clock.now_s())
         # Keepers refuse a whole sum if one card in it has a bad key, or the key of another.
         if not card.has_a_usable_key() or any(
             each.mask_key == card.key for each in register.enrolments.values()
@@ -109,18 +110,20 @@ async def revoke_farm(call: Call, site_id: str) -> Done:
             )
 
 
-def _must_be_open(call: Call, enrolment: Enrolment, key: bytes) -> None:
+def must_be_open(what: str, enrolment: Enrolment | MeterEnrolment, key: bytes, now_s: float) -> None:
+    """Raises Conflict unless this key may use the invitation. `what` is "farm" or "meter"."""
     if not enrolment.invited_until_s:
         raise Conflict(
-            "this token has already been used; if not by you, tell the operator to revoke the farm"
+            f"this token has already been used; if not by you, tell the operator to revoke the {what}"
         )
-    if enrolment.invited_until_s <= call.clock.now_s():
+    if enrolment.invited_until_s <= now_s:
         raise Conflict("this token has expired; ask the operator for another")
     if enrolment.key == key:  # That would bring a revoked certificate back to life.
-        raise Conflict("a farm must join again with new keys")
+        raise Conflict(f"a {what} must join again with new keys")
 
 
-def _tls_key(der: bytes) -> ec.EllipticCurvePublicKey:
+def offered_key(der: bytes) -> ec.EllipticCurvePublicKey:
+    """The key in an application."""
     try:
         key = load_der_public_key(der)
     except (ValueError, UnsupportedAlgorithm):
@@ -130,7 +133,7 @@ def _tls_key(der: bytes) -> ec.EllipticCurvePublicKey:
     return key
 
 
-async def _doors(call: Call, site_id: str) -> tuple[str, ...]:
+async def worker_addresses(call: Call, site_id: str) -> tuple[str, ...]:
     """One worker of each replica that has ever run, chosen so that farms spread over them."""
     (beats,) = await call.client.read(under(layout.WORKERS))
     lineup = {peer.name for peer in current_peers(call.config.member)}

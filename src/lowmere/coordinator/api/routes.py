@@ -5,7 +5,7 @@ import inspect
 from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass
 from functools import partial
-from typing import Any, TypeVar, get_type_hints
+from typing import Any, Literal, TypeVar, get_type_hints
 
 import msgspec
 from aiohttp import web
@@ -21,6 +21,7 @@ from lowmere.store.gap import gap_in
 from lowmere.store.operators import Role
 
 RESTORE_LOOKS = 80
+Access = Role | Literal["meter"] | None  # A meter's token is good only for posting that meter's readings.
 Handler = TypeVar("Handler", bound=Callable[..., Awaitable[Any]])
 
 
@@ -30,6 +31,10 @@ class NotFound(UserError):
 
 class Conflict(UserError):
     """The request is well formed, but the cluster's state rules it out."""
+
+
+class NoOwner(UserError):
+    """No worker has the feeder just now."""
 
 
 class Done(Struct, frozen=True):
@@ -72,7 +77,7 @@ class Route:
         self,
         method: str,
         path: str,
-        role: Role | None,
+        role: Access,
         handler: Callable[..., Awaitable[Any]],
         uses_clock: bool,
     ) -> None:
@@ -109,15 +114,15 @@ class Routes(list[Route]):
     def __init__(self, use_the_clock: bool = False) -> None:
         self._use_the_clock = use_the_clock
 
-    def get(self, path: str, role: Role | None) -> Callable[[Handler], Handler]:
+    def get(self, path: str, role: Access) -> Callable[[Handler], Handler]:
         return partial(self._add, "GET", path, role)
 
-    def post(self, path: str, role: Role | None) -> Callable[[Handler], Handler]:
+    def post(self, path: str, role: Access) -> Callable[[Handler], Handler]:
         return partial(self._add, "POST", path, role)
 
-    def delete(self, path: str, role: Role | None) -> Callable[[Handler], Handler]:
+    def delete(self, path: str, role: Access) -> Callable[[Handler], Handler]:
         return partial(self._add, "DELETE", path, role)
 
-    def _add(self, method: str, path: str, role: Role | None, handler: Handler) -> Handler:
+    def _add(self, method: str, path: str, role: Access, handler: Handler) -> Handler:
         self.append(Route(method, path, role, handler, self._use_the_clock))
         return handler

@@ -17,6 +17,8 @@ from lowmere.coordinator.api import (
     clock,
     enrolment,
     farms,
+    meter_readings,
+    meters,
     operators,
     orders,
     page,
@@ -28,7 +30,7 @@ from lowmere.coordinator.api import (
 from lowmere.coordinator.api.connections import ConnectionLimiter
 from lowmere.coordinator.api.login import Logins, bearer_token
 from lowmere.coordinator.api.openapi import describe
-from lowmere.coordinator.api.routes import Call, Conflict, Failure, NotFound, Route
+from lowmere.coordinator.api.routes import Call, Conflict, Failure, NoOwner, NotFound, Route
 from lowmere.coordinator.config import ReplicaConfig
 from lowmere.coordinator.monitoring.monitor import Monitor
 from lowmere.coordinator.presence import WrongClock, check_clock
@@ -44,6 +46,8 @@ ROUTES = [
     *clock.routes,
     *enrolment.routes,
     *farms.routes,
+    *meters.routes,
+    *meter_readings.routes,
     *operators.routes,
     *orders.routes,
     *replicas.routes,
@@ -57,6 +61,7 @@ MAX_STRANGERS_BODY_BYTES = 64 * 2**10
 MAX_HEADERS = 64
 STORE_DEADLINE_S = 2.0
 REFRESH_S = 5.0
+STATUS_CODES: dict[type, int] = {NotFound: 404, Conflict: 409, WrongClock: 421, NoOwner: 503}
 
 
 class Api:
@@ -67,6 +72,7 @@ class Api:
         self._client = Client(config.member.local_client_url, config.member.tls.client(), STORE_DEADLINE_S)
         self._logins = Logins(self._client, Path(config.member.data_dir) / "operators")
         self._connections = ConnectionLimiter()
+        self._forwarder = meter_readings.Forwarder(config, self._client, clock)
 
     async def run(self) -> None:
         api, app = self._config.api, web.Application(client_max_size=MAX_STRANGERS_BODY_BYTES)
@@ -92,6 +98,7 @@ class Api:
                 tasks.create_task(
                     self._connections.serve(api.listen_host, api.port, api.tls(), runner.server)
                 )
+                tasks.create_task(self._forwarder.run())
                 while True:
                     with contextlib.suppress(StoreUnavailable):
                         await self._logins.refresh()
@@ -107,9 +114,14 @@ class Api:
             response.force_close()
             response.headers[hdrs.CONNECTION] = "close"
 
+    async def _who(self, route: Route, request: web.Request) -> str:
+        if route.role == "meter":
+            return await self._forwarder.log_in(request)
+        return await self._logins.name(request, route.role) if route.role else ""
+
     async def _handle(self, route: Route, request: web.Request) -> web.StreamResponse:
         try:
-            who = await self._logins.name(request, route.role) if route.role else ""
+            who = await self._who(route, request)
             if who:  # A cookie is counted apart, so that a copy of one can't close its token's connections.
                 self._connections.log_in(request.protocol, (who, bool(bearer_token(request))))
             if route.needs_a_sound_clock:
@@ -123,9 +135,7 @@ class Api:
         except (web.RequestPayloadError, HttpProcessingError, ConnectionResetError):
             return _json(Failure("the request's body can't be read"), 400)
         except UserError as error:
-            return _json(
-                Failure(str(error)), {NotFound: 404, Conflict: 409, WrongClock: 421}.get(type(error), 400)
-            )
+            return _json(Failure(str(error)), STATUS_CODES.get(type(error), 400))
         except StoreUnavailable as error:
             return _json(Failure(f"this replica has no quorum: {error}"), 503)
         return answer if isinstance(answer, web.StreamResponse) else _json(answer)

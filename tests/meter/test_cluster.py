@@ -1,0 +1,229 @@
+"""Meters and control systems on three real replicas, through the commands that people would type."""
+
+import asyncio
+import contextlib
+import http.client
+import json
+import random
+import signal
+import ssl
+import time
+from datetime import UTC, datetime, timedelta
+
+import msgspec
+import psutil
+import pytest
+
+from lowmere.clock import WallClock
+from lowmere.coop.keys import CoopKeys
+from lowmere.coop.operator import read_operator_config
+from lowmere.errors import UserError
+from lowmere.farm.link.wire import dialler
+from lowmere.meter.config import read_meter_config
+from lowmere.meter.joining import join
+from lowmere.meter_link import MeterLink
+from lowmere.protocol.codec import encode
+from lowmere.protocol.messages import Hello, Rejected, Renew
+from lowmere.protocol.meter_messages import Directions, MeterRefused, Reading, to_meter
+from lowmere.store.backup import unpack
+from lowmere.store.layout import FeederKeys
+from lowmere.trust.authority import load_key, write_certificate
+from lowmere.trust.checks import expiry_s
+from lowmere.trust.tls import TlsFiles
+from lowmere.trust.websocket import open_websocket, receive_bytes
+from tests.deployment.coop import eventually
+from tests.devices.substation import SubstationMeter, exported_watts
+from tests.enrolment.conftest import coop  # noqa: F401
+
+pytestmark = pytest.mark.cluster
+REPLICAS, FEEDERS = 3, ["life", "names", "other", "scada", "program", "takeover"]
+
+
+@pytest.fixture
+def co(coop):  # noqa: F811
+    return coop
+
+
+def joined(co, feeder_id, meter_id, folder=""):
+    folder = co.folder / (folder or f"{feeder_id}-meter-{meter_id}")
+    return join(co.ask("meters", "add", feeder_id, meter_id)["token"], folder)
+
+
+def listed(co, feeder_id):
+    (feeder,) = co.ask("meters", "list", "--feeder", feeder_id)
+    return feeder | {"meters": {each["meter_id"]: each["standing"] for each in feeder["meters"]}}
+
+
+@contextlib.asynccontextmanager
+async def linked(replicas, tls):
+    link = MeterLink(replicas, tls.client(), WallClock())
+    task = asyncio.create_task(link.run())
+    try:
+        yield link
+    finally:
+        task.cancel()
+        await asyncio.wait([task])
+
+
+async def refusal(replicas, tls):
+    """Why a reading under this certificate is not taken; empty if it is."""
+    async with linked(replicas, tls) as link:
+        assert await link.deliver(time.time(), 80, 60) or link.refusal
+        return link.refusal
+
+
+async def test_a_meters_life_from_its_token_to_its_revocation(co):
+    assert listed(co, "life") == {"feeder_id": "life", "metered": False, "response_s": 5, "meters": {}}
+    replaced, token = (co.ask("meters", "add", "life", "main")["token"] for _ in range(2))
+    assert listed(co, "life")["metered"] and listed(co, "life")["meters"] == {"main": "invited"}
+    with pytest.raises(UserError, match="withdrawn or replaced"):
+        join(replaced, co.folder / "life-meter")
+    meter = join(token, co.folder / "life-meter")
+    with pytest.raises(UserError, match="already been used"):
+        join(token, co.folder / "thief")
+    assert "revoke it first" in co.run("meters", "add", "life", "main").stderr
+
+    async with linked(meter.replicas, meter.tls) as link:
+        assert await link.deliver(time.time(), 80, 60)
+        assert "has no other" in co.ask("meters", "revoke", "life", "main")["message"]
+        await co.until(lambda: link.refusal and not link.owner)
+        assert not await link.deliver(time.time(), 80, 1)
+
+    token = co.ask("meters", "add", "life", "main")["token"]
+    assert "revoked" in await refusal(meter.replicas, meter.tls)
+    second = join(token, co.folder / "life-meter-2")
+    assert not await refusal(second.replicas, second.tls)
+    assert "not the key" in await refusal(meter.replicas, meter.tls)
+
+    co.ask("feeders", "set-loop", "life", "--not-metered", "--response-s", 20)
+    co.ask("meters", "add", "life", "spare")
+    assert (listed(co, "life")["metered"], listed(co, "life")["response_s"]) == (False, 20)
+    assert co.run("feeders", "set-loop", "life", "--response-s", -1).returncode == 2
+    assert {(each["who"], each["what"]) for each in co.ask("changes")} >= {
+        ("engineer", "added meter main to feeder life, and made the feeder metered"),
+        ("meter main", "joined feeder life"),
+        ("engineer", "revoked meter main of feeder life"),
+        ("engineer", "set feeder life to not metered, with a response of 20 s"),
+    }
+
+
+async def test_a_backup_holds_the_meters_and_restoring_it_revives_none(co):
+    meter = joined(co, "other", "old")
+    co.ask("backup", "saved")
+    assert FeederKeys("other").meters in unpack((co.folder / "saved").read_bytes()).values
+    co.ask("meters", "revoke", "other", "old")
+    co.ask("restore", "saved", "--yes")
+    assert "revoked" in await refusal(meter.replicas, meter.tls)
+
+
+async def test_a_certificate_speaks_only_for_what_it_names(co):
+    farm, meter = co.join("names-1"), joined(co, "names", "names-1")  # under the farm's own name
+    address = farm.replicas[0]
+    async with dialler(farm.tls.client())(address) as wire:
+        await wire.send(Reading(0.0, 80.0))
+        assert isinstance(answer := await wire.receive(), Rejected) and answer.reason == "malformed"
+    for message in Hello(farm.identity().card, True), Renew(farm.identity().card):
+        async with open_websocket(address, meter.tls.client(), 2**16) as websocket:
+            await websocket.send_bytes(encode(message))
+            while isinstance(answer := to_meter(await receive_bytes(websocket)), Directions):
+                pass
+            assert isinstance(answer, MeterRefused)
+
+    # No message names a feeder, so it would take a certificate for the other one, and even that fails.
+    joined(co, "other", "names-1")
+    key, authority = load_key(co.folder / meter.tls.key), CoopKeys.load(co.folder / "coop/keys").farms
+    write_certificate(co.folder / "forged", authority.sign("names-1", key.public_key(), meter_of="other"))
+    forged = TlsFiles(str(co.folder / "forged"), meter.tls.key, meter.tls.trusted)
+    assert "not the key" in await refusal(meter.replicas, forged)
+
+
+def call(co, url, path, token, body=None):
+    tls = ssl.create_default_context(cafile=read_operator_config(co.operator).trusted)
+    connection = http.client.HTTPSConnection(url.removeprefix("https://"), context=tls, timeout=30)
+    with contextlib.closing(connection):
+        method, data = ("POST", json.dumps(body)) if body else ("GET", None)
+        connection.request(method, path, data, {"Authorization": f"Bearer {token}"})
+        response = connection.getresponse()
+        return response.status, json.loads(response.read())
+
+
+def test_a_control_system_posts_to_any_replica_with_a_token_that_can_do_nothing_else(co):
+    operator, token = (
+        read_operator_config(co.operator),
+        co.ask("meters", "add", "scada", "rtu", "--api")["token"],
+    )
+    co.ask("meters", "add", "other", "rtu", "--api")
+    path, url = "/api/v1/feeders/scada/meters/rtu/readings", operator.replicas[0]
+
+    def post(url=url, path=path, token=token, **body):
+        return call(co, url, path, token, {"kw": 80, "time": time.time()} | body)
+
+    changes = co.ask("changes")
+    for each in operator.replicas:
+        eventually(lambda each=each: post(each)[0] == 200)
+    assert post(time=(datetime.now(UTC) - timedelta(seconds=40)).isoformat())[1]["age_s"] >= 40
+    assert post(time=time.time() + 60)[0] == 200
+    assert post()[1]["age_s"] > 50  # By a clock that has shown itself to be fast, this is old.
+    for bad in {"time": time.time() + 500}, {"time": "2027-01-05T10:00:00"}, {"time": 0}, {"kw": 1e300}:
+        assert post(**bad)[0] == 400, bad
+    assert co.ask("changes") == changes
+
+    assert post(token=operator.token)[0] == post(path=path.replace("scada", "other"))[0] == 401
+    assert call(co, url, "/api/v1/status", token)[0] == 401
+    assert post(path="/api/v1/feeders/scada/meters/rtu/revoke")[0] == 401
+    co.ask("meters", "revoke", "scada", "rtu")
+    for each in operator.replicas:
+        eventually(lambda each=each: post(each)[0] == 401)
+        assert post(each)[0] == 401
+
+
+def test_the_installer_finds_a_wrong_sign_and_the_program_sends_and_renews(co, capfd):
+    token, path = co.ask("meters", "add", "program", "main")["token"], co.folder / "substation/meter.toml"
+    co.ask("meter", "join", token, "--out", path.parent)
+    assert "`source` is missing" in co.run("meter", "run", path).stderr
+    joined_text, tls = path.read_bytes(), read_meter_config(path).tls
+    with SubstationMeter(lambda: exported_watts(random.uniform(79.9, 80.1))) as device:
+        path.write_bytes(joined_text + msgspec.toml.encode({"source": device.source_table | {"sign": 1}}))
+        checked = co.run("meter", "check", path, "--seconds", 2, "--expect-kw", 80)
+        assert checked.returncode == 1 and "reverse `sign`" in checked.stdout
+        path.write_bytes(joined_text + msgspec.toml.encode({"source": device.source_table}))
+        assert co.ask("meter", "check", path, "--seconds", 2, "--expect-kw", 80)["problems"] == []
+
+        authority, key = CoopKeys.load(co.folder / "coop/keys").farms, load_key(path.parent / "meter.key")
+        ageing = authority.sign("main", key.public_key(), life=timedelta(days=9), meter_of="program")
+        write_certificate(path.parent / "meter.crt", ageing)
+        program, logged = co.start("meter", "run", path), []
+
+        def has_logged(words):
+            logged.append(capfd.readouterr().err)
+            return words in "".join(logged)
+
+        eventually(lambda: has_logged("sending readings to"))
+        eventually(lambda: expiry_s(tls.certificate) > time.time() + 700 * 86400)
+        assert not asyncio.run(refusal(read_meter_config(path).replicas, tls))
+        device.unplug()
+        eventually(lambda: has_logged("no reading: the meter at"))
+        program.terminate()
+        assert program.wait(30) == 0
+
+
+@pytest.mark.parametrize("fault", [signal.SIGSTOP, signal.SIGKILL])
+async def test_readings_reach_the_next_owner(co, fault):
+    meter = joined(co, "takeover", fault.name)
+    async with linked(meter.replicas, meter.tls) as link:
+        assert await link.deliver(time.time(), 80, 60)
+        old = link.owner
+        (name,) = (name for name in co.replicas if co.door_of(name) == old)
+        processes = [parent := psutil.Process(co.replicas[name].pid), *parent.children(recursive=True)]
+        for process in processes:
+            process.send_signal(fault)
+        struck_s = time.monotonic()
+        try:
+            assert await link.deliver(time.time(), 81, 60)
+            print(
+                f"after {fault.name}, the next owner had the reading in {time.monotonic() - struck_s:.2f} s"
+            )
+            assert link.owner != old
+        finally:
+            for process in processes if fault == signal.SIGSTOP else ():
+                process.resume()

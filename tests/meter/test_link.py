@@ -1,0 +1,134 @@
+"""A real link and a worker's real side of it, over TLS, with clocks that the test sets."""
+
+import asyncio
+import contextlib
+from types import SimpleNamespace
+
+import pytest
+
+from lowmere.coop.folders import Server, write_meter
+from lowmere.coop.keys import CoopKeys
+from lowmere.coordinator import gateway
+from lowmere.coordinator import meters as server_module
+from lowmere.coordinator.meters import MeterServer
+from lowmere.meter.config import read_meter_config
+from lowmere.meter_link import MeterLink
+from lowmere.sim.ports import LOOPBACK, claim_ports
+from lowmere.store.meters import MeterEnrolment, Meters
+from lowmere.trust.authority import write_certificate
+from lowmere.trust.tls import TlsFiles
+from tests.meter.stalling import StallingProxy
+
+
+class SetClock:
+    def __init__(self, now_s, uptime_s):
+        self.wall_s, self.up_s = now_s, uptime_s
+
+    def now_s(self):
+        return self.wall_s
+
+    def uptime_s(self):
+        return self.up_s
+
+    def advance(self, seconds):
+        self.wall_s, self.up_s = self.wall_s + seconds, self.up_s + seconds
+
+
+class Rig:
+    """The meter's wall clock is an hour fast, and its uptime has nothing to do with the worker's."""
+
+    def __init__(self):
+        self.worker_clock, self.meter_clock = SetClock(1_000_000, 50), SetClock(1_003_600, 7_777)
+        self.read, self.forgotten, self.enrolments = [], [], {"main": MeterEnrolment()}
+        self.loaded = asyncio.Event()
+        self.loaded.set()
+        self.machine = SimpleNamespace(live=SimpleNamespace(forget=self.forgotten.append))
+
+    def read_meter(self, meter_id, measured_s, kw):
+        self.read.append((meter_id, self.worker_clock.now_s() - measured_s, kw))
+
+    async def read_meters(self, client, feeder_id):
+        return Meters(feeder_id, dict(self.enrolments))
+
+    def notice(self, number):
+        self.server.follow(SimpleNamespace(notice=number, owners={}, standbys={}, live=frozenset()))
+
+    def advance(self, seconds):
+        self.worker_clock.advance(seconds)
+        self.meter_clock.advance(seconds)
+
+    async def deliver(self, kw, age_s=0.0, within_s=30):
+        return await self.link.deliver(self.meter_clock.now_s() - age_s, kw, within_s)
+
+
+@pytest.fixture
+async def rig(tmp_path, monkeypatch):
+    rig, keys = Rig(), CoopKeys.create()
+    monkeypatch.setattr(server_module, "read_meters", rig.read_meters)
+    keys.replicas.issue("a", tmp_path / "a", [LOOPBACK])
+    write_certificate(tmp_path / "farms.crt", keys.farms.certificate)
+    tls = TlsFiles("a.crt", "a.key", "farms.crt").within(tmp_path).server()
+    rig.server = MeterServer(None, None, rig.worker_clock, {"north": rig}.get)
+    rig.notice(1)
+    async with contextlib.AsyncExitStack() as stack:
+        port = stack.enter_context(claim_ports())
+        rig.proxy = await stack.enter_async_context(StallingProxy(port))
+        config = read_meter_config(
+            write_meter(tmp_path / "m", keys, "north", 900, "main", [Server("a", "a", 1, 1)])
+        )
+        rig.link = MeterLink([f"{LOOPBACK}:{rig.proxy.port}"], config.tls.client(), rig.meter_clock)
+        serving = gateway.serve(LOOPBACK, port, tls, None, None, rig.server.converse)
+        tasks = [asyncio.create_task(each) for each in (serving, rig.server.run(), rig.link.run())]
+        assert await rig.deliver(1)
+        yield rig
+        for task in tasks:
+            task.cancel()
+        await asyncio.wait(tasks)
+
+
+async def test_a_reading_keeps_its_age_whatever_the_meters_wall_clock_says(rig):
+    rig.meter_clock.wall_s -= 86_400
+    assert await rig.deliver(800, age_s=7)
+    assert rig.read == [("main", 0, 1), ("main", 7, 800)]
+
+
+async def test_a_reading_that_waited_in_a_buffer_is_as_old_as_that(rig):
+    rig.proxy.up.clear()
+    assert not await rig.deliver(800, within_s=0.2)
+    rig.advance(40)
+    rig.proxy.up.set()
+    assert await rig.deliver(801)
+    assert rig.read[1] == ("main", 40, 800)
+
+
+async def test_a_late_receipt_makes_the_next_reading_look_older_and_not_newer(rig):
+    rig.proxy.down.clear()
+    rig.link.send(rig.meter_clock.now_s(), 2)
+    while len(rig.read) < 2:
+        await asyncio.sleep(0.01)
+    rig.advance(3)
+    rig.proxy.down.set()
+    assert await rig.deliver(3) and await rig.deliver(4)
+    assert rig.read[2:] == [("main", 3, 3), ("main", 0, 4)]
+
+
+async def test_a_reading_from_before_a_pause_that_the_meter_did_not_notice_is_old(rig):
+    rig.worker_clock.advance(60)
+    assert await rig.deliver(800)
+    assert rig.read[-1] == ("main", 60, 800)
+
+
+async def test_a_reading_from_the_future_is_not_taken(rig):
+    assert not await rig.deliver(800, age_s=-30, within_s=0.3)
+    assert await rig.deliver(801)
+    assert [kw for *_, kw in rig.read] == [1, 801]
+
+
+async def test_revoking_cuts_off_an_idle_meter_and_the_owner_forgets_it(rig):
+    rig.enrolments["main"] = MeterEnrolment(revoked=True)
+    rig.notice(2)
+    async with asyncio.timeout(30):
+        while not rig.link.refusal:
+            await asyncio.sleep(0.01)
+    assert not await rig.deliver(800)
+    assert (len(rig.read), rig.forgotten) == (1, ["main"])
