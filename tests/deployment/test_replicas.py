@@ -108,11 +108,8 @@ def test_a_lost_quorum_comes_back_through_replacements_at_the_same_addresses(tmp
         coop.keys.save(tmp_path / "keys")
         settled(coop)
         coop.ask("operators", "add", "colleague")
-        eventually(
-            lambda: all(
-                b"colleague" in (each.parent / "data" / "operators").read_bytes() for each in coop.configs
-            )
-        )
+        copies = [each.parent / "data" / "operators" for each in coop.configs]
+        eventually(lambda: all(each.exists() and b"colleague" in each.read_bytes() for each in copies))
         for process in coop.replicas[1:]:
             stop(process)
         for name in ("replica-1", "replica-2"):
