@@ -108,6 +108,10 @@ def test_another_process_draws_the_same_faults(read):
                 (KILL, "replica", "leader"),
                 (KILL, "sites", 0.5),
                 (KILL, "disk", "old"),
+                (KILL, "at_s", 0),
+                (KILL, "for_s", 60),
+                (KILL | {"phase": "live"}, "at_s", 3600),
+                (KILL | {"phase": "live", "for_s": 60}, "by_snapshot", True),
                 (KILL | {"do": "pause"}, "mid_rejoin", "voter"),
                 (KILL | {"replica": "all"}, "by_snapshot", True),
                 (CUT_OFF, "sites", 30),
@@ -130,6 +134,15 @@ def test_random_faults_hit_a_minority_or_restart_everything_together(read, repli
         now = [event for event in events if event.round <= round < event.round + event.rounds]
         assert sum(event.replica != "all" for event in now) <= replicas // 2
         assert len({(event.round, event.rounds) for event in now}) <= 1
+
+
+def test_random_faults_strike_in_mid_hour_only_on_a_metered_fleet(read):
+    def moments(metered):
+        events = read(random_faults(seed=0, rounds=100, replicas=3, metered=metered)).replica_events
+        return {event.at_s for event in events if event.phase == "live"}
+
+    assert not moments(metered=False)
+    assert len(moments(metered=True)) > 10
 
 
 def test_a_liar_claims_the_best_score_for_three_kinds_of_hostile_step():

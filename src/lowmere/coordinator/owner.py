@@ -87,7 +87,7 @@ class Owner:
         self._log = FeederLog(client, feeder_id, fence)
         self._connections: dict[str, Connection] = {}
         self.registrar = Registrar(client, feeder_id, self._connections)
-        self._signals: SignalSender | None = None  # while there is a machine
+        self.signals: SignalSender | None = None  # while there is a machine
         self._terms: tuple[tuple[int, int], Terms] | None = None
         self._stirred = asyncio.Event()
         self._has_news = False
@@ -105,7 +105,7 @@ class Owner:
             await self._heed(machine)
             await self._begin(machine)
             lease = Lease(self._log.confirm_fence, partial(read_clocks, self._clock))
-            self._signals = signals = SignalSender(machine, self.fence, lease, self._clock, self._connections)
+            self.signals = signals = SignalSender(machine, self.fence, lease, self._clock, self._connections)
             self.machine = machine
             self.loaded.set()
             async with asyncio.TaskGroup() as tasks:
@@ -120,7 +120,7 @@ class Owner:
         except* Fenced:
             log.info("feeder %s has another owner, or newer orders", self.feeder_id, extra=self.fields)
         finally:
-            self.machine = self._signals = None
+            self.machine = self.signals = None
             self.loaded.set()
             for connection in self._connections.values():
                 connection.close()
@@ -133,8 +133,8 @@ class Owner:
         self._connections[site_id] = connection
         machine.joined(self._now(), card)
         self._stir(machine)
-        if self._signals:
-            self._signals.greet(connection)
+        if self.signals:
+            self.signals.greet(connection)
         try:
             while (message := await connection.receive()) and self._connections.get(site_id) is connection:
                 match message:
@@ -167,8 +167,8 @@ class Owner:
 
         It never waits. A reading is dropped while the feeder is being loaded, and once it has been left.
         """
-        if self._signals:
-            self._signals.read_meter(meter_id, measured_s, kw)
+        if self.signals:
+            self.signals.read_meter(meter_id, measured_s, kw)
 
     def announce(self, welcome: Welcome) -> None:
         """Farms that are already here must hear of a new standby too."""

@@ -7,6 +7,7 @@ from lowmere.clock import Clock
 from lowmere.coordinator.gateway import Connection, frame
 from lowmere.coordinator.lease import Lease
 from lowmere.limits.regulator import PERIOD_S
+from lowmere.protocol.messages import Signal
 from lowmere.protocol.round import RoundMachine
 
 # The timer is this much late, so that a reading which comes at the same moment is used by that tick.
@@ -28,10 +29,15 @@ class SignalSender:
         self._connections = connections
         self._was_metered = asyncio.Event()
         self._with_battery: frozenset[str] = frozenset()
-        self._framed: bytes | None = None  # the last tick's signal
+        self.last: Signal | None = None  # the last tick's signal
+        self._framed: bytes | None = None  # the same, ready to write
         self._due_s = clock.now_s()  # the timer's next tick, on the feeder's clock
         self._awaits_lease = False
         self.follow_roster()
+
+    @property
+    def has_lease(self) -> bool:
+        return self._lease.is_held()
 
     async def run(self) -> None:
         """Until cancelled, or Fenced. A feeder that has had no meter costs no timer and no read."""
@@ -69,7 +75,7 @@ class SignalSender:
         self._awaits_lease = not self._lease.is_held()
         if self._awaits_lease:
             return
-        signal = self._machine.signal(now_s, uptime_s, self._fence)
+        self.last = signal = self._machine.signal(now_s, uptime_s, self._fence)
         self._framed = frame(signal) if signal else None
         if signal:
             for connection in self._connections.values():

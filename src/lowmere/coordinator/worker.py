@@ -82,14 +82,16 @@ class Worker:
                     )
                 )
                 tasks.create_task(self._meters.run())
-                tasks.create_task(
-                    record_progress(self._client, lambda: [owner for owner, _ in self._tenures.values()])
-                )
+                tasks.create_task(record_progress(self._client, self.owners))
                 while True:
                     await self._turn(tasks)
                     await asyncio.sleep(self._timings.beat_s)
         finally:
             await self._client.close()
+
+    def owners(self) -> list[Owner]:
+        """Its tenure of each feeder that it has taken and not left."""
+        return [owner for owner, _ in self._tenures.values()]
 
     async def _turn(self, tasks: asyncio.TaskGroup) -> None:
         asked_s = time.monotonic()

@@ -20,7 +20,8 @@ from lowmere.learning.update import LocalUpdate
 Fraction = Annotated[float, Meta(ge=0, le=1)]
 Rounds = Annotated[int, Meta(ge=1, le=10**9)]
 Replica = Annotated[int, Meta(ge=0, le=10**9)] | Literal["owner", "store_leader", "all"]
-Phase = Literal["collect", "merge", "check", "publish"]
+Phase = Literal["collect", "merge", "check", "publish", "live"]
+SecondOfHour = Annotated[int, Meta(ge=0, lt=3600)]
 ReplicaAction = Literal[
     "kill", "pause", "isolate", "wipe", "rollback", "mute", "deafen", "kill_worker", "kill_store"
 ]
@@ -73,6 +74,8 @@ class Event(Struct, frozen=True):
     committed: bool | None = None  # In "publish": is the outcome stored yet? None leaves it to the seed.
     mid_rejoin: MidRejoin | None = None  # what is killed once the replica is back as a learner
     by_snapshot: bool = False  # The others' log moves on so far meanwhile that it can't be replayed.
+    at_s: int | None = None  # In "live": simulated seconds into the hour. None leaves it to the seed.
+    for_s: int | None = None  # In "live": undone after so many simulated seconds, if the hour lasts.
 
 
 class SiteEvent(Struct, frozen=True):
@@ -162,6 +165,8 @@ class _Entry(Struct, forbid_unknown_fields=True):
     committed: bool | None = None
     mid_rejoin: MidRejoin | None = None
     by_snapshot: bool = False
+    at_s: SecondOfHour | None = None
+    for_s: Annotated[int, Meta(ge=1, lt=3600)] | None = None
     disk: FarmDisk | None = None
     how: MeterFailure | None = None
 
@@ -187,7 +192,7 @@ def read_faults(path: Path | str, fleet: Fleet, replicas: int | None) -> Faults:
             site_events.append(SiteEvent(entry.round, entry.do, sites, entry.rounds, entry.disk or "kept"))
         else:
             replica = _replica(where, entry, replicas)
-            options = entry.committed, entry.mid_rejoin, entry.by_snapshot
+            options = entry.committed, entry.mid_rejoin, entry.by_snapshot, entry.at_s, entry.for_s
             replica_events.append(Event(entry.round, entry.do, replica, entry.phase, entry.rounds, *options))
     replica_events.sort(key=lambda event: event.round)
     events = tuple(site_events), tuple(replica_events)
@@ -212,6 +217,11 @@ def _check_options(where: str, entry: _Entry) -> None:
     for key in ("mid_rejoin", "by_snapshot"):
         if getattr(entry, key) and (entry.do not in STOPPING or entry.replica == "all"):
             raise BadInput(f"{where}.{key}: only for a kill, wipe or rollback of one replica")
+        if getattr(entry, key) and entry.for_s:
+            raise BadInput(f"{where}.{key}: only for a fault that lasts whole rounds, but for_s is given")
+    for key in ("at_s", "for_s"):
+        if getattr(entry, key) is not None and entry.phase != "live":
+            raise BadInput(f'{where}.{key}: only for the phase "live", but the phase is "{entry.phase}"')
 
 
 def _meter_event(where: str, entry: _Entry) -> MeterEvent:

@@ -22,19 +22,21 @@ _PHASES: tuple[Entry, ...] = (
     {"phase": "publish", "committed": False},
     {"phase": "publish", "committed": True},
 )
+_LIVE: Entry = {"phase": "live"}
 _STOPS = ("kill", "wipe", "rollback")
 
 
-def random_faults(seed: int, rounds: int, replicas: int) -> dict[str, object]:
-    """What `json.dumps` makes a faults file of. For 3 or 5 replicas."""
+def random_faults(seed: int, rounds: int, replicas: int, *, metered: bool = False) -> dict[str, object]:
+    """What `json.dumps` makes a faults file of. For 3 or 5 replicas. `metered` adds the phase "live"."""
     last = rounds - QUIET_ROUNDS
-    events = [*_Episodes(seed, replicas).until(last), *_site_events(seed, last)]
+    phases = _PHASES + (_LIVE,) * 3 if metered else _PHASES  # three episodes in eight
+    events = [*_Episodes(seed, replicas, phases).until(last), *_site_events(seed, last)]
     return {"seed": seed, "sites": _CHANCES, "events": events}
 
 
 class _Episodes:
-    def __init__(self, seed: int, replicas: int) -> None:
-        self._draw, self._replicas = random.Random(f"replicas {seed}"), replicas
+    def __init__(self, seed: int, replicas: int, phases: tuple[Entry, ...]) -> None:
+        self._draw, self._replicas, self._phases = random.Random(f"replicas {seed}"), replicas, phases
         self._actions = _shuffles(self._draw, list(get_args(ReplicaAction)))
         self._ambushes = _shuffles(self._draw, list(get_args(MidRejoin)))
 
@@ -43,7 +45,9 @@ class _Episodes:
         kinds += [self._by_snapshot, self._everything] + [self._two] * (4 if self._replicas == 5 else 0)
         round = 2
         for kind in _shuffles(self._draw, kinds):
-            when: Entry = self._draw.choice(_PHASES) | {"round": round}
+            when: Entry = self._draw.choice(self._phases) | {"round": round}
+            if when["phase"] == "live":  # One moment for the whole episode, as the other phases are.
+                when["at_s"] = self._draw.randrange(3000)
             rounds = self._draw.choice((1, 1, 2))
             if round + rounds > last + 1:
                 return

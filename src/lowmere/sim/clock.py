@@ -13,6 +13,13 @@ class SimulatedClock:
 
     def set(self, now_s: float) -> None:
         self._now_s = now_s
+        self.wake_sleepers()
+
+    def set_without_waking(self, now_s: float) -> None:
+        """Move the clock, but leave timers until `wake_sleepers`, so that a message can come first."""
+        self._now_s = now_s
+
+    def wake_sleepers(self) -> None:
         self._moved.set()
         self._moved.clear()
 

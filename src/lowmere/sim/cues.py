@@ -8,6 +8,7 @@ from msgspec import Struct
 
 from lowmere.fleet.faults import SiteFaults
 from lowmere.protocol.farm import Dispatch
+from lowmere.protocol.messages import Signal
 from lowmere.sim.framed import Framed
 
 
@@ -29,6 +30,7 @@ class Brief(Struct, frozen=True):
     first_interval: int
     demand_kw: bytes
     solar_kw: bytes
+    is_metered: bool  # its feeder
     resume: tuple[int, float] | None = None  # in mid-run: the next interval, and the battery's charge
 
 
@@ -57,7 +59,23 @@ class Begun(Cue, frozen=True):
     pass
 
 
+class Step(Cue, frozen=True):
+    """Set the batteries of metered feeders for the 5 s from `now_s`, once their farms have these signals."""
+
+    now_s: float
+    signals: dict[str, Signal]  # by feeder: its owner's latest; only compared with what farms have heard
+    wait_s: float  # real seconds, for a farm that is connected and heard the signal before
+    short_wait_s: float  # for any other
+
+
+class Stepped(Cue, frozen=True):
+    battery_kw: dict[str, float]  # by feeder: the sum over this host's farms
+    unheard: tuple[str, ...]  # feeders with a farm that was waited for in vain
+
+
 class RunHour(Cue, frozen=True):
+    """Run the hour of the farms on unmetered feeders, and report the hour of all."""
+
     first_interval: int
 
 
@@ -117,9 +135,34 @@ class Release(Cue, frozen=True):
     pass
 
 
-ForHost = Assign | Begin | RunHour
-FromHost = HostHello | Standing | Begun | RanHour
-AnyCue = ForHost | FromHost | WorkerHello | Tick | Held | Release
+class SetTime(Cue, frozen=True):
+    """A step within an hour. Timers wait for `AskSignals`, so that the step's reading comes before them."""
+
+    now_s: float
+
+
+class AskSignals(Cue, frozen=True):
+    pass
+
+
+class Ownership(Struct, frozen=True, array_like=True):
+    """A worker's tenure of one metered feeder."""
+
+    fence: int
+    has_lease: bool  # without which it sends no signal
+    signal: Signal | None  # from its last tick
+
+
+class Owned(Cue, frozen=True):
+    """The answer to `SetTime` and to `AskSignals`."""
+
+    feeders: dict[str, Ownership]
+
+
+ForHost = Assign | Begin | Step | RunHour
+HostAnswer = Begun | Stepped | RanHour
+FromHost = HostHello | Standing | HostAnswer
+AnyCue = ForHost | FromHost | WorkerHello | Tick | Held | Release | SetTime | AskSignals | Owned
 
 
 class Channel(Framed[AnyCue]):

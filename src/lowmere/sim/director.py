@@ -18,6 +18,7 @@ from lowmere.protocol.settings import Timings
 from lowmere.sim import cues
 from lowmere.sim.cluster import Cluster
 from lowmere.sim.last_look import last_look
+from lowmere.sim.lockstep import Lockstep, Patience
 from lowmere.sim.operations import last_change_revision, read_operations
 from lowmere.sim.run_folder import LOGS, RunFolder
 from lowmere.sim.scenario import first_interval_of, tariff_days, temporary_caps
@@ -41,6 +42,7 @@ class Director:
         self, run: RunFolder, faults: Faults, timings: Timings, stage: Stage, cluster: Cluster
     ) -> None:
         self.strikes = Strikes(faults, cluster)
+        self.lockstep = Lockstep(run, faults, timings, stage, cluster)
         self.notes: list[str] = []  # each time that a wait ran out
         self._run, self._fleet, self._faults, self._timings = run, run.fleet, faults, timings
         self._stage, self._cluster = stage, cluster
@@ -81,6 +83,9 @@ class Director:
         for hour in await self._run_hour():
             self._run.add_hour(hour.site_id, round, hour.dispatches)
             self._run.add_adoptions(hour.site_id, hour.adoptions)
+        if self.strikes.has_undone_live:
+            self.strikes.has_undone_live = False
+            await self._await_voters()
 
     async def _finish(self) -> None:
         """A farm may hold a version that only a healed store can vouch for."""
@@ -117,9 +122,17 @@ class Director:
         return {site_id for site_id, each in faults.items() if not each.cut_off}
 
     async def _run_hour(self) -> list[cues.Hour]:
+        patience = self._patience()
+        for feeder_id in await self.lockstep.run_hour(self._round, self.strikes, patience):
+            self._note(
+                f"the live loop of feeder {feeder_id} did not resume within {patience.longest_s:.0f} s"
+            )
         cue = cues.RunHour(first_interval_of(self._fleet, self._round))
         answers = await self._stage.tell_hosts(lambda _: cue)
         return [hour for answer in answers if isinstance(answer, cues.RanHour) for hour in answer.hours]
+
+    def _patience(self) -> Patience:
+        return Patience(lambda: self._is_up, FAILOVER * self._timings.grace_s)
 
     def _all_saved(self, waiting: list[str]) -> bool:
         """Takes those that have off the end of `waiting`, since it is asked after every farm's news."""

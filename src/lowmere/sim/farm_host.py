@@ -6,12 +6,15 @@ forks hosts FIRST up to END. It has never seen the fleet, so a host holds only t
 """
 
 import asyncio
+import contextlib
 import gc
 import logging
 import os
 import ssl
 import sys
 import time
+from collections import defaultdict
+from collections.abc import Callable, Sequence
 from pathlib import Path
 
 import msgspec
@@ -27,26 +30,36 @@ from lowmere.logs import log_to_stderr
 from lowmere.protocol.codec import encode
 from lowmere.protocol.farm import Dispatch, Reading
 from lowmere.protocol.local import warm_up
-from lowmere.protocol.messages import Pong, to_farm
+from lowmere.protocol.messages import Pong, Signal, to_farm
 from lowmere.protocol.outcome import Outcome, policy_sha256
 from lowmere.secagg.cards import mask_public_key, sign_card
 from lowmere.sim import cues
 from lowmere.sim.clock import SimulatedClock
 from lowmere.sim.crashing_disk import CrashingDisk
 from lowmere.sim.faulty_link import FaultyLink
+from lowmere.sim.feeder_meter import STEP_S
 from lowmere.sim.history import History, Recorder
-from lowmere.sim.yard import Yard
+from lowmere.sim.stepped_battery import SteppedBattery
+from lowmere.sim.yard import Yard, run_battery
 
 log = logging.getLogger(__name__)
 
 NICENESS = 10  # Farms that starved the replicas would cause failovers that nobody asked for.
+MOST_MISSED_SIGNALS = 80  # in a row, after which a farm is not waited for; it may have been revoked
 
 
 class SimulatedFarm:
     def __init__(
-        self, brief: cues.Brief, assign: cues.Assign, director: cues.Channel, history: History
+        self,
+        brief: cues.Brief,
+        assign: cues.Assign,
+        director: cues.Channel,
+        history: History,
+        on_signal: Callable[[], None],
     ) -> None:
         config = read_farm_config(Path(brief.config))
+        self.feeder_id, self.is_metered = config.feeder_id, brief.is_metered
+        self.missed_signals = 0  # in a row
         self._site, self._director = config.site, director
         traces_kw = np.frombuffer(brief.demand_kw), np.frombuffer(brief.solar_kw)
         self._yard = Yard(config.site.battery, brief.first_interval, *traces_kw)
@@ -54,11 +67,12 @@ class SimulatedFarm:
             self._yard.resume(*brief.resume)
         self._adoptions: list[cues.Adoption] = []
         self._version = 0
-        self._connected = False
+        self.is_connected = False
         self._clock = SimulatedClock(assign.now_s)
         self._recorder = Recorder(history, config, self._clock)
         dial = self._recorder.below_faults(dialler(config.tls.client()))
-        self._link = FaultyLink(config, dial, assign.fault_seed, self._on_connected)
+        self._link = FaultyLink(config, dial, assign.fault_seed, self._on_connected, on_signal)
+        self._battery = SteppedBattery(config.site.battery, self._yard, self._recorder)
         seed = f"{assign.fault_seed} {config.site.site_id}"
         self._config, self._disk = config, CrashingDisk(Path(config.data_dir), seed, self._on_crash)
         self._boot()
@@ -74,9 +88,34 @@ class SimulatedFarm:
         self._link.begin(begin.round, begin.faults[index])
         self._disk.begin(begin.faults[index])
 
-    def run_hour(self, first_interval: int) -> cues.Hour:
+    def awaits(self, signal: Signal) -> bool:
+        """Whether it should get this signal, and has yet to hear it or to date it."""
+        if not self._site.battery.kwh or not self._link.lets_signals_through:
+            return False
+        last = self._link.last_signal
+        if not last or (last.fence, last.issued_s, last.round) < (
+            signal.fence,
+            signal.issued_s,
+            signal.round,
+        ):
+            return True
+        return self.controller.machine.signal.needs_sync(self._clock.uptime_s())
+
+    def step(self, now_s: float) -> float:
+        """On a metered feeder: its battery's kW for the next 5 s."""
+        self._disk.crash_if_due()
+        self._clock.set(now_s)
+        return self._battery.step(self.controller, now_s)
+
+    def run_hour(self, first_interval: int) -> cues.Hour | None:
+        """None if its feeder is metered, and it was started too late to take the hour's steps."""
         self._disk.crash_if_due()  # The round gave it nothing to save.
-        dispatches = self._yard.run_hour(first_interval, self._dispatch)
+        if self.is_metered:
+            dispatches = self._battery.take_hour()
+        else:
+            dispatches = self._yard.run_hour(first_interval, self._dispatch)
+        if not dispatches:
+            return None
         adoptions, self._adoptions = tuple(self._adoptions), []
         return cues.Hour(self._site.site_id, dispatches, adoptions)
 
@@ -111,13 +150,58 @@ class SimulatedFarm:
         self._report()
 
     def _on_connected(self, connected: bool) -> None:
-        if connected != self._connected:
-            self._connected = connected
+        if connected != self.is_connected:
+            self.is_connected = connected
             self._report()
 
     def _report(self) -> None:
         heard_round = max(self.controller.machine.heard_round, self._link.unplugged_round)
-        self._director.send(cues.Standing(self._site.site_id, self._connected, heard_round))
+        self._director.send(cues.Standing(self._site.site_id, self.is_connected, heard_round))
+
+
+class MeteredFarms:
+    """Those of a host's farms that are on metered feeders. Call `on_signal` whenever one may have news."""
+
+    def __init__(self) -> None:
+        self.farms: Sequence[SimulatedFarm] = ()
+        self._news = asyncio.Event()
+        self._next_s: float | None = None  # the step that is due; None until an hour begins
+
+    def on_signal(self) -> None:
+        self._news.set()
+
+    def begin(self, now_s: float) -> None:
+        self._next_s = now_s
+
+    async def step(self, cue: cues.Step) -> cues.Stepped:
+        """A host that was started in mid-hour leaves its batteries idle until the next."""
+        if cue.now_s != self._next_s:
+            return cues.Stepped({}, ())
+        self._next_s = cue.now_s + STEP_S
+        unheard = await self._await_signals(cue) if cue.signals else set()
+        battery_kw: dict[str, float] = defaultdict(float)
+        for farm in self.farms:
+            battery_kw[farm.feeder_id] += farm.step(cue.now_s)
+        return cues.Stepped(dict(battery_kw), tuple(unheard))
+
+    async def _await_signals(self, cue: cues.Step) -> set[str]:
+        """Returns the feeders of the farms that it waited for in vain."""
+
+        def awaits(farm: SimulatedFarm) -> bool:
+            return (signal := cue.signals.get(farm.feeder_id)) is not None and farm.awaits(signal)
+
+        behind = [farm for farm in self.farms if awaits(farm)]
+        if waiting := [farm for farm in behind if farm.missed_signals < MOST_MISSED_SIGNALS]:
+            is_prompt = all(farm.is_connected and not farm.missed_signals for farm in waiting)
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(cue.wait_s if is_prompt else cue.short_wait_s):
+                    while waiting := [farm for farm in waiting if awaits(farm)]:
+                        self._news.clear()
+                        await self._news.wait()
+        missed = {farm for farm in behind if awaits(farm)}
+        for farm in self.farms:
+            farm.missed_signals = farm.missed_signals + 1 if farm in missed else 0
+        return {farm.feeder_id for farm in waiting if farm in missed}
 
 
 async def host(address: str, index: int) -> None:
@@ -128,7 +212,9 @@ async def host(address: str, index: int) -> None:
     if not isinstance(assign, cues.Assign):
         return
     history = History(assign.history, index)
-    farms = [SimulatedFarm(brief, assign, director, history) for brief in assign.farms]
+    metered = MeteredFarms()
+    farms = [SimulatedFarm(brief, assign, director, history, metered.on_signal) for brief in assign.farms]
+    metered.farms = [farm for farm in farms if farm.is_metered]
     async with asyncio.TaskGroup() as tasks:
         for farm in farms:
             farm.start(tasks)
@@ -137,8 +223,12 @@ async def host(address: str, index: int) -> None:
                 for position, farm in enumerate(farms):
                     farm.begin(cue, position)
                 director.send(cues.Begun())
+                metered.begin(cue.now_s)
+            elif isinstance(cue, cues.Step):
+                director.send(await metered.step(cue))
             elif isinstance(cue, cues.RunHour):
-                director.send(cues.RanHour(tuple(farm.run_hour(cue.first_interval) for farm in farms)))
+                hours = [farm.run_hour(cue.first_interval) for farm in farms]
+                director.send(cues.RanHour(tuple(hour for hour in hours if hour)))
         for farm in farms:
             farm.stop()
 
@@ -146,6 +236,7 @@ async def host(address: str, index: int) -> None:
 def _rehearse() -> None:
     """Whatever is loaded on first use must be loaded before the fork, or each farm pays for its own copy."""
     warm_up()
+    run_battery(0.0, 0.0, 0.0, 1.0, 1.0, STEP_S)
     uvloop.run(asyncio.sleep(0))
     ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     "host".encode("idna")

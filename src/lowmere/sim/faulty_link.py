@@ -7,7 +7,7 @@ from collections.abc import AsyncIterator, Callable
 from lowmere.farm.config import FarmConfig
 from lowmere.farm.link.wire import Dial, Wire
 from lowmere.fleet.faults import SiteFaults
-from lowmere.protocol.messages import FromFarm, Hello, ToFarm, Welcome
+from lowmere.protocol.messages import FromFarm, Hello, Pong, Signal, ToFarm, Welcome
 from lowmere.sim.misbehaviour import Misbehaviour
 
 STRAY_S = 5.0  # how long a copy that went to another replica waits for its answer
@@ -17,8 +17,16 @@ class FaultyLink:
     """`dial` is what the controller is given. `on_connected` hears of each Welcome, and of each loss."""
 
     def __init__(
-        self, config: FarmConfig, dial: Dial, seed: int, on_connected: Callable[[bool], None]
+        self,
+        config: FarmConfig,
+        dial: Dial,
+        seed: int,
+        on_connected: Callable[[bool], None],
+        on_signal: Callable[[], None],
     ) -> None:
+        """`on_signal` hears of each live signal, and each pong that may date one, before the controller."""
+        self.last_signal: Signal | None = None  # that got through
+        self._on_signal, self._is_deaf = on_signal, False
         self._replicas, self._dial, self._on_connected = config.replicas, dial, on_connected
         self._misbehaviour = Misbehaviour(config.site.site_id, seed)
         self.unplugged_round = 0  # the last whose outcome it can't hear, though it began with a link
@@ -30,8 +38,12 @@ class FaultyLink:
         self._plugs: set[asyncio.Timeout] = set()
         self._strays: set[asyncio.Task[None]] = set()
 
+    @property
+    def lets_signals_through(self) -> bool:
+        return self._plugged_in.is_set() and not self._is_deaf
+
     def begin(self, round: int, faults: SiteFaults) -> None:
-        self._round = round
+        self._round, self._is_deaf = round, faults.deaf
         self._misbehaviour.begin(round, faults)
         if not faults.cut_off:
             self._plugged_in.set()
@@ -68,6 +80,13 @@ class FaultyLink:
 
     async def receive(self, wire: Wire, address: str) -> ToFarm:
         message = await wire.receive()
+        while self._is_deaf and isinstance(message, Signal):
+            message = await wire.receive()
+        if isinstance(message, Signal):
+            self.last_signal = message
+        if isinstance(message, Signal | Pong):
+            self._on_signal()
+            return message
         if isinstance(message, Welcome):
             self._welcomed_at = address
             self._on_connected(True)

@@ -16,7 +16,18 @@ from lowmere.coordinator.worker import Worker
 from lowmere.logs import log_to_stderr
 from lowmere.protocol.records import Accepted, Decided, Entry, Sealed, Summed
 from lowmere.sim.clock import MachineClock
-from lowmere.sim.cues import Channel, Held, Point, Release, Tick, WorkerHello
+from lowmere.sim.cues import (
+    AskSignals,
+    Channel,
+    Held,
+    Owned,
+    Ownership,
+    Point,
+    Release,
+    SetTime,
+    Tick,
+    WorkerHello,
+)
 
 # By the kind of entry, and whether it is stored yet.
 POINTS: dict[tuple[type[Entry], bool], Point] = {
@@ -31,6 +42,7 @@ POINTS: dict[tuple[type[Entry], bool], Point] = {
 class Directed:
     def __init__(self, director: Channel, tick: Tick) -> None:
         self.clock = MachineClock(tick.now_s)
+        self.worker: Worker | None = None  # unless this is the API's process
         self._director, self._released = director, asyncio.Event()
         self._obey(tick)
 
@@ -46,6 +58,22 @@ class Directed:
                 self._obey(cue)
             elif isinstance(cue, Release):
                 self._released.set()
+            elif isinstance(cue, SetTime):
+                self.clock.set_without_waking(cue.now_s)
+                self._director.send(self._owned())
+            elif isinstance(cue, AskSignals):
+                self.clock.wake_sleepers()
+                await asyncio.sleep(0)  # so that an owner that has had no reading ticks by its timer
+                self._director.send(self._owned())
+
+    def _owned(self) -> Owned:
+        return Owned(
+            {
+                owner.feeder_id: Ownership(owner.fence, signals.has_lease, signals.last)
+                for owner in (self.worker.owners() if self.worker else ())
+                if owner.machine and owner.machine.terms.feeder.metered and (signals := owner.signals)
+            }
+        )
 
     async def probe(self, feeder_id: str, entry: Entry, stored: bool) -> None:
         trap = self._trap
@@ -59,7 +87,11 @@ class Directed:
 
 
 async def work(address: str, replica: int, config: ReplicaConfig, index: int) -> None:
-    await _under_director(address, replica, lambda by: Worker(config, index, by.clock, by.probe).run())
+    async def run(by: Directed) -> None:
+        by.worker = Worker(config, index, by.clock, by.probe)
+        await by.worker.run()
+
+    await _under_director(address, replica, run)
 
 
 async def serve(address: str, replica: int, config: ReplicaConfig) -> None:

@@ -27,6 +27,7 @@ from lowmere.sim import cues
 from lowmere.sim.cluster import MAX_WORKERS, running_cluster
 from lowmere.sim.director import Director
 from lowmere.sim.history import HISTORY_FOLDER
+from lowmere.sim.lockstep import meter_ids
 from lowmere.sim.ports import LOOPBACK
 from lowmere.sim.processes import ProcessGroup
 from lowmere.sim.run_folder import LOGS, NODES, OPERATOR, RunFolder
@@ -39,6 +40,7 @@ from lowmere.store.member.process import find_etcd
 from lowmere.store.operators import new_operator
 
 FARMS_PER_CORE = 30  # beyond which the timings stretch
+FEWEST_STEPPED_FARMS = 16  # in a process, on a metered fleet
 PROCESS_BYTES = 14 * 2**20  # a farm process's own memory, with room to spare
 REPLICA_BYTES = 500 * 2**20
 
@@ -66,10 +68,10 @@ class Result:
 class Simulation:
     def __init__(self, fleet: Fleet, out: Path, options: Options, faults: Faults = NO_FAULTS) -> None:
         """Raises UserError if anything is amiss. Nothing has started yet."""
-        _check(fleet, options)
+        _check(fleet, options, faults)
         self.rounds = options.rounds or fleet.rounds
         self.timings = _timings(len(fleet.site_ids), options.upload_window_s)
-        packing = options.farms_per_process or _packing(len(fleet.site_ids), options.replicas)
+        packing = options.farms_per_process or _packing(fleet, options.replicas)
         self.hosts = packed(fleet, packing)
         self._fleet, self._options, self._faults = fleet, options, faults
         self._epoch_s = first_interval_of(fleet, 1) * INTERVAL_S
@@ -113,7 +115,7 @@ class Simulation:
                 nodes,
                 logs,
                 keys,
-                Founding(settings, fleet.feeders, (operator,)),
+                Founding(settings, fleet.feeders, (operator,), meters=meter_ids(fleet)),
                 address,
                 replicas=options.replicas,
                 workers=_workers(len(fleet.feeders), options.replicas),
@@ -131,7 +133,9 @@ class Simulation:
         farms = ProcessGroup("lowmere.sim.farm_host", address, 0, len(self.hosts), log=logs / "farms.log")
         stack.callback(farms.kill)
         stage.watches += [cluster.failure, farms.failure]
-        return Director(self._run, self._faults, self.timings, stage, cluster)
+        director = Director(self._run, self._faults, self.timings, stage, cluster)
+        await stack.enter_async_context(director.lockstep.connected(keys))
+        return director
 
     def _assignment(self, host: int) -> cues.Assign:
         history = str(self._run.path / HISTORY_FOLDER) if self._options.history else None
@@ -145,6 +149,7 @@ class Simulation:
                 fleet.first_interval,
                 fleet.demand_kw[fleet.row(site_id)].tobytes(),
                 fleet.solar_kw[fleet.row(site_id)].tobytes(),
+                fleet.feeder_of(site_id).metered,
             )
             for site_id in site_ids
         )
@@ -168,12 +173,14 @@ def packed(fleet: Fleet, per_host: int) -> list[tuple[str, ...]]:
     return [fleet.site_ids[start : start + per_host] for start in range(0, len(fleet.site_ids), per_host)]
 
 
-def _check(fleet: Fleet, options: Options) -> None:
+def _check(fleet: Fleet, options: Options, faults: Faults) -> None:
     if options.replicas not in (1, 3, 5):
         raise UserError(f"--replicas is {options.replicas}, but a cluster has 1, 3 or 5")
     check_request(fleet, options.rule, options.rounds)
     if options.upload_window_s is not None and not 0 < options.upload_window_s < math.inf:
         raise UserError(f"--upload-window is {options.upload_window_s}, but must be above 0 seconds")
+    if not fleet.feeders[0].metered and any(event.phase == "live" for event in faults.replica_events):
+        raise UserError(f'the phase "live" needs a meter, but feeder {fleet.feeders[0].feeder_id} has none')
     find_etcd()
 
 
@@ -192,8 +199,11 @@ def _timings(farms: int, upload_window_s: float | None) -> Timings:
     )
 
 
-def _packing(farms: int, replicas: int) -> int:
-    """One farm to a process, if there is the memory for it."""
+def _packing(fleet: Fleet, replicas: int) -> int:
+    """One farm to a process, if there is the memory for it. With a meter, every step wakes every process."""
+    farms = len(fleet.site_ids)
+    if any(feeder.metered for feeder in fleet.feeders):
+        return max(math.ceil(farms / _cores()), FEWEST_STEPPED_FARMS)
     room_bytes = psutil.virtual_memory().available - replicas * REPLICA_BYTES
     return math.ceil(farms / max(room_bytes // PROCESS_BYTES, _cores()))
 

@@ -2,12 +2,26 @@
 
 import asyncio
 import contextlib
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection, Sequence
+from dataclasses import dataclass, field
+
+from msgspec.structs import replace
 
 from lowmere.errors import UserError
 from lowmere.sim import cues
 
 WATCH_S = 0.5  # between looks for a process that has ended by itself
+
+
+@dataclass(eq=False)
+class WorkerProcess:
+    """A replica's worker or API, as the director last heard from it."""
+
+    replica: int
+    channel: cues.Channel
+    now_s: float  # the last time that it was sent
+    owes_answer: bool = False
+    owned: dict[str, cues.Ownership] = field(default_factory=dict)  # empty while it owes an answer
 
 
 class Stage:
@@ -18,12 +32,12 @@ class Stage:
         self.connected: set[str] = set()
         self.heard_round = {site_id: 0 for site_ids in hosts for site_id in site_ids}
         self.held: list[tuple[int, cues.Channel, cues.Held]] = []  # with the replica of each waiting worker
+        self.workers: set[WorkerProcess] = set()
         self.watches: list[Callable[[], str | None]] = [lambda: self._failure]
         self._assign = assign
         self._tick = cues.Tick(now_s, None)
         self._hosts: dict[int, cues.Channel] = {}
-        self._workers: set[cues.Channel] = set()
-        self._answers: list[cues.Begun | cues.RanHour] = []
+        self._answers: list[cues.HostAnswer] = []
         self._failure: str | None = None
         self._news = asyncio.Event()
 
@@ -42,16 +56,30 @@ class Stage:
     def tick(self, tick: cues.Tick) -> None:
         """For every worker, and for any that starts later."""
         self._tick = tick
-        for worker in self._workers:
-            worker.send(tick)
+        for worker in self.workers:
+            worker.now_s = tick.now_s
+            worker.channel.send(tick)
+
+    async def ask_workers(
+        self, workers: Collection[WorkerProcess], cue: cues.SetTime | cues.AskSignals, within_s: float
+    ) -> None:
+        """Ask those that owe no answer, and wait for theirs. So a paused one is waited for only once."""
+        asked = [worker for worker in workers if not worker.owes_answer and worker in self.workers]
+        if isinstance(cue, cues.SetTime):
+            self._tick = replace(self._tick, now_s=cue.now_s)  # for a worker that starts in mid-hour
+        for worker in asked:
+            worker.now_s, worker.owes_answer, worker.owned = self._tick.now_s, True, {}
+            worker.channel.send(cue)
+        await self.until(lambda: not any(worker.owes_answer for worker in asked), within_s)
 
     async def tell_hosts(
-        self, cue_for: Callable[[Sequence[str]], cues.ForHost]
-    ) -> list[cues.Begun | cues.RanHour]:
-        self._answers = []
-        for index, site_ids in enumerate(self.hosts):
-            self._hosts[index].send(cue_for(site_ids))
-        await self.until(lambda: len(self._answers) == len(self.hosts), None)
+        self, cue_for: Callable[[Sequence[str]], cues.ForHost], only: Collection[int] | None = None
+    ) -> list[cues.HostAnswer]:
+        """The answers of every host, or of those that `only` numbers."""
+        self._answers, indexes = [], range(len(self.hosts)) if only is None else only
+        for index in indexes:
+            self._hosts[index].send(cue_for(self.hosts[index]))
+        await self.until(lambda: len(self._answers) == len(indexes), None)
         return self._answers
 
     async def until(self, condition: Callable[[], object], within_s: float | None) -> bool:
@@ -75,16 +103,21 @@ class Stage:
             if isinstance(cue, cues.Standing):
                 self.heard_round[cue.site_id] = cue.heard_round
                 (self.connected.add if cue.connected else self.connected.discard)(cue.site_id)
-            elif isinstance(cue, cues.Begun | cues.RanHour):
+            elif isinstance(cue, cues.HostAnswer):
                 self._answers.append(cue)
             self._news.set()
         self._failure = f"the process of farm {self.hosts[index][0]} has ended; see the run's logs/farms.log"
         self._news.set()
 
     async def _serve_worker(self, replica: int, channel: cues.Channel) -> None:
-        self._workers.add(channel)
+        self.workers.add(worker := WorkerProcess(replica, channel, self._tick.now_s))
         channel.send(self._tick)
-        while isinstance(cue := await channel.receive(), cues.Held):
-            self.held.append((replica, channel, cue))
+        while cue := await channel.receive():
+            if isinstance(cue, cues.Held):
+                self.held.append((replica, channel, cue))
+            elif isinstance(cue, cues.Owned):
+                worker.owes_answer, worker.owned = False, cue.feeders
             self._news.set()
-        self._workers.discard(channel)
+        self.workers.discard(worker)
+        worker.owes_answer = False
+        self._news.set()

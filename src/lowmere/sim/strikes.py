@@ -5,6 +5,8 @@ import random
 import time
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from lowmere.fleet.faults import Event, Faults, ReplicaAction, copy_round
 from lowmere.sim.cluster import Cluster, Part, Replica
 from lowmere.sim.cues import Point
@@ -15,6 +17,7 @@ ELECTION_S = 10.0
 LEARNER_S = 60.0  # how long a replica may take to come back as a learner
 KEPT_ENTRIES = 5000  # of its log, which etcd keeps behind a snapshot
 FILLER_WRITERS = 32
+LATEST_LIVE_S = 3000  # into the hour, if the seed chooses: the takeover should fit into what is left
 
 _PARTS: dict[ReplicaAction, Part] = {"kill_worker": "worker", "kill_store": "store"}
 _POINTS = {"collect": Point.COLLECT, "merge": Point.MERGE, "check": Point.CHECK}
@@ -29,14 +32,18 @@ class Strike(NamedTuple):
     point: str | None  # None if the round never got as far as its phase
     rounds: int
     struck_s: float
+    at_s: float | None = None  # simulated seconds into the hour, in the phase "live"
 
 
 class Strikes:
     def __init__(self, faults: Faults, cluster: Cluster) -> None:
         self.history: list[Strike] = []
+        self.has_undone_live = False  # since the director last waited for replicas to rejoin
         self._cluster = cluster
         draw = random.Random(faults.seed)
-        self._pending = [(event, _point_of(event, draw)) for event in faults.replica_events]
+        in_round = [event for event in faults.replica_events if event.phase != "live"]
+        self._pending = [(event, _point_of(event, draw)) for event in in_round]
+        self._pending_live = [_timed(event, draw) for event in faults.replica_events if event.phase == "live"]
         self._active: list[tuple[Event, list[Replica]]] = []
         self._copies: set[int] = set()  # the rounds at whose start the disks were copied
         self._owner = cluster.replicas[0]  # the last known
@@ -48,7 +55,8 @@ class Strikes:
 
     async def copy_disks(self, round: int) -> None:
         """Every replica's, since nobody knows yet who will be the owner or the leader."""
-        wanted = {copy_round(event) for event, _ in self._pending if event.do == "rollback"}
+        pending = [event for event, _ in (*self._pending, *self._pending_live)]
+        wanted = {copy_round(event) for event in pending if event.do == "rollback"}
         for replica in self._cluster.replicas:
             for old in self._copies - wanted:
                 replica.forget_copy(old)
@@ -60,8 +68,32 @@ class Strikes:
         """Those that are due by this point of the round; with None, all that are left."""
         self._owner = owner or self._owner
         due = [each for each in self._pending if each[0].round == round and each[1] <= (reached or each[1])]
-        hits = [(event, await self._victims(event)) for event, _ in due]
         self._pending = [each for each in self._pending if each not in due]
+        await self._inflict([event for event, _ in due], reached.name.lower() if reached else None, None)
+
+    async def strike_live(self, round: int, into_s: float, owner: Replica | None) -> bool:
+        """Inflict the "live" events that are due this far into the round's hour. Says whether any was."""
+        self._owner = owner or self._owner
+        if due := [each for each in self._pending_live if each[0].round == round and each[1] <= into_s]:
+            self._pending_live = [each for each in self._pending_live if each not in due]
+            await self._inflict([replace(event, at_s=int(into_s)) for event, _ in due], "live", into_s)
+        return bool(due)
+
+    def undo_live(self, round: int, into_s: float) -> bool:
+        """Undo those whose `for_s` is up this many seconds into the round's hour. Says whether any was."""
+        ended = [
+            (event, hit)
+            for event, hit in self._active
+            if event.round == round and event.for_s and (event.at_s or 0) + event.for_s <= into_s
+        ]
+        if ended:
+            self.has_undone_live = True
+            self._active = [each for each in self._active if each not in ended]
+            self._enforce()
+        return bool(ended)
+
+    async def _inflict(self, events: list[Event], point: str | None, at_s: float | None) -> None:
+        hits = [(event, await self._victims(event)) for event in events]
         self._active += hits
         struck_s = time.time()
         self._enforce()
@@ -73,8 +105,8 @@ class Strikes:
                     victim.roll_back(copy_round(event))
                 elif event.do in _PARTS:
                     victim.kill_only(_PARTS[event.do])
-            numbers, point = [victim.number for victim in victims], reached.name.lower() if reached else None
-            self.history.append(Strike(round, event.do, numbers, point, event.rounds, struck_s))
+            numbers = [victim.number for victim in victims]
+            self.history.append(Strike(event.round, event.do, numbers, point, event.rounds, struck_s, at_s))
 
     def undo(self, round: float) -> bool:
         """Those whose time is up when `round` starts. Says whether there were any."""
@@ -151,6 +183,11 @@ class Strikes:
 
 async def _write_filler(client: Client) -> None:
     await client.txn([], [Put("filler", b"")])
+
+
+def _timed(event: Event, draw: random.Random) -> tuple[Event, int]:
+    """The event, and the second of its hour at which it is due. The hour's last step begins at 3595."""
+    return event, draw.randrange(LATEST_LIVE_S) if event.at_s is None else min(event.at_s, 3595)
 
 
 def _point_of(event: Event, draw: random.Random) -> Point:

@@ -20,6 +20,7 @@ from lowmere.protocol.settings import Timings
 from lowmere.sim import cues
 from lowmere.sim.cluster import Cluster, Replica
 from lowmere.sim.director import LOOK_S, Director
+from lowmere.sim.lockstep import Patience
 from lowmere.sim.run_folder import RunFolder
 from lowmere.sim.stage import Stage
 from lowmere.store.member.status import Status
@@ -84,6 +85,9 @@ class PacingDirector(Director):
         await asyncio.sleep(began_s + self._pace.shortest_s - time.monotonic())
         self.hours_run = round
         self._file_hours(await self._run_hour())
+
+    def _patience(self) -> Patience:
+        return Patience(lambda: True, self._pace.longest_s)
 
     async def _await_voters(self) -> None:
         await self._stage.until(lambda: self._cluster.sound == self._cluster.replicas, None)

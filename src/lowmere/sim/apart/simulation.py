@@ -5,7 +5,6 @@ import contextlib
 import math
 import secrets
 from dataclasses import dataclass
-from functools import reduce
 from pathlib import Path
 
 import msgspec
@@ -26,6 +25,7 @@ from lowmere.sim.apart.office import Office
 from lowmere.sim.apart.stage import OpenStage
 from lowmere.sim.cluster import Replica
 from lowmere.sim.history import HISTORY_FOLDER
+from lowmere.sim.lockstep import meter_ids
 from lowmere.sim.run_folder import LOGS, NODES, OPERATOR, RunFolder
 from lowmere.sim.scenario import check_request, first_interval_of
 from lowmere.sim.simulation import Result, packed, run_to_end
@@ -73,7 +73,7 @@ class Direction:
         epoch_s = first_interval_of(fleet, 1) * INTERVAL_S
         operator, token = new_operator("simulation", "operator")
         settings = Settings(epoch_s, rule=plan.rule, timings=plan.timings)
-        self._founding = Founding(settings, fleet.feeders, (operator,))
+        self._founding = Founding(settings, fleet.feeders, (operator,), meters=meter_ids(fleet))
         manifest = {**vars(plan), **vars(layout), "replicas": len(layout.servers)}
         self._run = RunFolder(out.resolve(), fleet, plan.rounds, msgspec.to_builtins(manifest))
         (self._run.path / LOGS).mkdir()
@@ -101,6 +101,8 @@ class Direction:
             director = PacingDirector(
                 self._run, self._faults, plan.timings, self._stage, cluster, pace=plan.pace
             )
+
+            await stack.enter_async_context(director.lockstep.connected(self._keys))
 
             def on_round(round: int) -> None:
                 self._director = director
@@ -161,15 +163,16 @@ class Direction:
     def _brief(self, site_id: str, hours: int) -> cues.Brief:
         fleet, row = self._fleet, self._fleet.row(site_id)
         battery = fleet.site(site_id).battery
-        # An hour that is being run without this farm is NaN until the director files it as idle.
-        so_far_kw = [
-            kw for kw in self._run.battery_kw[row, : hours * INTERVALS_PER_HOUR] if not math.isnan(kw)
-        ]
-        stored_kwh = reduce(lambda kwh, kw: stored_after(battery, kwh, kw), so_far_kw, battery.kwh / 2)
+        stored_kwh, so_far = battery.kwh / 2, (row, slice(hours * INTERVALS_PER_HOUR))
+        lost_per_cycled_kw = (1 / battery.efficiency - battery.efficiency) / INTERVALS_PER_HOUR
+        for kw, cycled_kw in zip(self._run.battery_kw[so_far], self._run.cycled_kw[so_far], strict=True):
+            if not math.isnan(kw):  # An hour that is being run without this farm is not yet filed as idle.
+                stored_kwh = stored_after(battery, stored_kwh - cycled_kw * lost_per_cycled_kw, kw)
         return cues.Brief(
             f"{orders.farm_folder(row)}/farm.toml",
             fleet.first_interval,
             fleet.demand_kw[row].tobytes(),
             fleet.solar_kw[row].tobytes(),
+            fleet.feeder_of(site_id).metered,
             (first_interval_of(fleet, hours + 1), float(stored_kwh)),
         )

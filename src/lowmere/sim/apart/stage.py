@@ -1,7 +1,7 @@
 """A stage whose farm hosts may vanish and come back."""
 
 import time
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence
 
 from msgspec.structs import replace
 
@@ -31,12 +31,12 @@ class OpenStage(Stage):
         await super()._serve_worker(replica, channel)
 
     async def tell_hosts(
-        self, cue_for: Callable[[Sequence[str]], cues.ForHost]
-    ) -> list[cues.Begun | cues.RanHour]:
+        self, cue_for: Callable[[Sequence[str]], cues.ForHost], only: Collection[int] | None = None
+    ) -> list[cues.HostAnswer]:
         """Those that are there. One that doesn't answer in time counts as down."""
-        self._answers, self._asked = [], set(self._hosts)
-        for index, channel in self._hosts.items():
-            channel.send(cue_for(self.hosts[index]))
+        self._answers, self._asked = [], {index for index in self._hosts if only is None or index in only}
+        for index in self._asked:
+            self._hosts[index].send(cue_for(self.hosts[index]))
         await self.until(lambda: not self._asked, self._answer_s)
         for index in list(self._asked):
             self._lose(index)
@@ -62,7 +62,7 @@ class OpenStage(Stage):
             if isinstance(cue, cues.Standing):
                 self.heard_round[cue.site_id] = cue.heard_round
                 (self.connected.add if cue.connected else self.connected.discard)(cue.site_id)
-            elif isinstance(cue, cues.Begun | cues.RanHour):
+            elif isinstance(cue, cues.HostAnswer):
                 self._answers.append(cue)
                 self._asked.discard(index)
             self._news.set()

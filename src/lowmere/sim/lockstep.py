@@ -1,0 +1,221 @@
+"""Stepping the farms, meters and owners of metered feeders together through an hour, 5 s at a time.
+
+    farms    hear the last signal, set their batteries, and report their sum
+    owners   are told the time
+    meters   send their readings, and an owner that takes one broadcasts its signal
+    owners   say which signal that was, so that the farms' hosts know what to wait for
+
+Only the time and those reports go through the director. Readings and signals use their real connections.
+
+While all is well, the next step follows at once, and a slow process is waited for. While a feeder has no
+sound owner, or its meter or farms have yet to find the new one, simulated time goes on at one step a
+heartbeat. Every wait has a limit, so no fault can hold time still.
+"""
+
+import asyncio
+import contextlib
+import math
+import time
+from collections.abc import AsyncIterator, Callable
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from lowmere.coop.folders import write_meter
+from lowmere.coop.keys import CoopKeys
+from lowmere.fleet.faults import Faults
+from lowmere.fleet.folder import Fleet
+from lowmere.grid.site import INTERVALS_PER_HOUR
+from lowmere.meter.config import read_meter_config
+from lowmere.meter_link import MeterLink
+from lowmere.protocol.messages import Signal
+from lowmere.protocol.settings import Timings
+from lowmere.protocol.signal import LIFE_S
+from lowmere.sim import cues
+from lowmere.sim.clock import SimulatedClock
+from lowmere.sim.cluster import Cluster, Replica
+from lowmere.sim.feeder_meter import METER_ID, STEP_S, STEPS, SimulatedMeter, simulated_meters
+from lowmere.sim.run_folder import NODES, RunFolder
+from lowmere.sim.scenario import first_interval_of
+from lowmere.sim.stage import Stage
+from lowmere.sim.strikes import Strikes
+from lowmere.timebase import INTERVAL_S
+
+STANDBY_STEP_S = 60  # simulated; while all is well, a worker that owns no metered feeder needs no more
+
+
+class Patience(NamedTuple):
+    """How long time is slowed for a feeder that has no working live loop."""
+
+    is_worthwhile: Callable[[], bool]  # False if no owner can come, as with no majority running
+    longest_s: float  # real seconds in a row, after which the rest of the hour goes at full speed
+
+
+@dataclass(eq=False)
+class _Feeder:
+    feeder_id: str
+    meter: SimulatedMeter
+    link: MeterLink
+    owner: Replica | None = None  # the one with the newest fence, if any answered at the last step
+    has_lease: bool = False
+    signal: Signal | None = None  # of that owner's last tick
+    held: Signal | None = None  # the last that any owner sent
+    levels: list[float] = field(default_factory=list)  # at each step of the interval so far
+    troubled_s: float | None = None  # real time; since when its live loop has not worked
+
+    def level_at(self, now_s: float) -> float:
+        """The level at a farm that has heard every signal; NaN if that has lapsed or was withdrawn."""
+        held = self.held
+        return held.level if held and held.level is not None and now_s < held.issued_s + LIFE_S else math.nan
+
+
+def meter_ids(fleet: Fleet) -> dict[str, tuple[str, ...]]:
+    """The meters that a simulation's cluster is founded with, by feeder."""
+    return {feeder.feeder_id: (METER_ID,) for feeder in fleet.feeders if feeder.metered}
+
+
+class Lockstep:
+    """Runs the hours of a fleet's metered feeders. Their meters are connected inside `connected`."""
+
+    def __init__(
+        self, run: RunFolder, faults: Faults, timings: Timings, stage: Stage, cluster: Cluster
+    ) -> None:
+        self._run, self._faults, self._timings = run, faults, timings
+        self._stage, self._cluster, fleet = stage, cluster, run.fleet
+        self._clock = SimulatedClock(first_interval_of(fleet, 1) * INTERVAL_S)  # the meters'
+        self._feeders: list[_Feeder] = []
+        self._hosts = [
+            index
+            for index, site_ids in enumerate(stage.hosts)
+            if any(fleet.feeder_of(site_id).metered for site_id in site_ids)
+        ]
+
+    @contextlib.asynccontextmanager
+    async def connected(self, keys: CoopKeys) -> AsyncIterator[None]:
+        """Make each meter's folder, and keep its real link to the cluster going."""
+        for number, (feeder, meter) in enumerate(simulated_meters(self._run.fleet, self._faults)):
+            folder, feeder_id = self._run.path / NODES / f"meter-{number}", feeder.feeder_id
+            path = write_meter(folder, keys, feeder_id, feeder.cap_kw, METER_ID, self._cluster.servers)
+            config = read_meter_config(path)
+            link = MeterLink(config.replicas, config.tls.client(), self._clock)
+            self._feeders.append(_Feeder(feeder_id, meter, link))
+        tasks = [asyncio.create_task(feeder.link.run()) for feeder in self._feeders]
+        self._stage.watches.append(lambda: next(filter(None, map(_failure, tasks)), None))
+        try:
+            yield
+        finally:
+            for task in tasks:
+                task.cancel()
+            await asyncio.gather(*tasks, return_exceptions=True)
+
+    async def run_hour(self, round: int, strikes: Strikes, patience: Patience) -> list[str]:
+        """Step through the round's hour. Returns the feeders that ran out of patience."""
+        if not self._feeders:
+            return []
+        start_s = first_interval_of(self._run.fleet, round) * INTERVAL_S
+        end_s, given_up = start_s + INTERVALS_PER_HOUR * INTERVAL_S, set()
+        for feeder in self._feeders:
+            feeder.held = None  # A signal counts only in its own round.
+            feeder.troubled_s = None if patience.is_worthwhile() else time.monotonic()
+        await self._stage.ask_workers(self._stage.workers, cues.AskSignals(), self._wait_s())
+        self._find_owners()
+        for now_s in range(start_s, end_s, STEP_S):
+            began_s = time.monotonic()
+            was_struck = await strikes.strike_live(round, now_s - start_s, self._feeders[0].owner)
+            if strikes.undo_live(round, now_s - start_s) or was_struck:
+                self._doubt_struck_owners()
+            await self._step(float(now_s), patience)
+            troubled = [feeder for feeder in self._feeders if feeder.troubled_s is not None]
+            if any(self._is_awaited(feeder, patience) for feeder in troubled):
+                await asyncio.sleep(began_s + self._timings.beat_s - time.monotonic())
+            given_up |= {feeder.feeder_id for feeder in troubled if _is_overdue(feeder, patience)}
+        self._clock.set(end_s)  # Never behind a worker's, or readings would seem newer than they are.
+        return sorted(given_up)
+
+    async def _step(self, now_s: float, patience: Patience) -> None:
+        answers = await self._step_farms(now_s)
+        is_well = all(feeder.troubled_s is None for feeder in self._feeders)
+        workers = [
+            worker
+            for worker in self._stage.workers
+            if worker.owned or not is_well or now_s >= worker.now_s + STANDBY_STEP_S
+        ]
+        self._clock.set(now_s)
+        await self._stage.ask_workers(workers, cues.SetTime(now_s), self._wait_s())
+        sending = [self._send_readings(feeder, now_s, answers, patience) for feeder in self._feeders]
+        taken = await asyncio.gather(*sending)
+        await self._stage.ask_workers(workers, cues.AskSignals(), self._wait_s())
+        for feeder in self._feeders:
+            self._file_level(feeder, now_s)
+        self._find_owners()
+        unheard = {feeder_id for answer in answers for feeder_id in answer.unheard}
+        for feeder, is_taken in zip(self._feeders, taken, strict=True):
+            has_owner = feeder.owner is not None and not feeder.owner.faults and feeder.has_lease
+            if has_owner and is_taken and feeder.feeder_id not in unheard:
+                feeder.troubled_s = None
+            elif feeder.troubled_s is None:
+                feeder.troubled_s = time.monotonic()
+
+    async def _step_farms(self, now_s: float) -> list[cues.Stepped]:
+        signals = {feeder.feeder_id: feeder.signal for feeder in self._feeders if feeder.signal}
+        cue = cues.Step(now_s, signals, self._wait_s(), self._timings.beat_s)
+        answers = await self._stage.tell_hosts(lambda _: cue, self._hosts)
+        return [answer for answer in answers if isinstance(answer, cues.Stepped)]
+
+    async def _send_readings(
+        self, feeder: _Feeder, now_s: float, answers: list[cues.Stepped], patience: Patience
+    ) -> bool:
+        """Whether an owner took what the meter had to send. A revoked meter has nothing to wait for."""
+        battery_kw = sum(answer.battery_kw.get(feeder.feeder_id, 0.0) for answer in answers)
+        if feeder.troubled_s is None:
+            wait_s = self._timings.grace_s
+        else:
+            wait_s = self._timings.beat_s if feeder.link.owner or self._is_awaited(feeder, patience) else 0
+        is_taken = True
+        for measured_s, kw in feeder.meter.read(now_s, battery_kw):
+            is_taken = await feeder.link.deliver(measured_s, kw, wait_s)
+        return is_taken or bool(feeder.link.refusal)
+
+    def _file_level(self, feeder: _Feeder, now_s: float) -> None:
+        feeder.levels.append(feeder.level_at(now_s))
+        if len(feeder.levels) == STEPS:
+            self._run.add_signal(feeder.feeder_id, int(now_s // INTERVAL_S), feeder.meter.row(feeder.levels))
+            feeder.levels = []
+
+    def _find_owners(self) -> None:
+        """From the workers' last answers. An old owner may still think that it owns the feeder."""
+        for feeder in self._feeders:
+            claims = [
+                (ownership, self._cluster.replicas[worker.replica])
+                for worker in self._stage.workers
+                if (ownership := worker.owned.get(feeder.feeder_id))
+            ]
+            if not claims:
+                feeder.owner, feeder.has_lease, feeder.signal = None, False, None
+                continue
+            newest, feeder.owner = max(claims, key=lambda claim: claim[0].fence)
+            feeder.has_lease, feeder.signal = newest.has_lease, newest.signal
+            feeder.held = newest.signal or feeder.held
+
+    def _doubt_struck_owners(self) -> None:
+        for feeder in self._feeders:
+            if feeder.troubled_s is None and (feeder.owner is None or feeder.owner.faults):
+                feeder.troubled_s = time.monotonic()
+
+    def _is_awaited(self, feeder: _Feeder, patience: Patience) -> bool:
+        """Whether time is slowed for it. An owner that is cut off still signals, until its lease ends."""
+        return (patience.is_worthwhile() or feeder.has_lease) and not _is_overdue(feeder, patience)
+
+    def _wait_s(self) -> float:
+        """For a process that should answer at once: long, unless a fault may be the reason."""
+        is_well = all(feeder.troubled_s is None for feeder in self._feeders)
+        return self._timings.grace_s if is_well else self._timings.beat_s
+
+
+def _is_overdue(feeder: _Feeder, patience: Patience) -> bool:
+    return feeder.troubled_s is not None and time.monotonic() > feeder.troubled_s + patience.longest_s
+
+
+def _failure(link: asyncio.Task[None]) -> str | None:
+    return (
+        f"a meter's link has failed: {link.exception()!r}" if link.done() and not link.cancelled() else None
+    )
