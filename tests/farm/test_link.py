@@ -10,7 +10,7 @@ import pytest
 
 from lowmere.farm.link import link
 from lowmere.farm.link.link import Link
-from lowmere.protocol.messages import Ping, Redirect, Welcome
+from lowmere.protocol.messages import Ping, Pong, Redirect, Signal, Welcome
 from tests.schedules.loop import JumpingLoop
 
 PATIENCE_S = 1.0
@@ -138,3 +138,57 @@ def test_an_owner_that_pauses_just_after_our_handshake_is_soon_left(virtual_time
     made = dials(lambda address: next(wires, None), 3)
     assert made[0][0] == made[1][0]
     assert made[1][1] < 2.1 * PATIENCE_S
+
+
+class Signalling(Scripted):
+    """Sends a signal every 5 s, and then says nothing unless it `answers` pings."""
+
+    def __init__(self, levels, answers=False):
+        super().__init__()
+        self._inbox, self._answers = asyncio.Queue(), answers
+        self._inbox.put_nowait(Welcome("standby", 5.0))
+        for number, level in enumerate(levels):
+            asyncio.get_running_loop().call_later(
+                5 * number, self._inbox.put_nowait, Signal(1, 1, 1, 0, level)
+            )
+
+    async def send(self, message):
+        await super().send(message)
+        if self._answers:
+            self._inbox.put_nowait(Pong())
+
+    async def receive(self):
+        return await self._inbox.get()
+
+
+def between_rounds(seconds, *arguments):
+    """When a farm that is owed no message pings a `Signalling` owner, and when it greets the standby."""
+
+    async def run():
+        owner, standby = Signalling(*arguments), Scripted()
+        speaker = SimpleNamespace(
+            hello=lambda lost: None, hear=lambda _: None, is_owed_a_message=lambda: False
+        )
+
+        def dial(address):
+            return contextlib.nullcontext(standby if address == "standby" else owner)
+
+        running = asyncio.create_task(Link(["owner"], dial, speaker, 5.0).run())
+        await asyncio.sleep(seconds)
+        running.cancel()
+        return owner.sent_s[1:], standby.sent_s
+
+    with asyncio.Runner(loop_factory=JumpingLoop) as runner:
+        return runner.run(run())
+
+
+def test_signals_need_no_pings_and_their_silence_sends_a_farm_to_the_standby_within_seconds(virtual_time):
+    pings_s, greeted_s = between_rounds(520, [0.5] * 101)
+    assert pings_s == [pytest.approx(506, abs=0.01)]
+    assert greeted_s[0] == pytest.approx(508, abs=0.2)
+
+
+@pytest.mark.parametrize(("last", "pings"), [(0.5, 4), (None, 0)])
+def test_when_a_live_owner_stops_signalling_the_farm_stays_and_soon_stops_asking(virtual_time, last, pings):
+    pings_s, greeted_s = between_rounds(64, [0.5, last], True)
+    assert (len(pings_s), greeted_s) == (pings, [])

@@ -23,6 +23,7 @@ from lowmere.protocol.messages import (
     Pong,
     Redirect,
     Rejected,
+    Signal,
     ToFarm,
     Welcome,
 )
@@ -47,6 +48,7 @@ def played() -> World:
 def samples(name: str) -> tuple[object, list]:
     world = played()
     connecting = [Welcome("a:1", 5.0), Redirect("a:1"), Pong(), Rejected(1, "late")]
+    connecting += [Pong(1.0, 2, 3.0), Signal(1, 1, 2, 3.0, 0.5, bytes(64))]
     return {
         "from a farm": (FromFarm, [*world.said[ONE], Hello(world.identities[ONE].card, True, "a:1"), Ping()]),
         "a health report": (FromFarm, [HealthReport("1.2.0", ("meter", "battery"))]),

@@ -8,7 +8,7 @@ from typing import Any
 
 from lowmere.clock import INTERVAL_S
 from lowmere.farm.account import Account
-from lowmere.farm.status import Live, Step
+from lowmere.farm.status import ImportLimit, Live, Step
 from lowmere.grid.site import UNSTATED_KW
 
 IDLE_KW = 0.5
@@ -20,7 +20,7 @@ _STATES = {
 _MEANINGS = {
     "HealthReport": "its software's version, and which parts have a fault, such as 'meter'; no readings",
     "Hello": "the farm's name, public key and public sizes, and the time by its clock",
-    "Ping": "'are you there?', and the time by its clock",
+    "Ping": "'are you there?', the time by its clock, and at times how long its computer has been on",
     "Update": "a step for each learned parameter, two scores, and a rounded peak in kW for each four hours",
     "Draw": "its draw under each candidate, masked so that only the feeder's sum can be read",
     "Masks": "as a keeper, the sum of other farms' masks",
@@ -59,6 +59,7 @@ def _now(live: Live) -> Iterator[str]:
     yield f"  policy   {policy}" + (f"; in fallback, within {live.share_kw:g} kW" if live.fallback else "")
     connection = "NOT STATED" if live.import_kw == UNSTATED_KW else f"{live.import_kw:g} kW"
     yield f"  limits   connection {connection}; {live.backup_kwh:g} kWh kept as backup"
+    yield f"  import   {live.limit.kind} limit: {live.limit.why}{_signal(live.limit)}"
     if live.load_kw is None or live.stored_kwh is None:
         yield "  battery  idle, until the problems above are put right"
         return
@@ -68,6 +69,14 @@ def _now(live: Live) -> Iterator[str]:
         yield f"           {live.remark}"
     rate = f" at {abs(live.setpoint_kw):.1f} kW" if live.setpoint_kw else ""
     yield f"  battery  {_action(live.setpoint_kw, 0)}{rate}, {live.stored_kwh:.1f} kWh stored"
+
+
+def _signal(limit: ImportLimit) -> str:
+    if limit.signal is None:
+        return ""
+    if limit.signal < 0:
+        return f"; the feeder asks the battery to take on {-limit.signal:.0%} of the load"
+    return f"; the feeder allows {limit.signal:.0%} of the planned charging"
 
 
 def _action(battery_kw: float, idle_kw: float = IDLE_KW) -> str:

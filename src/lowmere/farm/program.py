@@ -17,7 +17,7 @@ from lowmere.farm.live.refitting import RefittingDriver
 from lowmere.farm.records.logbook import LOCK_WAIT_S, Logbook
 from lowmere.farm.records.scribe import SEND_WAIT_S, Scribe
 from lowmere.farm.renewal import keep_renewed
-from lowmere.farm.status import Live, Step, answering
+from lowmere.farm.status import ImportLimit, Live, Step, answering
 from lowmere.grid.prices import prices
 from lowmere.grid.site import DAY, Site
 from lowmere.protocol import local
@@ -64,7 +64,8 @@ class Program:
 
     async def describe(self) -> Live:
         await self._scribe.write(4 * SEND_WAIT_S)  # The asker reads the saving and the messages from there.
-        machine, loop = self.controller.machine, self.loop
+        machine, loop, limit = self.controller.machine, self.loop, self._import_limit()
+        ceiling_kw = loop.bounds and (loop.bounds.bold_kw if limit.kind == "bold" else loop.bounds.firm_kw)
         return Live(
             shadow=self._config.shadow,
             connected_to=self.controller.link.owner,
@@ -79,9 +80,36 @@ class Program:
             load_kw=loop.flows.load_kw if loop.flows else None,
             setpoint_kw=loop.setpoint_kw,
             stored_kwh=loop.stored_kwh if loop.flows else None,
-            ceiling_kw=_finite(loop.bounds.firm_kw) if loop.bounds else None,
+            ceiling_kw=None if ceiling_kw is None else _finite(ceiling_kw),
+            limit=limit,
             plan=self._plan(),
         )
+
+    def _import_limit(self) -> ImportLimit:
+        controller, bounds = self.controller, self.loop.bounds
+        machine, moment = controller.machine, controller.moment()
+        if controller.clock_is_wrong:
+            return ImportLimit("firm", "its clock is wrong")
+        if not machine.site.usable_kwh:
+            return ImportLimit("firm", "it has no battery to steer")
+        if not bounds:
+            return ImportLimit("firm", "it can't steer the battery")
+        level = _finite(machine.signal_level(moment))
+        if controller.check_trouble:
+            why = "it could not answer the last check"
+        elif machine.in_fallback(moment):
+            why = "it is in fallback"
+        elif not (machine.outcome and machine.outcome.limit.bold_allowance):
+            why = "the last round allowed no more, as on a feeder with no meter"
+        elif bounds.bold_kw <= bounds.firm_kw:
+            why = "the bold limit is no higher at present"
+        elif level is not None:
+            return ImportLimit("bold", "the live signal is fresh", level)
+        elif controller.signal_trouble:
+            why = f"it refuses the live signal: {controller.signal_trouble}"
+        else:
+            why = machine.signal.why_no_level(moment.uptime_s)
+        return ImportLimit("firm", why, level)
 
     def _why_in_fallback(self) -> str | None:
         machine = self.controller.machine

@@ -9,6 +9,7 @@ import socket
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 from pathlib import Path
+from typing import Literal
 
 from msgspec import Struct
 
@@ -31,6 +32,14 @@ class Step(Struct, frozen=True):
     ceiling_kw: float | None  # None where charging is closed
 
 
+class ImportLimit(Struct, frozen=True):
+    """Which of its two import limits the farm keeps to now."""
+
+    kind: Literal["firm", "bold"]
+    why: str
+    signal: float | None = None  # the level of a fresh live signal that it obeys
+
+
 class Live(Struct, frozen=True):
     shadow: bool
     connected_to: str | None
@@ -45,7 +54,8 @@ class Live(Struct, frozen=True):
     load_kw: float | None  # the draw with an idle battery
     setpoint_kw: float
     stored_kwh: float | None
-    ceiling_kw: float | None
+    ceiling_kw: float | None  # by `limit`
+    limit: ImportLimit
     plan: list[Step]
 
 

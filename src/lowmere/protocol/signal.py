@@ -19,6 +19,7 @@ from lowmere.protocol.outcome import Outcome
 LIFE_S = 25.0  # from being issued; with a farm's 3 s between samples, its battery is on firm within 30 s
 RESYNC_S = 600.0  # after which a farm pings again, since two machines' clocks drift apart
 SYNC_LIFE_S = 3 * RESYNC_S
+SLOW_S = 5.0  # A signal that seems older than this on arrival may have been dated by a slow ping.
 _PURPOSE = b"lowmere signal"
 
 
@@ -48,6 +49,7 @@ class SignalReceiver:
         self._signal: Signal | None = None
         self._expires_s = -math.inf
         self._undated: tuple[float, Signal] | None = None  # heard at this time, and waiting for a pong
+        self._seems_slow = False
 
     def heard(self, uptime_s: float, signal: Signal) -> None:
         """Take a signal. Raises Malformed, changing nothing, if it is forged or out of range."""
@@ -67,11 +69,14 @@ class SignalReceiver:
         if pong.echo_s is not None and math.isfinite(offset_s := pong.echo_s - pong.uptime_s):
             self._sync = _Sync(pong.fence, pong.echo_s, offset_s)
             self._date()
+            self._seems_slow = False
 
     def needs_sync(self, uptime_s: float) -> bool:
         """Whether signals are coming, and a ping is needed to date them."""
         if self._undated:
             return uptime_s < self._undated[0] + LIFE_S
+        if self._seems_slow:
+            return True
         return self._sync is not None and self._sync.pinged_s + RESYNC_S < uptime_s < self._expires_s
 
     def level(self, uptime_s: float, outcome: Outcome | None) -> float | None:
@@ -81,6 +86,18 @@ class SignalReceiver:
             return None
         return signal.level if (signal.round, signal.version) == (outcome.round, outcome.version) else None
 
+    def why_no_level(self, uptime_s: float) -> str:
+        """Why `level` is None, for the farmer."""
+        if self._undated and uptime_s < self._undated[0] + LIFE_S:
+            return "the live signal can't be dated until the owner answers a ping"
+        if not self._signal:
+            return "no live signal has come"
+        if self._signal.level is None:
+            return "the co-op withdrew the live signal, since it has no meter reading that it can trust"
+        if uptime_s >= self._expires_s:
+            return f"the last live signal lapsed {uptime_s - self._expires_s:.0f} s ago"
+        return f"the live signal is for round {self._signal.round}, whose outcome is not the one in use"
+
     def _date(self) -> None:
         if not self._undated or not (sync := self._sync):
             return
@@ -88,6 +105,7 @@ class SignalReceiver:
         if signal.fence != sync.fence or heard_s > sync.pinged_s + SYNC_LIFE_S:
             return
         self._undated, held = None, self._signal
+        self._seems_slow = heard_s > signal.issued_s + sync.offset_s + SLOW_S
         if (
             not held
             or held.fence != signal.fence

@@ -1,0 +1,233 @@
+"""A real owner's live signal, in virtual time, on a model of the store and with real farm machines."""
+
+import asyncio
+import functools
+import itertools
+
+import pytest
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from msgspec.structs import replace
+
+from lowmere.coordinator.lease import LEASE_S, RENEW_S
+from lowmere.coordinator.owner import Owner
+from lowmere.grid.site import Battery
+from lowmere.protocol.messages import Ping, Pong, Signal, Signed, to_farm
+from lowmere.store.catalogue import Founding, found, put_tariff
+from lowmere.store.client import Put, StoreUnavailable
+from lowmere.store.feeder_log import read_evidence
+from lowmere.store.layout import FeederKeys
+from tests.protocol.world import SETTINGS, SIGNING, TARIFF, World
+from tests.schedules.etcd import Etcd
+from tests.schedules.loop import JumpingLoop
+
+CAP_KW, ONE, NO_BATTERY = 400.0, "farm-00", "farm-11"
+OWNER_KEY = FeederKeys("feeder").owner
+
+
+class Farm:
+    """Stands in for a connection, with the farm's machine at its other end."""
+
+    fingerprint = b""
+
+    def __init__(self, scene, site_id):
+        self.site_id, self.heard, self.inbox, self._scene = site_id, [], asyncio.Queue(), scene
+
+    async def receive(self):
+        return await self.inbox.get()
+
+    def write(self, framed):
+        message = to_farm(framed[{126: 4, 127: 10}.get(framed[1], 2) :])
+        self.heard.append(message)
+        self._scene.world.round = SETTINGS.round_at(self._scene.now_s())
+        if not isinstance(message, Signal) and (reply := self._scene.world.tell(self.site_id, message)):
+            self.inbox.put_nowait(reply)
+
+    def reject(self, answer):
+        self.heard.append(answer)
+
+    def close(self):
+        self.inbox.put_nowait(None)
+
+    def signals(self, since_s=0.0):
+        return [each for each in self.heard if isinstance(each, Signal) and each.issued_s >= since_s]
+
+
+class Scene(Etcd):
+    """The store, every clock, and the meter. A pause moves the clocks on without running anything."""
+
+    def __init__(self):
+        super().__init__()
+        self.world, self.tasks, self.farms = World(), [], {}
+        self.paused_s = self.suspended_s = self.answer_s = 0.0
+        self.takes_writes, self.is_reachable, self.reads = True, True, 0
+
+    def monotonic(self):
+        return asyncio.get_running_loop().time() + self.paused_s
+
+    def uptime_s(self):
+        return self.monotonic() + self.suspended_s
+
+    def now_s(self):
+        return SETTINGS.epoch_s + self.uptime_s()
+
+    time = now_s
+
+    async def sleep_until(self, unix_s):
+        while self.now_s() < unix_s:
+            await asyncio.sleep(unix_s - self.now_s() + 1e-6)
+
+    async def txn(self, conditions, then, otherwise=(), deadline_s=1.0):
+        if not self.is_reachable or (not self.takes_writes and any(isinstance(each, Put) for each in then)):
+            await asyncio.sleep(deadline_s)
+            raise StoreUnavailable("no answer")
+        self.reads += 1
+        result = self.apply(conditions, then, otherwise)
+        await asyncio.sleep(self.answer_s)
+        return result
+
+    async def read(self, *gets):
+        return (await self.txn((), gets)).items
+
+    async def start(self, metered):
+        sites = self.world.sites | {
+            NO_BATTERY: replace(self.world.sites[NO_BATTERY], battery=Battery(0, 0, 0.95, 0))
+        }
+        feeder = replace(self.world.terms.feeder, cap_kw=CAP_KW, sites=tuple(sites.values()), metered=metered)
+        await found(self, Founding(SETTINGS, (feeder,)))
+        await put_tariff(self, TARIFF)
+        key = Ed25519PrivateKey.from_private_bytes(SIGNING)
+        self.owner = Owner("feeder", self.put(OWNER_KEY, b""), self, key, self, None)
+        self.tasks.append(asyncio.create_task(self.owner.run()))
+        await self.owner.loaded.wait()
+        for site_id in sites:
+            self.join(site_id)
+        await self.meter(30)
+
+    def join(self, site_id):
+        self.farms[site_id], card = Farm(self, site_id), self.world.identities[site_id].card
+        self.tasks.append(
+            asyncio.create_task(self.owner.attend(self.owner.machine, self.farms[site_id], card))
+        )
+
+    def read_meter(self):
+        self.owner.read_meter("head", self.now_s(), 0.9 * CAP_KW + self.uptime_s() / 1e4)
+
+    async def meter(self, seconds, period_s=1.0):
+        for _ in range(round(seconds / period_s)):
+            self.read_meter()
+            await asyncio.sleep(period_s)
+
+
+@pytest.fixture
+def scene(monkeypatch):
+    monkeypatch.setattr("lowmere.coordinator.owner.time", scene := Scene())
+    return scene
+
+
+def in_virtual_time(test):
+    """Runs the test half a minute after the owner's start, with round 1 decided."""
+
+    async def started(scene, **arguments):
+        await scene.start(arguments.get("metered", True))
+        await test(scene, **arguments)
+
+    @functools.wraps(test)
+    def run(**arguments):
+        with asyncio.Runner(loop_factory=JumpingLoop) as runner:
+            runner.run(started(**arguments))
+
+    return run
+
+
+def gaps_s(signals):
+    return [later.issued_s - earlier.issued_s for earlier, later in itertools.pairwise(signals)]
+
+
+@pytest.mark.parametrize("period_s", [0.2, 1.0, 5.0, 7.0])
+@in_virtual_time
+async def test_a_signal_goes_out_about_every_five_seconds_however_often_the_meter_is_read(scene, period_s):
+    await scene.meter(140, period_s)
+    signals = scene.farms[ONE].signals(35)
+    assert len(signals) >= 26 and all(each.level is not None for each in signals)
+    assert 4.5 <= min(gaps_s(signals)) <= max(gaps_s(signals)) <= 5.01
+    assert scene.farms["farm-05"].signals(35) == signals
+    assert scene.farms[NO_BATTERY].signals() == []
+
+
+@pytest.mark.parametrize("metered", [False])
+@in_virtual_time
+async def test_a_feeder_with_no_meter_has_no_signal_and_no_lease(scene, metered):
+    reads = scene.reads
+    await scene.meter(60)
+    assert (scene.farms[ONE].signals(), scene.reads) == ([], reads)
+
+
+@in_virtual_time
+async def test_a_farm_that_joins_gets_the_last_signal_after_the_outcome_and_a_pong_to_date_it(scene):
+    last = scene.farms[ONE].signals()[-1]
+    scene.join(ONE)
+    scene.farms[ONE].inbox.put_nowait(Ping(None, 77.0))
+    await asyncio.sleep(0.01)
+    *before, signal, pong = scene.farms[ONE].heard
+    assert any(isinstance(each, Signed) for each in before) and signal == last
+    assert pong == Pong(77.0, scene.owner.fence, pytest.approx(scene.uptime_s(), abs=0.02))
+
+
+@in_virtual_time
+async def test_signals_flow_while_a_round_waits_for_the_store_and_one_follows_its_outcome_at_once(scene):
+    await scene.meter(3565)
+    scene.takes_writes = False
+    await scene.meter(60)
+    waiting = scene.farms[ONE].signals(3595)
+    assert len(waiting) >= 11 and {each.round for each in waiting} == {1}
+    scene.takes_writes = True
+    await scene.meter(30)
+    heard = scene.farms[ONE].heard
+    after = heard[max(at for at, each in enumerate(heard) if isinstance(each, Signed)) + 1]
+    decided_s = (await read_evidence(scene, "feeder", 2))[0].decided_s - SETTINGS.epoch_s
+    assert (after.round, after.issued_s) == (2, pytest.approx(decided_s, abs=0.01))
+
+
+@in_virtual_time
+async def test_a_silent_meter_brings_one_withdrawal(scene):
+    await asyncio.sleep(60)
+    levels = [each.level for each in scene.farms[ONE].signals(30)]
+    assert levels[-1] is None and levels.count(None) == 1 and len(levels) <= 4
+
+
+@in_virtual_time
+async def test_an_owner_cut_off_from_the_store_stops_signing_and_starts_again_as_soon_as_it_is_back(scene):
+    scene.is_reachable = False
+    await scene.meter(62)
+    assert scene.farms[ONE].signals(30 + LEASE_S) == []
+    scene.is_reachable = True
+    scene.answer_s = 0.001
+    await asyncio.sleep(LEASE_S + 0.1)
+    assert scene.farms[ONE].signals(92)
+
+
+@in_virtual_time
+async def test_a_deposed_owner_gives_up_at_its_next_renewal(scene):
+    scene.put(OWNER_KEY, b"another")
+    await scene.meter(20)
+    assert scene.farms[ONE].signals(30 + RENEW_S) == [] and scene.owner.machine is None
+
+
+@pytest.mark.parametrize("kind", ["paused_s", "suspended_s"])
+@in_virtual_time
+async def test_an_owner_that_wakes_deposed_signs_nothing_even_for_a_fresh_reading(scene, kind):
+    scene.put(OWNER_KEY, b"another")
+    setattr(scene, kind, 10.0)
+    await scene.meter(20)
+    assert scene.farms[ONE].signals(40) == []
+
+
+@in_virtual_time
+async def test_a_proof_that_was_on_its_way_during_a_pause_is_as_old_as_its_question(scene):
+    scene.answer_s, reads = 0.4, scene.reads
+    while scene.reads == reads:
+        await asyncio.sleep(0.1)
+    scene.put(OWNER_KEY, b"another")
+    scene.paused_s = 10.0
+    await scene.meter(20)
+    assert scene.farms[ONE].signals(40) == []

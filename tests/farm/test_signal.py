@@ -1,0 +1,171 @@
+"""A farm's real program and the live signal: when it charges on bold, and what its status says."""
+
+import asyncio
+import math
+
+import pytest
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from msgspec.structs import replace
+
+from lowmere.cli.farm_text import account_text
+from lowmere.farm.account import Account
+from lowmere.protocol.codec import Malformed, decode, encode
+from lowmere.protocol.messages import Ping, Pong, Signal, to_farm
+from lowmere.protocol.outcome import sign
+from lowmere.protocol.signal import LIFE_S, RESYNC_S, sign_signal
+from tests.farm.rig import KEYS, USUAL_KW, Rig, flat
+from tests.hostile.mutate import encoded_mutant, mutant, tries
+
+KEY = Ed25519PrivateKey.from_private_bytes(KEYS.signing)
+FENCE, OWNER_AHEAD_S = 7, 1e6  # of the farm, in uptime
+FIRM_KW, BOLD_KW = 10.0, 40.0  # of charging
+
+
+@pytest.fixture
+async def rig(tmp_path):
+    """In the cheap hours of round 2, whose version has a bold allowance."""
+    rig = Rig(tmp_path)
+    rig.stored_kwh = 0.0
+    await rig.boot()
+    rig.publish(allowance=FIRM_KW / 200)
+    first, bold = rig.program.controller.machine.outcome, flat(BOLD_KW / 200)
+    rig.open(2)
+    policy = replace(first.policy, allowances=replace(first.policy.allowances, bold=bold))
+    limit = replace(first.limit, issued=first.limit.issued + 4, bold_allowance=bold)
+    outcome = replace(first, round=2, version=2, start_s=first.start_s + 3600, policy=policy, limit=limit)
+    rig.program.controller.hear(sign(outcome, KEY))
+    await rig.run(15)
+    return rig
+
+
+def signed(rig, level=1.0, key=KEY, feeder_id="feeder", **changes):
+    return sign_signal(
+        feeder_id, replace(Signal(2, 2, FENCE, rig.time_s + OWNER_AHEAD_S, level), **changes), key
+    )
+
+
+def hear(rig, signal, ping_s=0.0):
+    """Answers the farm's ping, if it sends one, as an owner would after `ping_s`. Returns that ping."""
+    if ping := rig.program.controller.hear(signal):
+        rig.time_s += ping_s
+        assert not rig.program.controller.hear(Pong(ping.uptime_s, FENCE, rig.time_s + OWNER_AHEAD_S))
+    return ping
+
+
+async def limit(rig):
+    await rig.run(3)
+    return (await rig.program.describe()).limit
+
+
+async def test_it_charges_on_bold_under_a_signal_and_is_on_firm_within_30_s_of_the_last(rig):
+    assert rig.battery_kw == pytest.approx(FIRM_KW, abs=0.1)
+    assert (await limit(rig)).why == "no live signal has come"
+    hear(rig, signed(rig, 0.9))
+    await rig.run(24)
+    assert rig.battery_kw == pytest.approx(0.9 * BOLD_KW, rel=0.02)
+    live = await rig.program.describe()
+    assert live.ceiling_kw == pytest.approx(USUAL_KW + BOLD_KW, abs=0.1)
+    text = account_text(Account("dairy", "feeder", "running", False, [], live, None, [], []))
+    assert "bold limit: the live signal is fresh; the feeder allows 90% of the planned charging" in text
+    await rig.run(6)
+    assert rig.battery_kw <= FIRM_KW
+    assert "lapsed" in (await limit(rig)).why
+
+
+async def test_a_withdrawal_acts_at_once_and_a_replay_does_not_undo_it(rig):
+    hear(rig, earlier := signed(rig))
+    assert (await limit(rig)).kind == "bold"
+    hear(rig, signed(rig, None))
+    hear(rig, earlier)
+    assert "withdrew" in (await limit(rig)).why and rig.battery_kw <= FIRM_KW + 0.1
+
+
+@pytest.mark.parametrize(
+    ("changes", "why"),
+    [
+        ({"key": Ed25519PrivateKey.generate()}, "not signed by this cluster"),
+        ({"feeder_id": "another"}, "not signed by this cluster"),
+        ({"level": 1.5}, "`level` is 1.5"),
+        ({"level": math.nan}, "`level` is nan"),
+        ({"round": 1, "version": 1}, "is for round 1"),
+        ({"fence": FENCE - 1}, "can't be dated"),
+        ({"issued_s": 0.0}, "lapsed"),
+    ],
+)
+async def test_a_signal_that_is_forged_old_or_another_owners_releases_nothing(rig, changes, why):
+    hear(rig, signed(rig, **changes))
+    assert why in (await limit(rig)).why and rig.battery_kw <= FIRM_KW + 0.1
+
+
+async def test_forged_signals_are_logged_once(rig, caplog):
+    for _ in range(100):
+        assert not hear(rig, replace(signed(rig), level=0.5))
+    assert len(caplog.records) == 1
+
+
+@pytest.mark.parametrize("why", ["its clock is wrong", "it could not answer the last check"])
+async def test_a_farm_with_a_wrong_clock_or_no_answer_to_the_check_ignores_bold(rig, why):
+    if "clock" in why:
+        rig.open(2, skew_s=600)
+    else:
+        rig.program.controller.check_trouble = "too few keepers"
+    hear(rig, signed(rig))
+    found = await limit(rig)
+    assert (found.kind, found.why) == ("firm", why) and rig.battery_kw <= 0
+
+
+async def test_a_signal_wakes_the_live_loop(rig, monkeypatch):
+    monkeypatch.setattr("lowmere.farm.live.loop.SAMPLE_S", 1e9)
+    rig.stored_kwh = 50.0
+    running = asyncio.create_task(rig.program.loop.run())
+    await asyncio.sleep(0)
+    hear(rig, signed(rig, -0.5))
+    async with asyncio.timeout(20):
+        while rig.battery_kw > 0:
+            await asyncio.sleep(0.01)
+    running.cancel()
+    assert rig.battery_kw == pytest.approx(-USUAL_KW / 2, abs=0.1)
+
+
+async def test_signals_are_answered_only_by_a_ping_every_ten_minutes(rig):
+    replies = []
+    for _ in range(720):
+        rig.time_s += 5
+        replies.append(hear(rig, signed(rig)))
+    pings = [each for each in replies if each]
+    assert len(pings) == 3600 / RESYNC_S and all(isinstance(each, Ping) for each in pings)
+
+
+async def test_one_slow_ping_does_not_keep_later_signals_from_counting(rig):
+    hear(rig, signed(rig), ping_s=LIFE_S + 5)
+    for _ in range(2):
+        rig.time_s += 5
+        hear(rig, signed(rig))
+    assert (await limit(rig)).kind == "bold"
+
+
+async def test_no_mutant_of_a_signal_counts_and_nothing_an_owner_signs_outlives_its_time(
+    rig, record_property
+):
+    controller, original = rig.program.controller, signed(rig)
+    for rng in tries("signals", 2000, record_property):
+        rig.time_s += LIFE_S
+        original = signed(rig)
+        hear(rig, signed(rig, None, issued_s=original.issued_s - 1))
+        try:
+            message = to_farm(encoded_mutant(rng, original, 0.1))
+        except Malformed:
+            continue
+        if isinstance(message, Signal) and message != original:
+            hear(rig, message)
+            assert math.isnan(controller.machine.signal_level(controller.moment()))
+    for rng in tries("signed signals", 2000, record_property):
+        try:
+            pong = decode(encode(mutant(rng, Pong(rig.time_s, FENCE, rig.time_s + OWNER_AHEAD_S))), Pong)
+            signal = decode(encode(mutant(rng, signed(rig))), Signal)
+        except Malformed:
+            continue
+        controller.hear(pong), controller.hear(sign_signal("feeder", signal, KEY))
+        assert not abs(controller.machine.signal_level(controller.moment())) > 1
+        rig.time_s += LIFE_S
+        assert math.isnan(controller.machine.signal_level(controller.moment()))
