@@ -34,9 +34,9 @@ WAYS = {  # the samples by which the meter lags; the battery's figure, if below 
 }
 
 
-def by_sample(mean_kw: float, rng: np.random.Generator, swing: float) -> np.ndarray:
+def by_sample(mean_kw: float, rng: np.random.Generator, swing: float, samples: int = SAMPLES) -> np.ndarray:
     is_on = (rng.integers(2) + (rng.random(15) < 0.25).cumsum()) % 2
-    factors = np.repeat(1 + swing * (2 * is_on - 1), SAMPLES // 15)
+    factors = np.repeat(1 + swing * (2 * is_on - 1), samples // 15)
     return mean_kw * factors / factors.mean()
 
 

@@ -20,8 +20,10 @@ at the summary figures below. The first try had four switches, and steps twice a
 | day-ahead error, r.m.s. (largest rise) | 0.069 (0.27) | 0.081 (0.39) | 0.093–0.103 (0.45) | 0.007 (0.05) |
 | hour-ahead error, r.m.s. (largest rise) | 0.044 (0.22) | 0.071 (0.43) | 0.077–0.097 (0.45) | 0.010 (0.05) |
 | the fleet's step between intervals, p99 (largest) | 0.21 (0.30) | 0.22 (0.39) | 0.22–0.31 (0.44) | 0.09 (0.11) |
+| share of the optimum with no meter, before the live loop | 0.69 | 0.47 | 0.57, 0.42, 0.60 | about 0.90 |
 
 The day-ahead forecast is the last week's mean at that time of day. The hour-ahead one adds that forecast's error of an hour before.
 
+As on the measured fleets, planning alone in the shares breaches the cap: in 35 to 74 intervals of two weeks, by an outside scorer.
 The fleet is a little harder to forecast than the measured ones. Its sites are more alike: the spikiest tenth peak at 8 to 9
 times their mean, and the measured ones at 13. It has no empty homes.

@@ -50,12 +50,15 @@ class SimulatedMeter:
         self._fault: str | None = None
         self._read_kw: list[float] = []  # in that interval
 
-    def read(self, now_s: float, battery_kw: float) -> list[tuple[float, float]]:
-        """The readings that reach the owner at `now_s`, as (time taken, kW). `battery_kw` is all farms'."""
+    def read(self, now_s: float, added_kw: float) -> list[tuple[float, float]]:
+        """The readings that reach the owner at `now_s`, as (time taken, kW).
+
+        `added_kw` is what the farms draw beyond their traces: as a rule, their batteries' total.
+        """
         interval, into_s = divmod(int(now_s), INTERVAL_S)
         if interval != self._interval:
             self._begin(interval)
-        kw = (self._idle_kw[into_s // STEP_S] + battery_kw) * self._gains[into_s // STEP_S]
+        kw = (self._idle_kw[into_s // STEP_S] + added_kw) * self._gains[into_s // STEP_S]
         if self._fault != "stuck" or math.isnan(self._last_kw):
             self._last_kw = kw * {"half": 0.5, "reversed": -1.0}.get(self._fault or "", 1.0)
         if self._fault != "silent":

@@ -36,12 +36,29 @@ class Stepped(NamedTuple):
     signal: SignalRow
 
 
+class Hardware:
+    """A feeder's loads and batteries within an interval: here steady, and prompt. Arrays are by farm.
+
+    `benchmarks/live_loop` replaces it with loads that switch and batteries that answer late.
+    """
+
+    def demand_kw(self, now_s: float, mean_kw: Floats) -> Floats:
+        """The demand during the step from `now_s`, given the interval's mean."""
+        return mean_kw
+
+    def run(self, setpoint_kw: Floats, load_kw: Floats, batteries: Floats, stored_kwh: Floats) -> Floats:
+        """The batteries' kW during that step. Updates `stored_kwh`. `batteries` is kWh and efficiency."""
+        power_kw: Floats = _run_batteries(setpoint_kw, load_kw, batteries, stored_kwh)
+        return power_kw
+
+
 class MeteredFeeder:
     """Runs intervals through the real control step and the real `LiveLoop`. Only signatures are left out."""
 
-    def __init__(self, farms: int, live: LiveLoop, meter: SimulatedMeter) -> None:
-        self._live, self._meter = live, meter
-        self._states, self._power_kw = new_states(farms), np.zeros(farms)
+    def __init__(self, farms: int, live: LiveLoop, meter: SimulatedMeter, hardware: Hardware) -> None:
+        self._live, self._meter, self._hardware = live, meter, hardware
+        self._states = new_states(farms)
+        self._setpoint_kw, self._power_kw = np.zeros((2, farms))
         self._level, self._expires_s = NO_SIGNAL, -math.inf
 
     def renew_signal(self, now_s: float) -> None:
@@ -52,15 +69,30 @@ class MeteredFeeder:
     def run_interval(self, interval: int, farm_rows: Sequence[Sequence[float]] | Floats) -> Stepped:
         """`farm_rows` has a `farm_row` for each farm."""
         rows = np.array(farm_rows)
-        stored_kwh, flows_kw, levels = rows[:, -2].copy(), np.zeros((2, len(rows))), []
-        for now_s in np.arange(STEPS) * float(STEP_S) + interval * INTERVAL_S:
+        mean_kw, solar_kw, stored_kwh = rows[:, -4:-1].T.copy()
+        bounds, battery = (
+            Bounds(*rows.T[_TARGETS:][:_BOUNDS]),
+            BatteryParams(*rows.T[_TARGETS + _BOUNDS : -4]),
+        )
+        batteries = np.array([battery.kwh + bounds.backup_kwh, battery.efficiency])
+        powers_kw, levels = np.empty((STEPS, len(rows))), []
+        for index, now_s in enumerate(np.arange(STEPS) * float(STEP_S) + interval * INTERVAL_S):
             level = self._level if now_s < self._expires_s else NO_SIGNAL
-            battery_kw = _step_farms(self._states, rows, now_s, level, self._power_kw, stored_kwh, flows_kw)
-            for measured_s, kw in self._meter.read(now_s, battery_kw):
+            demand_kw = self._hardware.demand_kw(now_s, mean_kw)
+            sampled = demand_kw, self._power_kw, stored_kwh
+            _step_farms(self._states, rows, now_s, level, *sampled, self._setpoint_kw)
+            self._power_kw = self._hardware.run(
+                self._setpoint_kw, demand_kw - solar_kw, batteries, stored_kwh
+            )
+            added_kw = self._power_kw.sum() + (
+                0.0 if demand_kw is mean_kw else np.nansum(demand_kw - mean_kw)
+            )
+            for measured_s, kw in self._meter.read(now_s, float(added_kw)):
                 self._live.read(now_s, METER_ID, measured_s, kw)
             self._tick(now_s)
+            powers_kw[index] = self._power_kw
             levels.append(level)
-        in_kw, out_kw = flows_kw / STEPS
+        in_kw, out_kw = powers_kw.clip(min=0).mean(0), (-powers_kw).clip(min=0).mean(0)
         return Stepped(in_kw - out_kw, np.minimum(in_kw, out_kw), stored_kwh, self._meter.row(levels))
 
     def _tick(self, now_s: float) -> None:
@@ -69,24 +101,32 @@ class MeteredFeeder:
 
 
 @numba.njit(cache=True)
-def _step_farms(states, rows, now_s, level, power_kw, stored_kwh, flows_kw):  # type: ignore[no-untyped-def]
-    """One step of every farm. Updates the last three arguments, and returns the batteries' total kW."""
-    total_kw = 0.0
+def _step_farms(states, rows, now_s, level, demand_kw, power_kw, stored_kwh, setpoint_kw):  # type: ignore[no-untyped-def]
+    """One control step of every farm. Updates `setpoint_kw`."""
     for farm in range(len(rows)):
         row = rows[farm]
         battery = BatteryParams(*to_fixed_tuple(row[_TARGETS + _BOUNDS :], _BATTERY))
-        demand_kw, solar_kw, _, hears = to_fixed_tuple(row[-4:], 4)
-        if battery.kw == 0 or np.isnan(demand_kw - solar_kw):
-            power_kw[farm] = 0.0
+        _, solar_kw, _, hears = to_fixed_tuple(row[-4:], 4)
+        if battery.kw == 0 or np.isnan(demand_kw[farm] - solar_kw):
+            setpoint_kw[farm] = 0.0
             continue
         bounds = Bounds(*to_fixed_tuple(row[_TARGETS:], _BOUNDS))
         inputs = StepInputs(Targets(*to_fixed_tuple(row, _TARGETS)), bounds, battery)
-        sample = Sample(now_s, demand_kw, solar_kw, power_kw[farm], power_kw[farm], stored_kwh[farm])
-        setpoint_kw = step(states[farm], sample, inputs, level if hears else NO_SIGNAL)
-        kwh = battery.kwh + bounds.backup_kwh
-        power_kw[farm], stored_kwh[farm] = run_battery(
-            setpoint_kw, demand_kw - solar_kw, stored_kwh[farm], kwh, battery.efficiency, STEP_S
-        )
-        flows_kw[0 if power_kw[farm] > 0 else 1, farm] += abs(power_kw[farm])
-        total_kw += power_kw[farm]
-    return total_kw
+        sample = Sample(now_s, demand_kw[farm], solar_kw, power_kw[farm], setpoint_kw[farm], stored_kwh[farm])
+        setpoint_kw[farm] = step(states[farm], sample, inputs, level if hears else NO_SIGNAL)
+
+
+@numba.njit(cache=True)
+def _run_batteries(setpoint_kw, load_kw, batteries, stored_kwh):  # type: ignore[no-untyped-def]
+    power_kw = np.zeros(len(setpoint_kw))
+    for farm in range(len(power_kw)):
+        if setpoint_kw[farm]:
+            power_kw[farm], stored_kwh[farm] = run_battery(
+                setpoint_kw[farm],
+                load_kw[farm],
+                stored_kwh[farm],
+                batteries[0, farm],
+                batteries[1, farm],
+                STEP_S,
+            )
+    return power_kw

@@ -25,7 +25,7 @@ from lowmere.protocol.settings import Settings, outlook_at
 from lowmere.protocol.terms import Terms
 from lowmere.secagg.cards import mask_public_key, public_key, sign_card
 from lowmere.sim.feeder_meter import simulated_meters
-from lowmere.sim.metered_feeder import MeteredFeeder
+from lowmere.sim.metered_feeder import Hardware, MeteredFeeder
 from lowmere.sim.run_folder import RunFolder
 from lowmere.sim.scenario import check_request, farm_secret, first_interval_of, tariff_days, temporary_caps
 from lowmere.sim.study_farms import Herd, Herds, forked_herds
@@ -42,8 +42,15 @@ class StudyOptions:
 
 
 class Study:
-    def __init__(self, fleet: Fleet, out: Path, options: StudyOptions, faults: Faults = NO_FAULTS) -> None:
-        """Raises UserError if anything is amiss."""
+    def __init__(
+        self,
+        fleet: Fleet,
+        out: Path,
+        options: StudyOptions,
+        faults: Faults = NO_FAULTS,
+        hardware: Callable[[Feeder], Hardware] = lambda feeder: Hardware(),
+    ) -> None:
+        """Raises UserError if anything is amiss. `hardware` gives each metered feeder's."""
         check_request(fleet, options.rule, options.rounds)
         self.rounds = options.rounds or fleet.rounds
         self._fleet, self._options, self._faults = fleet, options, faults
@@ -61,7 +68,9 @@ class Study:
             for feeder in fleet.feeders
         }
         self._metered = {
-            feeder.feeder_id: MeteredFeeder(len(feeder.sites), self._owners[feeder.feeder_id].live, meter)
+            feeder.feeder_id: MeteredFeeder(
+                len(feeder.sites), self._owners[feeder.feeder_id].live, meter, hardware(feeder)
+            )
             for feeder, meter in simulated_meters(fleet, faults)
         }
 
