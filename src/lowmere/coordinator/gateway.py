@@ -74,11 +74,15 @@ class Connection:
         self.site_id = site_id  # from its certificate; or the id of a meter
         self._websocket, self._transport, self._complaints = websocket, transport, complaints
         self.key = peer_key(transport)
-        self._messages, self._counted_since_s = 0, time.monotonic()
+        self.count_rate_by(time.monotonic)
 
     @cached_property
     def fingerprint(self) -> bytes:
         return fingerprint(self.key)
+
+    def count_rate_by(self, uptime_s: Callable[[], float]) -> None:
+        """Apply the limit on messages a second by this clock, from now on."""
+        self._uptime_s, self._messages, self._counted_since_s = uptime_s, 0, uptime_s()
 
     async def receive(self) -> FromFarm | Rejected | None:
         """The next message, or the answer that it deserves if it can't be read, or None at the end."""
@@ -129,8 +133,8 @@ class Connection:
     async def _throttle(self) -> None:
         self._messages += 1
         if self._messages >= MESSAGES_PER_SECOND:
-            await asyncio.sleep(self._counted_since_s + 1 - time.monotonic())
-            self._messages, self._counted_since_s = 0, time.monotonic()
+            await asyncio.sleep(self._counted_since_s + 1 - self._uptime_s())
+            self._messages, self._counted_since_s = 0, self._uptime_s()
 
 
 async def serve(

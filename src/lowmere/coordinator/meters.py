@@ -74,6 +74,7 @@ class MeterServer:
     async def converse(self, feeder_id: str, connection: Connection) -> None:
         """Serve one meter until its connection ends. Both ids are from its certificate."""
         meter = _Meter(feeder_id, connection)
+        connection.count_rate_by(self._clock.uptime_s)  # A simulated hour's readings come within a second.
         try:
             if await self._admits(meter, read_again=True):
                 self._admitted.add(meter)

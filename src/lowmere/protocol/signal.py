@@ -6,6 +6,7 @@ earlier than the ping was sent, so the farm can only take a signal for older tha
 """
 
 import math
+from functools import lru_cache
 from typing import NamedTuple
 
 from cryptography.exceptions import InvalidSignature
@@ -34,6 +35,16 @@ def _signed_bytes(feeder_id: str, signal: Signal) -> bytes:
     )
 
 
+@lru_cache(maxsize=16)
+def _is_signed(key: bytes, signature: bytes, data: bytes) -> bool:
+    """Whether the key signed the data. Simulated farms that share a process check the same bytes once."""
+    try:
+        Ed25519PublicKey.from_public_bytes(key).verify(signature, data)
+    except InvalidSignature:
+        return False
+    return True
+
+
 class _Sync(NamedTuple):
     fence: int
     pinged_s: float  # the farm's uptime
@@ -44,7 +55,7 @@ class SignalReceiver:
     """Keeps a farm's newest valid signal. Times are the farm's uptime, and nothing here survives a boot."""
 
     def __init__(self, feeder_id: str, cluster_key: Ed25519PublicKey) -> None:
-        self._feeder_id, self._key = feeder_id, cluster_key
+        self._feeder_id, self._key = feeder_id, cluster_key.public_bytes_raw()
         self._sync: _Sync | None = None
         self._signal: Signal | None = None
         self._expires_s = -math.inf
@@ -53,10 +64,8 @@ class SignalReceiver:
 
     def heard(self, uptime_s: float, signal: Signal) -> None:
         """Take a signal. Raises Malformed, changing nothing, if it is forged or out of range."""
-        try:
-            self._key.verify(signal.signature, _signed_bytes(self._feeder_id, signal))
-        except InvalidSignature:
-            raise Malformed("the signal is not signed by this cluster for this feeder") from None
+        if not _is_signed(self._key, signal.signature, _signed_bytes(self._feeder_id, signal)):
+            raise Malformed("the signal is not signed by this cluster for this feeder")
         if not math.isfinite(signal.issued_s):
             raise Malformed(f"`issued_s` is {signal.issued_s}, but must be finite")
         if signal.level is not None and not -1 <= signal.level <= 1:
