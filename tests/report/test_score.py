@@ -67,6 +67,15 @@ def test_a_dispatch_is_scored_between_its_own_first_and_last_charge():
     assert got.saving_by_farm == pytest.approx([1.6, -0.2])
 
 
+def test_power_that_goes_in_and_out_within_an_interval_costs_wear_and_losses():
+    ledger, idle_kw, cycled_kw = two_farms(100), np.zeros((2, 8)), np.array([[2.0] * 8, [0.0] * 8])
+    ledger.batteries[:, 2] = 0.8
+    assert score(ledger, idle_kw, cycled_kw).saving_by_farm == pytest.approx([-4 * 0.05, 0])
+    assert ledger.stored_kwh(idle_kw, 8, cycled_kw) == pytest.approx([2 + 4 * 0.8 - 4 / 0.8, 2])
+    # The optimum may end as empty as the batteries did, so it has more to sell.
+    assert score(ledger, idle_kw, cycled_kw).optimum.sum() > score(ledger, idle_kw).optimum.sum()
+
+
 def test_a_last_charge_that_only_a_breach_could_reach_still_has_an_optimum():
     best = optimum(two_farms(20), np.array([[0.0] * 4 + [2.0] * 4] * 2), slice(0, 8))
     assert np.isfinite(best).all()

@@ -89,12 +89,12 @@ def _trial(name: str, folder: Path, faults: Path | None, options: StudyOptions |
     fleet, planned = _inputs(folder, faults)
     ledger, refused = Ledger(fleet, fleet.rounds * INTERVALS_PER_HOUR), None
     if options is None:
-        battery_kw = planning_alone(ledger)
+        got = score(ledger, planning_alone(ledger))
     else:
         with tempfile.TemporaryDirectory(prefix="lowmere-") as out:
             refused = Study(fleet, Path(out), options, planned).run().refused
-            battery_kw = read_run(Path(out), fleet).battery_kw
-    got = score(ledger, battery_kw)
+            run = read_run(Path(out), fleet)
+        got = score(ledger, run.battery_kw, run.cycled_kw)
     rule, check, seed = (options.rule, options.check, options.seed) if options else (ALONE, None, None)
     return Trial(
         name, rule, check, seed, got.of_optimum, got.peak_over_cap, got.breaches, refused, got.farms_worse_off

@@ -7,6 +7,7 @@ from numpy.typing import NDArray
 
 from lowmere.clock import INTERVAL_S
 from lowmere.grid.arrays import Floats
+from lowmere.report.measured import MeterTotals, totals
 from lowmere.report.run import Run
 from lowmere.report.score import Score, score
 from lowmere.report.yardsticks import planning_alone, safe_part, uncoordinated
@@ -42,10 +43,23 @@ class Findings:
         strain, breached = ledger.over_cap(np.maximum(draw_kw, ledger.idle_kw)), ledger.breached(draw_kw)
         return divmod(int((strain * breached if breached.any() else strain).argmax()), ledger.intervals)
 
+    @property
+    def meters(self) -> dict[int, MeterTotals]:
+        """The totals of each metered feeder, by its number in the fleet."""
+        numbers = [number for number, feeder in enumerate(self.run.fleet.feeders) if feeder.metered]
+        return {each: totals(self.run.measured, each, self.ledger.cap_kw[each]) for each in numbers}
+
+    @property
+    def tightest_metered(self) -> tuple[int, int]:
+        """The metered feeder and the interval in which the measured draw was the largest part of the cap."""
+        strain = np.nan_to_num(self.ledger.over_cap(self.run.measured.draw_kw), nan=-1e9)
+        feeder = max(self.meters, key=lambda each: strain[each].max())
+        return feeder, int(strain[feeder].argmax())
+
 
 def examine(run: Run) -> Findings:
     ledger = Ledger(run.fleet, run.battery_kw.shape[1])
-    lowmere, part = score(ledger, run.battery_kw), safe_part(run.fleet)
+    lowmere, part = score(ledger, run.battery_kw, run.cycled_kw), safe_part(run.fleet)
     alone_kw, uncoordinated_kw = (ledger.draw_kw(each(ledger)) for each in (planning_alone, uncoordinated))
     fixed = score(ledger, planning_alone(ledger, part))
     return Findings(run, ledger, lowmere, fixed, part, alone_kw, uncoordinated_kw)

@@ -25,12 +25,16 @@ POOLS = 12
 _ROUNDING_KWH = 1e-6
 
 
-def optimum(ledger: Ledger, battery_kw: Floats, span: slice, pools: int = POOLS) -> Floats:
+def optimum(
+    ledger: Ledger, battery_kw: Floats, span: slice, pools: int = POOLS, cycled_kw: Floats | None = None
+) -> Floats:
     """Saving in each interval of `span`, between this dispatch's own first and last charge.
 
     The sum is the bound. How it falls over time is the pooled plan's.
     """
-    ends_kwh = np.column_stack([ledger.stored_kwh(battery_kw, after) for after in (span.start, span.stop)])
+    ends_kwh = np.column_stack(
+        [ledger.stored_kwh(battery_kw, after, cycled_kw) for after in (span.start, span.stop)]
+    )
     added_kw = (ledger.draw_kw(battery_kw) - ledger.idle_kw)[:, span]
     feeders = range(len(ledger.rows))
     with ThreadPoolExecutor(min(cpu_count() or 1, 8)) as threads:

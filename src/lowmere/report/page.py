@@ -4,6 +4,7 @@ import re
 from collections.abc import Callable, Iterable, Sequence
 from html import escape
 from importlib.resources import files
+from statistics import fmean
 from typing import Any, NamedTuple
 
 from matplotlib.axes import Axes
@@ -12,6 +13,7 @@ from matplotlib.figure import Figure
 from lowmere.grid.site import DAY, INTERVALS_PER_HOUR
 from lowmere.report import plots
 from lowmere.report.findings import Findings
+from lowmere.report.measured import MeterTotals
 from lowmere.report.score import WORSE_OFF, scored
 from lowmere.report.style import styled, svg
 
@@ -29,6 +31,11 @@ _TERMS = {
     "because a farm with an empty battery draws what it must while the others charge.",
     "Safe fixed limits": "Planning alone, but charging only up to a part of the share: the largest part that "
     "has no breach on any day of the fleet's traces. Nobody could know that part beforehand.",
+    "Live signal": "On a metered feeder, one number that is sent to all farms every few seconds while it can "
+    "matter. At 1 they may charge up to the bold allowance, at 0 not at all, and below 0 they discharge. "
+    "With no signal they keep to the firm allowance.",
+    "Unused headroom": "The cap less the measured draw. It costs saving only while batteries would like to "
+    "charge more, which is when the signal holds them back.",
     "Fallback": "A farm that can't reach the coordinator keeps inside its share until it can.",
 }
 
@@ -41,7 +48,8 @@ class Answer(NamedTuple):
 
 
 def answers(found: Findings) -> list[Answer]:
-    return [_cap_answer(found), _saving_answer(found), _farms_answer(found), _rounds_answer(found)]
+    answered = _cap_answer, _meter_answer, _saving_answer, _farms_answer, _rounds_answer
+    return [answer(found) for answer in answered]
 
 
 def _cap_answer(found: Findings) -> Answer:
@@ -56,6 +64,29 @@ def _cap_answer(found: Findings) -> Answer:
     if round(ours.peak_over_cap, 4) > 1:
         return Answer("Did the cap hold?", "No breaches", f"But load alone went over it. {detail}", "watch")
     return Answer("Did the cap hold?", "No breaches", detail, "good")
+
+
+def _meter_answer(found: Findings) -> Answer:
+    question, meters = "What was measured?", found.meters.values()
+    if not meters:
+        detail = (
+            "No feeder has a meter. The draw here is the farms' traces and batteries, added up afterwards."
+        )
+        return Answer(question, "Draw not measured", detail, "plain")
+    peaks = [each.peak_over_cap for each in meters if each.peak_over_cap is not None]
+    if not peaks:
+        return Answer(question, "No readings", "The meter gave none in the whole run.", "bad")
+    over, hours = sum(each.intervals_over_cap for each in meters), found.run.hours * len(meters)
+    missing_hours = hours - sum(each.measured_hours for each in meters)
+    detail = f"{_count(over, 'interval')} over the cap."
+    if unused := [each.held_back_unused for each in meters if each.held_back_unused is not None]:
+        detail += f" While the signal held charging back, {fmean(unused):.1%} of the cap was left unused."
+    if missing_hours:
+        detail += f" {missing_hours:,g} of {_count(hours, 'hour')} had no readings."
+    if unmetered := len(found.run.fleet.feeders) - len(meters):
+        detail += f" The draw of {_count(unmetered, 'feeder')} is not measured."
+    tone = "bad" if over else "watch" if missing_hours else "good"
+    return Answer(question, f"Peak {max(peaks):.1%} of the cap", detail, tone)
 
 
 def _saving_answer(found: Findings) -> Answer:
@@ -111,6 +142,7 @@ def page(found: Findings, name: str) -> str:
             f'<h1>Lowmere report: {escape(name)}</h1><p class="about">{_about(found)}</p>',
             f'<div class="answers">{cards}</div>',
             *_cap_section(found),
+            *_meter_section(found),
             *_saving_section(found),
             *_rounds_section(found),
             f"<h2>What the words mean</h2><dl>{terms}</dl></html>",
@@ -171,6 +203,49 @@ def _feeder_table(found: Findings) -> str:
     ]
     columns = ["Feeder", "Farms", "Cap, kW", "Peak, of the cap", "Saving, whole run"]
     return _folded("Every feeder, highest peak first", columns, rows)
+
+
+def _meter_section(found: Findings) -> Iterable[str]:
+    yield "<h2>The meter and the live signal</h2>"
+    if not found.meters:
+        yield (
+            "<p>No feeder has a meter, so the draw is not measured, and no live signal is sent. The farms "
+            "keep to the firm allowance. In a real deployment nobody would see the draw shown above.</p>"
+        )
+        return
+    yield (
+        "<p>This is what the coordinator saw: each interval's mean of the meter's readings, with the meter's "
+        "errors and faults. The section above adds up the farms' own draws instead.</p>"
+    )
+    yield _figure(plots.measured_draw, found)
+    yield _figure(plots.signal_level, found, 2.4)
+
+    def percent(part: float | None) -> str:
+        return "none" if part is None else f"{part:.1%}"
+
+    cells: dict[str, Callable[[MeterTotals], str]] = {
+        "Hours measured": lambda each: f"{each.measured_hours:,g}",
+        "Measured peak, of the cap": lambda each: percent(each.peak_over_cap),
+        "Intervals over the cap": lambda each: f"{each.intervals_over_cap:,}",
+        "Hours with a signal": lambda each: f"{each.signalled_hours:,.1f}",
+        "Hours held back": lambda each: f"{each.held_back_hours:,g}",
+        "Unused while held back, of the cap": lambda each: percent(each.held_back_unused),
+        "Unused in all, kWh": lambda each: f"{each.unused_kwh:,.0f}",
+    }
+    rows = [
+        (found.run.fleet.feeders[feeder].feeder_id, *(cell(each) for cell in cells.values()))
+        for feeder, each in found.meters.items()
+    ]
+    if len(rows) == 1:
+        yield _table(["", rows[0][0]], zip(cells, rows[0][1:], strict=True))
+    else:
+        yield _folded("Every metered feeder", ["Feeder", *cells], rows)
+    cycled_kwh = found.run.cycled_kw.sum(1) / INTERVALS_PER_HOUR
+    wear = found.run.fleet.money(cycled_kwh @ found.ledger.batteries[:, 3])
+    yield (
+        f"<p>Following the signal, batteries took in and gave back {cycled_kwh.sum():,.0f} kWh within single "
+        f"intervals. The savings below count its losses, and its wear of {wear}.</p>"
+    )
 
 
 def _saving_section(found: Findings) -> Iterable[str]:

@@ -20,19 +20,66 @@ def whole_run(axes: Axes, found: Findings) -> None:
 
 
 def tightest_day(axes: Axes, found: Findings) -> None:
-    _, peak = found.tightest
-    start = max(min(peak - DAY // 2, found.ledger.intervals - DAY), 0)
-    _draw(axes, found, slice(start, min(start + DAY, found.ledger.intervals)), ": its tightest day")
+    _draw(axes, found, _days_around(found, found.tightest[1], 1), ": its tightest day")
+
+
+def _days_around(found: Findings, interval: int, days: int) -> slice:
+    start = max(min(interval - days * DAY // 2, found.ledger.intervals - days * DAY), 0)
+    return slice(start, min(start + days * DAY, found.ledger.intervals))
+
+
+def _unit(cap_kw: Floats) -> tuple[str, int]:
+    return ("MW", 1000) if cap_kw.max() >= 2000 else ("kW", 1)
+
+
+def _steps(values: Floats, span: slice) -> Floats:
+    """The span's values with the last repeated, so that its step is drawn too."""
+    return np.append(values[span], values[span.stop - 1])
+
+
+def measured_draw(axes: Axes, found: Findings) -> None:
+    """Draws the meter's means and the headroom left unused, for two days around their peak."""
+    feeder, peak = found.tightest_metered
+    span, (unit, kw) = _days_around(found, peak, 2), _unit(found.ledger.cap_kw[feeder])
+    times = found.times[span.start : span.stop + 1]
+    draw, cap = (
+        _steps(each[feeder], span) / kw for each in (found.run.measured.draw_kw, found.ledger.cap_kw)
+    )
+    axes.step(times, draw, where="post", color=LOWMERE, lw=1.8, zorder=3, label="Measured draw")
+    unused = np.maximum(np.where(np.isfinite(draw), cap - draw, 0), 0)
+    axes.fill_between(times, cap - unused, cap, step="post", color="#cfe3f1", lw=0, label="Unused headroom")
+    axes.step(times, cap, where="post", color=INK, lw=1.2, ls="--", zorder=4, label="Cap")
+    if (over := (draw > cap)[:-1]).any():
+        axes.plot(times[:-1][over], draw[:-1][over], "o", color=RED, ms=4, zorder=5, label="Over the cap")
+    if (unknown := np.isnan(draw)).any():
+        axes.fill_between(times, cap * unknown, step="post", color=IDLE, lw=0, label="Not measured")
+    axes.set(ylabel=f"Draw, {unit}", xlim=times[[0, -1]])
+    name = found.run.fleet.feeders[feeder].feeder_id if len(found.ledger.rows) > 1 else "the feeder"
+    head(axes, f"Measured draw on {name}, around its peak")
+
+
+def signal_level(axes: Axes, found: Findings) -> None:
+    """Draws the signal over the same days as `measured_draw`."""
+    feeder, peak = found.tightest_metered
+    span = _days_around(found, peak, 2)
+    times, level = found.times[span.start : span.stop + 1], _steps(found.run.measured.level[feeder], span)
+    sent = _steps(found.run.measured.signalled[feeder], span)
+    axes.fill_between(
+        times, sent, step="post", color=IDLE, alpha=0.6, lw=0, label="Part of the interval sent"
+    )
+    axes.step(times, level, where="post", color=LOWMERE, lw=1.6, label="Mean level")
+    axes.set(ylabel="Level", xlim=times[[0, -1]], ylim=(np.nanmin([*level, 0]) - 0.05, 1.05))
+    head(axes, "The live signal")
 
 
 def _draw(axes: Axes, found: Findings, span: slice, when: str) -> None:
     ledger, (feeder, _) = found.ledger, found.tightest
     times = found.times[span.start : span.stop + 1]
-    unit, kw = ("MW", 1000) if ledger.cap_kw[feeder].max() >= 2000 else ("kW", 1)
+    unit, kw = _unit(ledger.cap_kw[feeder])
     width = 1.8 if len(times) <= 3 * DAY else 1.0
 
     def steps(feeders_kw: Floats) -> Floats:
-        return np.append(feeders_kw[feeder, span], feeders_kw[feeder, span.stop - 1]) / kw
+        return _steps(feeders_kw[feeder], span) / kw
 
     idle, cap, draw = steps(ledger.idle_kw), steps(ledger.cap_kw), steps(found.lowmere.draw_kw)
     axes.step(times, draw, where="post", color=LOWMERE, lw=width, zorder=3, label="Lowmere")

@@ -13,6 +13,7 @@ from lowmere.errors import UserError
 from lowmere.fleet.folder import Fleet
 from lowmere.grid.arrays import Floats
 from lowmere.grid.site import INTERVALS_PER_HOUR
+from lowmere.report.measured import Measured, read_measured
 from lowmere.sim.run_folder import named_fleet, read_manifest
 from lowmere.sim.scenario import first_interval_of
 
@@ -22,8 +23,10 @@ class Run:
     fleet: Fleet
     manifest: dict[str, Any]
     battery_kw: Floats  # site x interval
+    cycled_kw: Floats  # likewise: what went both in and out within the interval
     fallback_share: Floats  # of the farms, by interval
     rounds: list[dict[str, Any]]  # the rows of rounds.parquet
+    measured: Measured
 
     @property
     def hours(self) -> int:
@@ -49,10 +52,12 @@ def read_run(path: Path, fleet: Fleet | None = None) -> Run:
         rounds = pq.read_table(path / "rounds.parquet").to_pylist()
     except (OSError, pa.ArrowInvalid) as error:
         raise UserError(f"{path} is damaged: {error}") from None
-    return Run(fleet, manifest, *_grids(path, dispatch, fleet), rounds)
+    battery_kw, cycled_kw, fallback_share = _grids(path, dispatch, fleet)
+    measured = read_measured(path, fleet, battery_kw.shape[1])
+    return Run(fleet, manifest, battery_kw, cycled_kw, fallback_share, rounds, measured)
 
 
-def _grids(path: Path, dispatch: pa.Table, fleet: Fleet) -> tuple[Floats, Floats]:
+def _grids(path: Path, dispatch: pa.Table, fleet: Fleet) -> tuple[Floats, Floats, Floats]:
     site_ids, modes = (dispatch[name].combine_chunks() for name in ("site_id", "mode"))
     names = site_ids.dictionary.to_pylist()
     times_s = dispatch["time"].to_numpy().astype("datetime64[s]").astype(np.int64)
@@ -69,7 +74,10 @@ def _grids(path: Path, dispatch: pa.Table, fleet: Fleet) -> tuple[Floats, Floats
     battery_kw[rows, columns] = dispatch["battery_kw"].to_numpy()
     if np.isnan(battery_kw).any():
         raise UserError(f"{path} is damaged: dispatch.parquet has gaps")
+    cycled_kw = np.zeros(battery_kw.shape)
+    if "cycled_kw" in dispatch.column_names:
+        cycled_kw[rows, columns] = np.nan_to_num(dispatch["cycled_kw"].to_numpy())
     fallback = np.array([mode == "fallback" for mode in modes.dictionary.to_pylist()])[
         modes.indices.to_numpy()
     ]
-    return battery_kw, np.bincount(columns, fallback) / len(names)
+    return battery_kw, cycled_kw, np.bincount(columns, fallback) / len(names)

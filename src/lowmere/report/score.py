@@ -39,10 +39,12 @@ def scored(intervals: int) -> slice:
     return slice(0 if intervals < SHORT_RUN else intervals // 2, intervals)
 
 
-def score(ledger: Ledger, battery_kw: Floats, *, span: slice | None = None) -> Score:
+def score(
+    ledger: Ledger, battery_kw: Floats, cycled_kw: Floats | None = None, *, span: slice | None = None
+) -> Score:
     draw_kw, savings, late = (
         ledger.draw_kw(battery_kw),
-        ledger.savings(battery_kw),
+        ledger.savings(battery_kw, cycled_kw),
         span or scored(ledger.intervals),
     )
     return Score(
@@ -51,5 +53,5 @@ def score(ledger: Ledger, battery_kw: Floats, *, span: slice | None = None) -> S
         breaches=ledger.breaches(draw_kw),
         saving_by_farm=savings.sum(1),
         saving=savings[:, late].sum(0),
-        optimum=optimum(ledger, battery_kw, late),
+        optimum=optimum(ledger, battery_kw, late, cycled_kw=cycled_kw),
     )

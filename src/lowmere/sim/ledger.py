@@ -44,16 +44,21 @@ class Ledger:
     def breaches(self, draw_kw: Floats) -> int:
         return int(self.breached(draw_kw).sum())
 
-    def savings(self, battery_kw: Floats) -> Floats:
-        """Site x interval: the bill with an idle battery, less the bill as dispatched."""
-        wear = self.batteries[:, 3:] * np.maximum(-battery_kw, 0)
+    def savings(self, battery_kw: Floats, cycled_kw: Floats | None = None) -> Floats:
+        """Site x interval: the bill with an idle battery, less the bill as dispatched and the wear.
+
+        `cycled_kw` is the mean power that went both in and out within an interval. It wears the battery too.
+        """
+        wear = self.batteries[:, 3:] * (np.maximum(-battery_kw, 0) + (0 if cycled_kw is None else cycled_kw))
         per_hour: Floats = self._bill(self.load_kw) - self._bill(self.load_kw + battery_kw) - wear
         return per_hour / INTERVALS_PER_HOUR
 
-    def stored_kwh(self, battery_kw: Floats, after: int) -> Floats:
-        """Each battery's charge after so many intervals. It starts half full."""
+    def stored_kwh(self, battery_kw: Floats, after: int, cycled_kw: Floats | None = None) -> Floats:
+        """Each battery's charge after so many intervals. It starts half full, and cycling loses both ways."""
         kwh, _, efficiency, _ = self.batteries.T
         in_kw, out_kw = battery_kw[:, :after].clip(min=0).sum(1), -battery_kw[:, :after].clip(max=0).sum(1)
+        if cycled_kw is not None:
+            in_kw, out_kw = (each + cycled_kw[:, :after].sum(1) for each in (in_kw, out_kw))
         stored: Floats = kwh / 2 + (in_kw * efficiency - out_kw / efficiency) / INTERVALS_PER_HOUR
         return stored.clip(0, kwh)
 

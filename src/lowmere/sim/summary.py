@@ -32,7 +32,7 @@ def summarise(run: RunFolder) -> Summary:
         missed=len(run.fleet.feeders) * ledger.intervals // INTERVALS_PER_HOUR - len(outcomes),
         peak_over_cap=float(ledger.over_cap(draw_kw).max()),
         breaches=ledger.breaches(draw_kw),
-        saving=float(ledger.savings(run.battery_kw).sum()),
+        saving=float(ledger.savings(run.battery_kw, run.cycled_kw).sum()),
         fallback_share=float(run.fallback.mean()),
         turnaround_p50_s=float(np.quantile(waits_s, 0.5)) if waits_s else None,
         turnaround_p99_s=float(np.quantile(waits_s, 0.99)) if waits_s else None,
