@@ -66,6 +66,22 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "The check on {{ $labels.feeder }} has raised an alarm. See `lowmere why`."
+      - alert: LowmereCapBreached
+        expr: max by (feeder) (lowmere_feeder_measured_breaches) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "The meter on {{ $labels.feeder }} measured a quarter-hour's mean over the cap. See `lowmere status`."
+      - alert: LowmereFeederMeterFault
+        expr: max by (feeder) (lowmere_feeder_meter_alarms) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "A feeder meter on {{ $labels.feeder }} is silent or wrong, and is not used. See `lowmere status`."
+      - alert: LowmereDrawUnknown
+        expr: max by (feeder) (lowmere_feeder_metered) == 1 unless max by (feeder) (lowmere_feeder_draw_is_live) == 1
+        for: 15m
+        labels: {severity: page}
+        annotations:
+          summary: "For 15 minutes there has been no reading of {{ $labels.feeder }}, so a breach would go unseen."
       - alert: LowmereFarmsInFallback
         expr: max by (feeder) (lowmere_feeder_farms_in_fallback / lowmere_feeder_farms) > 0.1
         for: 15m

@@ -102,6 +102,38 @@ tests:
           - {value: 1, labels: 'ALERTS{alertstate="firing", alertname="LowmereFarmFault", severity="ticket", feeder="north", fault="meter"}'}
       - {expr: *firing, eval_time: 70m, exp_samples: []}
 
+  - name: north breaches its cap, as one replica reports; south's only meter dies; east fails over; west has no meter
+    interval: 1m
+    input_series:
+      - {series: lowmere_quorum, values: 1x90}
+      - {series: 'lowmere_feeder_metered{feeder="north"}', values: 1x90}
+      - {series: 'lowmere_feeder_draw_is_live{instance="a", feeder="north"}', values: 1x90}
+      - {series: 'lowmere_feeder_draw_is_live{instance="b", feeder="north"}', values: 0x90}
+      - {series: 'lowmere_feeder_measured_breaches{instance="a", feeder="north"}', values: 0x9 1x59 0x20}
+      - {series: 'lowmere_feeder_measured_breaches{instance="b", feeder="north"}', values: 0x90}
+      - {series: 'lowmere_feeder_metered{feeder="south"}', values: 1x90}
+      - {series: 'lowmere_feeder_draw_is_live{feeder="south"}', values: 1x8 0x50 1x30}
+      - {series: 'lowmere_feeder_meter_alarms{feeder="south"}', values: 0x9 1x49 0x30}
+      - {series: 'lowmere_feeder_metered{feeder="east"}', values: 1x90}
+      - {series: 'lowmere_feeder_draw_is_live{feeder="east"}', values: 1x28 0 0 1x59}
+      - {series: 'lowmere_feeder_meter_alarms{feeder="east"}', values: 0x90}
+      - {series: 'lowmere_feeder_metered{feeder="west"}', values: 0x90}
+      - {series: 'lowmere_feeder_draw_is_live{feeder="west"}', values: 0x90}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 9m, exp_samples: []}
+      - expr: *firing
+        eval_time: 10m
+        exp_samples:
+          - &breached {value: 1, labels: 'ALERTS{alertstate="firing", alertname="LowmereCapBreached", severity="page", feeder="north"}'}
+          - &fault {value: 1, labels: 'ALERTS{alertstate="firing", alertname="LowmereFeederMeterFault", severity="ticket", feeder="south"}'}
+      - expr: *firing
+        eval_time: 30m
+        exp_samples:
+          - *breached
+          - *fault
+          - {value: 1, labels: 'ALERTS{alertstate="firing", alertname="LowmereDrawUnknown", severity="page", feeder="south"}'}
+      - {expr: *firing, eval_time: 75m, exp_samples: []}
+
   - name: an upgrade of the farms takes six days on south, and misses one on north
     interval: 4m
     input_series:

@@ -7,7 +7,7 @@ from lowmere.coordinator.monitoring.farm_reports import SOFTWARE, Report, count_
 from lowmere.protocol.codec import encode
 from lowmere.protocol.messages import HealthReport
 from lowmere.store.client import Put, StoreUnavailable
-from tests.coordinator.test_monitor import FARMS, OWNER_KEY, ROSTER, SEATS, scene  # noqa: F401
+from tests.coordinator.test_monitor import FARMS, OWNER_KEY, ROSTER, SEATS, roster, scene  # noqa: F401
 
 DEAD, WELL = HealthReport("1.0", ("meter", "battery", "meter")), HealthReport("1.0", ())
 

@@ -91,8 +91,13 @@ class Scene:
 
 
 @pytest.fixture
-async def scene(monkeypatch, tmp_path):
-    store, server, founding = Store(), Server("a", LOOPBACK, 1, 1), Founding(QUICK, (ROSTER,))
+def roster():
+    return ROSTER
+
+
+@pytest.fixture
+async def scene(monkeypatch, tmp_path, roster):
+    store, server, founding = Store(), Server("a", LOOPBACK, 1, 1), Founding(QUICK, (roster,))
     path = write_replica(tmp_path / "a", CoopKeys.create(), founding, server, [server], LOOPBACK)
 
     async def survey(*_):

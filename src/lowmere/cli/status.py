@@ -15,6 +15,7 @@ from lowmere.errors import Unavailable, UserError
 
 if TYPE_CHECKING:
     from lowmere.coordinator.monitoring.health import FeederDetail, FeederHealth, Health
+    from lowmere.coordinator.monitoring.live_draw import LiveDraw
 
 ReplicaToml = Annotated[
     Path | None,
@@ -91,6 +92,7 @@ def _feeder_lines(feeder: "FeederHealth") -> Iterator[str]:
         f"{feeder.farms} farms, {feeder.late} late, {feeder.silent} silent, {feeder.in_fallback} in fallback"
         f", {feeder.reports.faulty} with a fault"
     )
+    yield from (f"  {line}" for line in _draw_lines(feeder.live))
     if software := feeder.reports.software:
         unreported = max(feeder.farms - sum(software.values()), 0)
         counts = [f"{farms} on {each}" for each, farms in software.items()]
@@ -105,6 +107,28 @@ def _feeder_lines(feeder: "FeederHealth") -> Iterator[str]:
             yield f"  bad messages came from {', '.join(last.suspects)}"
     if (now := feeder.progress) and now.step != "decided":
         yield f"  round {now.round} is {now.step}: {now.updates} updates and {now.draws} draws are in"
+
+
+def _draw_lines(live: "LiveDraw | None") -> Iterator[str]:
+    if not live:
+        yield "draw: not measured, since the feeder has no meter"
+        return
+    if not (now := live.now):
+        yield "draw: NOT KNOWN, since there is no recent word from the feeder's owner"
+        return
+    if now.draw_kw is None:
+        yield f"draw: NOT KNOWN, since no meter has a fresh reading; the cap is {now.cap_kw:.0f} kW"
+    else:
+        room = f"{now.unused_kw:.0f} kW unused" if now.draw_kw <= now.cap_kw else "OVER the cap"
+        doubt = " by a meter IN DOUBT" if now.is_doubted else ""
+        mean = "" if now.mean_kw is None else f"; this quarter-hour's mean is {now.mean_kw:.0f} kW"
+        age = f"measured {now.age_s:.0f} s ago"
+        yield f"draw: {now.draw_kw:.0f} of {now.cap_kw:.0f} kW, {room}, {age}{doubt}{mean}"
+    yield f"signal: not sent; {now.why_no_signal}" if now.level is None else f"signal: level {now.level:.2f}"
+    if now.bold_room_kw is not None:
+        yield f"room to charge: {now.firm_room_kw:.0f} kW firm, {now.bold_room_kw:.0f} kW bold"
+    meters = [f"{name} ({fault or 'sound'})" for name, fault in sorted(now.meters.items())]
+    yield f"meters: {', '.join(meters) or 'none has been heard'}"
 
 
 def _detail_lines(detail: "FeederDetail") -> Iterator[str]:

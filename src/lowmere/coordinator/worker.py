@@ -15,6 +15,7 @@ from lowmere.coordinator.clock_guard import ClockGuard, JumpDetector
 from lowmere.coordinator.config import ReplicaConfig
 from lowmere.coordinator.gateway import Connection, frame
 from lowmere.coordinator.meters import MeterServer
+from lowmere.coordinator.monitoring.live_draw import record_draws
 from lowmere.coordinator.monitoring.progress import record_progress
 from lowmere.coordinator.owner import Owner, Probe, read_clocks
 from lowmere.coordinator.placement import Seat
@@ -83,6 +84,7 @@ class Worker:
                 )
                 tasks.create_task(self._meters.run())
                 tasks.create_task(record_progress(self._client, self.owners))
+                tasks.create_task(record_draws(self._client, self._clock, self.owners))
                 while True:
                     await self._turn(tasks)
                     await asyncio.sleep(self._timings.beat_s)

@@ -34,18 +34,24 @@ class LiveTerms(NamedTuple):
     idle_kw: Floats  # the feeder's expected draw with idle batteries
     span_kw: Floats  # what batteries could add to that under the bold allowance
     beyond_firm_kw: Floats  # the part of the span that needs a signal
+    firm_span_kw: Floats  # the span under the firm allowance; only for show
     correction: float  # by which readings are multiplied, since the meter may read low
     is_trusted: bool  # False while the farms' summed draw shows the meter to be far too low
     confirmed: int  # the last interval in which that draw bore the meter out
+
+    def room_kw(self, slot: int) -> tuple[float, float]:
+        """What batteries could add to the draw in this slot under the firm allowance, and under the bold."""
+        return float(self.firm_span_kw[slot]), float(self.span_kw[slot])
 
     @classmethod
     def of(cls, state: State) -> "LiveTerms | None":
         """None until a round has been checked with a meter."""
         if not state.live_rows:
             return None
-        idle_kw, span_kw, beyond_firm_kw = unpack(state.live_rows).reshape(-1, DAY)
+        idle_kw, span_kw, beyond_firm_kw, firm_span_kw = unpack(state.live_rows).reshape(-1, DAY)
         meter = state.reconciliation
-        return cls(idle_kw, span_kw, beyond_firm_kw, meter.correction, not meter.short_kw, meter.confirmed)
+        trust = meter.correction, not meter.short_kw, meter.confirmed
+        return cls(idle_kw, span_kw, beyond_firm_kw, firm_span_kw, *trust)
 
 
 class Choice(NamedTuple):

@@ -229,7 +229,9 @@ class CapCheck:
         idle_kw = expected_load_kw(summed) + state.reconciliation.other_load_kw()
         span_kw = (used.summed_kw - summed.draw_kw[-1]).clip(0)
         beyond_firm_kw = (used.allowance - firm.allowance) * self._kwh
-        state = replace(state, bold_centre=centre, live_rows=pack([idle_kw, span_kw, beyond_firm_kw]))
+        firm_span_kw = (firm.summed_kw - summed.draw_kw[-1]).clip(0)
+        live_rows = pack([idle_kw, span_kw, beyond_firm_kw, firm_span_kw])
+        state = replace(state, bold_centre=centre, live_rows=live_rows)
         return bold if is_granted else None, state
 
     def _points(self, centre: bytes, state: State, outlook: Outlook) -> Floats:
@@ -289,8 +291,9 @@ def _result(summed_kw: Floats, reserve_kw: Floats, cap_kw: Floats, bold: Choice 
     if bold:
         total_kw = np.maximum(total_kw, bold.summed_kw + bold.reserve_kw)
     slot = int((total_kw - cap_kw).argmax())
-    side = "under" if total_kw[slot] <= cap_kw[slot] else "over"
-    reason = f"{side} the cap: {total_kw[slot]:.0f} of {cap_kw[slot]:.0f} kW at {_clock(slot)}"
+    # Never "under the cap": this is a forecast, and only a meter can say that.
+    side = "passed the check on last week's load" if total_kw[slot] <= cap_kw[slot] else "over the cap"
+    reason = f"{side}: {total_kw[slot]:.0f} of {cap_kw[slot]:.0f} kW at {_clock(slot)}"
     result = CheckResult(
         reason, float(total_kw[slot]), float(cap_kw[slot]), pack(summed_kw), pack(reserve_kw), ()
     )

@@ -1,6 +1,7 @@
 """The owner's side of the live loop: the feeder's meter readings go in, and the signal's level comes out.
 
-A pure machine, and all in memory: a new owner starts afresh. Times are on the feeder's clock.
+A pure machine, and all in memory: a new owner judges the meters afresh, and needs nothing from the last.
+If it is given that one's means, it takes them over. Times are on the feeder's clock.
 """
 
 import math
@@ -48,17 +49,24 @@ class LiveStatus(Struct, frozen=True):
     cap_kw: float
     level: float | None  # of the signal; None while none is sent
     why_no_signal: str  # empty while one is sent
-    meters: dict[str, MeterFault | None]  # every meter that this owner has heard, and its fault
-    breaches: tuple[
-        tuple[int, float, float], ...
-    ]  # intervals of the last hour over the cap: mean and cap, kW
+    meters: dict[str, MeterFault | None]  # every meter that has been heard, and its fault
     alarms: tuple[str, ...]  # about the meters
+    is_doubted: bool  # The reading is from a meter that may read low, and is not steered by.
+    firm_room_kw: float | None  # what batteries may add in this interval with no signal; None until checked
+    bold_room_kw: float | None  # and at level 1
 
 
-class _Interval(NamedTuple):
+class MeasuredInterval(NamedTuple):
+    """The readings of one interval, so far."""
+
     covered_s: float
     mean_kw: float
     cap_kw: float
+
+    @property
+    def is_covered(self) -> bool:
+        """Whether there were enough for its mean to count as known."""
+        return self.covered_s >= COVERED * INTERVAL_S
 
 
 class LiveLoop:
@@ -70,7 +78,7 @@ class LiveLoop:
         self._terms: LiveTerms | None = None
         self._guards: dict[str, MeterGuard] = {}
         self._sound_s: dict[str, float] = {}  # when each meter last had no fault
-        self._intervals: dict[int, _Interval] = {}
+        self.intervals: dict[int, MeasuredInterval] = {}
         self._regulator: Regulator | None = None
         self._began_s = math.inf  # at the first tick
         self._looked_s = -math.inf  # at the last
@@ -88,6 +96,17 @@ class LiveLoop:
         if terms:
             for guard in self._guards.values():
                 guard.confirm(terms.confirmed)
+
+    def inherit(self, now_s: float, intervals: dict[int, MeasuredInterval], meter_ids: Iterable[str]) -> None:
+        """Take over what the last owner measured, and expect its meters. Call it once, at any time."""
+        for interval, theirs in intervals.items():
+            ours = self.intervals.get(interval, theirs._replace(covered_s=0.0))
+            covered_s = theirs.covered_s + ours.covered_s
+            mean_kw = theirs.mean_kw + (ours.mean_kw - theirs.mean_kw) * ours.covered_s / covered_s
+            self.intervals[interval] = MeasuredInterval(covered_s, mean_kw, theirs.cap_kw)
+        for meter_id in meter_ids:
+            self._guards.setdefault(meter_id, MeterGuard())
+            self._sound_s.setdefault(meter_id, now_s)
 
     def read(self, now_s: float, meter_id: str, measured_s: float, kw: float) -> None:
         """Take a reading of the feeder's draw, import positive. One from the future counts as taken now."""
@@ -129,37 +148,37 @@ class LiveLoop:
 
     def measured_kw(self, now: int) -> Floats:
         """The mean draw in each of the four intervals before `now`; NaN where there were too few readings."""
-        intervals = (self._intervals.get(each) for each in range(now - INTERVALS_PER_HOUR, now))
-        return np.array(
-            [i.mean_kw if i and i.covered_s >= COVERED * INTERVAL_S else np.nan for i in intervals]
-        )
+        intervals = (self.intervals.get(each) for each in range(now - INTERVALS_PER_HOUR, now))
+        return np.array([each.mean_kw if each and each.is_covered else np.nan for each in intervals])
 
     def metering(self, now: int) -> Metering:
         """What the check of the round that began in interval `now` needs to know, as of the last tick."""
         is_reading = not self._looked_s - self._read_s >= INTERVAL_S
-        return Metering(self.measured_kw(now), is_reading, self.alarms(self._looked_s))
+        breaches = tuple(
+            breach_in_words(interval * INTERVAL_S, each.mean_kw, each.cap_kw)
+            for interval, each in sorted(self.intervals.items())
+            if now - INTERVALS_PER_HOUR <= interval < now and each.is_covered and each.mean_kw > each.cap_kw
+        )
+        return Metering(self.measured_kw(now), is_reading, breaches + self.alarms(self._looked_s))
 
     def status(self, now_s: float) -> LiveStatus:
         """The feeder's draw, the signal and the meters' faults, as of `now_s`."""
-        now, faults = (
-            int(now_s // INTERVAL_S),
-            {name: each.fault(now_s) for name, each in self._guards.items()},
-        )
+        now, terms = int(now_s // INTERVAL_S), self._terms
+        faults = {name: each.fault(now_s) for name, each in self._guards.items()}
         guard = self._highest(each for each in self._guards.values() if each.is_fresh(now_s))
-        ended = zip(range(now - INTERVALS_PER_HOUR, now), self.measured_kw(now).tolist(), strict=True)
-        capped_kw = {interval: each.cap_kw for interval, each in self._intervals.items()}
+        firm_kw, bold_kw = terms.room_kw(now % DAY) if terms else (None, None)
         return LiveStatus(
             draw_kw=guard.kw if guard else None,
             measured_s=guard.measured_s if guard else None,
-            mean_kw=self._intervals[now].mean_kw if now in self._intervals else None,
+            mean_kw=self.intervals[now].mean_kw if now in self.intervals else None,
             cap_kw=0.0 if self.cap_kw is None else float(self.cap_kw[now % DAY]),
             level=self._sent,
             why_no_signal="" if self._sent is not None else self._why_no_signal(faults),
             meters=faults,
-            breaches=tuple(
-                (each, kw, capped_kw[each]) for each, kw in ended if kw > capped_kw.get(each, math.inf)
-            ),
             alarms=self.alarms(now_s),
+            is_doubted=bool(guard and (guard.fault(now_s) or (terms and not terms.is_trusted))),
+            firm_room_kw=firm_kw,
+            bold_room_kw=bold_kw,
         )
 
     def alarms(self, now_s: float) -> tuple[str, ...]:
@@ -181,7 +200,7 @@ class LiveLoop:
         if not self._regulator:  # Farms may be charging by another owner's signal, or by their firm limits.
             charging_kw = min(draw_kw, cap_kw) - terms.idle_kw[slot]
             self._regulator = Regulator(self._response_s, float(np.clip(charging_kw / max(span_kw, 1), 0, 1)))
-        covered_s, mean_kw, _ = self._intervals.get(int(now_s // INTERVAL_S), (0.0, 0.0, 0.0))
+        covered_s, mean_kw, _ = self.intervals.get(int(now_s // INTERVAL_S), (0.0, 0.0, 0.0))
         self._ticked_s, so_far = now_s, (covered_s, terms.correction * mean_kw)
         return self._regulator.next_level(now_s, (guard.measured_s, draw_kw), so_far, cap_kw, span_kw)
 
@@ -192,14 +211,16 @@ class LiveLoop:
         if seconds <= 0:
             return
         seconds, interval = min(seconds, 2 * PERIOD_S), int(guard.measured_s // INTERVAL_S)
-        if interval not in self._intervals:
-            self._intervals = {
-                i: each for i, each in self._intervals.items() if 0 < interval - i < KEPT_INTERVALS
+        if interval not in self.intervals:
+            self.intervals = {
+                i: each for i, each in self.intervals.items() if 0 < interval - i < KEPT_INTERVALS
             }
-        so_far = self._intervals.get(interval) or _Interval(0.0, 0.0, float(self.cap_kw[interval % DAY]))
+        so_far = self.intervals.get(interval) or MeasuredInterval(
+            0.0, 0.0, float(self.cap_kw[interval % DAY])
+        )
         covered_s = so_far.covered_s + seconds
         mean_kw = so_far.mean_kw + (guard.kw - so_far.mean_kw) * seconds / covered_s
-        self._intervals[interval] = _Interval(covered_s, mean_kw, so_far.cap_kw)
+        self.intervals[interval] = MeasuredInterval(covered_s, mean_kw, so_far.cap_kw)
 
     def _why_no_signal(self, faults: dict[str, MeterFault | None]) -> str:
         if not self._terms:
@@ -215,6 +236,13 @@ class LiveLoop:
     @staticmethod
     def _highest(guards: Iterable[MeterGuard]) -> MeterGuard | None:
         return max(guards, key=lambda guard: guard.kw, default=None)
+
+
+def breach_in_words(start_s: float, mean_kw: float, cap_kw: float) -> str:
+    """The alarm for an interval whose measured mean was over the cap."""
+    hours, minutes = divmod(int(start_s) // 60 % (24 * 60), 60)
+    mean = f"from {hours:02}:{minutes:02} the meter's mean was {mean_kw:.0f} kW"
+    return f"the cap of {cap_kw:.0f} kW was breached: {mean}"
 
 
 def _slot(now_s: float) -> int:

@@ -18,6 +18,7 @@ progress/F            its round so far, and how many farms are missing; for show
 roll/F                which farms those are; likewise
 reports/F             each farm's last health report; likewise
 report-counts/F       those as counts; likewise
+live/F                a metered feeder's real draw and signal, each second; likewise
 tip/F                 names the last entry of the feeder's log
 log/F/ROUND/N         the entries of recent rounds
 head/F                the last outcome and the merge rule's state
@@ -39,6 +40,7 @@ OWNERS = ROOT + "owners/"
 ORDERS = ROOT + "orders/"
 PROGRESS = ROOT + "progress/"
 REPORT_COUNTS = ROOT + "report-counts/"
+LIVE = ROOT + "live/"
 TIPS = ROOT + "tip/"
 HEADS = ROOT + "head/"
 EVIDENCE = ROOT + "evidence/"
@@ -70,6 +72,7 @@ class FeederKeys:
         self.roll = f"{ROOT}roll/{name}"
         self.reports = f"{ROOT}reports/{name}"
         self.report_counts = REPORT_COUNTS + name
+        self.live = LIVE + name
         self.tip = TIPS + name
         self.head = HEADS + name
 

@@ -1,14 +1,17 @@
 """How rounds ended, and why."""
 
+import math
 from datetime import UTC, datetime
 from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
 from msgspec.structs import asdict
 
+from lowmere.clock import INTERVAL_S
 from lowmere.coordinator.api.feeders import named_feeders
 from lowmere.coordinator.api.routes import Call, NotFound, Routes
-from lowmere.grid.arrays import unpack
+from lowmere.grid.arrays import Floats, slots_from, unpack
+from lowmere.grid.site import INTERVALS_PER_HOUR
 from lowmere.learning.update import PARAMETERS
 from lowmere.protocol.messages import Number
 from lowmere.protocol.records import Evidence
@@ -32,6 +35,8 @@ class Round(Struct, frozen=True):
     alarms: tuple[str, ...]
     median_reward: float  # saving over an idle battery, as a fraction of the price of filling it once
     parameters: dict[str, float] | None  # of a published version
+    measured_kw: list[float | None]  # the meter's mean in the four intervals before it; empty with no meter
+    hour_caps_kw: list[float]  # the cap in the four intervals from its start
 
 
 class Why(Round, frozen=True):
@@ -62,7 +67,7 @@ async def explain_round(call: Call, feeder_id: str, round: Number) -> Why:
         **asdict(_round(evidence)),
         summed_kw=unpack(evidence.verdict.summed_kw).round(1).tolist(),
         reserve_kw=unpack(evidence.verdict.reserve_kw).round(1).tolist(),
-        caps_kw=(evidence.nominal_cap_kw * unpack(evidence.limit.share_scale)).round(1).tolist(),
+        caps_kw=_caps_kw(evidence).tolist(),
         attempts=evidence.attempts,
         rejected=evidence.rejected,
         suspects=evidence.suspects,
@@ -77,8 +82,13 @@ async def evidence_of(client: Client, feeder_id: str, round: int) -> Evidence:
     return found[0]
 
 
+def _caps_kw(evidence: Evidence) -> Floats:
+    return (evidence.nominal_cap_kw * unpack(evidence.limit.share_scale)).round(1)
+
+
 def _round(evidence: Evidence) -> Round:
     verdict, policy = evidence.verdict, evidence.policy
+    slots = slots_from(int(evidence.start_s // INTERVAL_S))[:INTERVALS_PER_HOUR]
     return Round(
         round=evidence.round,
         start=datetime.fromtimestamp(evidence.start_s, UTC),
@@ -93,4 +103,8 @@ def _round(evidence: Evidence) -> Round:
         alarms=verdict.alarms,
         median_reward=evidence.median_reward,
         parameters=dict(zip(PARAMETERS, unpack(policy.parameters).tolist(), strict=True)) if policy else None,
+        measured_kw=[
+            None if math.isnan(kw) else round(kw, 1) for kw in unpack(evidence.measured_kw).tolist()
+        ],
+        hour_caps_kw=_caps_kw(evidence)[slots].tolist(),
     )

@@ -10,7 +10,9 @@ from msgspec import Struct
 from lowmere.clock import MAX_SKEW_S, duration_in_words
 from lowmere.coordinator.clock_guard import is_in_the_future, would_skip_rounds
 from lowmere.coordinator.monitoring.farm_reports import ReportCounts
+from lowmere.coordinator.monitoring.live_draw import IntervalMean, LiveDraw
 from lowmere.coordinator.monitoring.progress import RoundProgress
+from lowmere.protocol.live import breach_in_words
 from lowmere.protocol.settings import Settings
 from lowmere.store.gap import Gap, first_unused_round
 
@@ -68,6 +70,7 @@ class FeederHealth(Struct, frozen=True):
     reports: ReportCounts  # what its farms last said of their health and software
     other_software: int  # farms that run a version that no replica runs
     clock_problem: str = ""  # why a clock keeps its rounds from running, and what to do
+    live: LiveDraw | None = None  # None if it has no meter, so that its draw is not measured
 
     @property
     def is_running(self) -> bool:
@@ -83,6 +86,7 @@ class FeederDetail(Struct, frozen=True):
     in_fallback: tuple[str, ...]
     faults: dict[str, tuple[str, ...]]  # by farm, for those that report any
     other_software: dict[str, str]  # by farm, for those that run a version that no replica runs
+    measured: tuple[IntervalMean, ...] = ()  # the meter's last two hours, with this interval so far
 
 
 class Health(Struct, frozen=True):
@@ -132,6 +136,8 @@ def problems(health: Health, gap: Gap) -> Iterator[str]:
     elif gap.first_round > max(health.round, 1):
         yield f"Farms may hold versions that the store has lost, so rounds go on from {gap.first_round}."
     for feeder in feeders:
+        yield from (f"{feeder.feeder_id}: {breach}." for breach in _breaches(feeder))
+    for feeder in feeders:
         yield from _stoppages(feeder)
     for replica in replicas:
         if replica.state != "voting":
@@ -146,6 +152,11 @@ def problems(health: Health, gap: Gap) -> Iterator[str]:
         yield f"Replicas run different software ({', '.join(versions)}). Finish the upgrade."
 
 
+def _breaches(feeder: FeederHealth) -> list[str]:
+    breaches = feeder.live.breaches if feeder.live else ()
+    return [breach_in_words(each.start_s, each.mean_kw, each.cap_kw) for each in breaches]
+
+
 def _stoppages(feeder: FeederHealth) -> Iterator[str]:
     if feeder.clock_problem:
         yield f"{feeder.feeder_id}: {feeder.clock_problem}"
@@ -156,8 +167,8 @@ def _stoppages(feeder: FeederHealth) -> Iterator[str]:
 
 
 def _troubles(feeder: FeederHealth) -> Iterator[str]:
-    if feeder.last:
-        yield from (f"{alarm}." for alarm in feeder.last.alarms)
+    alarms = [*(feeder.live.alarms if feeder.live else ()), *(feeder.last.alarms if feeder.last else ())]
+    yield from (f"{alarm}." for alarm in dict.fromkeys(alarms) if alarm not in _breaches(feeder))
     if feeder.orders.paused:
         yield "publishing is paused, until `lowmere resume`."
     if feeder.orders.to_share:

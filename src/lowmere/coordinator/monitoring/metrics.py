@@ -8,6 +8,7 @@ from prometheus_client.core import GaugeMetricFamily
 from prometheus_client.registry import Collector
 
 from lowmere.coordinator.monitoring.health import FeederHealth, Health, LastRound, ReplicaHealth
+from lowmere.coordinator.monitoring.live_draw import DrawNow
 from lowmere.protocol.messages import FAULTS
 
 T = TypeVar("T")
@@ -49,6 +50,33 @@ FEEDER: Gauges[FeederHealth] = {
     "farms_in_fallback": ("Farms that have missed more than two rounds.", lambda feeder: feeder.in_fallback),
     "farms_faulty": ("Farms that last reported any fault.", lambda feeder: feeder.reports.faulty),
     "farms_on_other_software": ("Farms whose version no replica runs.", lambda feeder: feeder.other_software),
+    "metered": ("1 if it has a meter. If not, its draw is not measured.", lambda feeder: bool(feeder.live)),
+    "draw_is_live": (
+        "1 if a meter's fresh reading is known.",
+        lambda feeder: bool(feeder.live and feeder.live.now and feeder.live.now.draw_kw is not None),
+    ),
+    "measured_breaches": (
+        "Intervals of the last hour whose measured mean was over the cap.",
+        lambda feeder: len(feeder.live.breaches) if feeder.live else 0,
+    ),
+    "meter_alarms": (
+        "Alarms about its meters: silent, late, stuck, fallen or never heard.",
+        lambda feeder: len(feeder.live.alarms) if feeder.live else 0,
+    ),
+}
+DRAW_NOW: Gauges[DrawNow] = {  # Each is left out while it is not known, so that no old value passes for live.
+    "draw_watts": ("The meter's latest reading.", lambda now: _watts(now.draw_kw)),
+    "draw_age_seconds": ("Since that was taken.", lambda now: now.age_s),
+    "draw_is_doubted": ("1 if that meter may read low.", lambda now: now.is_doubted),
+    "interval_mean_watts": ("The meter's mean in this interval so far.", lambda now: _watts(now.mean_kw)),
+    "cap_watts": ("The cap in this interval.", lambda now: _watts(now.cap_kw)),
+    "unused_headroom_watts": ("The cap less the latest reading, or 0.", lambda now: _watts(now.unused_kw)),
+    "signal_level": ("From 1, the bold allowance, through 0, no charging, to -1.", lambda now: now.level),
+    "firm_room_watts": (
+        "What all batteries may charge with no signal.",
+        lambda now: _watts(now.firm_room_kw),
+    ),
+    "bold_room_watts": ("What all batteries may charge at level 1.", lambda now: _watts(now.bold_room_kw)),
 }
 LAST_ROUND: Gauges[LastRound] = {
     "number": ("The last round decided.", lambda last: last.round),
@@ -67,6 +95,10 @@ LAST_ROUND: Gauges[LastRound] = {
 }
 
 
+def _watts(kw: float | None) -> float | None:
+    return None if kw is None else kw * WATTS_PER_KW
+
+
 def exposition(health: Health) -> bytes:
     return generate_latest(_Collector(health))
 
@@ -80,6 +112,10 @@ class _Collector(Collector):
         yield from _families("lowmere", CLUSTER, [], [([], self._health)])
         yield from _families("lowmere_replica", REPLICA, ["replica"], [([r.name], r) for r in replicas])
         yield from _families("lowmere_feeder", FEEDER, ["feeder"], [([f.feeder_id], f) for f in feeders])
+        nows = [
+            ([feeder.feeder_id], feeder.live.now) for feeder in feeders if feeder.live and feeder.live.now
+        ]
+        yield from _families("lowmere_feeder", DRAW_NOW, ["feeder"], nows)
         lasts = [([feeder.feeder_id], feeder.last) for feeder in feeders if feeder.last]
         yield from _families("lowmere_last_round", LAST_ROUND, ["feeder"], lasts)
         software = GaugeMetricFamily("lowmere_replica_info", "Always 1.", labels=["replica", "software"])

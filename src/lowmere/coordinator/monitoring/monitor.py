@@ -24,6 +24,7 @@ from lowmere.coordinator.monitoring.health import (
     is_other_software,
     problems,
 )
+from lowmere.coordinator.monitoring.live_draw import DrawRecord, LiveDraw, interval_means, live_draw
 from lowmere.coordinator.monitoring.onlooker import Onlooker
 from lowmere.coordinator.monitoring.progress import Progress, Roll
 from lowmere.coordinator.placement import Seat
@@ -56,6 +57,7 @@ class _Ending(NamedTuple):
     decided_s: float
     version: int
     refusals: int
+    was_metered: bool
 
 
 class Monitor:
@@ -73,6 +75,7 @@ class Monitor:
         self._looked_s = -math.inf
         self._source = self._member.local_client_url  # the member that last answered
         self._endings: dict[str, _Ending] = {}
+        self._draws: dict[str, DrawRecord] = {}
         self._tariff: tuple[tuple[int, int], float | None] | None = None
 
     async def close(self) -> None:
@@ -104,7 +107,9 @@ class Monitor:
         replicas = self._health.replicas if self._health else ()
         faults = {each: report.faults for each, report in reports if report.faults}
         software = {each: r.software for each, r in reports if is_other_software(r.software, replicas)}
-        return FeederDetail(feeder, roll.late, roll.silent, tuple(fallen), faults, software)
+        record = self._draws.get(feeder.feeder_id) if feeder.live else None
+        measured = interval_means(record, self._clock.now_s(), ended=False) if record else ()
+        return FeederDetail(feeder, roll.late, roll.silent, tuple(fallen), faults, software, tuple(measured))
 
     async def _look(self) -> Health:
         member = self._member
@@ -151,10 +156,11 @@ class Monitor:
         gap: Gap,
     ) -> tuple[FeederHealth, ...]:
         prefixes = layout.OWNERS, layout.TIPS, layout.ORDERS, layout.PROGRESS, layout.REPORT_COUNTS
-        items = await client.read(*map(under, prefixes))
+        items = await client.read(*map(under, (*prefixes, layout.LIVE)))
         owners, tips = _by_feeder(items[0], Seat), _by_feeder(items[1], Tip)
         orders, progresses = _by_feeder(items[2], Orders), _by_feeder(items[3], Progress)
-        report_counts = _by_feeder(items[4], ReportCounts)
+        report_counts, self._draws = _by_feeder(items[4], ReportCounts), _by_feeder(items[5], DrawRecord)
+        fences = {layout.feeder_of(item.key): item.revision for item in items[0]}
         timings, feeders, now_s = settings.timings, [], self._clock.now_s()
         longest_s = 2 * settings.round_s + timings.upload_window_s + timings.check_window_s
         for feeder_id, farms in sorted(sizes.items()):
@@ -186,7 +192,20 @@ class Monitor:
                     clock_problem=problem,
                 )
             )
-        return tuple(feeders)
+        # Last, since reading evidence takes time, in which these records grow old.
+        live_owners = {each: (seat, fences[each]) for each, seat in owners.items() if seat in live}
+        return tuple(
+            replace(each, live=self._live(each.feeder_id, live_owners.get(each.feeder_id)))
+            for each in feeders
+        )
+
+    def _live(self, feeder_id: str, owner: tuple[Seat, int] | None) -> LiveDraw | None:
+        """None for a feeder with no meter. A record that outlived its meter counts until a round says so."""
+        record, ending = self._draws.get(feeder_id), self._endings.get(feeder_id)
+        if not record or (ending and not ending.was_metered and ending.last.round > record.round):
+            return None
+        age_s = self._onlooker.wall_s(owner[0]) - record.wall_s if owner else math.inf
+        return live_draw(record, owner[1] if owner else None, age_s, self._clock.now_s())
 
     async def _ending(self, client: Client, feeder_id: str, round: int) -> _Ending | None:
         known = self._endings.get(feeder_id)
@@ -217,7 +236,9 @@ class Monitor:
         )
         version = evidence.version or outcome.version
         refusals = 0 if last.published else await count_evidence(client, feeder_id, version + 1, last.round)
-        self._endings[feeder_id] = _Ending(last, evidence.decided_s, version, refusals)
+        self._endings[feeder_id] = _Ending(
+            last, evidence.decided_s, version, refusals, bool(evidence.measured_kw)
+        )
         return self._endings[feeder_id]
 
     async def _tariff_until_s(self, client: Client, interval: int, notice: int) -> float | None:

@@ -37,6 +37,11 @@ class Onlooker:
                 return fit_to_own([(each.beat, each.offset_s) for each in alive])
             await asyncio.sleep(beat_s)
 
+    def wall_s(self, seat: Seat) -> float:
+        """The time by a worker's own wall clock, as its beats show it. Ours may differ by minutes."""
+        offsets_s = (each.offset_s for each in self._sightings.values() if each.beat.seat == seat)
+        return time.time() + next(offsets_s, 0.0)
+
     def _sight(self, item: Item, dead_after_s: float) -> _Sighting:
         if (last := self._sightings.get(item.key)) and last.revision == item.revision:
             return last

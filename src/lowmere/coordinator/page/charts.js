@@ -73,6 +73,64 @@ export function dayChart(slots, now_s, width) {
   );
 }
 
+/** The draw as a bar from zero, with the cap marked and the unused headroom between them. */
+export function gauge(draw_kw, cap_kw, width) {
+  const x = scale(0, Math.max(1.1 * cap_kw, draw_kw), 0, width);
+  const bar = (kind, from_kw, to_kw) =>
+    to_kw > from_kw && svg(`rect.${kind}`, { x: x(from_kw), y: 4, width: x(to_kw) - x(from_kw), height: 16 });
+  return chart(
+    width,
+    24,
+    `The draw of ${kw(draw_kw)} against the cap of ${kw(cap_kw)}`,
+    bar("unused", 0, cap_kw),
+    bar("draw", 0, draw_kw),
+    bar("over", cap_kw, draw_kw),
+    line("cap", x(cap_kw), 0, x(cap_kw), 24),
+  );
+}
+
+/** `slots` are {start_s, mean_kw, cap_kw}, oldest first, and may have gaps. At least three hours are shown. */
+export function measuredChart(slots, now_s, width) {
+  const [left, top, bottom] = [50, 18, 130];
+  const low_kw = Math.min(0, ...slots.map((slot) => slot.mean_kw));
+  const high_kw = 1.06 * Math.max(...slots.map((slot) => Math.max(slot.mean_kw, slot.cap_kw)));
+  const levels = ticks(low_kw, high_kw, 4).filter((level) => level >= low_kw && level <= high_kw);
+  const to_s = Math.max(slots.at(-1).start_s, now_s - (now_s % SLOT_S)) + SLOT_S;
+  const from_s = Math.min(slots[0].start_s, to_s - 3 * 3600);
+  const [x, y] = [scale(from_s, to_s, left, width), scale(low_kw, high_kw, bottom, top)];
+  const slotWidth = x(from_s + SLOT_S) - left;
+  const bar = (kind, { start_s, mean_kw, cap_kw }, one_kw, other_kw) =>
+    svg(
+      now_s < start_s + SLOT_S ? `rect.${kind}.so-far` : `rect.${kind}`,
+      {
+        x: x(start_s),
+        y: y(Math.max(one_kw, other_kw)),
+        width: slotWidth > 5 ? slotWidth - 1 : slotWidth,
+        height: Math.abs(y(one_kw) - y(other_kw)),
+      },
+      svg("title", `${clock(start_s)}: mean ${kw(mean_kw)}, cap ${kw(cap_kw)}`),
+    );
+  const every_s = 3600 * Math.ceil(((to_s - from_s) / 3600) * (70 / width));
+  const hours = [];
+  for (let time_s = Math.ceil(from_s / every_s) * every_s; time_s < to_s; time_s += every_s) hours.push(time_s);
+  return chart(
+    width,
+    bottom + 20,
+    "The meter's mean against the cap, for each quarter-hour",
+    text(left - 8, 8, "end", "kW"),
+    levels.map((level) => [
+      line("grid", left, y(level), width, y(level)),
+      text(left - 8, y(level) + 4, "end", whole(level)),
+    ]),
+    hours.map((time_s) => text(x(time_s), bottom + 16, "middle", clock(time_s))),
+    slots.map((slot) => [
+      bar("draw", slot, 0, slot.mean_kw),
+      slot.mean_kw > slot.cap_kw && bar("over", slot, slot.cap_kw, slot.mean_kw),
+      line("cap", x(slot.start_s), y(slot.cap_kw), x(slot.start_s + SLOT_S), y(slot.cap_kw)),
+    ]),
+  );
+}
+
 /** `points` are [round, value], oldest first. */
 function trace(points, x, y) {
   const [round, value] = points.at(-1);

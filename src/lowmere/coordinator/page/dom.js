@@ -1,5 +1,7 @@
 // Building the page from data. Text only ever becomes text nodes, so no id or reason can be taken for markup.
 
+const LEAST_ROOM = 200; // pixels; a panel that is not laid out yet has none
+
 export const byId = (id) => document.getElementById(id);
 
 /** h("p.note.bad", {title: "…"}, "text", child, [more]). The attributes may be left out. */
@@ -41,4 +43,5 @@ function match(shown, wanted) {
 }
 
 /** The pixels across a panel, inside its padding. */
-export const roomIn = (id) => byId(id).clientWidth - 2 * parseFloat(getComputedStyle(byId(id)).paddingLeft);
+export const roomIn = (id) =>
+  Math.max(byId(id).clientWidth - 2 * parseFloat(getComputedStyle(byId(id)).paddingLeft), LEAST_ROOM);

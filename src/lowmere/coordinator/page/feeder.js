@@ -53,7 +53,7 @@ function showHeading({ feeder, caps }, { now_s }) {
 function showSafety({ feeder, latest, caps }) {
   const { last, version } = feeder;
   let { level, words } = standing(feeder);
-  if (level === "good" && daySlots(latest, caps).some((slot) => slot.is_unchecked)) {
+  if (["good", "unknown"].includes(level) && latest && daySlots(latest, caps).some((slot) => slot.is_unchecked)) {
     [level, words] = ["warn", "New cap not checked yet"];
   }
   show(
@@ -143,7 +143,8 @@ function showDay({ feeder, why, latest, caps }, { now_s }) {
     h(
       "p.note",
       why.outcome === "refused" && "No farm runs this refused candidate. ",
-      "The draw is no meter reading: it is what the checked farms would take if all charged as far as allowed. ",
+      "This is no meter reading: it is what the checked farms would take if all charged as far as allowed. ",
+      feeder.live && "It is the firm allowance's check; the live signal may release more. ",
       "The reserve is for error, and for farms that were not checked. Times are UTC.",
     ),
   );

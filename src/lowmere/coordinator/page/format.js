@@ -9,6 +9,7 @@ export const dayAndClock = (unix_s) => `${iso(unix_s).slice(0, 10)} ${clock(unix
 
 export const whole = (value) => Math.round(value).toLocaleString("en");
 export const kw = (value) => `${whole(value)} kW`;
+export const percent = (part) => `${Math.round(100 * part)}%`;
 export const twoPlaces = (value) =>
   value
     .toFixed(2)

@@ -6,6 +6,7 @@ import { byId, h, show } from "./dom.js";
 import { showFeeder } from "./feeder.js";
 import { dayAndClock, duration, sentence } from "./format.js";
 import { showLearning } from "./learning.js";
+import { aged, showLive } from "./live.js";
 import { worstFirst } from "./standing.js";
 
 const POLL_MS = 2000;
@@ -28,7 +29,7 @@ async function refresh() {
   failure = found.failure;
   who = found.who ?? who;
   if (found.health) [health, answered_ms] = [found.health, Date.now()];
-  if (found.changes) picture = { ...found, time_ms: Date.now() };
+  if (found.changes) picture = found;
   setTimeout(() => mine === turn && refresh(), POLL_MS);
   render();
 }
@@ -45,6 +46,7 @@ async function look() {
       ids.includes(each),
     );
     const round = Number(wanted().get("round"));
+    found.time_ms = Date.now();
     [found.view, found.changes] = await Promise.all([readFeeder(id, round, picture?.view), readChanges()]);
   } catch (error) {
     found.failure = error;
@@ -59,11 +61,14 @@ function render() {
   showFreshness();
   if (health) showCluster(health);
   if (!picture) return;
-  const { view, changes } = picture;
-  showFeeders(picture.health.feeders, view.feeder.feeder_id, byId("filter").value.trim().toLowerCase());
+  const held_s = (Date.now() - picture.time_ms) / 1000;
+  const view = { ...picture.view, feeder: aged(picture.view.feeder, held_s) };
+  const feeders = picture.health.feeders.map((feeder) => aged(feeder, held_s));
+  showFeeders(feeders, view.feeder.feeder_id, byId("filter").value.trim().toLowerCase());
   showFeeder(view, picture.health);
+  showLive(view, picture.health);
   showLearning(view);
-  showChanges(changes);
+  showChanges(picture.changes);
 }
 
 function showFreshness() {
@@ -129,5 +134,5 @@ byId("logout").addEventListener("click", () =>
 byId("filter").addEventListener("input", render);
 addEventListener("resize", () => health && render());
 addEventListener("hashchange", followAddress);
-setInterval(() => health && showFreshness(), 1000);
+setInterval(() => health && render(), 1000); // so that a figure that has grown old is withdrawn
 followAddress();

@@ -1,6 +1,6 @@
 // What a feeder's figures amount to, in a level and a few words.
 
-import { count } from "./format.js";
+import { count, percent } from "./format.js";
 
 const LEVELS = ["bad", "warn", "unknown", "good"]; // worst first
 
@@ -8,9 +8,27 @@ const LEVELS = ["bad", "warn", "unknown", "good"]; // worst first
 const MANY_REFUSALS = 3;
 const MANY_IN_FALLBACK = 0.1;
 
-export function standing({ last, owner, overdue, clock_problem, refusals, orders, in_fallback, farms }) {
-  const is = (level, words) => ({ level, words });
+const WELL_OVER = 1.05; // of the cap: more than a meter's noise about a draw that is steered close to it
+
+const is = (level, words) => ({ level, words });
+
+/** Only a fresh reading from a sound meter is good news. A check is no measurement. */
+function measured(live) {
+  if (!live) return is("unknown", "Draw not measured");
+  if (live.now?.draw_kw == null) return is("warn", "No live reading");
+  if (live.now.is_doubted) return is("warn", "Meter in doubt");
+  return is("good", `Drawing ${percent(live.now.draw_kw / Math.max(live.now.cap_kw, 1))} of the cap`);
+}
+
+function isOver(now) {
+  return now?.draw_kw > now?.cap_kw && (now.mean_kw > now.cap_kw || now.draw_kw > WELL_OVER * now.cap_kw);
+}
+
+export function standing({ last, owner, overdue, clock_problem, refusals, orders, in_fallback, farms, live }) {
+  if (live?.breaches.length) return is("bad", "Cap breached");
+  if (isOver(live?.now)) return is("bad", "Over the cap now");
   if (clock_problem) return is("bad", "Stopped: check the clocks");
+  if (live?.alarms.length) return is("bad", "Meter fault");
   if (last?.alarms.length) return is("bad", "Alarm");
   if (!owner || overdue) return is("bad", "Not being checked");
   if (refusals >= MANY_REFUSALS && !orders.paused) return is("bad", `${count(refusals, "round")} refused`);
@@ -19,7 +37,7 @@ export function standing({ last, owner, overdue, clock_problem, refusals, orders
   if (!last) return is("unknown", "Not checked yet");
   if (!last.published) return is("warn", "Last round refused");
   if (in_fallback > MANY_IN_FALLBACK * farms) return is("warn", `${count(in_fallback, "farm")} in fallback`);
-  return is("good", "Under the cap");
+  return measured(live);
 }
 
 /** Otherwise by name, so that the list keeps still while nothing changes. */

@@ -1,0 +1,123 @@
+// The panels about a feeder's meter: its real draw against the cap, and the live signal.
+
+import { gauge, measuredChart } from "./charts.js";
+import { h, roomIn, show } from "./dom.js";
+import { SLOT_S, ago, clock, kw, percent, sentence, unixOf } from "./format.js";
+
+const SLOTS_SHOWN = 96;
+const HELD_FOR_S = 8; // after which a figure that the page has not had again is no longer shown as live
+const FAULTS = {
+  silent: "silent",
+  late: "readings too late",
+  stuck: "stuck",
+  fell: "suddenly read far less",
+  unconfirmed: "not confirmed yet",
+};
+
+/** The feeder as it may be shown `held_s` after the page got it. */
+export function aged(feeder, held_s) {
+  const { live } = feeder;
+  if (!live?.now) return feeder;
+  const age_s = live.now.age_s === null ? null : live.now.age_s + held_s;
+  return { ...feeder, live: { ...live, now: held_s > HELD_FOR_S ? null : { ...live.now, age_s } } };
+}
+
+export function showLive(view, { now_s }) {
+  const { live } = view.feeder;
+  document.getElementById("feeder").classList.toggle("unmetered", !live);
+  if (!live) {
+    const words = "This feeder has no meter, so nothing here shows its real draw, and a breach would go unseen. ";
+    return show("live", h("h2", "Real draw"), h("p", h("b", "Not measured. "), words, "Farms keep to the firm allowance."));
+  }
+  showDraw(live, measuredSlots(view), now_s);
+  showSignal(live);
+}
+
+const figure = (words, value, level) => h("li", h(level ? `b.${level}` : "b", value), h("span.note", words));
+
+function showDraw({ now, breaches }, slots, now_s) {
+  const isRead = now && now.draw_kw !== null;
+  const overIf = (draw_kw) => draw_kw > now.cap_kw && "warn";
+  const breach = ({ start_s, mean_kw, cap_kw }) =>
+    h("p.bad", `Breach: the mean from ${clock(start_s)} was ${kw(mean_kw)}, over the cap of ${kw(cap_kw)}.`);
+  show(
+    "live",
+    h("h2", "Real draw", isRead && h("small", `measured ${ago(now.age_s)}`)),
+    isRead
+      ? h(
+          "div",
+          h(
+            "ul.tally",
+            figure(now.is_doubted ? "now, by a meter in doubt" : "now", kw(now.draw_kw), overIf(now.draw_kw)),
+            now.mean_kw !== null && figure("this quarter-hour's mean", kw(now.mean_kw), overIf(now.mean_kw)),
+            figure("cap", kw(now.cap_kw)),
+            figure("headroom unused", kw(now.unused_kw)),
+          ),
+          gauge(now.draw_kw, now.cap_kw, roomIn("live")),
+        )
+      : h(
+          "div",
+          h("p.verdict.state.warn", "No live reading"),
+          h("p", now ? "No meter has a fresh reading." : "There is no recent word from the feeder's owner."),
+        ),
+    h("div", breaches.map(breach)),
+    slots.length > 0 && [
+      h("ul.legend", h("li.draw", "Quarter-hour mean"), h("li.cap", "Cap"), h("li.over", "Over the cap")),
+      measuredChart(slots, now_s, roomIn("live")),
+    ],
+    h("p.note", "The cap applies to each quarter-hour's mean. A gap had too few readings. Times are UTC."),
+  );
+}
+
+/** The last day's measured quarter-hours, oldest first: from the rounds, and then from the owner. */
+function measuredSlots({ rounds, measured }) {
+  const [caps, slots] = [new Map(), new Map()];
+  for (const round of rounds.toReversed()) {
+    const first_s = Math.floor(unixOf(round.start) / SLOT_S) * SLOT_S;
+    round.measured_kw.forEach((mean_kw, index, all) => {
+      const start_s = first_s - (all.length - index) * SLOT_S;
+      if (mean_kw !== null && caps.has(start_s)) slots.set(start_s, { start_s, mean_kw, cap_kw: caps.get(start_s) });
+    });
+    round.hour_caps_kw.forEach((cap_kw, index) => caps.set(first_s + index * SLOT_S, cap_kw));
+  }
+  for (const slot of measured) slots.set(slot.start_s, slot);
+  const sorted = [...slots.values()].sort((one, other) => one.start_s - other.start_s);
+  return sorted.filter((slot) => slot.start_s > sorted.at(-1).start_s - SLOTS_SHOWN * SLOT_S);
+}
+
+function levelInWords(level) {
+  if (level >= 1) return "Farms may charge up to the bold allowance.";
+  if (level >= 0) return `Farms may charge ${percent(level)} of what the bold allowance gives.`;
+  return `No charging. Batteries are asked to take on ${percent(-level)} of their farms' load.`;
+}
+
+function showSignal({ now, alarms }) {
+  const meter = ([name, fault]) =>
+    h("p.row", h("span", name), h(fault ? "span.state.warn" : "span.state.good", FAULTS[fault] ?? "sound"));
+  const room = (words, room_kw) => h("p.row", h("span", words), h("b", kw(room_kw)));
+  const isSent = now && now.level !== null;
+  const meters = Object.entries(now?.meters ?? {});
+  show(
+    "signal",
+    h("h2", "Live signal"),
+    h(isSent ? "p.verdict" : "p.verdict.unknown", isSent ? `Level ${now.level.toFixed(2)}` : now ? "Not sent" : "Not known"),
+    now && h("p", isSent ? levelInWords(now.level) : sentence(now.why_no_signal)),
+    h(
+      "ul.entries",
+      now?.bold_room_kw != null &&
+        h(
+          "li",
+          h("h3", "Room to charge ", h("span.note", "all farms, this quarter-hour")),
+          room("Firm: with no signal", now.firm_room_kw),
+          room("Bold: at level 1", now.bold_room_kw),
+        ),
+      h(
+        "li",
+        h("h3", "Meters"),
+        meters.map(meter),
+        !meters.length && h("p.note", now ? "None has been heard." : "Not known."),
+        alarms.map((alarm) => h("p.bad", sentence(alarm))),
+      ),
+    ),
+  );
+}

@@ -1,0 +1,205 @@
+"""What is shown of a metered feeder's real draw, through time and changes of owner."""
+
+import time
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+from prometheus_client.parser import text_string_to_metric_families
+
+from lowmere.cli.status import _feeder_lines
+from lowmere.coordinator.api.rounds import _round
+from lowmere.coordinator.monitoring.live_draw import DrawRecorder
+from lowmere.coordinator.monitoring.metrics import exposition
+from lowmere.grid.arrays import pack
+from lowmere.grid.site import DAY
+from lowmere.limits.state import State, dump_state
+from lowmere.protocol.codec import encode
+from lowmere.store import layout
+from lowmere.store.client import Delete
+from lowmere.store.feeder_log import read_evidence
+from lowmere.store.meters import MeterEnrolment
+from tests.coordinator.test_clock_jump import OWNER_KEY
+from tests.coordinator.test_monitor import QUICK, ROSTER, SEATS, scene  # noqa: F401
+
+CAP_KW = ROSTER.cap_kw
+
+
+@pytest.fixture
+def roster(request):
+    return replace(ROSTER, metered=getattr(request, "param", True))
+
+
+class Substation:
+    """Moves the feeder's clock without waking the owner, and ticks its live loop as the owner would."""
+
+    def __init__(self, scene):  # noqa: F811
+        self.scene, self.recorder = scene, DrawRecorder(scene.store, scene.clock)
+
+    async def run(self, seconds, **parts_of_cap):
+        for _ in range(seconds // 5):
+            live, now_s = self.scene.owner.machine.live, self.scene.clock.now_s()
+            for meter_id, part in parts_of_cap.items():
+                live.read(now_s, meter_id, now_s, part * CAP_KW + 1e-6 * (now_s % 10))
+            live.tick(now_s)
+            self.scene.clock._now_s += 5
+        await self.record()
+
+    async def record(self):
+        await self.recorder.record([self.scene.owner])
+
+    async def change_owner(self):
+        self.scene.tasks[-1].cancel()
+        await self.scene.take_over()
+
+    async def live(self):
+        return (await self.scene.feeder()).live
+
+    async def problems(self, word):
+        return [each for each in (await self.scene.monitor.health()).problems if word in each]
+
+    async def gauges(self):
+        families = text_string_to_metric_families(exposition(await self.scene.monitor.health()).decode())
+        return {s.name.removeprefix("lowmere_feeder_"): s.value for each in families for s in each.samples}
+
+    async def status(self):
+        return "\n".join(_feeder_lines(await self.scene.feeder()))
+
+
+@pytest.fixture
+def station(scene):  # noqa: F811
+    return Substation(scene)
+
+
+@pytest.mark.parametrize("roster", [False], indirect=True)
+async def test_with_no_meter_the_draw_is_not_measured_and_the_store_is_not_asked(station):
+    station.scene.store.operations.clear()
+    await station.record()
+    assert not station.scene.store.operations
+    assert "draw: not measured" in await station.status()
+    gauges = await station.gauges()
+    assert (gauges["metered"], gauges["draw_is_live"], "draw_watts" in gauges) == (0, 0, False)
+
+
+async def test_the_higher_reading_is_shown_with_its_age_until_it_is_old(station):
+    await station.run(30, one=0.7, other=0.9)
+    gauges = await station.gauges()
+    assert gauges["draw_watts"] == pytest.approx(900 * CAP_KW, abs=1)
+    assert gauges["unused_headroom_watts"] == pytest.approx(100 * CAP_KW, abs=1)
+    assert 5 <= gauges["draw_age_seconds"] < 10 and gauges["draw_is_live"] == 1
+    assert f"draw: {0.9 * CAP_KW:.0f} of {CAP_KW:.0f} kW" in await station.status()
+    await station.run(10)
+    gauges = await station.gauges()
+    assert not {"draw_watts", "interval_mean_watts", "unused_headroom_watts"} & gauges.keys()
+    assert "draw: NOT KNOWN" in await station.status()
+
+
+@pytest.mark.parametrize("owners_error_s", [0, 100, -100])
+async def test_a_record_grows_old_by_its_owners_clock_whatever_ours_says(
+    station, monkeypatch, owners_error_s
+):
+    async def now_after(written_s):
+        owners = SimpleNamespace(time=lambda: time.time() + owners_error_s - written_s)
+        monkeypatch.setattr("lowmere.coordinator.monitoring.live_draw.time", owners)
+        await station.run(5, one=0.9)
+        station.scene.store.beat(SEATS[0], owners_error_s)
+        return (await station.live()).now
+
+    assert await now_after(0)
+    assert not await now_after(6)
+    assert not await now_after(70) and await station.problems("has stored nothing")
+
+
+async def test_a_deposed_owner_is_not_believed_and_can_write_no_more(station):
+    await station.run(10, one=0.9)
+    assert (await station.live()).now
+    station.scene.store.put(OWNER_KEY, encode(SEATS[0]))
+    assert not (await station.live()).now
+    await station.run(900, one=1.2)
+    assert not (await station.live()).breaches
+
+
+async def test_a_moment_over_the_cap_is_no_breach(station):
+    await station.run(850, one=0.95)
+    await station.run(55, one=1.3)
+    assert "OVER the cap" in await station.status()
+    assert not await station.problems("breached")
+
+
+async def test_a_breach_across_two_owners_is_raised_outlives_both_and_is_in_the_evidence(station):
+    await station.run(450, one=1.2)
+    await station.change_owner()
+    await station.run(455, one=0.9)
+    (breach,) = (await station.live()).breaches
+    assert breach.mean_kw == pytest.approx(1.05 * CAP_KW, rel=0.005)
+    (problem,) = await station.problems("breached")
+
+    station.scene.store.put(OWNER_KEY, encode(SEATS[1]))  # who is not alive
+    assert (await station.gauges())["measured_breaches"] == 1
+    await station.change_owner()
+    await station.record()
+    await station.scene.decide(2)
+    assert await station.problems("breached") == [problem]
+    station.scene.store.apply((), [Delete(layout.FeederKeys(ROSTER.feeder_id).live)], ())
+    assert not await station.live() and await station.problems("breached") == [problem]
+    (evidence,) = await read_evidence(station.scene.store, ROSTER.feeder_id, first_round=2)
+    assert _round(evidence).measured_kw == [pytest.approx(breach.mean_kw, abs=0.1), None, None, None]
+
+
+async def test_a_breach_is_forgotten_an_hour_after_it_ends(station):
+    await station.run(900, one=1.2)
+    await station.run(3595, one=0.9)
+    assert (await station.live()).breaches
+    await station.run(5, one=0.9)
+    assert not (await station.live()).breaches
+
+
+async def test_a_meter_that_was_never_heard_is_a_fault(station):
+    await station.run(30)
+    assert not await station.problems("meter")
+    await station.run(40)
+    assert await station.problems("no feeder meter has sent a reading")
+    assert (await station.gauges())["meter_alarms"] == 1
+
+
+async def test_the_alarm_for_one_of_two_meters_never_lapses_at_a_change_of_owner(station):
+    await station.run(10, one=0.9, other=0.9)
+    await station.run(80, one=0.9)
+    (problem,) = await station.problems("meter other has sent no reading")
+    await station.change_owner()
+    for _ in range(30):
+        await station.run(5, one=0.9)
+        assert await station.problems("meter") == [problem]
+    await station.run(5, one=0.9, other=0.9)
+    assert not await station.problems("meter")
+
+
+async def test_a_meter_that_was_revoked_between_owners_is_not_expected(station):
+    await station.run(10, one=0.9, other=0.9)
+    revoked = encode({"other": MeterEnrolment(revoked=True)})
+    station.scene.store.put(layout.FeederKeys(ROSTER.feeder_id).meters, revoked)
+    await station.change_owner()
+    await station.run(5, one=0.9)
+    assert (await station.live()).now.meters == {"one": None}
+
+
+async def test_the_signal_and_its_room_are_shown_until_a_reading_is_halved(station):
+    rows_kw = np.repeat([300, 400, 250, 150], DAY)  # idle, bold, beyond firm, firm
+    station.scene.owner.machine.live.follow(dump_state(State(live_rows=pack(rows_kw))))
+    await station.run(60, one=0.95)
+    gauges = await station.gauges()
+    assert (gauges["firm_room_watts"], gauges["bold_room_watts"]) == (150_000, 400_000)
+    assert 0 < gauges["signal_level"] <= 1 and not gauges["draw_is_doubted"]
+    assert f"signal: level {gauges['signal_level']:.2f}" in await station.status()
+    await station.run(30, one=0.47)
+    assert "IN DOUBT" in await station.status() and "signal_level" not in await station.gauges()
+    assert await station.problems("suddenly read far less")
+
+
+async def test_the_record_goes_when_the_meter_does(station):
+    await station.run(10, one=0.9)
+    machine = station.scene.owner.machine
+    machine.terms = machine.terms.of(QUICK, replace(ROSTER, metered=False))
+    await station.record()
+    assert await station.live() is None
