@@ -27,14 +27,20 @@ def parse() -> argparse.Namespace:
     parser.add_argument("--replicas", type=int, default=3, choices=(3, 5), help="in the cluster")
     parser.add_argument("--upload-window", type=float, help="seconds")
     parser.add_argument("--farms-per-process", type=int, default=30, help="packed together")
+    parser.add_argument(
+        "--metered",
+        action="store_true",
+        help="run the live loop too, with faults in mid-hour and of the meter",
+    )
     parser.add_argument("--seed", type=int, default=0, help="of the fleet, the faults and the farms")
     return parser.parse_args()
 
 
 def simulate(given: argparse.Namespace) -> None:
     out = given.out
-    write_fleet(generate(given.farms, 1, days=8 + given.rounds // 24, seed=given.seed), out / "fleet")
-    planned = random_faults(given.seed, given.rounds, given.replicas)
+    days = 8 + given.rounds // 24
+    write_fleet(generate(given.farms, 1, days, given.seed, meter=given.metered), out / "fleet")
+    planned = random_faults(given.seed, given.rounds, given.replicas, metered=given.metered)
     (out / "faults.json").write_text(json.dumps(planned, indent=2) + "\n")
     fleet, began_s = read_fleet(out / "fleet"), time.monotonic()
     options = Options(

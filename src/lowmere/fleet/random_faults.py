@@ -8,7 +8,7 @@ import random
 from collections.abc import Callable, Iterator
 from typing import TypeVar, get_args
 
-from lowmere.fleet.faults import FarmDisk, MidRejoin, ReplicaAction
+from lowmere.fleet.faults import FarmDisk, MeterFailure, MidRejoin, ReplicaAction
 
 T = TypeVar("T")
 Entry = dict[str, object]
@@ -27,10 +27,14 @@ _STOPS = ("kill", "wipe", "rollback")
 
 
 def random_faults(seed: int, rounds: int, replicas: int, *, metered: bool = False) -> dict[str, object]:
-    """What `json.dumps` makes a faults file of. For 3 or 5 replicas. `metered` adds the phase "live"."""
+    """What `json.dumps` makes a faults file of. For 3 or 5 replicas.
+
+    `metered` adds the phase "live", and failures of the feeder's meter.
+    """
     last = rounds - QUIET_ROUNDS
     phases = _PHASES + (_LIVE,) * 3 if metered else _PHASES  # three episodes in eight
     events = [*_Episodes(seed, replicas, phases).until(last), *_site_events(seed, last)]
+    events += _meter_events(seed, last) if metered else ()
     return {"seed": seed, "sites": _CHANCES, "events": events}
 
 
@@ -96,6 +100,15 @@ def _site_events(seed: int, last: int) -> Iterator[Entry]:
             return
         sites: Entry = {} if kind["do"] == "lose_keepers" else {"sites": draw.choice((0.01, 0.03, 0.1))}
         yield kind | sites | {"round": round, "rounds": min(rounds, last + 1 - round)}
+
+
+def _meter_events(seed: int, last: int) -> Iterator[Entry]:
+    draw, round = random.Random(f"meter {seed}"), 0
+    for how in _shuffles(draw, list(get_args(MeterFailure))):
+        round += draw.randint(3, 12)
+        if round > last:
+            return
+        yield {"do": "meter", "how": how, "round": round}
 
 
 def _shuffles(draw: random.Random, items: list[T]) -> Iterator[T]:

@@ -2,6 +2,7 @@
 
     history/host-N      one farm host's events, only ever appended to, each with a marker and a checksum
     history/large/HEX   a large message, once however many farms received it
+    history/owners      when the director first saw each owner of a metered feeder
     history/store       what the store still held when the run ended (last_look.py)
 
 Only a farm's control steps and live signals are buffered, until its next event or the interval's end, so a
@@ -32,6 +33,7 @@ from lowmere.protocol.messages import Ack, FromFarm, Instruction, Masks, Pong, S
 
 HISTORY_FOLDER = "history"
 LARGE = "large"
+OWNERS = "owners"
 STORE = "store"
 _MARKER = b"\xf0LM\x0f"
 _REMEMBERED_SIGNALS = 1000  # An older one that comes again is stored again, under a new number.
@@ -111,20 +113,30 @@ class Dispatched(Event, frozen=True):
     dispatch: Dispatch
 
 
-AnyEvent = Booted | Dialled | Sent | Received | Heard | SignalSeen | Synchronised | Stepped | Dispatched
+class OwnerSeen(Event, frozen=True):
+    """A worker holds a metered feeder under a new fence. It is the director's event, and names no farm."""
+
+    feeder_id: str
+    fence: int
+
+
+AnyEvent = (
+    OwnerSeen | Booted | Dialled | Sent | Received | Heard | SignalSeen | Synchronised | Stepped | Dispatched
+)
 
 
 class History:
-    """One host's file. With no folder, it records nothing."""
+    """One host's file, or with no host the director's. With no folder, it records nothing."""
 
-    def __init__(self, folder: str | None, host: int) -> None:
+    def __init__(self, folder: str | None, host: int | None) -> None:
         self.folder = Path(folder) if folder else None
         self._names: dict[type, tuple[Instruction, str]] = {}  # the last of each kind
         self._signals: dict[Signal, int] = {}
         self._signal_numbers = count()
         if self.folder:
             (self.folder / LARGE).mkdir(parents=True, exist_ok=True)
-            self._file = os.open(self.folder / f"host-{host}", os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o644)
+            name = OWNERS if host is None else f"host-{host}"
+            self._file = os.open(self.folder / name, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o644)
 
     def add(self, event: AnyEvent) -> None:
         if self.folder:

@@ -34,6 +34,7 @@ from lowmere.sim import cues
 from lowmere.sim.clock import SimulatedClock
 from lowmere.sim.cluster import Cluster, Replica
 from lowmere.sim.feeder_meter import METER_ID, STEP_S, STEPS, SimulatedMeter, simulated_meters
+from lowmere.sim.history import History, OwnerSeen
 from lowmere.sim.run_folder import NODES, RunFolder
 from lowmere.sim.scenario import first_interval_of
 from lowmere.sim.stage import Stage
@@ -56,6 +57,7 @@ class _Feeder:
     meter: SimulatedMeter
     link: MeterLink
     owner: Replica | None = None  # the one with the newest fence, if any answered at the last step
+    fence: int | None = None  # of the last such owner
     has_lease: bool = False
     signal: Signal | None = None  # of that owner's last tick
     held: Signal | None = None  # the last that any owner sent
@@ -83,6 +85,7 @@ class Lockstep:
         self._stage, self._cluster, fleet = stage, cluster, run.fleet
         self._clock = SimulatedClock(first_interval_of(fleet, 1) * INTERVAL_S)  # the meters'
         self._feeders: list[_Feeder] = []
+        self._history = History(None, None)
         self._hosts = [
             index
             for index, site_ids in enumerate(stage.hosts)
@@ -90,7 +93,7 @@ class Lockstep:
         ]
 
     @contextlib.asynccontextmanager
-    async def connected(self, keys: CoopKeys) -> AsyncIterator[None]:
+    async def connected(self, keys: CoopKeys, history_folder: str | None) -> AsyncIterator[None]:
         """Make each meter's folder, and keep its real link to the cluster going."""
         for number, (feeder, meter) in enumerate(simulated_meters(self._run.fleet, self._faults)):
             folder, feeder_id = self._run.path / NODES / f"meter-{number}", feeder.feeder_id
@@ -98,6 +101,7 @@ class Lockstep:
             config = read_meter_config(path)
             link = MeterLink(config.replicas, config.tls.client(), self._clock)
             self._feeders.append(_Feeder(feeder_id, meter, link))
+        self._history = History(history_folder if self._feeders else None, None)
         tasks = [asyncio.create_task(feeder.link.run()) for feeder in self._feeders]
         self._stage.watches.append(lambda: next(filter(None, map(_failure, tasks)), None))
         try:
@@ -195,6 +199,9 @@ class Lockstep:
             newest, feeder.owner = max(claims, key=lambda claim: claim[0].fence)
             feeder.has_lease, feeder.signal = newest.has_lease, newest.signal
             feeder.held = newest.signal or feeder.held
+            if newest.fence != feeder.fence:
+                feeder.fence = newest.fence
+                self._history.add(OwnerSeen("", time.time(), feeder.feeder_id, newest.fence))
 
     def _doubt_struck_owners(self) -> None:
         for feeder in self._feeders:

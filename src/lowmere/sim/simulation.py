@@ -134,12 +134,15 @@ class Simulation:
         stack.callback(farms.kill)
         stage.watches += [cluster.failure, farms.failure]
         director = Director(self._run, self._faults, self.timings, stage, cluster)
-        await stack.enter_async_context(director.lockstep.connected(keys))
+        await stack.enter_async_context(director.lockstep.connected(keys, self._history_folder()))
         return director
 
     def _assignment(self, host: int) -> cues.Assign:
-        history = str(self._run.path / HISTORY_FOLDER) if self._options.history else None
-        return cues.Assign(self._epoch_s - 1, self._faults.seed, self._briefs(self.hosts[host]), history)
+        briefs = self._briefs(self.hosts[host])
+        return cues.Assign(self._epoch_s - 1, self._faults.seed, briefs, self._history_folder())
+
+    def _history_folder(self) -> str | None:
+        return str(self._run.path / HISTORY_FOLDER) if self._options.history else None
 
     def _briefs(self, site_ids: Sequence[str]) -> tuple[cues.Brief, ...]:
         fleet = self._fleet

@@ -15,7 +15,7 @@ from lowmere.protocol.codec import Malformed, decode
 from lowmere.protocol.messages import Signed, ToFarm, to_farm
 from lowmere.protocol.outcome import Outcome
 from lowmere.protocol.records import Evidence
-from lowmere.sim.history import HISTORY_FOLDER, LARGE, STORE, name_of
+from lowmere.sim.history import HISTORY_FOLDER, LARGE, OWNERS, STORE, OwnerSeen, name_of, read_events
 from lowmere.sim.last_look import Stored
 from lowmere.sim.run_folder import named_fleet, read_manifest, stored_evidence, stored_operations
 from lowmere.sim.scenario import first_interval_of
@@ -53,6 +53,8 @@ class Archive:
         }
         store = self._folder / STORE
         self.store = decode(store.read_bytes(), dict[str, Stored]) if store.exists() else {}
+        owners = read_events(self._folder / OWNERS) if (self._folder / OWNERS).exists() else ()
+        self.owners = [each for each in owners if isinstance(each, OwnerSeen)]
         self.large = cache(self.read_large)
         self.outcome = cache(self._outcome)
 

@@ -3,8 +3,9 @@
 import gc
 import multiprocessing
 import os
+import zlib
 from collections import defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 from typing import NamedTuple
@@ -12,11 +13,15 @@ from typing import NamedTuple
 import numpy as np
 
 from lowmere.fleet.folder import Fleet
+from lowmere.grid.arrays import unpack
 from lowmere.grid.site import INTERVALS_PER_HOUR
-from lowmere.sim.history import AnyEvent, read_events
+from lowmere.protocol.messages import Signal
+from lowmere.sim.history import AnyEvent, Booted, SignalSeen, Stepped, read_events
 from lowmere.sim.ledger import Ledger
 from lowmere.verify.archive import Archive
+from lowmere.verify.conduct import SteppedRun
 from lowmere.verify.promises import Claim, Tally
+from lowmere.verify.signals import Broadcasts
 from lowmere.verify.sums import Sums
 from lowmere.verify.testimony import Testimony
 from lowmere.verify.updates import Updates
@@ -37,7 +42,7 @@ def verify_run(run: Path, fleet: Fleet | None = None, processes: int | None = No
     tally, feeders, site_ids = _hear_everyone(archive, processes or len(os.sched_getaffinity(0)))
     for site_id in set(archive.fleet.site_ids) - site_ids:
         tally.notes["farms with no history at all"] += 1
-        Witness(archive, site_id, feeders[archive.fleet.feeder_of(site_id).feeder_id], tally).testify(())
+        Witness(archive, site_id, feeders[archive.fleet.feeder_of(site_id).feeder_id], tally).finish()
     for feeder in archive.fleet.feeders:
         feeder_id, testimony = feeder.feeder_id, feeders[feeder.feeder_id]
         Versions(archive, feeder_id, testimony, tally).judge()
@@ -70,14 +75,34 @@ def _hear(hosts: Iterable[Path]) -> Hearing:
     gc.freeze()  # Or the collector would write to, and so copy, all that is shared.
     archive, hearing = _shared[0], Hearing(Tally(), defaultdict(Testimony), set())
     for host in hosts:
-        farms: defaultdict[str, list[AnyEvent]] = defaultdict(list)
-        for event in read_events(host):
-            farms[event.site_id].append(event)
-        for site_id, events in farms.items():
-            testimony = hearing.feeders[archive.fleet.feeder_of(site_id).feeder_id]
-            Witness(archive, site_id, testimony, hearing.tally).testify(events)
-        hearing.site_ids.update(farms)
+        witnesses: dict[str, Witness] = {}
+        for site_id, event in _farms_events(archive, host, hearing.tally):
+            if site_id not in witnesses:
+                testimony = hearing.feeders[archive.fleet.feeder_of(site_id).feeder_id]
+                witnesses[site_id] = Witness(archive, site_id, testimony, hearing.tally)
+            witnesses[site_id].replay(event)
+        for witness in witnesses.values():
+            witness.finish()
+        hearing.site_ids.update(witnesses)
     return hearing
+
+
+def _farms_events(archive: Archive, host: Path, tally: Tally) -> Iterator[tuple[str, AnyEvent | SteppedRun]]:
+    """A host's events by farm, with steps unpacked. Its signals are judged on the way."""
+    broadcasts, cluster_key = Broadcasts(archive.owners, tally), ""
+    valid: dict[int, Signal | None] = {}  # by number
+    for event in read_events(host):
+        if isinstance(event, SignalSeen):
+            feeder_id = archive.fleet.feeder_of(event.site_id).feeder_id
+            valid[event.number] = event.signal if broadcasts.see(event, feeder_id, cluster_key) else None
+        elif isinstance(event, Stepped):
+            arrivals = np.frombuffer(zlib.decompress(event.signals), "u4").reshape(-1, 2).tolist()
+            signals = [(before, signal) for before, number in arrivals if (signal := valid.get(number))]
+            battery_kw = unpack(zlib.decompress(event.battery_kw))
+            yield event.site_id, SteppedRun(event.first_s, event.stored_kwh, battery_kw, signals)
+        else:
+            cluster_key = event.cluster_key if isinstance(event, Booted) else cluster_key
+            yield event.site_id, event
 
 
 def _judge_draws(archive: Archive, feeders: Sequence[Testimony], tally: Tally) -> None:

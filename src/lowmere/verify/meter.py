@@ -3,7 +3,7 @@
 The one thing borrowed from the farm's own code is `MeterHistory`, which mends a faulty meter's week.
 """
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 
 import numpy as np
 
@@ -57,6 +57,22 @@ class Meter:
         worst_cases_kw = np.empty_like(allowance)
         worst_cases_kw[:, slots] = np.where(allowance > CLOSED, hungry_kw.mean(1), idle_kw.mean(0))
         return worst_cases_kw
+
+    def bold_cases_kw(self, now: int, allowances: Floats) -> Floats:
+        """Allowance x slot: the mean draw on the week as it was, with a battery that is never full."""
+        week, slots = self._week_before(now), (now + np.arange(DAY)) % DAY
+        ceiling_kw = np.maximum(week.baseline_kw + allowances[:, slots] * self._need_kwh(week), 0)
+        ceiling_kw[allowances[:, slots] <= CLOSED] = -np.inf
+        idle_kw = self._after_jumps(week.demand_kw) - week.solar_kw
+        charging_kw = (ceiling_kw[:, None] - idle_kw).clip(0, self._site.battery.kw)
+        draw_kw: Floats = np.roll((idle_kw + charging_kw).mean(1), now % DAY, axis=1)
+        return draw_kw
+
+    def last_hour_kw(self, now: int, battery_kw: Mapping[int, float]) -> Floats:
+        """The draw in each of the four intervals before `now`, or the usual load where that is unknown."""
+        intervals = range(now - INTERVALS_PER_HOUR, now)
+        draw_kw = np.array([self.net_kw(each) + battery_kw.get(each, 0.0) for each in intervals])
+        return np.where(np.isnan(draw_kw), self._week_before(now).baseline_kw[-INTERVALS_PER_HOUR:], draw_kw)
 
     def _after_jumps(self, demand_kw: Floats) -> Floats:
         older_kw, last_hour = demand_kw[:-1], np.arange(DAY - 4, DAY)

@@ -12,14 +12,29 @@ from lowmere.sim.operations import Operation, Operations
 from lowmere.verify.promises import Claim, Tally
 
 # The claims that take a fact from the fleet folder.
-ON_THE_CAP = Claim.UNDER_CAP, Claim.WHOLE_FEEDER, Claim.NO_BREACH
+ON_THE_CAP = (
+    Claim.UNDER_CAP,
+    Claim.WHOLE_FEEDER,
+    Claim.BOLD_UNDER_CAP,
+    Claim.BOLD_WHOLE_FEEDER,
+    Claim.PEAK,
+    Claim.NO_BREACH,
+)
 ON_THE_ROSTER = (
     *ON_THE_CAP,
     Claim.DRAW,
     Claim.SUM,
     Claim.RESERVE,
+    Claim.BOLD_DRAW,
+    Claim.BOLD_SUM,
+    Claim.BOLD_RESERVE,
     Claim.SHARE,
     Claim.CEILING,
+    Claim.BOLD_LIMIT,
+    Claim.FIRM_LIMIT,
+    Claim.LEVEL,
+    Claim.ASKED_DISCHARGE,
+    Claim.GIVE_BACK,
     Claim.CONNECTION,
     Claim.BACKUP,
 )

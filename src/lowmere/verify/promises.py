@@ -13,7 +13,7 @@ PROMISES = {
     "P4": "farms never go back, and fall back on time",
     "P5": "raw readings stay on the farm",
     "P6": "nothing confirmed is lost",
-    "P8": "batteries keep to the connection and the backup",
+    "P8": "a live signal releases only what was checked; batteries keep to the connection and the backup",
     "Cap": "batteries cause no breach",
 }
 
@@ -38,6 +38,13 @@ class Claim(Enum):
     UNDER_CAP = "P3", "published sums and their reserves are under the cap"
     RESERVE = "P3", "reserves hold the unchecked farms' peaks and charging"
     WHOLE_FEEDER = "P3", "published versions fit with unchecked farms' true worst cases"
+    BOLD_DRAW = "P3", "draws under bold allowances, and the last hour's, are the farm's own plus its noise"
+    BOLD_CANDIDATE = "P3", "bold allowances are made of checked candidates, and are never below firm"
+    BOLD_SUM = "P3", "bold sums are recomputed from the traces"
+    BOLD_UNDER_CAP = "P3", "bold sums and their reserves are under the cap"
+    BOLD_RESERVE = "P3", "bold reserves hold the unchecked farms' peaks and charging"
+    BOLD_WHOLE_FEEDER = "P3", "bold allowances fit with unchecked farms' true draws"
+    PEAK = "P3", "checked peaks are the firm or bold total that is nearest to the cap"
     REFUSAL = "P3", "refusals keep the previous version"
 
     NEVER_BACK = "P4", "acknowledgements never go back, through reboots too"
@@ -49,6 +56,7 @@ class Claim(Enum):
 
     SUMMARIES = "P5", "updates hold only a step, two scalars and six peaks"
     MASKED = "P5", "draws are under three fresh masks"
+    BOLD_HIDDEN = "P5", "draws under bold allowances, and the last hour's, are masked and noisy too"
     SAME_DRAW = "P5", "draws sent again are the same"
     ONE_SET = "P5", "attempts are unmasked for one set of farms"
     KEEPER = "P5", "keepers' answers are for 8 farms or more, and never go back"
@@ -58,8 +66,17 @@ class Claim(Enum):
     VERSION_KEPT = "P6", "versions are in the store at the end"
     HEAD_KEPT = "P6", "feeders end at or after the last outcome that a farm heard"
 
+    SIGNAL = "P8", "signals received bear the cluster's signature, and a level from -1 to 1"
+    LEASE = "P8", "signals were issued by the owner, or within 3 s of its being replaced"
+    BOLD_LIMIT = "P8", "charging steps stay under the bold limit"
+    FIRM_LIMIT = "P8", "charging steps with no fresh signal for their outcome stay under the firm limit"
+    LEVEL = "P8", "charging steps under a signal take at most its level of their room"
+    ASKED_DISCHARGE = "P8", "steps under a negative level discharge as asked, as far as they can"
+    GIVE_BACK = "P8", "steps after a signal has ended give back what the interval's mean requires"
     CONNECTION = "P8", "charges stay within the farm's connection"
     BACKUP = "P8", "discharges leave the backup in the battery"
+    ENERGY = "P8", "steps account for the battery's charge"
+    MEANS = "P8", "intervals' mean and cycled power are those of their steps"
 
     NO_BREACH = "Cap", "feeder intervals have no breach"
 
@@ -78,11 +95,15 @@ class Tally:
 
     def expect(self, claim: Claim, holds: object, example: str, *values: object) -> bool:
         """`example` is only formatted with `values` if the claim is broken."""
-        self.checked[claim] += 1
-        if not holds:
-            self.broken[claim] += 1
-            self._keep(claim, [example.format(*values)])
+        self.count(claim, 1, int(not holds), example, *values)
         return bool(holds)
+
+    def count(self, claim: Claim, checked: int, broken: int, example: str, *values: object) -> None:
+        """As `expect`, for many cases at once."""
+        self.checked[claim] += checked
+        if broken:
+            self.broken[claim] += broken
+            self._keep(claim, [example.format(*values)])
 
     def add(self, other: "Tally") -> None:
         self.checked += other.checked

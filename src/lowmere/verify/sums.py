@@ -1,4 +1,4 @@
-"""P3, for one feeder: each published version against the sum that its farms' traces really make."""
+"""P3, for one feeder: each published version and each bold allowance against the sum that the traces make."""
 
 from collections import Counter
 
@@ -39,6 +39,7 @@ class Sums:
     def judge(self, evidence: Evidence, counted: Choices) -> None:
         """Rounds must come in order, since reported peaks are remembered."""
         self._remember_peaks(counted)
+        self._judge_bold(evidence)
         if not evidence.policy:
             return
         round, verdict = evidence.round, evidence.verdict
@@ -52,18 +53,85 @@ class Sums:
         # In a closed slot no battery charges, so whatever is drawn there is not the version's doing.
         self._expect_under(Claim.WHOLE_FEEDER, round, (summed_kw + told.unchecked_kw) * is_open, cap_kw)
         idle_kw = self._judge_sum(evidence, evidence.policy, summed_kw)
-        self._expect_under(Claim.RESERVE, round, self._least_reserve_kw(evidence, idle_kw), reserve_kw)
+        least_kw = self._unchecked_load_kw(evidence, idle_kw) + told.charging_kw
+        self._expect_under(Claim.RESERVE, round, least_kw, reserve_kw)
+        self._judge_peak(evidence, summed_kw + reserve_kw, cap_kw)
+
+    def _judge_peak(self, evidence: Evidence, total_kw: Floats, cap_kw: Floats) -> None:
+        verdict = evidence.verdict
+        if len(verdict.bold_summed_kw) == len(verdict.bold_reserve_kw) == len(verdict.summed_kw):
+            total_kw = np.maximum(total_kw, unpack(verdict.bold_summed_kw) + unpack(verdict.bold_reserve_kw))
+        is_a_total = np.abs(total_kw - verdict.checked_peak_kw).min() <= self._slack_kw
+        spare_kw, least_kw = verdict.cap_kw - verdict.checked_peak_kw, (cap_kw - total_kw).min()
+        example = f"{verdict.checked_peak_kw:.1f} kW with {spare_kw:.1f} spare, but a slot has {least_kw:.1f}"
+        self._expect(
+            Claim.PEAK, is_a_total and spare_kw <= least_kw + self._slack_kw, evidence.round, example
+        )
+
+    def _judge_bold(self, evidence: Evidence) -> None:
+        """A refusal's bold limit releases power too, so it must have passed as a version's has."""
+        round, limit, verdict = evidence.round, evidence.limit, evidence.verdict
+        published = evidence.policy.allowances if evidence.policy else None
+        if not limit.bold_allowance and not (published and published.bold):
+            return
+        bold, summed_kw, reserve_kw = map(
+            unpack, (limit.bold_allowance, verdict.bold_summed_kw, verdict.bold_reserve_kw)
+        )
+        if not len(bold) == len(summed_kw) == len(reserve_kw) == DAY:
+            self._expect(Claim.BOLD_UNDER_CAP, False, round, "a bold allowance with no sum")
+            return
+        is_between = (bold >= unpack(limit.allowance)).all() and (
+            not published
+            or (published.bold == limit.bold_allowance and (bold >= unpack(published.firm)).all())
+        )
+        self._expect(Claim.BOLD_CANDIDATE, is_between, round, "it is below firm, or is not the limit's")
+        told, is_open = self._testimony.rounds[round], bold > CLOSED
+        cap_kw = self._archive.caps_kw(self._feeder.feeder_id, self._feeder.cap_kw, round)
+        self._expect_under(Claim.BOLD_UNDER_CAP, round, (summed_kw + reserve_kw) * is_open, cap_kw)
+        whole_kw = summed_kw + told.unchecked_bold_kw
+        self._expect_under(Claim.BOLD_WHOLE_FEEDER, round, whole_kw * is_open, cap_kw)
+        idle_kw = self._judge_bold_sum(evidence, bold, summed_kw)
+        least_kw = self._unchecked_load_kw(evidence, idle_kw) + told.charging_bold_kw
+        self._expect_under(Claim.BOLD_RESERVE, round, least_kw, reserve_kw)
+
+    def _judge_bold_sum(self, evidence: Evidence, bold: Floats, summed_kw: Floats) -> Floats | None:
+        """In each slot it is a bold candidate, or a firm one. Returns the idle draw, if it can be known."""
+        round, told, check = evidence.round, self._testimony.rounds[evidence.round], self._check_of(evidence)
+        if self._is_history_lost(evidence):
+            return None
+        if not check or not told.drew or told.drew != len(evidence.checked):
+            example = f"{len(evidence.checked)} farms were checked, but {told.drew} of them drew"
+            self._expect(Claim.BOLD_SUM, False, round, example)
+            return None
+        offered = [each.allowances for each in check.candidates]
+        packed = [each.firm for each in offered] + [each.bold for each in offered]
+        rows = unpack(b"".join(packed)).reshape(-1, DAY) == bold
+        self._expect(Claim.BOLD_CANDIDATE, rows.any(0).all(), round, "no farm was asked to check it")
+        drawn_kw = np.vstack([told.drawn_kw, told.bold_kw])
+        error_kw = np.where(rows, np.abs(drawn_kw - summed_kw), np.inf).min(0).max()
+        self._expect(Claim.BOLD_SUM, error_kw <= self._slack_kw, round, f"out by {error_kw:.2f} kW")
+        idle_kw: Floats = drawn_kw[len(offered) - 1]
+        return idle_kw
+
+    def _check_of(self, evidence: Evidence) -> Check | None:
+        """What farms were asked in the attempt that decided the round."""
+        checks = self._testimony.rounds[evidence.round].checks
+        names = [name for attempt, name in checks if attempt == evidence.attempts]
+        check = self._archive.large(names[0]) if names else None
+        return check if isinstance(check, Check) else None
+
+    def _is_history_lost(self, evidence: Evidence) -> bool:
+        blind = sum(self._testimony.may_have_lost(site_id, evidence.round) for site_id in evidence.checked)
+        return 0 < len(evidence.checked) - self._testimony.rounds[evidence.round].drew <= blind
 
     def _judge_sum(self, evidence: Evidence, policy: Policy, summed_kw: Floats) -> Floats | None:
         """Returns the checked farms' idle draw, if it can be known."""
         round, told = evidence.round, self._testimony.rounds[evidence.round]
-        blind = sum(self._testimony.may_have_lost(site_id, round) for site_id in evidence.checked)
-        if 0 < len(evidence.checked) - told.drew <= blind:
+        if self._is_history_lost(evidence):
             self._tally.notes["sums not recomputed, for a lost history"] += 1
             return None
-        names = [name for attempt, name in told.checks if attempt == evidence.attempts]
-        check = self._archive.large(names[0]) if names else None
-        rows = _rows(policy, check) if isinstance(check, Check) else None
+        check = self._check_of(evidence)
+        rows = _rows(policy, check) if check else None
         self._expect(Claim.CANDIDATE, rows is not None, round, "no farm was asked to check it")
         other_sets = {name for attempt, name in told.sets if attempt == evidence.attempts} - {
             name_of_set(evidence.checked)
@@ -79,8 +147,8 @@ class Sums:
         idle_kw: Floats = drawn_kw[-1]
         return idle_kw
 
-    def _least_reserve_kw(self, evidence: Evidence, idle_kw: Floats | None) -> Floats:
-        """The terms `load` and `charge`. The others are margins, which are never negative."""
+    def _unchecked_load_kw(self, evidence: Evidence, idle_kw: Floats | None) -> Floats:
+        """The reserve's term `load`. Its others are `charge`, and margins that are never negative."""
         checked = self._archive.checked[self._feeder.feeder_id, evidence.round]
         absent = [peaks_kw for site_id, peaks_kw in self._peaks_kw.items() if site_id not in checked]
         shape = np.full((DAY_PARTS, DAY // DAY_PARTS), LOWEST_SHAPE)
@@ -89,7 +157,7 @@ class Sums:
             shape = np.maximum(shape, parts_kw / np.maximum(parts_kw.max(1, keepdims=True), 1e-9))
         shape += (1 - shape) * len(absent) / len(self._peaks_kw)
         load_kw: Floats = (sum(absent, np.zeros(DAY_PARTS))[:, None] * shape).ravel()
-        return load_kw + self._testimony.rounds[evidence.round].charging_kw
+        return load_kw
 
     def _remember_peaks(self, counted: Choices) -> None:
         for site_id, contributions in counted.items():

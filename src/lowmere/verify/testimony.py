@@ -30,9 +30,13 @@ class RoundTestimony:
     # Of the checked farms, in the attempt that decided the round.
     drew: int = 0
     drawn_kw: Floats | float = 0.0  # candidate x slot: worst cases and noise
+    bold_kw: Floats | float = 0.0  # the same, for the candidates that have a bold allowance
     # Of the unchecked farms, under the published version.
     unchecked_kw: Floats = field(default_factory=lambda: np.zeros(DAY))  # their true worst cases
     charging_kw: Floats = field(default_factory=lambda: np.zeros(DAY))  # by it, or by what they really held
+    # And under the outcome's bold allowance.
+    unchecked_bold_kw: Floats = field(default_factory=lambda: np.zeros(DAY))
+    charging_bold_kw: Floats = field(default_factory=lambda: np.zeros(DAY))
 
     def add(self, other: "RoundTestimony") -> None:
         self.outcomes |= other.outcomes
@@ -42,8 +46,11 @@ class RoundTestimony:
         self.uploads |= other.uploads
         self.drew += other.drew
         self.drawn_kw = self.drawn_kw + other.drawn_kw
+        self.bold_kw = self.bold_kw + other.bold_kw
         self.unchecked_kw += other.unchecked_kw
         self.charging_kw += other.charging_kw
+        self.unchecked_bold_kw += other.unchecked_bold_kw
+        self.charging_bold_kw += other.charging_bold_kw
 
 
 @dataclass

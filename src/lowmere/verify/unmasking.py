@@ -60,7 +60,7 @@ class Unmasker:
         return self._ciphers[keeper_key]
 
 
-def shows_through(draw: Draw) -> bool:
+def shows_through(masked: bytes, most: float = 0.1) -> bool:
     """Masked words are uniform, so about 1 in 128 of them looks like a draw within 65 MW of zero."""
-    words = np.frombuffer(draw.masked, "<i4", len(draw.masked) // 4)
-    return bool((np.abs(words * STEP_KW) < 2**16).mean() > 0.1)
+    words = np.frombuffer(masked, "<i4", len(masked) // 4)
+    return bool((np.abs(words * STEP_KW) < 2**16).mean() > most)

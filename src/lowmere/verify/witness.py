@@ -27,11 +27,20 @@ from lowmere.protocol.messages import (
     to_farm,
 )
 from lowmere.protocol.outcome import Outcome
-from lowmere.protocol.policy import Policy
-from lowmere.sim.history import AnyEvent, Booted, Dispatched, Heard, OnDisk, Received, Sent, name_of
+from lowmere.sim.history import (
+    AnyEvent,
+    Booted,
+    Dispatched,
+    Heard,
+    OnDisk,
+    Received,
+    Sent,
+    Synchronised,
+    name_of,
+)
 from lowmere.sim.scenario import farm_secret
 from lowmere.verify.archive import Archive, Lost
-from lowmere.verify.conduct import Conduct
+from lowmere.verify.conduct import Conduct, SteppedRun
 from lowmere.verify.meter import Meter
 from lowmere.verify.promises import Claim, Tally
 from lowmere.verify.testimony import Testimony, Upload
@@ -54,26 +63,33 @@ class Witness:
         self._acknowledged: dict[int, Outcome] = {}
         self._seeds: set[bytes] = set()
         self._drew: dict[int, set[int]] = {}  # attempts, by round
-        self._forget(None)
+        self._forget(None, -np.inf)
         self._lost = True  # until it boots
 
-    def testify(self, events: Iterable[AnyEvent]) -> None:
-        for event in events:
-            try:
-                self._replay(event)
-            except Lost:
-                self._lost = True
-                self._tally.notes["times that a history named a message that was lost"] += 1
+    def replay(self, event: AnyEvent | SteppedRun) -> None:
+        try:
+            self._replay(event)
+        except Lost:
+            self._lost = True
+            self._tally.notes["times that a history named a message that was lost"] += 1
+
+    def finish(self) -> None:
+        """After its last event."""
         self._blind_until(self._archive.rounds)
         self._testimony.battery_kw = self._testimony.battery_kw + self._battery_kw
         self._account_for_absences()
 
-    def _replay(self, event: AnyEvent) -> None:
+    def _replay(self, event: AnyEvent | SteppedRun) -> None:
         if isinstance(event, Booted):
             self._booted(event)
         elif self._lost:
             return
+        elif isinstance(event, SteppedRun):
+            self._conduct.judge_steps(event, self._archive.round_at(int(event.first_s // INTERVAL_S)))
+        elif isinstance(event, Synchronised):
+            self._conduct.signals.synchronised(event.pong)
         elif isinstance(event, Dispatched):
+            self._dispatched_kw[event.interval] = event.dispatch.battery_kw
             self._conduct.judge(event, self._archive.round_at(event.interval), self._highest.version)
             self._battery_kw[event.interval - self._archive.first_interval] = event.dispatch.battery_kw
             self._round = self._archive.round_at(event.interval + 1)
@@ -84,10 +100,11 @@ class Witness:
         elif isinstance(event, Heard):
             self._heard(event)
 
-    def _forget(self, disk: OnDisk | None) -> None:
+    def _forget(self, disk: OnDisk | None, booted_s: float) -> None:
         """What a boot starts afresh."""
         self._meter = Meter(self._archive.fleet, self._site_id)
-        self._conduct = Conduct(self._site, self._meter, self._operated, self._tally)
+        self._conduct = Conduct(self._site, booted_s, self._meter, self._operated, self._tally)
+        self._dispatched_kw: dict[int, float] = {}  # by interval
         self._kept = disk.kept[:2] if disk else (0, 0)
         self._checks: dict[tuple[int, int], Check] = {}
         self._draws: dict[tuple[int, int], bytes] = {}
@@ -99,7 +116,10 @@ class Witness:
         if (round := self._archive.round_at(int(event.now_s // INTERVAL_S))) > 0:
             self._tally.notes["farm reboots"] += 1
             self._blind_until(round)
-        self._forget(event.disk)
+        # With no meter an interval is one step, which no boot can cut short.
+        self._forget(
+            event.disk, event.now_s if self._archive.fleet.feeder_of(self._site_id).metered else -np.inf
+        )
         self._lost = False
         on_disk = self._archive.outcome(event.disk.outcome).round if event.disk.outcome else 0
         if on_disk < self._highest.round:
@@ -203,46 +223,79 @@ class Witness:
         if not (check := self._checks.get(attempt)):
             self._expect(Claim.DRAW, False, draw.round, "nothing asked for attempt {}", draw.attempt)
             return
-        drawn_kw = self._judge_draw(check, draw)
+        drawn_kw, bold_kw = self._judge_draw(check, draw)
         evidence = self._archive.evidence[self._feeder_id].get(draw.round)
         attempts = self._drew.setdefault(draw.round, set())
         decisive = evidence and evidence.attempts == draw.attempt and draw.attempt not in attempts
         if decisive and self._site_id in self._archive.checked[self._feeder_id, draw.round]:
             testimony = self._testimony.rounds[draw.round]
             testimony.drew, testimony.drawn_kw = testimony.drew + 1, testimony.drawn_kw + drawn_kw
+            testimony.bold_kw = testimony.bold_kw + bold_kw
         attempts.add(draw.attempt)
 
-    def _judge_draw(self, check: Check, draw: Draw) -> Floats:
-        """Returns what the draw should have held, as candidate x slot."""
-        worst_cases_kw = self._meter.worst_cases_kw(self._archive.start_of(check.round), check.candidates)
+    def _judge_draw(self, check: Check, draw: Draw) -> tuple[Floats, Floats]:
+        """Returns what the draw should have held under firm and bold allowances, as candidate x slot."""
+        now = self._archive.start_of(check.round)
+        worst_cases_kw = self._meter.worst_cases_kw(now, check.candidates)
+        metered_kw = np.zeros(0)
+        if bold := b"".join(each.allowances.bold for each in check.candidates):
+            bold_kw = self._meter.bold_cases_kw(now, unpack(bold).reshape(-1, DAY))
+            metered_kw = np.append(bold_kw, self._meter.last_hour_kw(now, self._dispatched_kw))
         first = DAY if check.candidates[0].price else 0  # A rule with a price sums the farms' plans too.
         span = slice(first, first + worst_cases_kw.size)
-        noise_kw = self._unmasker.noise_kw(check, span.stop + AFTER_WORST_CASES)
-        due_kw = np.ceil((worst_cases_kw.ravel() + noise_kw[span]) / STEP_KW) * STEP_KW
+        noise_kw = self._unmasker.noise_kw(check, span.stop + AFTER_WORST_CASES + len(metered_kw))
+        due_kw = _rounded_up(worst_cases_kw.ravel() + noise_kw[span])
         values_kw, seeds = self._unmasker.open(check, draw) or (np.zeros(0), [])
         keepers = [card.site_id for group in check.keepers for card in group]
         fresh = len(set(seeds) - self._seeds) == GROUPS and len(set(keepers)) == len(keepers)
         self._seeds.update(seeds)
-        hidden = fresh and check.noise_kw > 0 and not shows_through(draw)
+        hidden = fresh and check.noise_kw > 0 and not shows_through(draw.masked)
         self._expect(Claim.MASKED, hidden, draw.round, "attempt {} is not hidden", draw.attempt)
-        error_kw = np.abs(values_kw[span] - due_kw).max() if len(values_kw) == len(noise_kw) else np.inf
+        values_kw = values_kw if len(values_kw) == len(noise_kw) else np.full(len(noise_kw), np.inf)
+        error_kw = np.abs(values_kw[span] - due_kw).max()
         self._expect(Claim.DRAW, error_kw <= 2 * STEP_KW, draw.round, "out by {:.3f} kW", error_kw)
-        return due_kw.reshape(worst_cases_kw.shape)
+        if not bold:
+            return due_kw.reshape(-1, DAY), np.zeros((0, DAY))
+        tail = slice(-len(metered_kw), None)
+        due_bold_kw = self._judge_metered(draw, metered_kw, noise_kw[tail], values_kw[tail])
+        return due_kw.reshape(-1, DAY), due_bold_kw
+
+    def _judge_metered(self, draw: Draw, true_kw: Floats, noise_kw: Floats, values_kw: Floats) -> Floats:
+        """The sections that end a metered feeder's draw. Returns what the bold one should have held."""
+        due_kw = _rounded_up(true_kw + noise_kw)
+        error_kw = np.abs(values_kw - due_kw).max()
+        self._expect(Claim.BOLD_DRAW, error_kw <= 2 * STEP_KW, draw.round, "out by {:.3f} kW", error_kw)
+        is_bare = (np.abs(values_kw - true_kw) <= 2 * STEP_KW) & (noise_kw > 4 * STEP_KW)
+        # Of the last hour's few words, one may look like a draw by chance, but not all.
+        shows = shows_through(draw.masked[-4 * len(true_kw) :]) or shows_through(
+            draw.masked[-4 * INTERVALS_PER_HOUR :], most=0.9
+        )
+        example = "{} values lack their noise" + ", and some lack a mask" * shows
+        self._expect(Claim.BOLD_HIDDEN, not (shows or is_bare.any()), draw.round, example, is_bare.sum())
+        return due_kw[:-INTERVALS_PER_HOUR].reshape(-1, DAY)
 
     def _account_for_absences(self) -> None:
-        meter, battery = Meter(self._archive.fleet, self._site_id), self._site.battery
+        meter = Meter(self._archive.fleet, self._site_id)
         for round, evidence in self._archive.evidence[self._feeder_id].items():
-            if evidence.policy and self._site_id not in self._archive.checked[self._feeder_id, round]:
+            if self._site_id in self._archive.checked[self._feeder_id, round]:
+                continue
+            now, policy = self._archive.start_of(round), evidence.policy
+            if policy:
                 testimony = self._testimony.rounds[round]
-                testimony.unchecked_kw += meter.worst_cases_kw(
-                    self._archive.start_of(round), [evidence.policy]
-                )[0]
-                allowance = self._most_generous(evidence.policy, round)
-                testimony.charging_kw += np.clip(allowance * battery.kwh, 0, battery.kw)
+                testimony.unchecked_kw += meter.worst_cases_kw(now, [policy])[0]
+                testimony.charging_kw += self._charging_kw(unpack(policy.allowances.firm), round)
+            if evidence.limit.bold_allowance:
+                testimony, bold = self._testimony.rounds[round], unpack(evidence.limit.bold_allowance)
+                testimony.unchecked_bold_kw += meter.bold_cases_kw(now, bold[None])[0]
+                testimony.charging_bold_kw += self._charging_kw(bold, round)
 
-    def _most_generous(self, published: Policy, round: int) -> Floats:
+    def _charging_kw(self, allowance: Floats, round: int) -> Floats:
+        battery = self._site.battery
+        return np.clip(self._most_generous(allowance, round) * battery.kwh, 0, battery.kw)
+
+    def _most_generous(self, allowance: Floats, round: int) -> Floats:
         """The published allowance, or what this farm would go on with if it never heard of that."""
-        allowance, rounds_a_day = unpack(published.allowances.firm), DAY // INTERVALS_PER_HOUR
+        rounds_a_day = DAY // INTERVALS_PER_HOUR
         for earlier in range(round - 1, round - rounds_a_day, -1):
             if held := self._acknowledged.get(earlier):
                 limit = held.limit.allowance if earlier == round - 1 else held.limit.fallback_allowance
@@ -255,6 +308,10 @@ class Witness:
     def _expect(self, claim: Claim, holds: object, round: int, example: str, *values: object) -> None:
         if self._operated.can_judge(self._tally, claim, round, holds):
             self._tally.expect(claim, holds, "{}, round {}: " + example, self._site_id, round, *values)
+
+
+def _rounded_up(values_kw: Floats) -> Floats:
+    return np.ceil(values_kw / STEP_KW) * STEP_KW
 
 
 def name_of_set(site_ids: Iterable[str]) -> str:

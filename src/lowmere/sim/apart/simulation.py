@@ -102,7 +102,8 @@ class Direction:
                 self._run, self._faults, plan.timings, self._stage, cluster, pace=plan.pace
             )
 
-            await stack.enter_async_context(director.lockstep.connected(self._keys))
+            # Owners go unrecorded: their leases can't be timed against other machines' wall clocks.
+            await stack.enter_async_context(director.lockstep.connected(self._keys, None))
 
             def on_round(round: int) -> None:
                 self._director = director
