@@ -20,6 +20,7 @@ STUCK_S = 14.0  # of one value, which a live feeder never holds
 FALL = 0.72  # of the reading before: less than this casts doubt
 TOO_SMALL = 0.1  # of the cap
 ASSUMED_PART = 0.5  # of the true draw, where the part that the meter shows is unknown
+TELLING = 0.7  # of the cap: a fall from this much says what part the meter may be showing
 NEAR_CAP = 0.88  # of the cap
 MOST_DRAW = 1.4  # of the cap: more than any allowance and any load together reach
 PLANS_CHANGE_S = 45.0  # from the start of an interval: when batteries stop charging by their own plans
@@ -32,7 +33,8 @@ class MeterGuard:
     def __init__(self) -> None:
         self.measured_s, self.kw = -math.inf, math.nan  # the latest reading
         self._arrived_s = self._changed_s = -math.inf
-        self._part, self._doubted_s = 1.0, -math.inf  # what it may be showing of the true draw; since when
+        # While it is doubted: the range of what it may be showing of the true draw, and the latest cause.
+        self._least_part, self._most_part, self._doubted_s = 1.0, ASSUMED_PART, -math.inf
         self._fell = False  # from near the cap, for no known reason
         self._risky_since_s, self._withdrawn = math.inf, False
 
@@ -48,16 +50,14 @@ class MeterGuard:
             self._doubt(ASSUMED_PART)
         elif kw < FALL * before_kw:
             is_expected = measured_s % INTERVAL_S < PLANS_CHANGE_S or level <= 0
-            if before_kw >= NEAR_CAP * scale_kw and not is_expected:
-                self._fell = True
-                self._doubt(kw / before_kw)
-            else:
-                self._doubt(min(kw / before_kw, ASSUMED_PART) if kw < TOO_SMALL * before_kw else ASSUMED_PART)
-        if kw >= min(MOST_DRAW * max(self._part, ASSUMED_PART), NEAR_CAP) * scale_kw:
+            self._fell |= before_kw >= NEAR_CAP * scale_kw and not is_expected
+            # A small draw often falls by any part at all, and doubting each such fall in full costs too much.
+            is_telling = before_kw >= TELLING * scale_kw or kw < TOO_SMALL * before_kw
+            self._doubt(kw / before_kw if is_telling else ASSUMED_PART)
+        if kw >= min(MOST_DRAW * self._most_part, NEAR_CAP) * scale_kw:
             self._end_doubt()
-        is_risky = (
-            self._part < 1 and abs(kw) >= NEAR_CAP * self._part * scale_kw and (level >= 1 or self._fell)
-        )
+        may_be_over = self._least_part < 1 and abs(kw) >= NEAR_CAP * self._least_part * scale_kw
+        is_risky = may_be_over and (level >= 1 or self._fell)
         self._risky_since_s = min(self._risky_since_s, measured_s) if is_risky else math.inf
         self._withdrawn |= measured_s - self._risky_since_s >= PATIENCE_S
 
@@ -83,7 +83,9 @@ class MeterGuard:
         return None
 
     def _doubt(self, part: float) -> None:
-        self._part, self._doubted_s = min(self._part, max(part, 0.0)), self.measured_s
+        """A fall to `part` may be all the meter's fault, or may be a halving that a rise has partly hidden."""
+        self._least_part = min(self._least_part, max(part, 0.0), ASSUMED_PART)
+        self._most_part, self._doubted_s = max(self._most_part, part), self.measured_s
 
     def _end_doubt(self) -> None:
-        self._part, self._fell, self._withdrawn = 1.0, False, False
+        self._least_part, self._most_part, self._fell, self._withdrawn = 1.0, ASSUMED_PART, False, False

@@ -4,7 +4,7 @@ The level is one number for all farms. From 1 down to 0 it scales their charging
 asks their batteries to take on that part of their load. The cap applies to an interval's mean, so
 
     aim    = (1 - margin) * cap
-    target = min(aim - (kW over the aim so far) * covered / left, TOP * cap)
+    target = aim - max(mean so far - aim, 0) * covered / left
     effect <- effect + gain * (target - draw - what earlier levels have yet to change)
 
 where `effect` is the level in kW: times the bold allowance's charging above 0, and DISCHARGE * cap below.
@@ -17,7 +17,6 @@ from collections import deque
 from lowmere.timebase import INTERVAL_S
 
 PERIOD_S = 5.0  # between levels
-TOP = 0.995  # of the cap: the most that is aimed at, however low the interval's mean has been
 GAIN, GAIN_OVER_CAP = 0.35, 0.8
 DISCHARGE = 0.6  # of the cap: roughly what level -1 takes off a feeder that is near its cap
 LEAST_SPAN = 0.1  # of the cap: a smaller span would make the gain too high
@@ -56,7 +55,7 @@ class Regulator:
         up_kw, down_kw = max(span_kw, LEAST_SPAN * cap_kw), DISCHARGE * max(cap_kw, draw_kw)
         aim_kw = (1 - margin(lag_s)) * cap_kw
         left_s = max(INTERVAL_S - now_s % INTERVAL_S, LEAST_LEFT_S)
-        target_kw = min(aim_kw - (mean_kw - aim_kw) * covered_s / left_s, TOP * cap_kw)
+        target_kw = aim_kw - max(mean_kw - aim_kw, 0.0) * covered_s / left_s
 
         while len(self._sent) > 1 and self._sent[1][0] <= measured_s - self._response_s:
             self._sent.popleft()
