@@ -23,6 +23,8 @@ from lowmere.store.operators import new_operator
 LOWMERE = Path(sys.executable).parent / "lowmere"
 SITES = tuple(Site(f"farm-{number}", 50, Battery(100, 50, 0.95, 0.03)) for number in range(9))
 FEEDER = Feeder("feeder", 600, SITES)
+QUICK = Timings(upload_window_s=1, grace_s=1, patience_s=1, beat_s=0.25)
+METER_ID = "head"  # of each metered feeder
 
 
 def eventually(condition: Callable[[], Any], within_s: float = 120) -> Any:
@@ -34,16 +36,18 @@ def eventually(condition: Callable[[], Any], within_s: float = 120) -> Any:
 
 
 class Coop:
-    def __init__(self, folder: Path, stack: contextlib.ExitStack, replicas: int, feeders, round_s: float):
+    def __init__(
+        self, folder: Path, stack: contextlib.ExitStack, replicas: int, feeders, round_s: float, timings=QUICK
+    ):
         self.folder, self.keys, self._stack = folder, CoopKeys.create(), stack
         self.servers = [
             Server(f"replica-{number}", LOOPBACK, stack.enter_context(claim_ports()), workers=1)
             for number in range(replicas)
         ]
-        timings = Timings(upload_window_s=1, grace_s=1, patience_s=1, beat_s=0.25)
         self.settings = Settings(time.time(), round_s=round_s, timings=timings)
         operator, self.token = new_operator("engineer", "operator")
-        founding = Founding(self.settings, tuple(feeders), (operator,))
+        meters = {feeder.feeder_id: (METER_ID,) for feeder in feeders if feeder.metered}
+        founding = Founding(self.settings, tuple(feeders), (operator,), meters=meters)
         self.configs = [
             write_replica(folder / each.name, self.keys, founding, each, self.servers, LOOPBACK)
             for each in self.servers
@@ -73,8 +77,10 @@ class Coop:
 
 
 @contextlib.contextmanager
-def running_coop(folder: Path, replicas: int = 1, feeders=(FEEDER,), round_s: float = 3) -> Iterator[Coop]:
+def running_coop(
+    folder: Path, replicas: int = 1, feeders=(FEEDER,), round_s: float = 3, timings=QUICK
+) -> Iterator[Coop]:
     with contextlib.ExitStack() as stack:
-        coop = Coop(folder, stack, replicas, feeders, round_s)
+        coop = Coop(folder, stack, replicas, feeders, round_s, timings)
         eventually(lambda: coop.run("changes").returncode == 0)
         yield coop

@@ -1,0 +1,254 @@
+"""How soon the live signal resumes when its owner fails, and what it costs a farm's line in a month.
+
+Three real replicas, a meter's real link and real farm controllers run on the wall clock, with the default
+heartbeat and patience. The meter shows the feeder at its cap, so the signal is always on.
+"""
+
+import argparse
+import asyncio
+import contextlib
+import dataclasses
+import multiprocessing
+import os
+import random
+import resource
+import secrets
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+import numpy as np
+import psutil
+from msgspec.structs import replace
+from signal_farms import Counts, run_farms
+
+from lowmere.clock import INTERVAL_S, WallClock
+from lowmere.coop.folders import Server, write_farm, write_meter, write_replica
+from lowmere.coop.keys import CoopKeys
+from lowmere.coordinator.config import read_replica_config
+from lowmere.coordinator.placement import Seat
+from lowmere.fleet.folder import Fleet
+from lowmere.fleet.synthetic import generate
+from lowmere.grid.site import DAY
+from lowmere.limits.regulator import PERIOD_S
+from lowmere.meter.config import read_meter_config
+from lowmere.meter_link import MeterLink
+from lowmere.protocol.codec import decode
+from lowmere.protocol.settings import Settings, Timings
+from lowmere.protocol.signal import RESYNC_S
+from lowmere.sim.ports import LOOPBACK, claim_ports
+from lowmere.sim.scenario import tariff_days
+from lowmere.store.catalogue import Founding, put_tariff
+from lowmere.store.client import Client, Get
+from lowmere.store.feeder_log import persist, read_evidence
+from lowmere.store.layout import FeederKeys
+from lowmere.store.member.status import Link
+
+LOWMERE = Path(sys.executable).parent / "lowmere"
+FAULTS = ("kill-worker", "kill-replica", "pause-replica")
+HISTORY_DAYS = 8
+START_S, START_S_PER_FARM = 25.0, 0.02  # before round 1, to write the folders and connect
+ROUND_S, BUSY_S = 90.0, 30.0  # a round's length, and the part of it in which it is decided
+GIVE_UP_S = 60.0
+MONTH_S = 30 * 86400
+HEADER_BYTES = {"IPv4": 52, "IPv6": 72}  # IP, and TCP with timestamps
+SEGMENT_BYTES = 1428  # Loopback's segments are larger than a real line's.
+
+
+class Replica:
+    """A `lowmere replica`, in a process group of its own."""
+
+    def __init__(self, config: Path, stack: contextlib.AsyncExitStack) -> None:
+        self._config, self.member = config, read_replica_config(config).member
+        self._log = stack.enter_context(config.with_name("log").open("a"))
+        self.store = Client(self.member.local_client_url, self.member.tls.client())
+        stack.push_async_callback(self.store.close)
+        stack.callback(self.send, signal.SIGKILL)
+        self._start()
+
+    def _start(self) -> None:
+        command = [LOWMERE, "replica", self._config]
+        self._process = subprocess.Popen(command, stderr=self._log, start_new_session=True)
+
+    def send(self, number: signal.Signals) -> None:
+        with contextlib.suppress(ProcessLookupError):
+            os.killpg(self._process.pid, number)
+
+    def worker(self, port: int) -> psutil.Process:
+        children = psutil.Process(self._process.pid).children()
+        return next(
+            each for each in children if any(c.laddr.port == port for c in each.net_connections("tcp"))
+        )
+
+    def mend(self) -> None:
+        self.send(signal.SIGCONT)
+        if self._process.poll() is not None:
+            self._start()
+
+
+class Coop:
+    """The replicas, the meter and the farms."""
+
+    def __init__(self, folder: Path, stack: contextlib.AsyncExitStack, fleet: Fleet, processes: int) -> None:
+        keys, self.feeder = CoopKeys.create(), replace(fleet.feeders[0], metered=True)
+        feeder_id, self.farms = self.feeder.feeder_id, len(fleet.site_ids)
+        servers = [Server(name, LOOPBACK, stack.enter_context(claim_ports()), 1) for name in "abc"]
+        epoch_s = time.time() + START_S + START_S_PER_FARM * self.farms
+        self.settings = Settings(epoch_s, ROUND_S, timings=Timings(upload_window_s=BUSY_S / 2))
+        founding = Founding(self.settings, (self.feeder,), meters={feeder_id: ("head",)})
+        self.replicas = {
+            each.name: Replica(
+                write_replica(folder / each.name, keys, founding, each, servers, LOOPBACK), stack
+            )
+            for each in servers
+        }
+        meter = read_meter_config(write_meter(folder / "meter", keys, feeder_id, 1.0, "head", servers))
+        self.meter = MeterLink(meter.replicas, meter.tls.client(), WallClock())
+        histories = {}
+        for row, site in enumerate(map(fleet.site, fleet.site_ids)):
+            secret = secrets.token_bytes(32)
+            path = write_farm(folder / site.site_id, keys, feeder_id, site, servers, secret, self.settings)
+            histories[path] = fleet.first_interval, fleet.demand_kw[row], fleet.solar_kw[row]
+        self._pipes, context = [], multiprocessing.get_context("spawn")
+        for index in range(processes):
+            ours, theirs = context.Pipe()
+            share = dict(list(histories.items())[index::processes])
+            process = context.Process(target=run_farms, args=(share, theirs), daemon=True)
+            process.start()
+            stack.callback(process.kill)
+            self._pipes.append(ours)
+
+    async def keep_metering(self) -> None:
+        while True:
+            self.meter.send(time.time(), self.feeder.cap_kw * random.uniform(0.99, 1.0))
+            await asyncio.sleep(1.0)
+
+    async def counts(self, with_tcp: bool = False) -> Counts:
+        for pipe in self._pipes:
+            pipe.send(with_tcp)
+        resumed, signals, tcp = zip(
+            *[await asyncio.to_thread(pipe.recv) for pipe in self._pipes], strict=True
+        )
+        return Counts([*np.concatenate(resumed)], sum(signals), [each for part in tcp for each in part])
+
+    async def leader(self) -> str:
+        """Waits until every replica votes, and returns the name of the store's leader."""
+        member = self.replicas["a"].member
+        async with Link(member.tls, 2.0) as link:
+            while True:
+                found = (await link.survey(member.peers, member.cluster_id)).values()
+                leaders = [each.name for each in found if each.is_leader]
+                if leaders and [each.state for each in found] == ["voting"] * len(self.replicas):
+                    return leaders[0]
+                await asyncio.sleep(0.5)
+
+    async def owner(self) -> tuple[Seat, int]:
+        """The owner, and its fence."""
+        get = Get(FeederKeys(self.feeder.feeder_id).owner)
+        ((item,),) = await persist(lambda _: self.replicas["a"].store.read(get))
+        return decode(item.value, Seat), item.revision
+
+    async def resumed_s(self, least_fence: int) -> np.ndarray:
+        """When each battery first had a signal of such an owner; infinite if not within GIVE_UP_S."""
+        until_s = time.monotonic() + GIVE_UP_S
+        while True:
+            fences, times_s = np.transpose((await self.counts()).resumed)
+            if fences.min() >= least_fence or time.monotonic() > until_s:
+                return np.where(fences >= least_fence, times_s, np.inf)
+            await asyncio.sleep(1.0)
+
+
+async def measure_traffic(coop: Coop) -> None:
+    """From the kernel's counters: a stretch with only signals, and then one with round 2."""
+    samples, second_s = [], coop.settings.start_of(2)
+    moments_s = second_s - ROUND_S + BUSY_S, second_s - PERIOD_S, second_s + BUSY_S
+    for moment_s in moments_s:
+        await WallClock().sleep_until(moment_s)
+        counts = await coop.counts(with_tcp=True)
+        assert len(counts.tcp) == coop.farms, f"{len(counts.tcp)} connections for {coop.farms} farms"
+        samples.append([counts.signals, *np.sum(counts.tcp, axis=0)])
+    with_battery = sum(bool(site.battery.kwh) for site in coop.feeder.sites)
+    quiet, busy = np.diff(samples, axis=0)
+    each_signal, period_s = quiet[1:] / quiet[0], (moments_s[1] - moments_s[0]) * with_battery / quiet[0]
+    # A farm with no battery gets no signals, and pings instead. That is counted here too, so these err high.
+    each_round = (busy[1:] - busy[0] * each_signal) / coop.farms
+    each_round[1] += 2 * each_round[0] / SEGMENT_BYTES  # each with its acknowledgement
+    evidence = await read_evidence(coop.replicas["a"].store, coop.feeder.feeder_id)
+    print(f"{coop.farms} farms, {with_battery} with batteries; checked: {[len(e.checked) for e in evidence]}")
+    print(f"a signal each {period_s:.2f} s: {each_signal[0]:.0f} B of TLS in {each_signal[1]:.2f} segments")
+    for name, header_bytes in HEADER_BYTES.items():
+        signal_bytes, round_bytes = (each @ (1, header_bytes) for each in (each_signal, each_round))
+        # A ping and its pong are each smaller than a signal.
+        signals_mb = signal_bytes * (MONTH_S / period_s + 2 * MONTH_S / RESYNC_S) / 1e6
+        rounds_mb = round_bytes * MONTH_S / 3600 / 1e6
+        print(
+            f"{name}: {signal_bytes:.0f} B a signal, {round_bytes / 1e3:.1f} KB a round; in 30 days "
+            f"{signals_mb:.1f} + {rounds_mb:.1f} = {signals_mb + rounds_mb:.1f} MB",
+            flush=True,
+        )
+
+
+async def measure_fault(coop: Coop, fault: str) -> None:
+    await coop.leader()
+    await asyncio.sleep(PERIOD_S + random.uniform(0, PERIOD_S))  # to settle, and for any phase of the signal
+    leader, (seat, fence) = await coop.leader(), await coop.owner()
+    replica = coop.replicas[seat.replica]
+    worker = replica.worker(int(seat.address.rpartition(":")[2]))
+    await coop.resumed_s(fence)
+    into_round_s, failed_s = (time.time() - coop.settings.epoch_s) % ROUND_S, time.monotonic()
+    if fault == "kill-worker":
+        worker.kill()
+    else:
+        replica.send(signal.SIGKILL if fault == "kill-replica" else signal.SIGSTOP)
+    waits_s = await coop.resumed_s(fence + 1) - failed_s
+    first_s, median_s, p99_s, last_s = np.quantile(waits_s, [0, 0.5, 0.99, 1], method="higher")
+    print(
+        f"{fault:15}{first_s:7.2f}{median_s:7.2f}{p99_s:7.2f}{last_s:7.2f}"
+        f"{'yes' if leader == seat.replica else 'no':>8}{into_round_s:12.0f}{os.getloadavg()[0]:6.0f}",
+        flush=True,
+    )
+    replica.mend()
+
+
+async def main(given: argparse.Namespace) -> None:
+    most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+    first_interval = int(time.time() // INTERVAL_S // DAY - HISTORY_DAYS) * DAY
+    fleet = generate(given.farms, 1, days=HISTORY_DAYS + 3, seed=given.seed)
+    async with contextlib.AsyncExitStack() as stack:
+        folder = given.out or Path(stack.enter_context(tempfile.TemporaryDirectory()))
+        fleet = dataclasses.replace(fleet, first_interval=first_interval)
+        coop = Coop(folder, stack, fleet, given.processes)
+        for task in map(asyncio.create_task, (coop.meter.run(), coop.keep_metering())):
+            stack.callback(task.cancel)
+        await persist(lambda _: put_tariff(coop.replicas["a"].store, tariff_days(fleet)))
+        if given.traffic:
+            await measure_traffic(coop)
+        await WallClock().sleep_until(coop.settings.epoch_s + BUSY_S / 3)
+        print(f"Seconds from the fault until farms hold the new owner's signal, on {os.cpu_count()} cores:")
+        print(f"{'':15}{'first':>7}{'p50':>7}{'p99':>7}{'last':>7}{'leader':>8}{'into round':>12}{'load':>6}")
+        for fault in given.faults * given.repeats:
+            await measure_fault(coop, fault)
+
+
+def parse() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(
+        "benchmarks/signal", description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
+    )
+    parser.add_argument("farms", type=int, nargs="?", default=900, help="on the feeder")
+    parser.add_argument("--faults", nargs="*", choices=FAULTS, default=list(FAULTS), help="of the owner")
+    parser.add_argument("--repeats", type=int, default=3, help="of each fault")
+    parser.add_argument(
+        "--traffic", action=argparse.BooleanOptionalAction, default=True, help="takes 2 minutes"
+    )
+    parser.add_argument("--processes", type=int, default=6, help="that the farms are packed into")
+    parser.add_argument("--seed", type=int, default=0, help="of the fleet")
+    parser.add_argument("--out", type=Path, help="keep the folders and the replicas' logs here")
+    return parser.parse_args()
+
+
+if __name__ == "__main__":
+    asyncio.run(main(parse()))

@@ -1,0 +1,222 @@
+"""The live signal (P8) on real replicas and the wall clock, with real farms' links and a real meter's.
+
+All processes share one uptime, so a signal's `issued_s` can be compared with the moment of a fault.
+"""
+
+import asyncio
+import contextlib
+import math
+import random
+import secrets
+import time
+
+import numpy as np
+import psutil
+import pytest
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from msgspec.structs import replace
+
+from lowmere.clock import INTERVAL_S, WallClock
+from lowmere.coop.folders import write_farm, write_meter
+from lowmere.coordinator.lease import LEASE_S
+from lowmere.farm.config import read_farm_config
+from lowmere.farm.controller import Controller
+from lowmere.farm.link.wire import dialler
+from lowmere.grid.site import DAY
+from lowmere.limits.regulator import PERIOD_S
+from lowmere.meter.config import read_meter_config
+from lowmere.meter_link import MeterLink
+from lowmere.protocol.codec import encode
+from lowmere.protocol.messages import Pong, Signal
+from lowmere.protocol.meter_messages import Reading
+from lowmere.protocol.settings import Timings
+from lowmere.protocol.signal import LIFE_S, sign_signal
+from lowmere.trust.websocket import open_websocket, receive_bytes
+from tests.deployment.coop import FEEDER, METER_ID, running_coop
+
+pytestmark = pytest.mark.cluster
+uptime_s = WallClock().uptime_s
+
+
+async def until(condition, within_s=120):
+    async with asyncio.timeout(within_s):
+        while not condition():
+            await asyncio.sleep(0.05)
+
+
+def at_the_cap():
+    """A reading that always calls for a signal."""
+    return FEEDER.cap_kw * random.uniform(0.99, 1.0)
+
+
+class Farm(Controller):
+    """Keeps every signal and pong that reaches it. An attacker on its line can withhold signals."""
+
+    def __init__(self, config):
+        super().__init__(config, WallClock())
+        self.config, self.signals, self.pongs, self.is_withheld = config, [], [], False
+        first, demand_kw = int(time.time() // INTERVAL_S) - 8 * DAY, np.full(8 * DAY + 8, 20.0)
+        self.machine.history.record(first, demand_kw, 0 * demand_kw)
+
+    def hear(self, message):
+        if isinstance(message, Pong):
+            self.pongs.append((uptime_s(), message.fence))
+        if isinstance(message, Signal):
+            self.signals.append(message)
+            if self.is_withheld:
+                return None
+        return super().hear(message)
+
+    def is_told(self, signal):
+        """Whether it holds a level after the attacker has given it this signal."""
+        Controller.hear(self, signal)
+        return self.has_level()
+
+    def has_level(self):
+        return math.isfinite(self.machine.signal_level(self.moment()))
+
+
+class Scene:
+    def __init__(self, coop):
+        self.coop, self.farms, self.is_metering, self.tasks = coop, [], True, []
+        for site in FEEDER.sites:
+            folder, secret = coop.folder / site.site_id, secrets.token_bytes(32)
+            path = write_farm(folder, coop.keys, "feeder", site, coop.servers, secret, coop.settings)
+            self.farms.append(Farm(read_farm_config(path)))
+        path = write_meter(coop.folder / "meter", coop.keys, "feeder", FEEDER.cap_kw, METER_ID, coop.servers)
+        self.meter = read_meter_config(path)
+
+    async def keep_metering(self, link):
+        while True:
+            if self.is_metering:
+                link.send(time.time(), at_the_cap())
+            await asyncio.sleep(1)
+
+    async def signalled(self, after_fence=0):
+        """Waits until every farm holds a signal of a later owner, and returns that one's fence."""
+
+        def has_one(farm):
+            is_dated = not farm.machine.signal.needs_sync(uptime_s())
+            return farm.has_level() and is_dated and farm.signals[-1].fence > after_fence
+
+        await until(lambda: all(map(has_one, self.farms)))
+        return self.farms[0].signals[-1].fence
+
+    def owners_processes(self):
+        """The owner's worker, and the other processes of its replica."""
+        port = int(self.farms[0].link.owner.rpartition(":")[2])
+        replica = psutil.Process(self.coop.replicas[[s.farm_port for s in self.coop.servers].index(port)].pid)
+        family = [replica, *replica.children(recursive=True)]
+        (worker,) = (p for p in family if any(c.laddr.port == port for c in p.net_connections("tcp")))
+        return worker, [each for each in family if each != worker]
+
+    @contextlib.asynccontextmanager
+    async def meter_socket(self):
+        """A meter's connection to the present owner, which keeps writing whether or not that reads."""
+        async with open_websocket(self.farms[0].link.owner, self.meter.tls.client(), 2**16) as websocket:
+            await receive_bytes(websocket)
+            yield lambda: websocket.send_bytes(encode(Reading(uptime_s(), at_the_cap())))
+
+
+@contextlib.asynccontextmanager
+async def metered(folder, replicas, beat_s=0.5):
+    """With one long round, which waits for all the farms: no new outcome ends a signal for another reason."""
+    timings, feeder = Timings(120, 120, 120, beat_s=beat_s), replace(FEEDER, metered=True)
+    with running_coop(folder, replicas, [feeder], 3600, timings) as coop:
+        scene = Scene(coop)
+        link = MeterLink(scene.meter.replicas, scene.meter.tls.client(), WallClock())
+        bodies = [*(farm.link.run() for farm in scene.farms), link.run(), scene.keep_metering(link)]
+        scene.tasks += map(asyncio.create_task, bodies)
+        try:
+            await scene.signalled()
+            yield scene
+        finally:
+            for task in scene.tasks:
+                task.cancel()
+            await asyncio.wait(scene.tasks)
+
+
+@contextlib.contextmanager
+def stopped(processes):
+    """Yields an uptime by which all of them had stopped."""
+    try:
+        for process in processes:
+            process.suspend()
+        while any(process.status() != psutil.STATUS_STOPPED for process in processes):
+            time.sleep(0.001)
+        yield uptime_s()
+    finally:
+        for process in processes:
+            process.resume()
+
+
+async def test_a_withheld_signal_lapses_and_no_replay_or_forgery_revives_it(tmp_path):
+    async with metered(tmp_path, 1) as scene:
+        farm, *others = scene.farms
+        farm.is_withheld, held = True, len(farm.signals)
+        await asyncio.sleep(farm.signals[-1].issued_s + LIFE_S + 0.01 - uptime_s())
+        assert not farm.has_level() and all(other.has_level() for other in others)
+
+        late = farm.signals[held]  # which it has never been given
+        await asyncio.sleep(late.issued_s + LIFE_S + 0.01 - uptime_s())
+        assert not any(farm.is_told(each) for each in farm.signals[: held + 1])
+        fresh, key = farm.signals[-1], Ed25519PrivateKey.from_private_bytes(scene.coop.keys.signing)
+        forgeries = [
+            replace(late, issued_s=fresh.issued_s),
+            replace(fresh, level=0.999),
+            sign_signal("feeder", fresh, Ed25519PrivateKey.generate()),
+            sign_signal("another feeder", fresh, key),
+        ]
+        assert not any(map(farm.is_told, forgeries)) and "not signed" in farm.signal_trouble
+        assert farm.is_told(fresh)
+
+        farm.is_withheld = scene.is_metering = False
+        await until(lambda: all(each.signals[-1].level is None for each in scene.farms))
+        assert not any(each.has_level() for each in scene.farms)
+        assert not farm.is_told(farm.signals[-2])
+
+
+async def test_a_lone_owner_that_wakes_with_old_readings_releases_nothing_until_it_has_new_ones(tmp_path):
+    async with metered(tmp_path, 1) as scene, scene.meter_socket() as send_reading:
+        scene.is_metering, farm = False, scene.farms[0]
+        with stopped([scene.owners_processes()[0]]) as stopped_s:
+            for _ in range(3):
+                await send_reading()
+            await asyncio.sleep(stopped_s + LIFE_S + 0.01 - uptime_s())
+            assert not any(each.has_level() for each in scene.farms)
+        await until(lambda: all(each.link.owner for each in scene.farms))
+        await asyncio.sleep(2 * PERIOD_S)
+        assert {each.level for each in farm.signals if each.issued_s > stopped_s} <= {None}
+        assert not any(each.has_level() for each in scene.farms)
+        scene.is_metering = True
+        await scene.signalled()
+
+
+async def test_a_paused_owner_that_wakes_deposed_signs_nothing_for_a_farm_that_stayed(tmp_path):
+    async with metered(tmp_path, 3) as scene, scene.meter_socket() as send_reading:
+        fence, (worker, rest) = await scene.signalled(), scene.owners_processes()
+        address, loyal = scene.farms[0].link.owner, scene.farms.pop()
+        scene.tasks[len(scene.farms)].cancel()
+        async with dialler(loyal.config.tls.client())(address) as wire:
+            await wire.send(loyal.hello(None))
+            while not isinstance(await wire.receive(), Signal):
+                pass
+            with stopped([worker, *rest]) as stopped_s:
+                await send_reading()
+                await scene.signalled(after_fence=fence)
+                await asyncio.sleep(stopped_s + PERIOD_S + LEASE_S - uptime_s())  # so that a tick is due
+                await send_reading()
+            with pytest.raises(ConnectionError):
+                async with asyncio.timeout(60):
+                    while True:
+                        message = await wire.receive()
+                        assert not isinstance(message, Signal) or message.issued_s < stopped_s
+
+
+async def test_an_owner_cut_off_from_the_store_stops_signing_though_farms_and_meter_reach_it(tmp_path):
+    async with metered(tmp_path, 3, beat_s=2.0) as scene:  # It keeps its farms for ten of these.
+        fence, farm = await scene.signalled(), scene.farms[0]
+        with stopped(scene.owners_processes()[1]) as cut_s:
+            await scene.signalled(after_fence=fence)
+        assert max(each.issued_s for each in farm.signals if each.fence == fence) < cut_s + LEASE_S
+        assert max(at_s for at_s, by in farm.pongs if by == fence) > cut_s + LEASE_S + PERIOD_S
