@@ -34,7 +34,7 @@ class Plant:
         self.late_s, self._on_the_way, self._rng = 5, deque(), np.random.default_rng(0)
 
     def decide(self, reconciliation):
-        rows = np.outer([IDLE_KW, BOLD_KW, BOLD_KW - FIRM_KW], np.ones(DAY))
+        rows = np.outer([IDLE_KW, BOLD_KW, BOLD_KW - FIRM_KW, FIRM_KW], np.ones(DAY))
         self.live.follow(dump_state(State(live_rows=pack(rows), reconciliation=reconciliation)))
 
     def run(self, seconds):
@@ -141,5 +141,5 @@ def test_a_meter_that_the_farms_contradict_is_not_used():
 
 def test_an_interval_over_the_cap_is_shown():
     plant = Plant(load_kw=5 * CAP_KW).run(910)
-    ((interval, mean_kw, cap_kw),) = plant.live.status(plant.now_s).breaches
-    assert (interval, cap_kw) == (FIRST, CAP_KW) and mean_kw > CAP_KW
+    (alarm,) = plant.live.metering(FIRST + 1).alarms
+    assert "the cap of 1000 kW was breached: from 00:00" in alarm

@@ -83,7 +83,7 @@ class MeterGuard:
         return None
 
     def _doubt(self, part: float) -> None:
-        """A fall to `part` may be all the meter's fault, or may be a halving that a rise has partly hidden."""
+        """A fall to `part` may be all the meter's fault, or a halving that a rise has partly hidden."""
         self._least_part = min(self._least_part, max(part, 0.0), ASSUMED_PART)
         self._most_part, self._doubted_s = max(self._most_part, part), self.measured_s
 
