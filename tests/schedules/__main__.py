@@ -1,10 +1,11 @@
-"""python -m tests.schedules [--first SEED] [--count N] [--jobs N] [--trace]"""
+"""python -m tests.schedules [--first SEED] [--count N] [--jobs N] [--live] [--trace]"""
 
 import argparse
 import os
 import sys
 import time
 
+from tests.schedules.live import LiveSchedule
 from tests.schedules.schedule import Schedule
 from tests.schedules.sweep import describe, sweep
 
@@ -14,14 +15,17 @@ def main() -> int:
     parser.add_argument("--first", type=int, default=0, help="the first seed")
     parser.add_argument("--count", type=int, default=10_000)
     parser.add_argument("--jobs", type=int, default=os.cpu_count())
+    parser.add_argument("--live", action="store_true", help="schedules of a metered feeder's live signal")
     parser.add_argument("--trace", action="store_true", help="run the first seed alone, and print its events")
     options = parser.parse_args()
     if options.trace:
         options.count = options.jobs = 1
-        for index, (now_s, event) in enumerate(Schedule(options.first).run()):
+        schedule = LiveSchedule(options.first) if options.live else Schedule(options.first)
+        for index, (now_s, event) in enumerate(schedule.run()):
             print(f"{index:5} {now_s:8.3f} {describe(event)}")
     started_s = time.monotonic()
-    failures, tally = sweep(range(options.first, options.first + options.count), options.jobs)
+    seeds = range(options.first, options.first + options.count)
+    failures, tally = sweep(seeds, options.jobs, live=options.live)
     for name, count in sorted(tally.items()):
         print(f"{count:10,} {name}")
     print(*failures, f"{len(failures)} failed, in {time.monotonic() - started_s:.0f} s", sep="\n")

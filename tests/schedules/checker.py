@@ -53,9 +53,9 @@ class Farm:
     draws: dict[tuple[int, int], Draw] = field(default_factory=dict)
 
 
-def check(history: events.History) -> None:
-    checker = Checker()
+def check(history: events.History, checker: "Checker") -> None:
     for index, (now_s, event) in enumerate(history):
+        checker.now_s = now_s
         try:
             checker.see(event)
         except Breach as breach:
@@ -64,6 +64,7 @@ def check(history: events.History) -> None:
 
 class Checker:
     def __init__(self) -> None:
+        self.now_s = 0.0
         self._fence = self._calm_from = 0
         self._rounds: dict[int, Round] = {}
         self._farms: defaultdict[str, Farm] = defaultdict(Farm)
@@ -228,7 +229,7 @@ class Checker:
                 farm.acknowledged = message
 
     def _dispatched(self, farm: Farm, event: events.Dispatched) -> None:
-        battery_kw, version, fallback = event.dispatch
+        battery_kw, version, fallback = event.dispatch[:3]
         if version is None:
             require(fallback and battery_kw <= 0, "P4: a farm with no version charges, or is out of fallback")
             return

@@ -25,12 +25,12 @@ BLOWS = ("owner is cut off", "farm is cut off", "connection breaks", "farm loses
 
 
 class Faults:
-    def __init__(self, rng: random.Random, round_s: float) -> None:
+    def __init__(self, rng: random.Random, round_s: float, blows: tuple[str, ...] = BLOWS) -> None:
         self.struck: Counter[str] = Counter()
         self.stopped = False
         self.rng, self._round_s = rng, round_s
         self._chances = {kind: rng.choice((0, 0, most / 5, most)) for kind, most in CHANCES.items()}
-        self._blows = [kind for kind in BLOWS if rng.random() < 0.6]
+        self._blows = [kind for kind in blows if rng.random() < 0.6]
 
     def strikes(self, kind: str) -> bool:
         if self.stopped or self.rng.random() >= self._chances[kind]:

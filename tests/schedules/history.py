@@ -3,12 +3,19 @@
 from typing import NamedTuple
 
 from lowmere.protocol.farm import Dispatch, Saved
-from lowmere.protocol.messages import FromFarm, ToFarm
+from lowmere.protocol.messages import FromFarm, Pong, Signal, ToFarm
 from lowmere.protocol.records import Entry
 
 
 class TookOver(NamedTuple):
     fence: int
+
+
+class Started(NamedTuple):
+    """An owner of a metered feeder, and its machine's uptime."""
+
+    fence: int
+    uptime_s: float
 
 
 class Enrolled(NamedTuple):
@@ -39,6 +46,16 @@ class FarmSaved(NamedTuple):
 class FarmSaid(NamedTuple):
     site_id: str
     message: FromFarm
+
+
+class FarmHeard(NamedTuple):
+    site_id: str
+    message: Signal | Pong
+
+
+class Sampled(NamedTuple):
+    site_id: str
+    level: float | None  # by which its battery is steered; None on its firm limit
 
 
 class Dispatched(NamedTuple):

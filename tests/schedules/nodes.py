@@ -8,6 +8,7 @@ from typing import TYPE_CHECKING
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
+from lowmere.clock import Clock
 from lowmere.coordinator.gateway import frame
 from lowmere.coordinator.owner import Owner
 from lowmere.protocol.codec import Malformed, decode, encode
@@ -36,11 +37,11 @@ KEY = Ed25519PrivateKey.from_private_bytes(workload.SIGNING)
 class Tenure:
     """One owner. It can crash before any transaction and before any message to any farm."""
 
-    def __init__(self, schedule: "Schedule", fence: int) -> None:
+    def __init__(self, schedule: "Schedule", fence: int, clock: Clock | None = None) -> None:
         self.fence, self.alive, self.cut_off_until_s = fence, True, 0.0
         self._schedule, self._faults = schedule, schedule.faults
         client = Client(schedule.etcd, schedule.faults, self._can_reach_the_store, self._committed)
-        self.owner = Owner(workload.FEEDER_ID, fence, client, KEY, schedule.clock, self._probe)
+        self.owner = Owner(workload.FEEDER_ID, fence, client, KEY, clock or schedule.clock, self._probe)
         self._task = schedule.spawn(self.owner.run())
 
     def survives(self) -> bool:

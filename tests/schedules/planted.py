@@ -8,21 +8,24 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from lowmere.coordinator.lease import Lease
 from lowmere.limits import check
-from lowmere.protocol import farm
+from lowmere.protocol import farm, signal
 from lowmere.protocol.farm import FarmMachine, Moment, Reaction
 from lowmere.protocol.messages import Masks, Signed, Unmask
 from lowmere.protocol.records import Attempted, Opened, RoundLog
 from lowmere.protocol.round import RoundMachine
+from lowmere.protocol.signal import SignalReceiver
 from lowmere.secagg import masks
 from lowmere.store.feeder_log import FeederLog
 from tests.schedules.etcd import Etcd
 from tests.schedules.schedule import KEYS, Schedule
 
 PLANTED: dict[str, tuple[Callable[[pytest.MonkeyPatch], None], str]] = {}
+PLANTED_LIVE: dict[str, tuple[Callable[[pytest.MonkeyPatch], None], str]] = {}  # need a metered feeder
 
 
-def around(owner: object, name: str, breach: str) -> Callable:
+def around(owner: object, name: str, breach: str, live: bool = False) -> Callable:
     """The decorated function is called instead of `owner.name`, with the original first."""
 
     def register(bug: Callable) -> Callable:
@@ -30,7 +33,7 @@ def around(owner: object, name: str, breach: str) -> Callable:
             original = getattr(owner, name)
             patch.setattr(owner, name, lambda *arguments: bug(original, *arguments))
 
-        PLANTED[bug.__name__] = plant, breach
+        (PLANTED_LIVE if live else PLANTED)[bug.__name__] = plant, breach
         return bug
 
     return register
@@ -170,3 +173,46 @@ def attempts_run_out_for_good(stored, machine, now, entry):
 def a_draw_is_assumed_to_have_a_check(take, machine, site_id, answer):
     assert machine._attempt or isinstance(answer, Masks)
     return take(machine, site_id, answer)
+
+
+PLANTED_LIVE["a_signal_never_lapses"] = (
+    lambda patch: patch.setattr(signal, "LIFE_S", math.inf),
+    "P8: a farm uses a signal that has lapsed",
+)
+
+
+@around(SignalReceiver, "synchronised", "P8: a farm uses a signal that has lapsed", live=True)
+def a_signal_is_dated_by_its_arrival(synchronised, receiver, pong):
+    synchronised(receiver, replace(pong, uptime_s=-1e9))
+
+
+@around(SignalReceiver, "heard", "P8: a farm uses a level that is forged, withdrawn or overtaken", live=True)
+def a_replayed_signal_is_accepted(heard, receiver, uptime_s, signal):
+    receiver._newest, receiver._signal = {}, None
+    heard(receiver, uptime_s, signal)
+
+
+@around(SignalReceiver, "heard", "P8: a farm uses a level that is forged, withdrawn or overtaken", live=True)
+def a_withdrawal_is_ignored(heard, receiver, uptime_s, signal):
+    if signal.level is not None:
+        heard(receiver, uptime_s, signal)
+
+
+@around(signal, "_is_signed", "P8: a farm uses a level that is forged, withdrawn or overtaken", live=True)
+def no_signature_is_checked(is_signed, *arguments):
+    return True
+
+
+@around(SignalReceiver, "level", "P8: a farm uses a signal that is for another outcome", live=True)
+def a_signal_is_not_bound_to_its_outcome(level, receiver, uptime_s, outcome):
+    return level(receiver, uptime_s, outcome and receiver._signal)
+
+
+@around(Lease, "is_held", "P8: an owner signalled after it was replaced", live=True)
+def an_old_owner_keeps_signalling(is_held, lease):
+    return True
+
+
+@around(SignalReceiver, "needs_sync", "liveness: a minute after the faults", live=True)
+def a_farm_pings_only_its_first_owner(needs_sync, receiver, uptime_s):
+    return receiver._sync is None

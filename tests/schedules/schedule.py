@@ -25,9 +25,10 @@ KEYS = layout.FeederKeys(workload.FEEDER_ID)
 class Clock:
     """The feeder's clock, on which an hour passes in `round_s`; and, as the `time` module, the owners'."""
 
-    def __init__(self, loop: JumpingLoop, settings: Settings, round_s: float) -> None:
+    def __init__(self, loop: JumpingLoop, settings: Settings, round_s: float, begun_s: float = 0.0) -> None:
+        """At the loop's start, round 1 is `begun_s` old on the feeder's clock."""
         self.monotonic, self.wall_less_monotonic_s = loop.time, 1000.0
-        self._epoch_s, self._speed = settings.epoch_s, settings.round_s / round_s
+        self._epoch_s, self._speed = settings.epoch_s + begun_s, settings.round_s / round_s
 
     def time(self) -> float:
         return self.monotonic() + self.wall_less_monotonic_s
@@ -43,6 +44,8 @@ class Clock:
 
 
 class Schedule:
+    tenure_type = Tenure
+
     def __init__(self, seed: int) -> None:
         self.rng = rng = random.Random(seed)
         self.history: History = []
@@ -111,7 +114,7 @@ class Schedule:
         fence = self.etcd.put(KEYS.owner, b"")
         self.record(TookOver(fence))
         self.clock.wall_less_monotonic_s = 1000 + self.rng.uniform(-2, 2)
-        self._tenures.append(Tenure(self, fence))
+        self._tenures.append(self.tenure_type(self, fence))
 
     # The run.
 

@@ -5,32 +5,39 @@ import multiprocessing
 import time
 from collections import Counter
 from collections.abc import Iterable
+from functools import partial
 
 from msgspec import Struct
 
+from lowmere.protocol.messages import Signal
 from lowmere.protocol.records import Decided
 from lowmere.secagg.cards import Card
-from tests.schedules.checker import Breach, check
-from tests.schedules.history import Committed, History, OwnerSaid, TookOver
+from tests.schedules.checker import Breach, Checker, check
+from tests.schedules.history import Committed, History, OwnerSaid, Sampled, TookOver
+from tests.schedules.live import LiveSchedule
+from tests.schedules.live_checker import LiveChecker
 from tests.schedules.schedule import Schedule
 
 
-def attempt(seed: int) -> tuple[str | None, Counter[str]]:
-    schedule = Schedule(seed)
+def attempt(seed: int, live: bool = False) -> tuple[str | None, Counter[str]]:
+    schedule, checker = (LiveSchedule(seed), LiveChecker()) if live else (Schedule(seed), Checker())
     history = schedule.run()
     tally = Counter({f"fault: {kind}": count for kind, count in schedule.faults.struck.items()})
     tally += _tally(history)
     try:
-        check(history)
+        check(history, checker)
     except Breach as breach:
-        return f"{breach}. Seed {seed}: python -m tests.schedules --first {seed} --trace", tally
+        options = f"--first {seed} --trace" + " --live" * live
+        return f"{breach}. Seed {seed}: python -m tests.schedules {options}", tally
     return None, tally
 
 
-def sweep(seeds: Iterable[int], jobs: int, limit_s: float = math.inf) -> tuple[list[str], Counter[str]]:
+def sweep(
+    seeds: Iterable[int], jobs: int, limit_s: float = math.inf, live: bool = False
+) -> tuple[list[str], Counter[str]]:
     failures, total, until_s = [], Counter(), time.monotonic() + limit_s
     with multiprocessing.get_context("spawn").Pool(jobs) as pool:
-        for failure, tally in pool.imap(attempt, seeds, chunksize=5):
+        for failure, tally in pool.imap(partial(attempt, live=live), seeds, chunksize=5):
             failures += [failure] if failure else []
             total += tally
             if time.monotonic() > until_s:
@@ -69,6 +76,11 @@ def _tally(history: History) -> Counter[str]:
                 fence = event.fence
             case OwnerSaid():
                 tally["messages from a replaced owner"] += event.fence != fence
+                if isinstance(event.message, Signal):
+                    tally["signals withdrawn" if event.message.level is None else "signals sent"] += 1
+                    tally["signals from a replaced owner"] += event.fence != fence
+            case Sampled():
+                tally["samples on a signal"] += event.level is not None
             case Committed(_, entry):
                 last = type(entry).__name__
                 if isinstance(entry, Decided):

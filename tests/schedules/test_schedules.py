@@ -8,12 +8,14 @@ import pytest
 from lowmere.protocol.messages import Open
 from tests.schedules.faults import BLOWS, CHANCES
 from tests.schedules.history import OwnerSaid
-from tests.schedules.planted import PLANTED
+from tests.schedules.live import LIVE_BLOWS
+from tests.schedules.planted import PLANTED, PLANTED_LIVE
 from tests.schedules.schedule import Schedule
 from tests.schedules.sweep import attempt, sweep
 
 QUICK_SEEDS = 20
 SURE_SEEDS = 100  # These run however slow the machine is.
+LIVE_SEEDS = 300
 MORE_S = 50
 
 
@@ -34,13 +36,26 @@ def test_as_many_schedules_as_fit_in_a_minute_keep_every_promise():
     assert [name for name in expected if not tally[name]] == []
 
 
+def test_the_first_schedules_of_the_live_signal_keep_every_promise():
+    assert [failure for seed in range(QUICK_SEEDS) if (failure := attempt(seed, live=True)[0])] == []
+
+
 @pytest.mark.slow
-@pytest.mark.parametrize("bug", PLANTED)
+def test_more_schedules_of_the_live_signal_keep_every_promise():
+    failures, tally = sweep(range(LIVE_SEEDS), min(len(os.sched_getaffinity(0)), 6), live=True)
+    assert not failures, "\n".join(failures[:10])
+    expected = [f"fault: {kind}" for kind in (*CHANCES, *BLOWS, *LIVE_BLOWS)]
+    expected += ["signals from a replaced owner", "signals withdrawn", "samples on a signal"]
+    assert [name for name in expected if not tally[name]] == []
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("bug", [*PLANTED, *PLANTED_LIVE])
 def test_a_planted_bug_is_caught_and_its_seed_is_given(bug, monkeypatch):
-    plant, breach = PLANTED[bug]
+    plant, breach = (PLANTED | PLANTED_LIVE)[bug]
     plant(monkeypatch)
     for seed in range(2000):
-        failure, _ = attempt(seed)
+        failure, _ = attempt(seed, live=bug in PLANTED_LIVE)
         if failure and failure.startswith(breach):
             assert f"--first {seed} " in failure
             print(f"caught at seed {seed}")

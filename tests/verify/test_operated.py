@@ -27,7 +27,7 @@ pytestmark = pytest.mark.cluster
 NO_CEILING = Bug(
     "",
     "protocol/farm.py",
-    "self._stored_kwh = stored_after(",
+    "if math.isfinite(reading.stored_kwh):",
     "battery_kw = min(self.site.battery.kw, max(self.site.battery.kwh - reading.stored_kwh, 0) * 4)",
     {Claim.CEILING, Claim.NO_BREACH},
 )

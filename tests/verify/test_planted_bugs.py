@@ -112,8 +112,8 @@ BUGS = {
     "runs what is on its disk": Bug(
         "farms",
         "protocol/farm.py",
-        "if not math.isfinite(reading.stored_kwh):",
-        "version = self.version",
+        "return Dispatch(battery_kw, self.running_version(",
+        "return Dispatch(battery_kw, self.version, self.in_fallback(moment))",
         {Claim.RUNS_ACKNOWLEDGED},
     ),
     "no fallback": Bug(

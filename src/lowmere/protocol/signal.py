@@ -21,6 +21,7 @@ LIFE_S = 25.0  # from being issued; with a farm's 3 s between samples, its batte
 RESYNC_S = 600.0  # after which a farm pings again, since two machines' clocks drift apart
 SYNC_LIFE_S = 3 * RESYNC_S
 SLOW_S = 5.0  # A signal that seems older than this on arrival may have been dated by a slow ping.
+_KNOWN_OWNERS = 32  # whose newest signals are remembered; far more than come and go in LIFE_S
 _PURPOSE = b"lowmere signal"
 
 
@@ -60,6 +61,7 @@ class SignalReceiver:
         self._signal: Signal | None = None
         self._expires_s = -math.inf
         self._undated: tuple[float, Signal] | None = None  # heard at this time, and waiting for a pong
+        self._newest: dict[int, tuple[float, int]] = {}  # by fence: the time of issue and round last heard
         self._seems_slow = False
 
     def heard(self, uptime_s: float, signal: Signal) -> None:
@@ -70,6 +72,14 @@ class SignalReceiver:
             raise Malformed(f"`issued_s` is {signal.issued_s}, but must be finite")
         if signal.level is not None and not -1 <= signal.level <= 1:
             raise Malformed(f"`level` is {signal.level}, but must be between -1 and 1")
+        order = signal.issued_s, signal.round
+        if order < self._newest.get(signal.fence, order):
+            return
+        self._newest[signal.fence] = order
+        if len(self._newest) > _KNOWN_OWNERS:
+            del self._newest[next(iter(self._newest))]
+        if (held := self._signal) and held.fence == signal.fence and (held.issued_s, held.round) < order:
+            self._expires_s = min(self._expires_s, uptime_s)  # even if the new one can't be dated yet
         self._undated = uptime_s, signal
         self._date()
 

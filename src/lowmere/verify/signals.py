@@ -95,10 +95,12 @@ class HeardSignals:
             self._date(self._undated, pong)
 
     def heard(self, signal: Signal) -> None:
-        newest = self._newest.get(signal.fence)
-        if newest and (signal.issued_s, signal.round) <= (newest.issued_s, newest.round):
+        newest = self._newest.get(signal.fence, signal)
+        if (signal.issued_s, signal.round) < (newest.issued_s, newest.round):
             return
-        self._newest[signal.fence] = signal
+        signal = self._newest[signal.fence] = max(
+            newest, signal, key=lambda each: (each.issued_s, each.round)
+        )
         if self._pong and self._pong.fence == signal.fence:
             self._date(signal, self._pong)
         else:
