@@ -12,7 +12,7 @@ import tempfile
 from collections import deque
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
-from itertools import groupby, product
+from itertools import product
 from pathlib import Path
 from typing import NamedTuple
 
@@ -58,7 +58,6 @@ class SwitchingHardware(Hardware):
 
     def __init__(self, fleet: Fleet, setup: Setup, swing: float, seed: int) -> None:
         self.powers_kw: list[float] = []  # of all batteries, at each step
-        self.draws_kw: list[float] = []
         self.saving = 0.0  # billed step by step, so that a late battery's exports earn only the export price
         self._fleet, self._swing, self._rng = fleet, swing, np.random.default_rng(seed)
         self._wear = np.array([site.battery.wear_per_kwh for site in fleet.feeders[0].sites])
@@ -85,7 +84,6 @@ class SwitchingHardware(Hardware):
         cost = self._bill(idle_kw + power_kw) - self._bill(idle_kw) - self._wear @ power_kw.clip(max=0)
         self.saving -= cost * STEP_S / 3600
         self.powers_kw.append(power_kw.sum())
-        self.draws_kw.append(idle_kw.sum() + power_kw.sum())
         return power_kw
 
     def _bill(self, draw_kw: Floats) -> float:
@@ -113,7 +111,6 @@ def shocked(fleet: Fleet, shock: str) -> Fleet:
 class Result(NamedTuple):
     breaches: int
     peak: float  # the highest mean draw of an interval in which the batteries added to it, of the cap
-    longest_s: int  # for which charging held the draw over the cap without a break
     saving: float
 
 
@@ -131,32 +128,28 @@ def study(given: argparse.Namespace, case: tuple[str, str, str, int]) -> Result:
         summary = Study(fleet, Path(out), options, Faults(seed, CHANCES), lambda _: hardware).run()
     added_kw = np.reshape(hardware.powers_kw, (-1, STEPS)).mean(1)
     draw_kw = Ledger(fleet, len(added_kw)).idle_kw[0] + added_kw
-    is_over = (np.array(hardware.draws_kw) > feeder.cap_kw) & (np.array(hardware.powers_kw) > 0)
-    longest_s = STEP_S * max((len(list(steps)) for over, steps in groupby(is_over) if over), default=0)
-    return Result(summary.breaches, draw_kw[added_kw > 0].max() / feeder.cap_kw, longest_s, hardware.saving)
+    return Result(summary.breaches, draw_kw[added_kw > 0].max() / feeder.cap_kw, hardware.saving)
 
 
 def main(given: argparse.Namespace) -> bool:
     """Prints a row for each fleet, shock and setup. False if a matched setup had a breach."""
     rows, is_safe = list(product(given.fleets, given.shocks, given.setups)), True
     print(
-        f"{'fleet':<8}{'shock':<15}{'batteries':<20}{'breaches':>9}{'peak':>8}"
-        f"{'over, s':>9}{'saving':>9}{'of first':>10}"
+        f"{'fleet':<8}{'shock':<15}{'batteries':<20}{'breaches':>9}{'peak':>8}{'saving':>9}{'of first':>10}"
     )
     with ProcessPoolExecutor(given.processes, multiprocessing.get_context("spawn")) as pool:
         results = pool.map(partial(study, given), [(*row, seed) for row in rows for seed in given.seeds])
         for kind, shock, name in rows:
-            breaches, peaks, longest_s, savings = zip(*(next(results) for _ in given.seeds), strict=True)
+            breaches, peaks, savings = zip(*(next(results) for _ in given.seeds), strict=True)
             if name == given.setups[0]:
                 first_saving = sum(savings)
             is_safe &= not (SETUPS[name].is_matched and any(breaches))
             print(
-                f"{kind:<8}{shock:<15}{name:<20}{sum(breaches):>9}{max(peaks):>8.1%}{max(longest_s):>9}"
+                f"{kind:<8}{shock:<15}{name:<20}{sum(breaches):>9}{max(peaks):>8.1%}"
                 f"{sum(savings):>9,.0f}{sum(savings) / first_saving:>10.1%}",
                 flush=True,
             )
     print("Over all seeds. Peak: the highest quarter-hour in which batteries added to the draw, of the cap.")
-    print("Over: the longest time for which the draw was above the cap while the batteries were charging.")
     return is_safe
 
 

@@ -17,11 +17,12 @@ def fleet(
     drift: Annotated[bool, typer.Option("--drift", help="Load grows and moves later in the day.")] = False,
     spiky: Annotated[bool, typer.Option("--spiky", help="Load switches, and follows the weather.")] = False,
     meter: Annotated[bool, typer.Option("--meter", help="Every feeder has a meter at its head.")] = False,
+    start_hour: Annotated[int, typer.Option(min=0, max=23, help="Of the first round, UTC.")] = 0,
     force: Annotated[bool, typer.Option("--force", help="Write into a folder that is not empty.")] = False,
 ) -> None:
     """Generate a synthetic dairy fleet, with a faults.json."""
     from lowmere.fleet.folder import write_fleet
-    from lowmere.fleet.synthetic import generate, modest_faults
+    from lowmere.fleet.synthetic import generate, modest_faults, starting_at
 
     if feeders > sites:
         raise typer.BadParameter("there are more feeders than sites", param_hint="--feeders")
@@ -29,6 +30,7 @@ def fleet(
     if not force and out.exists() and any(out.iterdir()):
         raise typer.BadParameter(f"{out} is not empty; --force overwrites it", param_hint="OUT")
     made = generate(sites, feeders, days, seed, market=market, drift=drift, spiky=spiky, meter=meter)
+    made = starting_at(made, start_hour)
     try:
         write_fleet(made, out)
         (out / "faults.json").write_text(json.dumps(modest_faults(seed), indent=2) + "\n")

@@ -1,6 +1,7 @@
 """Seeded synthetic fleets. Every feeder, of any size, is scaled so that idle batteries keep under its
 cap and uncoordinated ones break it."""
 
+import dataclasses
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -10,7 +11,7 @@ from lowmere.fleet import dairy, switched_loads, tables
 from lowmere.fleet.folder import HISTORY, Fleet, with_connections
 from lowmere.grid.arrays import Floats
 from lowmere.grid.feeder import Feeder
-from lowmere.grid.site import DAY, Battery, Site
+from lowmere.grid.site import DAY, INTERVALS_PER_HOUR, Battery, Site
 from lowmere.secagg.keepers import MIN_SUM
 
 FIRST_INTERVAL = tables.interval("2025-04-07")
@@ -69,6 +70,19 @@ def generate(
     prices = _market_prices(market_rng, sky) if market else _window_prices(days)
     return with_connections(
         Fleet(made, site_ids, FIRST_INTERVAL, demand_kw, solar_kw, *prices, currency="EUR")
+    )
+
+
+def starting_at(fleet: Fleet, hour: int) -> Fleet:
+    """The fleet without the first hours of its traces, so that its first round is at that hour of the day."""
+    kept = slice(hour * INTERVALS_PER_HOUR, None)
+    return dataclasses.replace(
+        fleet,
+        first_interval=fleet.first_interval + kept.start,
+        demand_kw=fleet.demand_kw[:, kept],
+        solar_kw=fleet.solar_kw[:, kept],
+        import_price=fleet.import_price[kept],
+        export_price=fleet.export_price[kept],
     )
 
 
