@@ -13,10 +13,11 @@ setup: .venv/installed
 	$(BIN)/uv pip install --quiet --python $(BIN)/python --no-deps -e .
 	@touch $@
 
-# The fleet's own faults file kills the feeder's owner in round 4, in the middle of its check.
+# From 16:00, through a congested evening, until the batteries have spent its charge in the next dear hours.
+# The faults file kills the feeder's owner at 21:20, while batteries charge by its signal.
 demo: setup
-	$(BIN)/lowmere fleet out/demo-fleet --sites 60 --days 9 --force
-	$(BIN)/lowmere simulate out/demo-fleet --faults out/demo-fleet/faults.json --out out/demo-run
+	$(BIN)/lowmere fleet out/demo-fleet --sites 24 --spiky --meter --start-hour 16 --seed 1 --force
+	$(BIN)/lowmere simulate out/demo-fleet --faults examples/demo-faults.json --rounds 27 --farms-per-process 24 --out out/demo-run
 	$(BIN)/lowmere report out/demo-run
 
 # Every rule, with and without the check, on three kinds of fleet: about 4 minutes on 32 cores.
