@@ -10,6 +10,7 @@ from playwright.sync_api import Error, expect
 
 from lowmere.grid.feeder import Feeder
 from lowmere.protocol.messages import HealthReport
+from tests.deployment.control_system import posting_readings
 from tests.deployment.coop import SITES, Coop, eventually, running_coop
 from tests.deployment.farms import running_farms
 
@@ -128,3 +129,30 @@ def test_the_page_names_a_faulty_farm_and_counts_versions(page, tmp_path):
         expect(page.locator("#farms")).to_contain_text("1 on 0.0.1 · 8 not reported")
         expect(page.locator("#feeders")).to_contain_text("1 faulty")
         expect(page.locator("#problems")).to_contain_text("a fault is reported by 1 of 9 farms")
+
+
+def test_the_draw_is_shown_only_while_it_is_measured(page, tmp_path):
+    with running_coop(tmp_path) as coop, running_farms(coop):
+        log_in(page, coop, coop.token)
+        live, verdict = page.locator("#live"), page.locator("#safety .verdict")
+        expect(page.locator("#safety")).to_contain_text("was published")
+        expect(verdict).to_have_text("Draw not measured")
+        expect(live).to_contain_text("Not measured")
+        assert "under the cap" not in page.inner_text("body").lower()
+
+        with posting_readings(coop, 420) as posting:
+            expect(live).to_contain_text("420 kW")
+            expect(page.locator("#signal")).to_contain_text("Bold: at level 1")
+            page.set_viewport_size({"width": 360, "height": 740})
+            eventually(lambda: page.evaluate("document.documentElement.scrollWidth") <= 360)
+            posting.kw = 700
+            expect(verdict).to_have_text("Over the cap now")
+            expect(page.locator("#signal")).to_contain_text("Batteries are asked to take on")
+
+            with paused(coop.replicas):
+                expect(live).to_contain_text("No live reading")
+                expect(page.locator("#signal .verdict")).to_have_text("Not known")
+            expect(live.locator(".tally")).to_contain_text("700 kW")
+            posting.kw = None
+            expect(live).to_contain_text("No meter has a fresh reading")
+            expect(live.locator(".tally")).to_have_count(0)

@@ -1,8 +1,8 @@
 // The panels about a feeder's meter: its real draw against the cap, and the live signal.
 
 import { gauge, measuredChart } from "./charts.js";
-import { h, roomIn, show } from "./dom.js";
-import { SLOT_S, ago, clock, kw, percent, sentence, unixOf } from "./format.js";
+import { byId, h, roomIn, show } from "./dom.js";
+import { SLOT_S, ago, clock, kw, percent, sentence, twoPlaces, unixOf } from "./format.js";
 
 const SLOTS_SHOWN = 96;
 const HELD_FOR_S = 8; // after which a figure that the page has not had again is no longer shown as live
@@ -24,10 +24,10 @@ export function aged(feeder, held_s) {
 
 export function showLive(view, { now_s }) {
   const { live } = view.feeder;
-  document.getElementById("feeder").classList.toggle("unmetered", !live);
+  byId("feeder").classList.toggle("unmetered", !live);
   if (!live) {
-    const words = "This feeder has no meter, so nothing here shows its real draw, and a breach would go unseen. ";
-    return show("live", h("h2", "Real draw"), h("p", h("b", "Not measured. "), words, "Farms keep to the firm allowance."));
+    const words = "This feeder has no meter, so a breach would go unseen. Farms keep to the firm allowance.";
+    return show("live", h("h2", "Real draw"), h("p", h("b", "Not measured. "), words));
   }
   showDraw(live, measuredSlots(view), now_s);
   showSignal(live);
@@ -37,6 +37,7 @@ const figure = (words, value, level) => h("li", h(level ? `b.${level}` : "b", va
 
 function showDraw({ now, breaches }, slots, now_s) {
   const isRead = now && now.draw_kw !== null;
+  const mean = now?.mean_kw == null ? "–" : kw(now.mean_kw);
   const overIf = (draw_kw) => draw_kw > now.cap_kw && "warn";
   const breach = ({ start_s, mean_kw, cap_kw }) =>
     h("p.bad", `Breach: the mean from ${clock(start_s)} was ${kw(mean_kw)}, over the cap of ${kw(cap_kw)}.`);
@@ -49,7 +50,7 @@ function showDraw({ now, breaches }, slots, now_s) {
           h(
             "ul.tally",
             figure(now.is_doubted ? "now, by a meter in doubt" : "now", kw(now.draw_kw), overIf(now.draw_kw)),
-            now.mean_kw !== null && figure("this quarter-hour's mean", kw(now.mean_kw), overIf(now.mean_kw)),
+            figure("this quarter-hour's mean", mean, overIf(now.mean_kw)),
             figure("cap", kw(now.cap_kw)),
             figure("headroom unused", kw(now.unused_kw)),
           ),
@@ -76,7 +77,8 @@ function measuredSlots({ rounds, measured }) {
     const first_s = Math.floor(unixOf(round.start) / SLOT_S) * SLOT_S;
     round.measured_kw.forEach((mean_kw, index, all) => {
       const start_s = first_s - (all.length - index) * SLOT_S;
-      if (mean_kw !== null && caps.has(start_s)) slots.set(start_s, { start_s, mean_kw, cap_kw: caps.get(start_s) });
+      const cap_kw = caps.get(start_s);
+      if (mean_kw !== null && cap_kw !== undefined) slots.set(start_s, { start_s, mean_kw, cap_kw });
     });
     round.hour_caps_kw.forEach((cap_kw, index) => caps.set(first_s + index * SLOT_S, cap_kw));
   }
@@ -92,15 +94,17 @@ function levelInWords(level) {
 }
 
 function showSignal({ now, alarms }) {
+  const level = (fault) => (!fault ? "good" : fault === "unconfirmed" ? "unknown" : "warn");
   const meter = ([name, fault]) =>
-    h("p.row", h("span", name), h(fault ? "span.state.warn" : "span.state.good", FAULTS[fault] ?? "sound"));
+    h("p.row", h("span", name), h(`span.state.${level(fault)}`, FAULTS[fault] ?? "sound"));
   const room = (words, room_kw) => h("p.row", h("span", words), h("b", kw(room_kw)));
   const isSent = now && now.level !== null;
+  const unsent = now ? "Not sent" : "Not known";
   const meters = Object.entries(now?.meters ?? {});
   show(
     "signal",
     h("h2", "Live signal"),
-    h(isSent ? "p.verdict" : "p.verdict.unknown", isSent ? `Level ${now.level.toFixed(2)}` : now ? "Not sent" : "Not known"),
+    isSent ? h("p.verdict", `Level ${twoPlaces(now.level)}`) : h("p.verdict.unknown", unsent),
     now && h("p", isSent ? levelInWords(now.level) : sentence(now.why_no_signal)),
     h(
       "ul.entries",
