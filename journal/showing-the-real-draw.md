@@ -26,7 +26,7 @@ names too, or the death of one meter in two would be forgotten. It doesn't take 
 
 ## What the screenshots showed
 
-- "Meter in doubt" was amber all afternoon, since a sunny feeder's reading passes through zero. It is now grey.
+- "Meter in doubt" was amber in the afternoon, since a sunny feeder's reading passes through zero. It is now grey.
 - On a phone the real draw came fourth, below learning. It is now second.
 - The report's plots shrank until their labels couldn't be read. They now scroll.
 

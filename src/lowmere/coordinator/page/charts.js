@@ -20,6 +20,14 @@ function ticks(low, high, most) {
   return Array.from({ length: steps + 1 }, (_, index) => (first + index) * step);
 }
 
+const kwAxis = (levels, y, left, width) => [
+  text(left - 8, 8, "end", "kW"),
+  levels.map((level) => [
+    line("grid", left, y(level), width, y(level)),
+    text(left - 8, y(level) + 4, "end", whole(level)),
+  ]),
+];
+
 /** `slots` are consecutive: {start_s, draw_kw, reserve_kw, cap_kw, is_cut}. */
 export function dayChart(slots, now_s, width) {
   const [left, top, bottom] = [50, 18, 236];
@@ -60,11 +68,7 @@ export function dayChart(slots, now_s, width) {
     width,
     bottom + 20,
     "The checked draw and the reserve against the cap, for each quarter-hour",
-    text(left - 8, 8, "end", "kW"),
-    levels.map((level) => [
-      line("grid", left, y(level), width, y(level)),
-      text(left - 8, y(level) + 4, "end", whole(level)),
-    ]),
+    kwAxis(levels, y, left, width),
     labelled.map((slot) => text(x(slot.start_s), bottom + 16, "middle", clock(slot.start_s))),
     slots.map(column),
     svg("polyline.cap", { points: cap.join(" ") }),
@@ -117,11 +121,7 @@ export function measuredChart(slots, now_s, width) {
     width,
     bottom + 20,
     "The meter's mean against the cap, for each quarter-hour",
-    text(left - 8, 8, "end", "kW"),
-    levels.map((level) => [
-      line("grid", left, y(level), width, y(level)),
-      text(left - 8, y(level) + 4, "end", whole(level)),
-    ]),
+    kwAxis(levels, y, left, width),
     hours.map((time_s) => text(x(time_s), bottom + 16, "middle", clock(time_s))),
     slots.map((slot) => [
       bar("draw", slot, 0, slot.mean_kw),
