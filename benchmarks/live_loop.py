@@ -1,7 +1,8 @@
 """The live loop with every site's load switching inside the interval, and batteries that answer late.
 
 Each row is a study of a metered feeder, so the check, the regulator and the control step are the product's.
-Only the hardware differs. Exits 1 if there is a breach where the feeder's `response_s` fits its batteries.
+Only the hardware differs, except in the unregulated rows, which show that a breach would be seen.
+Exits 1 on a breach where `response_s` allows for the batteries.
 """
 
 import argparse
@@ -11,12 +12,15 @@ import sys
 import tempfile
 from collections import deque
 from concurrent.futures import ProcessPoolExecutor
+from contextlib import nullcontext
 from functools import partial
 from itertools import product
 from pathlib import Path
 from typing import NamedTuple
+from unittest.mock import patch
 
 import numpy as np
+import pyarrow.parquet as pq
 from live_meter import by_sample
 from msgspec.structs import replace
 
@@ -25,6 +29,7 @@ from lowmere.fleet.folder import HISTORY, Fleet, with_connections
 from lowmere.fleet.synthetic import HISTORY_DAYS, generate
 from lowmere.grid.arrays import Floats
 from lowmere.grid.site import DAY, INTERVALS_PER_HOUR, UNSTATED_KW
+from lowmere.limits.regulator import Regulator
 from lowmere.sim.feeder_meter import STEP_S, STEPS
 from lowmere.sim.ledger import Ledger
 from lowmere.sim.metered_feeder import Hardware
@@ -39,10 +44,11 @@ class Setup(NamedTuple):
     late_s: int  # from a command until the battery starts to move
     ramp_s: int  # and from then until it is there, however small the change
     response_s: float  # the feeder's setting
+    is_regulated: bool = True  # False holds the signal at 1, to show that these cases need the loop
 
     @property
     def is_matched(self) -> bool:
-        return self.response_s >= STEP_S + self.late_s + self.ramp_s
+        return self.is_regulated and self.response_s >= STEP_S + self.late_s + self.ramp_s
 
 
 SETUPS = {
@@ -50,6 +56,7 @@ SETUPS = {
     "slow": Setup(20, 10, 35),
     "slow-set-as-prompt": Setup(20, 10, 5),
     "prompt-set-as-slow": Setup(0, 0, 35),
+    "slow-unregulated": Setup(20, 10, 35, is_regulated=False),
 }
 
 
@@ -59,6 +66,7 @@ class SwitchingHardware(Hardware):
     def __init__(self, fleet: Fleet, setup: Setup, swing: float, seed: int) -> None:
         self.powers_kw: list[float] = []  # of all batteries, at each step
         self.saving = 0.0  # billed step by step, so that a late battery's exports earn only the export price
+        self.spilt_kwh = 0.0  # discharged into the grid
         self._fleet, self._swing, self._rng = fleet, swing, np.random.default_rng(seed)
         self._wear = np.array([site.battery.wear_per_kwh for site in fleet.feeders[0].sites])
         ramp_steps = setup.ramp_s // STEP_S
@@ -83,6 +91,7 @@ class SwitchingHardware(Hardware):
         idle_kw = np.nan_to_num(load_kw)
         cost = self._bill(idle_kw + power_kw) - self._bill(idle_kw) - self._wear @ power_kw.clip(max=0)
         self.saving -= cost * STEP_S / 3600
+        self.spilt_kwh += (-power_kw - idle_kw.clip(min=0)).clip(min=0).sum() * STEP_S / 3600
         self.powers_kw.append(power_kw.sum())
         return power_kw
 
@@ -111,6 +120,8 @@ def shocked(fleet: Fleet, shock: str) -> Fleet:
 class Result(NamedTuple):
     breaches: int
     peak: float  # the highest mean draw of an interval in which the batteries added to it, of the cap
+    signalled: float  # the part of the cheap hours with a live signal
+    spilt_kwh: float
     saving: float
 
 
@@ -124,32 +135,44 @@ def study(given: argparse.Namespace, case: tuple[str, str, str, int]) -> Result:
         SwitchingHardware(fleet, setup, given.swing, seed),
         StudyOptions(seed=seed, processes=1),
     )
-    with tempfile.TemporaryDirectory(prefix="lowmere-") as out:
+    regulation = nullcontext() if setup.is_regulated else patch.object(Regulator, "next_level", _full_level)
+    with tempfile.TemporaryDirectory(prefix="lowmere-") as out, regulation:
         summary = Study(fleet, Path(out), options, Faults(seed, CHANCES), lambda _: hardware).run()
+        signalled = pq.read_table(Path(out) / "signal.parquet")["signalled"].to_numpy().reshape(-1, DAY)
     added_kw = np.reshape(hardware.powers_kw, (-1, STEPS)).mean(1)
     draw_kw = Ledger(fleet, len(added_kw)).idle_kw[0] + added_kw
-    return Result(summary.breaches, draw_kw[added_kw > 0].max() / feeder.cap_kw, hardware.saving)
+    peak, cheap = draw_kw[added_kw > 0].max() / feeder.cap_kw, signalled[:, CHEAP_HOUR * INTERVALS_PER_HOUR :]
+    return Result(summary.breaches, peak, cheap.mean(), hardware.spilt_kwh, hardware.saving)
+
+
+def _full_level(regulator: Regulator, *_: object) -> float:
+    regulator.level = 1.0
+    return regulator.level
 
 
 def main(given: argparse.Namespace) -> bool:
     """Prints a row for each fleet, shock and setup. False if a matched setup had a breach."""
     rows, is_safe = list(product(given.fleets, given.shocks, given.setups)), True
     print(
-        f"{'fleet':<8}{'shock':<15}{'batteries':<20}{'breaches':>9}{'peak':>8}{'saving':>9}{'of first':>10}"
+        f"{'fleet':<8}{'shock':<15}{'batteries':<20}{'breaches':>9}{'peak':>8}{'signal':>8}"
+        f"{'spilt':>8}{'saving':>9}{'of first':>10}"
     )
     with ProcessPoolExecutor(given.processes, multiprocessing.get_context("spawn")) as pool:
         results = pool.map(partial(study, given), [(*row, seed) for row in rows for seed in given.seeds])
         for kind, shock, name in rows:
-            breaches, peaks, savings = zip(*(next(results) for _ in given.seeds), strict=True)
+            each_seed = (next(results) for _ in given.seeds)
+            breaches, peaks, signalled, spilt_kwh, savings = zip(*each_seed, strict=True)
             if name == given.setups[0]:
                 first_saving = sum(savings)
             is_safe &= not (SETUPS[name].is_matched and any(breaches))
             print(
                 f"{kind:<8}{shock:<15}{name:<20}{sum(breaches):>9}{max(peaks):>8.1%}"
-                f"{sum(savings):>9,.0f}{sum(savings) / first_saving:>10.1%}",
+                f"{np.mean(signalled):>8.0%}{sum(spilt_kwh):>8,.0f}{sum(savings):>9,.0f}"
+                f"{sum(savings) / first_saving:>10.1%}",
                 flush=True,
             )
     print("Over all seeds. Peak: the highest quarter-hour in which batteries added to the draw, of the cap.")
+    print("Signal: the part of the cheap hours that had one. Spilt: kWh discharged into the grid.")
     return is_safe
 
 
