@@ -1,0 +1,84 @@
+"""Whole studies of metered feeders, judged by the feeder's true draw."""
+
+from dataclasses import replace as changed
+
+import numpy as np
+import pyarrow.parquet as pq
+import pytest
+from msgspec.structs import replace
+
+from lowmere.fleet.faults import MeterErrors, MeterEvent
+from lowmere.fleet.folder import HISTORY
+from lowmere.fleet.synthetic import generate
+from lowmere.grid.arrays import unpack
+from lowmere.sim.run_folder import SIGNAL, stored_evidence
+from tests.hard_fleets.cases import HOSTILE, ROOMY, Case, at
+from tests.hard_fleets.test_hard_fleets import FARMS, Result
+
+pytestmark = pytest.mark.slow
+
+CHEAP = at(1, 20)
+
+
+def metered(farms=FARMS, spiky=False, meter=True, **faults):
+    case = Case(generate(farms, days=10, seed=1, spiky=spiky, meter=meter))
+    case.faults = replace(case.faults, **faults)
+    return case
+
+
+def shocked(case):
+    """Every routine runs an hour late and demand rises by a quarter, as the cheap hours begin."""
+    case.demand_kw[:, CHEAP:] = 1.25 * np.roll(case.demand_kw, 4, 1)[:, CHEAP:]
+    return case
+
+
+@pytest.mark.parametrize("name", ROOMY | HOSTILE)
+def test_no_hard_fleet_breaches_with_a_meter(name, tmp_path):
+    Result((ROOMY | HOSTILE)[name](metered()), tmp_path)
+
+
+def test_a_meter_earns_more_on_spiky_loads_within_what_was_checked(tmp_path):
+    with_meter, without = (Result(metered(60, True, each), tmp_path / str(each)) for each in (True, False))
+    assert with_meter.savings.sum() > 1.05 * without.savings.sum()
+    for evidence in stored_evidence(tmp_path / "True"):
+        allowances, verdict = evidence.policy.allowances, evidence.verdict
+        assert (unpack(allowances.bold) >= unpack(allowances.firm)).all()
+        assert (
+            unpack(verdict.bold_summed_kw) + unpack(verdict.bold_reserve_kw)
+        ).max() <= verdict.cap_kw + 0.01
+
+
+@pytest.mark.parametrize("how", ["silent", "stuck", "half", "reversed"])
+@pytest.mark.parametrize("hours_in", [0, 1])
+def test_a_meter_that_fails_in_the_cheap_hours_of_a_cold_day(how, hours_in, tmp_path):
+    first = (CHEAP - HISTORY) // 4 + 1 + hours_in
+    case = metered(60, spiky=True, meter_events=(MeterEvent(first, how, 12),)).weather(at(1, 12), demand=1.2)
+    told = [any("meter" in alarm for alarm in each["alarms"]) for each in Result(case, tmp_path).rounds]
+    assert told[first] and not told[-1]
+    signalled = pq.read_table(tmp_path / SIGNAL)["signalled"].to_numpy()[4 * (first - 1) :]
+    assert signalled[0] < 0.06 and not signalled[1:48].any() and signalled[48:].any()
+
+
+@pytest.mark.parametrize(
+    "errors",
+    [
+        MeterErrors(),
+        MeterErrors(bias=-0.04),
+        MeterErrors(delay_s=25),
+        MeterErrors(delay_s=120),
+        MeterErrors(noise=0),
+    ],
+    ids=["usual", "4% low", "slow", "late", "no noise"],
+)
+def test_two_surprises_at_once(errors, tmp_path):
+    case = shocked(metered(60, spiky=True))
+    case.faults = replace(case.faults, meter=errors)
+    Result(case, tmp_path)
+
+
+def test_feeders_with_and_without_a_meter_run_side_by_side(tmp_path):
+    case = Case(generate(40, 2, days=9, seed=1))
+    first, second = case.fleet.feeders
+    case.fleet = changed(case.fleet, feeders=(replace(first, metered=True), second))
+    Result(case, tmp_path)
+    assert set(pq.read_table(tmp_path / SIGNAL)["feeder_id"].to_pylist()) == {first.feeder_id}
