@@ -5,6 +5,7 @@ All processes share one uptime, so a signal's `issued_s` can be compared with th
 
 import asyncio
 import contextlib
+import json
 import math
 import random
 import secrets
@@ -22,6 +23,8 @@ from lowmere.coordinator.lease import LEASE_S
 from lowmere.farm.config import read_farm_config
 from lowmere.farm.controller import Controller
 from lowmere.farm.link.wire import dialler
+from lowmere.farm.records.logbook import Logbook
+from lowmere.fleet.tables import time_of
 from lowmere.grid.site import DAY
 from lowmere.limits.regulator import PERIOD_S
 from lowmere.meter.config import read_meter_config
@@ -102,6 +105,21 @@ class Scene:
         await until(lambda: all(map(has_one, self.farms)))
         return self.farms[0].signals[-1].fence
 
+    def start_program(self):
+        """Replaces the last farm with a real `lowmere farm run`, and returns its config."""
+        folder, now = self.coop.folder / self.farms.pop().config.site.site_id, int(time.time() // INTERVAL_S)
+        config = folder / "farm.toml"
+        config.write_text(config.read_text() + '[driver]\nkind = "trace"\npath = "meter.csv"\n')
+        kw = {interval: (20 + math.sin(interval), 0.0) for interval in range(now - 8 * DAY, now + 8)}
+        Logbook(folder / "data").add_history({each: kw[each] for each in kw if each < now}, False)
+        rows = (f"{time_of(interval)},{demand_kw},0" for interval, (demand_kw, _) in kw.items())
+        (folder / "meter.csv").write_text("\n".join(["time,demand_kw,solar_kw", *rows]))
+        prices = (f"{time_of(interval)},0.2,0.1" for interval in range(now, now + DAY))
+        (folder / "tariff.csv").write_text("\n".join(["time,import_price,export_price", *prices]))
+        self.coop.ask("tariff", "load", folder / "tariff.csv")
+        self.coop.start("farm", "run", config)
+        return config
+
     def owners_processes(self):
         """The owner's worker, and the other processes of its replica."""
         port = int(self.farms[0].link.owner.rpartition(":")[2])
@@ -119,11 +137,13 @@ class Scene:
 
 
 @contextlib.asynccontextmanager
-async def metered(folder, replicas, beat_s=0.5):
-    """With one long round, which waits for all the farms: no new outcome ends a signal for another reason."""
+async def metered(folder, replicas, beat_s=0.5, with_program=False, round_s=3600):
+    """Rounds wait for all the farms. By default there is only one, so that no new outcome ends a signal."""
     timings, feeder = Timings(120, 120, 120, beat_s=beat_s), replace(FEEDER, metered=True)
-    with running_coop(folder, replicas, [feeder], 3600, timings) as coop:
+    with running_coop(folder, replicas, [feeder], round_s, timings) as coop:
         scene = Scene(coop)
+        if with_program:
+            scene.program = scene.start_program()
         link = MeterLink(scene.meter.replicas, scene.meter.tls.client(), WallClock())
         bodies = [*(farm.link.run() for farm in scene.farms), link.run(), scene.keep_metering(link)]
         scene.tasks += map(asyncio.create_task, bodies)
@@ -220,3 +240,21 @@ async def test_an_owner_cut_off_from_the_store_stops_signing_though_farms_and_me
             await scene.signalled(after_fence=fence)
         assert max(each.issued_s for each in farm.signals if each.fence == fence) < cut_s + LEASE_S
         assert max(at_s for at_s, by in farm.pongs if by == fence) > cut_s + LEASE_S + PERIOD_S
+
+
+async def test_a_real_farms_status_follows_the_signal(tmp_path):
+    async with metered(tmp_path, 1, with_program=True, round_s=20) as scene:
+
+        async def limit_once(why):
+            """The limit's kind and kW, once the status gives this reason for it."""
+            async with asyncio.timeout(300):
+                while True:
+                    done = await asyncio.to_thread(scene.coop.run, "farm", "status", scene.program, "--json")
+                    if (live := json.loads(done.stdout)["live"]) and why in live["limit"]["why"]:
+                        return live["limit"]["kind"], live["ceiling_kw"]
+
+        kind, bold_kw = await limit_once("the live signal is fresh")
+        assert kind == "bold"
+        scene.is_metering = False
+        kind, firm_kw = await limit_once("withdrew")
+        assert kind == "firm" and (firm_kw or 0) < bold_kw
