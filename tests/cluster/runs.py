@@ -2,13 +2,16 @@
 
 import json
 from collections.abc import Collection
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
+import numpy as np
 import pyarrow.parquet as pq
 
 from lowmere.fleet.faults import Faults, read_faults
-from lowmere.fleet.folder import Fleet
+from lowmere.fleet.folder import HISTORY, Fleet
+from lowmere.fleet.synthetic import generate
+from lowmere.grid.site import INTERVALS_PER_HOUR
 from lowmere.protocol.records import Evidence
 from lowmere.sim.run_folder import stored_evidence
 from lowmere.sim.simulation import Options, Simulation
@@ -59,6 +62,20 @@ class Run:
 
     def _key(self, row: dict) -> tuple[str, int]:
         return self.fleet.feeder_of(row["site_id"]).feeder_id, row["version"]
+
+
+def congested(sites: int = 24, feeders: int = 1) -> Fleet:
+    """A metered fleet with a high, flat load, whose batteries charge up to the cap in rounds 1 to 4.
+
+    Sites with no battery draw more than they ever have, so in round 1 only the signal keeps the cap.
+    """
+    fleet = generate(sites, feeders, days=9, seed=1, meter=True)
+    share_kw = np.array([[fleet.site(site_id).share_kw] for site_id in fleet.site_ids])
+    demand_kw = 0.4 * share_kw + np.minimum(fleet.demand_kw, 0.2 * share_kw)
+    rows = [fleet.row(site_id) for site_id in fleet.site_ids if not fleet.site(site_id).battery.kwh]
+    demand_kw[rows, HISTORY:] += 0.15 * share_kw.sum() / len(rows)
+    import_price = np.roll(fleet.import_price, 4 * INTERVALS_PER_HOUR)
+    return replace(fleet, demand_kw=demand_kw, solar_kw=0 * fleet.solar_kw, import_price=import_price)
 
 
 def simulate(fleet: Fleet, folder: Path, faults: dict | Faults, **options) -> Run:

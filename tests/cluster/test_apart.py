@@ -18,6 +18,8 @@ from lowmere.fleet.synthetic import generate
 from lowmere.grid.site import stored_after
 from lowmere.sim.history import Booted, Dispatched, read_events
 from lowmere.sim.ports import LOOPBACK, claim_ports
+from lowmere.verify.inquiry import verify_run
+from tests.cluster.runs import congested
 
 pytestmark = pytest.mark.cluster
 
@@ -26,13 +28,13 @@ ROUNDS = 40
 
 
 class Machines:
-    def __init__(self, folder: Path, stack: contextlib.ExitStack) -> None:
+    def __init__(self, folder: Path, stack: contextlib.ExitStack, rounds: int = ROUNDS) -> None:
         self._folder, self._stack, self._parts = folder, stack, {}
         self._address, *replicas = (f"{LOOPBACK}:{stack.enter_context(claim_ports())}" for _ in range(4))
         self.director = self._spawn(
             *("direct", folder / "fleet", "--out", folder / "run", "--listen", self._address),
             *(f"--replica={each}" for each in replicas),
-            *("--farm-parts=2", "--farms-per-process=5", f"--rounds={ROUNDS}", "--upload-window=0.5"),
+            *("--farm-parts=2", "--farms-per-process=5", f"--rounds={rounds}", "--upload-window=0.5"),
             "--shortest-round=0.4",
         )
 
@@ -105,3 +107,31 @@ def test_parts_carry_on_after_a_kill_and_their_outputs_are_joined(tmp_path):
     resumed = next(each for each in dispatched if each.wall_s > second_boot.wall_s)
     assert resumed.reading.stored_kwh != site.battery.kwh / 2
     assert dispatched[-1].reading.stored_kwh == pytest.approx(true_kwh)
+
+
+def test_a_metered_feeder_is_stepped_on_while_parts_are_killed(tmp_path):
+    fleet, rounds = congested(40), 8
+    write_fleet(fleet, tmp_path / "fleet")
+    with contextlib.ExitStack() as stack:
+        machines = Machines(tmp_path, stack, rounds)
+        for part in ("replica", 0), ("replica", 1), ("replica", 2), ("farms", 0), ("farms", 1):
+            machines.start(*part)
+        machines.await_line("round 2: 1 of 1")
+        machines.kill("farms", 1)
+        machines.kill("replica", 0)
+        machines.await_line("20 farms heard")
+        machines.start("replica", 0)
+        machines.start("farms", 1)
+        assert machines.exit_codes() == [0] * 6
+
+    run = tmp_path / "run"
+    assert json.loads((run / "run.json").read_text())["summary"]["breaches"] == 0
+    signalled = pq.read_table(run / "signal.parquet")["signalled"].to_numpy()
+    assert len(signalled) == 4 * rounds
+    assert (signalled[:4] > 0.9).all()
+    dispatch = pq.read_table(run / "dispatch.parquet")
+    assert np.isfinite(dispatch["battery_kw"].to_numpy()).all()
+    modes = np.array(dispatch["mode"].to_pylist()).reshape(40, -1)
+    assert (modes[-1, 8:12] == "fallback").all()
+    assert (modes[:, -1] == "policy").all()
+    assert not verify_run(run, fleet, 2).broken

@@ -33,7 +33,10 @@ def simulate(
         float | None, typer.Option(help="Real seconds for uploads.", show_default="1, or more on few cores")
     ] = None,
     farms_per_process: Annotated[
-        int | None, typer.Option(min=1, help="Pack farms together.", show_default="1, if memory allows")
+        int | None,
+        typer.Option(
+            min=1, help="Pack farms together.", show_default="1 if memory allows; by cores with a meter"
+        ),
     ] = None,
     history: Annotated[bool, typer.Option(help="Record what `lowmere verify` needs.")] = True,
 ) -> None:

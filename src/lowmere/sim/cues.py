@@ -64,8 +64,7 @@ class Step(Cue, frozen=True):
 
     now_s: float
     signals: dict[str, Signal]  # by feeder: its owner's latest; only compared with what farms have heard
-    wait_s: float  # real seconds, for a farm that is connected and heard the signal before
-    short_wait_s: float  # for any other
+    wait_s: float  # real seconds
 
 
 class Stepped(Cue, frozen=True):

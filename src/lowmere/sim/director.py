@@ -160,7 +160,8 @@ class Director:
         round, point = self._round, self.strikes.next_point(self._round)
         trap = cues.Trap(self._fleet.feeders[0].feeder_id, round, point) if point else None
         self._began_s.setdefault(round, time.time())
-        self._stage.tick(cues.Tick(first_interval_of(self._fleet, round) * INTERVAL_S, trap))
+        self.lockstep.clock.set(now_s := first_interval_of(self._fleet, round) * INTERVAL_S)
+        self._stage.tick(cues.Tick(now_s, trap))
 
     async def _await_voters(self) -> None:
         """Every replica that no fault holds, so that the next fault does not find one in mid-rejoin."""

@@ -45,7 +45,7 @@ from lowmere.sim.yard import Yard, run_battery
 log = logging.getLogger(__name__)
 
 NICENESS = 10  # Farms that starved the replicas would cause failovers that nobody asked for.
-MOST_MISSED_SIGNALS = 80  # in a row, after which a farm is not waited for; it may have been revoked
+MOST_MISSED_SIGNALS = 4  # in a row, after which a farm is not waited for; it may have been revoked
 
 
 class SimulatedFarm:
@@ -67,7 +67,7 @@ class SimulatedFarm:
             self._yard.resume(*brief.resume)
         self._adoptions: list[cues.Adoption] = []
         self._version = 0
-        self.is_connected = False
+        self._connected = False
         self._clock = SimulatedClock(assign.now_s)
         self._recorder = Recorder(history, config, self._clock)
         dial = self._recorder.below_faults(dialler(config.tls.client()))
@@ -150,22 +150,22 @@ class SimulatedFarm:
         self._report()
 
     def _on_connected(self, connected: bool) -> None:
-        if connected != self.is_connected:
-            self.is_connected = connected
+        if connected != self._connected:
+            self._connected = connected
             self._report()
 
     def _report(self) -> None:
         heard_round = max(self.controller.machine.heard_round, self._link.unplugged_round)
-        self._director.send(cues.Standing(self._site.site_id, self.is_connected, heard_round))
+        self._director.send(cues.Standing(self._site.site_id, self._connected, heard_round))
 
 
 class MeteredFarms:
     """Those of a host's farms that are on metered feeders. Call `on_signal` whenever one may have news."""
 
-    def __init__(self) -> None:
+    def __init__(self, now_s: float) -> None:
         self.farms: Sequence[SimulatedFarm] = ()
         self._news = asyncio.Event()
-        self._next_s: float | None = None  # the step that is due; None until an hour begins
+        self._next_s = now_s  # the step that is due
 
     def on_signal(self) -> None:
         self._news.set()
@@ -192,9 +192,8 @@ class MeteredFarms:
 
         behind = [farm for farm in self.farms if awaits(farm)]
         if waiting := [farm for farm in behind if farm.missed_signals < MOST_MISSED_SIGNALS]:
-            is_prompt = all(farm.is_connected and not farm.missed_signals for farm in waiting)
             with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(cue.wait_s if is_prompt else cue.short_wait_s):
+                async with asyncio.timeout(cue.wait_s):
                     while waiting := [farm for farm in waiting if awaits(farm)]:
                         self._news.clear()
                         await self._news.wait()
@@ -212,7 +211,7 @@ async def host(address: str, index: int) -> None:
     if not isinstance(assign, cues.Assign):
         return
     history = History(assign.history, index)
-    metered = MeteredFarms()
+    metered = MeteredFarms(assign.now_s)
     farms = [SimulatedFarm(brief, assign, director, history, metered.on_signal) for brief in assign.farms]
     metered.farms = [farm for farm in farms if farm.is_metered]
     async with asyncio.TaskGroup() as tasks:

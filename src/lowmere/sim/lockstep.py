@@ -8,8 +8,9 @@
 Only the time and those reports go through the director. Readings and signals use their real connections.
 
 While all is well, the next step follows at once, and a slow process is waited for. While a feeder has no
-sound owner, or its meter or farms have yet to find the new one, simulated time goes on at one step a
-heartbeat. Every wait has a limit, so no fault can hold time still.
+sound owner that takes its readings, simulated time goes on at one step a heartbeat, so that a takeover can
+outlast a signal. While farms look for the new owner it goes at the real speed, as their timeouts do. Every
+wait has a limit, so no fault can hold time still.
 """
 
 import asyncio
@@ -83,7 +84,8 @@ class Lockstep:
     ) -> None:
         self._run, self._faults, self._timings = run, faults, timings
         self._stage, self._cluster, fleet = stage, cluster, run.fleet
-        self._clock = SimulatedClock(first_interval_of(fleet, 1) * INTERVAL_S)  # the meters'
+        # The meters'. It moves with the workers', and never after: a reading is dated by both.
+        self.clock = SimulatedClock(stage.now_s)
         self._feeders: list[_Feeder] = []
         self._history = History(None, None)
         self._hosts = [
@@ -99,7 +101,7 @@ class Lockstep:
             folder, feeder_id = self._run.path / NODES / f"meter-{number}", feeder.feeder_id
             path = write_meter(folder, keys, feeder_id, feeder.cap_kw, METER_ID, self._cluster.servers)
             config = read_meter_config(path)
-            link = MeterLink(config.replicas, config.tls.client(), self._clock)
+            link = MeterLink(config.replicas, config.tls.client(), self.clock)
             self._feeders.append(_Feeder(feeder_id, meter, link))
         self._history = History(history_folder if self._feeders else None, None)
         tasks = [asyncio.create_task(feeder.link.run()) for feeder in self._feeders]
@@ -132,7 +134,6 @@ class Lockstep:
             if any(self._is_awaited(feeder, patience) for feeder in troubled):
                 await asyncio.sleep(began_s + self._timings.beat_s - time.monotonic())
             given_up |= {feeder.feeder_id for feeder in troubled if _is_overdue(feeder, patience)}
-        self._clock.set(end_s)  # Never behind a worker's, or readings would seem newer than they are.
         return sorted(given_up)
 
     async def _step(self, now_s: float, patience: Patience) -> None:
@@ -143,7 +144,7 @@ class Lockstep:
             for worker in self._stage.workers
             if worker.owned or not is_well or now_s >= worker.now_s + STANDBY_STEP_S
         ]
-        self._clock.set(now_s)
+        self.clock.set(now_s)
         await self._stage.ask_workers(workers, cues.SetTime(now_s), self._wait_s())
         sending = [self._send_readings(feeder, now_s, answers, patience) for feeder in self._feeders]
         taken = await asyncio.gather(*sending)
@@ -161,7 +162,7 @@ class Lockstep:
 
     async def _step_farms(self, now_s: float) -> list[cues.Stepped]:
         signals = {feeder.feeder_id: feeder.signal for feeder in self._feeders if feeder.signal}
-        cue = cues.Step(now_s, signals, self._wait_s(), self._timings.beat_s)
+        cue = cues.Step(now_s, signals, max(self._timings.grace_s, STEP_S))
         answers = await self._stage.tell_hosts(lambda _: cue, self._hosts)
         return [answer for answer in answers if isinstance(answer, cues.Stepped)]
 

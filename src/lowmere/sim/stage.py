@@ -41,6 +41,11 @@ class Stage:
         self._failure: str | None = None
         self._news = asyncio.Event()
 
+    @property
+    def now_s(self) -> float:
+        """The simulated time that workers were last told."""
+        return self._tick.now_s
+
     async def serve(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         # Nobody awaits this task, and its being cancelled at the end of a run is no error.
         with (
@@ -68,7 +73,7 @@ class Stage:
         if isinstance(cue, cues.SetTime):
             self._tick = replace(self._tick, now_s=cue.now_s)  # for a worker that starts in mid-hour
         for worker in asked:
-            worker.now_s, worker.owes_answer, worker.owned = self._tick.now_s, True, {}
+            worker.now_s, worker.owes_answer, worker.owned = self.now_s, True, {}
             worker.channel.send(cue)
         await self.until(lambda: not any(worker.owes_answer for worker in asked), within_s)
 
