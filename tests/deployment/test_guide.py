@@ -3,6 +3,7 @@
 import contextlib
 import csv
 import json
+import random
 import shutil
 import signal
 from concurrent.futures import ThreadPoolExecutor
@@ -15,6 +16,7 @@ from lowmere.sim.ports import LOOPBACK, claim_ports
 from tests.deployment.coop import eventually
 from tests.deployment.guide import Machine, build, commands
 from tests.devices.mqtt import Broker, MqttFarm
+from tests.devices.substation import SubstationMeter, exported_watts
 from tests.devices.sunspec import SunSpecFarm
 
 pytestmark = [pytest.mark.cluster, pytest.mark.timeout(1500)]
@@ -94,19 +96,20 @@ class Deployment:
         return -self.modbus.controls.WSet.value / 100
 
 
-def test_the_deployment_guide(tmp_path):
+def test_the_deployment_guide(tmp_path, capfd):
     with contextlib.ExitStack() as stack:
         coop = Deployment(tmp_path, stack)
         coop.start_replicas()
         coop.start_farms()
         coop.next_round(outcome="published", sites_checked=9)
         eventually(lambda: coop.farms["ash"].run(commands("6. At each farm", 2)[0]).returncode == 0)
-        coop.engineer.follow("7. Watch it")
+        coop.engineer.follow("8. Watch it")
         nothing_secret_or_large_is_where_it_should_not_be(coop)
         a_version_moves_the_setpoint(coop)
-        coop.engineer.follow("8. Back up")
+        coop.engineer.follow("9. Back up")
         a_revoked_farm_is_shut_out_and_a_backup_restored(coop)
         a_dead_controller_leaves_no_battery_charging(coop)
+        a_feeder_meter_is_checked_and_started(coop, capfd)
 
 
 def nothing_secret_or_large_is_where_it_should_not_be(coop: Deployment) -> None:
@@ -167,3 +170,15 @@ def a_dead_controller_leaves_no_battery_charging(coop: Deployment) -> None:
     for name in "ash", "croft":
         coop.running[name].send_signal(signal.SIGKILL)
     eventually(lambda: coop.modbus.battery_kw == coop.mqtt.battery_kw == 0)
+
+
+def a_feeder_meter_is_checked_and_started(coop: Deployment, capfd) -> None:
+    substation = Machine(coop.folder / "substation", coop.farms["ash"].installation, coop.stack)
+    device = coop.stack.enter_context(SubstationMeter(lambda: exported_watts(random.uniform(399, 401))))
+    (substation.home / "source.toml").write_bytes(msgspec.toml.encode({"source": device.source_table}))
+    coop.engineer.follow("7. At the substation")
+    substation.environment |= {"TOKEN": (coop.engineer.home / "meter-token").read_text(), "PANEL_KW": "400"}
+    substation.follow("7. At the substation", 1, install=False)
+    substation.follow("7. At the substation", 2)
+    substation.start("lowmere-meter")
+    eventually(lambda: "sending readings to" in capfd.readouterr().err)

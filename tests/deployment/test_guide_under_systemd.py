@@ -89,15 +89,15 @@ def test_the_deployment_guide_with_its_root_steps(machines, tmp_path):
 
     # One farm is too few to publish, so both forms of `status` may exit with 1, for "needs attention".
     hears_a_new_round(farm)
-    status, rounds = commands("7. Watch it")
+    status, rounds = commands("8. Watch it")
     assert engineer.run(status).stdout.startswith(b"Rounds are running.")
     engineer.must(rounds)
-    assert servers[0].run(script("7. Watch it", 1)).stdout.startswith(b"Rounds are running.")
+    assert servers[0].run(script("8. Watch it", 1)).stdout.startswith(b"Rounds are running.")
     assert (
         b"Permission denied" in servers[0].run("lowmere status /var/lib/lowmere-replica/replica.toml").stderr
     )
 
-    engineer.must(script("8. Back up"))
+    engineer.must(script("9. Back up"))
     restore_after_every_disk_is_lost(engineer, servers)
     hears_a_new_round(farm)
     systemd_restarts_a_killed_controller(farm)
@@ -148,7 +148,7 @@ def restore_after_every_disk_is_lost(engineer: Container, servers: list[Containe
         server.must("sudo systemctl stop lowmere-replica && sudo rm -r /var/lib/lowmere-replica/data")
     for server in servers:
         server.must("sudo systemctl start lowmere-replica")
-    eventually(lambda: b"No replica has a usable log" in servers[0].run(script("7. Watch it", 1)).stdout)
+    eventually(lambda: b"No replica has a usable log" in servers[0].run(script("8. Watch it", 1)).stdout)
     servers[0].write("lowmere.backup", engineer.must("cat lowmere.backup"))
     servers[0].must(script("When you need them", 1), b"y\n")
     eventually(lambda: engineer.run("lowmere changes").returncode == 0)
