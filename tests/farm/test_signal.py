@@ -169,3 +169,26 @@ async def test_no_mutant_of_a_signal_counts_and_nothing_an_owner_signs_outlives_
         assert not abs(controller.machine.signal_level(controller.moment())) > 1
         rig.time_s += LIFE_S
         assert math.isnan(controller.machine.signal_level(controller.moment()))
+
+
+@pytest.mark.parametrize("signal_follows", [True, False])
+async def test_a_new_outcome_takes_the_battery_to_firm_only_if_its_signal_does_not_follow(
+    rig, signal_follows
+):
+    hear(rig, signed(rig, 0.0))
+    await rig.run(3)
+    rig.open(3)
+    second, start = rig.program.controller.machine.outcome, len(rig.commands)
+    limit = replace(second.limit, issued=second.limit.issued + 4)
+    rig.time_s += 15  # past the hold at an interval's start
+    hear(rig, signed(rig, 0.0))
+    rig.program.controller.hear(
+        sign(replace(second, round=3, version=3, start_s=second.start_s + 3600, limit=limit), KEY)
+    )
+    turn = asyncio.create_task(rig.run(3))
+    for _ in range(100):  # The loop goes as far as it can before the signal is read.
+        await asyncio.sleep(0)
+    if signal_follows:
+        hear(rig, signed(rig, 0.0, round=3, version=3))
+    await turn
+    assert (rig.commands[start][0] > 0) != signal_follows

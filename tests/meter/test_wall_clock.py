@@ -1,7 +1,7 @@
 """The live loop from end to end on the wall clock: three replicas, nine farm programs and `lowmere meter`.
 
 The devices are stand-ins on real Modbus and MQTT, whose batteries answer at once. The sudden load is no
-member's, so no farm can see it on its own meter, and only the signal can answer it. Run with -s for the times.
+member's, so no farm can see it on its own meter, and only the signal can answer it. `-s` prints the times.
 """
 
 import contextlib
@@ -114,7 +114,8 @@ class MeteredCoop(Founded):
 def seconds_over_the_cap(coop, load_kw):
     """From a sudden load until the last moment at which the feeder's true draw is over its cap."""
     coop.other_load_kw, start_s = load_kw, time.monotonic()
-    assert (peak_kw := coop.draw_kw) > 1.1 * CAP_KW
+    peak_kw = coop.draw_kw
+    assert peak_kw > 1.1 * CAP_KW
     over_s = 0.0
     while (elapsed_s := time.monotonic() - start_s) < WATCHED_S:
         over_s = elapsed_s if coop.draw_kw > CAP_KW else over_s
@@ -149,8 +150,14 @@ def test_batteries_answer_a_sudden_load_and_go_to_firm_when_the_meter_is_pulled(
         eventually(lambda: coop.draw_kw > 0.9 * CAP_KW and min(coop.battery_kw) > 0)
         while_charging_s = seconds_over_the_cap(coop, load_kw=300)
 
-        coop.other_load_kw = 0
-        eventually(lambda: coop.draw_kw > 0.9 * CAP_KW and all(e.limit.kind == "bold" for e in coop.live()))
+        for load_kw in (
+            200,
+            100,
+            0,
+        ):  # If a third of the draw went at once, the owner would distrust the meter.
+            coop.other_load_kw = load_kw
+            time.sleep(3)
+        eventually(lambda: coop.draw_kw > 0.93 * CAP_KW and all(e.limit.kind == "bold" for e in coop.live()))
         bold_kw, pulled_s = coop.draw_kw, time.monotonic()
         coop.meter.unplug()
         eventually(lambda: is_on_firm(coop))

@@ -34,6 +34,8 @@ from lowmere.protocol.outcome import Outcome
 
 log = logging.getLogger(__name__)
 
+NEXT_SIGNAL_S = 0.5  # the longest that the battery waits, after an outcome, for that outcome's first signal
+
 
 class Controller:
     def __init__(
@@ -63,6 +65,7 @@ class Controller:
         self.check_trouble = ""  # why it gave the last check no answer
         self.outcome_trouble = ""  # why it refused the last outcome
         self.signal_trouble = ""  # why it refused the last live signal
+        self._signal_due_s = -math.inf
         self._missed_by_clock = False  # An outcome may have gone unused because the clocks differed.
         self.save_trouble = ""  # with the last save
         self.news = asyncio.Event()  # set when what the battery must obey may have changed
@@ -103,7 +106,22 @@ class Controller:
                 log.info("round %d: rejected as %s: %s", message.round, message.reason, message.detail)
         if isinstance(message, Open | Signed | FallBack | Listing):
             self.news.set()
-        return self._react(message) if isinstance(message, Instruction) else None
+        had_signal = self._has_signal()
+        reply = self._react(message) if isinstance(message, Instruction) else None
+        if isinstance(message, Signed) and had_signal and not self._has_signal():
+            self._signal_due_s = time.monotonic() + NEXT_SIGNAL_S
+        return reply
+
+    async def await_due_signal(self) -> None:
+        """Returns at once, unless a new outcome has just ended a signal; its own follows it on the wire.
+
+        A command between the two would take every battery on the feeder to its firm limit and back.
+        """
+        while time.monotonic() < self._signal_due_s and not self._has_signal():
+            await asyncio.sleep(NEXT_SIGNAL_S / 50)
+
+    def _has_signal(self) -> bool:
+        return self.machine.signal.level(self._clock.uptime_s(), self.machine.outcome) is not None
 
     def is_owed_a_message(self) -> bool:
         if self._open is None:

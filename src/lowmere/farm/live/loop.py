@@ -85,6 +85,7 @@ class Loop:
 
     async def turn(self) -> None:
         sample = await self._read()
+        await self._controller.await_due_signal()
         troubles, verdict = self._troubles_in(sample), Verdict()
         if not troubles.keys() & {"meter", "battery"}:
             verdict = self._judge.judge(self._clock.uptime_s(), sample, self._machine.site, not self._shadow)
