@@ -2,7 +2,7 @@
 
     room(limit) = limit - load, between 0 and the battery's kW
 
-    always                  battery <= room(bold), and <= room(connection)
+    always                  battery <= room(bold), and load + battery <= the connection
     with no fresh signal    battery <= room(firm), and low enough to end the interval with its mean there
     with one                battery <= level * room(bold); a negative level asks for that part of the load
 
@@ -96,10 +96,8 @@ class Steps:
         return before_kwh
 
     def _judge_charging(self, battery_kw: Floats, limits: Limits, levels: Levels) -> None:
-        firm_kw, bold_kw, connection_kw = (
-            self._room_kw(limit_kw, limits)
-            for limit_kw in (limits.firm_kw, limits.bold_kw, self._site.import_kw)
-        )
+        firm_kw, bold_kw = self._room_kw(limits.firm_kw, limits), self._room_kw(limits.bold_kw, limits)
+        connection_kw = max(self._site.import_kw - limits.load_kw, 0.0)
         charges, is_signalled = battery_kw > 0, ~np.isnan(levels.usable)
         self._expect_under(Claim.CONNECTION, charges, battery_kw, connection_kw)
         self._expect_under(Claim.BOLD_LIMIT, charges, battery_kw, bold_kw)

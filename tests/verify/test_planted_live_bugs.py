@@ -1,0 +1,212 @@
+"""The history check can fail on a metered feeder. Each bug is planted as in test_planted_bugs.py."""
+
+import dataclasses
+import json
+import os
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+from typing import NamedTuple
+
+import numpy as np
+import pytest
+
+import lowmere
+from lowmere.fleet.folder import HISTORY, Fleet, write_fleet
+from lowmere.fleet.synthetic import generate
+from lowmere.verify.inquiry import verify_run
+from lowmere.verify.promises import Claim, Tally
+from tests.verify.test_planted_bugs import Bug, plant
+
+pytestmark = pytest.mark.cluster
+
+
+class Scenario(NamedTuple):
+    rounds: int
+    replicas: int
+    deaf: float  # the chance that a farm hears no signal in a round
+    events: list[dict]
+    provocation: Bug | None = None  # It breaks no promise, but gives a bug its chance.
+    shock_kw: float = 0.0  # at every farm, in the second half of round 2
+
+
+def in_round_2(do: str, at_s: int, for_s: int) -> dict:
+    return {"round": 2, "do": do, "replica": "owner", "phase": "live", "at_s": at_s, "for_s": for_s}
+
+
+REPLAYING = Bug(
+    "",
+    "coordinator/signal_sender.py",
+    "self._framed = frame(signal) if signal else None",
+    "self._old = signal if signal and signal.level else getattr(self, '_old', None); "
+    "[each.write(frame(self._old)) for each in self._connections.values() if self._old and not signal]",
+    set(),
+)
+# A worker may always hear late that it owns nothing. This one keeps its farms and meter while it is cut off.
+STAYING = Bug(
+    "", "coordinator/worker.py", "if self._view and time.monotonic() - self._view_got", "return", set()
+)
+# Round 1 finds no bold allowance above the firm one, so the faults come later.
+SCENARIOS = {
+    "lost signal": Scenario(
+        3, 1, 0.3, [in_round_2("pause", 1500, 100), {"round": 3, "do": "cut_off", "sites": 0.1}]
+    ),
+    "low levels": Scenario(2, 1, 0.0, [], shock_kw=50.0),
+    "replays": Scenario(2, 1, 0.0, [{"round": 2, "do": "meter", "how": "silent"}], REPLAYING),
+    "cut-off owner": Scenario(2, 3, 0.0, [in_round_2("isolate", 100, 250)], STAYING),
+}
+
+BUGS = {
+    "a signal never lapses": Bug(
+        "lost signal", "protocol/signal.py", "RESYNC_S =", "LIFE_S = math.inf", {Claim.FIRM_LIMIT}
+    ),
+    "a signal is not bound to its outcome": Bug(
+        "lost signal",
+        "protocol/signal.py",
+        "return signal.level if (signal.round, signal.version)",
+        "return signal.level",
+        {Claim.FIRM_LIMIT},
+    ),
+    "bold with no signal": Bug(
+        "lost signal",
+        "protocol/farm.py",
+        "return NO_SIGNAL if level is None else level",
+        "level = 1.0 if level is None else level",
+        {Claim.FIRM_LIMIT},
+    ),
+    "no give-back": Bug(
+        "lost signal",
+        "control/realtime.py",
+        "charged_kw = state.mean[BATTERY]",
+        "pace = 0.0",
+        {Claim.GIVE_BACK},
+    ),
+    "cycling is not reported": Bug(
+        "lost signal",
+        "sim/stepped_battery.py",
+        "self._yard.resume(interval + 1",
+        "dispatch = dispatch._replace(cycled_kw=0.0)",
+        {Claim.MEANS},
+    ),
+    "a replayed signal is taken for new": Bug(
+        "replays",
+        "protocol/signal.py",
+        "order = signal.issued_s, signal.round",
+        "self._signal, self._expires_s = signal, uptime_s + LIFE_S; return",
+        {Claim.FIRM_LIMIT},
+    ),
+    "the level is ignored": Bug(
+        "low levels",
+        "protocol/farm.py",
+        "return NO_SIGNAL if level is None else level",
+        "level = level and 1.0",
+        {Claim.LEVEL, Claim.ASKED_DISCHARGE},
+    ),
+    "a level above 1 is sent": Bug(
+        "low levels",
+        "protocol/publisher.py",
+        "return sign_signal(",
+        "level = level and level + 0.5",
+        {Claim.SIGNAL},
+    ),
+    "a level above 1 is used": Bug(
+        "low levels",
+        "protocol/farm.py",
+        "return float(step(self.control_state",
+        "return 1.5 * float(step(self.control_state, sample, inputs, self.signal_level(moment)))",
+        {Claim.BOLD_LIMIT},
+    ),
+    "bold is published without passing": Bug(
+        "low levels",
+        "limits/bold.py",
+        "rows, slots = highest_passing(",
+        "passes[:] = True",
+        {Claim.BOLD_UNDER_CAP, Claim.BOLD_WHOLE_FEEDER},
+    ),
+    "bold is above what was checked": Bug(
+        "low levels",
+        "limits/check.py",
+        "return bold if is_granted else None, state",
+        "bold = bold._replace(allowance=(bold.allowance + 0.01).clip(max=OPEN))",
+        {Claim.BOLD_CANDIDATE},
+    ),
+    "no bold reserve": Bug(
+        "lost signal",
+        "limits/check.py",
+        "before = state.bold_centre or state.search_centre",
+        "reserves_kw *= 0",
+        {Claim.BOLD_RESERVE},
+    ),
+    "the last hour leaves out the battery": Bug(
+        "lost signal",
+        "grid/history.py",
+        "return demand_kw - solar_kw +",
+        "return demand_kw - solar_kw",
+        {Claim.BOLD_DRAW},
+    ),
+    "no noise on the bold sections": Bug(
+        "low levels",
+        "protocol/farm.py",
+        "noisy_kw = noisy_kw.clip(",
+        "noisy_kw[-100:] = draw_kw[-100:]",
+        {Claim.BOLD_HIDDEN, Claim.BOLD_DRAW},
+    ),
+    "no mask on the last hour": Bug(
+        "low levels",
+        "secagg/masks.py",
+        "return np.frombuffer(AESGCM(seed)",
+        "return np.append(np.full(self._length - 4, int.from_bytes(seed[:4]), _WORD), np.zeros(4, _WORD))",
+        {Claim.BOLD_HIDDEN},
+    ),
+    "an old owner keeps signalling": Bug(
+        "cut-off owner",
+        "coordinator/lease.py",
+        "now, asked = self._read_clocks()",
+        "return True",
+        {Claim.LEASE},
+    ),
+}
+
+
+def congested_fleet(shock_kw: float) -> Fleet:
+    """Power is cheap only in rounds 2 and 3, so every battery then wants more than its firm limit."""
+    fleet = generate(16, days=8, seed=7, meter=True)
+    import_price, demand_kw = np.full(len(fleet.import_price), 0.4), fleet.demand_kw.copy()
+    import_price[HISTORY + 4 : HISTORY + 12] = 0.1
+    demand_kw[:, HISTORY + 6 : HISTORY + 8] += shock_kw
+    return dataclasses.replace(fleet, import_price=import_price, demand_kw=demand_kw)
+
+
+def simulate_and_verify(folder: Path, scenario: Scenario, bug: Bug | None) -> Tally:
+    shutil.copytree(Path(lowmere.__file__).parent, folder / "source/lowmere")
+    for each in filter(None, (scenario.provocation, bug)):
+        plant(each, folder / "source")
+    write_fleet(congested_fleet(scenario.shock_kw), folder / "fleet")
+    faults = {"meter": {"deaf": scenario.deaf}, "events": scenario.events}
+    (folder / "faults.json").write_text(json.dumps(faults))
+    options = f"--faults faults.json --rounds {scenario.rounds} --replicas {scenario.replicas}"
+    program = [sys.executable, "-c", "from lowmere.cli.main import main; main()"]
+    command = [*program, "simulate", "fleet", "--out", "run", "--farms-per-process", "8", *options.split()]
+    subprocess.run(command, cwd=folder, env=os.environ | {"PYTHONPATH": str(folder / "source")}, check=False)
+    assert (folder / "run/history/store").exists(), "the run did not reach its end"
+    return verify_run(folder / "run", processes=1)
+
+
+@pytest.mark.parametrize("name", BUGS)
+def test_a_planted_bug_is_caught(tmp_path, name):
+    bug = BUGS[name]
+    tally = simulate_and_verify(tmp_path, SCENARIOS[bug.faults], bug)
+
+    print(name, {claim.name: count for claim, count in tally.broken.items()})
+    assert bug.caught_by <= set(tally.broken), tally.examples
+
+
+@pytest.mark.parametrize("scenario", SCENARIOS)
+def test_the_same_faults_break_nothing_without_a_bug(tmp_path, scenario):
+    tally = simulate_and_verify(tmp_path, SCENARIOS[scenario], None)
+
+    print(scenario, {claim.name: count for claim, count in tally.checked.items()}, tally.notes)
+    assert tally.examples == {}
+    assert tally.notes["control steps that charged beyond the firm limit"]
+    assert all(bug.caught_by <= set(tally.checked) for bug in BUGS.values() if bug.faults == scenario)
