@@ -6,7 +6,7 @@ from typer.testing import CliRunner
 from lowmere.cli.fleet import fleet as fleet_command
 from lowmere.fleet.faults import read_faults
 from lowmere.fleet.folder import HISTORY, read_fleet
-from lowmere.fleet.synthetic import generate
+from lowmere.fleet.synthetic import generate, starting_at
 
 
 def peaks_of_cap(fleet, feeder):
@@ -101,6 +101,14 @@ def test_a_spiky_fleet_is_as_hard_to_forecast_as_measured_meters(seed):
     errors = [days[day] - days[day - 7 : day].mean(axis=0) for day in range(7, len(days))]
     assert 0.065 < np.sqrt(np.mean(np.square(errors))) < 0.12
     assert 0.2 < np.quantile(abs(np.diff(days.ravel())), 0.99) < 0.35
+
+
+def test_a_later_start_keeps_every_reading_and_price_at_its_time():
+    whole = generate(8, days=9, market=True)
+    later = starting_at(whole, 16)
+    assert (later.rounds, later.first_interval - whole.first_interval) == (whole.rounds - 16, 64)
+    for name in ("demand_kw", "solar_kw", "import_price", "export_price"):
+        np.testing.assert_array_equal(getattr(later, name), getattr(whole, name)[..., 64:])
 
 
 def test_the_command_writes_a_readable_folder_and_overwrites_only_when_told(tmp_path):
