@@ -36,7 +36,7 @@ from tests.devices.substation import SubstationMeter, exported_watts
 from tests.enrolment.conftest import coop  # noqa: F401
 
 pytestmark = pytest.mark.cluster
-REPLICAS, FEEDERS = 3, ["life", "names", "other", "scada", "program", "takeover"]
+REPLICAS, FEEDERS = 3, ["life", "names", "other", "scada", "pair", "program", "takeover"]
 
 
 @pytest.fixture
@@ -175,6 +175,27 @@ def test_a_control_system_posts_to_any_replica_with_a_token_that_can_do_nothing_
     for each in operator.replicas:
         eventually(lambda each=each: post(each)[0] == 401)
         assert post(each)[0] == 401
+
+
+def test_the_higher_of_two_meters_counts_until_it_is_revoked(co):
+    url = read_operator_config(co.operator).replicas[0]
+    tokens = {name: co.ask("meters", "add", "pair", name, "--api")["token"] for name in ("low", "high")}
+
+    def shown():
+        for name, kw in ("high", 70), ("low", 60):
+            body = {"kw": kw + random.uniform(-0.1, 0.1), "time": time.time()}
+            call(co, url, f"/api/v1/feeders/pair/meters/{name}/readings", tokens[name], body)
+        (feeder,) = (
+            each
+            for each in json.loads(co.run("status", "--json").stdout)["feeders"]
+            if each["feeder_id"] == "pair"
+        )
+        live = (feeder["live"] or {}).get("now") or {"draw_kw": None, "meters": {}}
+        return round(live["draw_kw"] or 0), set(live["meters"])
+
+    eventually(lambda: shown() == (70, {"high", "low"}))
+    co.ask("meters", "revoke", "pair", "high")
+    eventually(lambda: shown() == (60, {"low"}))
 
 
 def test_the_installer_finds_a_wrong_sign_and_the_program_sends_and_renews(co, capfd):
