@@ -36,6 +36,10 @@ moment, which is the least that the jump could cost.
 The rest of the loss is probably the stress on the new load itself. I left it: after a week that load is ordinary, and
 bears the stress anyway. With no jump, `autumn` saved the same before and after, so its spiky homes set off nothing.
 
+**A wrong guess.** At first the highest day counted at any time of day with a large span. That set off nothing on `autumn`. But on 60
+farms of the project's spiky fleet, nine had large loads that switch on and off, their highest days added up to 0.98 of the cap
+where the mean was 0.75, and 49 of 72 rounds were refused. Now whole days must differ, as they do after a jump.
+
 **Weak.** A jump that comes within an hour of the cheap hours, or at a farm that is cut off, is not seen in time. A new load
 that is off for part of every hour is seen only from its second day.
 

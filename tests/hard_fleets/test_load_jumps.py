@@ -79,6 +79,12 @@ def test_a_jump_counts_in_full_at_every_time_of_day_and_adds_no_variance(interva
     assert np.abs(counted_kw - 1550).max() < 25
 
 
+def test_a_large_load_that_switches_on_and_off_is_left_to_the_variance():
+    demand_kw = week_kw()
+    demand_kw[::2, 20:40] += 2 * large_load_kw(CAP_KW)
+    assert (demand_after_jumps(demand_kw, CAP_KW) == demand_kw).all()
+
+
 def test_a_spike_or_a_routine_that_runs_late_is_no_jump():
     spike_kw, late_kw = week_kw(), week_kw()
     spike_kw[-1, -3:] += 0.9 * large_load_kw(CAP_KW)

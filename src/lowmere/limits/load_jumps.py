@@ -5,7 +5,11 @@ the jump adds would take far more of the cap than the load does. So, with `large
 
     first day    if every reading of the last hour is over the week's highest near that time of day by
                  large / 4, the rise is added to every reading that doesn't have it yet
-    later days   at a time of day whose readings span more than `large`, every day counts as the highest
+    later days   if two days differ by `large` in their mean or their lowest reading, then at a time of day
+                 whose readings span more than `large`, every day counts as the highest. If no two do, that
+                 takes a span of 4 * large
+
+A large load that only switches on and off is left to the variance, which adds up over farms in quadrature.
 """
 
 import math
@@ -20,6 +24,7 @@ from lowmere.grid.site import DAY
 LASTING = LONGEST_SPIKE + 1  # intervals that a rise must have lasted
 NEAR = 8  # intervals either side: a routine that has only moved is no jump
 FIRST_DAY_PART = 0.25  # of a large load; no variance covers a jump on its first day, so less counts then
+HUGE = 4.0  # times a large load: its variance would cost more than its highest day
 _LARGE_PER_CAP_KW = 20.0
 
 
@@ -40,14 +45,21 @@ def demand_after_jumps(demand_kw: Floats, cap_kw: float) -> Floats:
 @numba.njit(cache=True)
 def _after_jumps(demand, large_kw):  # type: ignore[no-untyped-def]
     counted, rise_kw = demand.copy(), _lasting_rise_kw(demand, FIRST_DAY_PART * large_kw)
+    spans_kw = np.zeros(DAY)
     for column in range(DAY):
         days = counted[:, column]
         if rise_kw > 0:
             halfway_kw = days[:-1].mean() + rise_kw / 2
             days[:-1] += rise_kw
             days[-1] += rise_kw if days[-1] < halfway_kw else 0.0
-        if days.max() - days.min() > large_kw:
-            days[:] = days.max()
+        spans_kw[column] = days.max() - days.min()
+    lows_kw, means_kw = np.empty(WEEK_DAYS), np.empty(WEEK_DAYS)
+    for day in range(WEEK_DAYS):
+        lows_kw[day], means_kw[day] = demand[day].min(), demand[day].mean()
+    has_jumped = max(np.ptp(lows_kw), np.ptp(means_kw)) > large_kw
+    for column in range(DAY):
+        if spans_kw[column] > (large_kw if has_jumped else HUGE * large_kw):
+            counted[:, column] = counted[:, column].max()
     return counted
 
 

@@ -75,6 +75,7 @@ class Meter:
         return np.where(np.isnan(draw_kw), self._week_before(now).baseline_kw[-INTERVALS_PER_HOUR:], draw_kw)
 
     def _after_jumps(self, demand_kw: Floats) -> Floats:
+        has_jumped = max(np.ptp(demand_kw.min(1)), np.ptp(demand_kw.mean(1))) > self._large_kw
         older_kw, last_hour = demand_kw[:-1], np.arange(DAY - 4, DAY)
         usual_kw, places = older_kw.mean(0), np.arange(older_kw.size)
         near = np.abs((places - last_hour[:, None] + DAY // 2) % DAY - DAY // 2) <= 8
@@ -83,7 +84,8 @@ class Meter:
             rise_kw = (demand_kw[-1] - usual_kw)[last_hour].mean()
             newest_kw = demand_kw[-1] + rise_kw * (demand_kw[-1] < usual_kw + rise_kw / 2)
             demand_kw = np.vstack([older_kw + rise_kw, newest_kw])
-        return np.where(np.ptp(demand_kw, axis=0) > self._large_kw, demand_kw.max(0), demand_kw)
+        spans = np.ptp(demand_kw, axis=0) / self._large_kw
+        return np.where(spans > (1 if has_jumped else 4), demand_kw.max(0), demand_kw)
 
     def _need_kwh(self, week: Week) -> Floats:
         """For each of the week's columns, over the six days that start there."""
