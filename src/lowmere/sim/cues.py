@@ -145,7 +145,7 @@ class AskSignals(Cue, frozen=True):
 
 
 class Ownership(Struct, frozen=True, array_like=True):
-    """A worker's tenure of one metered feeder."""
+    """A worker's tenure of one feeder."""
 
     fence: int
     has_lease: bool  # without which it sends no signal

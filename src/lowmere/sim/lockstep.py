@@ -38,7 +38,7 @@ from lowmere.sim.feeder_meter import METER_ID, STEP_S, STEPS, SimulatedMeter, si
 from lowmere.sim.history import History, OwnerSeen
 from lowmere.sim.run_folder import NODES, RunFolder
 from lowmere.sim.scenario import first_interval_of
-from lowmere.sim.stage import Stage
+from lowmere.sim.stage import Stage, WorkerProcess
 from lowmere.sim.strikes import Strikes
 from lowmere.timebase import INTERVAL_S
 
@@ -138,12 +138,7 @@ class Lockstep:
 
     async def _step(self, now_s: float, patience: Patience) -> None:
         answers = await self._step_farms(now_s)
-        is_well = all(feeder.troubled_s is None for feeder in self._feeders)
-        workers = [
-            worker
-            for worker in self._stage.workers
-            if worker.owned or not is_well or now_s >= worker.now_s + STANDBY_STEP_S
-        ]
+        workers = [worker for worker in self._stage.workers if self._needs_step(worker, now_s)]
         self.clock.set(now_s)
         await self._stage.ask_workers(workers, cues.SetTime(now_s), self._wait_s())
         sending = [self._send_readings(feeder, now_s, answers, patience) for feeder in self._feeders]
@@ -159,6 +154,15 @@ class Lockstep:
                 feeder.troubled_s = None
             elif feeder.troubled_s is None:
                 feeder.troubled_s = time.monotonic()
+
+    def _needs_step(self, worker: WorkerProcess, now_s: float) -> bool:
+        if not self._is_well or now_s >= worker.now_s + STANDBY_STEP_S:
+            return True
+        return any(feeder.feeder_id in worker.owned for feeder in self._feeders)
+
+    @property
+    def _is_well(self) -> bool:
+        return all(feeder.troubled_s is None for feeder in self._feeders)
 
     async def _step_farms(self, now_s: float) -> list[cues.Stepped]:
         signals = {feeder.feeder_id: feeder.signal for feeder in self._feeders if feeder.signal}
@@ -215,8 +219,7 @@ class Lockstep:
 
     def _wait_s(self) -> float:
         """For a process that should answer at once: long, unless a fault may be the reason."""
-        is_well = all(feeder.troubled_s is None for feeder in self._feeders)
-        return self._timings.grace_s if is_well else self._timings.beat_s
+        return self._timings.grace_s if self._is_well else self._timings.beat_s
 
 
 def _is_overdue(feeder: _Feeder, patience: Patience) -> bool:

@@ -67,13 +67,13 @@ class Directed:
                 self._director.send(self._owned())
 
     def _owned(self) -> Owned:
-        return Owned(
-            {
-                owner.feeder_id: Ownership(owner.fence, signals.has_lease, signals.last)
-                for owner in (self.worker.owners() if self.worker else ())
-                if owner.machine and owner.machine.terms.feeder.metered and (signals := owner.signals)
-            }
-        )
+        feeders = {}
+        for owner in self.worker.owners() if self.worker else ():
+            if owner.machine and (signals := owner.signals):
+                # The operator may have said that the feeder has no meter, and then no lease is needed.
+                has_lease = signals.has_lease or not owner.machine.terms.feeder.metered
+                feeders[owner.feeder_id] = Ownership(owner.fence, has_lease, signals.last)
+        return Owned(feeders)
 
     async def probe(self, feeder_id: str, entry: Entry, stored: bool) -> None:
         trap = self._trap
