@@ -127,21 +127,24 @@ class Result(NamedTuple):
 
 def study(given: argparse.Namespace, case: tuple[str, str, str, int]) -> Result:
     kind, shock, name, seed = case
-    setup, days = SETUPS[name], HISTORY_DAYS + given.days
+    setup, days = SETUPS[name], HISTORY_DAYS + given.evenings + 1
     fleet = shocked(generate(given.farms, 1, days, seed, spiky=kind == "spiky", meter=True), shock)
     feeder = replace(fleet.feeders[0], response_s=setup.response_s)
     fleet = dataclasses.replace(fleet, feeders=(feeder,))
+    # It ends as cheap hours begin. Ending after them would count less charging as more saving.
+    rounds = 24 * given.evenings + CHEAP_HOUR
     hardware, options = (
         SwitchingHardware(fleet, setup, given.swing, seed),
-        StudyOptions(seed=seed, processes=1),
+        StudyOptions(rounds, seed=seed, processes=1),
     )
     regulation = nullcontext() if setup.is_regulated else patch.object(Regulator, "next_level", _full_level)
     with tempfile.TemporaryDirectory(prefix="lowmere-") as out, regulation:
         summary = Study(fleet, Path(out), options, Faults(seed, CHANCES), lambda _: hardware).run()
-        signalled = pq.read_table(Path(out) / "signal.parquet")["signalled"].to_numpy().reshape(-1, DAY)
+        signalled = pq.read_table(Path(out) / "signal.parquet")["signalled"].to_numpy()
     added_kw = np.reshape(hardware.powers_kw, (-1, STEPS)).mean(1)
     draw_kw = Ledger(fleet, len(added_kw)).idle_kw[0] + added_kw
-    peak, cheap = draw_kw[added_kw > 0].max() / feeder.cap_kw, signalled[:, CHEAP_HOUR * INTERVALS_PER_HOUR :]
+    is_cheap = np.arange(len(signalled)) % DAY >= CHEAP_HOUR * INTERVALS_PER_HOUR
+    peak, cheap = draw_kw[added_kw > 0].max() / feeder.cap_kw, signalled[is_cheap]
     return Result(summary.breaches, peak, cheap.mean(), hardware.spilt_kwh, hardware.saving)
 
 
@@ -187,7 +190,7 @@ if __name__ == "__main__":
     }.items():
         parser.add_argument(option, nargs="+", choices=names, default=names, help="which to run")
     parser.add_argument("--farms", type=int, default=60)
-    parser.add_argument("--days", type=int, default=4, help="to run, at least 2")
+    parser.add_argument("--evenings", type=int, default=3, help="to run; a shock comes on the second")
     parser.add_argument("--swing", type=float, default=0.4, help="of each site's load, either way")
     parser.add_argument("--seeds", type=int, nargs="+", default=[0, 1])
     parser.add_argument("--processes", type=int, default=4)
