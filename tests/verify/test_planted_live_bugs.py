@@ -11,6 +11,7 @@ from typing import NamedTuple
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 import lowmere
 from lowmere.fleet.folder import HISTORY, Fleet, write_fleet
@@ -29,6 +30,7 @@ class Scenario(NamedTuple):
     events: list[dict]
     provocation: Bug | None = None  # It breaks no promise, but gives a bug its chance.
     shock_kw: float = 0.0  # at every farm, in the second half of round 2
+    backup_part: float = 0.0  # of every battery
 
 
 def in_round_2(do: str, at_s: int, for_s: int) -> dict:
@@ -53,6 +55,7 @@ SCENARIOS = {
         3, 1, 0.3, [in_round_2("pause", 1500, 100), {"round": 3, "do": "cut_off", "sites": 0.1}]
     ),
     "low levels": Scenario(2, 1, 0.0, [], shock_kw=50.0),
+    "backups": Scenario(2, 1, 0.0, [], backup_part=0.49),
     "replays": Scenario(2, 1, 0.0, [{"round": 2, "do": "meter", "how": "silent"}], REPLAYING),
     "cut-off owner": Scenario(2, 3, 0.0, [in_round_2("isolate", 100, 250)], STAYING),
 }
@@ -159,6 +162,23 @@ BUGS = {
         "return np.append(np.full(self._length - 4, int.from_bytes(seed[:4]), _WORD), np.zeros(4, _WORD))",
         {Claim.BOLD_HIDDEN},
     ),
+    "the checked peak leaves out the bold total": Bug(
+        "lost signal",
+        "limits/check.py",
+        "slot = int((total_kw - cap_kw).argmax())",
+        "total_kw = summed_kw + reserve_kw",
+        {Claim.PEAK},
+    ),
+    "the backup is spent": Bug(
+        "backups",
+        "protocol/local.py",
+        "if not has_battery(site) or math.isnan(",
+        "bounds = bounds._replace(backup_kwh=0.0)",
+        {Claim.BACKUP},
+    ),
+    "a battery loses nothing": Bug(
+        "backups", "sim/yard.py", "hours = seconds / 3600", "efficiency = 1.0", {Claim.ENERGY}
+    ),
     "an old owner keeps signalling": Bug(
         "cut-off owner",
         "coordinator/lease.py",
@@ -169,12 +189,15 @@ BUGS = {
 }
 
 
-def congested_fleet(shock_kw: float) -> Fleet:
+def congested_fleet(scenario: Scenario) -> Fleet:
     """Power is cheap only in rounds 2 and 3, so every battery then wants more than its firm limit."""
     fleet = generate(16, days=8, seed=7, meter=True)
     import_price, demand_kw = np.full(len(fleet.import_price), 0.4), fleet.demand_kw.copy()
     import_price[HISTORY + 4 : HISTORY + 12] = 0.1
-    demand_kw[:, HISTORY + 6 : HISTORY + 8] += shock_kw
+    demand_kw[:, HISTORY + 6 : HISTORY + 8] += scenario.shock_kw
+    (feeder,) = fleet.feeders
+    sites = tuple(replace(site, backup_kwh=scenario.backup_part * site.battery.kwh) for site in feeder.sites)
+    fleet = dataclasses.replace(fleet, feeders=(replace(feeder, sites=sites),))
     return dataclasses.replace(fleet, import_price=import_price, demand_kw=demand_kw)
 
 
@@ -182,7 +205,7 @@ def simulate_and_verify(folder: Path, scenario: Scenario, bug: Bug | None) -> Ta
     shutil.copytree(Path(lowmere.__file__).parent, folder / "source/lowmere")
     for each in filter(None, (scenario.provocation, bug)):
         plant(each, folder / "source")
-    write_fleet(congested_fleet(scenario.shock_kw), folder / "fleet")
+    write_fleet(congested_fleet(scenario), folder / "fleet")
     faults = {"meter": {"deaf": scenario.deaf}, "events": scenario.events}
     (folder / "faults.json").write_text(json.dumps(faults))
     options = f"--faults faults.json --rounds {scenario.rounds} --replicas {scenario.replicas}"
