@@ -56,11 +56,12 @@ def reserve_kw(
 def bold_reserve_kw(
     allowances: Floats, summed: CheckVector, checked: Group, absent: Group, state: State
 ) -> Floats:
-    """The reserve for each bold candidate. It has no margin for error, since the live signal answers for it.
+    """The reserve for each bold candidate. It has no margin for the sum, which the live signal answers for.
 
     Unchecked farms draw as in `reserve_kw`. They charge by the most generous allowance that they could hold,
     or as the checked farms do if that is more. A farm that misses this outcome hears no signal that it can
-    use, so it holds only an older firm allowance.
+    use, so it holds only an older firm allowance. Unchecked farms' load need not have the checked farms'
+    shape, and the sum can't show that, so their spread is kept.
     """
     idle_kw = summed.draw_kw[-1]
     load_kw = absent.peak_kw * _shape(idle_kw, absent.count / (absent.count + checked.count))
@@ -70,7 +71,8 @@ def bold_reserve_kw(
     )
     held_kw = checked.charging_kw(state.recent_allowance()) - checked.charging_kw(allowances)
     stale_kw = MISSING_THE_OUTCOME * np.maximum(held_kw, 0)
-    total_kw: Floats = load_kw + charging_kw + stale_kw + state.reconciliation.other_load_kw()
+    spread_kw = SIGMAS * FARM_SPREAD * np.sqrt(absent.peak_squares)
+    total_kw: Floats = load_kw + charging_kw + stale_kw + spread_kw + state.reconciliation.other_load_kw()
     return total_kw
 
 
