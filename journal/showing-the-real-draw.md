@@ -24,6 +24,11 @@ And neither owner would have 80% of the readings of the quarter-hour in which it
 So the new owner takes over the means from the record. That also gives its regulator the quarter-hour's mean so far. It takes over the meters'
 names too, or the death of one meter in two would be forgotten. It doesn't take over a meter's doubt, which it judges afresh.
 
+Run once on the wall clock, with three replicas, nine farms, and 640 kW posted twice a second against a cap of 600. The owner's replica was
+killed in the middle of a quarter-hour. The breach of that quarter-hour was in `status` when asked 5 to 8 s after it ended, and in the next
+round's alarms. Of 2,335 answers from the live replicas in 20 minutes, each had a reading: its age was 0.7 s at the median and 1.4 s at worst.
+That age leaves out the second for which a replica may reuse its last look.
+
 ## What the screenshots showed
 
 - "Meter in doubt" was amber in the afternoon, since a sunny feeder's reading passes through zero. It is now grey.
