@@ -42,7 +42,7 @@ from lowmere.protocol.signal import RESYNC_S
 from lowmere.sim.ports import LOOPBACK, claim_ports
 from lowmere.sim.scenario import tariff_days
 from lowmere.store.catalogue import Founding, put_tariff
-from lowmere.store.client import Client, Get
+from lowmere.store.client import Client, Get, StoreUnavailable
 from lowmere.store.feeder_log import persist, read_evidence
 from lowmere.store.layout import FeederKeys
 from lowmere.store.member.status import Link
@@ -145,6 +145,14 @@ class Coop:
                     return leaders[0]
                 await asyncio.sleep(0.5)
 
+    async def make_leader(self, name: str) -> None:
+        while (leader := await self.leader()) != name:
+            with contextlib.suppress(StoreUnavailable):
+                status = await self.replicas[name].store.call("maintenance/status", {}, dict)
+                request = {"targetID": status["header"]["member_id"]}
+                await self.replicas[leader].store.call("maintenance/transfer-leadership", request, dict)
+            await asyncio.sleep(1.0)
+
     async def owner(self) -> tuple[Seat, int]:
         """The owner, and its fence."""
         get = Get(FeederKeys(self.feeder.feeder_id).owner)
@@ -191,8 +199,10 @@ async def measure_traffic(coop: Coop) -> None:
         )
 
 
-async def measure_fault(coop: Coop, fault: str) -> None:
+async def measure_fault(coop: Coop, fault: str, as_leader: bool) -> None:
     await coop.leader()
+    if as_leader:
+        await coop.make_leader((await coop.owner())[0].replica)
     await asyncio.sleep(PERIOD_S + random.uniform(0, PERIOD_S))  # to settle, and for any phase of the signal
     leader, (seat, fence) = await coop.leader(), await coop.owner()
     replica = coop.replicas[seat.replica]
@@ -231,7 +241,7 @@ async def main(given: argparse.Namespace) -> None:
         print(f"Seconds from the fault until farms hold the new owner's signal, on {os.cpu_count()} cores:")
         print(f"{'':15}{'first':>7}{'p50':>7}{'p99':>7}{'last':>7}{'leader':>8}{'into round':>12}{'load':>6}")
         for fault in given.faults * given.repeats:
-            await measure_fault(coop, fault)
+            await measure_fault(coop, fault, given.as_leader)
 
 
 def parse() -> argparse.Namespace:
@@ -243,6 +253,9 @@ def parse() -> argparse.Namespace:
     parser.add_argument("--repeats", type=int, default=3, help="of each fault")
     parser.add_argument(
         "--traffic", action=argparse.BooleanOptionalAction, default=True, help="takes 2 minutes"
+    )
+    parser.add_argument(
+        "--as-leader", action="store_true", help="first make the owner's replica lead the store"
     )
     parser.add_argument("--processes", type=int, default=6, help="that the farms are packed into")
     parser.add_argument("--seed", type=int, default=0, help="of the fleet")
