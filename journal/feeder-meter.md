@@ -56,6 +56,7 @@ no member's, and takes the feeder to between 1,049 and 1,160 kW. Seconds until t
 - **The regulator is slow from a level of 1 with full batteries.** It first takes back charging that nobody is using. And when batteries
   answer sooner than `response_s`, it counts a cut twice, and raises the level while the feeder is still over its cap: 971 kW went
   back to 1,049. The last row lowers the level to what was really being charged when the cap is crossed, never raises it while the draw
-  is over the cap, and has a gain of 1 there. What that costs in saving was not measured.
+  is over the cap, and has a gain of 1 there. Those changes were kept, the first only for a draw over 1.03 of the cap:
+  [the live loop's journal](live-loop.md#the-regulator) has what they cost.
 - **A wrong guess:** the first run took a third of the load away at once, and expected bold charging to resume. The owner rightly took
   that fall for a failed meter, and the farms stayed on firm. The test now takes it away in three steps.

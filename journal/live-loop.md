@@ -23,7 +23,7 @@ The prototype was an integrator with a fixed gain, which aimed up to 3% over the
 - **It takes off what is still on its way** (a Smith predictor), so one gain serves fast and slow batteries.
 - **If a cut does nothing, it stops all charging.** When nobody is charging the level sits at 1, and an integrator needs about
   100 s, by calculation, to wind down through charging that isn't there before it asks for discharge.
-- **It never aims above its margin.** With a meter 1% low and a top of 0.995, a test's feeder sat at 1.02 of its cap for minutes
+- **It aims at most 0.5% above its margin.** With a meter 1% low and a top of 0.995, a test's feeder sat at 1.02 of its cap for minutes
   after a sudden load, spending the credit of a quiet start. That keeps the mean, but no engineer would want it.
 
 | highest aim, of the cap | `autumn` † |
@@ -31,8 +31,19 @@ The prototype was an integrator with a fixed gain, which aimed up to 3% over the
 | 0.995 | 0.8751 |
 | 0.985 | 0.8750 |
 
-I expected the catching up to be worth 0.005. It is worth nothing, because the bold allowance binds before the meter does: in most
+I expected the catching up to be worth 0.005. It is worth little, because the bold allowance binds before the meter does: in most
 cheap intervals of `autumn` the level is 1 and the draw 0.90 to 0.96 of the cap.
+
+On the wall clock a sudden load then took [40 s to answer](feeder-meter.md) when batteries were full and the level at 1. So when the
+draw jumps over the cap, the level first drops to what was really being charged, and it never rises while the draw is over.
+
+| | `winter` † |
+|---|---|
+| before, with no catching up | 0.9033 |
+| the drop whenever a reading crosses the cap | 0.8984 |
+| only beyond 1.03 of the cap, which noise can't explain | 0.9024 |
+| **that, and catching up by 0.5% of the cap** | 0.9041 |
+| by 1%, which a meter 1% low turns into a draw at the cap | 0.9048 |
 
 ## A meter that reads half
 

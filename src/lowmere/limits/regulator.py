@@ -4,7 +4,7 @@ The level is one number for all farms. From 1 down to 0 it scales their charging
 asks their batteries to take on that part of their load. The cap applies to an interval's mean, so
 
     aim    = (1 - margin) * cap
-    target = aim - max(mean so far - aim, 0) * covered / left
+    target = aim - max((mean so far - aim) * covered / left, -CATCH_UP * cap)
     effect <- effect + gain * (target - draw - what earlier levels have yet to change)
 
 where `effect` is the level in kW: times the bold allowance's charging above 0, and DISCHARGE * cap below.
@@ -17,7 +17,9 @@ from collections import deque
 from lowmere.timebase import INTERVAL_S
 
 PERIOD_S = 5.0  # between levels
-GAIN, GAIN_OVER_CAP = 0.35, 0.8
+GAIN, GAIN_OVER_CAP = 0.35, 1.0
+SUDDEN = 1.03  # of the cap: more than a reading's noise can explain
+CATCH_UP = 0.005  # of the cap: the most by which charging may pass the aim, to make up for a low mean
 DISCHARGE = 0.6  # of the cap: roughly what level -1 takes off a feeder that is near its cap
 LEAST_SPAN = 0.1  # of the cap: a smaller span would make the gain too high
 LEAST_LEFT_S = 90.0  # or noise would be chased ever harder as the interval ends
@@ -36,6 +38,7 @@ class Regulator:
         self.level, self._response_s = first_level, response_s
         self._sent = deque([(-math.inf, first_level)])
         self._over_since_s, self._over_kw = math.inf, 0.0
+        self._last_kw = math.inf
 
     def next_level(
         self,
@@ -44,19 +47,29 @@ class Regulator:
         so_far: tuple[float, float],
         cap_kw: float,
         span_kw: float,
+        idle_kw: float,
     ) -> float:
         """The next level, from -1 to 1.
 
         `reading` is the time and kW of the latest reading, and `so_far` the seconds that readings cover in
-        this interval, and their mean kW. `span_kw` is what batteries could charge under the bold allowance.
+        this interval, and their mean kW. `span_kw` is what batteries could charge under the bold allowance,
+        and `idle_kw` the feeder's expected draw without them.
         """
         (measured_s, draw_kw), (covered_s, mean_kw) = reading, so_far
         cap_kw, lag_s = max(cap_kw, 1.0), now_s - measured_s + self._response_s
         up_kw, down_kw = max(span_kw, LEAST_SPAN * cap_kw), DISCHARGE * max(cap_kw, draw_kw)
         aim_kw = (1 - margin(lag_s)) * cap_kw
         left_s = max(INTERVAL_S - now_s % INTERVAL_S, LEAST_LEFT_S)
-        target_kw = aim_kw - max(mean_kw - aim_kw, 0.0) * covered_s / left_s
+        target_kw = aim_kw - max(
+            (mean_kw - aim_kw) * covered_s / left_s, -CATCH_UP * cap_kw * (self.level > 0)
+        )
 
+        # After a sudden load, taking back charging that nobody uses would cut nothing.
+        if self._last_kw <= cap_kw and draw_kw > SUDDEN * cap_kw:
+            used = max(self._last_kw - idle_kw, 0.0) / up_kw
+            if self.level > used:
+                self.level, self._sent = used, deque([(-math.inf, used)])
+        self._last_kw, most = draw_kw, self.level if draw_kw > cap_kw else 1.0
         while len(self._sent) > 1 and self._sent[1][0] <= measured_s - self._response_s:
             self._sent.popleft()
         effect_kw, seen_kw = (
@@ -66,7 +79,7 @@ class Regulator:
         effect_kw += gain * (target_kw - draw_kw - (effect_kw - seen_kw))
         if self._cuts_have_failed(now_s, draw_kw - cap_kw, lag_s):
             effect_kw = min(effect_kw, min(seen_kw, 0.0) + min(target_kw - draw_kw, 0.0))
-        self.level = min(effect_kw / up_kw, 1.0) if effect_kw > 0 else max(effect_kw / down_kw, -1.0)
+        self.level = min(effect_kw / up_kw if effect_kw > 0 else max(effect_kw / down_kw, -1.0), most)
         self._sent.append((now_s, self.level))
         return self.level
 

@@ -202,7 +202,8 @@ class LiveLoop:
             self._regulator = Regulator(self._response_s, float(np.clip(charging_kw / max(span_kw, 1), 0, 1)))
         covered_s, mean_kw, _ = self.intervals.get(int(now_s // INTERVAL_S), (0.0, 0.0, 0.0))
         self._ticked_s, so_far = now_s, (covered_s, terms.correction * mean_kw)
-        return self._regulator.next_level(now_s, (guard.measured_s, draw_kw), so_far, cap_kw, span_kw)
+        reading, idle_kw = (guard.measured_s, draw_kw), float(terms.idle_kw[slot])
+        return self._regulator.next_level(now_s, reading, so_far, cap_kw, span_kw, idle_kw)
 
     def _count(self, guard: MeterGuard) -> None:
         """Add a reading to its interval's mean. It stands for the time since the last one counted."""
