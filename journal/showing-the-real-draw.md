@@ -46,4 +46,4 @@ The report's scorer gives the same for that span, and 0.8326 if it ignores `cycl
 900 could be recovered when 5% of the others were missing too, and 3% when it was missing alone. That was the shape that all dairy farms
 share, which the feeder's total shows anyway. The benchmark now takes the total out first.
 
-Not tried: putting the real draw only in a round's first attempt, which would remove the gain from repeated sums; or one value for the hour instead of four.
+So the real draw now goes only in a round's first attempt, which removes the gain from repeated sums. Not tried: one value for the hour instead of four.

@@ -23,6 +23,7 @@ class Metering(NamedTuple):
     measured_kw: Floats  # the mean draw in each of the four intervals before the round; NaN where unknown
     is_reading: bool = True  # False once the meters have given nothing for a long time
     alarms: tuple[str, ...] = ()
+    is_in_the_sum: bool = True  # the farms' own draw in those intervals, as it is only in a first attempt
 
 
 UNMEASURED = Metering(np.full(INTERVALS_PER_HOUR, np.nan))

@@ -193,7 +193,7 @@ class CapCheck:
         self, state: State, outlook: Outlook, summed: CheckVector, absent: Group, metering: Metering
     ) -> State:
         """The state once the meter has been held against the farms' own draw of the last hour."""
-        if not len(summed.last_hour_kw):
+        if not len(summed.last_hour_kw) or not metering.is_in_the_sum:
             return state
         slots = np.arange(outlook.now - INTERVALS_PER_HOUR, outlook.now) % DAY
         absent_kw = (absent.peak_kw + absent.charging_kw(state.any_allowance()))[slots]

@@ -287,7 +287,7 @@ class FarmMachine:
         if (check.round, check.attempt) < answered:
             return Reaction()
         if (check.round, check.attempt) > answered:
-            draw_kw = self._check_vector(check.candidates, self._outlook, self._stored_kwh)
+            draw_kw = self._check_vector(check.candidates, self._outlook, self._stored_kwh, check.attempt)
             rng = self._rng("noise", check.round, check.attempt)
             noisy_kw = draw_kw + noise_share(rng, len(draw_kw), check.noise_kw, check.farms)
             # Left out of the sum, a farm with huge readings would be reserved for at its old size.

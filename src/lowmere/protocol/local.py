@@ -81,16 +81,22 @@ def local_update(
 
 
 def check_vector(
-    farm: LocalFarm, candidates: Sequence[Policy], outlook: Outlook, stored_kwh: float
+    farm: LocalFarm, candidates: Sequence[Policy], outlook: Outlook, stored_kwh: float, attempt: int = 1
 ) -> Floats:
-    """What the farm adds to the secure sum, before noise, in the order of `sum_layout`."""
+    """What the farm adds to the secure sum, before noise, in the order of `sum_layout`.
+
+    Its real draw goes only in a round's first attempt. The least of several noisy sums is nearly exact, and
+    the feeder's meter less that would be the draw of a farm that is missing from them.
+    """
     first, week = candidates[0], farm.history.week_before(outlook.now)
     claim_kwh = farm.model.claim(unpack(first.parameters), farm.site, week)
     allowances = [candidate.allowances for candidate in candidates]
     sections = worst_case_draw(farm.site, week, outlook.now, claim_kwh, allowances, outlook.nominal_cap_kw)
     planned_kw = _planned_kw(farm, week, first, outlook, stored_kwh) if first.price else np.empty(0)
     last_hour_kw = _last_hour_kw(farm, week, outlook.now) if len(sections["bold_kw"]) else np.empty(0)
-    return sum_layout(candidates).pack(planned_kw=planned_kw, last_hour_kw=last_hour_kw, **sections)
+    return sum_layout(candidates).pack(
+        planned_kw=planned_kw, last_hour_kw=last_hour_kw * (attempt == 1), **sections
+    )
 
 
 def _last_hour_kw(farm: LocalFarm, week: Week, now: int) -> Floats:

@@ -287,7 +287,9 @@ class RoundMachine:
         return self._publisher.decide(now, self.terms, log, (), None, self._metering(log))
 
     def _metering(self, log: RoundLog) -> Metering:
-        return self.live.metering(log.opened.outlook.now) if self.terms.feeder.metered else UNMEASURED
+        if not self.terms.feeder.metered:
+            return UNMEASURED
+        return self.live.metering(log.opened.outlook.now)._replace(is_in_the_sum=log.attempts == 1)
 
     # What may be said, now that a majority has stored the entry.
 

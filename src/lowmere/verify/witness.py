@@ -240,7 +240,8 @@ class Witness:
         metered_kw = np.zeros(0)
         if bold := b"".join(each.allowances.bold for each in check.candidates):
             bold_kw = self._meter.bold_cases_kw(now, unpack(bold).reshape(-1, DAY))
-            metered_kw = np.append(bold_kw, self._meter.last_hour_kw(now, self._dispatched_kw))
+            real_kw = self._meter.last_hour_kw(now, self._dispatched_kw)
+            metered_kw = np.append(bold_kw, real_kw if check.attempt == 1 else 0 * real_kw)
         first = DAY if check.candidates[0].price else 0  # A rule with a price sums the farms' plans too.
         span = slice(first, first + worst_cases_kw.size)
         noise_kw = self._unmasker.noise_kw(check, span.stop + AFTER_WORST_CASES + len(metered_kw))
