@@ -13,7 +13,7 @@ told of the seal, or rejected every time that it was sent.
 
 ## The promises
 
-[`verify/promises.py`](../src/lowmere/verify/promises.py) has them as 34 claims, each with its count.
+[`verify/promises.py`](../src/lowmere/verify/promises.py) has them as claims, each with its count. Those of a metered feeder came [later](checking-the-live-signal.md).
 
 | | claims |
 |---|---|
