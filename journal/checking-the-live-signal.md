@@ -37,9 +37,9 @@ newer one ends the one held at once. After that none of 10,000 schedules failed 
 replaced owner within its lease, and 19,777 withdrawals.
 
 **The bold reserve did not cover unchecked farms.** It took their load to have the checked farms' shape, with no margin. On spiky fleets
-with one to six farms unchecked it was short in up to 8 slots of a round, by up to 15 of 72 kW. Twice, the sum with their true
-draws was over the cap: 853.6 of 850 kW, and 10,014 of 10,000. Only the sum's noise, which is always positive, kept the true totals under
-it, once by 2.4 kW. The bold reserve now has the firm one's spread for unchecked farms (b8c1051). That is nothing when all are checked.
+with one to six farms unchecked it was short in up to 8 slots of a round, by up to a fifth (15 of 72 kW). Twice, the sum with their true
+draws was over the cap: 853.6 of 850 kW, and 10,014 of 10,000. Without the sum's noise, which is always positive, those totals were 12 and 32 kW
+under it, and another round's was 2.4 kW under. The bold reserve now has the firm one's spread for unchecked farms (b8c1051). That is nothing when all are checked.
 
 | share of the optimum, 200 spiky farms, 120 rounds of `lowmere study` | before | after |
 |---|---|---|
@@ -71,5 +71,5 @@ Wrong guesses:
 - The first scenarios put their faults in round 1, and tested nothing: its bold allowance is the firm one. The runs without a bug now
   assert that some step charged beyond firm, and that each claim was checked.
 - The 60-farm soak never reached a give-back or a negative level. Ordinary fleets seldom need the signal, so soak with `--spiky`.
-- An owner with no lease was expected to keep signalling by itself. But its worker also drops the feeder when it loses its quorum,
+- Removing the lease is not enough to make an old owner signal. Its worker also drops the feeder when it loses its quorum,
   so that scenario takes this second guard away, with the bug and without.
