@@ -31,7 +31,7 @@ a second older, and the regulator took a wider margin. `tests/cluster/test_live_
 Waits are in real seconds and a signal's life is in simulated ones, so the rate between them is a choice.
 
 - **Standing still** until the takeover would hide every lapse. **Full speed** would make a takeover of 2 s last an hour.
-  **Real speed** is true, but a takeover then costs a step or two, and no signal ever lapses.
+  **Real speed** is true, but a takeover then costs a step or two, and no signal would lapse. These three were not run.
 - **One step a heartbeat**, 20 times real speed, until owner, meter and farms had all found each other. This was the first choice,
   and it was wrong. Farms leave a paused owner after 7 real seconds, which became 140. The new owner sent level 1 to nobody,
   and the draw did not rise. Its guard took that for a meter that reads low, and withdrew the signal for 25 minutes.
@@ -46,13 +46,15 @@ rounds, and six liars. An outside scorer found no fault and no breach in any run
 | 20 times real speed throughout | 0.9356 | **0.8842** | 357 s |
 | real speed while farms look | 0.9354 | 0.9347 | 387 s |
 | the same, at 8d6c726 | 0.9354 | 0.9323 | 357 s |
+| the same, at fd26e5b | 0.9310 | **0.8585** | 295 s |
 
-In the last run, the signal lapsed at four of the five faults, for 5 to 25 s. The study takes 20 s.
+At 8d6c726 the signal lapsed at four of the five faults, for 5 to 25 s. At fd26e5b one lapse cost the rest of its hour:
+see the first finding below. The study takes 20 s or less.
 
 ## Speed
 
 A profile showed most of the time in the event loops and in socket writes, so the cost is the number of messages and wake-ups.
-`FarmMachine.step` costs 8 µs. Stepping a host's farms in one compiled call could save at most a tenth of the hosts' time, and
+`FarmMachine.step` costs 8 µs. Stepping a host's farms in one compiled call could save at most an eighth of the hosts' time, and
 would bypass the controller, so it was not done.
 
 | 40 farms on 2 cores | two simulated hours, real seconds each | hosts' CPU seconds in each |
@@ -68,9 +70,13 @@ The history of the 200 farms' two days is 163 MB.
 
 ## What it found, and left open
 
+- **A short lapse can cost the rest of the hour.** At fd26e5b a new owner's first signal came one step after the old one had lapsed.
+  For that step the batteries went from charging 1,561 kW to giving back 1,517 kW. Readings are late, so the new owner saw that fall, from
+  0.79 of the cap, and doubted the meter. Only a draw of about 0.86 of the cap could have ended the doubt, so it withdrew the signal after 20 s.
+  It needs a takeover about as long as a signal's life: a longer one hides the fall, and a shorter one has none.
 - **A slow return of the farms can cost the rest of the hour.** The first run overstated the delay, but the trap is real. If the draw
   has not risen 14 s after a new owner's level reaches 1, the meter is not used until the draw is high or the next round confirms it.
 - **An idle farm takes a minute to leave a paused owner**, since only a flowing signal is a heartbeat. The simulator waits for 20 s, so
   such farms hear nothing more in that hour.
-- **With a quarter of the farms cut off, one bold reserve was too small.** In both of the last two runs `lowmere verify` failed P3 in round 20:
-  with the unchecked farms' true draws, the bold sum was 10,016 kW against a cap of 10,000. No breach came of it.
+- **With a quarter of the farms cut off, one bold reserve was too small.** In the second and third runs `lowmere verify` failed P3 in round 20:
+  with the unchecked farms' true draws, the bold sum was 10,016 kW against a cap of 10,000. No breach came of it. It passes since b8c1051.
