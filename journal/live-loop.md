@@ -68,6 +68,17 @@ don't rise at the same instant, so they wait 10 s. A fall casts doubt, and a dou
 The first and last rows had the higher aims above. The second was my first version: a test with a lost phase in an interval's first
 seconds got past it.
 
+On small spiky feeders that version kept farms on firm for half of the time, and one halved hour cost 14 rounds of bold charging. A fall
+to nothing left the meter in doubt until it read 0.7 of the cap, though any clear reading refutes a dead meter. And the farms' sum
+confirmed a meter only at a draw above a quarter of the cap, though a tenth tells a half from a whole. Saving over five days on 24 spiky
+farms, and in brackets the part of the time with a signal:
+
+| | seed 1 | seed 2 | seed 3 |
+|---|---|---|---|
+| confirmed from 0.25 of the cap | 1,827 (0.40) | 1,985 (0.48) | 1,801 (0.31) |
+| from 0.1 | 2,042 (0.57) | 2,045 (0.53) | 1,890 (0.51) |
+| **and each suspected part is dropped once a reading refutes it** | 2,089 (0.92) | 2,090 (0.68) | 1,988 (0.73) |
+
 ## The farms' sum against the meter
 
 The sum's noise is 1.5% of the cap on these feeders, as large as the errors that matter. So the bias is a weighted least-squares fit

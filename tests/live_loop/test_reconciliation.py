@@ -52,6 +52,14 @@ def test_a_meter_that_is_far_too_low_is_caught_in_one_round_and_trusted_again_wh
     assert not after.short_kw and after.correction < 1.005
 
 
+@pytest.mark.parametrize(("gain", "is_confirmed"), [(0.99, True), (2 / 3, False), (0.5, False)])
+def test_a_small_draw_is_enough_to_confirm_a_sound_meter_and_no_other(gain, is_confirmed):
+    """With the least noise that a sum can have, which flatters a low meter most."""
+    for draw_kw in np.linspace(0.11, 0.2, 10) * CAP_KW:
+        hour = np.full(4, gain * draw_kw), np.full(4, draw_kw), np.zeros(4), NOISE_KW, CAP_KW
+        assert (not reconciled(Reconciliation(short_kw=900.0), FIRST, *hour).short_kw) == is_confirmed
+
+
 def test_load_that_is_no_members_is_reserved_for_at_its_time_of_day():
     found = Feeder().run(96, gain=1.0, other_kw=lambda hour: 1500.0 if 17 <= hour < 21 else 400.0)
     assert found.other_load_kw()[68:84] == approx(1500, abs=200)

@@ -33,10 +33,10 @@ class MeterGuard:
     def __init__(self) -> None:
         self.measured_s, self.kw = -math.inf, math.nan  # the latest reading
         self._arrived_s = self._changed_s = -math.inf
-        # While it is doubted: the range of what it may be showing of the true draw, and the latest cause.
-        self._least_part, self._most_part, self._doubted_s = 1.0, ASSUMED_PART, -math.inf
+        # The parts of the true draw that it may be showing. Each is True once it has become a risk.
+        self._suspected: dict[float, bool] = {}
+        self._doubted_s, self._risky_since_s = -math.inf, math.inf
         self._fell = False  # from near the cap, for no known reason
-        self._risky_since_s, self._withdrawn = math.inf, False
 
     def note(self, now_s: float, measured_s: float, kw: float, scale_kw: float, level: float) -> None:
         """Take a reading. `scale_kw` is the higher of the cap and the usual load; `level` is the signal's."""
@@ -47,24 +47,20 @@ class MeterGuard:
             self._changed_s = measured_s
         self.measured_s, self.kw, self._arrived_s = measured_s, kw, now_s
         if before_kw < TOO_SMALL * scale_kw:
-            self._doubt(ASSUMED_PART)
+            self._suspect(ASSUMED_PART)
         elif kw < FALL * before_kw:
             is_expected = measured_s % INTERVAL_S < PLANS_CHANGE_S or level <= 0
             self._fell |= before_kw >= NEAR_CAP * scale_kw and not is_expected
+            self._suspect(ASSUMED_PART)  # A rise at the same moment may have hidden part of a halving.
             # A small draw often falls by any part at all, and doubting each such fall in full costs too much.
-            is_telling = before_kw >= TELLING * scale_kw or kw < TOO_SMALL * before_kw
-            self._doubt(kw / before_kw if is_telling else ASSUMED_PART)
-        if kw >= min(MOST_DRAW * self._most_part, NEAR_CAP) * scale_kw:
-            self._end_doubt()
-        may_be_over = self._least_part < 1 and abs(kw) >= NEAR_CAP * self._least_part * scale_kw
-        is_risky = may_be_over and (level >= 1 or self._fell)
-        self._risky_since_s = min(self._risky_since_s, measured_s) if is_risky else math.inf
-        self._withdrawn |= measured_s - self._risky_since_s >= PATIENCE_S
+            if before_kw >= TELLING * scale_kw or kw < TOO_SMALL * before_kw:
+                self._suspect(round(max(kw / before_kw, 0.0), 2))
+        self._weigh(kw / max(scale_kw, 1.0), level)
 
     def confirm(self, interval: int) -> None:
         """The farms' summed draw bore out the meter's mean in this interval."""
         if self._doubted_s < interval * INTERVAL_S + PLANS_CHANGE_S:
-            self._end_doubt()
+            self._suspected, self._fell = {}, False
 
     def is_fresh(self, now_s: float) -> bool:
         """Whether the latest reading is recent and moving, be it doubted or not."""
@@ -78,14 +74,24 @@ class MeterGuard:
             return "late"
         if self.measured_s - self._changed_s >= STUCK_S:
             return "stuck"
-        if self._withdrawn:
+        if any(self._suspected.values()):
             return "fell" if self._fell else "unconfirmed"
         return None
 
-    def _doubt(self, part: float) -> None:
-        """A fall to `part` may be all the meter's fault, or a halving that a rise has partly hidden."""
-        self._least_part = min(self._least_part, max(part, 0.0), ASSUMED_PART)
-        self._most_part, self._doubted_s = max(self._most_part, part), self.measured_s
+    def _suspect(self, part: float) -> None:
+        self._suspected.setdefault(part, False)
+        self._doubted_s = self.measured_s
 
-    def _end_doubt(self) -> None:
-        self._least_part, self._most_part, self._fell, self._withdrawn = 1.0, ASSUMED_PART, False, False
+    def _weigh(self, of_cap: float, level: float) -> None:
+        """Drop each suspicion that this reading refutes, and mark those that have put the cap at risk."""
+        self._suspected = {
+            part: is_a_risk
+            for part, is_a_risk in self._suspected.items()
+            if of_cap < min(max(MOST_DRAW * part, TOO_SMALL / 2), NEAR_CAP)
+        }
+        self._fell &= bool(self._suspected)
+        over = [part for part in self._suspected if abs(of_cap) >= NEAR_CAP * part]
+        is_risky = over and (level >= 1 or self._fell)
+        self._risky_since_s = min(self._risky_since_s, self.measured_s) if is_risky else math.inf
+        if self.measured_s - self._risky_since_s >= PATIENCE_S:
+            self._suspected |= dict.fromkeys(over, True)

@@ -16,7 +16,7 @@ from lowmere.grid.site import DAY, INTERVALS_PER_HOUR
 HOURS = DAY // INTERVALS_PER_HOUR
 # Parts of the cap by which the meter must fall short, beyond the sum's noise, to be far too low.
 LOW_IN_AN_INTERVAL, LOW_IN_AN_HOUR = 0.05, 0.03
-CONFIRMING_DRAW = 0.25  # of the cap: a smaller draw can't show that a meter is sound
+CONFIRMING_DRAW = 0.1  # of the cap: a smaller draw can't show that a meter is sound
 CONFIRMING_PART = 0.8  # of what the farms and others drew
 USUAL_BIAS = 0.02  # the standard deviation of a new meter's error, as a part of its reading
 COVERED_BIAS = 0.01  # is left to the regulator's margin
@@ -107,8 +107,9 @@ def reconciled(
     after, hour = replace(before, through=now), int(intervals[-1]) % DAY // INTERVALS_PER_HOUR
     other_kw = unpack(before.other_kw) if before.other_kw else np.full(HOURS, np.nan)
     most_kw = least_kw + absent_kw + np.fmax(other_kw[hour], 0.0)
-    if meter_kw[-1] >= max(CONFIRMING_PART * most_kw[-1], CONFIRMING_DRAW * cap_kw):
-        after = replace(after, confirmed=int(intervals[-1]), short_kw=0.0)
+    agrees = meter_kw >= np.maximum(CONFIRMING_PART * most_kw, CONFIRMING_DRAW * cap_kw)
+    if agrees.any():
+        after = replace(after, confirmed=int(intervals[agrees][-1]), short_kw=0.0)
     excess_kw = (meter_kw - most_kw).mean() - 3 * hour_noise_kw - COVERED_BIAS * cap_kw
     after = replace(after, excess_kw=max(float(excess_kw), 0.0) if np.isfinite(other_kw[hour]) else 0.0)
     if after.short_kw or absent_kw.max() / 2 > VAGUE * cap_kw:
