@@ -15,6 +15,7 @@ from lowmere.protocol.messages import (
     Held,
     Instruction,
     Masks,
+    Sketch,
     Update,
     from_farm,
     to_farm,
@@ -108,7 +109,7 @@ class World:
                     if reply := self.tell(site_id, to_farm(encode(message))):
                         self.said[site_id].append(reply)
                         for each in self.network(site_id, reply):
-                            if isinstance(each, Update | Held | Draw | Masks):
+                            if isinstance(each, Update | Held | Draw | Sketch | Masks):
                                 self.owner.received(self.now, site_id, from_farm(encode(each)))
 
     def tell(self, site_id: str, message):

@@ -23,6 +23,7 @@ _MEANINGS = {
     "Ping": "'are you there?', the time by its clock, and at times how long its computer has been on",
     "Update": "a step for each learned parameter, two scores, and a rounded peak in kW for each four hours",
     "Draw": "its draw under each candidate, masked so that only the feeder's sum can be read",
+    "Sketch": "as a keeper, its part in checking other farms' proofs",
     "Masks": "as a keeper, the sum of other farms' masks",
     "Ack": "that it has saved a round's outcome",
     "Noted": "that it has saved a changed share, battery or connection",

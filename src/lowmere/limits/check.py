@@ -133,11 +133,6 @@ class CapCheck:
         lost = SafetyLimits(outlook.now, pack(np.full(DAY, OPEN)), pack(np.full(DAY, fallback)), b"", b"")
         return dump_state(load_state(state).after(lost))
 
-    def is_plausible(self, trial: Trial, outlook: Outlook, checked: Sequence[str], summed_kw: Floats) -> bool:
-        """Whether honest farms could have made this sum."""
-        present, _ = self._roster.split(load_state(trial.state).peaks, checked)
-        return not self._doubt(summed_kw, trial.layout, present, outlook)
-
     def _check(
         self,
         trial: Trial,
@@ -255,11 +250,11 @@ class CapCheck:
         return pack(next_centre(before, points, drawn_kw, caps_kw(outlook), self._roster.batteries))
 
     def _doubt(self, summed_kw: Floats, layout: SumLayout, present: Group, outlook: Outlook) -> str | None:
-        """Why honest farms can't have made this sum. A careful lie inside a masked draw is not caught."""
+        """Why honest farms can't have made this sum. It takes several farms or keepers to make one."""
         if summed_kw.shape != (layout.length,) or not np.isfinite(summed_kw).all():
             return "it is not a row of finite values of the right length"
         sections = layout.unpack(summed_kw)
-        summed, slack_kw = read_check_vector(sections), NOISE_TAIL * self._noise_kw + 0.01 * present.count
+        summed, slack_kw = read_check_vector(sections), NOISE_TAIL * self._noise_kw + self._roster.widest_kw
         if np.abs(summed.draw_kw[-1]).max() > 5 * outlook.nominal_cap_kw + slack_kw:
             return "the load is many times the cap"
         least_kw = min(sections["demand_kw"].min(), summed.recent_kw, summed.usual_kw)

@@ -8,12 +8,12 @@ from numpy.typing import NDArray
 from lowmere.grid.arrays import Floats, pack, unpack
 from lowmere.grid.feeder import Feeder
 from lowmere.grid.history import MAX_READING_KW
-from lowmere.grid.site import DAY, UNSTATED_KW
+from lowmere.grid.site import DAY
 from lowmere.limits.scales import DAY_PARTS
+from lowmere.secagg.ranges import Connection
 
 # In units of a farm's scale: the larger of its share and its battery's kW.
 UNREPORTED_PEAK = 1.5
-MAX_PEAK = 15.0  # a large farm's own load is many times an equal share, but a liar's is unbounded
 CONNECTION_SLACK = 1.1  # a report may be this far over the farm's connection, since it is rounded
 FULL = 0.95  # of the cap: the load that a feeder with unreported farms may already carry
 UNSEEN_GIANT = 3.0  # times the largest reported peak: the most that one unreported farm is taken to draw
@@ -64,8 +64,9 @@ class Roster:
         self._kw = np.array([site.battery.kw for site in sites], np.float64)
         self._scale_kw = np.maximum([site.share_kw for site in sites], self._kw)
         self._share_kw = np.array([site.share_kw for site in sites], np.float64)
-        stated_kw = np.array([site.import_kw if site.import_kw < UNSTATED_KW else 0.0 for site in sites])
-        self._most_kw = np.maximum(MAX_PEAK * self._scale_kw, CONNECTION_SLACK * stated_kw)
+        connections_kw = np.array([Connection.of(site) for site in sites], np.float64).reshape(-1, 2)
+        self._most_kw = CONNECTION_SLACK * connections_kw[:, 0]
+        self.widest_kw = float(connections_kw.sum(1).max(initial=0))  # the most that one farm can move a sum
         self._cap_kw = feeder.cap_kw
         self.count = len(sites)
         self.kwh = float(self._kwh[self._kw > 0].sum())

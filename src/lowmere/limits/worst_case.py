@@ -16,10 +16,15 @@ from lowmere.limits.envelope import Allowances, bounded_claim_kwh
 from lowmere.limits.load_jumps import demand_after_jumps
 from lowmere.limits.scales import CLOSED
 from lowmere.secagg.layout import SumLayout
+from lowmere.secagg.ranges import VARIANCE_UNIT_KW, Kind
 
 HALF_HOURS = DAY // 2
-VARIANCE_UNIT_KW = 10.0  # kW^2 are divided by this, to fit the range and the noise of a sum of kW
 RECENT = 8  # intervals over which the forecast error is measured
+_KINDS = {
+    **dict.fromkeys(("draw_kw", "bold_kw"), Kind.BOUND),
+    **dict.fromkeys(("demand_kw", "recent_kw", "usual_kw"), Kind.DEMAND),
+    "variance": Kind.VARIANCE,
+}
 
 
 class CheckVector(NamedTuple):
@@ -39,6 +44,7 @@ def check_layout(candidates: Sequence[Allowances], with_plan: bool) -> SumLayout
     """The sections of the secure sum. `CheckVector` says what each one means."""
     bold_count = sum(bool(candidate.bold) for candidate in candidates)
     return SumLayout(
+        _KINDS,
         planned_kw=(DAY if with_plan else 0,),
         draw_kw=(len(candidates), DAY),
         variance=(HALF_HOURS,),
@@ -79,7 +85,7 @@ def worst_case_draw(
 
     Under a bold allowance it is the same with `high = demand - solar`, as the week really was.
 
-    The import limit here is not cut to `import_kw`, which can only take the farm further under this bound.
+    The import limit here is not cut to `import_kw`, but the secure sum clips the result to the connection.
     It bounds every plan and state of charge, and it rises with the allowance, so a mix of two versions is
     bounded by the larger of their sums. The margin costs little, because it shows only in the load that
     no import limit absorbs. A closed slot needs none: batteries that don't charge can't cause a breach.

@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 from lowmere.control.realtime import NO_SIGNAL, StepInputs, step
 from lowmere.control.tracking import Sample, new_states
-from lowmere.grid.arrays import unpack
+from lowmere.grid.arrays import Floats, unpack
 from lowmere.grid.history import MeterHistory
 from lowmere.grid.outlook import Outlook
 from lowmere.grid.site import Site, stored_after
@@ -37,24 +37,26 @@ from lowmere.protocol.messages import (
     Meet,
     Noted,
     Open,
+    Query,
     Signal,
     Signed,
+    Sketch,
     Unmask,
     Update,
-    mask_context,
 )
 from lowmere.protocol.outcome import Outcome, verify
 from lowmere.protocol.policy import STARTING_POLICY, Policy
 from lowmere.protocol.screen import screen_check, screen_open, screen_outcome, screen_round
 from lowmere.protocol.signal import SignalReceiver
+from lowmere.protocol.summing import outlook_digest, refuse_if_prying, sum_terms
 from lowmere.protocol.timetable import Timetable
 from lowmere.secagg.cards import Card
-from lowmere.secagg.masks import MAX_KW, BadSeeds, Keyring, Refusal
-from lowmere.secagg.noise import noise_share
+from lowmere.secagg.keeper import KeeperSession
+from lowmere.secagg.masks import Keyring, Refusal, SumTerms
+from lowmere.secagg.ranges import Connection, Integers
 
 # From the start of the last round heard: that round, two missed ones, and half of a third to be sure of it.
 CONTACT_ROUNDS = 3.5
-MAX_ACCUSED = 500  # as many names as fit in a message
 LAST_ATTEMPT = 2**31 - 1
 
 
@@ -65,6 +67,7 @@ class Identity:
     enrolment_key: bytes  # checks other farms' cards
     cluster_key: bytes  # checks outcomes
     timetable: Timetable  # checks rounds and their times
+    least_noise_kw: float = 0.0  # It takes no part in a sum with less.
 
 
 class Saved(Struct, frozen=True):
@@ -72,7 +75,7 @@ class Saved(Struct, frozen=True):
 
     outcome: Signed | None = None
     outlook: Outlook | None = None
-    kept: tuple[int, int, bytes] = (0, 0, b"")  # the last round, attempt and set that it unmasked
+    kept: tuple[int, int, bytes] = (0, 0, b"")  # the last round, attempt and challenge that it answered
     site: Site | None = None  # the last listing, which overrides the config
     refitted_round: int = 0  # the last whose limit may have been made for another battery or connection
 
@@ -131,6 +134,7 @@ class FarmMachine:
         # A retry repeats the first answer exactly: a different one would be more to learn from.
         self._update: Update | None = None
         self._draw: Draw | None = None
+        self._keeping: tuple[tuple[int, int, bytes], KeeperSession] | None = None
         if saved.outcome:
             try:
                 self.outcome = self._verify(saved.outcome)
@@ -222,10 +226,12 @@ class FarmMachine:
                     return Reaction()
                 case Check():
                     screen_check(message)
-                    return self._evaluate(message)
-                case Unmask():
+                    return self._evaluate(moment, message)
+                case Query():
                     screen_round(message.round, self._timetable, moment.now_s)
-                    return self._keep(message)
+                    return self._sketch(moment, message)
+                case Unmask():
+                    return self._total(message)
                 case Signed():
                     return self._adopt(moment, message)
                 case FallBack():
@@ -258,7 +264,7 @@ class FarmMachine:
         if self._open_round > latest:
             self._open_round, self._update, self._draw = 0, None, None
         if self._saved.kept[0] > latest:
-            self._saved = replace(self._saved, kept=(latest, LAST_ATTEMPT, b""))
+            self._saved, self._keeping = replace(self._saved, kept=(latest, LAST_ATTEMPT, b"")), None
         if self._saved.refitted_round > latest:
             self._saved = replace(self._saved, refitted_round=latest)
         self._held_through = min(self._held_through, latest)
@@ -279,38 +285,44 @@ class FarmMachine:
             self._update = Update(opened.round, opened.base_version, contribution)
         return Reaction(reply=self._update)
 
-    def _evaluate(self, check: Check) -> Reaction:
+    def _evaluate(self, moment: Moment, check: Check) -> Reaction:
         if check.round != self._open_round or not self._is_current(check.round, check.base_version):
             return Reaction()
         assert self._outlook
         answered = (self._draw.round, self._draw.attempt) if self._draw else (0, 0)
-        if (check.round, check.attempt) < answered:
+        if (check.round, check.attempt) < answered or check.outlook_sha256 != outlook_digest(self._outlook):
             return Reaction()
         if (check.round, check.attempt) > answered:
-            draw_kw = self._check_vector(check.candidates, self._outlook, self._stored_kwh, check.attempt)
-            rng = self._rng("noise", check.round, check.attempt)
-            noisy_kw = draw_kw + noise_share(rng, len(draw_kw), check.noise_kw, check.farms)
-            # Left out of the sum, a farm with huge readings would be reserved for at its old size.
-            noisy_kw = noisy_kw.clip(-MAX_KW, MAX_KW)
-            context = mask_context(self._identity.card.feeder_id, check.round, check.attempt, check.subject())
-            self._draw = Draw(
-                check.round, check.attempt, *self._keyring.mask(noisy_kw, check.keepers, context)
-            )
+            refuse_if_prying(check, self._timetable, moment.now_s, self._identity.least_noise_kw)
+            terms, connection = sum_terms(self._identity.card.feeder_id, check), Connection.of(self.site)
+            values = self._check_vector(check.candidates, self._outlook, self._stored_kwh, check.attempt)
+            levels = self._levels(values, connection, terms)
+            masked, seeds = self._keyring.mask(levels, connection, check.keepers, terms)
+            self._draw = Draw(check.round, check.attempt, masked, seeds, connection)
         return Reaction(reply=self._draw)
 
-    def _keep(self, ask: Unmask) -> Reaction:
-        """Two sets unmasked for one attempt would reveal the farms that differ, so each gets one answer."""
-        kept = (ask.round, ask.attempt, hashlib.sha256(encode(ask)).digest())
-        if kept[:2] <= self._saved.kept[:2] and kept != self._saved.kept:
-            raise Refusal(
-                f"round {ask.round}, attempt {ask.attempt} is past, or was unmasked for another set"
-            )
-        context = mask_context(self._identity.card.feeder_id, ask.round, ask.attempt, ask.subject)
-        try:
-            total = self._keyring.unmask(ask.cards, ask.seeds, context, ask.length)
-        except BadSeeds as bad:
-            return Reaction(reply=Masks(ask.round, ask.attempt, b"", bad.site_ids[:MAX_ACCUSED]))
-        return Reaction(replace(self._saved, kept=kept), Masks(ask.round, ask.attempt, total))
+    def _levels(self, values: Floats, connection: Connection, terms: SumTerms) -> Integers:
+        """Values are clipped to the connection, so no reading keeps the farm out of the sum."""
+        return self._keyring.levels(values, connection, terms)
+
+    def _sketch(self, moment: Moment, query: Query) -> Reaction:
+        """An attempt gets one challenge and one total; after a reboot, when that is unknown, none."""
+        refuse_if_prying(query, self._timetable, moment.now_s, self._identity.least_noise_kw)
+        terms = sum_terms(self._identity.card.feeder_id, query)
+        kept = query.round, query.attempt, hashlib.sha256(encode((terms.context, query.challenge))).digest()
+        if not self._keeping or self._keeping[0] != kept:
+            if kept[:2] <= max(self._saved.kept[:2], self._keeping[0][:2] if self._keeping else (0, 0)):
+                raise Refusal(f"round {query.round}, attempt {query.attempt} is past, or had a challenge")
+            self._keeping = kept, KeeperSession(self._keyring, terms, query.challenge)
+        words = self._keeping[1].sketches(query.cards, query.connections, query.seeds)
+        save = None if self._saved.kept == kept else replace(self._saved, kept=kept)
+        return Reaction(save, Sketch(query.round, query.attempt, query.part, words))
+
+    def _total(self, ask: Unmask) -> Reaction:
+        kept = self._saved.kept
+        if not self._keeping or self._keeping[0] != kept or kept[:2] != (ask.round, ask.attempt):
+            return Reaction()
+        return Reaction(reply=Masks(ask.round, ask.attempt, self._keeping[1].total(ask.left_out, ask.farms)))
 
     def _adopt(self, moment: Moment, signed: Signed) -> Reaction:
         outcome = self._verify(signed)

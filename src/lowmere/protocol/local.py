@@ -25,6 +25,7 @@ from lowmere.limits.peaks import reported_peaks_kw
 from lowmere.limits.scales import OPEN
 from lowmere.limits.worst_case import worst_case_draw
 from lowmere.protocol.policy import STARTING_POLICY, Policy, sum_layout
+from lowmere.secagg.proof import warm_up_proofs
 from lowmere.timebase import INTERVAL_S
 
 _UNUSED = new_states(1)
@@ -201,4 +202,5 @@ def warm_up() -> None:
     outlook = Outlook(now, now, pack(ones), pack(ones), 1.0, pack(ones))
     local_update(farm, STARTING_POLICY, limit, outlook, 1.0, np.random.default_rng(0))
     check_vector(farm, [replace(STARTING_POLICY, price=pack(ones))], outlook, 1.0)
+    warm_up_proofs()
     steady_step(step_inputs(farm, now, ActiveLimits(STARTING_POLICY, limit, outlook, False)), now, 1, 0, 1)

@@ -92,12 +92,6 @@ class CheckedMerge:
         """The proposal once the store has lost outcomes."""
         return replace(proposal, state=self._cap_check.after_gap(proposal.state, outlook))
 
-    def is_plausible(
-        self, proposal: Proposal, outlook: Outlook, checked: Sequence[str], summed_kw: Floats
-    ) -> bool:
-        """Whether honest farms could have made this sum."""
-        return self._cap_check.is_plausible(_trial(proposal), outlook, checked, summed_kw)
-
 
 def _trial(proposal: Proposal) -> Trial:
     allowances = tuple(candidate.allowances for candidate in proposal.candidates)

@@ -11,6 +11,7 @@ from lowmere.learning.update import LocalUpdate
 from lowmere.protocol.codec import decode, encode
 from lowmere.protocol.policy import Policy
 from lowmere.secagg.cards import Card
+from lowmere.secagg.ranges import Connection
 
 MAX_FARM_MESSAGE_BYTES = 64 * 2**10
 MAX_COORDINATOR_MESSAGE_BYTES = 8 * 2**20  # a keeper's list of cards for the largest feeder
@@ -150,33 +151,52 @@ class Check(Message, frozen=True):
     candidates: tuple[Policy, ...]
     keepers: tuple[tuple[Card, ...], ...]
     noise_kw: float  # in the whole sum
-    farms: Number  # that are expected to share in making that noise
-
-    def subject(self) -> bytes:
-        return hashlib.sha256(encode(self.candidates)).digest()
+    outlook_sha256: bytes  # of the round's outlook
 
 
 class Draw(Message, frozen=True):
     round: Number
     attempt: Number
-    masked: bytes
+    masked: bytes  # the farm's values and their proof
     seeds: bytes
+    connection: Connection  # that the values are proved to fit
 
 
-class Unmask(Message, frozen=True):
+class Query(Message, frozen=True):
+    """Asks a keeper to sketch its shares of these farms. A large set comes in several parts."""
+
     round: Number
     attempt: Number
     subject: bytes
-    length: Annotated[int, Meta(ge=1, le=MAX_FARM_MESSAGE_BYTES // 4)]
+    kinds: bytes  # of each value
+    noise_kw: float
+    challenge: Annotated[int, Meta(ge=0)]
+    part: Number
     cards: tuple[Card, ...]
+    connections: tuple[Connection, ...]
     seeds: bytes
+
+
+class Sketch(Message, frozen=True):
+    round: Number
+    attempt: Number
+    part: Number
+    words: bytes
+
+
+class Unmask(Message, frozen=True):
+    """Asks a keeper for its total over the farms that it was queried about, but for these."""
+
+    round: Number
+    attempt: Number
+    left_out: tuple[str, ...]
+    farms: Number  # that are left
 
 
 class Masks(Message, frozen=True):
     round: Number
     attempt: Number
     total: bytes
-    unreadable: tuple[str, ...] = ()  # farms whose seeds don't open; there is then no total
 
 
 class Signed(Message, frozen=True):
@@ -217,9 +237,9 @@ class Signal(Message, frozen=True):
     signature: bytes = b""
 
 
-FromFarm = Hello | Renew | Noted | Ping | HealthReport | Update | Draw | Masks | Ack | Held
+FromFarm = Hello | Renew | Noted | Ping | HealthReport | Update | Draw | Sketch | Masks | Ack | Held
 Instruction = (
-    Listing | Open | Meet | Check | Unmask | Signed | FallBack | Signal
+    Listing | Open | Meet | Check | Query | Unmask | Signed | FallBack | Signal
 )  # what a farm's machine acts on
 ToFarm = Welcome | Renewed | Redirect | Pong | Rejected | Receipt | Instruction
 
@@ -230,8 +250,3 @@ def from_farm(data: bytes) -> FromFarm:
 
 def to_farm(data: bytes) -> ToFarm:
     return decode(data, cast(type[ToFarm], ToFarm))
-
-
-def mask_context(feeder_id: str, round: int, attempt: int, subject: bytes) -> bytes:
-    """A mask is good for one attempt at checking one set of candidates, and for nothing else."""
-    return encode((feeder_id, round, attempt, subject))

@@ -10,22 +10,29 @@ from lowmere.secagg.keepers import draw_keepers
 
 class Panel:
     def __init__(self, feeder_id: str) -> None:
-        self.failed: set[str] = set()  # keepers that were silent in this round
         self.cards: tuple[tuple[Card, ...], ...] = ()  # of the groups last seated
         self._feeder_id = feeder_id
         self._introduced: set[str] = set()
+        self._silent: set[str] = set()  # as keepers, in this round
+        self._divided: set[str] = set()  # members of groups that have disagreed today; nobody knows who lied
+        self._day = 0
 
     def seat(
         self, opened: Opened, eligible: Iterable[str], present: Mapping[str, Card]
     ) -> tuple[tuple[str, ...], ...]:
-        groups = self._draw(opened, eligible)
+        groups = self._draw(opened, set(eligible) - self._silent)
         self.cards = tuple(tuple(present[keeper] for keeper in group) for group in groups)
         return groups
+
+    def pass_over(self, silent: Iterable[str], divided: Iterable[str]) -> None:
+        """Seat others in their place. They are not blamed, and their draws still count."""
+        self._silent.update(silent)
+        self._divided.update(divided)
 
     def begin(self, opened: Opened, present: Mapping[str, Card]) -> list[tuple[list[str], Meet]]:
         """Who should meet whom while updates come in, so that the check needn't wait for key agreements."""
         keepers = {keeper for group in self._draw(opened, present) for keeper in group}
-        new, self._introduced, self.failed = sorted(keepers - self._introduced), keepers, set()
+        new, self._introduced, self._silent = sorted(keepers - self._introduced), keepers, set()
         if not new:
             return []
         return [
@@ -34,4 +41,8 @@ class Panel:
         ]
 
     def _draw(self, opened: Opened, eligible: Iterable[str]) -> tuple[tuple[str, ...], ...]:
-        return draw_keepers(self._feeder_id, int(opened.start_s // 86400), eligible)
+        if (day := int(opened.start_s // 86400)) != self._day:
+            self._day, self._divided = day, set()
+        eligible = set(eligible)
+        groups = draw_keepers(self._feeder_id, day, eligible - self._divided)
+        return groups or draw_keepers(self._feeder_id, day, eligible)

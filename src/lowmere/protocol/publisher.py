@@ -119,5 +119,6 @@ class Publisher:
             nominal_cap_kw=opened.outlook.nominal_cap_kw,
             median_reward=float(np.median([each.reward for each in log.contributions.values()] or 0)),
             measured_kw=pack(metering.measured_kw) if terms.feeder.metered else b"",
+            named=dict(sorted(log.named.items())),
         )
         return Decided(opened.round, Head(sign(outcome, self._key), decision.state), evidence)

@@ -46,10 +46,18 @@ class Attempted(Record, frozen=True):
 
 
 class Summed(Record, frozen=True):
-    """Stored before any keeper is asked, so that an attempt is only ever unmasked for one set."""
+    """The farms whose draws were taken. Stored before any keeper is asked about them."""
 
     attempt: int
     sites: tuple[str, ...]
+
+
+class Verified(Record, frozen=True):
+    """The proofs have been judged. Stored before any keeper is asked for a total."""
+
+    attempt: int
+    left_out: tuple[str, ...]  # of the farms that were `Summed`
+    named: dict[str, str]  # those that are surely at fault, and why
 
 
 class Evidence(Struct, frozen=True):
@@ -75,6 +83,7 @@ class Evidence(Struct, frozen=True):
     nominal_cap_kw: float = 0.0
     median_reward: float = 0.0  # of the counted updates
     measured_kw: bytes = b""  # the feeder meter's mean in each of the four intervals before; NaN if unknown
+    named: dict[str, str] = {}  # the farms that were surely at fault in this round, and why
 
 
 class Head(Struct, frozen=True):
@@ -92,7 +101,7 @@ class Decided(Record, frozen=True):
     evidence: Evidence
 
 
-Entry = Opened | Accepted | Sealed | Proposed | Attempted | Summed | Decided
+Entry = Opened | Accepted | Sealed | Proposed | Attempted | Summed | Verified | Decided
 
 
 @dataclass
@@ -105,9 +114,10 @@ class RoundLog:
     proposal: Proposal | None = None
     attempts: int = 0
     summed: tuple[str, ...] = ()
+    named: dict[str, str] = field(default_factory=dict)
     decided: bool = False
 
-    def apply(self, entry: Accepted | Sealed | Proposed | Attempted | Summed) -> None:
+    def apply(self, entry: Accepted | Sealed | Proposed | Attempted | Summed | Verified) -> None:
         match entry:
             case Accepted():
                 self.contributions.update(entry.contributions)
@@ -119,5 +129,7 @@ class RoundLog:
                 self.attempts = entry.attempt
             case Summed():
                 self.summed = entry.sites
+            case Verified():
+                self.named |= entry.named
             case _:
                 assert_never(entry)

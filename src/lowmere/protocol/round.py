@@ -6,7 +6,6 @@ A pure machine. Connections, messages and the time go in. `advance` returns the 
 
 import math
 from collections.abc import Iterable, Sequence
-from functools import partial
 from typing import NamedTuple
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
@@ -17,7 +16,6 @@ from lowmere.limits.bold import UNMEASURED, Metering
 from lowmere.protocol.attempt import Attempt
 from lowmere.protocol.attendance import Attendance
 from lowmere.protocol.live import LiveLoop
-from lowmere.protocol.merge import Proposal
 from lowmere.protocol.messages import (
     Check,
     Draw,
@@ -25,11 +23,14 @@ from lowmere.protocol.messages import (
     Held,
     Masks,
     Open,
+    Query,
     Reason,
     Receipt,
     Rejected,
     Signal,
+    Sketch,
     ToFarm,
+    Unmask,
     Update,
 )
 from lowmere.protocol.orders import Orders
@@ -46,7 +47,9 @@ from lowmere.protocol.records import (
     RoundLog,
     Sealed,
     Summed,
+    Verified,
 )
+from lowmere.protocol.summing import MAX_CHECKS, outlook_digest
 from lowmere.protocol.terms import Terms
 from lowmere.secagg.cards import Card
 from lowmere.secagg.keepers import MIN_SUM
@@ -54,7 +57,7 @@ from lowmere.secagg.keepers import MIN_SUM
 BATCH_S = 0.25  # Updates wait this long for company, since a transaction costs far more than an update.
 MAX_ATTEMPTS = 3  # by one owner in one round
 KEEPER_S_PER_FARM = 0.002  # A new keeper agrees a key with every farm, on a small computer.
-BARRED_ROUNDS = 24  # for a farm that has spoilt a sum
+MAX_DISPUTED = 2  # farms that may be left out because keepers differ on them, before others are seated
 
 
 class Send(NamedTuple):
@@ -87,7 +90,6 @@ class RoundMachine:
         self._attempt: Attempt | None = None
         self._attempts_here = 0
         self._panel = Panel(terms.feeder.feeder_id)
-        self._barred: dict[str, int] = {}  # from the sum, until this round; they are reserved for instead
         for entry in entries:
             if entry.round >= first_round:
                 self._apply(entry)
@@ -143,10 +145,10 @@ class RoundMachine:
         if attempt and not attempt.closed and not attempt.has_draw_of(card.site_id):
             attempt.missing.add(card.site_id)
             self._send(to, attempt.check)
-        if attempt and attempt.asked and card.site_id in attempt.awaited():
-            self._ask(attempt, to)
+        if attempt:
+            self._outbox += [Send(to, question) for question in attempt.questions(card.site_id)]
 
-    def received(self, now: float, site_id: str, message: Update | Held | Draw | Masks) -> None:
+    def received(self, now: float, site_id: str, message: Update | Held | Draw | Sketch | Masks) -> None:
         if site_id not in self.terms.site_ids:  # taken off the roster since it connected
             self.reject(site_id, Rejected(message.round, "unknown", "not on the roster"))
             return
@@ -193,16 +195,15 @@ class RoundMachine:
         log, feeder_id = self._log, self.terms.feeder.feeder_id
         return None if log and self._publisher.take_back(held.outcome, feeder_id, log.opened) else "stale"
 
-    def _take_answer(self, site_id: str, answer: Draw | Masks) -> Reason | None:
+    def _take_answer(self, site_id: str, answer: Draw | Sketch | Masks) -> Reason | None:
         attempt = self._attempt
         if not attempt or (answer.round, answer.attempt) != (attempt.check.round, attempt.check.attempt):
             # All members of a group are asked, so a keeper's answer that isn't needed is no fault.
             return "stale" if isinstance(answer, Draw) else None
-        if isinstance(answer, Draw) and self._barred.get(site_id, 0) > answer.round:
-            attempt.missing.discard(site_id)
-            return "unexpected"
         if isinstance(answer, Draw):
-            return attempt.add_draw(self.attendance.present[site_id], answer)
+            return attempt.add_draw(self.attendance.present[site_id], self.terms.connections[site_id], answer)
+        if isinstance(answer, Sketch):
+            return attempt.add_sketch(site_id, answer)
         return attempt.add_masks(site_id, answer)
 
     # What to store next. Call `stored` with it before calling `advance` again.
@@ -222,7 +223,9 @@ class RoundMachine:
             return self._start_check(now, log) if gathered else None
         if not self._attempt.closed:
             return self._close_check(now, log, self._attempt)
-        return self._finish_check(now, log, log.proposal, self._attempt)
+        if self._attempt.left_out is None:
+            return self._verify(now, log, self._attempt)
+        return self._finish_check(now, log, self._attempt)
 
     def _open(self, now: float) -> Opened | None:
         if not self._coming:
@@ -246,16 +249,19 @@ class RoundMachine:
 
     def _start_check(self, now: float, log: RoundLog) -> Attempted | Decided | None:
         present = self.attendance.present.keys()
-        eligible = (present & self.attendance.awaited()) - self._panel.failed
-        if self._attempts_here == MAX_ATTEMPTS:
+        expected = present & self.attendance.awaited()
+        if self._is_last_attempt(log):
             return self._refuse(now, log)
-        if len(eligible) < MIN_SUM:
+        keepers = self._panel.seat(log.opened, expected, self.attendance.present)
+        if len(expected) < MIN_SUM or not keepers:
             absent = self.attendance.awaited() - present
             if not self._reached(now, min(self.attendance.wait_until(absent), self._last_call_s(log))):
                 return None
             return self._refuse(now, log)
-        keepers = self._panel.seat(log.opened, eligible, self.attendance.present)
         return Attempted(log.opened.round, log.attempts + 1, keepers)
+
+    def _is_last_attempt(self, log: RoundLog) -> bool:
+        return self._attempts_here >= MAX_ATTEMPTS or log.attempts >= MAX_CHECKS
 
     def _close_check(self, now: float, log: RoundLog, attempt: Attempt) -> Entry | None:
         if not self._reached(now, min(attempt.ends_s, self.attendance.wait_until(attempt.missing))):
@@ -266,19 +272,42 @@ class RoundMachine:
             return self._refuse(now, log)
         return Summed(log.opened.round, attempt.check.attempt, attempt.sites)
 
-    def _finish_check(self, now: float, log: RoundLog, proposal: Proposal, attempt: Attempt) -> Entry | None:
-        if not attempt.unanswered():
-            if self.attendance.present.keys() & attempt.awaited() and not self._reached(now, attempt.ends_s):
-                return None
-            judge = partial(self.terms.merge.is_plausible, proposal, log.opened.outlook, attempt.sites)
-            summed_kw, wrong_keepers = attempt.reveal(judge)
-            self._publisher.conduct.suspects |= wrong_keepers
-            return self._publisher.decide(now, self.terms, log, attempt.sites, summed_kw, self._metering(log))
-        if attempt.silent() and not self._reached(now, attempt.ends_s):
+    def _verify(self, now: float, log: RoundLog, attempt: Attempt) -> Entry | None:
+        """Two keepers of a group can pass a farm, but it takes all three to name one."""
+        verdict = attempt.verdict()
+        if (not verdict or verdict.left_out) and self._awaits_keepers(now, attempt, is_stuck=not verdict):
             return None
-        self._panel.failed.update(attempt.silent())
-        self._publisher.conduct.suspects |= attempt.spoilers()
-        self._barred |= dict.fromkeys(attempt.spoilers(), log.opened.round + BARRED_ROUNDS)
+        if not verdict:
+            return self._try_again(now, log, attempt.silent(), [])
+        too_few = len(attempt.sites) - len(verdict.left_out) < MIN_SUM
+        if len(verdict.disputed) > (0 if too_few else MAX_DISPUTED) and not self._is_last_attempt(log):
+            return self._try_again(now, log, [], [attempt.groups[group] for group in verdict.divided])
+        return Verified(
+            log.opened.round, attempt.check.attempt, tuple(sorted(verdict.left_out)), verdict.named
+        )
+
+    def _finish_check(self, now: float, log: RoundLog, attempt: Attempt) -> Entry | None:
+        if len(attempt.passed) < MIN_SUM:
+            return self._refuse(now, log)
+        if not (undecided := attempt.undecided()):
+            summed_kw, metering = attempt.reveal(), self._metering(log)
+            return self._publisher.decide(now, self.terms, log, attempt.passed, summed_kw, metering)
+        silent = [keeper for group in undecided for keeper in group if keeper in attempt.silent()]
+        if silent and not self._reached(now, attempt.ends_s):
+            return None
+        divided = [group for group in undecided if len(set(group) - set(silent)) > 1]
+        return self._try_again(now, log, silent, divided)
+
+    def _awaits_keepers(self, now: float, attempt: Attempt, is_stuck: bool) -> bool:
+        """A keeper that has lost its connection is waited for only if there can be no sum without it."""
+        silent = set(attempt.silent())
+        awaited = silent if is_stuck else silent & self.attendance.present.keys()
+        return bool(awaited) and not self._reached(now, attempt.ends_s)
+
+    def _try_again(
+        self, now: float, log: RoundLog, silent: list[str], divided: list[list[str]]
+    ) -> Entry | None:
+        self._panel.pass_over(silent, [keeper for group in divided for keeper in group])
         self._attempt = None
         return self._start_check(now, log)
 
@@ -314,10 +343,12 @@ class RoundMachine:
                 self._send(list(everyone), self._attempt.check)
             case Summed():
                 assert self._attempt
-                self._attempt.asked = True
-                work_s = KEEPER_S_PER_FARM * len(entry.sites)
-                self._attempt.ends_s = now + self.terms.settings.timings.grace_s + work_s
-                self._ask(self._attempt, self._attempt.unanswered())
+                self._attempt.challenge()
+                self._ask_keepers(now, self._attempt, Query)
+            case Verified():
+                assert self._attempt
+                self._attempt.left_out = entry.left_out
+                self._ask_keepers(now, self._attempt, Unmask)
             case Decided():
                 self._attempt = None
                 self._adopt(entry.head)
@@ -356,9 +387,10 @@ class RoundMachine:
             log.proposal.candidates,
             self._panel.cards,
             self.terms.noise_kw,
-            max(len(self.attendance.present), MIN_SUM),
+            outlook_digest(log.opened.outlook),
         )
-        return Attempt(check, self.attendance.awaited(), now + self.terms.settings.timings.check_window_s)
+        ends_s = now + self.terms.settings.timings.check_window_s
+        return Attempt(self.terms.feeder.feeder_id, check, self.attendance.awaited(), ends_s)
 
     def _announcement(self, now: float, log: RoundLog) -> Open:
         opened = log.opened
@@ -372,9 +404,13 @@ class RoundMachine:
         if (round := self._publisher.orders.falls_back_through(self._publisher.round)) is not None:
             self._send(site_ids, FallBack(round))
 
-    def _ask(self, attempt: Attempt, keepers: list[str]) -> None:
-        for keeper, question in attempt.questions(keepers).items():
-            self._send([keeper], question)
+    def _ask_keepers(self, now: float, attempt: Attempt, kind: type[Query | Unmask]) -> None:
+        attempt.ends_s = now + self.terms.settings.timings.grace_s + KEEPER_S_PER_FARM * len(attempt.sites)
+        if len(attempt.passed) >= MIN_SUM:
+            for keeper in (keeper for group in attempt.groups for keeper in group):
+                self._outbox += [
+                    Send([keeper], each) for each in attempt.questions(keeper) if type(each) is kind
+                ]
 
     def _send(self, site_ids: Sequence[str], message: ToFarm) -> None:
         self._outbox.append(Send(site_ids, message))

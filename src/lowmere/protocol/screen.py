@@ -13,14 +13,15 @@ from lowmere.grid.site import DAY
 from lowmere.learning.update import PARAMETERS
 from lowmere.limits.scales import CLOSED, MAX_DEMAND_MARGIN, OPEN
 from lowmere.protocol.codec import Malformed
-from lowmere.protocol.messages import MAX_FARM_MESSAGE_BYTES, Check, Open
+from lowmere.protocol.messages import Check, Open
 from lowmere.protocol.outcome import Outcome
 from lowmere.protocol.policy import Policy
 from lowmere.protocol.timetable import Timetable
+from lowmere.secagg.masks import MAX_VALUES
 from lowmere.timebase import INTERVAL_S
 
 MAX_INTERVAL = 2**31
-MAX_CANDIDATES = MAX_FARM_MESSAGE_BYTES // (4 * DAY)  # No draw could hold more.
+MAX_CANDIDATES = MAX_VALUES // DAY  # No draw could hold more.
 ROUNDING_S = 0.001
 
 

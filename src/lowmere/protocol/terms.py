@@ -6,6 +6,7 @@ from lowmere.grid.feeder import Feeder
 from lowmere.protocol.merge import CheckedMerge
 from lowmere.protocol.settings import Settings
 from lowmere.secagg.noise import noise_for
+from lowmere.secagg.ranges import Connection
 
 
 @dataclass(frozen=True)
@@ -15,8 +16,11 @@ class Terms:
     merge: CheckedMerge
     site_ids: frozenset[str]
     noise_kw: float
+    connections: dict[str, Connection]  # by farm
 
     @classmethod
     def of(cls, settings: Settings, feeder: Feeder) -> "Terms":
         noise_kw, site_ids = noise_for(feeder.cap_kw), frozenset(site.site_id for site in feeder.sites)
-        return cls(settings, feeder, CheckedMerge(feeder, settings.rule, noise_kw), site_ids, noise_kw)
+        merge = CheckedMerge(feeder, settings.rule, noise_kw)
+        connections = {site.site_id: Connection.of(site) for site in feeder.sites}
+        return cls(settings, feeder, merge, site_ids, noise_kw, connections)

@@ -7,7 +7,8 @@ from collections.abc import Iterable
 import msgspec
 
 GROUPS = 3  # A farm's draw stays hidden while one group has no member on the replicas' side.
-GROUP_SIZE = 3  # A sum can be opened while each group has one member that answers.
+GROUP_SIZE = 3  # A sum can be opened while each group has two members that agree.
+LEAST_KEEPERS = 2 * GROUPS
 MIN_SUM = 8  # Keepers open no sum over fewer farms.
 
 
@@ -21,6 +22,6 @@ def draw_keepers(feeder_id: str, day: int, present: Iterable[str]) -> tuple[tupl
     keepers = heapq.nsmallest(
         GROUPS * GROUP_SIZE, set(present), key=lambda site: hashlib.sha256(prefix + site.encode()).digest()
     )
-    if len(keepers) < GROUPS:
+    if len(keepers) < LEAST_KEEPERS:
         return ()
     return tuple(tuple(keepers[group::GROUPS]) for group in range(GROUPS))

@@ -1,19 +1,24 @@
 """The named sections of the flat vector that farms mask and the coordinator sums."""
 
 import math
+from collections.abc import Mapping
 
 import numpy as np
 from numpy.typing import ArrayLike
 
 from lowmere.grid.arrays import Floats
+from lowmere.secagg.ranges import Kind
 
 
 class SumLayout:
     """Section names and shapes, in the order of their values. `()` is one number, and `(0,)` is none."""
 
-    def __init__(self, **shapes: tuple[int, ...]) -> None:
+    def __init__(self, kinds: Mapping[str, Kind] | None = None, /, **shapes: tuple[int, ...]) -> None:
+        """`kinds` sets each section's range. One that it leaves out holds draws."""
         self.shapes = shapes
         self.length = sum(math.prod(shape) for shape in shapes.values())
+        by_section = np.array([(kinds or {}).get(name, Kind.DRAW) for name in shapes], np.uint8)
+        self.kinds = by_section.repeat([math.prod(shape) for shape in shapes.values()])  # of each value
 
     def pack(self, **sections: ArrayLike) -> Floats:
         """One vector of `length` values. Every section must be given, in its shape."""

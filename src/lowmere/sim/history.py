@@ -29,7 +29,7 @@ from lowmere.farm.disk import Disk
 from lowmere.farm.link.wire import Dial, Wire
 from lowmere.protocol.codec import decode, encode
 from lowmere.protocol.farm import Dispatch, Reading
-from lowmere.protocol.messages import Ack, FromFarm, Instruction, Masks, Pong, Signal, ToFarm
+from lowmere.protocol.messages import Ack, FromFarm, Instruction, Masks, Pong, Signal, Sketch, ToFarm
 
 HISTORY_FOLDER = "history"
 LARGE = "large"
@@ -219,7 +219,7 @@ class Recorder:
         return dispatch
 
     def _sent(self, connection: int, message: FromFarm) -> None:
-        disk = self._on_disk() if isinstance(message, Ack | Masks) else None
+        disk = self._on_disk() if isinstance(message, Ack | Sketch | Masks) else None
         self._add(Sent(*self._stamp(), connection, encode(message), disk))
 
     def _received(self, connection: int, message: ToFarm) -> None:

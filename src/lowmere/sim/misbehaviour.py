@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from lowmere.fleet.faults import SiteFaults, lie
 from lowmere.protocol.codec import decode
-from lowmere.protocol.messages import Check, Draw, FromFarm, Open, Signed, ToFarm, Unmask, Update
+from lowmere.protocol.messages import Check, Draw, FromFarm, Open, Query, Signed, ToFarm, Update
 from lowmere.protocol.outcome import Outcome
 
 
@@ -61,7 +61,7 @@ class Misbehaviour:
         if self._faults.lose_keepers and isinstance(message, Check) and message.attempt == 1:
             in_group = any(card.site_id == self._site_id for card in message.keepers[0])
             self._doomed = (message.round, message.attempt) if in_group else (0, 0)
-        return isinstance(message, Unmask) and (message.round, message.attempt) == self._doomed
+        return isinstance(message, Query) and (message.round, message.attempt) == self._doomed
 
     def _spoilt(self, update: Update) -> Update:
         if self._faults.lie:

@@ -18,7 +18,7 @@ from lowmere.grid.site import INTERVALS_PER_HOUR
 from lowmere.protocol.codec import encode
 from lowmere.protocol.farm import Dispatch, Identity
 from lowmere.protocol.merge import CheckedMerge
-from lowmere.protocol.messages import Draw, Masks, Update, from_farm
+from lowmere.protocol.messages import Draw, Masks, Sketch, Update, from_farm
 from lowmere.protocol.records import Decided
 from lowmere.protocol.round import RoundMachine
 from lowmere.protocol.settings import Settings, outlook_at
@@ -152,7 +152,7 @@ class Study:
             card = self._identities[site_id].card
             owner = self._owners[card.feeder_id]
             for message in map(from_farm, messages):
-                if isinstance(message, Update | Draw | Masks):
+                if isinstance(message, Update | Draw | Sketch | Masks):
                     owner.received(self._now, site_id, message)
             if reconnects:
                 owner.joined(self._now, card)

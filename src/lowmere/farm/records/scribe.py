@@ -18,7 +18,7 @@ from lowmere.grid.arrays import Floats, unpack
 from lowmere.grid.history import KEPT
 from lowmere.learning.update import PARAMETERS
 from lowmere.protocol.codec import encode
-from lowmere.protocol.messages import Draw, FromFarm, HealthReport, Hello, Masks, Ping, ToFarm, Update
+from lowmere.protocol.messages import Draw, FromFarm, HealthReport, Hello, Masks, Ping, Sketch, ToFarm, Update
 
 log = logging.getLogger(__name__)
 
@@ -128,7 +128,7 @@ def in_plain(message: FromFarm) -> dict[str, Any]:
         fields |= _plain(fields.pop("contribution"))
         fields["step"] = dict(zip(PARAMETERS, unpack(message.contribution.step).tolist(), strict=True))
         fields["peaks"] = unpack(message.contribution.peaks).tolist()
-    if isinstance(message, Draw | Masks):
+    if isinstance(message, Draw | Sketch | Masks):
         fields |= {
             name: f"[{len(data)} unreadable bytes]" for name, data in fields.items() if type(data) is bytes
         }

@@ -1,0 +1,84 @@
+"""The public range of each value that a farm adds to the secure sum, and its rounding to a level in it.
+
+    value = low + step * level,    level from 0 to TOP_LEVEL
+
+`low` and `step` follow from the farm's connection, and are whole numbers of 1 / UNITS_PER_KW.
+"""
+
+import math
+from collections.abc import Sequence
+from enum import IntEnum
+from typing import Annotated, NamedTuple
+
+import numpy as np
+from msgspec import Meta
+from numpy.typing import NDArray
+
+from lowmere.grid.arrays import Floats
+from lowmere.grid.site import UNSTATED_KW, Site
+
+Integers = NDArray[np.int64]
+
+TOP_LEVEL = 511
+UNITS_PER_KW = 128  # A sum can then be 16 GW above the farms' lows before it wraps round.
+MAX_CONNECTION_KW = 200_000
+UNSTATED = 15.0  # times the larger of a farm's share and its battery's kW, if its connection is not stated
+VARIANCE_UNIT_KW = 10.0  # kW^2 are divided by this, to fit the range and the noise of a sum of kW
+MAX_VARIANCE = 1e6  # in that unit: a standard deviation of 3 MW
+# Rounding errors add up to over this many times the root of the steps' squares with a chance under 2e-8.
+ROUNDING_BOUND = 3.0
+
+
+class Kind(IntEnum):
+    """What a value in the sum is."""
+
+    DRAW = 0  # from -export_kw to import_kw
+    BOUND = 1  # a draw whose sum must not come out too low
+    DEMAND = 2  # from 0 to their sum, the span
+    VARIANCE = 3  # from 0 to that of seven days which are all at one end of the span or the other
+
+
+class Connection(NamedTuple):
+    """The most that a farm can import and export, in whole kW."""
+
+    import_kw: Annotated[int, Meta(ge=0, le=MAX_CONNECTION_KW)]
+    export_kw: Annotated[int, Meta(ge=0, le=MAX_CONNECTION_KW)]
+
+    @classmethod
+    def of(cls, site: Site) -> "Connection":
+        unstated_kw = UNSTATED * max(site.share_kw, site.battery.kw)
+        sizes_kw = (kw if kw < UNSTATED_KW else unstated_kw for kw in (site.import_kw, site.export_kw))
+        return cls(*(min(math.ceil(kw), MAX_CONNECTION_KW) for kw in sizes_kw))
+
+    def fits_within(self, other: "Connection") -> bool:
+        return self.import_kw <= other.import_kw and self.export_kw <= other.export_kw
+
+
+def lows_and_steps(connections: Sequence[Connection]) -> tuple[Integers, Integers]:
+    """Each as farm x `Kind`, in units."""
+    import_kw, export_kw = np.array(connections, np.int64).reshape(-1, 2).T
+    span_kw = import_kw + export_kw
+    most_variance = np.minimum(span_kw**2 * 2 // int(7 * VARIANCE_UNIT_KW) + 1, int(MAX_VARIANCE))
+    lows = -UNITS_PER_KW * np.stack([export_kw, export_kw, 0 * span_kw, 0 * span_kw], 1)
+    spans = UNITS_PER_KW * np.stack([span_kw, span_kw, span_kw, most_variance], 1)
+    return lows, np.maximum(-(-spans // TOP_LEVEL), 1)
+
+
+def to_levels(values: Floats, kinds: NDArray[np.uint8], connection: Connection, dither: Floats) -> Integers:
+    """Each value's level, after clipping to its range. `dither` is uniform from 0 to 1, one for each value.
+
+    Rounding is at random, since always rounding up would cost the feeder half a step for every farm.
+    """
+    (lows,), (steps,) = lows_and_steps([connection])
+    exact = (np.nan_to_num(values, nan=np.inf, posinf=1e12) * UNITS_PER_KW - lows[kinds]) / steps[kinds]
+    levels: Integers = np.floor(exact + dither).clip(0, TOP_LEVEL).astype(np.int64)
+    return levels
+
+
+def from_total(total: Integers, kinds: NDArray[np.uint8], connections: Sequence[Connection]) -> Floats:
+    """The sum of the values, given that of step * level. A `Kind.BOUND` gains what rounding may hide."""
+    lows, steps = lows_and_steps(connections)
+    step = steps[:, Kind.BOUND].astype(np.float64)
+    rounding = min(step.sum(), ROUNDING_BOUND * math.sqrt((step**2).sum()))
+    summed: Floats = (total + lows.sum(0)[kinds] + rounding * (kinds == Kind.BOUND)) / UNITS_PER_KW
+    return summed
