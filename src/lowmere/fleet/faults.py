@@ -7,7 +7,7 @@ import hashlib
 import json
 import struct
 from pathlib import Path
-from typing import Annotated, Literal
+from typing import Annotated, Literal, cast, get_args
 
 import msgspec
 import numpy as np
@@ -25,7 +25,8 @@ SecondOfHour = Annotated[int, Meta(ge=0, lt=3600)]
 ReplicaAction = Literal[
     "kill", "pause", "isolate", "wipe", "rollback", "mute", "deafen", "kill_worker", "kill_store"
 ]
-SiteAction = Literal["cut_off", "lie", "crash", "lose_keepers"]
+SiteAction = Literal["cut_off", "lie", "crash", "lose_keepers", "spoil"]
+Spoil = Literal["garbage", "understate", "overstate", "false_peaks", "lowest", "highest"]
 MeterFailure = Literal["silent", "stuck", "half", "reversed"]
 MidRejoin = Literal["supervisor", "store", "voter"]
 FarmDisk = Literal["kept", "old", "empty", "corrupt"]
@@ -84,6 +85,7 @@ class SiteEvent(Struct, frozen=True):
     sites: frozenset[str]
     rounds: int = 1
     disk: FarmDisk = "kept"  # what a crash leaves
+    how: Spoil | None = None
 
 
 class SiteFaults(Struct, frozen=True):
@@ -97,6 +99,7 @@ class SiteFaults(Struct, frozen=True):
     copy_disk: bool = False  # for a later crash to bring back
     lose_keepers: bool = False
     deaf: bool = False  # to the live signal
+    spoil: Spoil | None = None
 
 
 class Faults(Struct, frozen=True):
@@ -133,6 +136,7 @@ class Faults(Struct, frozen=True):
             ),
             lose_keepers="lose_keepers" in under_way,
             deaf=_draws(f"deaf {self.seed} {round} {site_id}")[0] < self.meter.deaf,
+            spoil=next((each.how for each in events if each.how), None),
         )
 
 
@@ -168,7 +172,7 @@ class _Entry(Struct, forbid_unknown_fields=True):
     at_s: SecondOfHour | None = None
     for_s: Annotated[int, Meta(ge=1, lt=3600)] | None = None
     disk: FarmDisk | None = None
-    how: MeterFailure | None = None
+    how: Literal[MeterFailure, Spoil] | None = None
 
 
 class _File(Struct, forbid_unknown_fields=True):
@@ -190,6 +194,9 @@ def read_faults(path: Path | str, fleet: Fleet, replicas: int | None) -> Faults:
         elif entry.do == "cut_off" or entry.do == "lie" or entry.do == "crash" or entry.do == "lose_keepers":
             sites = _sites(where, entry, fleet, f"sites {file.seed} {index}")
             site_events.append(SiteEvent(entry.round, entry.do, sites, entry.rounds, entry.disk or "kept"))
+        elif entry.do == "spoil":
+            sites, how = _sites(where, entry, fleet, f"sites {file.seed} {index}"), _spoil(where, entry)
+            site_events.append(SiteEvent(entry.round, entry.do, sites, entry.rounds, how=how))
         else:
             replica = _replica(where, entry, replicas)
             options = entry.committed, entry.mid_rejoin, entry.by_snapshot, entry.at_s, entry.for_s
@@ -212,8 +219,8 @@ def _parse(path: Path) -> _File:
 def _check_options(where: str, entry: _Entry) -> None:
     if entry.disk and entry.do != "crash":
         raise BadInput(f"{where}.disk: only a crash takes a disk")
-    if entry.how and entry.do != "meter":
-        raise BadInput(f"{where}.how: only a meter's failure takes a how")
+    if entry.how and entry.do not in ("meter", "spoil"):
+        raise BadInput(f"{where}.how: only a meter's failure or a spoil takes a how")
     for key in ("mid_rejoin", "by_snapshot"):
         if getattr(entry, key) and (entry.do not in STOPPING or entry.replica == "all"):
             raise BadInput(f"{where}.{key}: only for a kill, wipe or rollback of one replica")
@@ -227,9 +234,17 @@ def _check_options(where: str, entry: _Entry) -> None:
 def _meter_event(where: str, entry: _Entry) -> MeterEvent:
     if entry.replica is not None or entry.sites is not None:
         raise BadInput(f"{where}: meter hits every feeder's meter, not a replica or sites")
-    if entry.how is None:
+    if entry.how not in get_args(MeterFailure):
         raise BadInput(f'{where}.how: meter needs "silent", "stuck", "half" or "reversed"')
-    return MeterEvent(entry.round, entry.how, entry.rounds)
+    return MeterEvent(entry.round, cast(MeterFailure, entry.how), entry.rounds)
+
+
+def _spoil(where: str, entry: _Entry) -> Spoil:
+    if entry.how not in get_args(Spoil):
+        raise BadInput(
+            f"{where}.how: it is {entry.how!r}, but spoil needs one of {', '.join(get_args(Spoil))}"
+        )
+    return cast(Spoil, entry.how)
 
 
 def _replica(where: str, entry: _Entry, replicas: int | None) -> Replica:

@@ -122,6 +122,7 @@ class SimulatedFarm:
     def _boot(self) -> None:
         dial = self._recorder.above_faults(self._link.dial)
         self.controller = Controller(self._config, self._clock, dial, self._on_saved, self._disk)
+        self._link.spoiler.attach(self.controller.machine)
         self._yard.give_history(self.controller.machine.history)
 
     def _on_crash(self, left: FarmDisk) -> None:

@@ -29,6 +29,7 @@ class FaultyLink:
         self._on_signal, self._is_deaf = on_signal, False
         self._replicas, self._dial, self._on_connected = config.replicas, dial, on_connected
         self._misbehaviour = Misbehaviour(config.site.site_id, seed)
+        self.spoiler = self._misbehaviour.spoiler
         self.unplugged_round = 0  # the last whose outcome it can't hear, though it began with a link
         self._round = 0
         self._hello: Hello | None = None

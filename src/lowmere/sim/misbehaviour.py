@@ -5,14 +5,19 @@ import random
 from msgspec.structs import replace
 
 from lowmere.fleet.faults import SiteFaults, lie
+from lowmere.grid.arrays import pack, unpack
 from lowmere.protocol.codec import decode
 from lowmere.protocol.messages import Check, Draw, FromFarm, Open, Query, Signed, ToFarm, Update
 from lowmere.protocol.outcome import Outcome
+from lowmere.sim.spoiling import Spoiler
+
+FALSE_PEAKS = 15  # times the true ones
 
 
 class Misbehaviour:
     def __init__(self, site_id: str, seed: int) -> None:
         self.stray_pick: float | None = None  # chooses another replica for a repeated message
+        self.spoiler = Spoiler()
         self._site_id, self._seed = site_id, seed
         self._round, self._faults = 0, SiteFaults()
         self._drop_at: type | None = None
@@ -22,6 +27,7 @@ class Misbehaviour:
 
     def begin(self, round: int, faults: SiteFaults) -> None:
         self._round, self._faults = round, faults
+        self.spoiler.how = faults.spoil
         self._drop_at = self._repeat = None
         if faults.reconnect or faults.duplicate:
             draw = random.Random(f"{self._seed} {round} {self._site_id}")
@@ -30,7 +36,9 @@ class Misbehaviour:
             self.stray_pick = draw.choice((None, None, draw.random()))
 
     def instead_of(self, message: FromFarm) -> FromFarm | None:
-        """What is really sent. None if it is held back, to be late."""
+        """What is really sent. None if it is held back, to be late, or never sent."""
+        if isinstance(message, Draw) and self._faults.spoil == "false_peaks":
+            return None
         if not isinstance(message, Update) or message.round != self._round:
             return message
         if self._faults.late:
@@ -66,6 +74,9 @@ class Misbehaviour:
     def _spoilt(self, update: Update) -> Update:
         if self._faults.lie:
             update = replace(update, contribution=lie(update.contribution, self._site_id, update.round))
+        if self._faults.spoil == "false_peaks":
+            peaks = pack(FALSE_PEAKS * unpack(update.contribution.peaks))
+            update = replace(update, contribution=replace(update.contribution, peaks=peaks))
         if self._faults.stale_base and update.base_version:
             return replace(update, base_version=update.base_version - 1)
         # Nothing is older than version 0, so such an upload names a time before the first round instead.

@@ -60,6 +60,8 @@ _ROUNDS = pa.schema(
         "checked_peak_kw": pa.float64(),
         "cap_kw": pa.float64(),
         "uploads_due_s": pa.float64(),
+        "named": pa.list_(pa.string()),
+        "named_for": pa.list_(pa.string()),  # why, in the same order
         "reason": pa.string(),
         "attempts": pa.int64(),
         "alarms": pa.list_(pa.string()),
@@ -212,6 +214,8 @@ def _row(evidence: Evidence, began_s: float) -> dict[str, object]:
         "checked_peak_kw": verdict.checked_peak_kw,
         "cap_kw": verdict.cap_kw,
         "uploads_due_s": evidence.uploads_due_s,
+        "named": list(evidence.named),
+        "named_for": list(evidence.named.values()),
         "reason": verdict.reason,
         "attempts": evidence.attempts,
         "alarms": verdict.alarms,

@@ -38,6 +38,7 @@ class StudyFarm:
         self.misbehaviour = Misbehaviour(site_id, fault_seed)
         self.yard = Yard(site.battery, fleet.first_interval, fleet.demand_kw[row], fleet.solar_kw[row])
         self._machine = FarmMachine(site, identity, Saved())
+        self.misbehaviour.spoiler.attach(self._machine)
         self.yard.give_history(self._machine.history)
 
     def hear(self, now_s: float, message: ToFarm, sent: list[FromFarm]) -> bool:
