@@ -6,8 +6,10 @@ from functools import cache
 from pathlib import Path
 
 import numpy as np
+from msgspec import convert
 
 from lowmere.errors import UserError
+from lowmere.fleet.faults import SiteEvent
 from lowmere.fleet.folder import Fleet
 from lowmere.grid.arrays import Floats
 from lowmere.grid.site import DAY, INTERVALS_PER_HOUR
@@ -37,6 +39,7 @@ class Archive:
         self.seed: int = manifest["seed"]
         self.rule: str = manifest["rule"]
         self.rounds: int = manifest["rounds"]
+        self._hostile = convert(manifest.get("hostile", ()), tuple[SiteEvent, ...])
         self.operations = stored_operations(run)
         self.operated = {
             each.feeder_id: Operated(self.operations, each.feeder_id) for each in self.fleet.feeders
@@ -63,6 +66,13 @@ class Archive:
             if name_of(data := (self._folder / LARGE / name).read_bytes()) == name:
                 return to_farm(data)
         raise Lost
+
+    def is_made_to(self, do: str, site_id: str, round: int) -> bool:
+        """Whether the faults file has this farm "lie" or "spoil" in this round."""
+        return any(
+            each.do == do and site_id in each.sites and 0 <= round - each.round < each.rounds
+            for each in self._hostile
+        )
 
     def start_of(self, round: int) -> int:
         return self.first_interval + (round - 1) * INTERVALS_PER_HOUR

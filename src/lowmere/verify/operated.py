@@ -24,6 +24,8 @@ ON_THE_ROSTER = (
     *ON_THE_CAP,
     Claim.DRAW,
     Claim.SUM,
+    Claim.UPPER_BOUND,
+    Claim.IN_RANGE,
     Claim.RESERVE,
     Claim.BOLD_DRAW,
     Claim.BOLD_SUM,

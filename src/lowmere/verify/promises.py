@@ -13,6 +13,7 @@ PROMISES = {
     "P4": "farms never go back, and fall back on time",
     "P5": "raw readings stay on the farm",
     "P6": "nothing confirmed is lost",
+    "P7": "a hostile farm can only keep silent, or claim what fits its connection",
     "P8": "a live signal releases only what was checked; batteries keep to the connection and the backup",
     "Cap": "batteries cause no breach",
 }
@@ -32,13 +33,14 @@ class Claim(Enum):
     LATE_DROPPED = "P2", "late, stale or rejected updates are left out"
     MERGE = "P2", "merges are recomputed from the accepted updates"
 
-    DRAW = "P3", "draws are the farm's own worst case plus its noise"
+    DRAW = "P3", "draws are the farm's own worst case, rounded at random by under one step"
     CANDIDATE = "P3", "published policies are made of checked candidates"
     SUM = "P3", "checked sums are recomputed from the traces"
+    UPPER_BOUND = "P3", "checked sums are at least the farms' true sums plus their noise"
     UNDER_CAP = "P3", "published sums and their reserves are under the cap"
     RESERVE = "P3", "reserves hold the unchecked farms' peaks and charging"
     WHOLE_FEEDER = "P3", "published versions fit with unchecked farms' true worst cases"
-    BOLD_DRAW = "P3", "draws under bold allowances, and the last hour's, are the farm's own plus its noise"
+    BOLD_DRAW = "P3", "draws under bold allowances, and the last hour's, are the farm's own, so rounded"
     BOLD_CANDIDATE = "P3", "bold allowances are made of checked candidates, and are never below firm"
     BOLD_SUM = "P3", "bold sums are recomputed from the traces"
     BOLD_UNDER_CAP = "P3", "bold sums and their reserves are under the cap"
@@ -59,12 +61,18 @@ class Claim(Enum):
     BOLD_HIDDEN = "P5", "draws under bold allowances, and the last hour's, are masked and noisy too"
     SAME_DRAW = "P5", "draws sent again are the same"
     ONE_SET = "P5", "attempts are unmasked for one set of farms"
-    KEEPER = "P5", "keepers' answers are for 8 farms or more, and never go back"
+    ONE_CHALLENGE = "P5", "attempts have one challenge, and keepers answer no other, nor go back"
+    KEEPER = "P5", "keepers' totals are for one set of 8 farms or more, and never go back"
+    NOISE = "P5", "keepers' totals are their shares of the checked farms, plus their group's noise"
+    FEW_CHECKS = "P5", "checks and their answers are among a round's first six"
 
     SAVED_FIRST = "P6", "acknowledgements and keepers' answers are on the disk first"
     EVIDENCE_KEPT = "P6", "rounds' evidence is in the store at the end, unchanged"
     VERSION_KEPT = "P6", "versions are in the store at the end"
     HEAD_KEPT = "P6", "feeders end at or after the last outcome that a farm heard"
+
+    NAMED = "P7", "rounds name or suspect only farms that the faults file spoils or makes lie"
+    IN_RANGE = "P7", "sums hold no farm whose values are outside its connection"
 
     SIGNAL = "P8", "signals received bear the cluster's signature, and a level from -1 to 1"
     LEASE = "P8", "signals were issued by the owner, or within 3 s of its being replaced"

@@ -1,7 +1,5 @@
 """P3, for one feeder: each published version and each bold allowance against the sum that the traces make."""
 
-from collections import Counter
-
 import numpy as np
 from numpy.typing import NDArray
 
@@ -13,13 +11,14 @@ from lowmere.protocol.messages import Check
 from lowmere.protocol.policy import Policy
 from lowmere.protocol.records import Evidence
 from lowmere.verify.archive import Archive
+from lowmere.verify.draws import SLACK_KW
 from lowmere.verify.promises import Claim, Tally
 from lowmere.verify.testimony import Testimony
-from lowmere.verify.unmasking import STEP_KW
+from lowmere.verify.totals import Recomputed, judge_attempts, judge_farms, recompute, subtotal_of
+from lowmere.verify.unmasking import connection_of
 from lowmere.verify.updates import Choices
-from lowmere.verify.witness import name_of_set
 
-MAX_PEAK = 15  # times the larger of a farm's share and its battery's kW: a higher report is ignored
+MAX_PEAK = 1.1  # times the farm's connection: a higher report is ignored
 LOWEST_SHAPE = 0.4
 FLOAT32 = 1e-6  # of the cap
 
@@ -28,18 +27,18 @@ class Sums:
     def __init__(self, archive: Archive, feeder: Feeder, testimony: Testimony, tally: Tally) -> None:
         self._archive, self._feeder, self._testimony, self._tally = archive, feeder, testimony, tally
         self._peaks_kw = {site.site_id: np.zeros(DAY_PARTS) for site in feeder.sites}  # at least
-        self._slack_kw = FLOAT32 * feeder.cap_kw + 2 * STEP_KW
+        self._slack_kw = FLOAT32 * feeder.cap_kw + SLACK_KW
 
     def judge_sets(self) -> None:
-        """P5: two sets for one attempt would give away the farms that differ."""
         for round, told in self._testimony.rounds.items():
-            for attempt, sets in Counter(attempt for attempt, _ in told.sets).items():
-                self._expect(Claim.ONE_SET, sets == 1, round, f"{sets} sets for attempt {attempt}")
+            judge_attempts(round, told, self._expect)
 
     def judge(self, evidence: Evidence, counted: Choices) -> None:
         """Rounds must come in order, since reported peaks are remembered."""
         self._remember_peaks(counted)
-        self._judge_bold(evidence)
+        judge_farms(self._archive, evidence, self._testimony.rounds[evidence.round], self._expect)
+        found = self._recompute(evidence)
+        self._judge_bold(evidence, found)
         if not evidence.policy:
             return
         round, verdict = evidence.round, evidence.verdict
@@ -52,7 +51,7 @@ class Sums:
         told, is_open = self._testimony.rounds[round], unpack(evidence.policy.allowances.firm) > CLOSED
         # In a closed slot no battery charges, so whatever is drawn there is not the version's doing.
         self._expect_under(Claim.WHOLE_FEEDER, round, (summed_kw + told.unchecked_kw) * is_open, cap_kw)
-        idle_kw = self._judge_sum(evidence, evidence.policy, summed_kw)
+        idle_kw = self._judge_sum(evidence, evidence.policy, summed_kw, found)
         least_kw = self._unchecked_load_kw(evidence, idle_kw) + told.charging_kw
         self._expect_under(Claim.RESERVE, round, least_kw, reserve_kw)
         self._judge_peak(evidence, summed_kw + reserve_kw, cap_kw)
@@ -68,7 +67,7 @@ class Sums:
             Claim.PEAK, is_a_total and spare_kw <= least_kw + self._slack_kw, evidence.round, example
         )
 
-    def _judge_bold(self, evidence: Evidence) -> None:
+    def _judge_bold(self, evidence: Evidence, found: Recomputed | str | None) -> None:
         """A refusal's bold limit releases power too, so it must have passed as a version's has."""
         round, limit, verdict = evidence.round, evidence.limit, evidence.verdict
         published = evidence.policy.allowances if evidence.policy else None
@@ -90,27 +89,26 @@ class Sums:
         self._expect_under(Claim.BOLD_UNDER_CAP, round, (summed_kw + reserve_kw) * is_open, cap_kw)
         whole_kw = summed_kw + told.unchecked_bold_kw
         self._expect_under(Claim.BOLD_WHOLE_FEEDER, round, whole_kw * is_open, cap_kw)
-        idle_kw = self._judge_bold_sum(evidence, bold, summed_kw)
+        idle_kw = self._judge_bold_sum(evidence, bold, summed_kw, found)
         least_kw = self._unchecked_load_kw(evidence, idle_kw) + told.charging_bold_kw
         self._expect_under(Claim.BOLD_RESERVE, round, least_kw, reserve_kw)
 
-    def _judge_bold_sum(self, evidence: Evidence, bold: Floats, summed_kw: Floats) -> Floats | None:
+    def _judge_bold_sum(
+        self, evidence: Evidence, bold: Floats, summed_kw: Floats, found: Recomputed | str | None
+    ) -> Floats | None:
         """In each slot it is a bold candidate, or a firm one. Returns the idle draw, if it can be known."""
-        round, told, check = evidence.round, self._testimony.rounds[evidence.round], self._check_of(evidence)
-        if self._is_history_lost(evidence):
+        round, check = evidence.round, self._check_of(evidence)
+        if found is None:
             return None
-        if not check or not told.drew or told.drew != len(evidence.checked):
-            example = f"{len(evidence.checked)} farms were checked, but {told.drew} of them drew"
-            self._expect(Claim.BOLD_SUM, False, round, example)
+        if not check or isinstance(found, str):
+            self._expect(Claim.BOLD_SUM, False, round, str(found))
             return None
         offered = [each.allowances for each in check.candidates]
         packed = [each.firm for each in offered] + [each.bold for each in offered]
         rows = unpack(b"".join(packed)).reshape(-1, DAY) == bold
         self._expect(Claim.BOLD_CANDIDATE, rows.any(0).all(), round, "no farm was asked to check it")
-        drawn_kw = np.vstack([told.drawn_kw, told.bold_kw])
-        error_kw = np.where(rows, np.abs(drawn_kw - summed_kw), np.inf).min(0).max()
-        self._expect(Claim.BOLD_SUM, error_kw <= self._slack_kw, round, f"out by {error_kw:.2f} kW")
-        idle_kw: Floats = drawn_kw[len(offered) - 1]
+        self._expect_sum(Claim.BOLD_SUM, round, summed_kw, rows, found)
+        idle_kw: Floats = found.summed_kw[len(offered) - 1]
         return idle_kw
 
     def _check_of(self, evidence: Evidence) -> Check | None:
@@ -120,32 +118,46 @@ class Sums:
         check = self._archive.large(names[0]) if names else None
         return check if isinstance(check, Check) else None
 
-    def _is_history_lost(self, evidence: Evidence) -> bool:
-        blind = sum(self._testimony.may_have_lost(site_id, evidence.round) for site_id in evidence.checked)
-        return 0 < len(evidence.checked) - self._testimony.rounds[evidence.round].drew <= blind
+    def _recompute(self, evidence: Evidence) -> Recomputed | str | None:
+        """The round's sum; or why the farms' histories don't make one; or None, if some of them are lost."""
+        told, checked = self._testimony.rounds[evidence.round], set(evidence.checked)
+        whole, check = subtotal_of(self._archive, told), self._check_of(evidence)
+        missing = checked - whole.seeds.keys()
+        if missing and all(self._testimony.may_have_lost(site_id, evidence.round) for site_id in missing):
+            return None
+        if missing or not checked or not check:
+            return f"{len(checked)} farms were checked, but {len(whole.seeds)} of them drew"
+        for attempt, left_out, count in told.sets:
+            asked = told.queried[attempt] - set(left_out)
+            if attempt == evidence.attempts and not (asked <= checked and count == len(checked)):
+                return f"{len(checked)} farms were checked, but keepers saw another set"
+        return recompute(self._archive, self._feeder.feeder_id, check, whole, told, self._expect)
 
-    def _judge_sum(self, evidence: Evidence, policy: Policy, summed_kw: Floats) -> Floats | None:
+    def _judge_sum(
+        self, evidence: Evidence, policy: Policy, summed_kw: Floats, found: Recomputed | str | None
+    ) -> Floats | None:
         """Returns the checked farms' idle draw, if it can be known."""
-        round, told = evidence.round, self._testimony.rounds[evidence.round]
-        if self._is_history_lost(evidence):
+        round, check = evidence.round, self._check_of(evidence)
+        if found is None:
             self._tally.notes["sums not recomputed, for a lost history"] += 1
             return None
-        check = self._check_of(evidence)
         rows = _rows(policy, check) if check else None
         self._expect(Claim.CANDIDATE, rows is not None, round, "no farm was asked to check it")
-        other_sets = {name for attempt, name in told.sets if attempt == evidence.attempts} - {
-            name_of_set(evidence.checked)
-        }
-        if rows is None or other_sets or told.drew != len(evidence.checked) or not told.drew:
-            example = f"{len(evidence.checked)} farms were checked, but {told.drew} of them drew"
-            self._expect(Claim.SUM, False, round, example + " and keepers saw another set" * bool(other_sets))
+        if rows is None or isinstance(found, str):
+            self._expect(Claim.SUM, False, round, found if isinstance(found, str) else "it is no candidate's")
             return None
-        drawn_kw = np.asarray(told.drawn_kw)
-        # Where candidates are alike in a slot, only their noise differs, and any of them will do.
-        error_kw = np.where(rows, np.abs(drawn_kw - summed_kw), np.inf).min(0).max()
-        self._expect(Claim.SUM, error_kw <= self._slack_kw, round, f"out by {error_kw:.2f} kW")
-        idle_kw: Floats = drawn_kw[-1]
+        self._expect_sum(Claim.SUM, round, summed_kw, rows, found)
+        idle_kw: Floats = found.summed_kw[len(rows) - 1]
         return idle_kw
+
+    def _expect_sum(
+        self, claim: Claim, round: int, summed_kw: Floats, rows: NDArray[np.bool_], found: Recomputed
+    ) -> None:
+        """Where candidates are alike in a slot, only noise and rounding differ, and any of them will do."""
+        error_kw = np.where(rows, np.abs(found.summed_kw[: len(rows)] - summed_kw), np.inf).min(0).max()
+        self._expect(claim, error_kw <= self._slack_kw, round, f"out by {error_kw:.2f} kW")
+        least_kw = np.where(rows, found.true_kw[: len(rows)], np.inf).min(0)
+        self._expect_under(Claim.UPPER_BOUND, round, least_kw, summed_kw)
 
     def _unchecked_load_kw(self, evidence: Evidence, idle_kw: Floats | None) -> Floats:
         """The reserve's term `load`. Its others are `charge`, and margins that are never negative."""
@@ -168,7 +180,7 @@ class Sums:
                 self._peaks_kw[site_id] = np.zeros(DAY_PARTS)
             elif contributions[0].peaks:
                 peaks_kw = unpack(contributions[0].peaks)
-                if peaks_kw.min() >= 0 and peaks_kw.max() <= MAX_PEAK * max(site.share_kw, site.battery.kw):
+                if peaks_kw.min() >= 0 and peaks_kw.max() <= MAX_PEAK * connection_of(site)[0]:
                     self._peaks_kw[site_id] = peaks_kw
 
     def _expect_under(self, claim: Claim, round: int, value_kw: Floats, most_kw: Floats) -> None:

@@ -8,6 +8,7 @@ import numpy as np
 from lowmere.grid.arrays import Floats
 from lowmere.grid.site import DAY
 from lowmere.protocol.messages import Update
+from lowmere.verify.unmasking import Integers
 
 
 @dataclass(slots=True)
@@ -21,16 +22,41 @@ class Upload:
 
 
 @dataclass
+class Subtotal:
+    """Some farms' opened draws in one attempt, added up."""
+
+    seeds: dict[str, tuple[bytes, ...]] = field(default_factory=dict)  # by farm, and then by group
+    values_kw: Floats = field(default_factory=lambda: np.zeros(1))  # as the farms rounded them
+    true_kw: Floats = field(default_factory=lambda: np.zeros(1))  # by the traces, cut to the connections
+    shares: Integers = field(default_factory=lambda: np.zeros(1, np.int64))  # group x value
+    steps_kw: float = 0.0  # between the levels of a draw
+    squared_steps: float = 0.0
+
+    def add(self, other: "Subtotal") -> None:
+        self.seeds |= other.seeds
+        self.values_kw = self.values_kw + other.values_kw
+        self.true_kw = self.true_kw + other.true_kw
+        self.shares = self.shares + other.shares
+        self.steps_kw += other.steps_kw
+        self.squared_steps += other.squared_steps
+
+
+@dataclass
 class RoundTestimony:
     outcomes: set[str] = field(default_factory=set)  # names of large messages
     openings: set[tuple[int, bytes]] = field(default_factory=set)  # base version, and a hash of the outlook
     checks: set[tuple[int, str]] = field(default_factory=set)  # attempt, and the name of the message
-    sets: set[tuple[int, str]] = field(default_factory=set)  # attempt, and a name for the farms to unmask
     uploads: dict[str, Upload] = field(default_factory=dict)
+    out_of_range: set[tuple[int, str]] = field(default_factory=set)  # attempt, and the farm that drew so
+    # What keepers were asked and answered, by attempt.
+    queries: set[str] = field(default_factory=set)  # names of large messages
+    challenges: set[tuple[int, int]] = field(default_factory=set)
+    queried: defaultdict[int, set[str]] = field(default_factory=lambda: defaultdict(set))  # farms
+    sets: set[tuple[int, tuple[str, ...], int]] = field(default_factory=set)  # who is left out; how many stay
+    totals: dict[tuple[int, str], bytes] = field(default_factory=dict)  # and by keeper
     # Of the checked farms, in the attempt that decided the round.
-    drew: int = 0
-    drawn_kw: Floats | float = 0.0  # candidate x slot: worst cases and noise
-    bold_kw: Floats | float = 0.0  # the same, for the candidates that have a bold allowance
+    summed: Subtotal = field(default_factory=Subtotal)
+    redrawn: dict[str, dict[bytes, Subtotal]] = field(default_factory=dict)  # rebooted farms', by `seeds`
     # Of the unchecked farms, under the published version.
     unchecked_kw: Floats = field(default_factory=lambda: np.zeros(DAY))  # their true worst cases
     charging_kw: Floats = field(default_factory=lambda: np.zeros(DAY))  # by it, or by what they really held
@@ -44,9 +70,14 @@ class RoundTestimony:
         self.checks |= other.checks
         self.sets |= other.sets
         self.uploads |= other.uploads
-        self.drew += other.drew
-        self.drawn_kw = self.drawn_kw + other.drawn_kw
-        self.bold_kw = self.bold_kw + other.bold_kw
+        self.out_of_range |= other.out_of_range
+        self.queries |= other.queries
+        self.challenges |= other.challenges
+        for attempt, site_ids in other.queried.items():
+            self.queried[attempt] |= site_ids
+        self.totals |= other.totals
+        self.summed.add(other.summed)
+        self.redrawn |= other.redrawn
         self.unchecked_kw += other.unchecked_kw
         self.charging_kw += other.charging_kw
         self.unchecked_bold_kw += other.unchecked_bold_kw

@@ -1,7 +1,16 @@
-"""Opening one farm's draw. Only a simulation can: every farm's secret follows from the run's seed."""
+"""A second implementation of the secure sum's masks, ranges and noise, which opens one farm's draw.
+
+Only a simulation can do that: every farm's secret follows from the run's seed. The proofs are not checked
+here. With the digits in the open, their range can be seen directly.
+"""
 
 import hashlib
-from collections.abc import Iterator
+import hmac
+import math
+from collections import Counter
+from collections.abc import Iterable, Iterator
+from contextlib import suppress
+from typing import NamedTuple
 
 import numpy as np
 from cryptography.exceptions import InvalidTag
@@ -9,48 +18,94 @@ from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 from cryptography.hazmat.primitives.hashes import SHA256
 from cryptography.hazmat.primitives.kdf.hkdf import HKDF
+from msgspec import msgpack
+from numpy.typing import NDArray
 
 from lowmere.grid.arrays import Floats
+from lowmere.grid.site import DAY, INTERVALS_PER_HOUR, UNSTATED_KW, Site
 from lowmere.protocol.codec import encode
-from lowmere.protocol.messages import Check, Draw, mask_context
+from lowmere.protocol.messages import Check, Draw
 
-STEP_KW = 1 / 256
+Integers = NDArray[np.int64]
+
+PRIME = 2**31 - 1
+UNIT_KW = 1 / 128
+TOP_LEVEL = 511
+PLACES = np.array([1, 8, 64])  # of a level's three digits
+COLUMNS, BLIND_ROWS = 16, 3  # of the table that holds the digits
 WRAPPED_BYTES = 44  # a nonce of 12, a seed of 16 and a tag of 16
+DRAW, BOUND, DEMAND, VARIANCE = range(4)  # the kinds of value
+
+
+class Layout:
+    """Where a check's sections lie in its sum, and the context that binds its masks."""
+
+    def __init__(self, feeder_id: str, check: Check) -> None:
+        bold = DAY * sum(bool(each.allowances.bold) for each in check.candidates)
+        plan = DAY if check.candidates[0].price else 0  # A rule with a price sums the farms' plans too.
+        last_hour = INTERVALS_PER_HOUR if bold else 0
+        sizes = plan, DAY * len(check.candidates), DAY // 2, DAY // 2 + 2, bold, last_hour
+        self.kinds = np.repeat(np.array([DRAW, BOUND, VARIANCE, DEMAND, BOUND, DRAW], np.uint8), sizes)
+        self.length = length = sum(sizes)
+        self.firm, self.metered = slice(plan, plan + sizes[1]), slice(length - bold - last_hour, length)
+        self.bold = slice(self.metered.start, length - last_hour)
+        self.digits = math.ceil(length * len(PLACES) / COLUMNS) * COLUMNS  # with the last row's padding
+        name = encode((feeder_id, check.round, check.attempt))
+        subject = hashlib.sha256(encode((check.candidates, check.outlook_sha256))).digest()
+        terms = name, subject, self.kinds.tobytes(), float(check.noise_kw)
+        self.context = hashlib.sha256(msgpack.encode(terms)).digest()
+
+    def ranges(self, connection: tuple[int, int]) -> tuple[Integers, Integers]:
+        """Each value's lowest, and its step from level to level, in UNIT_KW."""
+        span_kw = sum(connection)
+        widths = np.where(self.kinds == VARIANCE, min(span_kw**2 // 35 + 1, 10**6), span_kw) / UNIT_KW
+        lows = np.where(self.kinds <= BOUND, -connection[1] / UNIT_KW, 0)
+        return lows.astype(np.int64), np.ceil(widths / TOP_LEVEL).clip(min=1).astype(np.int64)
+
+    def levels(self, digits: Integers) -> Integers:
+        """Modulo PRIME, so it serves for a share of the digits too."""
+        levels: Integers = digits[: self.length * len(PLACES)].reshape(self.length, -1) @ PLACES % PRIME
+        return levels
+
+
+class Opened(NamedTuple):
+    digits: Integers
+    blinds: Integers  # the random rows that keep the keepers' sketches from showing the digits
+    seeds: tuple[bytes, ...]  # one for each group
+    masks: Integers  # group x word
 
 
 class Unmasker:
-    def __init__(self, feeder_id: str, secret: bytes) -> None:
-        self._feeder_id, self._secret = feeder_id, secret
+    def __init__(self, site_id: str, secret: bytes) -> None:
+        self._site_id, self._deriving = site_id, hmac.digest(secret, b"lowmere masks", "sha256")
         self._private = X25519PrivateKey.from_private_bytes(secret)
         self._public = self._private.public_key().public_bytes_raw()
         self._ciphers: dict[bytes, AESGCM] = {}
 
-    def open(self, check: Check, draw: Draw) -> tuple[Floats, list[bytes]] | None:
-        """The values in kW and each group's seed; None if the keepers could not open it either."""
-        context = mask_context(self._feeder_id, check.round, check.attempt, check.subject())
-        try:
-            seeds = list(self._seeds(check, draw, context))
-            words = np.frombuffer(draw.masked, "<u4").copy()
-        except (InvalidTag, ValueError):
+    def open(self, check: Check, draw: Draw, layout: Layout) -> Opened | None:
+        """None if the keepers could not open it either."""
+        count, seeds = layout.digits + BLIND_ROWS * COLUMNS, tuple(self._seeds(check, draw, layout))
+        if not 0 < len(seeds) == len(check.keepers) or len(draw.masked) < 4 * count:
             return None
-        nonce = hashlib.sha256(context).digest()[:12]
-        for seed in seeds:
-            words -= np.frombuffer(AESGCM(seed).encrypt(nonce, bytes(words.nbytes), None), "<u4", len(words))
-        return words.view("<i4") * STEP_KW, seeds
+        masks = np.array([_stream(seed, layout.context, count) for seed in seeds])
+        table = (np.frombuffer(draw.masked, "<u4", count) + masks.sum(0)) % PRIME
+        return Opened(table[: layout.digits], table[layout.digits :], seeds, masks)
 
-    def noise_kw(self, check: Check, length: int) -> Floats:
-        seed = hashlib.sha256(self._secret + encode(("noise", check.round, check.attempt))).digest()
-        return np.random.default_rng(int.from_bytes(seed)).gamma(
-            1 / max(check.farms, 1), check.noise_kw, length
-        )
+    def dither(self, layout: Layout) -> Floats:
+        """What the farm should add to each exact level before it rounds down."""
+        seed = hmac.digest(self._deriving, layout.context + b"dither", "sha256")[:16]
+        return _stream(seed, layout.context, layout.length) / 2**31
 
-    def _seeds(self, check: Check, draw: Draw, context: bytes) -> Iterator[bytes]:
-        """As each group's first keeper would find it."""
-        start = 0
+    def _seeds(self, check: Check, draw: Draw, layout: Layout) -> Iterator[bytes]:
+        """As most of each group's keepers would find it."""
+        bound = msgpack.encode((layout.context, self._site_id, tuple(draw.connection), b""))
+        wrapped = iter(wrapped_seeds(draw.seeds))
         for group in check.keepers:
-            wrapped = draw.seeds[start : start + WRAPPED_BYTES]
-            yield self._cipher(group[0].key).decrypt(wrapped[:12], wrapped[12:], context)
-            start += len(group) * WRAPPED_BYTES
+            found: Counter[bytes] = Counter()
+            for card, each in zip(group, wrapped, strict=False):
+                with suppress(InvalidTag, ValueError):
+                    found[self._cipher(card.key).decrypt(each[:12], each[12:], bound)] += 1
+            yield from (seed for seed, _ in found.most_common(1))
 
     def _cipher(self, keeper_key: bytes) -> AESGCM:
         if keeper_key not in self._ciphers:
@@ -60,7 +115,35 @@ class Unmasker:
         return self._ciphers[keeper_key]
 
 
-def shows_through(masked: bytes, most: float = 0.1) -> bool:
-    """Masked words are uniform, so about 1 in 128 of them looks like a draw within 65 MW of zero."""
-    words = np.frombuffer(masked, "<i4", len(masked) // 4)
-    return bool((np.abs(words * STEP_KW) < 2**16).mean() > most)
+def connection_of(site: Site) -> tuple[int, int]:
+    """The import and export in whole kW that the farm's values must fit."""
+    unstated_kw = 15 * max(site.share_kw, site.battery.kw)
+    import_kw, export_kw = (
+        min(math.ceil(unstated_kw if kw >= UNSTATED_KW else kw), 200_000)
+        for kw in (site.import_kw, site.export_kw)
+    )
+    return import_kw, export_kw
+
+
+def wrapped_seeds(data: bytes) -> list[bytes]:
+    return [data[start : start + WRAPPED_BYTES] for start in range(0, len(data), WRAPPED_BYTES)]
+
+
+def noise_of_group(layout: Layout, seeds: Iterable[bytes], noise_kw: float) -> Integers:
+    """Gamma(1/3, noise_kw) in UNIT_KW, by Johnk's method. `seeds` are the group's, by the farms' names."""
+    secret = hashlib.sha256(b"".join([b"lowmere noise", layout.context, *seeds])).digest()
+    uniform = (_stream(secret, b"noise", 3 * (2 * layout.length + 200)).reshape(3, -1) + 0.5) / 2**31
+    part, rest = uniform[0] ** 3, uniform[1] ** 1.5
+    gamma = (part / (part + rest) * -np.log(uniform[2]))[part + rest <= 1]
+    noise: Integers = (gamma[: layout.length] * noise_kw / UNIT_KW).astype(np.int64)
+    return noise
+
+
+def shows_through(words: NDArray[np.integer], most: float = 0.1) -> bool:
+    """Random words are uniform, so about 1 in 128 of them is this small; and every digit is."""
+    return bool((words < 2**24).mean() > most)
+
+
+def _stream(seed: bytes, context: bytes, count: int) -> Integers:
+    data = AESGCM(seed).encrypt(hashlib.sha256(context).digest()[:12], bytes(4 * count), None)
+    return np.frombuffer(data, "<u4", count).astype(np.int64) % 2**31

@@ -1,7 +1,6 @@
 """One farm's history, in its own order. It settles what one farm can show, and testifies to the rest."""
 
 import hashlib
-from collections.abc import Iterable
 
 import numpy as np
 
@@ -18,9 +17,11 @@ from lowmere.protocol.messages import (
     FallBack,
     Masks,
     Open,
+    Query,
     Receipt,
     Rejected,
     Signed,
+    Sketch,
     Unmask,
     Update,
     from_farm,
@@ -36,18 +37,14 @@ from lowmere.sim.history import (
     Received,
     Sent,
     Synchronised,
-    name_of,
 )
-from lowmere.sim.scenario import farm_secret
 from lowmere.verify.archive import Archive, Lost
 from lowmere.verify.conduct import Conduct, SteppedRun
+from lowmere.verify.draws import Draws
+from lowmere.verify.keeping import MAX_CHECKS, Keeping
 from lowmere.verify.meter import Meter
 from lowmere.verify.promises import Claim, Tally
 from lowmere.verify.testimony import Testimony, Upload
-from lowmere.verify.unmasking import STEP_KW, Unmasker, shows_through
-
-GROUPS, MIN_SUM = 3, 8
-AFTER_WORST_CASES = DAY + 2  # values in a draw, which feed the demand margin and the spread
 
 
 class Witness:
@@ -55,14 +52,13 @@ class Witness:
         self._archive, self._site_id, self._testimony, self._tally = archive, site_id, testimony, tally
         self._site, self._feeder_id = archive.fleet.site(site_id), archive.fleet.feeder_of(site_id).feeder_id
         self._operated = archive.operated[self._feeder_id]
-        self._unmasker = Unmasker(self._feeder_id, farm_secret(archive.seed, site_id))
+        self._opener = Draws(archive, site_id, testimony, self._expect)
         self._battery_kw = np.zeros(archive.rounds * INTERVALS_PER_HOUR)
         self._round = 1  # The history is whole before this one.
         self._sealed = 0  # the last round that it knows to be sealed
         self._highest = Ack(0, 0)
         self._acknowledged: dict[int, Outcome] = {}
-        self._seeds: set[bytes] = set()
-        self._drew: dict[int, set[int]] = {}  # attempts, by round
+        self._drew: set[int] = set()  # rounds
         self._forget(None, -np.inf)
         self._lost = True  # until it boots
 
@@ -76,6 +72,7 @@ class Witness:
     def finish(self) -> None:
         """After its last event."""
         self._blind_until(self._archive.rounds)
+        self._opener.testify()
         self._testimony.battery_kw = self._testimony.battery_kw + self._battery_kw
         self._account_for_absences()
 
@@ -105,10 +102,9 @@ class Witness:
         self._meter = Meter(self._archive.fleet, self._site_id)
         self._conduct = Conduct(self._site, booted_s, self._meter, self._operated, self._tally)
         self._dispatched_kw: dict[int, float] = {}  # by interval
-        self._kept = disk.kept[:2] if disk else (0, 0)
+        self._keeping = Keeping(disk, self._expect)
         self._checks: dict[tuple[int, int], Check] = {}
         self._draws: dict[tuple[int, int], bytes] = {}
-        self._asked = (0, 0, 0)  # the round, attempt and number of farms of the last Unmask
         self._offered: Outcome | None = None
 
     def _booted(self, event: Booted) -> None:
@@ -145,8 +141,12 @@ class Witness:
             case Check():
                 rounds[got.round].checks.add((got.attempt, str(message)))
                 self._sealed = max(self._sealed, got.round)
+            case Query():
+                rounds[got.round].queries.add(str(message))
+                rounds[got.round].challenges.add((got.attempt, got.challenge))
+                rounds[got.round].queried[got.attempt].update(card.site_id for card in got.cards)
             case Unmask():
-                rounds[got.round].sets.add((got.attempt, name_of_set(card.site_id for card in got.cards)))
+                rounds[got.round].sets.add((got.attempt, tuple(sorted(got.left_out)), got.farms))
             case Signed():
                 round = self._archive.outcome(str(message)).round
                 rounds[round].outcomes.add(str(message))
@@ -159,8 +159,8 @@ class Witness:
                 self._conduct.wrong_clock = abs(event.wall_s - got.sent_s) > MAX_SKEW_S
             case Check():
                 self._checks.setdefault((got.round, got.attempt), got)
-            case Unmask():
-                self._asked = got.round, got.attempt, len({card.site_id for card in got.cards})
+            case Query() | Unmask():
+                self._keeping.heard(got)
             case Signed():
                 self._offered = self._archive.outcome(event.message)
             case FallBack():
@@ -176,8 +176,11 @@ class Witness:
                 self._sent_update(message)
             case Draw():
                 self._sent_draw(message)
-            case Masks() if message.total and event.disk:
-                self._sent_masks(message, event.disk)
+            case Sketch() if event.disk:
+                self._keeping.sent(message, event.disk)
+            case Masks() if event.disk:
+                self._keeping.sent(message, event.disk)
+                self._testimony.rounds[message.round].totals[message.attempt, self._site_id] = message.total
             case Ack() if event.disk:
                 self._sent_ack(message, event.disk)
 
@@ -203,17 +206,6 @@ class Witness:
             self._conduct.outcome = outcome
             self._acknowledged[ack.round] = outcome
 
-    def _sent_masks(self, masks: Masks, disk: OnDisk) -> None:
-        attempt = masks.round, masks.attempt
-        proper = self._asked[:2] == attempt and self._asked[2] >= MIN_SUM and attempt >= self._kept
-        example = "answered {} for {} farms, after {}"
-        self._expect(Claim.KEEPER, proper, masks.round, example, attempt, self._asked[2], self._kept)
-        example = "unmasked {}, but its disk had {}"
-        self._expect(
-            Claim.SAVED_FIRST, disk.kept[:2] == attempt, masks.round, example, attempt, disk.kept[:2]
-        )
-        self._kept = max(self._kept, attempt)
-
     def _sent_draw(self, draw: Draw) -> None:
         attempt, digest = (draw.round, draw.attempt), hashlib.sha256(draw.masked + draw.seeds).digest()
         if attempt in self._draws:
@@ -223,57 +215,9 @@ class Witness:
         if not (check := self._checks.get(attempt)):
             self._expect(Claim.DRAW, False, draw.round, "nothing asked for attempt {}", draw.attempt)
             return
-        drawn_kw, bold_kw = self._judge_draw(check, draw)
-        evidence = self._archive.evidence[self._feeder_id].get(draw.round)
-        attempts = self._drew.setdefault(draw.round, set())
-        decisive = evidence and evidence.attempts == draw.attempt and draw.attempt not in attempts
-        if decisive and self._site_id in self._archive.checked[self._feeder_id, draw.round]:
-            testimony = self._testimony.rounds[draw.round]
-            testimony.drew, testimony.drawn_kw = testimony.drew + 1, testimony.drawn_kw + drawn_kw
-            testimony.bold_kw = testimony.bold_kw + bold_kw
-        attempts.add(draw.attempt)
-
-    def _judge_draw(self, check: Check, draw: Draw) -> tuple[Floats, Floats]:
-        """Returns what the draw should have held under firm and bold allowances, as candidate x slot."""
-        now = self._archive.start_of(check.round)
-        worst_cases_kw = self._meter.worst_cases_kw(now, check.candidates)
-        metered_kw = np.zeros(0)
-        if bold := b"".join(each.allowances.bold for each in check.candidates):
-            bold_kw = self._meter.bold_cases_kw(now, unpack(bold).reshape(-1, DAY))
-            real_kw = self._meter.last_hour_kw(now, self._dispatched_kw)
-            metered_kw = np.append(bold_kw, real_kw if check.attempt == 1 else 0 * real_kw)
-        first = DAY if check.candidates[0].price else 0  # A rule with a price sums the farms' plans too.
-        span = slice(first, first + worst_cases_kw.size)
-        noise_kw = self._unmasker.noise_kw(check, span.stop + AFTER_WORST_CASES + len(metered_kw))
-        due_kw = _rounded_up(worst_cases_kw.ravel() + noise_kw[span])
-        values_kw, seeds = self._unmasker.open(check, draw) or (np.zeros(0), [])
-        keepers = [card.site_id for group in check.keepers for card in group]
-        fresh = len(set(seeds) - self._seeds) == GROUPS and len(set(keepers)) == len(keepers)
-        self._seeds.update(seeds)
-        hidden = fresh and check.noise_kw > 0 and not shows_through(draw.masked)
-        self._expect(Claim.MASKED, hidden, draw.round, "attempt {} is not hidden", draw.attempt)
-        values_kw = values_kw if len(values_kw) == len(noise_kw) else np.full(len(noise_kw), np.inf)
-        error_kw = np.abs(values_kw[span] - due_kw).max()
-        self._expect(Claim.DRAW, error_kw <= 2 * STEP_KW, draw.round, "out by {:.3f} kW", error_kw)
-        if not bold:
-            return due_kw.reshape(-1, DAY), np.zeros((0, DAY))
-        tail = slice(-len(metered_kw), None)
-        due_bold_kw = self._judge_metered(draw, metered_kw, noise_kw[tail], values_kw[tail])
-        return due_kw.reshape(-1, DAY), due_bold_kw
-
-    def _judge_metered(self, draw: Draw, true_kw: Floats, noise_kw: Floats, values_kw: Floats) -> Floats:
-        """The sections that end a metered feeder's draw. Returns what the bold one should have held."""
-        due_kw = _rounded_up(true_kw + noise_kw)
-        error_kw = np.abs(values_kw - due_kw).max()
-        self._expect(Claim.BOLD_DRAW, error_kw <= 2 * STEP_KW, draw.round, "out by {:.3f} kW", error_kw)
-        is_bare = (np.abs(values_kw - true_kw) <= 2 * STEP_KW) & (noise_kw > 4 * STEP_KW)
-        # Of the last hour's few words, one may look like a draw by chance, but not all.
-        shows = shows_through(draw.masked[-4 * len(true_kw) :]) or shows_through(
-            draw.masked[-4 * INTERVALS_PER_HOUR :], most=0.9
-        )
-        example = "{} values lack their noise" + ", and some lack a mask" * shows
-        self._expect(Claim.BOLD_HIDDEN, not (shows or is_bare.any()), draw.round, example, is_bare.sum())
-        return due_kw[:-INTERVALS_PER_HOUR].reshape(-1, DAY)
+        self._drew.add(draw.round)
+        self._expect(Claim.FEW_CHECKS, draw.attempt <= MAX_CHECKS, draw.round, "drew in {}", attempt)
+        self._opener.judge(check, draw, self._meter, self._dispatched_kw)
 
     def _account_for_absences(self) -> None:
         meter = Meter(self._archive.fleet, self._site_id)
@@ -309,11 +253,3 @@ class Witness:
     def _expect(self, claim: Claim, holds: object, round: int, example: str, *values: object) -> None:
         if self._operated.can_judge(self._tally, claim, round, holds):
             self._tally.expect(claim, holds, "{}, round {}: " + example, self._site_id, round, *values)
-
-
-def _rounded_up(values_kw: Floats) -> Floats:
-    return np.ceil(values_kw / STEP_KW) * STEP_KW
-
-
-def name_of_set(site_ids: Iterable[str]) -> str:
-    return name_of(encode(sorted(site_ids)))
