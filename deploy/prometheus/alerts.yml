@@ -114,9 +114,8 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.feeder }} has been paused or held to its shares for a day. See `lowmere changes`."
-      - alert: LowmereSuspectFarms
-        expr: max by (feeder) (lowmere_last_round_has_suspects) == 1
-        for: 90m
+      - alert: LowmereFarmNamed
+        expr: max by (feeder) (lowmere_last_round_named_farms) > 0
         labels: {severity: ticket}
         annotations:
-          summary: "Farms on {{ $labels.feeder }} keep sending bad messages. `lowmere status` names them."
+          summary: "Farms on {{ $labels.feeder }} that the last round found at fault: {{ $value }}. `lowmere why` says who and why."

@@ -74,8 +74,8 @@ tests:
       - {series: 'lowmere_last_round_alarms{instance="a", feeder="north"}', values: 1x120}
       - {series: 'lowmere_last_round_alarms{instance="b", feeder="north"}', values: 1x120}
       - {series: 'lowmere_last_round_alarms{feeder="south"}', values: 0x120}
-      - {series: 'lowmere_last_round_has_suspects{feeder="north"}', values: 1x120}
-      - {series: 'lowmere_last_round_has_suspects{feeder="south"}', values: 0x45 1x60 0x15}
+      - {series: 'lowmere_last_round_named_farms{feeder="north"}', values: 0x98 2x21}
+      - {series: 'lowmere_last_round_named_farms{feeder="south"}', values: 0x30 1x60 0x30}
     promql_expr_test:
       - expr: *firing
         eval_time: 100m
@@ -85,7 +85,7 @@ tests:
           - {value: 1, labels: 'ALERTS{alertstate="firing", alertname="LowmereClockProblem", severity="page", feeder="north"}'}
           - {value: 1, labels: 'ALERTS{alertstate="firing", alertname="LowmereFeederAlarm", severity="page", feeder="north"}'}
           - {value: 1, labels: 'ALERTS{alertstate="firing", alertname="LowmereFarmsInFallback", severity="ticket", feeder="north"}'}
-          - {value: 1, labels: 'ALERTS{alertstate="firing", alertname="LowmereSuspectFarms", severity="ticket", feeder="north"}'}
+          - {value: 1, labels: 'ALERTS{alertstate="firing", alertname="LowmereFarmNamed", severity="ticket", feeder="north"}'}
 
   - name: a meter on north dies for an hour, as two replicas report; a battery on south restarts
     interval: 1m

@@ -13,13 +13,22 @@ from lowmere.clock import INTERVAL_S, WallClock
 from lowmere.coop.folders import write_farm
 from lowmere.farm.config import read_farm_config
 from lowmere.farm.controller import Controller
+from lowmere.fleet.faults import Spoil
 from lowmere.grid.site import DAY
 from lowmere.protocol.farm import Moment
+from lowmere.sim.spoiling import Spoiler
 from tests.deployment.coop import FEEDER, Coop
 
 
 def in_fallback(farms: list[Controller]) -> set[bool]:
     return {farm.machine.in_fallback(Moment(time.time(), WallClock().uptime_s())) for farm in farms}
+
+
+def spoiling(farm: Controller, how: Spoil) -> Spoiler:
+    spoiler = Spoiler()
+    spoiler.how = how
+    spoiler.attach(farm.machine)
+    return spoiler
 
 
 @contextlib.contextmanager

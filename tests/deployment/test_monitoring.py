@@ -16,8 +16,9 @@ from msgspec.structs import replace
 from prometheus_client.parser import text_string_to_metric_families
 
 from lowmere.protocol.messages import Update
+from lowmere.secagg.masked_sum import OUT_OF_RANGE
 from tests.deployment.coop import FEEDER, SITES, eventually, running_coop
-from tests.deployment.farms import in_fallback, running_farms
+from tests.deployment.farms import in_fallback, running_farms, spoiling
 
 pytestmark = pytest.mark.cluster
 
@@ -82,6 +83,22 @@ def test_missing_farms_are_named_through_a_failover_and_a_lost_quorum(tmp_path):
             assert [each["state"] for each in health["replicas"]].count("silent") == 2
         assert (get(coop, "/healthz", last)[0], get(coop, "/readyz", last)[0]) == (200, 503)
         assert "\nlowmere_quorum 0.0\n" in get(coop, "/metrics", last, coop.token)[1]
+
+
+def test_a_named_farm_is_in_status_why_and_the_metrics_until_it_is_mended(coop):
+    def troubles() -> list[str]:
+        return [each for each in status(coop)[1]["problems"] if "as at fault" in each]
+
+    with running_farms(coop) as farms:
+        spoiler = spoiling(farms[3], "garbage")
+        assert "named 1 of 9 farms" in eventually(troubles)[0]
+        told, why = coop.run("status"), coop.run("why", "feeder")
+        assert (told.returncode, why.returncode) == (1, 0)
+        assert all(f"named farm-3: {OUT_OF_RANGE}" in each.stdout for each in (told, why))
+        assert coop.ask("rounds", "feeder")[0]["named_farms"] == 1
+        assert 'named_farms{feeder="feeder"} 1.0' in get(coop, "/metrics", token=coop.token)[1]
+        spoiler.how = None
+        eventually(lambda: not troubles())
 
 
 def test_a_viewer_scrapes_every_metric_that_an_alert_names(coop):

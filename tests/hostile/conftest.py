@@ -123,7 +123,7 @@ def target(running: Target, record_property) -> Iterator[Target]:
     grown_mib = (worker.memory_info().rss - before_bytes) / 2**20
     record_property("worker_grew_mib", round(grown_mib))
     assert grown_mib < 200
-    assert not set(asyncio.run(running.next_version()).suspects) & set(HONEST)
+    assert not set(asyncio.run(running.next_version()).named) & set(HONEST)
     assert running.worker == worker
     named = NAMING.findall(running.log)
     assert len(named) == len(set(named) & running.farms.keys() - set(HONEST)), named[:30]

@@ -65,7 +65,7 @@ def test_whatever_a_farm_adds_to_its_honest_messages_changes_no_outcome(record_p
         round += 1
         world.play(round), clean.play(round)
         assert world.head == clean.head
-        assert set(world.evidence[-1].suspects) <= {BAD}
+        assert set(world.evidence[-1].named) <= {BAD}
         for each in world, clean:
             each.entries.clear()
             for heard in each.heard.values():
@@ -83,7 +83,7 @@ def test_a_farm_that_only_lies_stops_no_round_and_gets_no_honest_farm_named(reco
 
         world.network = network
         evidence = world.play(round)
-        assert set(evidence.suspects) <= {BAD}
+        assert set(evidence.named) <= {BAD}
         assert set(evidence.counted) >= world.sites.keys() - {BAD}
         assert all(farm.heard_round == round for farm in world.farms.values())
         world.entries.clear()

@@ -134,7 +134,7 @@ async def test_oversized_and_malformed_messages_get_typed_answers_and_name_their
             pass
         assert (message.type, message.data) == (aiohttp.WSMsgType.CLOSE, 1009)
     await target.next_version()
-    assert any("bad-5" in each.suspects for each in await target.evidence())
+    assert any("bad-5" in each.named for each in await target.evidence())
     assert target.log.count("farm bad-5 misbehaved") == 1
 
 

@@ -12,7 +12,7 @@ from lowmere.grid.feeder import Feeder
 from lowmere.protocol.messages import HealthReport
 from tests.deployment.control_system import posting_readings
 from tests.deployment.coop import SITES, Coop, eventually, running_coop
-from tests.deployment.farms import running_farms
+from tests.deployment.farms import running_farms, spoiling
 
 pytestmark = pytest.mark.cluster
 
@@ -129,6 +129,18 @@ def test_the_page_names_a_faulty_farm_and_counts_versions(page, tmp_path):
         expect(page.locator("#farms")).to_contain_text("1 on 0.0.1 · 8 not reported")
         expect(page.locator("#feeders")).to_contain_text("1 faulty")
         expect(page.locator("#problems")).to_contain_text("a fault is reported by 1 of 9 farms")
+
+
+def test_the_page_says_who_was_named_and_why(page, tmp_path):
+    with running_coop(tmp_path) as coop, running_farms(coop) as farms:
+        spoiling(farms[3], "garbage")
+        log_in(page, coop, coop.token)
+        named = page.locator("#farms li", has_text="Named in round")
+        expect(named).to_contain_text("fits its connection")
+        expect(named.locator(".names")).to_have_text("farm-3")
+        expect(page.locator("#safety .verdict")).to_have_text("1 farm named")
+        expect(page.locator("#rounds tbody tr").first).to_contain_text("1 farm named")
+        expect(page.locator("#problems")).to_contain_text("named 1 of 9 farms as at fault")
 
 
 def test_the_draw_is_shown_only_while_it_is_measured(page, tmp_path):

@@ -146,7 +146,7 @@ def test_a_draw_of_the_wrong_size_names_its_sender():
         [replace(m, masked=pack([1]))] if site == ONE and isinstance(m, Draw) else [m]
     )
     evidence = world.play(1)
-    assert evidence.suspects == (ONE,)
+    assert list(evidence.named) == [ONE]
     assert ONE not in evidence.checked
 
 

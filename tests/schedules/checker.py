@@ -135,7 +135,7 @@ class Checker:
         outcome, evidence = decode(entry.head.outcome.body, Outcome), entry.evidence
         require(evidence.counted == tuple(sorted(round.accepted)), "P2: counted is not what was accepted")
         require(len(unpack(evidence.weights)) == len(round.accepted), "P2: not one weight for each update")
-        require(not evidence.suspects, "liveness: an honest farm is a suspect")
+        require(not evidence.named, "liveness: an honest farm is named")
         if evidence.version is not None:
             require(evidence.version == entry.round, "P1: a version does not bear its round's number")
             self._merged(round, outcome.policy)

@@ -23,10 +23,11 @@ def rounds(
     found = ask(config, "GET", f"{feeder_path(feeder)}/rounds?limit={last}", into=list[dict[str, Any]])
     lines = [
         f"{each['round']:>6}  {each['start'][:19]}Z  {each['outcome']:<9}  {each['version']:>7}  "
-        f"{each['updates_counted']:>7}  {each['sites_checked']:>7}  {each['reason']}"
+        f"{each['updates_counted']:>7}  {each['sites_checked']:>7}  {each['named_farms']:>5}  "
+        f"{each['reason']}"
         for each in found
     ]
-    heading = f"{'round':>6}  {'start':<20}  outcome    version  updates  checked  reason"
+    heading = f"{'round':>6}  {'start':<20}  outcome    version  updates  checked  named  reason"
     show(found, json, "\n".join([heading, *lines]) if found else "No round has been decided yet.")
 
 
@@ -53,9 +54,8 @@ def _explanation(found: dict[str, Any]) -> list[str]:
         f"Version {found['version']} is active. {found['updates_counted']} updates were counted, "
         f"and {found['sites_checked']} farms were checked.",
         *(f"  ! {alarm}" for alarm in found["alarms"]),
+        *(f"  ! named {site_id}: {reason}" for site_id, reason in found["named"].items()),
     ]
-    if found["suspects"]:
-        lines.append(f"Bad messages came from {', '.join(found['suspects'][:20])}.")
     if not found["summed_kw"]:
         return [*lines, "There was no usable sum. One needs at least 8 farms, and their keepers' answers."]
     slots = list(enumerate(zip(found["summed_kw"], found["reserve_kw"], found["caps_kw"], strict=True)))

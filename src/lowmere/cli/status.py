@@ -103,8 +103,9 @@ def _feeder_lines(feeder: "FeederHealth") -> Iterator[str]:
         age = duration_in_words(last.age_s) + (" ago" if last.age_s > -MAX_SKEW_S else " in the FUTURE")
         ending = "published" if last.published else "refused"
         yield f"  round {last.round} was {ending} {age}, with {last.checked} farms checked: {last.reason}"
-        if last.suspects:
-            yield f"  bad messages came from {', '.join(last.suspects)}"
+        yield from (f"  named {site_id}: {reason}" for site_id, reason in last.named.items())
+        if more := last.named_farms - len(last.named):
+            yield f"  and {more} more, which `lowmere why` lists"
     if (now := feeder.progress) and now.step != "decided":
         yield f"  round {now.round} is {now.step}: {now.updates} updates and {now.draws} draws are in"
 

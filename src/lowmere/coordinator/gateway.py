@@ -15,7 +15,7 @@ from aiohttp import WSCloseCode, WSMsgType, hdrs, web
 
 from lowmere.coordinator.door import CONNECTIONS_PER_FARM, Door
 from lowmere.protocol.codec import Malformed, encode
-from lowmere.protocol.messages import MAX_FARM_MESSAGE_BYTES, SUSPECT, FromFarm, Rejected, ToFarm, from_farm
+from lowmere.protocol.messages import MAX_FARM_MESSAGE_BYTES, NAMED_FOR, FromFarm, Rejected, ToFarm, from_farm
 from lowmere.protocol.meter_messages import ToMeter
 from lowmere.trust.authority import fingerprint
 from lowmere.trust.tls import common_name, metered_feeder, peer_key
@@ -114,7 +114,7 @@ class Connection:
         return bytes(message.data)
 
     def reject(self, answer: Rejected) -> None:
-        if answer.reason in SUSPECT or answer.reason == "unknown":
+        if answer.reason in NAMED_FOR or answer.reason == "unknown":
             self._complaints.add(self.site_id, f"{answer.reason}: {answer.detail}")
         self.write(frame(answer))
 

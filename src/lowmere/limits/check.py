@@ -92,6 +92,7 @@ class CapCheck:
         """
         before = load_state(state)
         known = with_peaks(before, self._roster.remember(before.peaks, peaks), outlook)
+        known = replace(known, over_connection=self._roster.over_connection(before.over_connection, peaks))
         if not self._is_metered:
             known = replace(known, bold_centre=b"", live_rows=b"", reconciliation=Reconciliation())
         points = self._points(known.search_centre, known, outlook)
@@ -124,7 +125,8 @@ class CapCheck:
         found = self._check(trial, active, outlook, checked, summed_kw, metering)
         state = load_state(found.state)
         of_meters = metering.alarms + state.reconciliation.alarms(outlook.nominal_cap_kw)
-        alarms = found.result.alarms + jump_alarms(state) + of_meters
+        of_farms = jump_alarms(state) + self._roster.connection_alarms(state.over_connection)
+        alarms = found.result.alarms + of_farms + of_meters
         return found._replace(result=replace(found.result, alarms=alarms))
 
     def after_gap(self, state: bytes, outlook: Outlook) -> bytes:

@@ -18,6 +18,7 @@ CONNECTION_SLACK = 1.1  # a report may be this far over the farm's connection, s
 FULL = 0.95  # of the cap: the load that a feeder with unreported farms may already carry
 UNSEEN_GIANT = 3.0  # times the largest reported peak: the most that one unreported farm is taken to draw
 NEWCOMER = 3.0  # times the mean reported peak: the most for one that is checked, and will soon report
+MOST_TOLD = 3  # farms beyond their connections that get an alarm each
 
 
 class Group:
@@ -65,7 +66,8 @@ class Roster:
         self._scale_kw = np.maximum([site.share_kw for site in sites], self._kw)
         self._share_kw = np.array([site.share_kw for site in sites], np.float64)
         connections_kw = np.array([Connection.of(site) for site in sites], np.float64).reshape(-1, 2)
-        self._most_kw = CONNECTION_SLACK * connections_kw[:, 0]
+        self._import_kw = connections_kw[:, 0]
+        self._most_kw = CONNECTION_SLACK * self._import_kw
         self.widest_kw = float(connections_kw.sum(1).max(initial=0))  # the most that one farm can move a sum
         self._cap_kw = feeder.cap_kw
         self.count = len(sites)
@@ -84,6 +86,32 @@ class Roster:
         counted_kw = np.minimum(reported_kw, self._most_kw[self._rows(ids), None])
         known = {**peaks, **{ids[row]: pack(counted_kw[row]) for row in np.flatnonzero(plausible)}}
         return {site_id: known[site_id] for site_id in self._index if site_id in known}
+
+    def over_connection(self, before: Mapping[str, float], reports: Mapping[str, bytes]) -> dict[str, float]:
+        """The highest peak of each farm whose last report, now or `before`, is beyond its connection."""
+        ids = [site_id for site_id, report in reports.items() if report]
+        highest_kw = unpack(b"".join(reports[site_id] for site_id in ids)).reshape(-1, DAY_PARTS).max(1)
+        return {
+            site_id: kw
+            for site_id, kw in {**before, **dict(zip(ids, highest_kw.tolist(), strict=True))}.items()
+            if site_id in self._index and kw > self._most_kw[self._index[site_id]]
+        }
+
+    def connection_alarms(self, peaks_kw: Mapping[str, float]) -> tuple[str, ...]:
+        """A sentence for each of the largest peaks from `over_connection`, and one for the rest.
+
+        Such a farm is not named, since a wrong roster looks the same as a false report.
+        """
+        listed_kw = {i: self._import_kw[self._index[i]] for i in peaks_kw if i in self._index}
+        worst = sorted(listed_kw, key=lambda i: (listed_kw[i] - peaks_kw[i], i))
+        alarms = [
+            f"{site_id} reports a peak of {peaks_kw[site_id]:.0f} kW, beyond its listed connection of "
+            f"{listed_kw[site_id]:.0f} kW, to which the check clips its draw: check the roster"
+            for site_id in worst[:MOST_TOLD]
+        ]
+        if more := len(worst[MOST_TOLD:]):
+            alarms.append(f"more farms report peaks beyond their listed connections: {more}")
+        return tuple(alarms)
 
     def split(self, peaks: Mapping[str, bytes], checked: Iterable[str]) -> tuple[Group, Group]:
         """The checked farms and the rest."""

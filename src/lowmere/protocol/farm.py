@@ -134,6 +134,7 @@ class FarmMachine:
         # A retry repeats the first answer exactly: a different one would be more to learn from.
         self._update: Update | None = None
         self._draw: Draw | None = None
+        self._answered: Check | None = None  # by that draw
         self._keeping: tuple[tuple[int, int, bytes], KeeperSession] | None = None
         if saved.outcome:
             try:
@@ -299,7 +300,9 @@ class FarmMachine:
             levels = self._levels(values, connection, terms)
             masked, seeds = self._keyring.mask(levels, connection, check.keepers, terms)
             self._draw = Draw(check.round, check.attempt, masked, seeds, connection)
-        return Reaction(reply=self._draw)
+            self._answered = check
+        # The draw would fail the proof of another check with the same number, and get this farm named.
+        return Reaction(reply=self._draw if check == self._answered else None)
 
     def _levels(self, values: Floats, connection: Connection, terms: SumTerms) -> Integers:
         """Values are clipped to the connection, so no reading keeps the farm out of the sum."""

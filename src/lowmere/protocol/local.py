@@ -19,7 +19,7 @@ from lowmere.grid.outlook import Outlook
 from lowmere.grid.prices import prices
 from lowmere.grid.site import DAY, INTERVALS_PER_HOUR, Battery, Site
 from lowmere.learning.model import Model, ScenarioPlanner
-from lowmere.learning.update import LocalUpdate
+from lowmere.learning.update import LocalUpdate, flaw
 from lowmere.limits.envelope import OperatingEnvelope, SafetyLimits, envelope_for, shares_kw
 from lowmere.limits.peaks import reported_peaks_kw
 from lowmere.limits.scales import OPEN
@@ -69,8 +69,9 @@ def local_update(
     week, before = farm.history.week_before(now), farm.history.week_before(now - DAY)
     peaks = pack(reported_peaks_kw(week, outlook)) if week.known == DAY else b""
     tariff = prices(outlook, now - DAY, 2 * DAY)
+    no_step = LocalUpdate(pack(np.zeros_like(parameters)), 0.0, 0.0, peaks)
     if not has_battery(site) or tariff is None or before.known < DAY:
-        return LocalUpdate(pack(np.zeros_like(parameters)), 0.0, 0.0, peaks)
+        return no_step
     days = [envelope_of(farm, each, now, policy, limit, False) for each in (before, week)]
     inputs = PlanInputs(
         *congested(tariff, policy.price, now),
@@ -78,7 +79,7 @@ def local_update(
         np.concatenate([day.required_discharge for day in days]),
     )
     update = farm.model.train(parameters, site, before, week, inputs, above_backup_kwh(site, stored_kwh), rng)
-    return replace(update, peaks=peaks)
+    return no_step if flaw(update) else replace(update, peaks=peaks)  # A flawed one would get it named.
 
 
 def check_vector(

@@ -21,7 +21,13 @@ Address = Annotated[str, Meta(max_length=300)]  # host:port
 Reason = Literal[
     "malformed", "oversized", "non_finite", "duplicate", "stale", "late", "unexpected", "unknown"
 ]
-SUSPECT: set[Reason] = {"malformed", "oversized", "non_finite", "unexpected"}  # No honest farm sends these.
+# No honest farm sends these, so the sender is named, in these words.
+NAMED_FOR: dict[Reason, str] = {
+    "malformed": "it sent a message that can't be read, or has the wrong size",
+    "oversized": "it sent a message over the size limit",
+    "non_finite": "it sent an update that is not finite, or has the wrong size",
+    "unexpected": "it sent a message that nothing had asked for",
+}
 
 
 class Message(Struct, frozen=True, array_like=True, tag=True):

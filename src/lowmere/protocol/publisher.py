@@ -11,7 +11,7 @@ from lowmere.grid.arrays import Floats, pack
 from lowmere.limits.bold import UNMEASURED, Metering
 from lowmere.protocol.codec import Malformed
 from lowmere.protocol.merge import Proposal
-from lowmere.protocol.messages import SUSPECT, Reason, Signal, Signed
+from lowmere.protocol.messages import NAMED_FOR, Reason, Signal, Signed
 from lowmere.protocol.orders import Orders
 from lowmere.protocol.outcome import Outcome, policy_sha256, sign, verify
 from lowmere.protocol.policy import STARTING_POLICY
@@ -25,12 +25,12 @@ class Conduct:
     """What farms have done wrong since this owner's last outcome."""
 
     rejected: Counter[str] = field(default_factory=Counter)
-    suspects: set[str] = field(default_factory=set)
+    named: dict[str, str] = field(default_factory=dict)  # with the first reason for each
 
     def note(self, site_id: str, reason: Reason) -> None:
         self.rejected[reason] += 1
-        if reason in SUSPECT:
-            self.suspects.add(site_id)
+        if reason in NAMED_FOR:
+            self.named.setdefault(site_id, NAMED_FOR[reason])
 
 
 class Publisher:
@@ -113,12 +113,11 @@ class Publisher:
             checked=checked,
             attempts=log.attempts,
             rejected=dict(conduct.rejected),
-            suspects=tuple(sorted(conduct.suspects)),
             uploads_due_s=log.sealed.uploads_due_s,
             decided_s=now,
             nominal_cap_kw=opened.outlook.nominal_cap_kw,
             median_reward=float(np.median([each.reward for each in log.contributions.values()] or 0)),
             measured_kw=pack(metering.measured_kw) if terms.feeder.metered else b"",
-            named=dict(sorted(log.named.items())),
+            named=dict(sorted((conduct.named | log.named).items())),
         )
         return Decided(opened.round, Head(sign(outcome, self._key), decision.state), evidence)

@@ -77,7 +77,6 @@ class Evidence(Struct, frozen=True):
     checked: tuple[str, ...]
     attempts: int
     rejected: dict[str, int]  # messages by reason, since this owner's last outcome
-    suspects: tuple[str, ...]  # farms that sent something that no honest farm sends
     uploads_due_s: float
     decided_s: float
     nominal_cap_kw: float = 0.0

@@ -33,6 +33,7 @@ class Round(Struct, frozen=True):
     updates_counted: int
     sites_checked: int
     alarms: tuple[str, ...]
+    named_farms: int  # how many were surely at fault
     median_reward: float  # saving over an idle battery, as a fraction of the price of filling it once
     parameters: dict[str, float] | None  # of a published version
     measured_kw: list[float | None]  # the meter's mean in the four intervals before it; empty with no meter
@@ -47,7 +48,7 @@ class Why(Round, frozen=True):
     caps_kw: list[float]  # by slot
     attempts: int
     rejected: dict[str, int]  # messages, by reason
-    suspects: tuple[str, ...]
+    named: dict[str, str]  # the farms that were surely at fault, and why
 
 
 @routes.get("/api/v1/feeders/{feeder_id}/rounds", role="viewer")
@@ -70,7 +71,7 @@ async def explain_round(call: Call, feeder_id: str, round: Number) -> Why:
         caps_kw=_caps_kw(evidence).tolist(),
         attempts=evidence.attempts,
         rejected=evidence.rejected,
-        suspects=evidence.suspects,
+        named=evidence.named,
     )
 
 
@@ -101,6 +102,7 @@ def _round(evidence: Evidence) -> Round:
         updates_counted=len(evidence.counted),
         sites_checked=len(evidence.checked),
         alarms=verdict.alarms,
+        named_farms=len(evidence.named),
         median_reward=evidence.median_reward,
         parameters=dict(zip(PARAMETERS, unpack(policy.parameters).tolist(), strict=True)) if policy else None,
         measured_kw=[

@@ -49,7 +49,8 @@ class LastRound(Struct, frozen=True):
     checked_peak_kw: float
     cap_kw: float
     alarms: tuple[str, ...]
-    suspects: tuple[str, ...]  # the first few
+    named: dict[str, str]  # the first few farms that were surely at fault, and why
+    named_farms: int  # how many in all
     attempts: int
     turnaround_s: float  # from when uploads were due until the decision
 
@@ -169,6 +170,9 @@ def _stoppages(feeder: FeederHealth) -> Iterator[str]:
 def _troubles(feeder: FeederHealth) -> Iterator[str]:
     alarms = [*(feeder.live.alarms if feeder.live else ()), *(feeder.last.alarms if feeder.last else ())]
     yield from (f"{alarm}." for alarm in dict.fromkeys(alarms) if alarm not in _breaches(feeder))
+    if (last := feeder.last) and last.named_farms:
+        named = f"{last.named_farms} of {feeder.farms} farms"
+        yield f"round {last.round} named {named} as at fault. See `lowmere why {feeder.feeder_id}`."
     if feeder.orders.paused:
         yield "publishing is paused, until `lowmere resume`."
     if feeder.orders.to_share:

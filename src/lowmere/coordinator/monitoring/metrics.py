@@ -91,7 +91,7 @@ LAST_ROUND: Gauges[LastRound] = {
     ),
     "cap_watts": ("The cap at that time of day.", lambda last: last.cap_kw * WATTS_PER_KW),
     "alarms": ("Alarms that it raised.", lambda last: len(last.alarms)),
-    "has_suspects": ("1 if a farm sent what no honest farm sends.", lambda last: bool(last.suspects)),
+    "named_farms": ("Farms that it found at fault.", lambda last: last.named_farms),
 }
 
 

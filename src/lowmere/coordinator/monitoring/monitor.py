@@ -47,7 +47,7 @@ T = TypeVar("T")
 
 DEADLINE_S = 3.0
 FRESH_S = 1.0  # for how long one look serves everyone who asks
-MOST_SUSPECTS = 20
+MOST_NAMED = 20
 
 
 class _Ending(NamedTuple):
@@ -230,7 +230,8 @@ class Monitor:
             checked_peak_kw=verdict.checked_peak_kw,
             cap_kw=verdict.cap_kw,
             alarms=verdict.alarms,
-            suspects=evidence.suspects[:MOST_SUSPECTS],
+            named=dict(list(evidence.named.items())[:MOST_NAMED]),
+            named_farms=len(evidence.named),
             attempts=evidence.attempts,
             turnaround_s=evidence.decided_s - evidence.uploads_due_s,
         )

@@ -157,10 +157,11 @@ function softwareInWords({ farms, reports }) {
   return [...parts, unreported > 0 && `${whole(unreported)} not reported`].filter(Boolean).join(" · ");
 }
 
-function showFarms({ feeder, late, silent, in_fallback, faults, other_software }) {
+function showFarms({ feeder, why, latest, late, silent, in_fallback, faults, other_software }) {
   const faulty = Object.entries(faults).map(([farm, flags]) => `${farm} (${flags.join(", ")})`);
   const outdated = Object.entries(other_software).map(([farm, version]) => `${farm} (${version})`);
-  const fine = feeder.farms - new Set([...late, ...silent, ...in_fallback, ...Object.keys(faults)]).size;
+  const troubled = [late, silent, in_fallback, Object.keys(faults), Object.keys(latest?.named ?? {})];
+  const fine = feeder.farms - new Set(troubled.flat()).size;
   const tally = (number, words, level) =>
     h("li", h(number && level ? `b.${level}` : "b", whole(number)), h("span.note", words));
   const group = (names, title, meaning) => {
@@ -172,7 +173,9 @@ function showFarms({ feeder, late, silent, in_fallback, faults, other_software }
     );
     return h("li", h("h3", title, " ", h("span.note", meaning)), names.length ? list : h("p.note", "None."));
   };
-  const suspects = feeder.last?.suspects ?? [];
+  const named = Object.entries(why?.named ?? {});
+  const namedFor = (reason) => named.filter((each) => each[1] === reason).map(([farm]) => farm);
+  const reasons = [...new Set(named.map(([, reason]) => reason))];
   show(
     "farms",
     h("h2", "Farms"),
@@ -183,14 +186,15 @@ function showFarms({ feeder, late, silent, in_fallback, faults, other_software }
       tally(silent.length, "silent", "warn"),
       tally(in_fallback.length, "in fallback", "warn"),
       tally(faulty.length, "faulty", "warn"),
+      tally(latest?.named_farms ?? 0, "named", "warn"),
     ),
     h(
       "ul.entries",
+      reasons.map((reason) => group(namedFor(reason), `Named in round ${why.round}`, reason)),
       group(faulty, "Faulty", "by what they last reported"),
       group(late, "Late", "in touch, but missed the last uploads"),
       group(silent, "Silent", "not heard from"),
       group(in_fallback, "In fallback", "by what they last acknowledged"),
-      suspects.length > 0 && group(suspects, "Suspect", "sent what no honest farm sends"),
       outdated.length > 0 && group(outdated, "Other software", "than the replicas'"),
       h("li", h("h3", "Software"), h("p.note", softwareInWords(feeder) || "None.")),
     ),
@@ -214,6 +218,7 @@ function showRounds({ feeder, rounds, why }) {
         "td",
         sentence(each.reason),
         each.alarms.map((alarm) => h("p.bad", sentence(alarm))),
+        each.named_farms > 0 && h("p.warn", `${count(each.named_farms, "farm")} named.`),
       ),
     );
   const optional = (...names) => names.map((name) => h("th.roomy", name));

@@ -37,6 +37,7 @@ export function standing({ last, owner, overdue, clock_problem, refusals, orders
   if (!last) return is("unknown", "Not checked yet");
   if (!last.published) return is("warn", "Last round refused");
   if (in_fallback > MANY_IN_FALLBACK * farms) return is("warn", `${count(in_fallback, "farm")} in fallback`);
+  if (last.named_farms) return is("warn", `${count(last.named_farms, "farm")} named`);
   return measured(live);
 }
 

@@ -1,0 +1,35 @@
+"""Nothing that an honest farm sends gets it named."""
+
+import math
+
+import numpy as np
+from msgspec.structs import replace
+
+from lowmere.grid.arrays import pack
+from lowmere.grid.outlook import Outlook
+from lowmere.grid.site import DAY, Battery, Site
+from lowmere.learning.update import flaw
+from lowmere.protocol.local import StandaloneFarm, local_update
+from lowmere.protocol.policy import STARTING_POLICY
+from lowmere.protocol.records import Attempted
+from tests.protocol.world import World
+
+
+def test_a_farm_whose_battery_gives_no_charge_reading_still_sends_a_sound_update():
+    now, ones = 9 * DAY, np.ones(2 * DAY)
+    farm = StandaloneFarm.of(Site("farm", 50.0, Battery(40.0, 20.0, 0.95, 0.01)))
+    farm.history.record(0, np.full(now + 1, 10.0), np.zeros(now + 1))
+    outlook = Outlook(now, now - DAY, pack(ones), pack(0 * ones), 500.0, pack(np.full(DAY, 500.0)))
+    update = local_update(farm, STARTING_POLICY, None, outlook, math.nan, np.random.default_rng(0))
+    assert flaw(update) is None
+    assert update.peaks
+
+
+def test_a_farm_that_answered_another_check_of_the_same_number_is_left_out_and_not_named():
+    world = World()
+    world.run(1, until=Attempted)
+    check = world.owner.progress()[1].check
+    (farm, *_) = sorted(world.sites.keys() - {card.site_id for group in check.keepers for card in group})
+    assert world.tell(farm, replace(check, noise_kw=2 * check.noise_kw))  # as a cheating replica could ask
+    evidence = world.play()
+    assert (evidence.version, evidence.named, len(evidence.checked)) == (1, {}, 11)
