@@ -9,7 +9,7 @@ import numpy as np
 
 from lowmere.grid.arrays import Floats
 from lowmere.grid.site import DAY
-from lowmere.protocol.messages import Check, Query
+from lowmere.protocol.messages import NAMED_FOR, Check, Query
 from lowmere.protocol.records import Evidence
 from lowmere.verify.archive import Archive, Lost
 from lowmere.verify.keeping import MAX_CHECKS
@@ -44,12 +44,12 @@ def judge_attempts(round: int, told: RoundTestimony, expect: Expect) -> None:
 def judge_farms(archive: Archive, evidence: Evidence, told: RoundTestimony, expect: Expect) -> None:
     round = evidence.round
     _judge_ranges(round, evidence.attempts, set(evidence.checked), told, expect)
-    honest = {each for each in evidence.named if not _is_hostile(archive, each, round)}
     # A message may be late, and is then held against its farm in the next round.
-    honest |= {
+    honest = {
         each
-        for each in evidence.suspects
-        if not _is_hostile(archive, each, round) and not _is_hostile(archive, each, round - 1)
+        for each, reason in evidence.named.items()
+        if not _is_hostile(archive, each, round)
+        and not (reason in NAMED_FOR.values() and _is_hostile(archive, each, round - 1))
     }
     expect(Claim.NAMED, not honest, round, f"{sorted(honest)[:3]} did nothing wrong")
 
