@@ -77,3 +77,17 @@ to 5,203 (`window`) and from 9,685 to 6,026 (own), and longer outages lose more.
 - A step in demand of more than 30% was not tried on a hearing fleet, and no margin covers every step.
 - In three three-day `window` cases with the cheap hours on the milking, a few farms ended worse off, by
   under 3 in those I looked at. Their batteries were fuller than at the start.
+
+## A huge connection, after range proofs
+
+Rounding to 512 levels of the connection broke the test in which one farm of twelve jumps by 99 MW on a feeder of 600 kW. Its connection
+is sized to that, so one step was 213 kW. Allowances swung from slot to slot, batteries were not full when the cheap hours ended, and they were still charging in the
+first hour of the jump, which no check can foresee. Watts written for kW in a roster would do the same.
+
+| seeds 0 to 3 | intervals breached | charging in the last cheap quarter-hour, kW |
+|---|---|---|
+| before the proofs | 0, 0, 0, 0 | 442 to 470 |
+| a range as wide as the connection | 2, 0, 4, 4 | 0 to 259 |
+| **at most twice the cap** | 0, 0, 0, 0 | 456 to 475 |
+
+A draw of twice the cap fails the check whether or not it is clipped. The first guess, that the clipping had hidden the jump, was wrong: the check showed all 99 MW.

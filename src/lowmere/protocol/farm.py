@@ -295,7 +295,8 @@ class FarmMachine:
             return Reaction()
         if (check.round, check.attempt) > answered:
             refuse_if_prying(check, self._timetable, moment.now_s, self._identity.least_noise_kw)
-            terms, connection = sum_terms(self._identity.card.feeder_id, check), Connection.of(self.site)
+            terms = sum_terms(self._identity.card.feeder_id, check)
+            connection = Connection.of(self.site).on_feeder(self._outlook.nominal_cap_kw)
             values = self._check_vector(check.candidates, self._outlook, self._stored_kwh, check.attempt)
             levels = self._levels(values, connection, terms)
             masked, seeds = self._keyring.mask(levels, connection, check.keepers, terms)

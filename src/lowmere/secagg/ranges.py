@@ -23,6 +23,7 @@ TOP_LEVEL = 511
 UNITS_PER_KW = 128  # A sum can then be 16 GW above the farms' lows before it wraps round.
 MAX_CONNECTION_KW = 200_000
 UNSTATED = 15.0  # times the larger of a farm's share and its battery's kW, if its connection is not stated
+MOST_CAPS = 2.0  # times the feeder's usual cap: the most of a connection that is used as a range
 VARIANCE_UNIT_KW = 10.0  # kW^2 are divided by this, to fit the range and the noise of a sum of kW
 MAX_VARIANCE = 1e6  # in that unit: a standard deviation of 3 MW
 # Rounding errors add up to over this many times the root of the steps' squares with a chance under 2e-8.
@@ -49,6 +50,12 @@ class Connection(NamedTuple):
         unstated_kw = UNSTATED * max(site.share_kw, site.battery.kw)
         sizes_kw = (kw if kw < UNSTATED_KW else unstated_kw for kw in (site.import_kw, site.export_kw))
         return cls(*(min(math.ceil(kw), MAX_CONNECTION_KW) for kw in sizes_kw))
+
+    def on_feeder(self, cap_kw: float) -> "Connection":
+        """The range that a farm uses. A draw beyond it fails the check even when clipped, and a wider one
+        would make its steps so coarse that they fill the feeder."""
+        most_kw = math.ceil(min(MOST_CAPS * cap_kw, MAX_CONNECTION_KW))
+        return Connection(min(self.import_kw, most_kw), min(self.export_kw, most_kw))
 
     def fits_within(self, other: "Connection") -> bool:
         return self.import_kw <= other.import_kw and self.export_kw <= other.export_kw

@@ -1,6 +1,7 @@
 """P3, P5 and P7, at one farm: each draw that it sent, opened and held against its traces."""
 
 import hashlib
+import math
 from collections.abc import Callable, Mapping
 
 import numpy as np
@@ -26,6 +27,7 @@ from lowmere.verify.unmasking import (
 )
 
 GROUPS = 3
+MOST_CAPS = 2  # times the feeder's cap: the most of its connection that a farm uses as its range
 SLACK_KW = 2 / 256  # between the farm's arithmetic and this one's
 
 
@@ -36,7 +38,8 @@ class Draws:
         """`expect` is `Witness._expect`."""
         self._archive, self._site_id, self._testimony, self._expect = archive, site_id, testimony, expect
         self._feeder_id = archive.fleet.feeder_of(site_id).feeder_id
-        self._connection = connection_of(archive.fleet.site(site_id))
+        most_kw = math.ceil(MOST_CAPS * archive.fleet.feeder_of(site_id).cap_kw)
+        self._connection = tuple(min(kw, most_kw) for kw in connection_of(archive.fleet.site(site_id)))
         self._unmasker = Unmasker(site_id, farm_secret(archive.seed, site_id))
         self._hidden_by: dict[bytes, bytes] = {}  # a digest of the draw, by seed
         self._round = 0  # the latest in which it drew
