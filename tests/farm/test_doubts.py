@@ -9,8 +9,9 @@ from pytest import approx
 from lowmere.farm.disk import Disk
 from lowmere.protocol.messages import Check, Draw, FallBack
 from lowmere.protocol.policy import STARTING_POLICY
+from lowmere.protocol.summing import outlook_digest
 from lowmere.secagg.cards import mask_public_key, sign_card
-from lowmere.secagg.masks import GROUPS
+from lowmere.secagg.keepers import GROUPS
 from tests.farm.rig import CEILING_KW, CHEAP_FIRST, KEYS, NOW, SITE, USUAL_KW, Rig
 from tests.farm.test_loop import troubles
 
@@ -159,7 +160,9 @@ async def test_a_farm_that_cannot_answer_a_check_says_so_and_charges_nothing_unt
         rig.logbook.add_history(week, True)
         rig.time_s += 900
         await rig.program.loop.recall()
-        answer = rig.program.controller.hear(Check(2, attempt, 1, (STARTING_POLICY,), keepers, 0.0, 8))
+        controller = rig.program.controller
+        about = outlook_digest(controller.machine.active_limits(controller.moment()).outlook)
+        answer = controller.hear(Check(2, attempt, 1, (STARTING_POLICY,), keepers, 200.0, about))
         await rig.run(3)
         return answer
 

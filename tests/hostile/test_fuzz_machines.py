@@ -19,7 +19,9 @@ from lowmere.protocol.messages import (
     Instruction,
     Masks,
     Open,
+    Query,
     Signed,
+    Sketch,
     Unmask,
     Update,
     from_farm,
@@ -57,7 +59,7 @@ def test_whatever_a_farm_adds_to_its_honest_messages_changes_no_outcome(record_p
         network.is_spent = not extra
         return [
             message,
-            *(each for data in extra for each in decoded(from_farm, data, Update | Draw | Masks)),
+            *(each for data in extra for each in decoded(from_farm, data, Update | Draw | Sketch | Masks)),
         ]
 
     world.network, network.is_spent, round = network, False, 0
@@ -79,11 +81,12 @@ def test_a_farm_that_only_lies_stops_no_round_and_gets_no_honest_farm_named(reco
         def network(site, message, rng=rng):
             if site != BAD or rng.random() < 0.4:
                 return [message]
-            return decoded(from_farm, encoded_mutant(rng, message, 0), Update | Draw | Masks)
+            return decoded(from_farm, encoded_mutant(rng, message, 0), Update | Draw | Sketch | Masks)
 
         world.network = network
         evidence = world.play(round)
         assert set(evidence.named) <= {BAD}
+        assert set(evidence.checked) >= world.sites.keys() - {BAD}
         assert set(evidence.counted) >= world.sites.keys() - {BAD}
         assert all(farm.heard_round == round for farm in world.farms.values())
         world.entries.clear()
@@ -123,7 +126,7 @@ def hostile_sum(rng, honest_kw, candidates):
     return summed_kw
 
 
-@pytest.mark.parametrize("kind", [Open, Check, Unmask, Signed, Outcome])
+@pytest.mark.parametrize("kind", [Open, Check, Query, Unmask, Signed, Outcome])
 def test_nothing_that_a_coordinator_says_crashes_a_farm_or_overdrives_its_battery(kind, record_property):
     world, key = World(), Ed25519PrivateKey.from_private_bytes(SIGNING)
     world.play(1)

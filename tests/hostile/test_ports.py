@@ -29,6 +29,7 @@ from lowmere.protocol.messages import (
     Pong,
     Receipt,
     Rejected,
+    Sketch,
     Update,
     Welcome,
     to_farm,
@@ -165,7 +166,8 @@ async def test_fuzzed_messages_leave_the_connection_answering(target, record_pro
     async with connected(target, farm) as websocket:
         opened = await answer(websocket, Open)
         update = Update(opened.round, opened.base_version, CONTRIBUTION)
-        messages = [hello(farm), update, Draw(1, 1, bytes(64), bytes(44)), Masks(1, 1, bytes(64)), Ack(1, 1)]
+        draw, sketch = Draw(1, 1, bytes(64), bytes(44), (100, 50)), Sketch(1, 1, 0, bytes(72))
+        messages = [hello(farm), update, draw, sketch, Masks(1, 1, bytes(64)), Ack(1, 1)]
         for count, rng in enumerate(tries("socket", 300, record_property)):
             await websocket.send_bytes(encoded_mutant(rng, rng.choice(messages), 0.5))
             if count % 100 == 99:

@@ -4,7 +4,7 @@ from msgspec.structs import replace
 
 from lowmere.protocol.codec import Malformed
 from lowmere.protocol.farm import Moment, Reading
-from lowmere.protocol.messages import Draw, Unmask
+from lowmere.protocol.messages import Draw, Query, Unmask
 from lowmere.protocol.outcome import sign
 from tests.protocol.world import FIRST, SETTINGS, SIGNING, World, of_type
 
@@ -78,15 +78,22 @@ def test_an_outcome_of_another_cluster_or_feeder_is_refused(key, feeder_id):
         world.tell(ONE, sign(outcome, Ed25519PrivateKey.from_private_bytes(key)))
 
 
-def test_a_keeper_unmasks_one_set_for_an_attempt_even_across_a_reboot():
+def test_a_keeper_answers_one_challenge_and_totals_one_set_for_an_attempt_even_across_a_reboot():
     world = World()
     world.play(1)
     keeper, ask = next((site, m) for site, heard in world.heard.items() for m in of_type(heard, Unmask))
+    (query,) = of_type(world.heard[keeper], Query)
+    another_set = replace(ask, left_out=(ONE,), farms=ask.farms - 1)
+    another_challenge = replace(query, challenge=query.challenge + 1)
+    assert world.tell(keeper, query) in world.said[keeper] and world.tell(keeper, ask) in world.said[keeper]
+    for message, reason in (another_set, "another set"), (another_challenge, "had a challenge"):
+        with pytest.raises(Malformed, match=reason):
+            world.tell(keeper, message)
     world.farms[keeper] = world.boot(keeper)
-    assert world.tell(keeper, ask) in world.said[keeper]
-    seeds = ask.seeds[len(ask.seeds) // len(ask.cards) :]
-    with pytest.raises(Malformed, match="another set"):
-        world.tell(keeper, replace(ask, cards=ask.cards[1:], seeds=seeds))
+    for message in query, another_challenge:
+        with pytest.raises(Malformed, match="had a challenge"):
+            world.tell(keeper, message)
+    assert world.tell(keeper, another_set) is None
 
 
 def test_a_farm_that_misses_a_round_keeps_its_version_but_charges_less():

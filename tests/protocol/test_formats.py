@@ -61,6 +61,8 @@ def sample(kind: inspect.Type, field: str = "") -> object:
         case inspect.StructType():
             fields = {each.name: sample(each.type, each.name) for each in kind.fields}
             return FIXED.get(kind.cls) or kind.cls(**fields)
+        case inspect.NamedTupleType():
+            return kind.cls(*(sample(each.type, each.name) for each in kind.fields))
         case inspect.UnionType():
             return sample(kind.types[0], field)
         case inspect.TupleType():

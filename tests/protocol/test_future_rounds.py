@@ -9,7 +9,7 @@ from lowmere.grid.arrays import pack
 from lowmere.grid.site import DAY
 from lowmere.protocol.codec import Malformed
 from lowmere.protocol.farm import Moment
-from lowmere.protocol.messages import Ack, Check, FallBack, Listing, Masks, Open, Unmask
+from lowmere.protocol.messages import Ack, Check, FallBack, Listing, Masks, Open, Query, Unmask
 from lowmere.protocol.outcome import Outcome, sign
 from tests.protocol.world import FIRST, SETTINGS, SIGNING, World, of_type
 
@@ -83,16 +83,16 @@ def test_the_next_rounds_outcome_is_taken_only_within_the_allowed_skew():
     assert farm.received(Moment(start_s - 119, 0), signed).reply == Ack(2, 2)
 
 
-@pytest.mark.parametrize("kind", [Outcome, Open, Check, Unmask, FallBack, Listing])
+@pytest.mark.parametrize("kind", [Outcome, Open, Check, Query, Unmask, FallBack, Listing])
 def test_no_message_from_the_future_stops_the_rounds_before_it(kind):
     world = after_round_one()
     for site_id, farm in world.farms.items():
         for message in from_next_month(world, site_id, kind):
-            if kind in (Outcome, Open, Unmask):
+            if kind in (Outcome, Open, Query):
                 with pytest.raises(Malformed, match="by the farm's clock"):
                     world.tell(site_id, message)
             else:
-                world.tell(site_id, message)
+                assert not isinstance(world.tell(site_id, message), Masks)
         assert farm.heard_round == 1
     assert [world.play(round).attempts for round in (2, 3)] == [1, 1]
     assert is_running(world, 3)
@@ -136,9 +136,9 @@ def test_a_keeper_that_gives_up_a_future_round_does_not_unmask_a_past_one_again(
     world.disks[keeper] = replace(world.disks[keeper], kept=(NEXT_MONTH, 1, b""))
     world.farms[keeper] = world.boot(keeper)
     world.tell(keeper, of_type(world.heard[keeper], Open)[0])
-    seeds = ask.seeds[len(ask.seeds) // len(ask.cards) :]
-    with pytest.raises(Malformed, match="another set"):
-        world.tell(keeper, replace(ask, cards=ask.cards[1:], seeds=seeds))
+    with pytest.raises(Malformed, match="is past"):
+        world.tell(keeper, of_type(world.heard[keeper], Query)[0])
+    assert world.tell(keeper, replace(ask, left_out=(ONE,), farms=ask.farms - 1)) is None
     world.play(2)
     assert of_type(world.said[keeper], Masks)[-1].round == 2
 

@@ -5,8 +5,19 @@ import pytest
 from msgspec.structs import replace
 
 from lowmere.grid.arrays import pack, unpack
-from lowmere.protocol.messages import Check, Draw, Masks, Meet, Receipt, Rejected, Signed, Unmask, Update
-from lowmere.protocol.records import Accepted, Attempted, Decided, Opened, Proposed, Sealed, Summed
+from lowmere.protocol.messages import (
+    Check,
+    Draw,
+    Masks,
+    Meet,
+    Query,
+    Receipt,
+    Rejected,
+    Signed,
+    Unmask,
+    Update,
+)
+from lowmere.protocol.records import Accepted, Attempted, Decided, Opened, Proposed, Sealed, Summed, Verified
 from tests.protocol.world import World, of_type
 
 ONE = "farm-03"
@@ -81,7 +92,9 @@ def test_an_update_for_a_refused_round_does_not_count_in_the_next_though_the_bas
     assert ONE not in evidence.counted
 
 
-@pytest.mark.parametrize("last_stored", [Opened, Accepted, Sealed, Proposed, Attempted, Summed, Decided])
+@pytest.mark.parametrize(
+    "last_stored", [Opened, Accepted, Sealed, Proposed, Attempted, Summed, Verified, Decided]
+)
 def test_a_new_owner_finishes_the_round_from_any_stored_entry(last_stored):
     clean, world = World().play(1), World()
     world.run(1, until=last_stored)
@@ -93,7 +106,7 @@ def test_a_new_owner_finishes_the_round_from_any_stored_entry(last_stored):
     (evidence,) = world.evidence
     assert (evidence.counted, evidence.weights) == (clean.counted, clean.weights)
     assert evidence.policy.parameters == clean.policy.parameters
-    assert evidence.attempts == (2 if last_stored in (Attempted, Summed) else 1)
+    assert evidence.attempts == (2 if last_stored in (Attempted, Summed, Verified) else 1)
     assert all(farm.version == 1 for farm in world.farms.values())
 
 
@@ -112,6 +125,12 @@ def test_keepers_are_asked_only_once_the_set_is_stored():
     summed = world.owner.advance(world.now)
     world.deliver()
     assert isinstance(summed, Summed)
+    assert not any(of_type(heard, Query | Unmask) for heard in world.heard.values())
+    world.owner.stored(world.now, summed)
+    world.deliver()
+    verified = world.owner.advance(world.now)
+    world.deliver()
+    assert isinstance(verified, Verified)
     assert not any(of_type(heard, Unmask) for heard in world.heard.values())
 
 
@@ -156,13 +175,13 @@ def test_too_few_farms_are_never_summed():
     assert not any(of_type(heard, Check) for heard in world.heard.values())
 
 
-def test_a_farm_whose_seeds_are_junk_is_named_and_left_out_of_the_next_attempt():
+def test_a_farm_whose_seeds_are_junk_is_named_and_left_out_of_the_same_attempt():
     world = World()
     world.network = lambda site, m: (
         [replace(m, seeds=bytes(len(m.seeds)))] if site == ONE and isinstance(m, Draw) else [m]
     )
     evidence = world.play(1)
-    assert (evidence.attempts, evidence.suspects, len(evidence.checked)) == (2, (ONE,), 11)
+    assert (evidence.attempts, list(evidence.named), len(evidence.checked)) == (1, [ONE], 11)
     assert world.play(2).attempts == 1
 
 

@@ -35,10 +35,9 @@ TARIFF = [
 
 
 class World:
-    def __init__(self, farms: int = 12) -> None:
-        self.sites = {
-            f"farm-{i:02}": Site(f"farm-{i:02}", 50, Battery(100, 50, 0.95, 0.03)) for i in range(farms)
-        }
+    def __init__(self, farms: int = 12, **connection: float) -> None:
+        names, battery = [f"farm-{i:02}" for i in range(farms)], Battery(100, 50, 0.95, 0.03)
+        self.sites = {name: Site(name, 50, battery, **connection) for name in names}
         self.terms = Terms.of(SETTINGS, Feeder("feeder", 50 * farms, tuple(self.sites.values())))
         self.identities = {site_id: _identity(site_id) for site_id in self.sites}
         self.disks = dict.fromkeys(self.sites, Saved())

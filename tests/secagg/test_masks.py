@@ -1,48 +1,73 @@
+"""One secure sum from end to end, with no messages: masks, seeds, ranges and what each party refuses."""
+
 import itertools
 import os
 
 import numpy as np
 import pytest
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
 from lowmere.secagg import masks
-from lowmere.secagg.cards import mask_public_key, sign_card
+from lowmere.secagg.cards import mask_public_key, public_key, sign_card
+from lowmere.secagg.field import WORD
+from lowmere.secagg.keeper import KeeperSession
 from lowmere.secagg.keepers import MIN_SUM, draw_keepers
-from lowmere.secagg.masks import MAX_KW, SEED_BYTES, STEPS_PER_KW, Keyring, MaskedSum, Refusal
+from lowmere.secagg.masked_sum import MaskedSum, Share, agreed_total
+from lowmere.secagg.masks import MAX_VALUES, SEED_BYTES, Keyring, Refusal, SumTerms
+from lowmere.secagg.proof import SKETCH_WORDS
+from lowmere.secagg.ranges import MAX_CONNECTION_KW, TOP_LEVEL, Connection, Kind
 
 ENROLMENT = os.urandom(32)
-ENROLMENT_PUBLIC = Ed25519PrivateKey.from_private_bytes(ENROLMENT).public_key().public_bytes_raw()
-CONTEXT = b"round 1, attempt 1"
-LENGTH = 500
+LENGTH, CHALLENGE = 500, 123_456_789
+CONNECTION = Connection(511, 511)  # so that a step is 2 kW
+STEP_KW = 2
+
+
+def terms_of(kind=Kind.BOUND, name=b"round 1, attempt 1", subject=b"", noise_kw=0.0) -> SumTerms:
+    return SumTerms(name, subject, bytes([kind] * LENGTH), noise_kw)
 
 
 class Farms:
-    def __init__(self, count=12):
-        self.secrets = {f"farm-{n}": os.urandom(32) for n in range(count)}
+    def __init__(self, count=12, connection=CONNECTION, **terms):
+        self.secrets = {f"farm-{n}": bytes([n % 256, n // 256] * 16) for n in range(count)}
         self.cards = {s: sign_card(ENROLMENT, s, "f", mask_public_key(k)) for s, k in self.secrets.items()}
         self.rings = {site: self.restarted(site) for site in self.cards}
         self.groups = draw_keepers("f", 0, self.cards)
         self.group_cards = [[self.cards[site] for site in group] for group in self.groups]
+        self.terms, self.connection = terms_of(**terms), connection
 
     def restarted(self, site):
-        return Keyring(self.secrets[site], self.cards[site], ENROLMENT_PUBLIC)
+        return Keyring(self.secrets[site], self.cards[site], public_key(ENROLMENT))
 
-    def mask(self, site, values):
-        return self.rings[site].mask(values, self.group_cards, CONTEXT)
+    def share(self, site, values, groups=None):
+        ring = self.rings[site]
+        levels = ring.levels(values, self.connection, self.terms)
+        groups = self.group_cards if groups is None else groups
+        return Share(*ring.mask(levels, self.connection, groups, self.terms), self.connection)
 
     def collect(self, draws):
-        total = MaskedSum(LENGTH, self.groups)
+        total = MaskedSum(self.terms, [keeper for group in self.groups for keeper in group])
         for site, values in zip(reversed(self.cards), draws, strict=False):
-            assert total.add(site, *self.mask(site, values))
+            assert total.add(site, self.share(site, values))
+        total.close(CHALLENGE)
         return total
 
+    def request(self, total, keeper):
+        seeds = b"".join(total.seed_for(keeper, site) for site in total.sites)
+        return [self.cards[site] for site in total.sites], [self.connection] * len(total.sites), seeds
+
+    def ask(self, total, keeper):
+        """The keeper's session, and its sketches."""
+        session = KeeperSession(self.rings[keeper], self.terms, CHALLENGE)
+        words = session.sketches(*self.request(total, keeper))
+        return session, np.frombuffer(words, WORD).reshape(-1, SKETCH_WORDS)
+
     def answer(self, total, keeper):
-        cards = [self.cards[site] for site in total.sites]
-        return self.rings[keeper].unmask(cards, total.seeds_for(keeper), CONTEXT, LENGTH)
+        return self.ask(total, keeper)[0].total((), len(total.sites))
 
     def reveal(self, total):
-        return total.reveal([self.answer(total, group[0]) for group in self.groups])
+        assert not total.judge([{k: self.ask(total, k)[1] for k in group} for group in self.groups]).left_out
+        return total.reveal(total.sites, [self.answer(total, group[0]) for group in self.groups])
 
 
 @pytest.fixture
@@ -55,20 +80,35 @@ def draws_of(count):
 
 
 @pytest.mark.parametrize(("enrolled", "summed"), [(8, 8), (12, 12), (30, 8), (300, 280)])
-def test_any_member_of_each_group_opens_a_tight_upper_bound(enrolled, summed):
+def test_a_groups_members_agree_and_open_a_tight_upper_bound(enrolled, summed):
     farms, draws = Farms(enrolled), draws_of(summed)
     total = farms.collect(draws)
-    answers = [[farms.answer(total, keeper) for keeper in group] for group in farms.groups]
-    for chosen in itertools.product(*answers):
-        excess = total.reveal(chosen) - draws.sum(axis=0)
-        assert excess.min() >= 0
-        assert excess.max() <= summed / STEPS_PER_KW
+    assert all(len({farms.answer(total, keeper) for keeper in group}) == 1 for group in farms.groups)
+    excess_kw = farms.reveal(total) - draws.sum(axis=0)
+    assert excess_kw.min() >= 0 and excess_kw.max() <= 6 * STEP_KW * summed**0.5
 
 
-@pytest.mark.parametrize("total_kw", [8e6, -8e6])
-def test_four_times_a_two_gigawatt_cap_does_not_wrap_round(farms, total_kw):
-    total = farms.collect(np.full((8, LENGTH), total_kw / 8))
-    assert (farms.reveal(total) == total_kw).all()
+def test_rounding_is_unbiased():
+    farms = Farms(100, kind=Kind.DRAW)
+    error_kw = farms.reveal(farms.collect(np.full((100, LENGTH), 1.3))) - 130
+    assert abs(error_kw.mean()) < 1 and error_kw.std() < STEP_KW / 2 * 100**0.5
+
+
+@pytest.mark.parametrize("kind", Kind)
+@pytest.mark.parametrize("value", [1e12, -1e12])
+def test_sixteen_of_the_largest_connections_do_not_wrap_round(kind, value):
+    farms = Farms(16, Connection(MAX_CONNECTION_KW, MAX_CONNECTION_KW), kind=kind)
+    ranges = {Kind.DEMAND: (0, 4e5), Kind.VARIANCE: (0, 1e6)}
+    expected = 16 * ranges.get(kind, (-2e5, 2e5))[value > 0]
+    assert farms.reveal(farms.collect(np.full((16, LENGTH), value))) == pytest.approx(expected, abs=10_000)
+
+
+def test_no_value_is_out_of_range_and_an_unknown_one_counts_as_the_highest(farms):
+    values = np.resize([np.nan, np.inf, 1e9, -np.inf, -1e9], LENGTH)
+    assert (
+        farms.rings["farm-0"].levels(values, CONNECTION, farms.terms)[:5].tolist()
+        == [TOP_LEVEL] * 3 + [0] * 2
+    )
 
 
 def test_a_keeper_that_restarted_gives_the_same_answer(farms):
@@ -79,47 +119,54 @@ def test_a_keeper_that_restarted_gives_the_same_answer(farms):
 
 
 def looks_random(words):
-    return 0.45 < np.unpackbits(words.view(np.uint8)).mean() < 0.55
+    bits = np.unpackbits(words.astype(WORD).view(np.uint8)).reshape(-1, 32)
+    return 0.45 < bits.mean() * 32 / 31 < 0.55
 
 
 def test_asking_a_farm_twice_in_one_context_shows_nothing(farms):
-    first, second = (np.frombuffer(farms.mask("farm-0", np.zeros(LENGTH))[0], "<u4") for _ in range(2))
-    assert looks_random(first)
-    assert looks_random(first - second)
+    values = np.ones(LENGTH)
+    first = farms.share("farm-0", values)
+    farms.rings["farm-0"] = farms.restarted("farm-0")
+    assert farms.share("farm-0", values) == first
+    words = np.frombuffer(first.masked, WORD).astype(np.int64)
+    assert looks_random(words)
+    for other in farms.share("farm-0", values + 2), farms.share("farm-0", values, farms.group_cards[::-1]):
+        assert looks_random((np.frombuffer(other.masked, WORD) - words) % (2**31 - 1))
 
 
-def test_every_group_is_needed(farms):
+def test_every_group_is_needed():
+    farms = Farms(kind=Kind.DEMAND)
     total = farms.collect(np.zeros((10, LENGTH)))
     answers = [farms.answer(total, group[0]) for group in farms.groups]
+    assert not total.reveal(total.sites, answers).any()
     for two in itertools.combinations(answers, 2):
-        revealed = total.reveal([*two, bytes(4 * LENGTH)])
-        assert looks_random((revealed * STEPS_PER_KW).astype("<i4"))
+        assert looks_random(total.reveal(total.sites, two) * 128)
 
 
-def test_seeds_open_only_for_their_keeper_context_and_farm(farms):
-    total = farms.collect(draws_of(10))
-    keeper, neighbour = farms.groups[0][:2]
-    cards, seeds = [farms.cards[site] for site in total.sites], total.seeds_for(keeper)
-    flipped = seeds[:20] + bytes([seeds[20] ^ 1]) + seeds[21:]
-    for site, *request in [
-        (neighbour, cards, seeds, CONTEXT),
-        (keeper, cards, seeds, b"round 1, attempt 2"),
-        (keeper, cards[::-1], seeds, CONTEXT),
-        (keeper, cards, flipped, CONTEXT),
+def test_one_total_is_never_agreed():
+    agreed = [agreed_total(dict(zip("abc", each, strict=False))) for each in ("x", "xy", "xyz", "xyy")]
+    assert agreed == [None, None, None, "y"]
+
+
+def test_seeds_open_only_for_their_keeper_terms_farm_and_connection(farms):
+    total, (keeper, neighbour, _) = farms.collect(draws_of(12)), farms.groups[0]
+    seed = total.seed_for(keeper, "farm-0")
+    right = {"card": farms.cards["farm-0"], "connection": CONNECTION, "wrapped": seed, "terms": farms.terms}
+    assert farms.rings[keeper].unwrap(**right) and not farms.rings[neighbour].unwrap(**right)
+    others = [{"name": b"round 1, attempt 2"}, {"subject": b"x"}, {"kind": Kind.DRAW}, {"noise_kw": 1}]
+    for change in [
+        {"card": farms.cards["farm-1"]},
+        {"connection": Connection(511, 512)},
+        {"wrapped": seed[:20] + bytes([seed[20] ^ 1]) + seed[21:]},
+        *({"terms": terms_of(**each)} for each in others),
     ]:
-        with pytest.raises(Refusal, match="not for this keeper"):
-            farms.rings[site].unmask(*request, LENGTH)
+        assert farms.rings[keeper].unwrap(**right | change) is None
 
 
 def test_a_seed_cannot_be_handed_back_to_its_sender(farms):
-    total = farms.collect(draws_of(12))
-    keeper, other = farms.groups[0][:2]
-    at = total.sites.index(other) * SEED_BYTES
-    sent_to_other = farms.mask(keeper, np.zeros(LENGTH))[1][SEED_BYTES : 2 * SEED_BYTES]
-    seeds = total.seeds_for(keeper)
-    seeds = seeds[:at] + sent_to_other + seeds[at + SEED_BYTES :]
-    with pytest.raises(Refusal, match="not for this keeper"):
-        farms.rings[keeper].unmask([farms.cards[site] for site in total.sites], seeds, CONTEXT, LENGTH)
+    total, (keeper, other, _) = farms.collect(draws_of(12)), farms.groups[0]
+    sent = total.seed_for(other, keeper)
+    assert farms.rings[keeper].unwrap(farms.cards[other], CONNECTION, sent, farms.terms) is None
 
 
 def bad_cards(genuine):
@@ -135,63 +182,76 @@ def bad_cards(genuine):
 
 
 def test_bad_cards_are_refused_even_after_the_genuine_one_was_cached(farms):
-    total, keeper = farms.collect(draws_of(12)), farms.groups[0][0]
+    total, (keeper, other, _) = farms.collect(draws_of(12)), farms.groups[0]
     farms.answer(total, keeper)
-    ring, groups = farms.rings[keeper], farms.group_cards
-    for reason, card in bad_cards(groups[0][1]):
+    for reason, card in bad_cards(farms.cards[other]):
         with pytest.raises(Refusal, match=reason):
-            ring.mask(np.zeros(LENGTH), [[card], *groups[1:]], CONTEXT)
-    cards = [farms.cards[site] for site in total.sites]
-    for reason, card in bad_cards(cards[0]):
-        with pytest.raises(Refusal, match=reason):
-            ring.unmask([card, *cards[1:]], total.seeds_for(keeper), CONTEXT, LENGTH)
+            farms.share(keeper, np.zeros(LENGTH), [[card], *farms.group_cards[1:]])
+        assert not farms.rings[keeper].unwrap(card, CONNECTION, total.seed_for(keeper, other), farms.terms)
+
+
+def test_a_bad_card_does_not_stop_a_keeper_meeting_the_rest(farms):
+    ring, genuine = farms.rings["farm-0"], farms.cards["farm-1"]
+    ring.meet([*(card for _, card in bad_cards(genuine)), genuine])
+    assert list(ring._agreed) == [genuine]
 
 
 def test_a_farm_refuses_too_few_empty_or_overlapping_groups(farms):
     a, b, c = farms.group_cards
     for groups in [[], [a, b], [a, b, []], [a, b, [a[0]]], [a + b[:1], b[1:], c]]:
         with pytest.raises(Refusal):
-            farms.rings["farm-0"].mask(np.zeros(LENGTH), groups, CONTEXT)
+            farms.share("farm-0", np.zeros(LENGTH), groups)
 
 
-@pytest.mark.parametrize("values", [[np.nan], [np.inf], [-2.0 * MAX_KW], [], [[1.0]]])
-def test_a_farm_refuses_values_that_would_spoil_the_sum(farms, values):
+@pytest.mark.parametrize(
+    ("kinds", "noise_kw"), [(b"", 0), (bytes(MAX_VALUES + 1), 0), (b"\4", 0), (b"\0", -1), (b"\0", np.nan)]
+)
+def test_impossible_terms_are_refused(kinds, noise_kw):
     with pytest.raises(Refusal):
-        farms.mask("farm-0", values)
+        SumTerms(b"", b"", kinds, noise_kw)
 
 
 def test_a_keeper_refuses_small_padded_or_misshapen_sets(farms):
     total, keeper = farms.collect(draws_of(MIN_SUM)), farms.groups[0][0]
-    cards, seeds = [farms.cards[site] for site in total.sites], total.seeds_for(keeper)
-    for reason, some_cards, some_seeds, length in [
-        ("at least", cards[1:], seeds[SEED_BYTES:], LENGTH),
-        ("twice", cards[:1] * MIN_SUM, seeds[:SEED_BYTES] * MIN_SUM, LENGTH),
-        ("bytes", cards, seeds[:-1], LENGTH),
-        ("values", cards, seeds, 1 << 40),
-        ("values", cards, seeds, -1),
+    cards, connections, seeds = farms.request(total, keeper)
+    for some_cards, some_seeds, left_out, count in [
+        (cards, seeds, total.sites[:1], MIN_SUM - 1),
+        (cards, seeds, total.sites[:1], MIN_SUM),
+        (cards[:1] * MIN_SUM, seeds[:SEED_BYTES] * MIN_SUM, (), MIN_SUM),
+        (cards, bytes(SEED_BYTES) + seeds[SEED_BYTES:], (), MIN_SUM),
     ]:
-        with pytest.raises(Refusal, match=reason):
-            farms.rings[keeper].unmask(some_cards, some_seeds, CONTEXT, length)
+        session = KeeperSession(farms.rings[keeper], farms.terms, CHALLENGE)
+        session.sketches(some_cards, connections, some_seeds)
+        with pytest.raises(Refusal, match="at least 8"):
+            session.total(left_out, count)
+    for request in (cards, connections, seeds[:-1]), (cards, connections[1:], seeds):
+        with pytest.raises(Refusal, match="for each card"):
+            session.sketches(*request)
 
 
-def test_duplicate_misshapen_and_late_draws_change_nothing(farms):
-    total = farms.collect(np.ones((10, LENGTH)))
-    masked, seeds = farms.mask("farm-0", np.ones(LENGTH))
-    assert not total.add("farm-11", *farms.mask("farm-11", np.ones(LENGTH)))
-    assert not total.add("farm-0", masked[:-1], seeds)
-    assert not total.add("farm-0", masked, seeds + b"x")
-    total.seeds_for(farms.groups[0][0])
-    assert not total.add("farm-0", masked, seeds)
-    assert (farms.reveal(total) == 10).all()
+def test_duplicate_misshapen_and_late_draws_change_nothing():
+    farms = Farms(kind=Kind.DRAW)
+    total = MaskedSum(farms.terms, [keeper for group in farms.groups for keeper in group])
+    shares = {site: farms.share(site, np.ones(LENGTH)) for site in farms.cards}
+    late = shares.pop("farm-0")
+    assert all(total.add(site, share) for site, share in shares.items())
+    assert not total.add("farm-11", farms.share("farm-11", np.full(LENGTH, 9)))
+    assert not total.add("farm-0", late._replace(masked=late.masked[:-1]))
+    assert not total.add("farm-0", late._replace(seeds=late.seeds + b"x"))
+    total.close(CHALLENGE)
+    assert not total.add("farm-0", late)
+    assert (farms.reveal(total) == 11).all()
 
 
-@pytest.mark.parametrize("sizes", [[4 * LENGTH] * 2, [4 * LENGTH, 4 * LENGTH, 4]])
-def test_missing_or_misshapen_answers_are_refused(farms, sizes):
-    with pytest.raises(Refusal):
-        farms.collect(draws_of(8)).reveal([bytes(size) for size in sizes])
-
-
-def test_a_full_cache_stays_bounded_and_right(farms, monkeypatch):
-    monkeypatch.setattr(masks, "MAX_CACHED_CARDS", 4)
+def test_a_full_cache_stays_bounded_and_right(monkeypatch):
+    monkeypatch.setattr(masks, "MAX_FARMS", 4)
+    farms = Farms(kind=Kind.DRAW)
     assert (farms.reveal(farms.collect(np.ones((12, LENGTH)))) == 12).all()
     assert max(len(ring._agreed) for ring in farms.rings.values()) <= 4
+
+
+@pytest.mark.parametrize("count", [8, 100])
+def test_the_noise_is_as_large_in_a_small_sum_as_in_a_large_one(count):
+    farms = Farms(count, kind=Kind.DRAW, noise_kw=100.0)
+    noise_kw = farms.reveal(farms.collect(np.ones((count, LENGTH)))) - count
+    assert noise_kw.min() >= 0 and (noise_kw.mean(), noise_kw.std()) == pytest.approx((100, 100), rel=0.2)

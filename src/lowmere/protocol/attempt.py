@@ -117,19 +117,38 @@ class Attempt:
         if min(map(len, groups)) < QUORUM:
             return None
         if not self._verdict or self._verdict[0] != len(sketched):
-            self._verdict = len(sketched), self._sum.judge([list(map(self._words, each)) for each in groups])
+            words = [{keeper: self._words(keeper) for keeper in group} for group in groups]
+            self._verdict = len(sketched), self._sum.judge(words)
         return self._verdict[1]
 
     def undecided(self) -> list[list[str]]:
-        """The groups in which no two keepers have given the same total."""
+        """The groups in which no two keepers whose totals count have given the same one."""
         return [group for group in self.groups if self._total_of(group) is None]
+
+    def is_divided(self, group: list[str]) -> bool:
+        """Whether the keepers of an undecided group have differed, on sketches or on totals."""
+        sketched = self._sketched().intersection(group)
+        return len(self._totals.keys() & group) > 1 or sketched != self._backers(group)
 
     def reveal(self) -> Floats:
         """The sum of the farms that passed. Call it only when no group is undecided."""
         return self._sum.reveal(self.passed, [self._total_of(group) or b"" for group in self.groups])
 
     def _total_of(self, group: list[str]) -> bytes | None:
-        return agreed_total({keeper: self._totals[keeper] for keeper in group if keeper in self._totals})
+        return agreed_total({each: self._totals[each] for each in self._backers(group) & self._totals.keys()})
+
+    def _backers(self, group: list[str]) -> set[str]:
+        """The keepers that hold the very shares that passed. Only their totals count.
+
+        Otherwise a keeper could give its two fellows different seeds for its own share, and side with the
+        first on the proof and with the second on the total.
+        """
+        assert self._verdict
+        verdict, number = self._verdict[1], self.groups.index(group)
+        is_in = np.array([site_id not in verdict.left_out for site_id in self.sites])
+        accepted = verdict.sketches[number][is_in]
+        sketched = self._sketched().intersection(group)
+        return {keeper for keeper in sketched if np.array_equal(self._words(keeper)[is_in], accepted)}
 
     def _sketched(self) -> set[str]:
         return {keeper for keeper, parts in self._sketches.items() if len(parts) == len(self._parts)}

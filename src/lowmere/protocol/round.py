@@ -57,7 +57,7 @@ from lowmere.secagg.keepers import MIN_SUM
 BATCH_S = 0.25  # Updates wait this long for company, since a transaction costs far more than an update.
 MAX_ATTEMPTS = 3  # by one owner in one round
 KEEPER_S_PER_FARM = 0.002  # A new keeper agrees a key with every farm, on a small computer.
-MAX_DISPUTED = 2  # farms that may be left out because keepers differ on them, before others are seated
+MAX_DISPUTED = 2  # farms that may be left out with nobody to blame, before others are seated
 
 
 class Send(NamedTuple):
@@ -280,11 +280,14 @@ class RoundMachine:
         if not verdict:
             return self._try_again(now, log, attempt.silent(), [])
         too_few = len(attempt.sites) - len(verdict.left_out) < MIN_SUM
-        if len(verdict.disputed) > (0 if too_few else MAX_DISPUTED) and not self._is_last_attempt(log):
-            return self._try_again(now, log, [], [attempt.groups[group] for group in verdict.divided])
-        return Verified(
-            log.opened.round, attempt.check.attempt, tuple(sorted(verdict.left_out)), verdict.named
-        )
+        silent, divided = attempt.silent(), [attempt.groups[group] for group in sorted(verdict.divided)]
+        could_help = (silent or divided) and not self._is_last_attempt(log)
+        if len(verdict.disputed) > (0 if too_few else MAX_DISPUTED) and could_help:
+            return self._try_again(now, log, silent, divided)
+        if verdict.disputed:  # The next round's keepers can then name these farms, or take them in.
+            self._panel.pass_over([], [silent, *(each for each in divided if verdict.disputed & set(each))])
+        left_out = tuple(sorted(verdict.left_out))
+        return Verified(log.opened.round, attempt.check.attempt, left_out, verdict.named)
 
     def _finish_check(self, now: float, log: RoundLog, attempt: Attempt) -> Entry | None:
         if len(attempt.passed) < MIN_SUM:
@@ -295,8 +298,7 @@ class RoundMachine:
         silent = [keeper for group in undecided for keeper in group if keeper in attempt.silent()]
         if silent and not self._reached(now, attempt.ends_s):
             return None
-        divided = [group for group in undecided if len(set(group) - set(silent)) > 1]
-        return self._try_again(now, log, silent, divided)
+        return self._try_again(now, log, silent, list(filter(attempt.is_divided, undecided)))
 
     def _awaits_keepers(self, now: float, attempt: Attempt, is_stuck: bool) -> bool:
         """A keeper that has lost its connection is waited for only if there can be no sum without it."""
@@ -307,7 +309,7 @@ class RoundMachine:
     def _try_again(
         self, now: float, log: RoundLog, silent: list[str], divided: list[list[str]]
     ) -> Entry | None:
-        self._panel.pass_over(silent, [keeper for group in divided for keeper in group])
+        self._panel.pass_over(silent, divided)
         self._attempt = None
         return self._start_check(now, log)
 

@@ -1,7 +1,7 @@
 """The owner's part in one secure sum: it holds the masked shares, judges their proofs, and adds them up.
 
-No one keeper's word counts for anything. A farm passes on the word of two keepers of each group, and is
-named only on the word of all three, of whom one is honest even if two are not.
+No one keeper's word counts for anything. A farm passes on the word of two keepers of each group. It is named
+only if it fails whichever keepers are believed, since one of a group's three is honest even if two are not.
 """
 
 import itertools
@@ -37,8 +37,9 @@ class Verdict(NamedTuple):
 
     left_out: frozenset[str]
     named: dict[str, str]  # those of them that are surely at fault, and why
-    disputed: frozenset[str]  # those of them on which keepers differ, so that nobody can be blamed
+    disputed: frozenset[str]  # the others, for which nobody can be blamed
     divided: frozenset[int]  # the groups that differ on any of those
+    sketches: Words  # group x farm x word: those by which farms were passed
 
 
 class MaskedSum:
@@ -74,25 +75,35 @@ class MaskedSum:
         start = self._offsets[keeper]
         return self.shares[site_id].seeds[start : start + SEED_BYTES]
 
-    def judge(self, groups: Sequence[Sequence[Words]]) -> Verdict:
-        """`groups` has at least QUORUM keepers' sketches for each group, each as farm x word."""
-        sites, votes = np.array(self.sites), [_vote(group) for group in groups]
-        sketches, agreed, unanimous = map(np.array, zip(*votes, strict=True))
-        opened = sketches.sum(0, dtype=np.int64)
-        is_true = np.array([holds(rest + own, w) for rest, (own, w) in zip(opened, self._own, strict=True)])
-        unreadable = sketches[..., 0] == UNREADABLE
-        passed = is_true & agreed.all(0) & ~unreadable.any(0)
-        certain = unanimous & np.array([[len(group) == GROUP_SIZE] for group in groups])
-        named = dict.fromkeys(sites[~passed & certain.all(0)].tolist(), OUT_OF_RANGE)
-        named |= dict.fromkeys(sites[(unreadable & certain).any(0)].tolist(), BAD_SEEDS)
-        disputed = ~passed & ~np.isin(sites, list(named)) & ~unanimous.all(0)
-        divided = np.flatnonzero((~unanimous[:, disputed]).any(1))
+    def judge(self, groups: Sequence[Mapping[str, Words]]) -> Verdict:
+        """`groups` has the sketches of at least QUORUM keepers of each group, each as farm x word."""
+        sites = np.array(self.sites)
+        sketches, agreed, unanimous = map(np.array, zip(*(_vote(g, sites) for g in groups), strict=True))
+        is_true = np.array([self._holds(farm, sketches[:, farm]) for farm in range(len(sites))])
+        passed = is_true & agreed.all(0)
+        faults = {farm: self._fault(farm, groups) for farm in np.flatnonzero(~passed).tolist()}
+        disputed = [farm for farm, fault in faults.items() if not fault]
         return Verdict(
             frozenset(sites[~passed].tolist()),
-            named,
+            {str(sites[farm]): fault for farm, fault in faults.items() if fault},
             frozenset(sites[disputed].tolist()),
-            frozenset(divided.tolist()),
+            frozenset(np.flatnonzero((~unanimous[:, disputed]).any(1)).tolist()),
+            sketches,
         )
+
+    def _holds(self, farm: int, sketches: Words) -> bool:
+        """Whether the farm's proofs are true, given one sketch from each group."""
+        own, weights = self._own[farm]
+        return UNREADABLE not in sketches[:, 0] and holds(sketches.sum(0, dtype=np.int64) + own, weights)
+
+    def _fault(self, farm: int, groups: Sequence[Mapping[str, Words]]) -> str | None:
+        """Why a farm that did not pass is surely at fault; None if keepers could have made it fail."""
+        told = [np.unique([words[farm] for words in group.values()], axis=0) for group in groups]
+        is_whole = [len(group) == GROUP_SIZE for group in groups]
+        if any((each[:, 0] == UNREADABLE).all() for each in itertools.compress(told, is_whole)):
+            return BAD_SEEDS
+        could_hold = any(self._holds(farm, np.array(choice)) for choice in itertools.product(*told))
+        return OUT_OF_RANGE if all(is_whole) and not could_hold else None
 
     def reveal(self, site_ids: Sequence[str], totals: Sequence[bytes]) -> Floats:
         """The sum of these farms' values, with noise, given each group's agreed total for them."""
@@ -108,11 +119,16 @@ def agreed_total(totals: Mapping[str, bytes]) -> bytes | None:
     return next((total for total, votes in Counter(totals.values()).items() if votes >= QUORUM), None)
 
 
-def _vote(group: Sequence[Words]) -> tuple[Words, np.ndarray, np.ndarray]:
+def _vote(group: Mapping[str, Words], sites: np.ndarray) -> tuple[Words, np.ndarray, np.ndarray]:
     """The sketches of the two keepers that agree on most farms; where those two agree; and where all do.
 
-    One pair speaks for every farm, so that the same two can agree on a total afterwards.
+    One pair speaks for every farm, so that the same two can agree on a total afterwards. Any farm can part
+    two keepers over its own share, so the share of a pair's third keeper counts only to break a tie.
     """
-    pairs = [(first, (first == second).all(1)) for first, second in itertools.combinations(group, QUORUM)]
-    sketches, agreed = max(pairs, key=lambda pair: int(pair[1].sum()))
-    return sketches, agreed, np.all([agrees for _, agrees in pairs], axis=0)
+    pairs = []
+    for first, second in itertools.combinations(group, QUORUM):
+        agrees = (group[first] == group[second]).all(1)
+        is_third = np.isin(sites, list(group.keys() - {first, second}))
+        pairs.append(((int((agrees | is_third).sum()), int(agrees.sum())), group[first], agrees))
+    _, sketches, agreed = max(pairs, key=lambda pair: pair[0])
+    return sketches, agreed, np.all([agrees for *_, agrees in pairs], axis=0)

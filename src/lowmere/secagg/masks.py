@@ -6,6 +6,7 @@
 A seed opens only under the terms of its sum, and with the name and connection that its farm gave.
 """
 
+import contextlib
 import hashlib
 import hmac
 from collections.abc import Sequence
@@ -115,7 +116,8 @@ class Keyring:
     def meet(self, cards: Sequence[Card]) -> None:
         """Do ahead of time the slow part of `unwrap`."""
         for card in cards:
-            self._keys(card)
+            with contextlib.suppress(Refusal):  # One bad card must not keep it from meeting the rest.
+                self._keys(card)
 
     def _derive(self, purpose: bytes, digest: bytes) -> bytes:
         return hmac.digest(self._deriving, digest + purpose, "sha256")[:_SECRET_BYTES]
