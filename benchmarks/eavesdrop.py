@@ -16,8 +16,11 @@ from lowmere.fleet.folder import Fleet
 from lowmere.grid.arrays import unpack
 from lowmere.protocol.attempt import Attempt
 from lowmere.protocol.merge import CheckedMerge
-from lowmere.protocol.messages import Check, Draw, Masks, Unmask, Update
-from lowmere.secagg.masks import STEPS_PER_KW
+from lowmere.protocol.messages import Check, Draw, Masks, Sketch, Unmask, Update
+from lowmere.protocol.policy import sum_layout
+from lowmere.secagg.field import WORD
+from lowmere.secagg.proof import add_levels
+from lowmere.secagg.ranges import from_total, lows_and_steps
 from lowmere.sim.study import Study, StudyOptions
 
 MISSED, TARGET_MISSED, RETRY_EVERY = 0.05, 1 / 3, 3
@@ -52,13 +55,13 @@ class Tap:
         sends = self._owner.outbox()
         for _, message in sends:
             if isinstance(message, Check) and not (self._attempt and message == self._attempt.check):
-                self._attempt = Attempt(message, set(), 0.0)
+                self._attempt = Attempt(self._owner.terms.feeder.feeder_id, message, set(), 0.0)
                 self._choose_missing(message)
             elif isinstance(message, Unmask):
-                self._attempt.asked = True
+                self._attempt.left_out = message.left_out
         return sends
 
-    def received(self, now: float, site_id: str, message: Update | Draw | Masks) -> None:
+    def received(self, now: float, site_id: str, message: Update | Draw | Sketch | Masks) -> None:
         row = self._fleet.row(site_id)
         if isinstance(message, Update):
             told = message.contribution
@@ -66,17 +69,21 @@ class Tap:
             self._seen.updates[row, message.round - 1, : len(values)] = values
         elif isinstance(message, Draw):
             if row in self._seen.targets.values():
-                self._seen.draws_kw[row, message.round - 1] = (
-                    np.frombuffer(message.masked, "<i4") / STEPS_PER_KW
-                )
+                self._seen.draws_kw[row, message.round - 1] = self._as_if_unmasked_kw(message)
             if self._missing[row]:
                 return
-            self._attempt.add_draw(self._owner.attendance.present[site_id], message)
-        else:
+            self._attempt.add_draw(self._owner.attendance.present[site_id], message.connection, message)
+        elif isinstance(message, Masks):
             self._open(site_id, message)
             if message.attempt == 1 and message.round % RETRY_EVERY == 0:
                 return
         self._owner.received(now, site_id, message)
+
+    def _as_if_unmasked_kw(self, draw: Draw) -> np.ndarray:
+        kinds, connections = sum_layout(self._attempt.check.candidates).kinds, [draw.connection]
+        total = np.zeros(len(kinds), np.int64)
+        add_levels(total, np.frombuffer(draw.masked, WORD), kinds, lows_and_steps(connections)[1][0])
+        return from_total(total, kinds, connections)
 
     def _choose_missing(self, check: Check) -> None:
         targets = [self._seen.targets["largest"], self._seen.targets["middling"]]
@@ -90,10 +97,10 @@ class Tap:
 
     def _open(self, site_id: str, masks: Masks) -> None:
         attempt, seen = self._attempt, self._seen
-        if attempt.unanswered() and not attempt.add_masks(site_id, masks) and not attempt.unanswered():
+        if attempt.undecided() and not attempt.add_masks(site_id, masks) and not attempt.undecided():
             seen.rounds.append(masks.round - 1)
-            seen.sets.append(np.isin(self._fleet.site_ids, attempt.sites))
-            seen.sums_kw.append(attempt.reveal(lambda _: True)[0])
+            seen.sets.append(np.isin(self._fleet.site_ids, attempt.passed))
+            seen.sums_kw.append(attempt.reveal())
 
 
 def eavesdrop(fleet: Fleet, noise_kw: float | None = None, processes: int | None = None) -> Seen:
@@ -114,6 +121,12 @@ def eavesdrop(fleet: Fleet, noise_kw: float | None = None, processes: int | None
 
 
 def set_noise(study: Study, noise_kw: float | None) -> None:
-    for owner in study._owners.values() if noise_kw is not None else ():
+    """It sets the farms' floor too."""
+    if noise_kw is None:
+        return
+    study._identities = {
+        site_id: replace(identity, least_noise_kw=noise_kw) for site_id, identity in study._identities.items()
+    }
+    for owner in study._owners.values():
         merge = CheckedMerge(owner.terms.feeder, noise_kw=noise_kw)
         owner.terms = replace(owner.terms, noise_kw=noise_kw, merge=merge)

@@ -1,6 +1,7 @@
 """Measure what the feeder's meter, less the secure sum of real draw, shows of a farm that is not in the sum.
 
-This is a model of the two figures, with the real noise, and not a tap on a run. docs/security.md explains.
+This is a model of the two figures, and not a tap on a run. It has the keepers' noise, but leaves out the
+farms' rounding, which hides a little more. docs/security.md explains.
 """
 
 import argparse
@@ -12,7 +13,7 @@ from lowmere.fleet.synthetic import HISTORY_DAYS, generate
 from lowmere.grid.arrays import Floats
 from lowmere.grid.site import DAY, INTERVALS_PER_HOUR
 from lowmere.report.yardsticks import planning_alone
-from lowmere.secagg.noise import noise_for, noise_share
+from lowmere.secagg.noise import noise_for
 from lowmere.sim.ledger import Ledger
 
 METER_GAIN = 0.99
@@ -39,7 +40,7 @@ def estimate_kw(rng: np.random.Generator, draw_kw: Floats, farm: int, cap_kw: fl
     farms, intervals = draw_kw.shape
     is_present = rng.random((farms, intervals // INTERVALS_PER_HOUR)) >= case.others_missing
     is_present[farm] = False
-    noise_kw = np.min([noise_share(rng, intervals, noise_for(cap_kw), 1) for _ in range(case.sums)], axis=0)
+    noise_kw = rng.exponential(noise_for(cap_kw), (case.sums, intervals)).min(0)
     summed_kw = (draw_kw * is_present.repeat(INTERVALS_PER_HOUR, axis=1)).sum(0) + noise_kw
     true_kw = draw_kw.sum(0) + case.non_members * cap_kw * rng.normal(1, 0.2, intervals)
     measured_kw = METER_GAIN * true_kw * rng.normal(1, METER_ERROR, intervals)

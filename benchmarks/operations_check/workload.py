@@ -253,7 +253,7 @@ class Workload:
 
     async def _invite(self, who: str, sites: list[str]) -> dict[str, str]:
         inviter = Inviter(self._coop.office / "keys", self._coop.operator())
-        tokens, keys = inviter.invite(FEEDER, sites)
+        tokens, keys = inviter.invite(FEEDER, sites, 0.0, self._coop.round_s)
         body = to_builtins({"enrolment_key": inviter.public_key, "keys": keys, "life_s": 3600})
         says = f"invited farm {sites[0]} " if len(sites) == 1 else "invited"
         await self._coop.insist(who, "invite", f"POST {AT}/invitations", body, says=says)

@@ -1,4 +1,5 @@
 import asyncio
+import contextlib
 import csv
 import http.client
 import json
@@ -16,6 +17,7 @@ from msgspec.structs import replace
 from lowmere.coop.keys import CoopKeys
 from lowmere.coop.operator import read_operator_config
 from lowmere.coordinator.api.server import ROUTES
+from lowmere.coordinator.config import read_replica_config
 from lowmere.errors import UserError
 from lowmere.farm import joining
 from lowmere.farm.config import read_farm_config
@@ -24,7 +26,11 @@ from lowmere.farm.link.wire import dialler
 from lowmere.farm.renewal import keep_renewed
 from lowmere.protocol.joining import Token
 from lowmere.protocol.messages import Hello, Rejected, Renew
+from lowmere.protocol.settings import Settings
+from lowmere.protocol.terms import Terms
 from lowmere.secagg.cards import Invitation
+from lowmere.store.client import Client
+from lowmere.store.register import read_register
 from lowmere.trust.authority import load_key, new_key, public_der, write_certificate
 
 pytestmark = pytest.mark.cluster
@@ -199,3 +205,25 @@ async def test_a_farm_moves_to_another_feeder_and_its_old_keys_do_not(coop):
     async with coop.running(new) as controller:
         assert controller.machine.outcome.feeder_id == "new/feeder"
     assert isinstance(await coop.greeting(old, Hello(new.identity().card, True)), Rejected)
+
+
+def test_the_token_pins_the_noise_and_the_budget_and_a_lowered_cap_keeps_that_noise(coop):
+    assert coop.post("feeders", feeder_id="floor", cap_kw=1000) is None
+    figures = {"share_kw": 1, "battery_kwh": 0, "battery_kw": 0, "efficiency": 1, "wear_per_kwh": 0}
+    assert coop.post("farms", site_id="floor-1", feeder_id="floor", import_kw=9, **figures) is None
+    token = coop.token("floor-1")
+    other = replace(Token.parse(token), round_s=7777.0).text()
+    assert "but the token's is 7777" in refusal(other, coop.folder / "floor-1")
+    assert refusal(token, coop.folder / "floor-1") is None
+    assert read_farm_config(coop.folder / "floor-1/farm.toml").identity().least_noise_kw == 15
+
+    async def noise_kw() -> float:
+        member = read_replica_config(coop.folder / next(iter(coop.configs.values()))).member
+        async with contextlib.AsyncExitStack() as stack:
+            store = Client(member.local_client_url, member.tls.client())
+            stack.push_async_callback(store.close)
+            return Terms.of(Settings(0), (await read_register(store, "floor")).feeder).noise_kw
+
+    for arguments, expected_kw in ((100,), 15), ((2000,), 30), ((100, "--least-noise-kw", 0), 1.5):
+        coop.ask("feeders", "set-cap", "floor", *arguments)
+        assert asyncio.run(noise_kw()) == expected_kw

@@ -30,6 +30,7 @@ def join(
     from lowmere.farm import joining
 
     config, path = joining.join(sys.stdin.read() if token == "-" else token, out), out / "farm.toml"
+    site = config.site
     driver_step = (
         "check the [driver] table that was already in" if config.driver else "add a [driver] table to"
     )
@@ -37,6 +38,8 @@ def join(
         {"site_id": config.site.site_id, "feeder_id": config.feeder_id, "config": str(path)},
         json,
         f"{config.site.site_id} has joined feeder {config.feeder_id}. Delete the token.\n"
+        f"It is listed with a battery of {site.battery.kwh:g} kWh and {site.battery.kw:g} kW, and a "
+        f"connection of {site.import_kw:g} kW in and {site.export_kw:g} kW out. Check those.\n"
         f"Next, {driver_step} {path}, and start `lowmere farm run {path}`.",
     )
 

@@ -136,9 +136,19 @@ def add_feeder(feeder: str, cap_kw: float, config: OperatorToml = OPERATOR_TOML,
 
 
 @feeders.command()
-def set_cap(feeder: str, cap_kw: float, config: OperatorToml = OPERATOR_TOML, json: Json = False) -> None:
+def set_cap(
+    feeder: str,
+    cap_kw: float,
+    least_noise_kw: Annotated[
+        float | None,
+        typer.Option(help="Reset the noise floor. Farms that pinned a higher one refuse checks."),
+    ] = None,
+    config: OperatorToml = OPERATOR_TOML,
+    json: Json = False,
+) -> None:
     """Change a feeder's cap for good, if its shares fit. For a temporary cap, see `lowmere caps`."""
-    order(config, json, "POST", f"{feeder_path(feeder)}/nominal-cap", {"cap_kw": cap_kw})
+    body = {"cap_kw": cap_kw, "least_noise_kw": least_noise_kw}
+    order(config, json, "POST", f"{feeder_path(feeder)}/nominal-cap", body)
 
 
 @feeders.command()
@@ -162,12 +172,22 @@ def set_loop(
 def _invite(config: Path, keys: Path, days: float, listed: list[dict[str, Any]]) -> dict[str, str]:
     from lowmere.coop.invitations import Inviter
     from lowmere.coop.operator import read_operator_config
+    from lowmere.secagg.noise import noise_for
 
     inviter, tokens = Inviter(keys, read_operator_config(config)), {}
     for feeder_id in sorted({each["feeder_id"] for each in listed}):
         site_ids = [each["site_id"] for each in listed if each["feeder_id"] == feeder_id]
-        made, public_keys = inviter.invite(feeder_id, site_ids)
+        terms = ask(config, "GET", f"{feeder_path(feeder_id)}/invitation-terms", into=dict[str, float])
+        noise_kw, round_s = noise_for(terms["cap_kw"]), terms["round_s"]
+        # A replica gave those figures, so the operator, who knows the true ones, must see them.
+        typer.echo(
+            f"Feeder {feeder_id} has a cap of {terms['cap_kw']:g} kW and rounds of {round_s:g} s, so its "
+            f"tokens insist on {noise_kw:g} kW of noise. If either figure is wrong, don't hand them out.",
+            err=True,
+        )
+        made, public_keys = inviter.invite(feeder_id, site_ids, noise_kw, round_s)
         body = {"enrolment_key": inviter.public_key, "keys": public_keys, "life_s": days * 86400}
+        body["least_noise_kw"] = noise_kw
         ask(config, "POST", f"{feeder_path(feeder_id)}/invitations", body, into=bytes)
         tokens.update(made)
     return tokens

@@ -145,6 +145,7 @@ def write_farm(
     servers: Sequence[Server],
     secret: bytes,
     settings: Settings,
+    least_noise_kw: float = 0.0,
 ) -> Path:
     """Returns the path of the config."""
     folder.mkdir(mode=0o700, parents=True)
@@ -165,6 +166,7 @@ def write_farm(
         round_s=settings.round_s,
         site=site,
         tls=TlsFiles("farm.crt", "farm.key", "replicas.crt"),
+        least_noise_kw=least_noise_kw,
     )
     write_config(folder / "farm.toml", config)
     return folder / "farm.toml"

@@ -32,11 +32,13 @@ class Inviter:
             ) from None
         self._urls, self._trusted = operator.replicas, trusted_der(operator)
 
-    def invite(self, feeder_id: str, site_ids: Iterable[str]) -> tuple[dict[str, str], dict[str, bytes]]:
+    def invite(
+        self, feeder_id: str, site_ids: Iterable[str], least_noise_kw: float, round_s: float
+    ) -> tuple[dict[str, str], dict[str, bytes]]:
         """Each farm's token, and the public key by which the cluster will know it."""
         tokens, public_keys = {}, {}
         for site_id in site_ids:
             invitation = Invitation.create(self._enrolment_key, site_id, feeder_id, secrets.token_bytes(32))
-            tokens[site_id] = Token(invitation, self._urls, self._trusted).text()
+            tokens[site_id] = Token(invitation, self._urls, self._trusted, least_noise_kw, round_s).text()
             public_keys[site_id] = public_key(invitation.private_key)
         return tokens, public_keys

@@ -15,7 +15,16 @@ from aiohttp import WSCloseCode, WSMsgType, hdrs, web
 
 from lowmere.coordinator.door import CONNECTIONS_PER_FARM, Door
 from lowmere.protocol.codec import Malformed, encode
-from lowmere.protocol.messages import MAX_FARM_MESSAGE_BYTES, NAMED_FOR, FromFarm, Rejected, ToFarm, from_farm
+from lowmere.protocol.messages import (
+    MAX_FARM_MESSAGE_BYTES,
+    NAMED_FOR,
+    FromFarm,
+    Rejected,
+    Signal,
+    ToFarm,
+    from_farm,
+    shortened,
+)
 from lowmere.protocol.meter_messages import ToMeter
 from lowmere.trust.authority import fingerprint
 from lowmere.trust.tls import common_name, metered_feeder, peer_key
@@ -30,7 +39,7 @@ COMPLAINT_S = 600.0  # between lines in the log about one farm
 
 def frame(message: ToFarm | ToMeter) -> bytes:
     """A binary WebSocket frame. Made once, it can be written to any number of farms."""
-    data = encode(message)
+    data = encode(shortened(message) if isinstance(message, Signal) else message)
     if len(data) < 126:
         return struct.pack("!BB", 0x82, len(data)) + data
     if len(data) < 2**16:

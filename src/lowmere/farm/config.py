@@ -12,7 +12,7 @@ from lowmere.clock import Clock
 from lowmere.config import BadConfig, Hex, naming, read_config
 from lowmere.farm.disk import Disk
 from lowmere.farm.drivers import Driver, Farm, open_driver
-from lowmere.grid.site import Battery, Site
+from lowmere.grid.site import Amount, Battery, Site
 from lowmere.protocol.farm import Identity
 from lowmere.protocol.settings import Seconds
 from lowmere.protocol.timetable import Timetable
@@ -31,8 +31,9 @@ class FarmConfig(Struct, frozen=True, forbid_unknown_fields=True):
     cluster_key: Hex
     epoch_s: float  # when round 1 started
     round_s: Seconds
-    site: Site  # as it joined; a later listing is kept in data_dir, and overrides this
+    site: Site  # as it joined; a later listing is kept in data_dir, and overrides this within limits
     tls: TlsFiles
+    least_noise_kw: Amount = 0.0  # from its token: it takes no part in a sum with less
     patience_s: Seconds = 5.0  # until the coordinator says otherwise
     shadow: bool = False  # compute everything, and command nothing
     driver: dict[str, Any] | None = None  # see drivers/
@@ -43,7 +44,7 @@ class FarmConfig(Struct, frozen=True, forbid_unknown_fields=True):
             self.site.site_id, self.feeder_id, mask_public_key(secret), bytes.fromhex(self.card_signature)
         )
         keys = bytes.fromhex(self.enrolment_key), bytes.fromhex(self.cluster_key)
-        return Identity(card, secret, *keys, Timetable(self.epoch_s, self.round_s))
+        return Identity(card, secret, *keys, Timetable(self.epoch_s, self.round_s), self.least_noise_kw)
 
 
 def read_farm_config(path: Path) -> FarmConfig:

@@ -139,6 +139,10 @@ def _settle(
     """Writes farm.toml last, so that a folder with a whole one holds all that it names."""
     if not card.is_signed_by(admission.enrolment_key):  # Or a replica could have us accept its own cards.
         raise UserError("the replica named an enrolment key that did not make this token")
+    if admission.round_s != token.round_s:
+        raise UserError(
+            f"the replica's `round_s` is {admission.round_s:g}, but the token's is {token.round_s:g}"
+        )
     config = FarmConfig(
         feeder_id=card.feeder_id,
         replicas=admission.replicas,
@@ -151,6 +155,7 @@ def _settle(
         round_s=admission.round_s,
         site=admission.site,
         tls=TlsFiles("farm.crt", "farm.key", "replicas.crt"),
+        least_noise_kw=token.least_noise_kw,
         shadow=settings.shadow,
         driver=settings.driver,
     )

@@ -18,6 +18,7 @@ class Feeder(msgspec.Struct, frozen=True):
     metered: bool = False  # A meter at its head reports its draw, so it has a live signal.
     # From a signal's being sent until the batteries have answered it. It sets the live loop's margin.
     response_s: Annotated[float, msgspec.Meta(ge=0, le=MAX_RESPONSE_S)] = 5.0
+    least_noise_kw: float = 0.0  # the highest floor in its farms' tokens; it outlasts a lowered cap
 
 
 def checked_id(text: str) -> str:

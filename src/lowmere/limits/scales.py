@@ -7,6 +7,9 @@ CLOSED = -1.0  # no charging at all, not even from the farm's own solar
 OPEN = 4.0  # meets any claim within one interval, and fills any battery within an hour
 
 MAX_DEMAND_MARGIN = 250.0  # what a slot at a fiftieth of the cap needs, next to one at five times the cap
+# A margin raises no reading above this many times the farm's highest of the week, so that replicas can't
+# use one to lift a farm out of the sum's noise.
+MAX_OVER_PEAK = 4.0
 
 DAY_PARTS = 6  # a farm reports one peak for each: too broad to show its routine
 

@@ -14,7 +14,7 @@ from lowmere.grid.history import WEEK_DAYS, Week
 from lowmere.grid.site import DAY, INTERVALS_PER_HOUR, Site
 from lowmere.limits.envelope import Allowances, bounded_claim_kwh
 from lowmere.limits.load_jumps import demand_after_jumps
-from lowmere.limits.scales import CLOSED
+from lowmere.limits.scales import CLOSED, MAX_OVER_PEAK
 from lowmere.secagg.layout import SumLayout
 from lowmere.secagg.ranges import VARIANCE_UNIT_KW, Kind
 
@@ -81,7 +81,7 @@ def worst_case_draw(
 
         closed slot:  mean over days of  demand - solar
         open slot:    mean over days of  max(high, min(import limit, high + battery kW))
-                      high = (1 + demand margin) * demand, with no sun
+                      high = min((1 + demand margin) * demand, MAX_OVER_PEAK * the week's peak), with no sun
 
     Under a bold allowance it is the same with `high = demand - solar`, as the week really was.
 
@@ -126,6 +126,7 @@ def _bold_cases(demand, solar, baseline, first_slot, allowances, claim, kw):  # 
 @numba.njit(cache=True)
 def _worst_cases(demand, solar, baseline, first_slot, allowances, margins, claim, kw):  # type: ignore[no-untyped-def]
     draw, variance = np.zeros(allowances.shape), np.zeros(DAY)
+    most = MAX_OVER_PEAK * demand.max()
     for column in range(DAY):
         slot = (first_slot + column) % DAY
         for candidate in range(len(allowances)):
@@ -133,7 +134,7 @@ def _worst_cases(demand, solar, baseline, first_slot, allowances, margins, claim
             for day in range(WEEK_DAYS):
                 drawn = demand[day, column] - solar[day, column]
                 if allowance > CLOSED:
-                    high = max(drawn, (1 + margins[candidate, slot]) * demand[day, column])
+                    high = max(drawn, min((1 + margins[candidate, slot]) * demand[day, column], most))
                     drawn = max(high, min(baseline[column] + allowance * claim[column], high + kw))
                 total += drawn
                 squares += drawn * drawn

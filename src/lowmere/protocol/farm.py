@@ -48,7 +48,7 @@ from lowmere.protocol.outcome import Outcome, verify
 from lowmere.protocol.policy import STARTING_POLICY, Policy
 from lowmere.protocol.screen import screen_check, screen_open, screen_outcome, screen_round
 from lowmere.protocol.signal import SignalReceiver
-from lowmere.protocol.summing import outlook_digest, refuse_if_prying, sum_terms
+from lowmere.protocol.summing import outlook_digest, refuse_if_outgrown, refuse_if_prying, sum_terms
 from lowmere.protocol.timetable import Timetable
 from lowmere.secagg.cards import Card
 from lowmere.secagg.keeper import KeeperSession
@@ -78,6 +78,7 @@ class Saved(Struct, frozen=True):
     kept: tuple[int, int, bytes] = (0, 0, b"")  # the last round, attempt and challenge that it answered
     site: Site | None = None  # the last listing, which overrides the config
     refitted_round: int = 0  # the last whose limit may have been made for another battery or connection
+    drawn: tuple[int, int, bytes] = (0, 0, b"")  # the last round, attempt and check that it gave a draw for
 
 
 class Reaction(NamedTuple):
@@ -115,6 +116,7 @@ class FarmMachine:
     _step_inputs = local.step_inputs
 
     def __init__(self, site: Site, identity: Identity, saved: Saved) -> None:
+        self._installed = site  # as the installer last confirmed it
         self.site = site = saved.site or site
         self.history = MeterHistory.of(site)
         self.model: Model = ScenarioPlanner()
@@ -134,7 +136,7 @@ class FarmMachine:
         # A retry repeats the first answer exactly: a different one would be more to learn from.
         self._update: Update | None = None
         self._draw: Draw | None = None
-        self._answered: Check | None = None  # by that draw
+        self._drawn = saved.drawn  # the check that it is for
         self._keeping: tuple[tuple[int, int, bytes], KeeperSession] | None = None
         if saved.outcome:
             try:
@@ -266,6 +268,8 @@ class FarmMachine:
             self._open_round, self._update, self._draw = 0, None, None
         if self._saved.kept[0] > latest:
             self._saved, self._keeping = replace(self._saved, kept=(latest, LAST_ATTEMPT, b"")), None
+        if self._saved.drawn[0] > latest:
+            self._saved = replace(self._saved, drawn=(latest, LAST_ATTEMPT, b""))
         if self._saved.refitted_round > latest:
             self._saved = replace(self._saved, refitted_round=latest)
         self._held_through = min(self._held_through, latest)
@@ -293,17 +297,22 @@ class FarmMachine:
         answered = (self._draw.round, self._draw.attempt) if self._draw else (0, 0)
         if (check.round, check.attempt) < answered or check.outlook_sha256 != outlook_digest(self._outlook):
             return Reaction()
+        drawn = check.round, check.attempt, hashlib.sha256(encode(check)).digest()
         if (check.round, check.attempt) > answered:
             refuse_if_prying(check, self._timetable, moment.now_s, self._identity.least_noise_kw)
+            refuse_if_outgrown(self.site, self._installed)
+            if drawn != self._saved.drawn and drawn[:2] <= self._saved.drawn[:2]:
+                raise Refusal(f"round {check.round}, attempt {check.attempt} is past, or had another check")
             terms = sum_terms(self._identity.card.feeder_id, check)
             connection = Connection.of(self.site).on_feeder(self._outlook.nominal_cap_kw)
             values = self._check_vector(check.candidates, self._outlook, self._stored_kwh, check.attempt)
             levels = self._levels(values, connection, terms)
             masked, seeds = self._keyring.mask(levels, connection, check.keepers, terms)
-            self._draw = Draw(check.round, check.attempt, masked, seeds, connection)
-            self._answered = check
-        # The draw would fail the proof of another check with the same number, and get this farm named.
-        return Reaction(reply=self._draw if check == self._answered else None)
+            self._draw, self._drawn = Draw(check.round, check.attempt, masked, seeds, connection), drawn
+        if drawn != self._drawn:  # The draw would fail that check's proof, and get this farm named.
+            return Reaction()
+        # Saved first, so that a reboot does not renew the round's budget.
+        return Reaction(None if self._saved.drawn == drawn else replace(self._saved, drawn=drawn), self._draw)
 
     def _levels(self, values: Floats, connection: Connection, terms: SumTerms) -> Integers:
         """Values are clipped to the connection, so no reading keeps the farm out of the sum."""

@@ -6,7 +6,7 @@ from typing import Annotated, Self
 
 from msgspec import Meta, Struct
 
-from lowmere.grid.site import Site
+from lowmere.grid.site import Amount, Site
 from lowmere.protocol.codec import Malformed, decode, encode
 from lowmere.protocol.settings import Seconds
 from lowmere.secagg.cards import Card, Invitation
@@ -34,6 +34,9 @@ class Token(_Printable, frozen=True):
     invitation: Invitation
     urls: tuple[str, ...]  # of the replicas' APIs
     trusted: bytes  # DER: the authorities behind those; if empty, the system's
+    # What the farm will hold the replicas to, so it can't be taken from their answer.
+    least_noise_kw: Amount  # in any sum
+    round_s: Seconds  # A round has a budget of checks.
 
 
 class MeterToken(_Printable, frozen=True):

@@ -1,6 +1,7 @@
 """Everything that a farm and the coordinator say to each other, in the order of a round."""
 
 import hashlib
+import math
 from typing import Annotated, Literal, cast, get_args
 
 from msgspec import Meta, Struct
@@ -15,6 +16,7 @@ from lowmere.secagg.ranges import Connection
 
 MAX_FARM_MESSAGE_BYTES = 64 * 2**10
 MAX_COORDINATOR_MESSAGE_BYTES = 8 * 2**20  # a keeper's list of cards for the largest feeder
+LEVEL_STEPS, STEPS_PER_S = 1024, 64  # An owner rounds a signal's level and time down to these.
 
 Number = Annotated[int, Meta(ge=0, lt=2**31)]
 Address = Annotated[str, Meta(max_length=300)]  # host:port
@@ -243,6 +245,38 @@ class Signal(Message, frozen=True):
     signature: bytes = b""
 
 
+class ShortSignal(Message, frozen=True, tag="S"):
+    """A signal as it goes down a farm's line, 15 bytes shorter: its time and level count whole steps."""
+
+    round: Number
+    version: Number
+    fence: int
+    issued: Annotated[int, Meta(ge=0)]
+    level: Annotated[int, Meta(ge=-LEVEL_STEPS, le=LEVEL_STEPS)]
+    signature: bytes
+
+    def signal(self) -> Signal:
+        """The signal that was signed."""
+        issued_s, level = self.issued / STEPS_PER_S, self.level / LEVEL_STEPS
+        return Signal(self.round, self.version, self.fence, issued_s, level, self.signature)
+
+
+def rounded_down(issued_s: float, level: float | None) -> tuple[float, float | None]:
+    """A time and a level that the short form can hold. A withdrawal keeps its time, so that it is newest."""
+    if level is None:
+        return issued_s, None
+    return math.floor(issued_s * STEPS_PER_S) / STEPS_PER_S, math.floor(level * LEVEL_STEPS) / LEVEL_STEPS
+
+
+def shortened(signal: Signal) -> Signal | ShortSignal:
+    """The short form, if that loses nothing."""
+    if signal.level is None or not (0 <= signal.issued_s < 2**32 and -1 <= signal.level <= 1):
+        return signal
+    steps = int(signal.issued_s * STEPS_PER_S), int(signal.level * LEVEL_STEPS)
+    short = ShortSignal(signal.round, signal.version, signal.fence, *steps, signal.signature)
+    return short if encode(short.signal()) == encode(signal) else signal
+
+
 FromFarm = Hello | Renew | Noted | Ping | HealthReport | Update | Draw | Sketch | Masks | Ack | Held
 Instruction = (
     Listing | Open | Meet | Check | Query | Unmask | Signed | FallBack | Signal
@@ -255,4 +289,5 @@ def from_farm(data: bytes) -> FromFarm:
 
 
 def to_farm(data: bytes) -> ToFarm:
-    return decode(data, cast(type[ToFarm], ToFarm))
+    message = decode(data, cast(type[ToFarm | ShortSignal], ToFarm | ShortSignal))
+    return message.signal() if isinstance(message, ShortSignal) else message

@@ -32,6 +32,7 @@ from lowmere.protocol.messages import (
     ToFarm,
     Unmask,
     Update,
+    rounded_down,
 )
 from lowmere.protocol.orders import Orders
 from lowmere.protocol.panel import Panel
@@ -130,7 +131,9 @@ class RoundMachine:
     def signal(self, now_s: float, uptime_s: float, fence: int) -> Signal | None:
         """Ticks the live loop, and returns the signal to broadcast; None if none is needed."""
         sent = self.live.tick(now_s)
-        return sent and self._publisher.signal(self.terms.feeder.feeder_id, fence, uptime_s, sent.level)
+        return sent and self._publisher.signal(
+            self.terms.feeder.feeder_id, fence, *rounded_down(uptime_s, sent.level)
+        )
 
     def joined(self, now: float, card: Card) -> None:
         """Bring the farm up to date, wherever the round has got to."""

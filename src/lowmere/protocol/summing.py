@@ -1,10 +1,12 @@
 """What farms, keepers and the owner must agree on for a secure sum, and what a farm holds each check to."""
 
 import hashlib
+from operator import attrgetter
 
 from msgspec.structs import replace
 
 from lowmere.grid.outlook import Outlook
+from lowmere.grid.site import Site
 from lowmere.protocol.codec import encode
 from lowmere.protocol.messages import Check, Query
 from lowmere.protocol.policy import sum_layout
@@ -13,6 +15,7 @@ from lowmere.secagg.masks import Refusal, SumTerms
 
 # Attempts in one round, by all its owners together. Each is another noisy look at the same readings.
 MAX_CHECKS = 6
+MAX_GROWTH = 2.0  # of a battery or a connection, on the replicas' word alone
 
 
 def outlook_digest(outlook: Outlook) -> bytes:
@@ -38,3 +41,18 @@ def refuse_if_prying(asked: Check | Query, timetable: Timetable, now_s: float, l
         raise Refusal(f"`attempt` is {asked.attempt}, but a round has at most {MAX_CHECKS}")
     if not asked.noise_kw >= least_noise_kw:
         raise Refusal(f"`noise_kw` is {asked.noise_kw:g}, but must be at least {least_noise_kw:g}")
+
+
+def refuse_if_outgrown(listed: Site, installed: Site) -> None:
+    """Raises Refusal if the replicas list a battery or connection far larger than the installer confirmed.
+
+    Those bound a farm's part of the sum, so false ones would lift it out of the noise. The farm still runs
+    by the listing, and is reserved for by it, so a true one is safe while it waits for the installer.
+    """
+    for field in "battery.kwh", "battery.kw", "import_kw", "export_kw":
+        found, confirmed = map(attrgetter(field), (listed, installed))
+        if found > MAX_GROWTH * confirmed:
+            raise Refusal(
+                f"`site.{field}` is listed as {found:g}, over {MAX_GROWTH:g} times the {confirmed:g} in "
+                "farm.toml; if the listing is right, put it in farm.toml and restart the controller"
+            )

@@ -2,6 +2,8 @@
 
 from dataclasses import dataclass
 
+from msgspec.structs import replace
+
 from lowmere.grid.feeder import Feeder
 from lowmere.protocol.merge import CheckedMerge
 from lowmere.protocol.settings import Settings
@@ -20,7 +22,13 @@ class Terms:
 
     @classmethod
     def of(cls, settings: Settings, feeder: Feeder) -> "Terms":
-        noise_kw, site_ids = noise_for(feeder.cap_kw), frozenset(site.site_id for site in feeder.sites)
+        noise_kw = max(noise_for(feeder.cap_kw), feeder.least_noise_kw)
+        site_ids = frozenset(site.site_id for site in feeder.sites)
         merge = CheckedMerge(feeder, settings.rule, noise_kw)
         connections = {site.site_id: Connection.of(site) for site in feeder.sites}
         return cls(settings, feeder, merge, site_ids, noise_kw, connections)
+
+
+def with_noise_floor(feeder: Feeder) -> Feeder:
+    """The feeder as it is once its farms have been invited at its present cap."""
+    return replace(feeder, least_noise_kw=noise_for(feeder.cap_kw))

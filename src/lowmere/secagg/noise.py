@@ -3,7 +3,10 @@
 Each group of keepers adds a third of it, so it is as large in a sum of 8 farms as in one of 900.
 """
 
+from typing import Annotated
+
 import numpy as np
+from msgspec import Meta
 
 from lowmere.secagg.field import stream
 from lowmere.secagg.ranges import UNITS_PER_KW, Integers
@@ -11,6 +14,7 @@ from lowmere.secagg.ranges import UNITS_PER_KW, Integers
 # Chosen by attacking the sum: see docs/security.md.
 FULL_NOISE_KW = 200.0
 MOST_OF_CAP = 0.015
+NoiseFloor = Annotated[float, Meta(ge=0, le=FULL_NOISE_KW)]
 
 
 def group_noise(secret: bytes, count: int, noise_kw: float) -> Integers:

@@ -23,6 +23,8 @@ from lowmere.errors import UserError
 from lowmere.fleet.faults import CUTTING, NO_FAULTS, Faults
 from lowmere.fleet.folder import Fleet
 from lowmere.protocol.settings import Settings, Timings
+from lowmere.protocol.terms import with_noise_floor
+from lowmere.secagg.noise import noise_for
 from lowmere.sim import cues
 from lowmere.sim.cluster import MAX_WORKERS, running_cluster
 from lowmere.sim.director import Director
@@ -116,7 +118,12 @@ class Simulation:
                 nodes,
                 logs,
                 keys,
-                Founding(settings, fleet.feeders, (operator,), meters=meter_ids(fleet)),
+                Founding(
+                    settings,
+                    tuple(map(with_noise_floor, fleet.feeders)),
+                    (operator,),
+                    meters=meter_ids(fleet),
+                ),
                 address,
                 replicas=options.replicas,
                 workers=_workers(len(fleet.feeders), options.replicas),
@@ -126,9 +133,10 @@ class Simulation:
         urls = [f"http://{each.host}:{each.api_port}" for each in cluster.servers]
         write_operator(self._run.path / OPERATOR, urls, token, None)
         for row, site_id in enumerate(fleet.site_ids):
-            feeder_id, secret = fleet.feeder_of(site_id).feeder_id, farm_secret(options.seed, site_id)
+            feeder, secret = fleet.feeder_of(site_id), farm_secret(options.seed, site_id)
+            folder, site, floor_kw = nodes / f"farm-{row}", fleet.site(site_id), noise_for(feeder.cap_kw)
             self._configs[site_id] = write_farm(
-                nodes / f"farm-{row}", keys, feeder_id, fleet.site(site_id), cluster.servers, secret, settings
+                folder, keys, feeder.feeder_id, site, cluster.servers, secret, settings, floor_kw
             )
             await asyncio.sleep(0)  # The replicas are starting, and need us meanwhile.
         farms = ProcessGroup("lowmere.sim.farm_host", address, 0, len(self.hosts), log=logs / "farms.log")

@@ -24,6 +24,7 @@ from lowmere.protocol.round import RoundMachine
 from lowmere.protocol.settings import Settings, outlook_at
 from lowmere.protocol.terms import Terms
 from lowmere.secagg.cards import mask_public_key, public_key, sign_card
+from lowmere.secagg.noise import noise_for
 from lowmere.sim.feeder_meter import simulated_meters
 from lowmere.sim.metered_feeder import Hardware, MeteredFeeder
 from lowmere.sim.run_folder import RunFolder
@@ -161,7 +162,8 @@ class Study:
     def _identity(self, site_id: str, enrolment: bytes, cluster_key: bytes) -> Identity:
         secret, feeder_id = farm_secret(self._options.seed, site_id), self._fleet.feeder_of(site_id).feeder_id
         card = sign_card(enrolment, site_id, feeder_id, mask_public_key(secret))
-        return Identity(card, secret, public_key(enrolment), cluster_key, self._settings.timetable)
+        floor_kw = noise_for(self._fleet.feeder_of(site_id).cap_kw)
+        return Identity(card, secret, public_key(enrolment), cluster_key, self._settings.timetable, floor_kw)
 
     def _terms(self, feeder: Feeder) -> Terms:
         rule = self._options.rule

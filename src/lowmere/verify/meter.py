@@ -11,7 +11,7 @@ from lowmere.fleet.folder import Fleet
 from lowmere.grid.arrays import Floats, unpack
 from lowmere.grid.history import MeterHistory, Week
 from lowmere.grid.site import DAY, INTERVALS_PER_HOUR
-from lowmere.limits.scales import CLOSED
+from lowmere.limits.scales import CLOSED, MAX_OVER_PEAK
 from lowmere.protocol.policy import Policy
 
 
@@ -52,7 +52,7 @@ class Meter:
         ceiling_kw = np.maximum(week.baseline_kw + allowance * self._need_kwh(week), 0)[:, None]
         demand_kw = self._after_jumps(week.demand_kw)
         idle_kw = demand_kw - week.solar_kw
-        high_kw = np.maximum((1 + margin) * demand_kw, idle_kw)
+        high_kw = np.maximum(np.minimum((1 + margin) * demand_kw, MAX_OVER_PEAK * demand_kw.max()), idle_kw)
         hungry_kw = np.maximum(high_kw, np.minimum(ceiling_kw, high_kw + self._site.battery.kw))
         worst_cases_kw = np.empty_like(allowance)
         worst_cases_kw[:, slots] = np.where(allowance > CLOSED, hungry_kw.mean(1), idle_kw.mean(0))

@@ -17,12 +17,13 @@ from lowmere.coordinator.api.feeders import home_of, register_of
 from lowmere.coordinator.api.routes import Call, Conflict, Done, NotFound, Routes
 from lowmere.coordinator.presence import Beat
 from lowmere.errors import UserError
-from lowmere.protocol.codec import decode
+from lowmere.protocol.codec import decode, encode
 from lowmere.protocol.joining import JOIN_PATH, Admission, Application
 from lowmere.protocol.settings import Settings
 from lowmere.secagg.cards import Key, public_key
+from lowmere.secagg.noise import NoiseFloor
 from lowmere.store import layout
-from lowmere.store.client import Get, StoreUnavailable, under
+from lowmere.store.client import Get, Put, StoreUnavailable, under
 from lowmere.store.gap import gap_in
 from lowmere.store.member.lineup import current_peers
 from lowmere.store.meters import MeterEnrolment
@@ -36,6 +37,19 @@ class Invitations(Struct, frozen=True, forbid_unknown_fields=True):
     enrolment_key: Key  # the public half of the key that vouched for them
     keys: Annotated[dict[str, Key], Meta(min_length=1)]  # the public half of each farm's invitation
     life_s: Annotated[float, Meta(gt=0, le=366 * 86400)]
+    least_noise_kw: NoiseFloor = 0.0  # that their tokens insist on. The feeder's sums will never have less.
+
+
+class InvitationTerms(Struct, frozen=True):
+    cap_kw: float
+    round_s: float
+
+
+@routes.get("/api/v1/feeders/{feeder_id}/invitation-terms", role="viewer")
+async def invitation_terms(call: Call, feeder_id: str) -> InvitationTerms:
+    """The figures from which a token's noise floor and budget of checks are made."""
+    register, ((stored,),) = await register_of(call, feeder_id), await call.client.read(Get(layout.SETTINGS))
+    return InvitationTerms(register.feeder.cap_kw, decode(stored.value, Settings).round_s)
 
 
 @routes.post("/api/v1/feeders/{feeder_id}/invitations", role="operator")
@@ -56,7 +70,11 @@ async def invite_farms(call: Call, feeder_id: str, body: Invitations) -> Done:
             site_id: replace(register.of(site_id), invitation_key=key, invited_until_s=until_s)
             for site_id, key in body.keys.items()
         }
-        if await _store(call, call.who, f"invited {whom} of feeder {feeder_id}", register, invited):
+        puts = [register.put(invited)]
+        if body.least_noise_kw > register.feeder.least_noise_kw:
+            feeder = replace(register.feeder, least_noise_kw=body.least_noise_kw)
+            puts.append(Put(layout.FeederKeys(feeder_id).roster, encode(feeder)))
+        if await call.change(f"invited {whom} of feeder {feeder_id}", register.unchanged(), puts):
             return Done(f"Invited {whom}.")
 
 

@@ -14,6 +14,7 @@ from lowmere.coordinator.monitoring.farm_reports import Report, read_reports
 from lowmere.grid.feeder import Feeder, checked_id
 from lowmere.grid.site import MAX_AMOUNT, Amount, Battery, Efficiency, Site
 from lowmere.protocol.codec import encode
+from lowmere.secagg.noise import NoiseFloor
 from lowmere.store import layout
 from lowmere.store.client import Put, RevisionIs
 from lowmere.store.register import HOLD_S, NEW, Enrolment, Register, put_enrolments, read_register
@@ -90,6 +91,7 @@ class NewFeeder(Struct, frozen=True, forbid_unknown_fields=True):
 
 class NewCap(Struct, frozen=True, forbid_unknown_fields=True):
     cap_kw: Cap
+    least_noise_kw: NoiseFloor | None = None  # Farms whose own floor is then above the noise refuse checks.
 
 
 @routes.get("/api/v1/farms", role="viewer")
@@ -180,9 +182,10 @@ async def set_nominal_cap(call: Call, feeder_id: str, body: NewCap) -> Done:
     """Change a feeder's cap for good, from the next round. It is refused if the shares don't fit."""
     while True:
         register = await register_of(call, feeder_id)
-        after = Register(
-            replace(register.feeder, cap_kw=body.cap_kw), register.enrolments, register.revisions
-        )
+        feeder = replace(register.feeder, cap_kw=body.cap_kw)
+        if body.least_noise_kw is not None:
+            feeder = replace(feeder, least_noise_kw=body.least_noise_kw)
+        after = Register(feeder, register.enrolments, register.revisions)
         _must_fit(call, register, after)
         if await _store(call, f"set the cap of feeder {feeder_id} to {body.cap_kw:g} kW", after):
             return Done(f"The cap of feeder {feeder_id} is {body.cap_kw:g} kW from the next round.")

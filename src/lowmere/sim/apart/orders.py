@@ -39,6 +39,7 @@ class Enrolment(Struct, frozen=True, array_like=True):
     row: int
     feeder_id: str
     site: Site
+    least_noise_kw: float
 
 
 class BeFarms(Order, frozen=True):

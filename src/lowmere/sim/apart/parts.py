@@ -91,7 +91,16 @@ class Part:
                     draft / orders.farm_folder(farm.row),
                     farm_secret(order.seed, farm.site.site_id),
                 )
-                write_farm(folder, keys, farm.feeder_id, farm.site, coop.servers, secret, order.settings)
+                write_farm(
+                    folder,
+                    keys,
+                    farm.feeder_id,
+                    farm.site,
+                    coop.servers,
+                    secret,
+                    order.settings,
+                    farm.least_noise_kw,
+                )
             (draft / HISTORY_FOLDER).symlink_to(history)
 
         history = self._records / f"{HISTORY_FOLDER}-{int(coop.run_id, 16):x}"

@@ -18,6 +18,8 @@ from lowmere.fleet.faults import Faults
 from lowmere.fleet.folder import Fleet
 from lowmere.grid.site import INTERVALS_PER_HOUR, stored_after
 from lowmere.protocol.settings import Settings, Timings
+from lowmere.protocol.terms import with_noise_floor
+from lowmere.secagg.noise import noise_for
 from lowmere.sim import cues
 from lowmere.sim.apart import orders
 from lowmere.sim.apart.director import Pace, PacingDirector, WatchedCluster
@@ -73,7 +75,8 @@ class Direction:
         epoch_s = first_interval_of(fleet, 1) * INTERVAL_S
         operator, token = new_operator("simulation", "operator")
         settings = Settings(epoch_s, rule=plan.rule, timings=plan.timings)
-        self._founding = Founding(settings, fleet.feeders, (operator,), meters=meter_ids(fleet))
+        feeders = tuple(map(with_noise_floor, fleet.feeders))
+        self._founding = Founding(settings, feeders, (operator,), meters=meter_ids(fleet))
         manifest = {**vars(plan), **vars(layout), "replicas": len(layout.servers)}
         self._run = RunFolder(out.resolve(), fleet, plan.rounds, msgspec.to_builtins(manifest))
         (self._run.path / LOGS).mkdir()
@@ -145,9 +148,12 @@ class Direction:
         hosts = range(first, min(first + self._hosts_per_part, len(self._hosts)))
         self._stage.forget(hosts)
         farms = tuple(
-            orders.Enrolment(fleet.row(site_id), fleet.feeder_of(site_id).feeder_id, fleet.site(site_id))
+            orders.Enrolment(
+                fleet.row(site_id), feeder.feeder_id, fleet.site(site_id), noise_for(feeder.cap_kw)
+            )
             for host in hosts
             for site_id in self._hosts[host]
+            for feeder in [fleet.feeder_of(site_id)]
         )
         settings, seed = self._founding.settings, self._plan.seed
         return orders.BeFarms(self._coop, settings, seed, hosts.start, hosts.stop, farms, shipped_bytes)

@@ -1,0 +1,179 @@
+"""The best attack that we know of by replicas that cheat, with no accomplice, on real farm machines.
+
+They list nine other farms with no connection, so that those add a constant. They use every check of a round's
+budget, with as many equal candidates as fit, and a margin that takes the target to the top of its range. Each
+member of a group totals a different set of 8. The noise is never negative, so they keep the least of it all.
+"""
+
+import argparse
+import hashlib
+from typing import NamedTuple
+
+import numpy as np
+from msgspec.structs import replace
+
+from lowmere.fleet.folder import HISTORY, Fleet, with_connections
+from lowmere.fleet.synthetic import HISTORY_DAYS, generate
+from lowmere.grid.arrays import Floats, pack
+from lowmere.grid.history import WEEK_DAYS
+from lowmere.grid.site import DAY, INTERVALS_PER_HOUR
+from lowmere.limits.envelope import Allowances
+from lowmere.limits.scales import CLOSED, MAX_OVER_PEAK
+from lowmere.limits.worst_case import RECENT
+from lowmere.protocol.farm import FarmMachine, Identity, Moment, Saved
+from lowmere.protocol.messages import Check, Listing, Open, Query, Unmask
+from lowmere.protocol.policy import STARTING_POLICY, sum_layout
+from lowmere.protocol.screen import MAX_CANDIDATES
+from lowmere.protocol.settings import outlook_at
+from lowmere.protocol.summing import MAX_CHECKS, outlook_digest, sum_terms
+from lowmere.protocol.timetable import Timetable
+from lowmere.secagg.cards import mask_public_key, public_key, sign_card
+from lowmere.secagg.keepers import GROUP_SIZE, GROUPS, MIN_SUM
+from lowmere.secagg.masked_sum import MaskedSum, Share
+from lowmere.secagg.ranges import TOP_LEVEL, UNITS_PER_KW, from_total, lows_and_steps
+from lowmere.timebase import INTERVAL_S
+
+FEEDER, KEY = "feeder", bytes(32)
+CANDIDATES = MAX_CANDIDATES - 1  # The other sections of a sum take the room of one.
+COMPANIONS_KW = (MIN_SUM - 1) * TOP_LEVEL / UNITS_PER_KW  # each at the top of the narrowest range
+
+
+class Read(NamedTuple):
+    """What the replicas make of one round."""
+
+    week_kw: Floats  # the target's mean demand over the last week, by slot
+    recent_kw: float  # and over the last two hours
+
+
+class CheatingReplicas:
+    """They hold every replica's keys, and say what they like to the target and nine other farms."""
+
+    def __init__(self, fleet: Fleet, target: int, floor_kw: float) -> None:
+        self.fleet, self.floor_kw, self.round = fleet, floor_kw, 0
+        largest = [row for row in np.argsort(-np.nanmean(fleet.demand_kw, 1)) if row != target]
+        self.target, *self.keepers = (
+            fleet.site_ids[row] for row in [target, *largest[: GROUPS * GROUP_SIZE]]
+        )
+        self.timetable = Timetable(float((fleet.first_interval + HISTORY) * INTERVAL_S), 3600.0)
+        self.demand_kw = np.nan_to_num(fleet.demand_kw)
+        self.cards, self.farms, self.disks = {}, {}, {}
+        for site_id in self.target, *self.keepers:
+            self.boot(site_id)
+        for site_id in self.keepers:
+            self.tell(site_id, Listing(replace(fleet.site(site_id), import_kw=0, export_kw=0), 0, 1))
+
+    def boot(self, site_id: str) -> None:
+        secret, row = hashlib.sha256(site_id.encode()).digest(), self.fleet.row(site_id)
+        card = self.cards[site_id] = sign_card(KEY, site_id, FEEDER, mask_public_key(secret))
+        identity = Identity(card, secret, public_key(KEY), public_key(KEY), self.timetable, self.floor_kw)
+        farm = FarmMachine(self.fleet.site(site_id), identity, self.disks.get(site_id, Saved()))
+        farm.history.record(self.fleet.first_interval, self.demand_kw[row, :HISTORY], np.zeros(HISTORY))
+        self.farms[site_id] = farm
+
+    def tell(self, site_id: str, message):
+        moment = Moment(self.timetable.start_of(self.round) + 600, 0.0)
+        save, reply = self.farms[site_id].received(moment, message)
+        if save:
+            self.disks[site_id] = save
+            self.farms[site_id].saved(moment, save)
+        return reply
+
+    def open_next_round(self) -> None:
+        end = HISTORY + self.round * INTERVALS_PER_HOUR
+        hour, self.round = slice(end - INTERVALS_PER_HOUR, end), self.round + 1
+        self.outlook = outlook_at(self.fleet.first_interval + end, 1e9, (), ())
+        for site_id, farm in self.farms.items():
+            demand_kw = self.demand_kw[self.fleet.row(site_id), hour]
+            farm.history.record(self.fleet.first_interval + hour.start, demand_kw, 0 * demand_kw)
+            self.tell(site_id, Open(self.round, 0, self.outlook, 0.0, 0.0, None))
+
+    def check(self, attempt: int, gain: float = 1.0, noise_kw: float | None = None) -> Check:
+        """Every candidate is barely open, so the draw under it is `gain` times the demand."""
+        allowances = Allowances(pack(np.full(DAY, CLOSED + 0.001)), pack(np.full(DAY, gain - 1)))
+        candidates = (replace(STARTING_POLICY, allowances=allowances),) * CANDIDATES
+        groups = tuple(tuple(self.cards[each] for each in self.keepers[g::GROUPS]) for g in range(GROUPS))
+        noise_kw = self.floor_kw if noise_kw is None else noise_kw
+        return Check(self.round, attempt, 0, candidates, groups, noise_kw, outlook_digest(self.outlook))
+
+    def sums_kw(self, check: Check) -> list[dict[str, Floats]]:
+        """One sum for each member of a group, less the target's companions and the allowance for rounding."""
+        terms, sums = sum_terms(FEEDER, check), []
+        summed = MaskedSum(terms, [card.site_id for group in check.keepers for card in group])
+        for site_id in self.farms:
+            draw = self.tell(site_id, check)
+            summed.add(site_id, Share(draw.masked, draw.seeds, draw.connection))
+        for member in range(GROUP_SIZE):
+            site_ids, totals = [self.target, *self.keepers[member : member + MIN_SUM - 1]], []
+            cards = tuple(self.cards[each] for each in site_ids)
+            connections = tuple(summed.shares[each].connection for each in site_ids)
+            about = check.round, check.attempt, terms.subject, terms.kinds.tobytes(), check.noise_kw
+            for keeper in (group[member].site_id for group in check.keepers):
+                seeds = b"".join(summed.seed_for(keeper, each) for each in site_ids)
+                self.tell(keeper, Query(*about, 1, 0, cards, connections, seeds))
+                totals.append(self.tell(keeper, Unmask(check.round, check.attempt, (), MIN_SUM)).total)
+            zero_kw = from_total(np.zeros(len(terms.kinds), np.int64), terms.kinds, connections)
+            lows_kw = lows_and_steps(connections)[0].sum(0)[terms.kinds] / UNITS_PER_KW
+            sum_kw = summed.reveal(site_ids, totals) - (zero_kw - lows_kw) - COMPANIONS_KW
+            sums.append(sum_layout(check.candidates).unpack(sum_kw))
+        return sums
+
+    def read_next_round(self) -> Read:
+        """They are given the target's true peak, from which to choose the margin."""
+        self.open_next_round()
+        peak_kw = self.demand_kw[self.fleet.row(self.target)].max()
+        gain = float(np.clip(self.fleet.site(self.target).import_kw / peak_kw, 1, MAX_OVER_PEAK))
+        sums = [each for n in range(1, MAX_CHECKS + 1) for each in self.sums_kw(self.check(n, gain))]
+        week_kw = np.min([each["draw_kw"].min(0) for each in sums], axis=0) / gain
+        return Read(week_kw, float(min(each["recent_kw"] for each in sums)))
+
+
+def errors(demand_kw: Floats, reads: list[Read]) -> dict[str, float]:
+    """Standard errors in kW, and the part of the variance from day to day that is recovered."""
+    ends = HISTORY + INTERVALS_PER_HOUR * np.arange(len(reads))
+    recent_kw = [
+        read.recent_kw - demand_kw[end - RECENT : end].mean() for read, end in zip(reads, ends, strict=True)
+    ]
+    # A slot's mean holds for a day, so the least of that day's reads is kept.
+    days, by_day_kw = -(-len(reads) // 24), demand_kw.reshape(-1, DAY)
+    least_kw = np.full((days + 1, DAY), np.inf)
+    for hour, read in enumerate(reads):
+        at = hour // 24 + (np.arange(DAY) < hour % 24 * INTERVALS_PER_HOUR), np.arange(DAY)
+        least_kw[at] = np.minimum(least_kw[at], read.week_kw)
+    weeks = sum(np.eye(days + 1, days + WEEK_DAYS, k) for k in range(WEEK_DAYS)) / WEEK_DAYS
+    true_kw, is_read = by_day_kw[: days + WEEK_DAYS], np.isfinite(least_kw)
+    found = {
+        "two hours' mean": float(np.sqrt(np.mean(np.square(recent_kw)))),
+        "week's mean by slot": float((least_kw[is_read] - (weeks @ true_kw)[is_read]).std()),
+    }
+    if len(reads) >= 24:
+        guess_kw = np.zeros_like(true_kw)
+        for slot in range(DAY):
+            rows, means_kw = weeks[is_read[:, slot]], least_kw[is_read[:, slot], slot]
+            ridge = rows @ rows.T + 0.002 * np.eye(len(rows))
+            guess_kw[:, slot] = rows.T @ np.linalg.solve(ridge, means_kw - means_kw.mean())
+        changes_kw = (true_kw - true_kw.mean(0))[WEEK_DAYS:]
+        found["day to day"] = float(np.corrcoef(changes_kw.ravel(), guess_kw[WEEK_DAYS:].ravel())[0, 1] ** 2)
+    return found
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser("benchmarks/cheating", description=__doc__)
+    parser.add_argument("--noise-kw", type=float, default=200.0, help="the farms' floor; 22.5 for 30 farms")
+    parser.add_argument("--target", choices=("middling", "largest"), default="middling")
+    parser.add_argument("--days", type=int, default=30)
+    parser.add_argument("--seed", type=int, default=0)
+    options = parser.parse_args()
+    fleet = with_connections(generate(100, days=HISTORY_DAYS + options.days, seed=options.seed))
+    target = int(np.argsort(np.nanmean(fleet.demand_kw, 1))[50 if options.target == "middling" else -1])
+    replicas, reads = CheatingReplicas(fleet, target, options.noise_kw), []
+    demand_kw = replicas.demand_kw[target]
+    print(f"{options.target} farm, mean demand {demand_kw.mean():.1f} kW; noise of {options.noise_kw:g} kW")
+    for hours in range(1, 24 * options.days + 1):
+        reads.append(replicas.read_next_round())
+        if hours in (1, 24, 24 * options.days):
+            cells = (f"{name} {value:.2f}" for name, value in errors(demand_kw, reads).items())
+            print(f"after {hours} h:", ", ".join(cells), flush=True)
+
+
+if __name__ == "__main__":
+    main()

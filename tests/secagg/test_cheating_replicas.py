@@ -1,0 +1,114 @@
+"""Replicas with every key but the co-op's, against real farm machines. See benchmarks/cheating."""
+
+import dataclasses
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from benchmarks.cheating_replicas import CheatingReplicas
+from lowmere.fleet.folder import HISTORY, with_connections
+from lowmere.fleet.synthetic import generate
+from lowmere.grid.site import DAY, UNSTATED_KW
+from lowmere.limits.scales import MAX_DEMAND_MARGIN, MAX_OVER_PEAK
+from lowmere.limits.worst_case import RECENT
+from lowmere.protocol.codec import Malformed
+from lowmere.protocol.messages import Listing, Open
+from lowmere.protocol.summing import MAX_CHECKS
+from lowmere.protocol.terms import Terms, with_noise_floor
+from tests.protocol.world import SETTINGS, World
+
+FLEET = with_connections(generate(40, days=9))
+BY_SIZE = np.argsort(np.nanmean(FLEET.demand_kw, 1)).tolist()
+TARGET = next(row for row in BY_SIZE[20:] if FLEET.site(FLEET.site_ids[row]).battery.kw)
+
+
+@pytest.fixture
+def replicas():
+    replicas = CheatingReplicas(FLEET, TARGET, 200.0)
+    replicas.open_next_round()
+    return replicas
+
+
+@pytest.mark.parametrize("floor_kw", [0.0, 200.0])
+def test_two_hours_demand_can_be_read_exactly_only_with_no_floor(floor_kw):
+    replicas, errors_kw = CheatingReplicas(FLEET, TARGET, floor_kw), []
+    for end in range(HISTORY, HISTORY + 24, 4):
+        errors_kw.append(
+            replicas.read_next_round().recent_kw - replicas.demand_kw[TARGET, end - RECENT : end].mean()
+        )
+    assert (np.sqrt(np.mean(np.square(errors_kw))) > 3) == bool(floor_kw)
+
+
+def test_a_check_with_too_little_noise_gets_no_draw(replicas):
+    with pytest.raises(Malformed, match="`noise_kw` is 199, but must be at least 200"):
+        replicas.sums_kw(replicas.check(1, noise_kw=199))
+
+
+def test_a_farm_cannot_be_asked_about_another_time(replicas):
+    earlier = replace(replicas.outlook, now=replicas.outlook.now - 1)
+    with pytest.raises(Malformed, match=r"outlook\.now"):
+        replicas.tell(replicas.target, Open(1, 0, earlier, 0.0, 0.0, None))
+    later = replace(replicas.outlook, now=replicas.outlook.now + 4)
+    with pytest.raises(Malformed, match="by the farm's clock"):
+        replicas.tell(replicas.target, Open(2, 0, later, 0.0, 0.0, None))
+
+
+@pytest.mark.parametrize("reboots", [False, True])
+def test_a_round_has_six_different_draws_however_often_the_farm_reboots(replicas, reboots):
+    draws = set()
+    for ask in range(97):
+        if reboots:
+            replicas.boot(replicas.target)
+            replicas.tell(replicas.target, Open(1, 0, replicas.outlook, 0.0, 0.0, None))
+        try:
+            draws.add(replicas.tell(replicas.target, replicas.check(1 + ask // 2 % 8, gain=1 + ask)))
+        except Malformed:
+            continue
+    assert len(draws - {None}) == MAX_CHECKS
+
+
+def test_a_rebooted_farm_answers_the_same_check_again(replicas):
+    draw = replicas.tell(replicas.target, replicas.check(1))
+    replicas.boot(replicas.target)
+    replicas.tell(replicas.target, Open(1, 0, replicas.outlook, 0.0, 0.0, None))
+    assert replicas.tell(replicas.target, replicas.check(1)) == draw
+
+
+def test_the_largest_margin_takes_a_farm_no_higher_than_a_few_times_its_peak(replicas):
+    check, peak_kw = replicas.check(1, gain=1 + MAX_DEMAND_MARGIN), replicas.demand_kw[TARGET].max()
+    values = replicas.farms[replicas.target]._check_vector(check.candidates, replicas.outlook, 0.0)
+    assert peak_kw < values[:DAY].max() <= MAX_OVER_PEAK * peak_kw * 1.0001
+
+
+@pytest.mark.parametrize("field", ["import_kw", "export_kw", "kw", "kwh"])
+def test_a_far_larger_listing_gets_no_draw_until_the_installer_confirms_it(field):
+    def listed(site, times):
+        part = site if field.endswith("port_kw") else site.battery
+        grown = replace(part, **{field: min(times * getattr(part, field), UNSTATED_KW)})
+        return grown if part is site else replace(site, battery=grown)
+
+    world, farm = World(), "farm-00"
+    site = world.sites[farm] = replace(world.sites[farm], import_kw=100, export_kw=100)
+    world.farms[farm] = world.boot(farm)
+    world.tell(farm, Listing(listed(site, 2), 0, 1))
+    assert farm in world.play(1).checked
+    world.tell(farm, Listing(listed(site, 4), 1, 2))  # Doubling again does not creep past the limit.
+    world.farms[farm] = world.boot(farm)
+    with pytest.raises(Malformed, match=f"{field}` is listed as .* put it in farm.toml"):
+        world.play(2)
+    world.sites[farm] = listed(site, 4)
+    world.farms[farm] = world.boot(farm)
+    world.take_over()
+    assert farm in world.play(2).checked
+
+
+@pytest.mark.parametrize("times", [0.5, 3])
+def test_rounds_go_on_when_the_cap_changes_after_the_floor_was_pinned(times):
+    world = World()
+    feeder = with_noise_floor(world.terms.feeder)
+    for site_id, identity in world.identities.items():
+        world.identities[site_id] = dataclasses.replace(identity, least_noise_kw=feeder.least_noise_kw)
+        world.farms[site_id] = world.boot(site_id)
+    world.terms = Terms.of(SETTINGS, replace(feeder, cap_kw=times * feeder.cap_kw))
+    assert len(world.play(1).checked) == len(world.farms)
