@@ -35,8 +35,8 @@ class Token(_Printable, frozen=True):
     urls: tuple[str, ...]  # of the replicas' APIs
     trusted: bytes  # DER: the authorities behind those; if empty, the system's
     # What the farm will hold the replicas to, so it can't be taken from their answer.
-    least_noise_kw: Amount  # in any sum
-    round_s: Seconds  # A round has a budget of checks.
+    least_noise_kw: Amount = 0.0  # in any sum
+    round_s: Seconds = 3600.0  # A round has a budget of checks.
 
 
 class MeterToken(_Printable, frozen=True):
