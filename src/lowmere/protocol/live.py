@@ -1,11 +1,11 @@
 """The owner's side of the live loop: the feeder's meter readings go in, and the signal's level comes out.
 
 A pure machine, and all in memory: a new owner judges the meters afresh, and needs nothing from the last.
-If it is given that one's means, it takes them over. Times are on the feeder's clock.
+If it is given that one's means and doubts, it takes them over. Times are on the feeder's clock.
 """
 
 import math
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from typing import NamedTuple
 
 import numpy as np
@@ -16,7 +16,7 @@ from lowmere.grid.feeder import Feeder
 from lowmere.grid.outlook import Outlook
 from lowmere.grid.site import DAY, INTERVALS_PER_HOUR
 from lowmere.limits.bold import LiveTerms, Metering
-from lowmere.limits.meter_guard import MeterFault, MeterGuard
+from lowmere.limits.meter_guard import IMPOSSIBLE, MeterFault, MeterGuard
 from lowmere.limits.regulator import PERIOD_S, Regulator
 from lowmere.limits.safety_limits import caps_kw
 from lowmere.limits.state import load_state
@@ -30,6 +30,8 @@ _FAULTS: dict[MeterFault, str] = {
     "silent": "has sent no reading",
     "late": "sends its readings too late",
     "stuck": "is stuck at one value",
+    "impossible": f"reads over {IMPOSSIBLE} times the cap",
+    "lower": "reads less than another meter",
     "fell": "suddenly read far less, for no known reason",
 }
 
@@ -73,7 +75,7 @@ class LiveLoop:
     """Judges a feeder's meters, keeps their interval means, and decides the signal."""
 
     def __init__(self) -> None:
-        self._response_s = PERIOD_S
+        self._response_s, self._impossible_kw = PERIOD_S, math.inf
         self.cap_kw: Floats | None = None  # by slot, from the round in progress; None with no meter
         self._terms: LiveTerms | None = None
         self._guards: dict[str, MeterGuard] = {}
@@ -89,6 +91,7 @@ class LiveLoop:
     def begin(self, feeder: Feeder, outlook: Outlook) -> None:
         """A round has opened. Its caps hold from now on."""
         self._response_s, self.cap_kw = feeder.response_s, caps_kw(outlook) if feeder.metered else None
+        self._impossible_kw = IMPOSSIBLE * feeder.cap_kw
 
     def follow(self, check_state: bytes) -> None:
         """A round has been decided, and the cap check has left this state."""
@@ -97,15 +100,17 @@ class LiveLoop:
             for guard in self._guards.values():
                 guard.confirm(terms.confirmed)
 
-    def inherit(self, now_s: float, intervals: dict[int, MeasuredInterval], meter_ids: Iterable[str]) -> None:
-        """Take over what the last owner measured, and expect its meters. Call it once, at any time."""
+    def inherit(
+        self, now_s: float, intervals: dict[int, MeasuredInterval], faults: Mapping[str, MeterFault | None]
+    ) -> None:
+        """Take over what the last owner measured, and its meters' faults. Call it once, at any time."""
         for interval, theirs in intervals.items():
             ours = self.intervals.get(interval, theirs._replace(covered_s=0.0))
             covered_s = theirs.covered_s + ours.covered_s
             mean_kw = theirs.mean_kw + (ours.mean_kw - theirs.mean_kw) * ours.covered_s / covered_s
             self.intervals[interval] = MeasuredInterval(covered_s, mean_kw, theirs.cap_kw)
-        for meter_id in meter_ids:
-            self._guards.setdefault(meter_id, MeterGuard())
+        for meter_id, fault in faults.items():
+            self._guards.setdefault(meter_id, MeterGuard()).inherit(now_s, fault)
             self._sound_s.setdefault(meter_id, now_s)
 
     def read(self, now_s: float, meter_id: str, measured_s: float, kw: float) -> None:
@@ -117,7 +122,13 @@ class LiveLoop:
         level = self._regulator.level if self._regulator else 0.0
         guard = self._guards.setdefault(meter_id, MeterGuard())
         self._sound_s.setdefault(meter_id, now_s)
+        if abs(kw) > self._impossible_kw:
+            guard.note_impossible(now_s)
+            return
         guard.note(now_s, min(measured_s, now_s), kw, float(scale_kw), level)
+        others = (each for each in self._guards.values() if each is not guard and not each.fault(now_s))
+        if other := self._highest(others):
+            guard.compare(other.kw, float(scale_kw))
 
     def forget(self, meter_id: str) -> None:
         """The meter has been revoked."""

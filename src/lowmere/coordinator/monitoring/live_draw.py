@@ -164,11 +164,10 @@ class DrawRecorder:
         with contextlib.suppress(IndexError, Malformed):
             record = decode(items[0].value, DrawRecord)
             self._inherited[owner] = self._clock.uptime_s(), record.alarms
-            meter_ids = record.status.meters.keys() - {
-                name for name, each in enrolments.items() if each.revoked
-            }
+            revoked = {name for name, each in enrolments.items() if each.revoked}
+            faults = {name: fault for name, fault in record.status.meters.items() if name not in revoked}
             if owner.machine:
-                owner.machine.live.inherit(self._clock.now_s(), record.intervals, meter_ids)
+                owner.machine.live.inherit(self._clock.now_s(), record.intervals, faults)
 
     def _record_of(self, owner: Owner) -> DrawRecord | None:
         if not (machine := owner.machine):

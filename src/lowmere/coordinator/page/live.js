@@ -10,6 +10,8 @@ const FAULTS = {
   silent: "silent",
   late: "readings too late",
   stuck: "stuck",
+  impossible: "impossible readings",
+  lower: "reads less than another meter",
   fell: "suddenly read far less",
   unconfirmed: "not confirmed yet",
 };

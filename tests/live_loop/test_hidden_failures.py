@@ -1,0 +1,94 @@
+"""Failures of a meter that something else hides: another meter, a change of owner, or its own averaging."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from tests.live_loop.test_bad_meters import BOLD_KW, CAP_KW, FAILURES, FIRM_KW, FIRST, SETTLED, Plant
+
+LOW = {"half": FAILURES["half"], "a phase lost": FAILURES["a phase lost"], "a tenth low": lambda kw: 0.9 * kw}
+
+
+def with_a_low_second_meter(how):
+    """A round has since found the higher meter to be right."""
+    plant = Plant()
+    plant.meters["second"] = lambda kw: kw
+    plant.run(1200).meters["second"] = LOW[how]
+    plant.run(2400).decide(replace(SETTLED, confirmed=FIRST + 3))
+    return plant.run(900)
+
+
+def take_over(plant):
+    """A new owner, which has what the last one stored."""
+    last, plant.live = plant.live, Plant().live
+    plant.live.inherit(plant.now_s, last.intervals, last.status(plant.now_s).meters)
+    return plant
+
+
+@pytest.mark.parametrize("is_taken_over", [False, True])
+@pytest.mark.parametrize("how", LOW)
+def test_a_round_does_not_vouch_for_the_lower_of_two_meters(how, is_taken_over):
+    plant = with_a_low_second_meter(how)
+    alarms = plant.live.alarms(plant.now_s)
+    del (take_over(plant) if is_taken_over else plant).meters["main"]
+    assert plant.run(1800).is_on_firm and plant.worst_mean_kw < CAP_KW
+    assert "second reads less than another" in alarms[0]
+
+
+def test_the_lower_meter_is_used_again_once_it_agrees():
+    plant = with_a_low_second_meter("half")
+    plant.meters["second"] = lambda kw: kw
+    assert not plant.run(60).live.alarms(plant.now_s)
+    del plant.meters["main"]
+    assert not plant.run(60).is_on_firm
+
+
+def test_a_sound_meter_is_used_again_once_a_false_high_one_is_revoked_and_a_round_agrees():
+    plant = Plant()
+    plant.meters["false"] = lambda kw: 1.5 * kw
+    del plant.run(900).meters["false"]
+    plant.run(5).live.forget("false")
+    plant.run(2700).decide(replace(SETTLED, confirmed=FIRST + 3))
+    assert not plant.run(30).is_on_firm and not plant.live.alarms(plant.now_s)
+
+
+@pytest.mark.parametrize("how", ["half", "a phase lost"])
+def test_a_new_owner_does_not_use_a_meter_that_fell_until_it_is_sound(how):
+    plant = Plant().run(1200)
+    plant.meters["main"] = FAILURES[how]
+    assert take_over(plant.run(300)).run(1200).is_on_firm and plant.worst_mean_kw < CAP_KW
+    assert "main" in plant.live.alarms(plant.now_s)[0]
+    plant.meters["main"] = lambda kw: kw
+    plant.run(900).decide(replace(SETTLED, confirmed=FIRST + 3))
+    assert not plant.run(30).is_on_firm
+
+
+@pytest.mark.parametrize("part", [1 / 3, 1 / 2, 2 / 3])
+@pytest.mark.parametrize("over_s", [2, 3, 5])
+def test_a_fall_that_is_spread_over_several_readings_a_second_apart(part, over_s):
+    plant, rng, level, draws_kw = Plant(), np.random.default_rng(0), None, []
+    for second in range(2700):
+        now_s = plant.now_s + second
+        draws_kw.append(plant.load_kw + (FIRM_KW if level is None else level * BOLD_KW))
+        gain = np.interp(second, [1200, 1200 + over_s], [1, part]) + 0.003 * rng.normal()
+        plant.live.read(now_s, "main", now_s, gain * draws_kw[-1])
+        if plant.live.is_due(now_s) and (sent := plant.live.tick(now_s)):
+            level = sent.level
+    assert level is None and np.reshape(draws_kw, (-1, 900)).mean(1).max() < CAP_KW
+    assert "main" in plant.live.alarms(now_s)[0]
+
+
+@pytest.mark.parametrize("wild_kw", [2.1e6, -2.1e6, 1.7e308])
+def test_one_impossible_reading_changes_neither_the_signal_nor_the_hours_means(wild_kw):
+    plant = Plant().run(1000)
+    plant.meters["main"] = lambda kw: wild_kw
+    plant.run(5).meters["main"] = lambda kw: kw
+    assert min(plant.run(2595).charged_kw[180:]) > FIRM_KW
+    assert plant.live.measured_kw(FIRST + 4) == pytest.approx(0.97 * CAP_KW, rel=0.03)
+
+
+def test_a_meter_that_gives_watts_for_kw_is_named_and_not_used():
+    plant = Plant().run(900)
+    plant.meters["main"] = lambda kw: 1000 * kw
+    assert plant.run(30).is_on_firm
+    assert "main reads over 10 times the cap" in plant.run(60).live.alarms(plant.now_s)[0]
