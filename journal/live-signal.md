@@ -60,4 +60,4 @@ save 2 s at most, and would send farms on a slow line to the standby and back fo
 readings; one that wakes deposed; and one cut off from the store. With three guards removed (the lease, the dating by a pong, and the
 limit on a reading's age) all four failed. `tests/coordinator/test_signal_sender.py` and `tests/farm/test_signal.py` run each end in virtual time.
 
-Not tried: a real network's delay and loss, which could make farms leave a sound owner; and more than 3,000 farms on a feeder.
+Not tried: more than 3,000 farms on a feeder. Delay and loss were tried in [a later check](check-of-the-live-loop.md#delay-and-loss).
