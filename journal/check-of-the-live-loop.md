@@ -28,15 +28,27 @@ On the simple feeder of `tests/live_loop`, bold charging alone is 115% of the ca
 - **One impossible reading**, such as an int32's highest watts, held the level at −1 five minutes later. Its hour then counted as other
   load of 2.7 times the cap, and as a bias that hid any drift. Such a reading now counts as none.
 
+## After the fixes, at 3ff97e5
+
+| run | result |
+|---|---|
+| `benchmarks/soak --metered --spiky --farms 60 --rounds 40 --seed 1208 --replicas 5`: 41 faults | all kept; no breach; 1 round lost, with every replica down |
+| `simulate`, 200 farms of an outside fleet with a cheap window, 48 rounds; the owner killed twice and paused twice in the cheap hours, and 4 other faults | all kept; no breach; every round published |
+| `tests/meter/test_wall_clock.py` | under the cap in 14.9 s, twice; on firm in 15.2 s |
+
+A soak of 120 farms that was started on 879c89c by mistake was stopped after about 18 rounds, and not judged.
+
 ## What is left
 
+- **`simulate` was 0.017 under its study** in that run: 0.891 of the optimum against 0.908, where 0.01 is the aim. The savings were 5,196 and 5,206.
+  The signal was never withdrawn for a fault, but the feeder drew up to 1.4% less in the two hours from the second pause. The cause was not traced.
 - **A failure that is not seen as a fall from near the cap.** At 65% of the cap, or during 30 s of silence, a meter that went to 0.2, 0.33 or
   0.67 of the draw gave 115%, with no alarm until a round. At 0.4, 0.5 and 0.6 it was caught. Suspecting those parts after every small fall would keep sound
   meters out of use too, so this is now under [what can't be caught](../docs/live-loop.md#what-cant-be-caught).
 - **A computer that dies while its signal is ageing** leaves a bold command for up to 40 s after that signal. A shorter command would
   make the SunSpec driver arm its timer again, through zero. This was read from the code, and is now in the farm's guide.
 - **A sudden cap reaches the signal, the page and the alerts only with the next round.** Farms are on their shares meanwhile. This too was read from the code.
-- The page dates a sudden cap from the start of its quarter-hour, whose mean can then count as a breach.
+- A sudden cap is dated from the start of its quarter-hour, so draw from before the order can count towards a breach.
 
 ## Delay and loss
 
