@@ -87,6 +87,25 @@ thus used 1% more warily until the fit has data.
 
 Four new values a round are the price in privacy: [docs/security.md](../docs/security.md#what-the-meter-and-the-signal-give-away).
 
+## The bold line search
+
+The sum's noise is never negative, so I expected a search that looks closely just above its centre to win back some of it. The opposite
+holds. The noise and one large absent farm move the crossing by several units a round, and a slot in which no bold point passes loses
+nearly all of its charging. Offsets are in the search's units, about 0.4% of the cap here.
+
+| offsets | `winter` † | `winter`, seed 1 † | `autumn` † | `window`, 200 farms † |
+|---|---|---|---|---|
+| 2.5, 1.25, 0, −5 | 0.877 | | | |
+| 2.5, 1, −1, −12 | 0.896 | | | |
+| 1.5, −0.5, −3, −14, as for the firm allowance | 0.904 | 0.903 | 0.879 | 0.921 |
+| 1.5, −1, −6, −30 | 0.899 | | | |
+| **1, −2, −7, −22** | 0.912 | 0.906 | 0.881 | 0.921 |
+| 0.5, −3, −9, −24 | 0.913 | | | |
+
+The third row's last three figures are from slightly earlier commits, and its seed 1 had a failing meter in the unscored half. I tried
+this after seeds 101 and 102 gave 0.888 and 0.903 on `winter`, so those are not among the final seeds. Waiting 5 s instead of 10 at an
+interval's start gained 0.0003.
+
 ## What is left
 
 The aim of 0.95 on measured meters is missed. The rest of the gap is not in the loop. The check must assume that every battery is

@@ -10,6 +10,7 @@ from lowmere.grid.arrays import pack
 from lowmere.grid.feeder import Feeder
 from lowmere.grid.outlook import Outlook
 from lowmere.grid.site import DAY
+from lowmere.limits.meter_guard import MeterGuard
 from lowmere.limits.reconciliation import Reconciliation
 from lowmere.limits.state import State, dump_state
 from lowmere.protocol.live import LiveLoop
@@ -116,6 +117,13 @@ def test_one_that_failed_while_the_draw_was_too_small_to_show_it(how):
     plant.meters["main"] = FAILURES[how]
     plant.run(600).load_kw, plant.hungry = 1.3 * IDLE_KW, 1.0
     assert plant.run(1800).is_on_firm and plant.worst_mean_kw < CAP_KW
+
+
+def test_a_new_owner_does_not_blame_the_meter_when_the_last_owners_signal_lapses():
+    guard = MeterGuard()
+    for index, kw in enumerate([980.0, 979.0, 620.0, 621.0, 622.0, 623.0, 624.0, 780.0]):
+        guard.note(300.0 + 5 * index, 300.0 + 5 * index, kw, CAP_KW, level=0.9)
+        assert guard.fault(300.0 + 5 * index) is None
 
 
 def test_a_late_meter():

@@ -16,6 +16,8 @@ from lowmere.limits.scales import CLOSED, OPEN
 
 # Highest first, in units of how far the checked sum moves from one round to the next.
 OFFSETS = np.array([1.5, -0.5, -3.0, -14.0])
+# Wider: where no bold point passes, the slot falls all the way to its firm allowance.
+BOLD_OFFSETS = np.array([1.0, -2.0, -7.0, -22.0])
 LOWEST_CENTRE = -0.15  # below this hardly any farm is under its import limit
 DAMPING = 0.5
 
@@ -37,10 +39,12 @@ class SearchCentre(NamedTuple):
         return np.where(cap_kw < self.cap_kw, lowered, raised)
 
 
-def search_points(centre: Floats, cap_kw: Floats, farms: int, kwh: float) -> Floats:
+def search_points(
+    centre: Floats, cap_kw: Floats, farms: int, kwh: float, offsets: Floats = OFFSETS
+) -> Floats:
     """The allowances to try around `centre`, as point x slot, highest first."""
     unit = max(0.002, 0.07 / math.sqrt(max(farms, 1))) * cap_kw / kwh
-    points: Floats = np.maximum(centre, LOWEST_CENTRE) + unit * OFFSETS[:, None]
+    points: Floats = np.maximum(centre, LOWEST_CENTRE) + unit * offsets[:, None]
     return points.clip(CLOSED, OPEN)
 
 

@@ -13,6 +13,7 @@ from lowmere.grid.outlook import Outlook
 from lowmere.grid.site import DAY, INTERVALS_PER_HOUR
 from lowmere.limits.bold import UNMEASURED, Choice, Metering, bold_choice
 from lowmere.limits.candidates import (
+    BOLD_OFFSETS,
     OFFSETS,
     LastCheck,
     Proposer,
@@ -106,7 +107,8 @@ class CapCheck:
         rows = [*([] if is_search else own), *points, np.full(DAY, CLOSED)]
         bold = [b""] * len(rows)
         if self._is_metered:
-            bold[_SEARCH] = map(pack, self._points(known.bold_centre or known.search_centre, known, outlook))
+            centre = known.bold_centre or known.search_centre
+            bold[_SEARCH] = map(pack, self._points(centre, known, outlook, BOLD_OFFSETS))
         margin = pack(demand_margin(known))
         candidates = tuple(Allowances(pack(row), margin, each) for row, each in zip(rows, bold, strict=True))
         return Trial(candidates, len(candidates) if is_search else len(own), priced, dump_state(known))
@@ -234,9 +236,9 @@ class CapCheck:
         state = replace(state, bold_centre=centre, live_rows=live_rows)
         return bold if is_granted else None, state
 
-    def _points(self, centre: bytes, state: State, outlook: Outlook) -> Floats:
+    def _points(self, centre: bytes, state: State, outlook: Outlook, offsets: Floats = OFFSETS) -> Floats:
         middle = self._centre(centre, state, outlook)
-        return search_points(middle, caps_kw(outlook), self._roster.count, self._kwh)
+        return search_points(middle, caps_kw(outlook), self._roster.count, self._kwh, offsets)
 
     def _centre(self, centre: bytes, state: State, outlook: Outlook) -> Floats:
         """The allowance that a stored `SearchCentre` expects to meet this round's cap."""

@@ -30,6 +30,7 @@ TELLING = 0.7  # of the cap: a fall from this much says what part the meter may 
 NEAR_CAP = 0.88  # of the cap
 MOST_DRAW = 1.4  # of the cap: more than any allowance and any load together reach
 PLANS_CHANGE_S = 45.0  # from the start of an interval: when batteries stop charging by their own plans
+TAKEOVER_S = 40.0  # from the first reading: when the last owner's signal may lapse, and the draw fall
 PATIENCE_S = 14.0  # for a doubted meter to prove itself, as the draw rises
 
 
@@ -39,6 +40,7 @@ class MeterGuard:
     def __init__(self) -> None:
         self.measured_s, self.kw = -math.inf, math.nan  # the latest reading
         self._arrived_s = self._changed_s = -math.inf
+        self._first_s = math.inf
         # The parts of the true draw that it may be showing. Each is True once it has become a risk.
         self._suspected: dict[float, bool] = {}
         self._doubted_s, self._risky_since_s = -math.inf, math.inf
@@ -71,7 +73,10 @@ class MeterGuard:
         if kw != self.kw:
             self._changed_s = measured_s
         self.measured_s, self.kw, self._arrived_s = measured_s, kw, now_s
-        if before_kw < TOO_SMALL * scale_kw:
+        self._first_s = min(self._first_s, measured_s)
+        # Such a fall is doubted as one just before the takeover is, which this owner would not have seen.
+        is_by_takeover = kw < FALL * before_kw and measured_s < self._first_s + TAKEOVER_S
+        if before_kw < TOO_SMALL * scale_kw or is_by_takeover:
             self._suspect(ASSUMED_PART)
         elif kw < FALL * high_kw:
             if measured_s - self._fall_s >= FALL_S:
