@@ -15,12 +15,14 @@ from lowmere.farm.config import FarmConfig
 from lowmere.grid.site import Site
 from lowmere.meter.config import MeterConfig
 from lowmere.protocol.codec import encode
+from lowmere.protocol.messages import SignedReplicaList
+from lowmere.protocol.replica_list import verify_list
 from lowmere.protocol.settings import Settings
 from lowmere.secagg.cards import mask_public_key, public_key, sign_card
 from lowmere.store.catalogue import Founding
 from lowmere.store.member.config import MemberConfig, Peer
 from lowmere.store.member.recovery import mark_new_cluster
-from lowmere.trust.authority import write_certificate, write_secret
+from lowmere.trust.authority import write_certificate, write_key, write_secret
 from lowmere.trust.tls import TlsFiles
 
 DEFAULT_PORT = 7400
@@ -84,15 +86,26 @@ def write_replica(
     listen_host: str,
 ) -> Path:
     """For a new cluster. Returns the path of the config."""
-    path = _write_replica(folder, keys, server, [each.peer() for each in servers], listen_host, founding)
+    peers, replica_list = [each.peer() for each in servers], keys.first_list(each.name for each in servers)
+    path = _write_replica(folder, keys, server, peers, listen_host, founding, replica_list)
     mark_new_cluster(read_replica_config(path).member)
     return path
 
 
-def write_later_replica(folder: Path, keys: CoopKeys, server: Server, peers: Sequence[Peer]) -> Path:
-    """For one that is added or replaces another. It gets nothing that a cluster could be founded with."""
-    others = [peer for peer in peers if peer.name != server.name]
-    return _write_replica(folder, keys, server, [*others, server.peer()], server.listen_host, None)
+def write_later_replica(
+    folder: Path,
+    keys: CoopKeys,
+    server: Server,
+    peers: Sequence[Peer],
+    replica_list: SignedReplicaList | None = None,
+) -> Path:
+    """For one that is added or replaces another. It gets nothing that a cluster could be founded with.
+
+    It gets the keys that `replica_list` has for it: by default, the first list of these peers.
+    """
+    peers = [*(peer for peer in peers if peer.name != server.name), server.peer()]
+    replica_list = replica_list or keys.first_list(peer.name for peer in peers)
+    return _write_replica(folder, keys, server, peers, server.listen_host, None, replica_list)
 
 
 def _write_replica(
@@ -102,9 +115,15 @@ def _write_replica(
     peers: Sequence[Peer],
     listen_host: str,
     founding: Founding | None,
+    replica_list: SignedReplicaList,
 ) -> Path:
     folder.mkdir(mode=0o700, parents=True)
-    keys.replicas.issue(server.name, folder / "replica", hosts=[server.host, "127.0.0.1"])
+    listed = verify_list(replica_list, public_key(keys.signing)).replicas
+    own = keys.of_replica(server.name, next(each.since for each in listed if each.name == server.name))
+    write_key(folder / "replica.key", own.tls)
+    certificate = keys.replicas.sign(server.name, own.tls.public_key(), [server.host, "127.0.0.1"])
+    write_certificate(folder / "replica.crt", certificate)
+    (folder / "replica-list").write_bytes(encode(replica_list))
     write_certificate(folder / "replicas.crt", keys.replicas.certificate)
     keys.farms.save(folder / "farms")
     write_secret(folder / "signing.key", keys.signing)
@@ -125,6 +144,8 @@ def _write_replica(
         farm_port=server.farm_port,
         workers=server.workers,
         signing_key="signing.key",
+        cluster_key=public_key(keys.signing).hex(),
+        replica_list="replica-list",
         enrolment_key=public_key(keys.enrolment).hex(),
         founding="founding" if founding else None,
         farm_tls=TlsFiles("replica.crt", "replica.key", "farms.crt"),

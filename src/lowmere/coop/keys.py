@@ -1,11 +1,28 @@
-"""The co-op's own keys. Replicas get the signing key and the farms' authority, and no other."""
+"""The co-op's own keys. Of these, replicas get only the farms' authority; each has its own besides."""
 
+import hmac
 import secrets
+from collections.abc import Iterable
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Self
 
-from lowmere.trust.authority import Authority, write_secret
+from cryptography.hazmat.primitives.asymmetric import ec
+
+from lowmere.protocol.codec import encode
+from lowmere.protocol.messages import SignedReplicaList
+from lowmere.protocol.replica_list import ListedReplica, ReplicaList, sign_list
+from lowmere.secagg.cards import public_key
+from lowmere.trust.authority import Authority, fingerprint, write_secret
+
+
+@dataclass(frozen=True)
+class ReplicaKeys:
+    """One replica's private keys, and its entry in the replica list."""
+
+    signing: bytes
+    tls: ec.EllipticCurvePrivateKey
+    listed: ListedReplica
 
 
 @dataclass(frozen=True)
@@ -13,7 +30,7 @@ class CoopKeys:
     replicas: Authority
     farms: Authority
     enrolment: bytes  # signs farms' cards
-    signing: bytes  # signs outcomes
+    signing: bytes  # the cluster key, which signs the replica list
 
     @classmethod
     def create(cls) -> Self:
@@ -26,6 +43,25 @@ class CoopKeys:
         return cls(
             *authorities, (folder / "enrolment.key").read_bytes(), (folder / "signing.key").read_bytes()
         )
+
+    def of_replica(self, name: str, since: int) -> ReplicaKeys:
+        """The keys that list number `since` gives a replica.
+
+        They are derived from the cluster key, which could list any others anyway. So a command that was
+        interrupted makes the same keys when it is run again.
+        """
+        signing, tls_seed = (
+            hmac.digest(self.signing, encode(("lowmere replica key", use, name, since)), "sha256")
+            for use in ("signing", "tls")
+        )
+        tls = ec.derive_private_key(int.from_bytes(tls_seed) // 2 + 1, ec.SECP256R1())  # below the order
+        listed = ListedReplica(name, since, public_key(signing), fingerprint(tls.public_key()))
+        return ReplicaKeys(signing, tls, listed)
+
+    def first_list(self, names: Iterable[str]) -> SignedReplicaList:
+        """The replica list of a new cluster."""
+        founders = tuple(self.of_replica(name, 1).listed for name in sorted(names))
+        return sign_list(ReplicaList(1, founders), self.signing)
 
     def save(self, folder: Path) -> None:
         folder.mkdir(mode=0o700, parents=True)

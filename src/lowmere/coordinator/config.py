@@ -40,7 +40,11 @@ class ReplicaConfig(Struct, frozen=True, forbid_unknown_fields=True):
     host: str  # as farms reach it
     farm_port: Annotated[int, Meta(ge=1, le=65535)]  # worker n listens on this port plus n
     workers: Annotated[int, Meta(ge=1, le=64)]
-    signing_key: str  # path
+    signing_key: str  # path of its own
+    cluster_key: Hex  # public; checks the replica list
+    replica_list: (
+        str  # path of the highest that it has seen; workers replace it with a newer one from the store
+    )
     enrolment_key: Hex  # public
     farm_tls: TlsFiles
     farm_authority_key: str  # path of the key behind farm_tls.trusted, for farms that join or renew
@@ -61,6 +65,7 @@ def read_replica_config(path: Path) -> ReplicaConfig:
     return replace(
         config,
         signing_key=str(folder / config.signing_key),
+        replica_list=str(folder / config.replica_list),
         founding=config.founding and str(folder / config.founding),
         farm_tls=config.farm_tls.within(folder),
         farm_authority_key=str(folder / config.farm_authority_key),

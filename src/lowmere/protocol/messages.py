@@ -45,6 +45,13 @@ class Welcome(Message, frozen=True):
     replicas: tuple[tuple[Address, ...], ...] = ()  # each one's workers, since replicas are added and moved
 
 
+class SignedReplicaList(Message, frozen=True):
+    """The co-op's list of its replicas: see replica_list.py."""
+
+    body: bytes
+    signature: bytes
+
+
 class Redirect(Message, frozen=True):
     owner: Address | None
 

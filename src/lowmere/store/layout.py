@@ -12,6 +12,7 @@ operators             who may use the API
 changes/NUMBER        who changed what, in the order that it was stored; kept for ever
 notice                empty; its revision tells workers that something was changed
 gap                   the first round after the last restore or recovery
+replica-list          the highest signed list of the replicas and their keys
 workers/W             a worker's latest sign of life
 owners/F              the worker that runs the feeder; the key's revision is its fence
 progress/F            its round so far, and how many farms are missing; for show, and can be lost
@@ -35,6 +36,7 @@ OPERATORS = ROOT + "operators"
 CHANGES = ROOT + "changes/"
 NOTICE = ROOT + "notice"
 GAP = ROOT + "gap"
+REPLICA_LIST = ROOT + "replica-list"
 WORKERS = ROOT + "workers/"
 OWNERS = ROOT + "owners/"
 ORDERS = ROOT + "orders/"
