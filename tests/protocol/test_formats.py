@@ -15,6 +15,7 @@ from msgspec import inspect
 from lowmere.coordinator.monitoring.farm_reports import ReportCounts, ReportGroup
 from lowmere.coordinator.monitoring.progress import Progress, Roll
 from lowmere.coordinator.presence import Beat
+from lowmere.farm.key_files import NewKeys
 from lowmere.limits.state import State
 from lowmere.protocol.codec import FORMAT, NewerFormat, decode, decode_json, encode, encode_json
 from lowmere.protocol.farm import Saved
@@ -45,6 +46,7 @@ RECORDS = [Backup, Beat, Change, Enrolment, Founding, Gap, Orders, Outcome, Pric
 RECORDS += [Saved, State, Status, TemporaryCap, Tip, Token]
 RECORDS += [ReportCounts, ReportGroup]
 RECORDS += [MeterEnrolment, MeterToken]
+RECORDS += [NewKeys]
 KINDS = {kind.__name__: kind for kind in UNIONS + RECORDS}
 # Their fields are checked against each other. Peer is a table of the config too, so it can't gain a field.
 FIXED = {

@@ -56,6 +56,23 @@ def run(config: Config) -> None:
     os.execv(sys.executable, [sys.executable, "-Pm", "lowmere.farm", str(config)])
 
 
+@farm.command()
+def rotate(
+    config: Config,
+    wait_s: Annotated[float, typer.Option(help="How long to wait for the controller to do it.")] = 600,
+    json: Json = False,
+) -> None:
+    """Replace this farm's keys. The controller does it between rounds, and keeps running."""
+    from lowmere.farm.config import read_farm_config
+    from lowmere.farm.rotation import request_rotation
+
+    is_done = request_rotation(read_farm_config(config), wait_s)
+    done = "The keys are rotated. The old ones are refused as soon as the farm has connected again."
+    show(
+        {"rotated": is_done}, json, done if is_done else "The controller will rotate the keys when it starts."
+    )
+
+
 @farm.command("import")
 def import_history(
     config: Config,

@@ -19,14 +19,14 @@ _STATES = {
 }
 _MEANINGS = {
     "HealthReport": "its software's version, and which parts have a fault, such as 'meter'; no readings",
-    "Hello": "the farm's name, public key and public sizes, and the time by its clock",
+    "Hello": "the farm's name, public keys and public sizes, and the time by its clock",
     "Ping": "'are you there?', the time by its clock, and at times how long its computer has been on",
     "Update": "a step for each learned parameter, two scores, and a rounded peak in kW for each four hours",
     "Draw": "its draw under each candidate, masked so that only the feeder's sum can be read",
     "Masks": "as a keeper, the sum of other farms' masks",
     "Ack": "that it has saved a round's outcome",
     "Noted": "that it has saved a changed share, battery or connection",
-    "Renew": "its name and public key, to renew its certificate",
+    "Renew": "its name and public key, to renew its certificate or get one for a new key",
     "Held": "the co-op's own signed outcome, given back after a restore",
 }
 

@@ -118,6 +118,24 @@ def invite(
 
 
 @farms.command()
+def rotate(
+    site_id: Annotated[str, typer.Argument(metavar="[SITE]", help="The farm's site_id.")] = "",
+    everyone: Annotated[bool, typer.Option("--all", help="Every farm that has joined.")] = False,
+    config: OperatorToml = OPERATOR_TOML,
+    json: Json = False,
+) -> None:
+    """Have a farm replace its own keys, with no visit. If they are known to be stolen, revoke it instead."""
+    if bool(site_id) == everyone:
+        raise UserError("name one farm, or give --all")
+    order(
+        config,
+        json,
+        "POST",
+        "/api/v1/rotate-farms" if everyone else f"/api/v1/farms/{segment(site_id)}/rotate",
+    )
+
+
+@farms.command()
 def revoke(site_id: SiteId, config: OperatorToml = OPERATOR_TOML, json: Json = False) -> None:
     """Shut a farm's keys out for good. It stays on the roster, and is reserved for."""
     order(config, json, "POST", f"/api/v1/farms/{segment(site_id)}/revoke")
@@ -193,6 +211,7 @@ def _line(farm: dict[str, Any]) -> str:
     line += ", backup {backup_kwh:g} kWh" if farm["backup_kwh"] else ""
     line += "  connection {import_kw:g} kW in, {export_kw:g} kW out"
     line += "  (yet to give up {held_kw:g} kW)" if farm["held_kw"] else ""
+    line += "  (yet to rotate its keys)" if farm["must_rotate"] else ""
     line += "  (has a token until {invited_until})" if farm["invited_until"] else ""
     line += "  software {software}" if farm["software"] else ""
     return line.format_map(farm) + (f"  FAULT: {', '.join(farm['faults'])}" if farm["faults"] else "")

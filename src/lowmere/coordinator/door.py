@@ -109,7 +109,9 @@ class Door:
         """A peer that doesn't read could keep a closing connection, and its buffers, for ever."""
         while True:
             await asyncio.sleep(SWEEP_S)
-            for inside in self._inside.values():
+            for holder, inside in list(self._inside.items()):
                 for transport in [each for each in inside if each.is_closing()]:
                     inside.remove(transport)
                     transport.abort()
+                if not inside:
+                    del self._inside[holder]

@@ -25,7 +25,6 @@ from lowmere.protocol.meter_messages import (
 )
 from lowmere.store.client import Client, StoreUnavailable
 from lowmere.store.meters import Meters, read_meters
-from lowmere.trust.authority import certificate_pem
 
 log = logging.getLogger(__name__)
 
@@ -101,8 +100,8 @@ class MeterServer:
                 return
             if isinstance(message, RenewMeter):
                 authority = self._config.farm_authority()
-                certificate = authority.sign(connection.site_id, connection.key, meter_of=meter.feeder_id)
-                connection.write(frame(MeterRenewed(certificate_pem(certificate))))
+                certificate = authority.renew(connection.site_id, connection.key, meter_of=meter.feeder_id)
+                connection.write(frame(MeterRenewed(certificate)))
             else:
                 is_taken = isinstance(message, Reading) and self._take(meter, message)
                 connection.write(frame(MeterReceipt(self._clock.uptime_s(), is_taken)))
@@ -130,6 +129,8 @@ class MeterServer:
         meters = await read_meters(self._client, feeder_id)
         if self._known.get(feeder_id) is not known:  # Another read has come back, and may be the newer.
             return await self._meters_of(feeder_id, read_again=read_again)
+        if not known and not meters.enrolments:  # Any replica's folder can make a certificate for any feeder.
+            return meters
         if not known or known != (notice, meters):
             self._known[feeder_id] = notice, meters
             self._shut_out(meters)

@@ -86,6 +86,7 @@ class Owner:
         self._client, self._key, self._clock, self._probe = client, key, clock, probe
         self._log = FeederLog(client, feeder_id, fence)
         self._connections: dict[str, Connection] = {}
+        self._cards: dict[str, Card] = {}  # with which each farm last attended
         self.registrar = Registrar(client, feeder_id, self._connections)
         self.signals: SignalSender | None = None  # while there is a machine
         self._terms: tuple[tuple[int, int], Terms] | None = None
@@ -130,7 +131,7 @@ class Owner:
         site_id = card.site_id
         if earlier := self._connections.get(site_id):
             earlier.close()
-        self._connections[site_id] = connection
+        self._connections[site_id], self._cards[site_id] = connection, card
         machine.joined(self._now(), card)
         self._stir(machine)
         if self.signals:
@@ -161,6 +162,15 @@ class Owner:
                 del self._connections[site_id]
                 machine.attendance.left(self._now(), site_id)
                 self._stirred.set()
+
+    def is_checking_with_another(self, card: Card) -> bool:
+        """Whether a check is going on that may hold an older card of this farm.
+
+        Seeds that were wrapped by or for that card don't open with this one, and a farm would be blamed.
+        """
+        if not self.machine or self._cards.get(card.site_id, card) == card:
+            return False
+        return any(log.sealed and not log.decided for log in self.machine.progress()[0][-1:])
 
     def read_meter(self, meter_id: str, measured_s: float, kw: float) -> None:
         """Take a reading of the feeder's draw, import positive, dated on the feeder's clock.

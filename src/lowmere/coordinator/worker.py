@@ -11,6 +11,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from lowmere.clock import Clock
 from lowmere.coordinator import gateway, placement
+from lowmere.coordinator.api.enrolment import offered_key
 from lowmere.coordinator.clock_guard import ClockGuard, JumpDetector
 from lowmere.coordinator.config import ReplicaConfig
 from lowmere.coordinator.gateway import Connection, frame
@@ -21,6 +22,7 @@ from lowmere.coordinator.owner import Owner, Probe, read_clocks
 from lowmere.coordinator.placement import Seat
 from lowmere.coordinator.presence import DEAD_AFTER_BEATS, Presence, View
 from lowmere.coordinator.registrar import key_refusal, refusal
+from lowmere.errors import UserError
 from lowmere.protocol.codec import decode
 from lowmere.protocol.messages import Hello, Redirect, Rejected, Renew, Renewed, Welcome
 from lowmere.protocol.settings import Timings
@@ -29,7 +31,6 @@ from lowmere.store.client import Client, StoreUnavailable
 from lowmere.store.gap import mark_recovery
 from lowmere.store.member.disk import Disk
 from lowmere.store.register import Register, read_register
-from lowmere.trust.authority import certificate_pem
 
 log = logging.getLogger(__name__)
 
@@ -241,8 +242,12 @@ class Worker:
         if reason := refusal(register, connection):
             connection.reject(Rejected(0, "unknown", reason))
             return
-        certificate = self._config.farm_authority().sign(connection.site_id, connection.key)
-        connection.write(frame(Renewed(certificate_pem(certificate))))
+        try:  # A certificate for another key opens nothing until the register names that key.
+            key = offered_key(renew.tls_key) if renew.tls_key else connection.key
+        except UserError as error:
+            connection.reject(Rejected(0, "malformed", str(error)))
+            return
+        connection.write(frame(Renewed(self._config.farm_authority().renew(connection.site_id, key))))
 
     async def _admit(self, connection: Connection, hello: Hello) -> None:
         card, hello_s = hello.card, time.monotonic()
@@ -257,6 +262,8 @@ class Worker:
             connection.write(
                 frame(Rejected(0, "unknown", "this farm is new, and takes part from the next round"))
             )
+        elif owner.is_checking_with_another(card):
+            connection.write(frame(Rejected(0, "unknown", "its new keys take part from the next round")))
         else:
             owner.heard_clock(card.site_id, hello.wall_s)
             connection.write(frame(owner.welcome))

@@ -12,7 +12,10 @@ from lowmere.clock import Clock
 from lowmere.config import BadConfig, Hex, naming, read_config
 from lowmere.farm.disk import Disk
 from lowmere.farm.drivers import Driver, Farm, open_driver
+from lowmere.farm.key_files import KeyFiles
+from lowmere.farm.status import is_claimed
 from lowmere.grid.site import Battery, Site
+from lowmere.protocol.codec import Malformed
 from lowmere.protocol.farm import Identity
 from lowmere.protocol.settings import Seconds
 from lowmere.protocol.timetable import Timetable
@@ -26,7 +29,7 @@ class FarmConfig(Struct, frozen=True, forbid_unknown_fields=True):
     replicas: Annotated[tuple[str, ...], Meta(min_length=1)]  # host:port
     data_dir: str
     secret: str  # path of 32 random bytes
-    card_signature: Hex
+    card_signature: Hex  # as it joined; a rotation's overrides this
     enrolment_key: Hex
     cluster_key: Hex
     epoch_s: float  # when round 1 started
@@ -37,11 +40,13 @@ class FarmConfig(Struct, frozen=True, forbid_unknown_fields=True):
     shadow: bool = False  # compute everything, and command nothing
     driver: dict[str, Any] | None = None  # see drivers/
 
+    def key_files(self) -> KeyFiles:
+        return KeyFiles(self.secret, self.tls)
+
     def identity(self) -> Identity:
         secret = Path(self.secret).read_bytes()
-        card = Card(
-            self.site.site_id, self.feeder_id, mask_public_key(secret), bytes.fromhex(self.card_signature)
-        )
+        signature = self.key_files().rotations().card_signature or bytes.fromhex(self.card_signature)
+        card = Card(self.site.site_id, self.feeder_id, mask_public_key(secret), signature)
         keys = bytes.fromhex(self.enrolment_key), bytes.fromhex(self.cluster_key)
         return Identity(card, secret, *keys, Timetable(self.epoch_s, self.round_s))
 
@@ -68,7 +73,7 @@ def _refuse_nul(key: str, value: object) -> None:
 
 
 def check_farm(path: Path, config: FarmConfig) -> None:
-    """All that could stop a controller later, or mislead it."""
+    """All that could stop a controller later, or mislead it. It finishes an interrupted rotation."""
     with naming(path):
         _check_site(tomllib.loads(path.read_text())["site"])
         for address in config.replicas:
@@ -81,14 +86,19 @@ def check_farm(path: Path, config: FarmConfig) -> None:
         for key, least, most in (("epoch_s", 0, 2**40), ("round_s", 0.001, 2**40)):
             if not least <= (value := getattr(config, key)) <= most:
                 raise BadConfig(f"`{key}` is {value}, but must be between {least} and {most}")
-        check_file("secret", config.secret, 32)
-        check_tls("tls", config.tls)
         check_folder("data_dir", config.data_dir)
         try:
             Path(config.data_dir).mkdir(mode=0o700, parents=True, exist_ok=True)
         except OSError as error:
             raise BadConfig(f"`data_dir`: can't make {config.data_dir}: {error.strerror}") from None
         Disk(Path(config.data_dir)).check_format()
+        try:
+            if not is_claimed(Path(config.data_dir)):  # A running controller may be rotating them now.
+                config.key_files().finish()
+        except (OSError, Malformed) as error:
+            raise BadConfig(f"can't finish rotating the keys: {error}") from None
+        check_file("secret", config.secret, 32)
+        check_tls("tls", config.tls)
         identity = config.identity()
         if not identity.card.is_signed_by(identity.enrolment_key):
             raise BadConfig(

@@ -13,24 +13,27 @@ from lowmere.farm.disk import Disk
 from lowmere.farm.link.link import Link
 from lowmere.farm.link.wire import Dial, dialler
 from lowmere.protocol.codec import Malformed
-from lowmere.protocol.farm import Dispatch, FarmMachine, Moment, Reading
+from lowmere.protocol.farm import Dispatch, FarmMachine, Identity, Moment, Reading
 from lowmere.protocol.messages import (
     Check,
     FallBack,
     FromFarm,
     Hello,
     Instruction,
+    KeyChange,
     Listing,
     Open,
     Ping,
     Pong,
     Receipt,
     Rejected,
+    Rotate,
     Signal,
     Signed,
     ToFarm,
 )
 from lowmere.protocol.outcome import Outcome
+from lowmere.secagg.cards import Card
 
 log = logging.getLogger(__name__)
 
@@ -48,6 +51,8 @@ class Controller:
     ) -> None:
         self._clock, self._on_saved = clock, on_saved
         self._identity = config.identity()
+        self._key_changes = config.key_files().rotations().changes
+        self.is_asked_to_rotate = False
         self._disk = disk or Disk(Path(config.data_dir))
         self.machine = FarmMachine(config.site, self._identity, self._disk.load())
         self._log_discarded()
@@ -79,6 +84,21 @@ class Controller:
     def clock_is_wrong(self) -> bool:
         return abs(self.skew_s) > MAX_SKEW_S
 
+    @property
+    def card(self) -> Card:
+        return self._identity.card
+
+    @property
+    def is_in_a_round(self) -> bool:
+        """Whether it is connected, and awaits the outcome of the round that is open."""
+        return bool(self.link.owner and self._open and self._open.round > self.machine.heard_round)
+
+    def use_keys(self, identity: Identity, key_changes: tuple[KeyChange, ...]) -> None:
+        """Go by rotated keys, and connect again. The link's TLS context must already hold the new key."""
+        self._identity, self._key_changes, self.is_asked_to_rotate = identity, key_changes, False
+        self.machine.use_keys(identity)
+        self.link.hang_up()
+
     def dispatch(self, interval: int, reading: Reading) -> Dispatch:
         if self.clock_is_wrong:
             # An allowance is for a time of day, and a reading filed under the wrong one spoils later checks.
@@ -86,7 +106,9 @@ class Controller:
         return self.machine.dispatch(self.moment(), interval, reading)
 
     def hello(self, lost: str | None) -> Hello:
-        return Hello(self._identity.card, self.machine.rebooted, lost, self.machine.site, wall_s=time.time())
+        self.is_asked_to_rotate = False  # An owner that wants it asks again.
+        machine = self.machine
+        return Hello(self.card, machine.rebooted, lost, machine.site, time.time(), self._key_changes)
 
     def hear(self, message: ToFarm) -> FromFarm | None:
         """Raises ConnectionResetError once a wrong clock is right, so the owner repeats what was missed."""
@@ -102,6 +124,8 @@ class Controller:
                 self._quiet_until_s = self._deadline_s
             case Check() | Signed():
                 self._quiet_until_s = -math.inf
+            case Rotate():
+                self.is_asked_to_rotate = message.mask_key == self.card.key
             case Rejected():
                 log.info("round %d: rejected as %s: %s", message.round, message.reason, message.detail)
         if isinstance(message, Open | Signed | FallBack | Listing):

@@ -15,8 +15,9 @@ import msgspec
 from lowmere.config import BadConfig, config_bytes, read_config
 from lowmere.errors import Unavailable, UserError
 from lowmere.farm.config import FarmConfig
+from lowmere.farm.key_files import INVITATION
 from lowmere.files import sync_folder, write_atomically
-from lowmere.protocol.codec import Malformed
+from lowmere.protocol.codec import Malformed, encode
 from lowmere.protocol.joining import JOIN_PATH, Admission, Application, Token
 from lowmere.secagg.cards import Card, mask_public_key, public_key
 from lowmere.trust.authority import key_pem, load_key, new_key, public_der
@@ -156,6 +157,7 @@ def _settle(
     )
     for name in KEY_FILES:
         write_atomically(folder / name, (_pending_keys(token, folder) / name).read_bytes(), 0o600)
+    write_atomically(folder / INVITATION, encode(token.invitation), 0o600)
     write_atomically(folder / "farm.crt", admission.certificate)
     write_atomically(folder / "replicas.crt", admission.trusted)
     write_atomically(folder / "farm.toml", config_bytes(config))

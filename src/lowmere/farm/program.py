@@ -17,6 +17,7 @@ from lowmere.farm.live.refitting import RefittingDriver
 from lowmere.farm.records.logbook import LOCK_WAIT_S, Logbook
 from lowmere.farm.records.scribe import SEND_WAIT_S, Scribe
 from lowmere.farm.renewal import keep_renewed
+from lowmere.farm.rotation import KeyRotator
 from lowmere.farm.status import ImportLimit, Live, Step, answering
 from lowmere.grid.prices import prices
 from lowmere.grid.site import DAY, Site
@@ -46,6 +47,7 @@ class Program:
                 tasks.create_task(
                     keep_renewed(self._config, self.controller.link.addresses, self._dial, self._tls)
                 )
+                tasks.create_task(KeyRotator(self._config, self.controller, self._dial, self._tls).run())
                 tasks.create_task(self.loop.run())
                 tasks.create_task(self.loop.keep_recalling())
                 tasks.create_task(self._scribe.keep_writing())

@@ -244,6 +244,11 @@ class FarmMachine:
         if self._verified:
             self.outcome, self._heard_uptime_s = self._verified, moment.uptime_s
 
+    def use_keys(self, identity: Identity) -> None:
+        """Go by a rotated mask key."""
+        self._identity = identity
+        self._keyring = Keyring(identity.secret, identity.card, identity.enrolment_key)
+
     def _discard_rounds_after(self, latest: int) -> None:
         """Gives up whatever is dated after `latest`, which a wrong clock or a hostile replica left here.
 

@@ -14,6 +14,7 @@ from lowmere.secagg.cards import Card
 
 MAX_FARM_MESSAGE_BYTES = 64 * 2**10
 MAX_COORDINATOR_MESSAGE_BYTES = 8 * 2**20  # a keeper's list of cards for the largest feeder
+MAX_KEY_CHANGES = 128  # in a Hello
 
 Number = Annotated[int, Meta(ge=0, lt=2**31)]
 Address = Annotated[str, Meta(max_length=300)]  # host:port
@@ -30,12 +31,21 @@ class Message(Struct, frozen=True, array_like=True, tag=True):
 # Making and keeping a connection.
 
 
+class KeyChange(Struct, frozen=True, array_like=True):
+    """One rotation of a farm's keys: see key_changes.py."""
+
+    old_key: bytes  # the TLS key that was given up, as DER
+    mask_key: bytes  # the new one
+    signature: bytes  # by `old_key`, of `mask_key` and the new TLS key
+
+
 class Hello(Message, frozen=True):
     card: Card
     rebooted: bool  # It has heard no outcome since it started, so its disk may be old.
     lost: Address | None = None  # the owner that it can no longer reach
     site: Site | None = None  # the share and battery that it goes by
     wall_s: float | None = None  # its clock, by which the owner judges its own
+    key_changes: Annotated[tuple[KeyChange, ...], Meta(max_length=MAX_KEY_CHANGES)] = ()  # oldest first
 
 
 class Welcome(Message, frozen=True):
@@ -109,10 +119,17 @@ class Renew(Message, frozen=True):
     """In place of Hello, to any worker."""
 
     card: Card
+    tls_key: bytes = b""  # as DER, for a rotation; by default, the key that the farm connected with
 
 
 class Renewed(Message, frozen=True):
-    certificate: bytes  # PEM
+    certificate: bytes  # PEM, followed by its authority's
+
+
+class Rotate(Message, frozen=True):
+    """The operator asks the farm to replace its keys, if its mask key is still this one."""
+
+    mask_key: bytes
 
 
 # A round.
@@ -228,7 +245,7 @@ FromFarm = Hello | Renew | Noted | Ping | HealthReport | Update | Draw | Masks |
 Instruction = (
     Listing | Open | Meet | Check | Unmask | Signed | FallBack | Signal
 )  # what a farm's machine acts on
-ToFarm = Welcome | Renewed | Redirect | Pong | Rejected | Receipt | Instruction
+ToFarm = Welcome | Renewed | Rotate | Redirect | Pong | Rejected | Receipt | Instruction
 
 
 def from_farm(data: bytes) -> FromFarm:

@@ -46,7 +46,7 @@ class MeterReceipt(Message, frozen=True):
 
 
 class MeterRenewed(Message, frozen=True):
-    certificate: bytes  # PEM
+    certificate: bytes  # PEM, followed by its authority's
 
 
 class MeterRefused(Message, frozen=True):

@@ -31,6 +31,7 @@ class Enrolment(Struct, frozen=True, array_like=True):
     held_kw: float = 0.0  # an earlier, higher share, which the farm may still be using
     held_until_s: float = 0.0
     mask_key: bytes = b""  # on the one card that it may show, since its invitation could sign any number
+    must_rotate: bool = False  # The operator has asked for new keys, and the farm has yet to show them.
 
     def held_at(self, now_s: float) -> float:
         return self.held_kw if now_s < self.held_until_s else 0.0

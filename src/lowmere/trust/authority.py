@@ -76,6 +76,10 @@ class Authority:
         builder = builder.add_extension(x509.ExtendedKeyUsage(uses), critical=False)
         return builder.sign(self.key, hashes.SHA256())
 
+    def renew(self, name: str, key: ec.EllipticCurvePublicKey, meter_of: str | None = None) -> bytes:
+        """A client certificate and then our own, as PEM, so that the client can check the signature."""
+        return certificate_pem(self.sign(name, key, meter_of=meter_of)) + certificate_pem(self.certificate)
+
     def issue(self, name: str, stem: Path, hosts: Sequence[str] = (), meter_of: str | None = None) -> None:
         """Write a new key and its certificate to `stem`.key and `stem`.crt."""
         key = new_key()

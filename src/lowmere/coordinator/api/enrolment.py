@@ -1,8 +1,9 @@
-"""Who may speak for a farm: invitations, joining, and revocation."""
+"""Who may speak for a farm: invitations, joining, rotation and revocation."""
 
 import dataclasses
 import zlib
 from collections import defaultdict
+from collections.abc import Iterable
 from pathlib import Path
 from typing import Annotated
 
@@ -13,7 +14,7 @@ from msgspec import Meta, Struct
 from msgspec.structs import replace
 
 from lowmere.coordinator.api.clock import check_clock_against_rounds
-from lowmere.coordinator.api.feeders import home_of, register_of
+from lowmere.coordinator.api.feeders import home_of, named_feeders, register_of
 from lowmere.coordinator.api.routes import Call, Conflict, Done, NotFound, Routes
 from lowmere.coordinator.presence import Beat
 from lowmere.errors import UserError
@@ -81,7 +82,9 @@ async def join(call: Call, body: Application) -> Admission:
             each.mask_key == card.key for each in register.enrolments.values()
         ):
             raise UserError("the card's mask key is unusable, or has been used before")
-        joined = replace(enrolment, key=key, mask_key=card.key, revoked=False, invited_until_s=0.0)
+        joined = replace(
+            enrolment, key=key, mask_key=card.key, revoked=False, invited_until_s=0.0, must_rotate=False
+        )
         if await _store(call, f"farm {site_id}", "joined", register, {site_id: joined}):
             break
     gaps, (stored,) = await call.client.read(Get(layout.GAP), Get(layout.SETTINGS))
@@ -108,6 +111,37 @@ async def revoke_farm(call: Call, site_id: str) -> Done:
             return Done(
                 f"{site_id} is shut out. It keeps its share, and can be invited to join with new keys."
             )
+
+
+@routes.post("/api/v1/farms/{site_id}/rotate", role="operator")
+async def rotate_farm(call: Call, site_id: str) -> Done:
+    """Ask a farm to replace its keys. It does so when it is next connected, and the old ones are refused."""
+    while True:
+        register = await home_of(call, site_id)
+        if not (asked := _asked_to_rotate(register, [site_id])):
+            raise Conflict(f"{site_id} has not joined by token, or is revoked, so it has no keys to rotate")
+        if await _store(call, call.who, f"asked farm {site_id} to rotate its keys", register, asked):
+            return Done(f"{site_id} is asked to rotate its keys. `lowmere farms list` shows until it has.")
+
+
+@routes.post("/api/v1/rotate-farms", role="operator")
+async def rotate_farms(call: Call) -> Done:
+    """Ask every farm that has joined, and is not revoked, to replace its keys."""
+    count = 0
+    for feeder_id in await named_feeders(call.client, None):
+        while asked := _asked_to_rotate(register := await register_of(call, feeder_id), register.sites):
+            what = f"asked {len(asked)} farm(s) of feeder {feeder_id} to rotate their keys"
+            if await _store(call, call.who, what, register, asked):
+                count += len(asked)
+                break
+    return Done(f"{count} farm(s) are asked to rotate their keys. `lowmere farms list` shows which have not.")
+
+
+def _asked_to_rotate(register: Register, site_ids: Iterable[str]) -> dict[str, Enrolment]:
+    enrolments = ((site_id, register.of(site_id)) for site_id in site_ids)
+    return {
+        name: replace(each, must_rotate=True) for name, each in enrolments if each.key and not each.revoked
+    }
 
 
 def must_be_open(what: str, enrolment: Enrolment | MeterEnrolment, key: bytes, now_s: float) -> None:

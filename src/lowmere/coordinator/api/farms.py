@@ -56,6 +56,7 @@ class ListedFarm(Farm, frozen=True, kw_only=True):
     standing: Standing
     invited_until: datetime | None
     held_kw: float  # an earlier, higher share that it has yet to give up; else 0
+    must_rotate: bool = False  # It was asked to rotate its keys, and has yet to.
     software: str | None = None  # as it last reported; null if it never has
     faults: tuple[str, ...] = ()  # likewise
 
@@ -243,4 +244,5 @@ def _listed(call: Call, register: Register, site_id: str) -> ListedFarm:
         standing="revoked" if enrolment.revoked else unjoined if enrolment.key == NEW.key else "joined",
         invited_until=datetime.fromtimestamp(int(enrolment.invited_until_s), UTC) if is_invited else None,
         held_kw=enrolment.held_at(now_s),
+        must_rotate=enrolment.must_rotate and not enrolment.revoked,
     )

@@ -73,12 +73,21 @@ class Link:
         self._signalled_s = -math.inf  # when the last live signal came, unless it was a withdrawal
         self._report: HealthReport | None = None
         self._report_is_due = asyncio.Event()
+        self._deadline: asyncio.Timeout | None = None  # of the connection to `owner`
+        self._has_hung_up = False  # since it last dialled
 
     def report(self, report: HealthReport) -> None:
         """Tell the owner of this if it is news, and tell every later owner too."""
         if report != self._report:
             self._report = report
             self._report_is_due.set()
+
+    def hang_up(self) -> None:
+        """Take nothing more from the present connection, and make another."""
+        self._has_hung_up = True
+        self._drop_spare()
+        if self._deadline and not self._deadline.expired():
+            self._deadline.reschedule(0)
 
     async def run(self) -> None:
         try:
@@ -92,7 +101,7 @@ class Link:
             replicas = self.addresses.all()
             self._next = self._next or self._random.sample(replicas, len(replicas))
             address = self._next.pop(0)
-            is_sent_on = False
+            is_sent_on = self._has_hung_up = False
             try:
                 is_sent_on = await self._converse(address)
             except NewerFormat as error:
@@ -101,7 +110,7 @@ class Link:
                 self.trouble = f"{address}: {str(error) or 'no answer'}"
                 if self.owner:
                     log.info("lost %s: %s", address, error or "silence")
-                if isinstance(error, TimeoutError):
+                if isinstance(error, TimeoutError) and not self._has_hung_up:
                     self._timeouts += not self.owner
                     self._next = [other for other in self._next if other != address]
             finally:
@@ -132,9 +141,10 @@ class Link:
             if isinstance(answer, Rejected):
                 self.trouble = f"{address} turned us away: {answer.detail}"
                 log.error("%s", self.trouble)
-            if not isinstance(answer, Welcome):
+            if not isinstance(answer, Welcome) or self._has_hung_up:
                 return False
             deadline.reschedule(None)
+            self._deadline = deadline
             self.owner = self._lost = address
             self._failures = self._timeouts = 0
             self._heed(answer)
@@ -143,6 +153,7 @@ class Link:
             try:
                 await self._listen(wire)
             finally:
+                self._deadline = None
                 watch.cancel()
                 reporting.cancel()
 
@@ -185,6 +196,8 @@ class Link:
     async def _listen(self, wire: Wire) -> NoReturn:
         while True:
             message = await wire.receive()
+            if self._has_hung_up:
+                raise ConnectionResetError("connecting again")
             if isinstance(message, Welcome):
                 self._heed(message)
                 continue

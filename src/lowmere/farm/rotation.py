@@ -1,0 +1,130 @@
+"""Rotating the farm's TLS key and mask key, when its owner or `lowmere farm rotate` asks.
+
+The farm gets a certificate for a new key, which changes nothing anywhere. It then replaces its keys on its
+disk, and connects with them and with the old key's signature, on which the owner updates the register.
+"""
+
+import asyncio
+import logging
+import random
+import secrets
+import ssl
+import time
+from pathlib import Path
+from typing import NoReturn
+
+from cryptography.hazmat.primitives.asymmetric.ec import EllipticCurvePrivateKey
+
+from lowmere.errors import Unavailable, UserError
+from lowmere.farm.config import FarmConfig
+from lowmere.farm.controller import Controller
+from lowmere.farm.key_files import NewKeys, Rotations
+from lowmere.farm.link.wire import Dial
+from lowmere.farm.renewal import ask_for_certificate, checked_certificate
+from lowmere.farm.status import is_claimed
+from lowmere.protocol.codec import Malformed, decode
+from lowmere.protocol.key_changes import sign_key_change
+from lowmere.protocol.messages import MAX_KEY_CHANGES
+from lowmere.secagg.cards import Invitation, mask_public_key
+from lowmere.trust.authority import fingerprint, key_pem, load_key, new_key, public_der
+
+log = logging.getLogger(__name__)
+
+REQUEST = "rotate-keys"  # an empty file in the data folder, which `lowmere farm rotate` makes
+LOOK_S = 1.0
+RETRY_S = 30.0  # at most
+# A hostile owner could ask for rotations and store none, until the farm had forgotten the change from its
+# registered key. At this pace that takes over two years.
+MAX_ASKED, ASKED_WITHIN_S = 4, 30 * 86400
+
+
+class KeyRotator:
+    """Rotates a running controller's keys. `tls` is behind `dial`, and behind the controller's link."""
+
+    def __init__(self, config: FarmConfig, controller: Controller, dial: Dial, tls: ssl.SSLContext) -> None:
+        self._config, self._controller, self._dial, self._tls = config, controller, dial, tls
+        self._files, self._request = config.key_files(), Path(config.data_dir) / REQUEST
+        self._may_be_unfinished = False
+
+    async def run(self) -> NoReturn:
+        wait_s = LOOK_S
+        while True:
+            await asyncio.sleep(random.uniform(0.5, 1) * wait_s)  # so that farms don't all ask at once
+            try:
+                if self._may_be_unfinished:
+                    self._use_keys_on_disk()
+                elif self._is_due():
+                    await self._rotate()
+                wait_s = LOOK_S
+            except (OSError, Malformed, UserError) as error:
+                log.warning("the keys were not rotated, and it will be tried again: %s", error)
+                wait_s = min(2 * wait_s, RETRY_S)
+
+    def _is_due(self) -> bool:
+        if self._request.exists():
+            return True
+        if not self._controller.is_asked_to_rotate:
+            return False
+        recent = sum(abs(time.time() - each) < ASKED_WITHIN_S for each in self._files.rotations().times_s)
+        return recent < MAX_ASKED
+
+    async def _rotate(self) -> None:
+        invitation = decode(self._files.invitation.read_bytes(), Invitation)
+        secret, key = secrets.token_bytes(32), new_key()
+        certificate = await self._certificate_for(key)
+        while self._controller.is_in_a_round:  # Its card may be in the check, and it may be a keeper.
+            await asyncio.sleep(LOOK_S / 10)
+        card, before = invitation.card(mask_public_key(secret)), self._files.rotations()
+        change = sign_key_change(load_key(Path(self._config.tls.key)), fingerprint(key.public_key()), card)
+        rotations = Rotations(
+            card.signature,
+            (*before.changes, change)[-MAX_KEY_CHANGES:],
+            (*before.times_s, time.time())[-MAX_ASKED:],
+        )
+        self._may_be_unfinished = True
+        self._files.replace(NewKeys(secret, key_pem(key), certificate, rotations))
+        self._use_keys_on_disk()
+
+    async def _certificate_for(self, key: EllipticCurvePrivateKey) -> bytes:
+        replicas, failures = self._controller.link.addresses.all(), []
+        for address in random.sample(replicas, len(replicas)):
+            try:
+                answer = await ask_for_certificate(
+                    self._controller.card, self._dial, address, public_der(key.public_key())
+                )
+                return checked_certificate(self._config.tls, answer, key.public_key())
+            except (OSError, Malformed) as error:
+                failures.append(f"{address}: {str(error) or 'silence'}")
+        raise ConnectionError("no replica gave a certificate: " + "; ".join(failures))
+
+    def _use_keys_on_disk(self) -> None:
+        self._files.finish()
+        if (identity := self._config.identity()).card != self._controller.card:
+            self._tls.load_cert_chain(self._config.tls.certificate, self._config.tls.key)
+            self._request.unlink(missing_ok=True)
+            self._controller.use_keys(identity, self._files.rotations().changes)
+            log.info("the keys are rotated")
+        self._may_be_unfinished = False
+
+
+def request_rotation(config: FarmConfig, wait_s: float) -> bool:
+    """Asks the farm's controller to rotate. Returns True once it has, or False if none is running."""
+    folder, files = Path(config.data_dir), config.key_files()
+    try:
+        if not files.invitation.exists():
+            raise UserError(f"{files.invitation} is missing; only a farm that joined by token can rotate")
+        folder.mkdir(mode=0o700, parents=True, exist_ok=True)
+        (folder / REQUEST).touch()
+    except OSError as error:
+        raise UserError(f"{error}; run this as the controller's user") from None
+    deadline_s = time.monotonic() + wait_s
+    while (folder / REQUEST).exists():
+        if not is_claimed(folder):
+            return False
+        if time.monotonic() > deadline_s:
+            raise Unavailable(
+                f"the keys are not rotated after {wait_s:g} s; the controller keeps trying, and its log says "
+                "why, unless it is only waiting for a round to end"
+            )
+        time.sleep(LOOK_S / 10)
+    return True
