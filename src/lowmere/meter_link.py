@@ -27,7 +27,8 @@ from lowmere.protocol.meter_messages import (
     reading_at,
     to_meter,
 )
-from lowmere.trust.websocket import open_websocket, receive_bytes
+from lowmere.trust.kept_list import KeptList
+from lowmere.trust.websocket import keep_asking_for_lists, open_websocket, receive_bytes
 
 MAX_MESSAGE_BYTES = 64 * 2**10
 CONNECT_S = 20.0  # A worker shakes hands in turn, and a whole feeder's farms may be ahead of us.
@@ -35,6 +36,7 @@ ANSWER_S = 5.0
 IDLE_PING_S = 30.0
 FIRST_RETRY_S, LONGEST_RETRY_S = 0.1, 2.0
 REFUSED_RETRY_S = 10.0
+ASK_FOR_LISTS_S = 30.0
 
 
 class Sample(NamedTuple):
@@ -58,8 +60,14 @@ class _Worker:
 class MeterLink:
     """One meter's connections to the cluster. Keep `run` going, and call `send` or `deliver`."""
 
-    def __init__(self, replicas: Sequence[str], tls: ssl.SSLContext, clock: Clock) -> None:
-        """`replicas` are workers' addresses, as host:port. `tls` holds the meter's certificate."""
+    def __init__(
+        self, replicas: Sequence[str], tls: ssl.SSLContext, clock: Clock, kept: KeptList | None = None
+    ) -> None:
+        """`replicas` are workers' addresses, as host:port. `tls` holds the meter's certificate.
+
+        With `kept`, it talks only to the replicas in that list.
+        """
+        self._kept = kept
         self.owner: str | None = None  # the last to take a reading, while it is connected
         self.refusal = ""  # why a worker last turned the meter away, until one admits it
         self.trouble = "no replica has answered yet"  # why a connection last failed
@@ -105,6 +113,9 @@ class MeterLink:
     async def run(self) -> NoReturn:
         dialling: dict[str, asyncio.Task[None]] = {}
         async with asyncio.TaskGroup() as tasks:
+            if self._kept:
+                asking = keep_asking_for_lists(self._workers.keys, self._tls, self._kept, ASK_FOR_LISTS_S)
+                tasks.create_task(asking)
             while True:
                 # Any worker may be paused or behind, so each one's directions count while it answers.
                 wanted = {*self._replicas, *self.named}.union(*(w.addresses for w in self._workers.values()))
@@ -133,7 +144,7 @@ class MeterLink:
     async def _converse(self, address: str) -> None:
         async with (
             asyncio.timeout(CONNECT_S) as deadline,
-            open_websocket(address, self._tls, MAX_MESSAGE_BYTES) as websocket,
+            open_websocket(address, self._tls, MAX_MESSAGE_BYTES, self._kept) as websocket,
         ):
             worker = _Worker(websocket)
             await self._hear(worker)

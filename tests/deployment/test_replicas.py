@@ -90,7 +90,7 @@ def test_one_replica_grows_to_three_and_is_then_replaced_elsewhere(tmp_path: Pat
             assert len(settled(coop)) == 3
 
             # A renewal ends as an upgrade does: with a restart.
-            certificate, _ = coop.ask("replicas", "renew", "second")["written"]
+            (certificate,) = coop.ask("replicas", "renew", "second")["written"]
             assert settled(coop)["second"]["expires_s"] < expiry_s(certificate)
             stop(second)
             start(coop, "second")

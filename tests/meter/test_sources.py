@@ -27,7 +27,7 @@ async def opened(tmp_path):
     async with contextlib.AsyncExitStack() as stack:
 
         def open_table(table):
-            config = MeterConfig("north", "main", 900, ("a:1",), source=table)
+            config = MeterConfig("north", "main", 900, ("a:1",), "00" * 32, source=table)
             source = open_source(tmp_path / "meter.toml", config, CLOCK)
             stack.push_async_callback(source.close)
             return source

@@ -221,3 +221,16 @@ def test_a_learner_left_by_a_replaced_machine_is_removed() -> None:
     members = replace(membership("abcde"), members=(stray, *membership("abcde").members))
     step = with_quorum(members)
     assert (step.action, step.member) == (Action.MARK_LEAVING, stray)
+
+
+def test_one_other_replica_is_not_enough_to_rejoin_on() -> None:
+    assert with_quorum(membership("bcde")).action is Action.JOIN
+    assert with_quorum(membership("bcde"), is_informed=False).action is Action.WAIT
+
+
+def test_a_removed_replicas_member_goes_before_any_other_may_leave() -> None:
+    peers = tuple(Peer(name, *(f"https://{name}:{port}" for port in (1, 2, 3))) for name in NAMES)
+    lineup = Lineup(0, peers).without("b")
+    step = with_quorum(replace(membership(NAMES), lineup=lineup), names=tuple("acde"))
+    assert (step.action, step.member.name) == (Action.MARK_LEAVING, "b")
+    assert lineup.with_peer(peers[1]).placeholder_url("e") == Lineup(0, peers).placeholder_url("e")

@@ -1,4 +1,4 @@
-"""Replicas are added and replaced under a writing load, and fail too. No confirmed write may be lost."""
+"""Replicas are added, replaced and removed under load, and fail too. No confirmed write may be lost."""
 
 import signal
 from collections.abc import Callable
@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from lowmere.store.member.reshaping import against_adding, against_replacing
+from lowmere.store.member.reshaping import against_adding, against_removing, against_replacing
 from tests.store.cluster import PATIENCE_S, Cluster, new_cluster
 
 pytestmark = pytest.mark.cluster
@@ -161,3 +161,35 @@ async def test_a_replica_moves_and_its_old_machine_comes_back(tmp_path: Path) ->
         cluster.kill(0, 1, moved)
         cluster.start(0, 1, moved)
         await cluster.check(0, 1, moved)
+
+
+async def remove(cluster: Cluster, i: int, through: int) -> str | None:
+    """What the API does. Returns the objection."""
+    membership, peer = await cluster.membership(through), cluster.peers[i]
+    found = await cluster.link.survey(membership.lineup.peers, "test")
+    if objection := against_removing(peer, membership.lineup, membership, found):
+        return objection
+    change = membership.change_to(lineup := membership.lineup.without(peer.name), "")
+    assert (await cluster.clients[through].txn(*change, deadline_s=PATIENCE_S)).succeeded
+    await cluster.link.announce(lineup, but=peer.name)
+    return None
+
+
+async def test_five_shrink_to_two_and_restart_at_every_size(tmp_path: Path) -> None:
+    async with new_cluster(tmp_path, 5) as cluster:
+        cluster.start(*cluster.all)
+        await cluster.check()
+        cluster.kill(0, 1)
+        await cluster.check(2, 3, 4)
+        assert "needs a majority, 3" in await remove(cluster, 2, through=4)
+        cluster.start(1)
+        for gone, left in ((0, [1, 2, 3, 4]), (1, [2, 3, 4]), (2, [3, 4])):  # One is dead, and two run.
+            await cluster.check(*left)
+            assert await remove(cluster, gone, through=4) is None
+            for victims in ([left[0]], left) if gone else (left, [left[0]]):
+                cluster.kill(*victims)
+                cluster.start(*victims)
+                await cluster.check(*left)
+            names = {member.name for member in (await cluster.membership(4)).members}
+            assert names == {f"r{i}" for i in left}
+        assert "no majority" in await remove(cluster, 3, through=4)

@@ -24,8 +24,11 @@ ANSWER_S = 40.0  # A replica that has lost power closes nothing.
 WHOLE_STORE_S = 600.0  # for a backup or a restore
 
 
-def ask(config: Path, method: str, path: str, body: object = None, *, into: type[T]) -> T:
-    """`into=bytes` gives the answer as it came. A body of bytes is sent as it is, and any other as JSON."""
+def ask(config: Path, method: str, path: str, body: object = None, *, into: type[T], shun: str = "") -> T:
+    """`into=bytes` gives the answer as it came. A body of bytes is sent as it is, and any other as JSON.
+
+    The replica called `shun` is not asked, and is not shown the token.
+    """
     from lowmere.coop.operator import read_operator_config
 
     operator = read_operator_config(config)
@@ -39,6 +42,8 @@ def ask(config: Path, method: str, path: str, body: object = None, *, into: type
     for url in operator.replicas:
         try:
             with contextlib.closing(_connect(url, tls)) as connection:
+                if shun and _name_of(connection) == shun:
+                    raise ConnectionError(f"that is {shun} itself")
                 # A paused replica accepts connections, and one without a quorum can't say what it stored.
                 if method != "GET" and not _has_quorum(connection, headers):
                     raise ConnectionError("it has no quorum")
@@ -78,6 +83,14 @@ def _connect(url: str, tls: ssl.SSLContext) -> http.client.HTTPConnection:
     if scheme == "http":
         return http.client.HTTPConnection(address, timeout=CONNECT_S)
     return http.client.HTTPSConnection(address, timeout=CONNECT_S, context=tls)
+
+
+def _name_of(connection: http.client.HTTPConnection) -> str:
+    from lowmere.trust.tls import common_name
+
+    connection.connect()
+    certificate = connection.sock.getpeercert() if isinstance(connection.sock, ssl.SSLSocket) else None
+    return common_name(certificate) if certificate else ""
 
 
 def _has_quorum(connection: http.client.HTTPConnection, headers: dict[str, str]) -> bool:

@@ -11,10 +11,12 @@ from lowmere.cli.remote import OPERATOR_TOML, Json, OperatorToml, ask, segment, 
 from lowmere.errors import Unavailable, UserError
 
 if TYPE_CHECKING:
+    from lowmere.coop.replicas import CoopFolder
+    from lowmere.protocol.messages import SignedReplicaList
     from lowmere.store.member.config import Peer
 
 replicas = typer.Typer(
-    name="replicas", help="Add, replace and upgrade replicas, one at a time.", no_args_is_help=True
+    name="replicas", help="Add, replace, remove and upgrade replicas, one at a time.", no_args_is_help=True
 )
 
 PATH = "/api/v1/replicas"
@@ -61,18 +63,21 @@ def add(
     from lowmere.coop.replicas import CoopFolder
     from lowmere.store.member.reshaping import MOST_REPLICAS
 
-    server, coop, peers = Server.parse(replica, workers), CoopFolder(config), _peers(_ask_list(config))
+    server, coop = Server.parse(replica, workers), CoopFolder(config)
+    peers = _peers(_catch_up(coop, config))
     if server.name in peers:
         raise UserError(f"{server.name} is a replica already; to move it, use `lowmere replicas replace`")
     if len(peers) >= MOST_REPLICAS:
         raise UserError(f"a cluster has at most {MOST_REPLICAS} replicas")
     if not coop.has_folder_for(server):
-        folder = coop.write_folder(server, list(peers.values()))
+        folder = coop.write_folder(server, list(peers.values()), coop.lists.take_number())
         _say(f"Copy {folder} to {server.host} and start it there. Then run this again.", [folder], json)
         return
-    done = ask(config, "POST", f"{PATH}?no_old_images={no_old_images}", server.peer(), into=dict[str, str])
+    signed = coop.lists.draft(server.name, coop.since_of(server.name))
+    note = _post(config, f"?no_old_images={no_old_images}", server.peer(), signed)
+    coop.adopt(signed)
     coop.point_at(server)
-    _say(done["message"], [], json)
+    _say(note, [], json)
 
 
 @replicas.command()
@@ -81,29 +86,49 @@ def replace(
         str, typer.Argument(metavar="NAME[=HOST[:PORT]]", help="Without a host, it stays put.")
     ],
     workers: Workers = 1,
+    stolen: Annotated[bool, typer.Option("--stolen", help="Even if something still answers as it.")] = False,
     config: OperatorToml = OPERATOR_TOML,
     json: Json = False,
 ) -> None:
-    """Write the folder of a new machine for a replica that has stopped for good."""
+    """Write the folder of a new machine for a replica that has stopped for good, and revoke its old keys."""
     from lowmere.coop.folders import Server
     from lowmere.coop.replicas import CoopFolder, server_of
 
-    coop, listed, name = CoopFolder(config), _ask_list(config), replica.partition("=")[0]
+    coop, name = CoopFolder(config), replica.partition("=")[0]
+    listed = _catch_up(coop, config, shun=name)
     peers = _peers(listed)
     old = server_of(_named(name, peers), workers)
     server = Server.parse(replica, workers) if "=" in replica else old
+    signed = coop.lists.draft(name, since := coop.lists.take_number())
     try:
-        note = ask(config, "POST", f"{PATH}/replacements", server.peer(), into=dict[str, str])["message"]
+        note = _post(config, f"/replacements?stolen={stolen}", server.peer(), signed)
     except Unavailable:
         # A lost quorum comes back only through replacements, and one at the old address needs no change.
+        # It brings the new list with it.
         is_silent = any(each["name"] == name and each["state"] == "silent" for each in listed["replicas"])
-        if server != old or not is_silent:
+        if server != old or not (is_silent or stolen):
             raise
         note = NOT_RECORDED
-    folder = coop.write_folder(server, list(peers.values()))
+    coop.adopt(signed)
+    folder = coop.write_folder(server, list(peers.values()), since)
     coop.point_at(server, instead_of=old)
     _say(f"{note} Copy {folder} to {server.host} and start it there.", [folder], json)
     raise typer.Exit(int(note == NOT_RECORDED))
+
+
+@replicas.command()
+def remove(name: str, config: OperatorToml = OPERATOR_TOML, json: Json = False) -> None:
+    """Take a replica out of the cluster, running or not, and revoke its keys."""
+    from lowmere.coop.replicas import CoopFolder, server_of
+
+    coop = CoopFolder(config)
+    peer = _named(name, _peers(_catch_up(coop, config, shun=name)))
+    signed = coop.lists.draft(name, None)
+    note = _post(config, "/removals", peer, signed)
+    coop.adopt(signed)
+    coop.retire(name)
+    coop.point_at(None, instead_of=server_of(peer, 1))
+    _say(note, [], json)
 
 
 @replicas.command()
@@ -114,7 +139,7 @@ def renew(
     config: OperatorToml = OPERATOR_TOML,
     json: Json = False,
 ) -> None:
-    """Write a new key and certificate for a replica."""
+    """Write a new certificate for a replica. For new keys, replace it."""
     from lowmere.coop.folders import Server
     from lowmere.coop.replicas import CoopFolder, server_of
 
@@ -122,18 +147,38 @@ def renew(
     if "=" in replica:
         host = Server.parse(replica, 1).host
     else:
-        host = server_of(_named(name, _peers(_ask_list(config))), 1).host
+        host = server_of(_named(name, _peers(_catch_up(coop, config))), 1).host
     try:
         note = ask(config, "POST", f"{PATH}/{segment(name)}/renewals", into=dict[str, str])["message"]
     except Unavailable:  # as when every certificate has expired
         note = NOT_RECORDED
-    files = coop.renew(name, host)
-    _say(f"{note} Copy {' and '.join(map(str, files))} over those on {host}, and restart it.", files, json)
+    file = coop.renew(name, host)
+    _say(f"{note} Copy {file} over the one on {host}, and restart it.", [file], json)
     raise typer.Exit(int(note == NOT_RECORDED))
 
 
-def _ask_list(config: Path) -> dict[str, Any]:
-    return ask(config, "GET", PATH, into=dict[str, Any])
+def _ask_list(config: Path, shun: str = "") -> dict[str, Any]:
+    return ask(config, "GET", PATH, into=dict[str, Any], shun=shun)
+
+
+def _catch_up(coop: "CoopFolder", config: Path, shun: str = "") -> dict[str, Any]:
+    """The cluster's replicas. Its list is kept, since this copy of the co-op's folder may be an old one."""
+    from lowmere.protocol.codec import Malformed
+    from lowmere.trust.kept_list import list_from_text
+
+    listed = _ask_list(config, shun)
+    try:
+        coop.adopt(list_from_text(listed["replica_list"]))
+    except Malformed as error:
+        raise UserError(f"the folder `keys` beside {config} is not this cluster's: {error}") from None
+    return listed
+
+
+def _post(config: Path, path: str, peer: "Peer", signed: "SignedReplicaList") -> str:
+    from lowmere.trust.kept_list import list_as_text
+
+    body = {"peer": peer, "replica_list": list_as_text(signed)}
+    return ask(config, "POST", PATH + path, body, into=dict[str, str], shun=peer.name)["message"]
 
 
 def _peers(listed: dict[str, Any]) -> dict[str, "Peer"]:

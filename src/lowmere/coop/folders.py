@@ -13,10 +13,9 @@ from lowmere.coordinator.config import ApiConfig, ReplicaConfig, read_replica_co
 from lowmere.errors import UserError
 from lowmere.farm.config import FarmConfig
 from lowmere.grid.site import Site
-from lowmere.meter.config import MeterConfig
+from lowmere.meter.config import REPLICA_LIST, MeterConfig
 from lowmere.protocol.codec import encode
 from lowmere.protocol.messages import SignedReplicaList
-from lowmere.protocol.replica_list import verify_list
 from lowmere.protocol.settings import Settings
 from lowmere.secagg.cards import mask_public_key, public_key, sign_card
 from lowmere.store.catalogue import Founding
@@ -97,15 +96,15 @@ def write_later_replica(
     keys: CoopKeys,
     server: Server,
     peers: Sequence[Peer],
-    replica_list: SignedReplicaList | None = None,
+    replica_list: SignedReplicaList,
+    since: int,
 ) -> Path:
     """For one that is added or replaces another. It gets nothing that a cluster could be founded with.
 
-    It gets the keys that `replica_list` has for it: by default, the first list of these peers.
+    It gets the keys of list number `since`. A newcomer is not in `replica_list` until it is admitted.
     """
     peers = [*(peer for peer in peers if peer.name != server.name), server.peer()]
-    replica_list = replica_list or keys.first_list(peer.name for peer in peers)
-    return _write_replica(folder, keys, server, peers, server.listen_host, None, replica_list)
+    return _write_replica(folder, keys, server, peers, server.listen_host, None, replica_list, since)
 
 
 def _write_replica(
@@ -116,13 +115,12 @@ def _write_replica(
     listen_host: str,
     founding: Founding | None,
     replica_list: SignedReplicaList,
+    since: int = 1,
 ) -> Path:
     folder.mkdir(mode=0o700, parents=True)
-    listed = verify_list(replica_list, public_key(keys.signing)).replicas
-    own = keys.of_replica(server.name, next(each.since for each in listed if each.name == server.name))
+    own = keys.of_replica(server.name, since)
     write_key(folder / "replica.key", own.tls)
-    certificate = keys.replicas.sign(server.name, own.tls.public_key(), [server.host, "127.0.0.1"])
-    write_certificate(folder / "replica.crt", certificate)
+    (folder / "replica.crt").write_bytes(own.certificates(server.host))
     (folder / "replica-list").write_bytes(encode(replica_list))
     write_certificate(folder / "replicas.crt", keys.replicas.certificate)
     keys.farms.save(folder / "farms")
@@ -199,5 +197,7 @@ def write_meter(
     keys.farms.issue(meter_id, folder / "meter", meter_of=feeder_id)
     write_certificate(folder / "replicas.crt", keys.replicas.certificate)
     replicas = tuple(f"{server.host}:{server.farm_port}" for server in servers)
-    write_config(folder / "meter.toml", MeterConfig(feeder_id, meter_id, cap_kw, replicas))
+    (folder / REPLICA_LIST).write_bytes(encode(keys.first_list(server.name for server in servers)))
+    config = MeterConfig(feeder_id, meter_id, cap_kw, replicas, public_key(keys.signing).hex())
+    write_config(folder / "meter.toml", config)
     return folder / "meter.toml"

@@ -13,7 +13,14 @@ from lowmere.protocol.codec import encode
 from lowmere.protocol.messages import SignedReplicaList
 from lowmere.protocol.replica_list import ListedReplica, ReplicaList, sign_list
 from lowmere.secagg.cards import public_key
-from lowmere.trust.authority import Authority, fingerprint, write_secret
+from lowmere.trust.authority import (
+    Authority,
+    certificate_pem,
+    compressed,
+    fingerprint,
+    replica_authority_name,
+    write_secret,
+)
 
 
 @dataclass(frozen=True)
@@ -22,7 +29,13 @@ class ReplicaKeys:
 
     signing: bytes
     tls: ec.EllipticCurvePrivateKey
+    authority: Authority  # Its key stays with the co-op.
     listed: ListedReplica
+
+    def certificates(self, host: str) -> bytes:
+        """A new certificate for its TLS key, and then its authority's, as PEM."""
+        own = self.authority.sign(self.listed.name, self.tls.public_key(), [host, "127.0.0.1"])
+        return certificate_pem(own) + certificate_pem(self.authority.certificate)
 
 
 @dataclass(frozen=True)
@@ -34,7 +47,7 @@ class CoopKeys:
 
     @classmethod
     def create(cls) -> Self:
-        authorities = Authority.create("Lowmere replicas"), Authority.create("Lowmere farms")
+        authorities = Authority.create("Lowmere replicas", levels_below=1), Authority.create("Lowmere farms")
         return cls(*authorities, secrets.token_bytes(32), secrets.token_bytes(32))
 
     @classmethod
@@ -50,13 +63,17 @@ class CoopKeys:
         They are derived from the cluster key, which could list any others anyway. So a command that was
         interrupted makes the same keys when it is run again.
         """
-        signing, tls_seed = (
+        signing, *seeds = (
             hmac.digest(self.signing, encode(("lowmere replica key", use, name, since)), "sha256")
-            for use in ("signing", "tls")
+            for use in ("signing", "tls", "authority")
         )
-        tls = ec.derive_private_key(int.from_bytes(tls_seed) // 2 + 1, ec.SECP256R1())  # below the order
-        listed = ListedReplica(name, since, public_key(signing), fingerprint(tls.public_key()))
-        return ReplicaKeys(signing, tls, listed)
+        # Halved, to be below the curve's order.
+        tls, issuing = (
+            ec.derive_private_key(int.from_bytes(seed) // 2 + 1, ec.SECP256R1()) for seed in seeds
+        )
+        public = public_key(signing), fingerprint(tls.public_key()), compressed(issuing.public_key())
+        authority = self.replicas.delegate(replica_authority_name(name, since), issuing)
+        return ReplicaKeys(signing, tls, authority, ListedReplica(name, since, *public))
 
     def first_list(self, names: Iterable[str]) -> SignedReplicaList:
         """The replica list of a new cluster."""

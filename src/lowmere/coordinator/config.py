@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from lowmere.config import Hex, read_config
 from lowmere.store.member.config import MemberConfig
 from lowmere.trust.authority import Authority, load_key
+from lowmere.trust.kept_list import KeptList
 from lowmere.trust.tls import TlsFiles
 
 
@@ -52,6 +53,9 @@ class ReplicaConfig(Struct, frozen=True, forbid_unknown_fields=True):
     member: MemberConfig
     founding: str | None = None  # a founder's: path of the settings and rosters that the cluster starts with
 
+    def kept_list(self) -> KeptList:
+        return KeptList(bytes.fromhex(self.cluster_key), Path(self.replica_list))
+
     def farm_authority(self) -> Authority:
         certificate = x509.load_pem_x509_certificate(Path(self.farm_tls.trusted).read_bytes())
         return Authority(load_key(Path(self.farm_authority_key)), certificate)
@@ -75,5 +79,7 @@ def read_replica_config(path: Path) -> ReplicaConfig:
             data_dir=str(folder / member.data_dir),
             lineup_file=str(folder / member.lineup_file),
             tls=member.tls.within(folder),
+            cluster_key=config.cluster_key,
+            replica_list=str(folder / config.replica_list),
         ),
     )

@@ -8,7 +8,7 @@ import ssl
 import struct
 import time
 from collections import Counter
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Mapping
 from functools import cached_property, partial
 
 from aiohttp import WSCloseCode, WSMsgType, hdrs, web
@@ -144,10 +144,12 @@ async def serve(
     converse: Callable[[Connection], Awaitable[None]],
     refusal: Callable[[str, bytes], str | None],
     converse_with_meter: Callable[[str, Connection], Awaitable[None]],
+    headers: Callable[[], Mapping[str, str]] = dict,
 ) -> None:
     """`refusal` says, for the log, why a key's fingerprint is known not to speak for a farm.
 
     The certificate alone decides whether a connection is a farm's or a meter's, and a meter's feeder.
+    `headers` go with each answer, and hold the replica list.
     """
     complaints = Complaints()
 
@@ -179,6 +181,7 @@ async def serve(
         if not transport or not certificate or not _is_plain(request, websocket):
             return turn_away(request)
         with contextlib.suppress(ConnectionError):
+            websocket.headers.update(headers())
             await websocket.prepare(request)
             connection = Connection(common_name(certificate), websocket, transport, complaints)
             feeder_id = metered_feeder(certificate)

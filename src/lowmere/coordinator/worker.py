@@ -80,7 +80,13 @@ class Worker:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(
                     gateway.serve(
-                        host, self._port, tls, self._converse, self._key_refusal, self._meters.converse
+                        host,
+                        self._port,
+                        tls,
+                        self._converse,
+                        self._key_refusal,
+                        self._meters.converse,
+                        self._config.kept_list().headers,
                     )
                 )
                 tasks.create_task(self._meters.run())

@@ -21,6 +21,7 @@ from lowmere.protocol.settings import Seconds
 from lowmere.protocol.timetable import Timetable
 from lowmere.secagg.cards import Card, mask_public_key
 from lowmere.trust.checks import check_file, check_folder, check_tls
+from lowmere.trust.kept_list import KeptList
 from lowmere.trust.tls import TlsFiles
 
 
@@ -42,6 +43,10 @@ class FarmConfig(Struct, frozen=True, forbid_unknown_fields=True):
 
     def key_files(self) -> KeyFiles:
         return KeyFiles(self.secret, self.tls)
+
+    def kept_list(self) -> KeptList:
+        """Beside its certificates, so that an old or empty data folder brings back no revoked replica."""
+        return KeptList(bytes.fromhex(self.cluster_key), Path(self.tls.trusted).with_name("replica-list"))
 
     def identity(self) -> Identity:
         secret = Path(self.secret).read_bytes()

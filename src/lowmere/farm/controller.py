@@ -58,7 +58,7 @@ class Controller:
         self._log_discarded()
         self.link = Link(
             config.replicas,
-            dial or dialler(config.tls.client()),
+            dial or dialler(config.tls.client(), config.kept_list()),
             self,
             config.patience_s,
             Path(config.data_dir),

@@ -23,8 +23,10 @@ from lowmere.grid.prices import prices
 from lowmere.grid.site import DAY, Site
 from lowmere.protocol import local
 from lowmere.protocol.messages import HealthReport
+from lowmere.trust.websocket import keep_asking_for_lists
 
 HEALTH_EVERY_S = 1.0
+ASK_FOR_LISTS_S = 3600.0  # the longest that a revoked replica can keep a farm that is connected to it
 
 
 class Program:
@@ -33,7 +35,8 @@ class Program:
         self._started_s = clock.uptime_s()
         self._scribe = Scribe(Logbook(Path(config.data_dir)), clock)
         self._tls = config.tls.client()
-        self._dial = self._scribe.recording(dialler(self._tls))
+        self._kept = config.kept_list()
+        self._dial = self._scribe.recording(dialler(self._tls, self._kept))
         self.controller = Controller(config, clock, self._dial)
         driver = RefittingDriver(driver_for, self.controller.machine)
         self.loop = Loop(self.controller, driver, self._scribe, clock, config.shadow)
@@ -49,6 +52,8 @@ class Program:
                 )
                 tasks.create_task(KeyRotator(self._config, self.controller, self._dial, self._tls).run())
                 tasks.create_task(self.loop.run())
+                addresses = self.controller.link.addresses.all
+                tasks.create_task(keep_asking_for_lists(addresses, self._tls, self._kept, ASK_FOR_LISTS_S))
                 tasks.create_task(self.loop.keep_recalling())
                 tasks.create_task(self._scribe.keep_writing())
                 tasks.create_task(self.keep_reporting_health())

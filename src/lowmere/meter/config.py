@@ -6,11 +6,13 @@ from typing import Annotated, Any
 from msgspec import Meta, Struct
 from msgspec.structs import replace
 
-from lowmere.config import naming, read_config
+from lowmere.config import BadConfig, Hex, naming, read_config
 from lowmere.trust.checks import check_tls
+from lowmere.trust.kept_list import KeptList
 from lowmere.trust.tls import TlsFiles
 
 TLS_FILES = TlsFiles("meter.crt", "meter.key", "replicas.crt")
+REPLICA_LIST = "replica-list"  # a file beside those
 Address = Annotated[str, Meta(pattern=r"^([\w.-]+|\[[0-9a-fA-F:.]+\]):[0-9]{1,5}$")]
 
 
@@ -19,9 +21,13 @@ class MeterConfig(Struct, frozen=True, forbid_unknown_fields=True):
     meter_id: str
     cap_kw: Annotated[float, Meta(gt=0)]  # as it joined; only for judging whether readings are plausible
     replicas: Annotated[tuple[Address, ...], Meta(min_length=1)]  # host:port
+    cluster_key: Hex  # public; checks the replica list
     tls: TlsFiles = TLS_FILES
     period_s: Annotated[float, Meta(ge=0.2, le=5)] = 1.0  # between readings
     source: dict[str, Any] | None = None  # see sources/
+
+    def kept_list(self) -> KeptList:
+        return KeptList(bytes.fromhex(self.cluster_key), Path(self.tls.trusted).with_name(REPLICA_LIST))
 
 
 def read_meter_config(path: Path) -> MeterConfig:
@@ -30,4 +36,6 @@ def read_meter_config(path: Path) -> MeterConfig:
     config = replace(config, tls=config.tls.within(path.resolve().parent))
     with naming(path):
         check_tls("tls", config.tls)
+        if len(config.cluster_key) != 64:
+            raise BadConfig("`cluster_key` must be 64 hex digits")
     return config

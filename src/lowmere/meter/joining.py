@@ -7,7 +7,7 @@ from lowmere.config import config_bytes
 from lowmere.errors import UserError
 from lowmere.farm.joining import apply_to
 from lowmere.files import sync_folder, write_atomically
-from lowmere.meter.config import TLS_FILES, MeterConfig, read_meter_config
+from lowmere.meter.config import REPLICA_LIST, TLS_FILES, MeterConfig, read_meter_config
 from lowmere.protocol.codec import Malformed
 from lowmere.protocol.joining import METER_JOIN_PATH, MeterAdmission, MeterApplication, MeterToken
 from lowmere.trust.authority import key_pem, load_key, new_key, public_der
@@ -45,5 +45,8 @@ def _settle(token: MeterToken, folder: Path, pending: Path) -> None:
     write_atomically(folder / TLS_FILES.key, pending.read_bytes(), 0o600)
     write_atomically(folder / TLS_FILES.certificate, admission.certificate)
     write_atomically(folder / TLS_FILES.trusted, admission.trusted)
-    config = MeterConfig(token.feeder_id, token.meter_id, admission.cap_kw, admission.replicas)
+    write_atomically(folder / REPLICA_LIST, admission.replica_list)
+    config = MeterConfig(
+        token.feeder_id, token.meter_id, admission.cap_kw, admission.replicas, admission.cluster_key.hex()
+    )
     write_atomically(folder / "meter.toml", config_bytes(config))

@@ -58,6 +58,8 @@ class MeterAdmission(Struct, frozen=True):
     replicas: tuple[str, ...]  # where it asks for its feeder's owner
     certificate: bytes  # PEM
     trusted: bytes  # PEM: the replicas' authority
+    cluster_key: bytes
+    replica_list: bytes  # signed and encoded
 
 
 class Application(Struct, frozen=True):

@@ -23,6 +23,7 @@ class ListedReplica(Struct, frozen=True, array_like=True):
     since: Number  # the first list that had these keys
     signing_key: Bytes32  # Ed25519, public
     tls_key: Bytes32  # the fingerprint of the key in its certificate
+    authority_key: bytes  # P-256, public and compressed; signs that replica's certificates and no others
 
 
 class ReplicaList(Struct, frozen=True, array_like=True):

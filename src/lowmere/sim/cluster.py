@@ -104,7 +104,7 @@ class Cluster:
     def __init__(self, servers: list[Server], replicas: list[Replica]) -> None:
         self.servers, self.replicas = servers, replicas
         self.switchboard = Switchboard(self._pids_of)
-        self.link = Link(replicas[0].member.tls, deadline_s=2.0)
+        self.link = Link.of(replicas[0].member, deadline_s=2.0)
 
     @property
     def sound(self) -> list[Replica]:

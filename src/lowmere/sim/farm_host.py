@@ -70,7 +70,7 @@ class SimulatedFarm:
         self._connected = False
         self._clock = SimulatedClock(assign.now_s)
         self._recorder = Recorder(history, config, self._clock)
-        dial = self._recorder.below_faults(dialler(config.tls.client()))
+        dial = self._recorder.below_faults(dialler(config.tls.client(), config.kept_list()))
         self._link = FaultyLink(config, dial, assign.fault_seed, self._on_connected, on_signal)
         self._battery = SteppedBattery(config.site.battery, self._yard, self._recorder)
         seed = f"{assign.fault_seed} {config.site.site_id}"

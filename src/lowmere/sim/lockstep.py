@@ -101,7 +101,7 @@ class Lockstep:
             folder, feeder_id = self._run.path / NODES / f"meter-{number}", feeder.feeder_id
             path = write_meter(folder, keys, feeder_id, feeder.cap_kw, METER_ID, self._cluster.servers)
             config = read_meter_config(path)
-            link = MeterLink(config.replicas, config.tls.client(), self.clock)
+            link = MeterLink(config.replicas, config.tls.client(), self.clock, config.kept_list())
             self._feeders.append(_Feeder(feeder_id, meter, link))
         self._history = History(history_folder if self._feeders else None, None)
         tasks = [asyncio.create_task(feeder.link.run()) for feeder in self._feeders]

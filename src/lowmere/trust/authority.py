@@ -37,15 +37,17 @@ class Authority:
     certificate: x509.Certificate
 
     @classmethod
-    def create(cls, name: str) -> Self:
+    def create(cls, name: str, levels_below: int = 0) -> Self:
         key = new_key()
-        builder = (
-            _builder(_name(name), _name(name), key.public_key(), AUTHORITY_LIFE)
-            .add_extension(x509.BasicConstraints(ca=True, path_length=0), critical=True)
-            .add_extension(SIGNS_CERTIFICATES, critical=True)
-            .add_extension(x509.SubjectKeyIdentifier.from_public_key(key.public_key()), critical=False)
-        )
+        builder = _authority(name, _name(name), key.public_key(), levels_below)
         return cls(key, builder.sign(key, hashes.SHA256()))
+
+    def delegate(self, name: str, key: ec.EllipticCurvePrivateKey) -> "Authority":
+        """An intermediate authority. This one must have been created with a level below it."""
+        builder = _authority(name, self.certificate.subject, key.public_key()).add_extension(
+            x509.AuthorityKeyIdentifier.from_issuer_public_key(self.key.public_key()), critical=False
+        )
+        return Authority(key, builder.sign(self.key, hashes.SHA256()))
 
     @classmethod
     def load(cls, stem: Path) -> Self:
@@ -85,6 +87,26 @@ class Authority:
         key = new_key()
         write_key(Path(f"{stem}.key"), key)
         write_certificate(Path(f"{stem}.crt"), self.sign(name, key.public_key(), hosts, meter_of=meter_of))
+
+
+def replica_authority_name(name: str, since: int) -> str:
+    return f"Lowmere replica {name} {since}"
+
+
+def trust_anchor(name: str, compressed_key: bytes) -> x509.Certificate:
+    """A certificate for a file of trusted authorities, made from an authority's public key alone.
+
+    TLS libraries don't check the signature of a certificate that they are told to trust, so any key signs it.
+    Its dates are wide, since this machine's clock may be wrong now and right later.
+    """
+    key = ec.EllipticCurvePublicKey.from_encoded_point(ec.SECP256R1(), compressed_key)
+    dates = datetime(2000, 1, 1, tzinfo=UTC), datetime(9999, 1, 1, tzinfo=UTC)
+    builder = x509.CertificateBuilder(_name(name), _name(name), key, x509.random_serial_number(), *dates)
+    return _as_authority(builder, key, 0).sign(new_key(), hashes.SHA256())
+
+
+def compressed(key: ec.EllipticCurvePublicKey) -> bytes:
+    return key.public_bytes(serialization.Encoding.X962, serialization.PublicFormat.CompressedPoint)
 
 
 def new_key() -> ec.EllipticCurvePrivateKey:
@@ -140,6 +162,22 @@ def _host(host: str) -> x509.GeneralName:
         return x509.IPAddress(ipaddress.ip_address(host))
     except ValueError:
         return x509.DNSName(host)
+
+
+def _as_authority(
+    builder: x509.CertificateBuilder, key: ec.EllipticCurvePublicKey, levels_below: int
+) -> x509.CertificateBuilder:
+    return (
+        builder.add_extension(x509.BasicConstraints(ca=True, path_length=levels_below), critical=True)
+        .add_extension(SIGNS_CERTIFICATES, critical=True)
+        .add_extension(x509.SubjectKeyIdentifier.from_public_key(key), critical=False)
+    )
+
+
+def _authority(
+    name: str, issuer: x509.Name, key: ec.EllipticCurvePublicKey, levels_below: int = 0
+) -> x509.CertificateBuilder:
+    return _as_authority(_builder(_name(name), issuer, key, AUTHORITY_LIFE), key, levels_below)
 
 
 def _builder(

@@ -11,6 +11,7 @@ from cryptography.exceptions import InvalidSignature, UnsupportedAlgorithm
 from cryptography.hazmat.primitives.serialization import load_pem_private_key
 
 from lowmere.config import BadConfig
+from lowmere.trust.authority import fingerprint
 from lowmere.trust.tls import TlsFiles
 
 T = TypeVar("T")
@@ -59,7 +60,7 @@ def check_key(key: str, path: str, certificate_path: str) -> None:
 
 def check_issuer(table: str, files: TlsFiles) -> None:
     """Where both ends of a link trust the same authority."""
-    certificate = _certificates(f"{table}.certificate", files.certificate)[0]
+    certificate = _certificates(f"{table}.certificate", files.certificate)[-1]  # the top of its chain
     for authority in _certificates(f"{table}.trusted", files.trusted):
         try:
             return certificate.verify_directly_issued_by(authority)
@@ -76,6 +77,10 @@ def hosts_of(certificate_path: str) -> set[str]:
         each.value for each in certificate.extensions if isinstance(each.value, x509.SubjectAlternativeName)
     ]
     return {str(name.value).lower() for each in names for name in each}
+
+
+def key_fingerprint(certificate_path: str) -> bytes:
+    return fingerprint(x509.load_pem_x509_certificate(Path(certificate_path).read_bytes()).public_key())
 
 
 def expiry_s(certificate_path: str) -> float:

@@ -78,6 +78,7 @@ class Forwarder:
 
     def __init__(self, config: ReplicaConfig, client: Client, clock: Clock) -> None:
         self._config, self._client, self._clock = config, client, clock
+        self._kept = config.kept_list()
         self._posters: dict[tuple[str, str, bytes], _Poster] = {}  # by feeder, meter and fingerprint
 
     async def run(self) -> NoReturn:
@@ -97,6 +98,7 @@ class Forwarder:
         key = key_of_token(token)
         holder = feeder_id, meter_id, fingerprint(key.public_key())
         self._sweep()
+        self._kept.refresh()  # which cuts any link to a revoked replica
         if holder not in self._posters:
             meters = await read_meters(self._client, feeder_id)
             if meters.refusal(*holder[1:]) or not meters.enrolments[meter_id].posts_to_api:
@@ -106,7 +108,7 @@ class Forwarder:
                 self._tls(feeder_id, meter_id, key),
                 f"{self._config.host}:{self._config.farm_port}",
             )
-            self._posters[holder] = _Poster(MeterLink([first_worker], tls, self._clock))
+            self._posters[holder] = _Poster(MeterLink([first_worker], tls, self._clock, self._kept))
         request[_POSTER] = poster = self._posters[holder]
         poster.used_s = time.monotonic()
         return f"meter {meter_id} of feeder {feeder_id}"

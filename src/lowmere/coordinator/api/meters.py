@@ -122,6 +122,8 @@ async def join_meter(call: Call, body: MeterApplication) -> MeterAdmission:
         replicas=await worker_addresses(call, feeder_id),
         certificate=certificate_pem(call.config.farm_authority().sign(meter_id, tls_key, meter_of=feeder_id)),
         trusted=Path(call.config.member.tls.trusted).read_bytes(),
+        cluster_key=bytes.fromhex(call.config.cluster_key),
+        replica_list=Path(call.config.replica_list).read_bytes(),
     )
 
 

@@ -1,4 +1,4 @@
-"""Adding and replacing replicas, and when one may be stopped."""
+"""Adding, replacing and removing replicas, and when one may be stopped."""
 
 import contextlib
 from collections.abc import Callable, Mapping, Sequence
@@ -8,12 +8,17 @@ from msgspec import Struct
 from lowmere.coordinator.api.routes import Call, Conflict, Done, NotFound, Routes
 from lowmere.coordinator.api.status import get_status
 from lowmere.coordinator.monitoring.health import ReplicaHealth
-from lowmere.store.client import StoreUnavailable
+from lowmere.errors import UserError
+from lowmere.protocol.codec import Malformed, encode
+from lowmere.protocol.replica_list import ReplicaList, verify_list
+from lowmere.store import layout
+from lowmere.store.client import Put, StoreUnavailable
 from lowmere.store.member.config import MemberConfig, Peer
 from lowmere.store.member.lineup import Lineup, read_lineup
 from lowmere.store.member.membership import Admin, Membership
-from lowmere.store.member.reshaping import against_adding, against_replacing
+from lowmere.store.member.reshaping import against_adding, against_removing, against_replacing
 from lowmere.store.member.status import Link, Status
+from lowmere.trust.kept_list import HEADER, list_from_text
 
 routes = Routes()
 Rule = Callable[[Peer, Lineup, Membership, Mapping[str, Status]], str | None]
@@ -24,6 +29,12 @@ class Replicas(Struct, frozen=True):
     advice: str
     replicas: tuple[ReplicaHealth, ...]
     addresses: tuple[Peer, ...]
+    replica_list: str  # the highest that the co-op has signed, in base64
+
+
+class ReplicaChange(Struct, frozen=True, forbid_unknown_fields=True):
+    peer: Peer
+    replica_list: str  # the next, in base64. Only the operator holds the key that signs one.
 
 
 @routes.get("/api/v1/replicas", role="viewer")
@@ -34,15 +45,24 @@ async def list_replicas(call: Call) -> Replicas:
     lineup = read_lineup(member)
     with contextlib.suppress(StoreUnavailable):
         lineup = await Admin(call.client, lineup).lineup()
-    found = await _survey(member, lineup.peers)
+    found, kept = await _survey(member, lineup.peers), call.config.kept_list()
+    replicas = tuple(each for each in replicas if lineup.named(each.name))
     working = {each.name for each in replicas if each.workers and each.state == "voting"}
-    voting = {name for name, status in found.items() if status.state == "voting"}
+    voting = {
+        name
+        for name, each in found.items()
+        if (each.state, each.list_number) == ("voting", kept.replicas.number)
+    }
     unready = [peer.name for peer in lineup.peers if peer.name not in working & voting]
-    return Replicas(not unready, _advice(unready, len(lineup.peers)), replicas, lineup.peers)
+    return Replicas(
+        not unready, _advice(unready, len(lineup.peers)), replicas, lineup.peers, kept.headers()[HEADER]
+    )
 
 
-async def _survey(member: MemberConfig, peers: Sequence[Peer]) -> dict[str, Status]:
-    async with Link(member.tls, 2 * member.deadline_s) as link:
+async def _survey(
+    member: MemberConfig, peers: Sequence[Peer], newcomer_key: bytes | None = None
+) -> dict[str, Status]:
+    async with Link(member.tls, 2 * member.deadline_s, member.kept_list(), newcomer_key) as link:
         return await link.survey(peers, member.cluster_id)
 
 
@@ -55,7 +75,7 @@ def _advice(unready: Sequence[str], count: int) -> str:
 
 
 @routes.post("/api/v1/replicas", role="operator")
-async def add_replica(call: Call, body: Peer, no_old_images: bool = False) -> Done:
+async def add_replica(call: Call, body: ReplicaChange, no_old_images: bool = False) -> Done:
     """Admit a replica that is running and waiting. It catches up, and only then votes.
 
     A lone replica gets company only with `no_old_images`: your word that no copy of it will ever be started.
@@ -65,17 +85,29 @@ async def add_replica(call: Call, body: Peer, no_old_images: bool = False) -> Do
             "a copy of a lone replica's folder or machine, if ever started, would not know to ask the others "
             "and could run rounds by itself. Destroy any such copy, then add --no-old-images"
         )
-    lineup = await _change(call, body, against_adding, f"added replica {body.name} at {body.peer_url}")
-    count = len(lineup.peers)
-    more = "" if count % 2 else f" {count} replicas ride out no more than {count - 1} do, so add another."
-    return Done(f"{body.name} is added, and will vote once it has caught up.{more}")
+    peer = body.peer
+    lineup = await _change(call, body, against_adding, f"added replica {peer.name} at {peer.peer_url}")
+    return Done(f"{peer.name} is added, and will vote once it has caught up.{_if_even(lineup)}")
 
 
 @routes.post("/api/v1/replicas/replacements", role="operator")
-async def replace_replica(call: Call, body: Peer) -> Done:
-    """Give the name of a replica that has stopped to a new machine, at the same address or another."""
-    await _change(call, body, against_replacing, f"replaced replica {body.name}, now at {body.peer_url}")
-    return Done(f"The cluster expects {body.name} at {body.peer_url}.")
+async def replace_replica(call: Call, body: ReplicaChange, stolen: bool = False) -> Done:
+    """Give a replica's name to a new machine, at the same address or another, and revoke its old keys.
+
+    It must have stopped, unless it is `stolen`.
+    """
+    peer = body.peer
+    what = f"replaced replica {peer.name}, now at {peer.peer_url}"
+    await _change(call, body, against_replacing, what, is_stolen=stolen)
+    return Done(f"The old keys of {peer.name} are revoked, and the cluster expects it at {peer.peer_url}.")
+
+
+@routes.post("/api/v1/replicas/removals", role="operator")
+async def remove_replica(call: Call, body: ReplicaChange) -> Done:
+    """Take a replica out of the cluster, running or not, and revoke its keys."""
+    name = body.peer.name
+    lineup = await _change(call, body, against_removing, f"removed replica {name}", is_removal=True)
+    return Done(f"{name} is removed, and its keys are revoked.{_if_even(lineup)}")
 
 
 @routes.post("/api/v1/replicas/{name}/renewals", role="operator")
@@ -88,17 +120,55 @@ async def record_renewal(call: Call, name: str) -> Done:
     return Done("The renewal is recorded.")
 
 
-async def _change(call: Call, peer: Peer, rule: Rule, what: str) -> Lineup:
-    member = call.config.member
+def _if_even(lineup: Lineup) -> str:
+    count = len(lineup.peers)
+    return "" if count % 2 else f" {count} replicas ride out no more than {count - 1} do, so add another."
+
+
+async def _change(
+    call: Call,
+    body: ReplicaChange,
+    rule: Rule,
+    what: str,
+    *,
+    is_removal: bool = False,
+    is_stolen: bool = False,
+) -> Lineup:
+    """Store the next lineup and the next replica list together."""
+    member, peer, kept = call.config.member, body.peer, call.config.kept_list()
+    try:
+        signed = list_from_text(body.replica_list)
+        listed = verify_list(signed, bytes.fromhex(call.config.cluster_key))
+    except Malformed as error:
+        raise UserError(f"`replica_list`: {error}") from None
+    key = next((each.tls_key for each in listed.replicas if each.name == peer.name), None)
     while True:
         membership = await Admin(call.client, read_lineup(member)).membership()
         lineup = membership.lineup
         assert lineup
         is_newcomer = not lineup.named(peer.name)
-        found = await _survey(member, [*lineup.peers, peer] if is_newcomer else lineup.peers)
+        found = await _survey(member, [*lineup.peers, peer] if is_newcomer else lineup.peers, key)
+        if is_stolen:
+            found.pop(peer.name, None)
         if objection := rule(peer, lineup, membership, found):
             raise Conflict(objection)
-        changed = lineup.with_peer(peer)
+        changed = lineup.without(peer.name) if is_removal else lineup.with_peer(peer)
+        _check_follows(listed, kept.refresh(), changed, peer.name)
         conditions, writes = membership.change_to(changed, peer.name if is_newcomer else "")
-        if await call.change(what, conditions, writes):
+        if await call.change(what, conditions, [*writes, Put(layout.REPLICA_LIST, encode(signed))]):
+            kept.offer(signed)
+            async with Link(member.tls, 2 * member.deadline_s, kept) as link:
+                await link.announce(changed, but=peer.name)
             return changed
+
+
+def _check_follows(listed: ReplicaList, last: ReplicaList, lineup: Lineup, name: str) -> None:
+    """The list must be of the next lineup, with new keys for `name` and no keys that were revoked."""
+    since = {each.name: each.since for each in listed.replicas}
+    is_behind = any(
+        since[each.name] < each.since + (each.name == name) for each in last.replicas if each.name in since
+    )
+    if listed.number <= last.number or is_behind or since.keys() != {peer.name for peer in lineup.peers}:
+        raise Conflict(
+            f"replica list {listed.number} does not follow the cluster's, {last.number}; try again"
+        )

@@ -65,7 +65,7 @@ class Monitor:
 
     def __init__(self, config: ReplicaConfig, clock: Clock) -> None:
         self._member, self._clock = config.member, clock
-        self._link = Link(self._member.tls, self._member.deadline_s)
+        self._link = Link.of(self._member, self._member.deadline_s)
         self._clients: dict[str, Client] = {}
         self._stack = contextlib.AsyncExitStack()
         self._stack.push_async_exit(self._link)

@@ -9,6 +9,7 @@ import aiohttp
 
 from lowmere.protocol.codec import encode
 from lowmere.protocol.messages import MAX_COORDINATOR_MESSAGE_BYTES, FromFarm, ToFarm, to_farm
+from lowmere.trust.kept_list import KeptList
 from lowmere.trust.websocket import open_websocket, receive_bytes
 
 
@@ -34,10 +35,12 @@ class _WebSocket:
         return to_farm(await receive_bytes(self._websocket))
 
 
-def dialler(tls: ssl.SSLContext) -> Dial:
+def dialler(tls: ssl.SSLContext, kept: KeptList | None = None) -> Dial:
+    """With `kept`, it connects only to the replicas in that list."""
+
     @asynccontextmanager
     async def dial(address: str) -> AsyncIterator[Wire]:
-        async with open_websocket(address, tls, MAX_COORDINATOR_MESSAGE_BYTES) as websocket:
+        async with open_websocket(address, tls, MAX_COORDINATOR_MESSAGE_BYTES, kept) as websocket:
             yield _WebSocket(websocket)
 
     return dial

@@ -1,10 +1,12 @@
 """What one replica knows of the store before it starts."""
 
+from pathlib import Path
 from urllib.parse import urlsplit
 
 from msgspec import Struct
 
 from lowmere.errors import UserError
+from lowmere.trust.kept_list import KeptList
 from lowmere.trust.tls import TlsFiles
 
 
@@ -45,6 +47,9 @@ class MemberConfig(Struct, frozen=True, forbid_unknown_fields=True):
     election_ms: int = 500
     compaction_s: int = 30  # how long superseded values are kept
     snapshot_entries: int = 5000  # etcd holds this many log entries in memory, and 5,000 more
+    # Copied from the replica's config when that is read. A store without them trusts its whole authority.
+    cluster_key: str | None = None
+    replica_list: str | None = None
 
     def __post_init__(self) -> None:
         names = {peer.name for peer in self.peers}
@@ -60,6 +65,11 @@ class MemberConfig(Struct, frozen=True, forbid_unknown_fields=True):
     @property
     def me(self) -> Peer:
         return self.peer(self.name)
+
+    def kept_list(self) -> KeptList | None:
+        if not self.cluster_key or not self.replica_list:
+            return None
+        return KeptList(bytes.fromhex(self.cluster_key), Path(self.replica_list))
 
     def peer(self, name: str) -> Peer:
         return next(peer for peer in self.peers if peer.name == name)

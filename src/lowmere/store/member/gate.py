@@ -11,7 +11,8 @@ no disk is trusted, and a stopped member has only three ways in:
 A disk that fails its checks reports no log, and so is treated as an empty one.
 
 The voters are always all the replicas or all but one, so among 3 or 5 their quorum is a majority of
-the replicas. A replica is added only while all the others vote, and then counts as that one.
+the replicas. A replica is added only while all the others vote, and then counts as that one. A removed
+replica's member goes before any other may leave.
 """
 
 from collections.abc import Iterable, Mapping
@@ -60,7 +61,8 @@ class Observation(Struct, frozen=True):
     learner_id: int = 0  # the id that our running member joined with
     caught_up: bool = False  # it has applied all that was committed when it joined
     is_mute: bool = False  # it has never answered a client, and has not been restarted for that yet
-    is_in_lineup: bool = True  # under this name and at this address
+    is_in_lineup: bool = True  # under this name and at this address, and with these keys
+    is_informed: bool = True  # Since it started, enough others have answered to tell it of any revocation.
 
 
 def decide(seen: Observation) -> Step:
@@ -76,12 +78,14 @@ def _decide(seen: Observation) -> Step:
         return Step(
             Action.WAIT if seen.me.state == "waiting" else Action.STOP,
             "Not known to be one of the cluster's replicas. A new one waits for `lowmere replicas add`, "
-            "or to reach the others; one that has been replaced can be switched off.",
+            "or to reach the others; one that has been replaced or removed can be switched off.",
         )
     if seen.me.state == "voting":
         return Step(Action.WAIT, "Voting.")
     if seen.membership is None:
         return _without_quorum(seen)
+    if seen.me.state == "waiting" and not seen.is_informed:
+        return Step(Action.WAIT, "Waiting for more replicas to answer, in case one's keys have been revoked.")
     if seen.me.state == "waiting":
         return _rejoin(seen, seen.membership)
     return _catch_up(seen, seen.membership)
@@ -111,6 +115,8 @@ def _rejoin(seen: Observation, membership: Membership) -> Step:
     for member in membership.members:
         if member.id == membership.leaving:
             return Step(Action.REMOVE, f"Removing the old member of {member.name}.", member)
+    if left_over := membership.left_over():
+        return Step(Action.MARK_LEAVING, f"Ending the membership of the removed {left_over.name}.", left_over)
     for member in membership.members:
         if member.is_former and member.is_learner:  # etcd has room for only one learner.
             return Step(Action.MARK_LEAVING, f"Ending the rejoin of the replaced {member.name}.", member)

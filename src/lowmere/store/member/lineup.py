@@ -17,6 +17,7 @@ class Lineup(Struct, frozen=True):
     number: int  # of changes since the founding
     peers: tuple[Peer, ...]
     former: tuple[Peer, ...] = ()  # addresses that replicas have left; etcd may still have a member there
+    order: tuple[str, ...] = ()  # every name that there has been, once one is removed
 
     def named(self, name: str) -> Peer | None:
         return next((peer for peer in self.peers if peer.name == name), None)
@@ -30,14 +31,23 @@ class Lineup(Struct, frozen=True):
         An empty etcd member asks every other for its version, and waits 10 s for each that is frozen.
         A replica keeps its position in every later lineup, so the address still names it.
         """
-        return f"https://127.0.0.1:{[peer.name for peer in self.peers].index(name) + 1}"
+        return f"https://127.0.0.1:{self._names().index(name) + 1}"
+
+    def _names(self) -> tuple[str, ...]:
+        return tuple(dict.fromkeys([*self.order, *(peer.name for peer in self.peers)]))
+
+    def without(self, name: str) -> "Lineup":
+        """The next lineup: one replica fewer."""
+        peers = tuple(peer for peer in self.peers if peer.name != name)
+        former = (*self.former, *(peer for peer in self.peers if peer.name == name))
+        return Lineup(self.number + 1, peers, former, self._names())
 
     def with_peer(self, peer: Peer) -> "Lineup":
         """The next lineup: one more replica, or one at a new address."""
         old = self.named(peer.name)
         peers = [peer if each is old else each for each in self.peers] if old else [*self.peers, peer]
         former = [each for each in (*self.former, old) if each and each.peer_url != peer.peer_url]
-        return Lineup(self.number + 1, tuple(peers), tuple(former))
+        return Lineup(self.number + 1, tuple(peers), tuple(former), self.order and self._names())
 
 
 class Learn(Struct, frozen=True, tag=True):

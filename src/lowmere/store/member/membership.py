@@ -44,6 +44,10 @@ class Membership(Struct, frozen=True):
     def named(self, name: str) -> Member | None:
         return next((member for member in self.members if member.name == name), None)
 
+    def left_over(self) -> Member | None:
+        """A member whose replica has been removed."""
+        return next((each for each in self.members if self.lineup and not self.lineup.named(each.name)), None)
+
     def change_to(self, lineup: Lineup, newcomer: str) -> tuple[list[Condition], list[Operation]]:
         """It moves the leaving key's revision, so no change and no departure can rest on the same view."""
         return [RevisionIs(LEAVING_KEY, self.leaving_revision)], [
@@ -106,6 +110,17 @@ class Admin:
         unchanged = RevisionIs(LEAVING_KEY, seen.leaving_revision)
         await self.client.txn([unchanged], [Put(LEAVING_KEY, b"%d" % member_id)])
 
+    async def remove_left_over(self) -> bool:
+        """One step towards having no member of a removed replica. Says whether there was one."""
+        membership = await self.membership()
+        if (member := membership.left_over()) is None:
+            return False
+        if any(each.id == membership.leaving for each in membership.members):
+            await self.remove(membership.leaving)
+        else:
+            await self.mark_leaving(member.id, membership)
+        return True
+
     async def remove(self, member_id: int) -> None:
         await self._members("remove", {"ID": member_id})
 
@@ -122,7 +137,7 @@ class Admin:
         """Those at former addresses come first, so that a replica with two members removes that one."""
         lineup = lineup or self._lineup
         peers = {peer.peer_url: peer for peer in (*lineup.former, *lineup.peers)}
-        peers |= {lineup.placeholder_url(peer.name): peer for peer in lineup.peers}
+        peers |= {lineup.placeholder_url(peer.name): peer for peer in (*lineup.former, *lineup.peers)}
         members = []
         for each in (await self.client.call(f"cluster/member/{verb}", request, _Members)).members:
             if (peer := peers.get(each.peer_urls[0])) is None:

@@ -59,7 +59,8 @@ class Etcd:
         self, program: str, config: MemberConfig, disk: Disk, peer_urls: Iterable[str], is_new: bool
     ) -> None:
         """`peer_urls` are those of the cluster's members. If it is new, a disk without a log founds it."""
-        flags = _flags(config, disk, peer_urls, is_new)
+        self.peer_urls, self.is_new = tuple(peer_urls), is_new
+        flags = _flags(config, disk, self.peer_urls, is_new)
         self.log_path = disk.root / "etcd.log"
         prctl, parent = ctypes.CDLL(None).prctl, os.getpid()
 

@@ -60,10 +60,10 @@ async def recover(config: MemberConfig) -> str:
     Writes that only lost or damaged disks held are lost. A majority of the supervisors must answer, with or
     without data: that keeps the old cluster from living on. If it is interrupted, run it again.
     """
-    async with Link(config.tls, 2 * config.deadline_s) as link:
+    async with Link.of(config, 2 * config.deadline_s) as link:
         lineup, found = await link.survey_lineup(read_lineup(config), config.cluster_id)
     _check(lineup, list(found.values()))
-    async with Link(config.tls, STEP_DEADLINE_S) as link:
+    async with Link.of(config, STEP_DEADLINE_S) as link:
         try:
             return await _recover(link, lineup, [peer for peer in lineup.peers if peer.name in found])
         except StoreUnavailable as error:
@@ -105,7 +105,7 @@ async def found_again(config: MemberConfig) -> int:
 
     Workers put nothing in it, since its era is not the first. If it is interrupted, run it again.
     """
-    async with Link(config.tls, 2 * config.deadline_s) as link:
+    async with Link.of(config, 2 * config.deadline_s) as link:
         lineup, found = await link.survey_lineup(read_lineup(config), config.cluster_id)
         if not any(status.log or status.state != "waiting" for status in found.values()):
             await _mark_all(link, lineup, found)

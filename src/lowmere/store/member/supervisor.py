@@ -7,24 +7,23 @@ import time
 from collections.abc import Iterable
 from dataclasses import dataclass
 from importlib.metadata import version
-from typing import cast
 
-from aiohttp import web
 from msgspec.structs import replace
 
-from lowmere.protocol.codec import Malformed, decode_json, encode_json
+from lowmere.protocol.codec import Malformed
 from lowmere.store.client import BadRequest, Client, StoreUnavailable
 from lowmere.store.member import wal
 from lowmere.store.member.config import MemberConfig, Peer, SetupError
 from lowmere.store.member.disk import Disk
 from lowmere.store.member.gate import Action, Observation, Step, blocker, decide
 from lowmere.store.member.lineup import UNKNOWN, Learn, Lineup, newest, read_lineup, save_lineup
+from lowmere.store.member.listed_keys import ListedKeys
 from lowmere.store.member.membership import Admin, Membership
 from lowmere.store.member.process import Etcd, find_etcd
 from lowmere.store.member.recovery import HALT_S, Follow, Found, Halt, Lead, Order
+from lowmere.store.member.server import serve
 from lowmere.store.member.status import Link, State, Status
 from lowmere.trust.checks import expiry_s
-from lowmere.trust.tls import TlsFiles
 
 logger = logging.getLogger(__name__)
 
@@ -62,7 +61,8 @@ class Supervisor:
             expires_s=expiry_s(config.tls.certificate),
         )
         self._turn_lock = asyncio.Lock()
-        self._tls = config.tls.client()
+        self._keys = ListedKeys(config)
+        self._swept = 0  # the last lineup found to have no member of a removed replica
         self._clients: dict[str, Client] = {}  # by URL
         self._etcd: Etcd | None = None
         self._sponsor = ""  # the replica through which we last reached a quorum
@@ -78,12 +78,14 @@ class Supervisor:
         """Until cancelled. etcd stops with it, and dies with this process."""
         config = self._config
         async with contextlib.AsyncExitStack() as stack:
-            link = await stack.enter_async_context(Link(config.tls, config.deadline_s))
+            link = await stack.enter_async_context(Link(config.tls, config.deadline_s, self._keys.kept))
             stack.push_async_callback(self._close_clients)
             await self._look_at_self()  # Others must never take "not read yet" for "empty".
-            stack.push_async_callback((await self._serve(config.tls)).cleanup)
+            server = await serve(config, self._keys, lambda: self.status, self._take_order)
+            stack.push_async_callback(server.cleanup)
             stack.push_async_callback(self._stop, grace_s=1.0)
             stack.callback(asyncio.create_task(self._teach_the_first(link)).cancel)
+            stack.callback(asyncio.create_task(self._keys.spread(link, lambda: self._lineup.peers)).cancel)
             self._listens_until_s = time.monotonic() + LISTEN_ALONE_S
             while True:
                 async with self._turn_lock:
@@ -99,6 +101,7 @@ class Supervisor:
 
     async def _turn(self, link: Link) -> float:
         try:
+            await self._follow_list()
             await self._look_at_self()
             if hold := self._reason_to_hold():
                 self._say(hold)
@@ -108,8 +111,8 @@ class Supervisor:
             stored = seen.membership.lineup if seen.membership else None
             if self._adopt(newest(self._lineup, stored, *(each.lineup for each in seen.others.values()))):
                 return 0.0  # We have asked the wrong replicas.
-            if time.monotonic() - began_s > 10 * self._config.deadline_s:
-                return 0.0  # We were paused, and what we saw may no longer hold.
+            if time.monotonic() - began_s > 10 * self._config.deadline_s or self._keys.is_outdated():
+                return 0.0  # We were paused, or keys were revoked, and what we saw may no longer hold.
             step = decide(seen)
             self._say(step.sentence + self._disk.note_on_damaged_copies())
             if step.action is Action.WAIT:
@@ -123,16 +126,31 @@ class Supervisor:
             return WAITING_TURN_S
         return 0.0
 
+    async def _follow_list(self) -> None:
+        """etcd reads whom to trust only when it starts, and would keep a revoked key's connections open.
+
+        It goes on with the disk that it had a moment ago, which can't be an old one, so it need not rejoin.
+        """
+        if not self._keys.is_outdated():
+            return
+        etcd, learner = self._etcd, self._learner
+        await self._stop()
+        await self._close_clients()
+        self._sponsor, self.status = "", replace(self.status, list_number=self._keys.update())
+        if etcd and self._keys.is_listed():
+            self._start(etcd.peer_urls, etcd.is_new)
+            self._learner = learner
+
     def _admin(self, name: str) -> Admin:
         config = self._config
         url = config.local_client_url if name == config.name else self._peer(name).client_url
         if url not in self._clients:
-            self._clients[url] = Client(url, self._tls, config.deadline_s)
+            self._clients[url] = Client(url, self._keys.for_etcd.client(), config.deadline_s)
         return Admin(self._clients[url], self._lineup)
 
     async def _close_clients(self) -> None:
-        for client in self._clients.values():
-            await client.close()
+        while self._clients:
+            await self._clients.popitem()[1].close()
 
     def _peer(self, name: str) -> Peer:
         return next(peer for peer in self._lineup.peers if peer.name == name)
@@ -231,24 +249,31 @@ class Supervisor:
 
     async def _observe(self, link: Link) -> Observation:
         config, peers = self._config, self._lineup.peers
-        is_in_lineup = self._lineup.number != UNKNOWN and self._lineup.includes(config.me)
+        is_in_lineup = (
+            self._lineup.number != UNKNOWN and self._lineup.includes(config.me) and self._keys.is_listed()
+        )
         seen = Observation(tuple(peer.name for peer in peers), self.status, {}, is_in_lineup=is_in_lineup)
         if self.status.state == "voting":
             self._sponsor = self._blocker = ""
+            if self._lineup.order and self._swept < (number := self._lineup.number):
+                self._swept = 0 if await self._admin(config.name).remove_left_over() else number
             return seen
         # A survey waits for the slowest replica, so skip it while the way is clear.
         membership = await self._ask_membership([self._sponsor] if self._sponsor else [])
         others = {}
-        if membership is None or blocker(seen, membership) or membership.newcomer == config.name:
+        is_clear = membership and not blocker(seen, membership) and membership.newcomer != config.name
+        if not is_clear or not self._keys.is_informed:
             others = await link.survey(
                 (peer for peer in peers if peer.name != config.name), config.cluster_id
             )
+            self._keys.heard_from(others)
             sponsors = [name for name, each in others.items() if each.state == "voting"]
             membership = await self._ask_membership(n for n in sponsors if others[n].era >= self.status.era)
         if membership and (name := blocker(seen, membership)) and name != self._blocker:
             self._blocker, self._blocked_since_s = name, time.monotonic()
         blocked_s = time.monotonic() - self._blocked_since_s if self._blocker else 0.0
         seen = replace(seen, others=others, membership=membership, blocked_s=blocked_s)
+        seen = replace(seen, is_informed=self._keys.is_informed)
         if self._learner and membership:
             return await self._observe_learner(seen, self._learner)
         return seen
@@ -315,7 +340,9 @@ class Supervisor:
 
     def _start(self, peer_urls: Iterable[str] = (), is_new: bool = False) -> None:
         peer_urls = peer_urls or [peer.peer_url for peer in self._lineup.peers]
-        self._etcd = Etcd(self._program, self._config, self._disk, peer_urls, is_new)
+        self._etcd = Etcd(
+            self._program, replace(self._config, tls=self._keys.for_etcd), self._disk, peer_urls, is_new
+        )
         self.status = replace(self.status, state="no_quorum", etcd_pid=self._etcd.pid)
 
     async def _stop(self, grace_s: float = 0.0) -> None:
@@ -327,28 +354,12 @@ class Supervisor:
         self._etcd = self._learner = None
         self._disk.forget_log()
 
-    async def _serve(self, tls: TlsFiles) -> web.AppRunner:
-        app = web.Application()
-        app.add_routes([web.get("/status", self._answer), web.post("/order", self._take_order)])
-        runner = web.AppRunner(app, access_log=None, shutdown_timeout=0.1)
-        await runner.setup()
-        host, port = self._config.listen_host, self._config.supervisor_port
-        await web.TCPSite(runner, host, port, ssl_context=tls.server()).start()
-        return runner
-
-    async def _answer(self, _: web.Request) -> web.Response:
-        return web.Response(body=encode_json(self.status), content_type="application/json")
-
-    async def _take_order(self, request: web.Request) -> web.Response:
-        try:
-            order = decode_json(await request.read(), cast(type[Order], Order))
-            async with self._turn_lock:
-                await self._obey(order)
-        except (Malformed, SetupError, OSError) as error:
-            return web.Response(status=400, text=str(error))
-        return await self._answer(request)
+    async def _take_order(self, order: Order) -> None:
+        async with self._turn_lock:
+            await self._obey(order)
 
     async def _obey(self, order: Order) -> None:
+        await self._follow_list()
         if isinstance(order, Learn):
             # A third replica is added only after we have saved the second, so this disk is from the past.
             if len(self._lineup.peers) == 1 and len(order.lineup.peers) > 2:
