@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import shutil
+import time
 from collections.abc import AsyncIterator, Iterator
 from pathlib import Path
 
@@ -210,8 +211,10 @@ def test_revoked_keys_do_not_come_back_with_an_old_machine_a_recovery_or_a_resto
         shutil.rmtree(folder)
         shutil.copytree(image, folder)
         three.replicas[1] = three.start("replica", three.configs[1])
-        # Its supervisor answers before it has asked the others, but etcd is not started until then.
-        eventually(lambda: three.run("replicas", "list").returncode == 0 or assert_no_etcd(stolen, three))
+        own, deadline_s = read_replica_config(three.configs[1]), time.monotonic() + 120
+        while ports_open_to(own, three, 1) != ALL_PORTS:
+            assert ports_open_to(stolen, three, 1) == set() and time.monotonic() < deadline_s
+        settled(three)
         assert ports_open_to(stolen, three, 0, 1) == set()
 
         configs = [*three.configs[:2], three.folder / "replicas" / "replica-2" / "replica.toml"]
@@ -226,7 +229,3 @@ def test_revoked_keys_do_not_come_back_with_an_old_machine_a_recovery_or_a_resto
             eventually(lambda command=command: three.run(*command).returncode == 0)
             assert len(settled(three)) == 3
             assert ports_open_to(stolen, three, 0, 1) == set()
-
-
-def assert_no_etcd(stolen: ReplicaConfig, coop: Coop) -> None:
-    assert ports_open_to(stolen, coop, 1) <= {"supervisor"}

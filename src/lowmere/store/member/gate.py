@@ -67,6 +67,8 @@ class Observation(Struct, frozen=True):
 
 def decide(seen: Observation) -> Step:
     step = _decide(seen)
+    if seen.me.state == "waiting" and step.action is not Action.WAIT and not seen.is_informed:
+        step = Step(Action.WAIT, "Waiting for more replicas to answer, in case one's keys have been revoked.")
     if seen.me.damage:
         damage = f"This replica's data is damaged ({seen.me.damage}), so it counts as an empty disk."
         return replace(step, sentence=f"{damage} {step.sentence}")
@@ -84,8 +86,6 @@ def _decide(seen: Observation) -> Step:
         return Step(Action.WAIT, "Voting.")
     if seen.membership is None:
         return _without_quorum(seen)
-    if seen.me.state == "waiting" and not seen.is_informed:
-        return Step(Action.WAIT, "Waiting for more replicas to answer, in case one's keys have been revoked.")
     if seen.me.state == "waiting":
         return _rejoin(seen, seen.membership)
     return _catch_up(seen, seen.membership)

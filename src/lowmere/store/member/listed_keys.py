@@ -30,7 +30,7 @@ class ListedKeys:
             raise SetupError(f"{config.replica_list} is not this cluster's replica list; copy another's")
         self.own_key = key_fingerprint(config.tls.certificate)
         self.for_etcd = config.tls
-        self.is_informed = self.kept is None
+        self.has_asked = self.is_informed = self.kept is None  # all the others once; enough have answered
         self._number = 0  # of the list behind `for_etcd`
 
     def is_outdated(self) -> bool:
@@ -58,9 +58,10 @@ class ListedKeys:
             self.is_informed |= len(others) >= min((count + 1) // 2, count - 1)
 
     async def spread(self, link: Link, peers: Callable[[], Iterable[Peer]]) -> NoReturn:
-        """Pass the list to the others directly, since a stolen key could hide it in the store."""
+        """Exchange lists with the others directly, since a stolen key could hide it in the store."""
         while True:
-            if self._number > 1:
+            if self._number > 1 or not self.has_asked:
                 others = [peer for peer in peers() if peer.name != self._config.name]
                 await link.survey(others, self._config.cluster_id)
+                self.has_asked = True
             await asyncio.sleep(SPREAD_S)

@@ -28,7 +28,7 @@ async def serve(
             return not keys.kept
         keys.kept.hear(request.headers)
         key = fingerprint(peer_key(request.transport))
-        return key == keys.own_key or keys.kept.name_of(key) is not None
+        return key == keys.own_key or (keys.has_asked and keys.kept.name_of(key) is not None)
 
     @web.middleware
     async def listed_only(request: web.Request, handler: Handler) -> web.StreamResponse:
@@ -36,7 +36,7 @@ async def serve(
         if is_admitted(request):
             response = await handler(request)
         else:  # The list is no secret, and tells an old machine that it was replaced.
-            response = web.Response(status=403, text="this key is not in the replica list")
+            response = web.Response(status=403, text="this key is not known to be in the replica list")
         response.headers.update(keys.kept.headers() if keys.kept else {})
         return response
 
