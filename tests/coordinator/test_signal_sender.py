@@ -5,20 +5,21 @@ import functools
 import itertools
 
 import pytest
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
 from lowmere.coordinator.lease import LEASE_S, RENEW_S
 from lowmere.coordinator.owner import Owner
+from lowmere.coordinator.signing import Signer
 from lowmere.grid.site import Battery
 from lowmere.protocol.messages import Ping, Pong, Signal, Signed, to_farm
 from lowmere.store.catalogue import Founding, found, put_tariff
 from lowmere.store.client import Put, StoreUnavailable
 from lowmere.store.feeder_log import read_evidence
 from lowmere.store.layout import FeederKeys
-from tests.protocol.world import SETTINGS, SIGNING, TARIFF, World
+from tests.protocol.world import REPLICA, SETTINGS, TARIFF, World
 from tests.schedules.etcd import Etcd
 from tests.schedules.loop import JumpingLoop
+from tests.schedules.nodes import Disk
 
 CAP_KW, ONE, NO_BATTERY = 400.0, "farm-00", "farm-11"
 OWNER_KEY = FeederKeys("feeder").owner
@@ -95,8 +96,8 @@ class Scene(Etcd):
         feeder = replace(self.world.terms.feeder, cap_kw=CAP_KW, sites=tuple(sites.values()), metered=metered)
         await found(self, Founding(SETTINGS, (feeder,)))
         await put_tariff(self, TARIFF)
-        key = Ed25519PrivateKey.from_private_bytes(SIGNING)
-        self.owner = Owner("feeder", self.put(OWNER_KEY, b""), self, key, self, None)
+        self.tasks.append(asyncio.create_task(Signer(self, self, Disk(), lambda: REPLICA, int).run()))
+        self.owner = Owner("feeder", self.put(OWNER_KEY, b""), self, REPLICA, self, None)
         self.tasks.append(asyncio.create_task(self.owner.run()))
         await self.owner.loaded.wait()
         for site_id in sites:

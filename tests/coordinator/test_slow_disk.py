@@ -32,6 +32,12 @@ class Member:
     async def read(self, *gets, deadline_s=1.0):
         return (await self.txn((), gets)).items
 
+    async def revisions(self, spans, deadline_s):
+        return {item.key: item.revision for items in await self.read(*spans) for item in items}
+
+    async def watch(self, span, on_change):
+        await self._etcd.watch(span, on_change)
+
     async def close(self):
         pass
 

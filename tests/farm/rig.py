@@ -27,6 +27,7 @@ from lowmere.protocol.settings import Settings
 NOW = 20_000 * DAY
 SITE = Site("dairy", 30.0, Battery(200.0, 50.0, 0.95, 0.03))
 KEYS = CoopKeys.create()
+KEY = Ed25519PrivateKey.from_private_bytes(KEYS.of_replica("only", 1).signing)
 USUAL_KW = 20.0
 CEILING_KW = USUAL_KW + 0.2 * 200  # with the allowance that `publish` gives by default
 CHEAP_FIRST = np.where(np.arange(DAY) < 8, 0.1, 0.3)
@@ -99,7 +100,7 @@ class Rig:
         now = NOW + 4 * (round - 1)
         limit = SafetyLimits(now, flat(allowance), flat(min(allowance, 0.1)), flat(1), flat(0))
         outcome = Outcome("feeder", round, now * 900, 3600, round, STARTING_POLICY, limit)
-        self.program.controller.hear(sign(outcome, Ed25519PrivateKey.from_private_bytes(KEYS.signing)))
+        self.program.controller.hear(sign(outcome, KEY))
 
     async def run(self, seconds: float, load_kw: float | None = None) -> None:
         """A new load starts just after a sample, which is the worst moment."""

@@ -13,10 +13,9 @@ from lowmere.protocol.codec import Malformed, decode, encode
 from lowmere.protocol.messages import Ping, Pong, Signal, to_farm
 from lowmere.protocol.outcome import sign
 from lowmere.protocol.signal import LIFE_S, RESYNC_S, sign_signal
-from tests.farm.rig import KEYS, USUAL_KW, Rig, flat
+from tests.farm.rig import KEY, USUAL_KW, Rig, flat
 from tests.hostile.mutate import encoded_mutant, mutant, tries
 
-KEY = Ed25519PrivateKey.from_private_bytes(KEYS.signing)
 FENCE, OWNER_AHEAD_S = 7, 1e6  # of the farm, in uptime
 FIRM_KW, BOLD_KW = 10.0, 40.0  # of charging
 

@@ -123,6 +123,12 @@ def hostile_sum(rng, honest_kw, candidates):
     return summed_kw
 
 
+def is_same_signed_outcome(message, original: Signed) -> bool:
+    """A farm goes by its own replica list, and ignores signatures by other keys."""
+    is_same = isinstance(message, Signed) and message.body == original.body
+    return is_same and set(original.signatures) <= set(message.signatures)
+
+
 @pytest.mark.parametrize("kind", [Open, Check, Unmask, Signed, Outcome])
 def test_nothing_that_a_coordinator_says_crashes_a_farm_or_overdrives_its_battery(kind, record_property):
     world, key = World(), Ed25519PrivateKey.from_private_bytes(SIGNING)
@@ -142,7 +148,7 @@ def test_nothing_that_a_coordinator_says_crashes_a_farm_or_overdrives_its_batter
             data = encoded_mutant(rng, original, 0.1)
         for message in decoded(to_farm, data, Instruction):
             hear(farm, message, world)
-            if kind is Signed and message != original:
+            if kind is Signed and not is_same_signed_outcome(message, original):
                 assert farm.heard_round == 1
             if kind is Open:
                 hear(farm, of_type(heard, Check)[0], world)

@@ -24,7 +24,7 @@ def signal(farm_s, level=0.5, fence=FENCE, round=9, version=8, feeder_id="north"
 
 @pytest.fixture
 def farm():
-    receiver = SignalReceiver("north", KEY.public_key())
+    receiver = SignalReceiver("north", [KEY.public_key().public_bytes_raw()])
     receiver.synchronised(Pong(0.0, FENCE, AHEAD_S))
     return receiver
 

@@ -25,7 +25,9 @@ from lowmere.protocol.meter_messages import FromMeter, ToMeter
 from lowmere.protocol.orders import Orders
 from lowmere.protocol.outcome import Outcome
 from lowmere.protocol.records import Entry
+from lowmere.protocol.replica_list import ReplicaList
 from lowmere.protocol.settings import Prices, TemporaryCap, Timings
+from lowmere.protocol.signer import Digest, Vote
 from lowmere.store.backup import Backup
 from lowmere.store.catalogue import Founding
 from lowmere.store.changes import Change
@@ -47,6 +49,7 @@ RECORDS += [Saved, State, Status, TemporaryCap, Tip, Token]
 RECORDS += [ReportCounts, ReportGroup]
 RECORDS += [MeterEnrolment, MeterToken]
 RECORDS += [NewKeys]
+RECORDS += [Digest, ReplicaList, Vote]
 KINDS = {kind.__name__: kind for kind in UNIONS + RECORDS}
 # Their fields are checked against each other. Peer is a table of the config too, so it can't gain a field.
 FIXED = {

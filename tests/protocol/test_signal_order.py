@@ -14,7 +14,7 @@ OUTCOME = SimpleNamespace(round=2, version=2)
 
 @pytest.fixture
 def receiver():
-    return SignalReceiver("feeder", KEY.public_key())
+    return SignalReceiver("feeder", [KEY.public_key().public_bytes_raw()])
 
 
 def hear(receiver, now_s, fence, issued_s, level):

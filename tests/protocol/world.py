@@ -3,7 +3,6 @@
 from collections.abc import Callable
 
 import numpy as np
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from lowmere.grid.arrays import pack
 from lowmere.grid.feeder import Feeder
@@ -19,7 +18,9 @@ from lowmere.protocol.messages import (
     from_farm,
     to_farm,
 )
+from lowmere.protocol.publisher import signed_alone
 from lowmere.protocol.records import Decided, Entry, Evidence, Head
+from lowmere.protocol.replica_list import Credentials
 from lowmere.protocol.round import RoundMachine
 from lowmere.protocol.settings import Prices, Settings, Timings, outlook_at
 from lowmere.protocol.terms import Terms
@@ -27,6 +28,7 @@ from lowmere.secagg.cards import mask_public_key, public_key, sign_card
 
 FIRST = 20_000 * DAY
 SIGNING, ENROLMENT = b"s" * 32, b"e" * 32
+REPLICA = Credentials.alone(SIGNING)
 SETTINGS = Settings(epoch_s=FIRST * 900, timings=Timings(upload_window_s=10, grace_s=2))
 TARIFF = [
     Prices(FIRST - DAY, pack(np.tile(np.where(np.arange(DAY) < 12, 0.1, 0.3), 4)), pack([0.05] * 4 * DAY), 0)
@@ -50,6 +52,7 @@ class World:
         self.said: dict[str, list] = {site_id: [] for site_id in self.sites}
         # What the network makes of a farm's message: none, one or several.
         self.network: Callable[[str, object], list] = lambda site_id, message: [message]
+        self.vote: Callable[[Decided], Decided] = lambda decided: signed_alone(decided, REPLICA)
         self.take_over()
 
     @property
@@ -66,8 +69,7 @@ class World:
         """A new owner, which knows only what is stored."""
         since = self.evidence[-1].round if self.evidence else 0
         entries = [entry for entry in self.entries if entry.round >= since]
-        key = Ed25519PrivateKey.from_private_bytes(SIGNING)
-        self.owner = RoundMachine(self.now, self.terms, key, self.head, entries, first_round)
+        self.owner = RoundMachine(self.now, self.terms, REPLICA, self.head, entries, first_round)
         for identity in self.identities.values():
             self.owner.joined(self.now, identity.card)
 
@@ -87,6 +89,7 @@ class World:
                 self.now = self.owner.wake_s
                 continue
             if isinstance(entry, Decided):
+                entry = self.vote(entry)
                 self.head = entry.head
                 self.evidence.append(entry.evidence)
             else:
@@ -129,4 +132,5 @@ def of_type(messages: list, kind: type) -> list:
 def _identity(site_id: str) -> Identity:
     secret = site_id.encode().ljust(32, b".")
     card = sign_card(ENROLMENT, site_id, "feeder", mask_public_key(secret))
-    return Identity(card, secret, public_key(ENROLMENT), public_key(SIGNING), SETTINGS.timetable)
+    keys = public_key(ENROLMENT), REPLICA.cluster_key
+    return Identity(card, secret, *keys, SETTINGS.timetable, REPLICA.replica_list)

@@ -68,7 +68,7 @@ class Checker:
         self._fence = self._calm_from = 0
         self._rounds: dict[int, Round] = {}
         self._farms: defaultdict[str, Farm] = defaultdict(Farm)
-        self._outcomes: dict[Signed, Outcome] = {}
+        self._outcomes: dict[bytes, Outcome] = {}  # by body
         self._version, self._policy = 0, STARTING_POLICY
         self._rosters: list[frozenset[str]] = []
 
@@ -143,7 +143,7 @@ class Checker:
             self._version, self._policy = evidence.version, evidence.policy
         active = (outcome.version, outcome.policy) == (self._version, self._policy)
         require(active, "P3: an outcome does not carry the active version")
-        round.decided, self._outcomes[entry.head.outcome] = entry, outcome
+        round.decided, self._outcomes[entry.head.outcome.body] = entry, outcome
 
     def _merged(self, round: Round, policy: Policy) -> None:
         expected = unpack(self._policy.parameters)
@@ -171,7 +171,7 @@ class Checker:
     def _owner_said(self, said: events.OwnerSaid) -> None:
         message = said.message
         if isinstance(message, Signed):
-            require(message in self._outcomes, "P1: an outcome was sent before it was stored")
+            require(message.body in self._outcomes, "P1: an outcome was sent before it was stored")
             return
         if isinstance(message, Rejected):
             self._rejected(said, message)
@@ -206,8 +206,8 @@ class Checker:
         """A keeper's save carries along whatever outcome the farm booted with."""
         farm.saved = saved
         if saved.outcome:
-            require(saved.outcome in self._outcomes, "P1: a farm saved an outcome that is not stored")
-            farm.outcomes_saved.add(self._outcomes[saved.outcome].round)
+            require(saved.outcome.body in self._outcomes, "P1: a farm saved an outcome that is not stored")
+            farm.outcomes_saved.add(self._outcomes[saved.outcome.body].round)
 
     def _farm_said(self, farm: Farm, message: object) -> None:
         match message:
@@ -234,7 +234,7 @@ class Checker:
             require(fallback and battery_kw <= 0, "P4: a farm with no version charges, or is out of fallback")
             return
         require(farm.saved and farm.saved.outcome, "P4: a farm runs a version with no outcome since booting")
-        outcome = self._outcomes[farm.saved.outcome]
+        outcome = self._outcomes[farm.saved.outcome.body]
         require(version == outcome.version, "P4: a farm runs a version that it has not saved")
         require(version >= farm.acknowledged.version, "P4: a farm went back to an older version")
         in_contact = event.feeder_s < outcome.start_s + FALLBACK_AFTER_S

@@ -11,6 +11,7 @@ class Etcd:
     def __init__(self) -> None:
         self.items: dict[str, Item] = {}
         self._revision = 0
+        self._watches: list[tuple[Get, Callable[[], None]]] = []
 
     def revision_of(self, key: str) -> int:
         return self.items[key].revision if key in self.items else 0
@@ -26,9 +27,21 @@ class Etcd:
         self._revision += any(not isinstance(each, Get) for each in operations)
         return Result(succeeded, [self._do(each) for each in operations], self._revision)
 
+    async def revisions(self, spans: Sequence[Get], deadline_s: float = 1.0) -> dict[str, int]:
+        return {item.key: item.revision for span in spans for item in self._do(span)}
+
+    async def watch(self, span: Get, on_change: Callable[[], None]) -> None:
+        self._watches.append((span, on_change))
+        await asyncio.Future()
+
     def _do(self, operation: Operation) -> list[Item]:
         if isinstance(operation, Put):
-            self.items[operation.key] = Item(operation.key, operation.value, self._revision)
+            key, last = operation.key, self.items.get(operation.key)
+            created, writes = (last.created, last.writes + 1) if last else (self._revision, 1)
+            self.items[key] = Item(key, operation.value, self._revision, created, writes)
+            for span, on_change in self._watches:
+                if span.key <= key < span.end:
+                    on_change()
             return []
         end = operation.end or operation.key + "\0"
         keys = sorted(key for key in self.items if operation.key <= key < end)
@@ -50,6 +63,13 @@ class Client:
         on_commit: Callable[[Sequence[Operation]], None],
     ) -> None:
         self._etcd, self._faults, self._can_send, self._on_commit = etcd, faults, can_send, on_commit
+
+    async def revisions(self, spans: Sequence[Get], deadline_s: float) -> dict[str, int]:
+        result = await self.txn((), spans, (), deadline_s)
+        return {item.key: item.revision for items in result.items for item in items}
+
+    async def watch(self, span: Get, on_change: Callable[[], None]) -> None:
+        await self._etcd.watch(span, on_change)
 
     async def txn(
         self,

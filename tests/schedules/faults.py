@@ -14,6 +14,7 @@ CHANCES = {
     "owner crashes": 0.01,
     "owner stalls": 0.15,
     "owner is usurped": 0.1,
+    "signer crashes": 0.05,
     "farm crashes": 0.04,
     "farm's save fails": 0.1,
     "farm sends an old message": 0.15,

@@ -58,7 +58,7 @@ class LiveChecker(Checker):
         signals = [each for each in self._newest[site_id].values() if each.level == level]
         require(signals, "P8: a farm uses a level that is forged, withdrawn or overtaken")
         saved = self._farms[site_id].saved
-        outcome = self._outcomes[saved.outcome] if saved and saved.outcome else None
+        outcome = self._outcomes[saved.outcome.body] if saved and saved.outcome else None
         held = (outcome.round, outcome.version) if outcome else None
         signals = [each for each in signals if (each.round, each.version) == held]
         require(signals, "P8: a farm uses a signal that is for another outcome")

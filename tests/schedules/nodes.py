@@ -5,12 +5,12 @@ import zlib
 from collections.abc import Callable, Sequence
 from typing import TYPE_CHECKING
 
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
 from lowmere.clock import Clock
 from lowmere.coordinator.gateway import frame
 from lowmere.coordinator.owner import Owner
+from lowmere.coordinator.signing import Record, Signer
 from lowmere.protocol.codec import Malformed, decode, encode
 from lowmere.protocol.farm import FarmMachine, Moment, Reading, Saved
 from lowmere.protocol.messages import (
@@ -23,6 +23,7 @@ from lowmere.protocol.messages import (
     to_farm,
 )
 from lowmere.protocol.records import Decided, Entry, Evidence, Head
+from lowmere.protocol.replica_list import Credentials
 from lowmere.store.client import Operation, Put
 from tests.schedules import workload
 from tests.schedules.etcd import Client
@@ -31,7 +32,41 @@ from tests.schedules.history import Booted, Committed, Dispatched, FarmSaid, Far
 if TYPE_CHECKING:
     from tests.schedules.schedule import Schedule
 
-KEY = Ed25519PrivateKey.from_private_bytes(workload.SIGNING)
+
+class Disk:
+    """A signer's disk, with all that it has ever held."""
+
+    def __init__(self) -> None:
+        self.records = [Record(is_complete=True)]
+
+    def load(self) -> Record:
+        return self.records[-1]
+
+    async def save(self, record: Record) -> None:
+        self.records.append(record)
+
+
+class Replica:
+    """One replica's `Signer`. It can crash before any transaction, and come back with any disk."""
+
+    def __init__(self, schedule: "Schedule", own: Credentials) -> None:
+        self._schedule, self._own, self._disk = schedule, own, Disk()
+        self._start()
+
+    def _start(self) -> None:
+        schedule = self._schedule
+        client = Client(schedule.etcd, schedule.faults, self._survives, lambda operations: None)
+        self._task = schedule.spawn(Signer(client, schedule.clock, self._disk, lambda: self._own, int).run())
+
+    def _survives(self) -> bool:
+        schedule, records = self._schedule, self._disk.records
+        if self._task.cancelling():
+            return False
+        if crashes := schedule.faults.strikes("signer crashes"):
+            self._task.cancel()
+            records.append(schedule.rng.choice([Record(), schedule.rng.choice(records), records[-1]]))
+            schedule.later(schedule.spell_s(), self._start)
+        return not crashes
 
 
 class Tenure:
@@ -41,7 +76,8 @@ class Tenure:
         self.fence, self.alive, self.cut_off_until_s = fence, True, 0.0
         self._schedule, self._faults = schedule, schedule.faults
         client = Client(schedule.etcd, schedule.faults, self._can_reach_the_store, self._committed)
-        self.owner = Owner(workload.FEEDER_ID, fence, client, KEY, clock or schedule.clock, self._probe)
+        own = workload.REPLICAS[fence % len(workload.REPLICAS)]
+        self.owner = Owner(workload.FEEDER_ID, fence, client, own, clock or schedule.clock, self._probe)
         self._task = schedule.spawn(self.owner.run())
 
     def survives(self) -> bool:

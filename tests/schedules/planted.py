@@ -198,7 +198,7 @@ def a_withdrawal_is_ignored(heard, receiver, uptime_s, signal):
         heard(receiver, uptime_s, signal)
 
 
-@around(signal, "_is_signed", "P8: a farm uses a level that is forged, withdrawn or overtaken", live=True)
+@around(signal, "is_signed", "P8: a farm uses a level that is forged, withdrawn or overtaken", live=True)
 def no_signature_is_checked(is_signed, *arguments):
     return True
 

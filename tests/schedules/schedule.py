@@ -15,7 +15,7 @@ from tests.schedules.etcd import Etcd
 from tests.schedules.faults import Faults
 from tests.schedules.history import Ended, Enrolled, FaultsStopped, History, Raised, TookOver
 from tests.schedules.loop import JumpingLoop, Spinning
-from tests.schedules.nodes import Farm, Tenure
+from tests.schedules.nodes import Farm, Replica, Tenure
 
 # One to mend connections, one for every farm to hear an outcome, and one that must publish.
 CALM_ROUNDS = 3
@@ -111,6 +111,8 @@ class Schedule:
         if self._tenures:
             last = self._tenures[-1]
             self.later(max(self.spell_s(), last.cut_off_until_s - self.now_s), last.stop)
+        else:
+            self._replicas = [Replica(self, own) for own in workload.REPLICAS]
         fence = self.etcd.put(KEYS.owner, b"")
         self.record(TookOver(fence))
         self.clock.wall_less_monotonic_s = 1000 + self.rng.uniform(-2, 2)

@@ -21,10 +21,12 @@ from lowmere.protocol.settings import Settings, TemporaryCap, Timings
 from lowmere.protocol.timetable import Timetable
 from lowmere.secagg.cards import Card, mask_public_key, public_key, sign_card
 from lowmere.secagg.masks import Keyring
+from tests.protocol.replicas import credentials
 
 FEEDER_ID, CAP_KW, PEAK_KW = "feeder", 600.0, 30.0
 FIRST = 20_000 * DAY
 SIGNING, ENROLMENT = b"s" * 32, b"e" * 32
+REPLICAS = credentials(SIGNING, "abc")
 SITES = {f"farm-{i:02}": Site(f"farm-{i:02}", 50, Battery(100, 50, 0.95, 0.03)) for i in range(12)}
 SMALLEST_ROSTER = 9
 IDLE = StepInputs(Targets(), Bounds(-np.inf, -np.inf), BatteryParams(0.0, 0.0, 1.0, 0.0))
@@ -55,7 +57,8 @@ def card(site_id: str) -> Card:
 
 @cache
 def identity(site_id: str, timetable: Timetable) -> Identity:
-    return Identity(card(site_id), _secret(site_id), public_key(ENROLMENT), public_key(SIGNING), timetable)
+    keys = public_key(ENROLMENT), public_key(SIGNING)
+    return Identity(card(site_id), _secret(site_id), *keys, timetable, REPLICAS[0].replica_list)
 
 
 def _secret(site_id: str) -> bytes:

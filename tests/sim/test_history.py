@@ -12,7 +12,9 @@ from lowmere.sim.history import History, Recorder, SignalSeen, Stepped, read_eve
 
 
 def recorder_of(history, folder, site_id):
-    config = SimpleNamespace(site=SimpleNamespace(site_id=site_id), data_dir=folder / site_id, cluster_key="")
+    config = SimpleNamespace(
+        site=SimpleNamespace(site_id=site_id), data_dir=folder / site_id, replica_list=""
+    )
     return Recorder(history, config, SimulatedClock(0.0))
 
 

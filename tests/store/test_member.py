@@ -40,9 +40,9 @@ async def test_transactions(tmp_path: Path) -> None:
             [RevisionIs("/a/1", 0)], [Put("/a/1", b""), Put("/a/2", big), Put("/a0", b"x")]
         )
         assert (made.succeeded, made.items) == (True, [[], [], []])
-        first = Item("/a/1", b"", made.revision)
+        first = Item("/a/1", b"", made.revision, made.revision, 1)
         assert await client.read(under("/a/"), Get("/a/", "/b", limit=1), Get("/none")) == [
-            [first, Item("/a/2", big, made.revision)],
+            [first, Item("/a/2", big, made.revision, made.revision, 1)],
             [first],
             [],
         ]

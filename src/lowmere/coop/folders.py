@@ -10,6 +10,7 @@ from pathlib import Path
 from lowmere.config import write_config
 from lowmere.coop.keys import CoopKeys
 from lowmere.coordinator.config import ApiConfig, ReplicaConfig, read_replica_config
+from lowmere.coordinator.signing import Record, RecordFile
 from lowmere.errors import UserError
 from lowmere.farm.config import FarmConfig
 from lowmere.grid.site import Site
@@ -87,7 +88,9 @@ def write_replica(
     """For a new cluster. Returns the path of the config."""
     peers, replica_list = [each.peer() for each in servers], keys.first_list(each.name for each in servers)
     path = _write_replica(folder, keys, server, peers, listen_host, founding, replica_list)
-    mark_new_cluster(read_replica_config(path).member)
+    member = read_replica_config(path).member
+    mark_new_cluster(member)
+    RecordFile(member.data_dir).write(Record(is_complete=True))
     return path
 
 
@@ -124,7 +127,7 @@ def _write_replica(
     (folder / "replica-list").write_bytes(encode(replica_list))
     write_certificate(folder / "replicas.crt", keys.replicas.certificate)
     keys.farms.save(folder / "farms")
-    write_secret(folder / "signing.key", keys.signing)
+    write_secret(folder / "signing.key", own.signing)
     if founding:
         (folder / "founding").write_bytes(encode(founding))
     member = MemberConfig(
@@ -180,6 +183,7 @@ def write_farm(
         ).signature.hex(),
         enrolment_key=public_key(keys.enrolment).hex(),
         cluster_key=public_key(keys.signing).hex(),
+        replica_list=encode(keys.first_list(server.name for server in servers)).hex(),
         epoch_s=settings.epoch_s,
         round_s=settings.round_s,
         site=site,

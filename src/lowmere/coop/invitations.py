@@ -26,9 +26,10 @@ class Inviter:
         try:
             self._enrolment_key = (keys / "enrolment.key").read_bytes()
             self.public_key = public_key(self._enrolment_key)
+            self._cluster_key = public_key((keys / "signing.key").read_bytes())
         except (OSError, ValueError):
             raise UserError(
-                f"{keys} holds no enrolment.key; give --keys the folder that `init` made"
+                f"{keys} holds no enrolment.key and signing.key; give --keys the folder that `init` made"
             ) from None
         self._urls, self._trusted = operator.replicas, trusted_der(operator)
 
@@ -37,6 +38,6 @@ class Inviter:
         tokens, public_keys = {}, {}
         for site_id in site_ids:
             invitation = Invitation.create(self._enrolment_key, site_id, feeder_id, secrets.token_bytes(32))
-            tokens[site_id] = Token(invitation, self._urls, self._trusted).text()
+            tokens[site_id] = Token(invitation, self._urls, self._trusted, self._cluster_key).text()
             public_keys[site_id] = public_key(invitation.private_key)
         return tokens, public_keys

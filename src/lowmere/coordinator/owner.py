@@ -8,7 +8,6 @@ import time
 from collections.abc import Awaitable, Callable
 from functools import partial
 
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
 from lowmere.clock import INTERVAL_S, MAX_SKEW_S, Clock
@@ -29,7 +28,8 @@ from lowmere.protocol.messages import (
     Renew,
     Welcome,
 )
-from lowmere.protocol.records import Decided, Entry, Opened, Summed
+from lowmere.protocol.records import Decided, Entry, Head, Opened, Summed
+from lowmere.protocol.replica_list import Credentials
 from lowmere.protocol.round import RoundMachine
 from lowmere.protocol.settings import outlook_at
 from lowmere.protocol.terms import Terms
@@ -39,6 +39,8 @@ from lowmere.store.client import Client
 from lowmere.store.feeder_log import FeederLog, Fenced, persist
 from lowmere.store.future_rounds import withdraw_future_rounds
 from lowmere.store.gap import first_unused_round
+from lowmere.store.layout import FeederKeys
+from lowmere.store.votes import Count, count_votes
 
 log = logging.getLogger(__name__)
 
@@ -66,7 +68,7 @@ class Owner:
         feeder_id: str,
         fence: int,
         client: Client,
-        key: Ed25519PrivateKey,
+        own: Credentials,
         clock: Clock,
         probe: Probe | None,
         *,
@@ -83,7 +85,7 @@ class Owner:
         self.new_reports: dict[str, HealthReport] = {}  # each farm's latest, until it is recorded
         self.clock_doubt = ""  # why rounds are held, while they are
         self.loaded = asyncio.Event()  # or has given up
-        self._client, self._key, self._clock, self._probe = client, key, clock, probe
+        self._client, self._own, self._clock, self._probe = client, own, clock, probe
         self._log = FeederLog(client, feeder_id, fence)
         self._connections: dict[str, Connection] = {}
         self._cards: dict[str, Card] = {}  # with which each farm last attended
@@ -100,9 +102,12 @@ class Owner:
         """Until another owner takes over, or we are cancelled."""
         try:
             head, entries = await self._log.load()
+            await self._log.ensure_digest(head)
+            count = await self._count_votes(head)
             facts = await self._facts(self._clock.now_s())
             terms, first_round = self._terms_of(facts), facts.gap.first_round
-            machine = RoundMachine(self._now(), terms, self._key, head, entries, first_round)
+            first_round = count.first_round(first_round, entries, terms.settings, self._clock.now_s())
+            machine = RoundMachine(self._now(), terms, self._own, count.head, entries, first_round)
             await self._heed(machine)
             await self._begin(machine)
             lease = Lease(self._log.confirm_fence, partial(read_clocks, self._clock))
@@ -227,6 +232,8 @@ class Owner:
             await self._log.append(entry, machine.terms.settings)
             if self._probe:
                 await self._probe(self.feeder_id, entry, True)
+            if isinstance(entry, Decided):
+                entry = replace(entry, head=(await self._count_votes(entry.head)).head or entry.head)
             if isinstance(entry, Opened):
                 for site_id in sorted(self._connections.keys() - machine.terms.site_ids):
                     self._connections[site_id].close()
@@ -241,6 +248,13 @@ class Owner:
                 fields = {**self.fields, "round": entry.round, "version": entry.evidence.version}
                 reason = entry.evidence.verdict.reason
                 log.info("feeder %s, round %d: %s", self.feeder_id, entry.round, reason, extra=fields)
+
+    async def _count_votes(self, head: Head | None) -> Count:
+        count = await count_votes(self._log, FeederKeys(self.feeder_id), head, self._own)
+        if count.refusals:
+            message = "the last outcome of feeder %s is not sent, since no majority signed it (%s)"
+            log.warning(message, self.feeder_id, "; ".join(count.refusals), extra=self.fields)
+        return count
 
     def _log_missing_draws(self, machine: RoundMachine, round: int) -> None:
         """Name the connected farms that the check waited for in vain. They may only be slow."""

@@ -7,7 +7,9 @@ from urllib.parse import urlsplit
 
 from lowmere.config import BadConfig
 from lowmere.coordinator.config import ReplicaConfig
+from lowmere.coordinator.signing import read_credentials
 from lowmere.protocol.codec import Malformed, decode
+from lowmere.protocol.replica_list import verify_list
 from lowmere.store.catalogue import Founding
 from lowmere.store.member.config import MemberConfig, SetupError
 from lowmere.store.member.disk import Disk
@@ -42,6 +44,12 @@ def check_replica(config: ReplicaConfig) -> None:
 def _check_keys(config: ReplicaConfig) -> None:
     member, api = config.member, config.api
     check_file("signing_key", config.signing_key, size=32)
+    check_file("replica_list", config.replica_list)
+    try:
+        own = read_credentials(config)
+        verify_list(own.replica_list, own.cluster_key)
+    except (Malformed, ValueError) as error:
+        raise BadConfig(f"`replica_list` is damaged, or does not fit `cluster_key`: {error}") from None
     check_tls("member.tls", member.tls)
     check_unexpired("member.tls.certificate", member.tls.certificate)
     check_issuer("member.tls", member.tls)

@@ -17,7 +17,7 @@ from lowmere.errors import Unavailable
 from lowmere.protocol.codec import decode, encode
 from lowmere.protocol.settings import Settings, Timings
 from lowmere.store import layout
-from lowmere.store.client import Client, Get, Item, Put, RevisionIs, under
+from lowmere.store.client import Client, Get, Item, Put, RevisionIs, revision_of, under
 
 DEAD_AFTER_BEATS = 5  # of our own that got through, so that an outage of the store kills nobody
 
@@ -50,6 +50,7 @@ class View:
     standbys: dict[str, Seat]  # where each feeder's owner last said that its farms should go
     missed: dict[Seat, int]  # our beats since each worker's last
     notice: int = 0  # changes whenever the operator changes anything
+    list_revision: int = 0  # of the stored replica list
 
     @property
     def timings(self) -> Timings:
@@ -84,8 +85,10 @@ class Presence:
         beat = Beat(seat, time.time(), has_given_up, standbys)
         mine = Put(f"{layout.WORKERS}{seat.replica}/{seat.index}", encode(beat))
         gets = [Get(layout.SETTINGS), Get(layout.FEEDERS), under(layout.WORKERS), under(layout.OWNERS)]
-        *_, notices, settings, sizes, beats, owners = (
-            await self._client.txn((), [mine, Get(layout.NOTICE), *gets], (), deadline_s)
+        *_, lists, notices, settings, sizes, beats, owners = (
+            await self._client.txn(
+                (), [mine, Get(layout.REPLICA_LIST), Get(layout.NOTICE), *gets], (), deadline_s
+            )
         ).items
         if not settings:
             return None
@@ -105,6 +108,7 @@ class Presence:
             },
             {each.beat.seat: each.missed for each in self._sightings.values()},
             notices[0].revision if notices else 0,
+            revision_of(lists),
         )
 
     async def assign(self, feeder_id: str, fence: int, seat: Seat) -> int | None:

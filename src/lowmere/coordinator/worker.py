@@ -1,13 +1,12 @@
 """A worker process: it beats, takes the feeders that fall to it, and sends other farms on."""
 
 import asyncio
+import dataclasses
 import logging
 import secrets
 import time
 from collections import defaultdict
 from pathlib import Path
-
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from lowmere.clock import Clock
 from lowmere.coordinator import gateway, placement
@@ -22,6 +21,7 @@ from lowmere.coordinator.owner import Owner, Probe, read_clocks
 from lowmere.coordinator.placement import Seat
 from lowmere.coordinator.presence import DEAD_AFTER_BEATS, Presence, View
 from lowmere.coordinator.registrar import key_refusal, refusal
+from lowmere.coordinator.signing import RecordFile, Signer, read_credentials
 from lowmere.errors import UserError
 from lowmere.protocol.codec import decode
 from lowmere.protocol.messages import Hello, Redirect, Rejected, Renew, Renewed, Welcome
@@ -31,6 +31,7 @@ from lowmere.store.client import Client, StoreUnavailable
 from lowmere.store.gap import mark_recovery
 from lowmere.store.member.disk import Disk
 from lowmere.store.register import Register, read_register
+from lowmere.store.replica_list import exchange_replica_list
 
 log = logging.getLogger(__name__)
 
@@ -57,7 +58,8 @@ class Worker:
         self._config, self._clock, self._probe = config, clock, probe
         self._port = config.farm_port + index
         self._seat = Seat(config.member.name, index, f"{config.host}:{self._port}", secrets.token_hex(8))
-        self._key = Ed25519PrivateKey.from_private_bytes(Path(config.signing_key).read_bytes())
+        self._own, self._kept = read_credentials(config), config.kept_list()
+        self._list_revision = -1  # of the stored list, when it was last compared with ours
         self._enrolment_key = bytes.fromhex(config.enrolment_key)
         self._client = Client(config.member.local_client_url, config.member.tls.client())
         self._presence = Presence(self._client)
@@ -86,12 +88,16 @@ class Worker:
                         self._converse,
                         self._key_refusal,
                         self._meters.converse,
-                        self._config.kept_list().headers,
+                        self._kept.headers,
                     )
                 )
                 tasks.create_task(self._meters.run())
                 tasks.create_task(record_progress(self._client, self.owners))
                 tasks.create_task(record_draws(self._client, self._clock, self.owners))
+                if self._seat.index == 0:
+                    record = RecordFile(self._config.member.data_dir)
+                    signer = Signer(self._client, self._clock, record, lambda: self._own, self._disk.era)
+                    tasks.create_task(signer.run())
                 while True:
                     await self._turn(tasks)
                     await asyncio.sleep(self._timings.beat_s)
@@ -115,6 +121,7 @@ class Worker:
                 if self._seat.index == 0 and self._config.founding and not self._disk.era():
                     await found(self._client, decode(Path(self._config.founding).read_bytes(), Founding))
                 return
+            await self._follow_list(view)
             if self._view and view.notice != self._view.notice:
                 for owner, _ in self._tenures.values():
                     owner.notice()
@@ -140,6 +147,21 @@ class Worker:
             self._news.set()
             self._news = asyncio.Event()
 
+    async def _follow_list(self, view: View) -> None:
+        """Takes up a newer replica list, from our folder or the store. Farms hear it as they reconnect."""
+        if view.list_revision != self._list_revision:
+            own = self._own
+            self._kept.offer(await exchange_replica_list(self._client, own.replica_list, own.cluster_key))
+            self._list_revision = view.list_revision
+        if self._kept.refresh().number > self._own.replicas.number and self._kept.signed:
+            self._own, self._list_revision = (
+                dataclasses.replace(self._own, replica_list=self._kept.signed),
+                -1,
+            )
+            log.info("now going by replica list %d", self._own.replicas.number)
+            for feeder_id in list(self._tenures):
+                self._leave(feeder_id)
+
     async def _take_and_leave(self, view: View, tasks: asyncio.TaskGroup) -> None:
         for feeder_id, (owner, task) in list(self._tenures.items()):
             if task.done() or view.fences.get(feeder_id) != owner.fence or self._seat not in view.live:
@@ -160,7 +182,7 @@ class Worker:
                     feeder_id,
                     fence,
                     self._client,
-                    self._key,
+                    self._own,
                     self._clock,
                     self._probe,
                     compare_clocks=self._compare_clocks,

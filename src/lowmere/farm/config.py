@@ -15,8 +15,10 @@ from lowmere.farm.drivers import Driver, Farm, open_driver
 from lowmere.farm.key_files import KeyFiles
 from lowmere.farm.status import is_claimed
 from lowmere.grid.site import Battery, Site
-from lowmere.protocol.codec import Malformed
+from lowmere.protocol.codec import Malformed, decode
 from lowmere.protocol.farm import Identity
+from lowmere.protocol.messages import SignedReplicaList
+from lowmere.protocol.replica_list import verify_list
 from lowmere.protocol.settings import Seconds
 from lowmere.protocol.timetable import Timetable
 from lowmere.secagg.cards import Card, mask_public_key
@@ -33,6 +35,8 @@ class FarmConfig(Struct, frozen=True, forbid_unknown_fields=True):
     card_signature: Hex  # as it joined; a rotation's overrides this
     enrolment_key: Hex
     cluster_key: Hex
+    # In hex, as it joined. A later one overrides this.
+    replica_list: Annotated[str, Meta(pattern=r"^([0-9a-f]{2})+\Z")]
     epoch_s: float  # when round 1 started
     round_s: Seconds
     site: Site  # as it joined; a later listing is kept in data_dir, and overrides this
@@ -46,14 +50,18 @@ class FarmConfig(Struct, frozen=True, forbid_unknown_fields=True):
 
     def kept_list(self) -> KeptList:
         """Beside its certificates, so that an old or empty data folder brings back no revoked replica."""
-        return KeptList(bytes.fromhex(self.cluster_key), Path(self.tls.trusted).with_name("replica-list"))
+        path = Path(self.tls.trusted).with_name("replica-list")
+        return KeptList(bytes.fromhex(self.cluster_key), path, self._first_list())
+
+    def _first_list(self) -> SignedReplicaList:
+        return decode(bytes.fromhex(self.replica_list), SignedReplicaList)
 
     def identity(self) -> Identity:
         secret = Path(self.secret).read_bytes()
         signature = self.key_files().rotations().card_signature or bytes.fromhex(self.card_signature)
         card = Card(self.site.site_id, self.feeder_id, mask_public_key(secret), signature)
         keys = bytes.fromhex(self.enrolment_key), bytes.fromhex(self.cluster_key)
-        return Identity(card, secret, *keys, Timetable(self.epoch_s, self.round_s))
+        return Identity(card, secret, *keys, Timetable(self.epoch_s, self.round_s), self._first_list())
 
 
 def read_farm_config(path: Path) -> FarmConfig:
@@ -104,7 +112,11 @@ def check_farm(path: Path, config: FarmConfig) -> None:
             raise BadConfig(f"can't finish rotating the keys: {error}") from None
         check_file("secret", config.secret, 32)
         check_tls("tls", config.tls)
-        identity = config.identity()
+        try:
+            identity = config.identity()
+            verify_list(identity.replica_list, identity.cluster_key)
+        except Malformed as error:
+            raise BadConfig(f"`replica_list` is damaged, or does not fit `cluster_key`: {error}") from None
         if not identity.card.is_signed_by(identity.enrolment_key):
             raise BadConfig(
                 "`card_signature` does not fit `site.site_id`, `feeder_id`, `secret` and `enrolment_key`"

@@ -34,6 +34,7 @@ from lowmere.protocol.messages import (
 )
 from lowmere.protocol.outcome import Outcome
 from lowmere.secagg.cards import Card
+from lowmere.trust.kept_list import KeptList
 
 log = logging.getLogger(__name__)
 
@@ -48,7 +49,10 @@ class Controller:
         dial: Dial | None = None,
         on_saved: Callable[[Outcome], None] = lambda outcome: None,
         disk: Disk | None = None,
+        kept: KeptList | None = None,
     ) -> None:
+        """`kept` is the replica list that `dial` goes by."""
+        self._kept = kept or config.kept_list()
         self._clock, self._on_saved = clock, on_saved
         self._identity = config.identity()
         self._key_changes = config.key_files().rotations().changes
@@ -58,7 +62,7 @@ class Controller:
         self._log_discarded()
         self.link = Link(
             config.replicas,
-            dial or dialler(config.tls.client(), config.kept_list()),
+            dial or dialler(config.tls.client(), self._kept),
             self,
             config.patience_s,
             Path(config.data_dir),
@@ -74,6 +78,8 @@ class Controller:
         self._missed_by_clock = False  # An outcome may have gone unused because the clocks differed.
         self.save_trouble = ""  # with the last save
         self.news = asyncio.Event()  # set when what the battery must obey may have changed
+        self._kept.on_change.add(self._take_list)
+        self._take_list()
 
     @property
     def skew_s(self) -> float:
@@ -106,6 +112,7 @@ class Controller:
         return self.machine.dispatch(self.moment(), interval, reading)
 
     def hello(self, lost: str | None) -> Hello:
+        self._kept.refresh()
         self.is_asked_to_rotate = False  # An owner that wants it asks again.
         machine = self.machine
         return Hello(self.card, machine.rebooted, lost, machine.site, time.time(), self._key_changes)
@@ -143,6 +150,15 @@ class Controller:
         """
         while time.monotonic() < self._signal_due_s and not self._has_signal():
             await asyncio.sleep(NEXT_SIGNAL_S / 50)
+
+    def _take_list(self) -> None:
+        """Gives the machine a newer replica list, and has the owner say everything again."""
+        if self._kept.signed and self._kept.replicas.number > self.machine.replicas.number:
+            log.info("now going by replica list %d", self._kept.replicas.number)
+            self._react(self._kept.signed)
+            self._open = self._true_boot_s = None  # One replica alone gave us these.
+            self.link.forget_owner()
+            self.news.set()
 
     def _has_signal(self) -> bool:
         return self.machine.signal.level(self._clock.uptime_s(), self.machine.outcome) is not None

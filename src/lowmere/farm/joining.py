@@ -140,6 +140,8 @@ def _settle(
     """Writes farm.toml last, so that a folder with a whole one holds all that it names."""
     if not card.is_signed_by(admission.enrolment_key):  # Or a replica could have us accept its own cards.
         raise UserError("the replica named an enrolment key that did not make this token")
+    if token.cluster_key not in (b"", admission.cluster_key):  # Or it could list replicas of its own.
+        raise UserError("the replica named a cluster key that is not the one in this token")
     config = FarmConfig(
         feeder_id=card.feeder_id,
         replicas=admission.replicas,
@@ -148,6 +150,7 @@ def _settle(
         card_signature=card.signature.hex(),
         enrolment_key=admission.enrolment_key.hex(),
         cluster_key=admission.cluster_key.hex(),
+        replica_list=encode(admission.replica_list).hex(),
         epoch_s=admission.epoch_s,
         round_s=admission.round_s,
         site=admission.site,

@@ -37,7 +37,7 @@ class Program:
         self._tls = config.tls.client()
         self._kept = config.kept_list()
         self._dial = self._scribe.recording(dialler(self._tls, self._kept))
-        self.controller = Controller(config, clock, self._dial)
+        self.controller = Controller(config, clock, self._dial, kept=self._kept)
         driver = RefittingDriver(driver_for, self.controller.machine)
         self.loop = Loop(self.controller, driver, self._scribe, clock, config.shadow)
 

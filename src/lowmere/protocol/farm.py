@@ -9,7 +9,6 @@ from dataclasses import dataclass
 from typing import NamedTuple
 
 import numpy as np
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 from msgspec import Struct
 from msgspec.structs import replace
 
@@ -39,12 +38,14 @@ from lowmere.protocol.messages import (
     Open,
     Signal,
     Signed,
+    SignedReplicaList,
     Unmask,
     Update,
     mask_context,
 )
-from lowmere.protocol.outcome import Outcome, verify
+from lowmere.protocol.outcome import Outcome, verify, verify_earlier
 from lowmere.protocol.policy import STARTING_POLICY, Policy
+from lowmere.protocol.replica_list import highest_list, verify_list
 from lowmere.protocol.screen import screen_check, screen_open, screen_outcome, screen_round
 from lowmere.protocol.signal import SignalReceiver
 from lowmere.protocol.timetable import Timetable
@@ -63,8 +64,9 @@ class Identity:
     card: Card
     secret: bytes  # behind the card's key and the farm's noise; it never leaves the farm
     enrolment_key: bytes  # checks other farms' cards
-    cluster_key: bytes  # checks outcomes
+    cluster_key: bytes  # checks the replica list, which checks outcomes
     timetable: Timetable  # checks rounds and their times
+    replica_list: SignedReplicaList  # as it joined
 
 
 class Saved(Struct, frozen=True):
@@ -75,6 +77,7 @@ class Saved(Struct, frozen=True):
     kept: tuple[int, int, bytes] = (0, 0, b"")  # the last round, attempt and set that it unmasked
     site: Site | None = None  # the last listing, which overrides the config
     refitted_round: int = 0  # the last whose limit may have been made for another battery or connection
+    replica_list: SignedReplicaList | None = None  # the highest heard, which overrides the config
 
 
 class Reaction(NamedTuple):
@@ -112,6 +115,7 @@ class FarmMachine:
     _step_inputs = local.step_inputs
 
     def __init__(self, site: Site, identity: Identity, saved: Saved) -> None:
+        self._joined_as = site
         self.site = site = saved.site or site
         self.history = MeterHistory.of(site)
         self.model: Model = ScenarioPlanner()
@@ -119,8 +123,9 @@ class FarmMachine:
         self.discarded = ""  # a saved outcome that it has given up, and why, until that is logged
         self._identity, self._saved, self._timetable = identity, saved, identity.timetable
         self._keyring = Keyring(identity.secret, identity.card, identity.enrolment_key)
-        self._cluster_key = Ed25519PublicKey.from_public_bytes(identity.cluster_key)
-        self.signal = SignalReceiver(identity.card.feeder_id, self._cluster_key)
+        self._list = highest_list(identity.cluster_key, identity.replica_list, saved.replica_list)
+        self.replicas = verify_list(self._list, identity.cluster_key)
+        self.signal = SignalReceiver(identity.card.feeder_id, self.replicas.signing_keys)
         self.control_state = new_states(1)[0]
         self._outlook = saved.outlook
         self._open_round = 0
@@ -131,12 +136,7 @@ class FarmMachine:
         # A retry repeats the first answer exactly: a different one would be more to learn from.
         self._update: Update | None = None
         self._draw: Draw | None = None
-        if saved.outcome:
-            try:
-                self.outcome = self._verify(saved.outcome)
-            except Malformed as error:
-                self.discarded = f"the outcome on its disk: {error}"
-                self._saved = replace(saved, outcome=None)
+        self._verify_saved_outcome()
 
     @property
     def version(self) -> int:
@@ -236,6 +236,8 @@ class FarmMachine:
                     return Reaction()
                 case Listing():
                     return self._note(message)
+                case SignedReplicaList():
+                    return self._take_list(moment, message)
         except Refusal as refusal:
             raise Malformed(str(refusal)) from None
 
@@ -318,7 +320,7 @@ class FarmMachine:
         return Reaction(replace(self._saved, kept=kept), Masks(ask.round, ask.attempt, total))
 
     def _adopt(self, moment: Moment, signed: Signed) -> Reaction:
-        outcome = self._verify(signed)
+        outcome = self._screened(verify(signed, self.replicas))
         screen_round(outcome.round, self._timetable, moment.now_s)
         if self.rebooted and outcome.round < self._timetable.earliest_round(moment.now_s) - 1:
             return Reaction()  # Rounds have passed since, and a lost disk may have held one of them.
@@ -328,6 +330,7 @@ class FarmMachine:
         if outcome.round == self.heard_round and not self.rebooted:
             return Reaction(reply=ack)  # Hearing it again is no new proof of contact.
         self._verified = outcome
+        signed = replace(signed, replica_list=self._list)
         return Reaction(replace(self._saved, outcome=signed, outlook=self._outlook), ack)
 
     def _note(self, listing: Listing) -> Reaction:
@@ -339,8 +342,49 @@ class FarmMachine:
         self.site, self._saved = listing.site, replace(self._saved, site=listing.site)
         return Reaction(self._saved, Noted(listing.edition))
 
-    def _verify(self, signed: Signed) -> Outcome:
-        outcome = verify(signed, self._cluster_key)
+    def _take_list(self, moment: Moment, signed: SignedReplicaList) -> Reaction:
+        """A newer list holds at once, and is part of every later save."""
+        was, new = self.replicas, verify_list(signed, self._identity.cluster_key)
+        if new.number <= was.number:
+            return Reaction()
+        self._list, self.replicas, self._saved = signed, new, replace(self._saved, replica_list=signed)
+        self.signal = SignalReceiver(self._identity.card.feeder_id, new.signing_keys)
+        if new.may_revoke(was):
+            self._forget_unsigned(moment)
+            self._verify_saved_outcome()
+        return Reaction(self._saved)
+
+    def _forget_unsigned(self, moment: Moment) -> None:
+        """Drops what one replica alone may have said. The owner says it again when the farm connects.
+
+        Until then the farm has no share, since the one that it joined with may have gone to another.
+        """
+        site, round = replace(self._joined_as, share_kw=0.0), self._timetable.round_at(moment.now_s)
+        is_refitted = replace(self.site, share_kw=0.0) != site
+        self._saved = replace(
+            self._saved,
+            site=site,
+            outlook=None,
+            refitted_round=max(round if is_refitted else min(self._saved.refitted_round, round), 0),
+            kept=min(
+                self._saved.kept, (max(self._timetable.latest_round(moment.now_s), 0), LAST_ATTEMPT, b"")
+            ),
+        )
+        self.site, self._outlook, self._open_round, self._update = site, None, 0, None
+        self._held_through = min(self._held_through, self.heard_round)  # A true order must not lapse early.
+
+    def _verify_saved_outcome(self) -> None:
+        try:
+            if signed := self._saved.outcome:
+                self.outcome = self._screened(
+                    verify_earlier(signed, self._identity.cluster_key, self.replicas)
+                )
+        except Malformed as error:
+            self.discarded = f"the outcome on its disk: {error}"
+            self.outcome = self._heard_uptime_s = None
+            self._saved = replace(self._saved, outcome=None)
+
+    def _screened(self, outcome: Outcome) -> Outcome:
         if outcome.feeder_id != self._identity.card.feeder_id:
             raise Malformed(f"the outcome is for feeder {outcome.feeder_id}")
         screen_outcome(outcome, self._timetable)

@@ -8,6 +8,7 @@ from msgspec import Meta, Struct
 
 from lowmere.grid.site import Site
 from lowmere.protocol.codec import Malformed, decode, encode
+from lowmere.protocol.messages import SignedReplicaList
 from lowmere.protocol.settings import Seconds
 from lowmere.secagg.cards import Card, Invitation
 
@@ -34,6 +35,7 @@ class Token(_Printable, frozen=True):
     invitation: Invitation
     urls: tuple[str, ...]  # of the replicas' APIs
     trusted: bytes  # DER: the authorities behind those; if empty, the system's
+    cluster_key: bytes = b""  # public, so that the replica that answers can't name one of its own
 
 
 class MeterToken(_Printable, frozen=True):
@@ -79,3 +81,4 @@ class Admission(Struct, frozen=True):
     cluster_key: bytes
     epoch_s: float  # when round 1 started
     round_s: Seconds
+    replica_list: SignedReplicaList

@@ -203,11 +203,17 @@ class Masks(Message, frozen=True):
     unreadable: tuple[str, ...] = ()  # farms whose seeds don't open; there is then no total
 
 
+class Signature(Struct, frozen=True, array_like=True):
+    key: bytes  # a replica's public signing key
+    value: bytes
+
+
 class Signed(Message, frozen=True):
     """A round's outcome: see outcome.py."""
 
     body: bytes
-    signature: bytes
+    signatures: Annotated[tuple[Signature, ...], Meta(max_length=32)] = ()
+    replica_list: SignedReplicaList | None = None  # of which they are a majority
 
 
 class FallBack(Message, frozen=True):
@@ -243,7 +249,7 @@ class Signal(Message, frozen=True):
 
 FromFarm = Hello | Renew | Noted | Ping | HealthReport | Update | Draw | Masks | Ack | Held
 Instruction = (
-    Listing | Open | Meet | Check | Unmask | Signed | FallBack | Signal
+    SignedReplicaList | Listing | Open | Meet | Check | Unmask | Signed | FallBack | Signal
 )  # what a farm's machine acts on
 ToFarm = Welcome | Renewed | Rotate | Redirect | Pong | Rejected | Receipt | Instruction
 

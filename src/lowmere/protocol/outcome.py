@@ -1,15 +1,15 @@
-"""How a round ended, signed by the cluster. It is all that a farm needs to run its battery."""
+"""How a round ended, signed by a majority of the replicas. It is all that a farm needs to run its battery."""
 
 import hashlib
 
-from cryptography.exceptions import InvalidSignature
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec import Struct
 
 from lowmere.limits.envelope import SafetyLimits
 from lowmere.protocol.codec import Malformed, decode, encode
-from lowmere.protocol.messages import Number, Signed
+from lowmere.protocol.messages import Number, Signature, Signed
 from lowmere.protocol.policy import Policy
+from lowmere.protocol.replica_list import ReplicaList, is_signed, verify_list
 
 _PURPOSE = b"lowmere outcome"
 
@@ -34,14 +34,41 @@ def policy_sha256(policy: Policy) -> str:
     return hashlib.sha256(encode(policy)).hexdigest()
 
 
-def sign(outcome: Outcome, key: Ed25519PrivateKey) -> Signed:
+def signature_of(body: bytes, key: Ed25519PrivateKey) -> Signature:
+    """One replica's signature of an encoded outcome."""
+    return Signature(key.public_key().public_bytes_raw(), key.sign(_PURPOSE + body))
+
+
+def sign(outcome: Outcome, *keys: Ed25519PrivateKey) -> Signed:
+    """The outcome, with a signature by each of the keys."""
     body = encode(outcome)
-    return Signed(body, key.sign(_PURPOSE + body))
+    return Signed(body, tuple(signature_of(body, key) for key in keys))
 
 
-def verify(signed: Signed, key: Ed25519PublicKey) -> Outcome:
-    try:
-        key.verify(signed.signature, _PURPOSE + signed.body)
-    except InvalidSignature:
-        raise Malformed("the outcome is not signed by this cluster") from None
+def signers(signed: Signed, replicas: ReplicaList) -> set[bytes]:
+    """The listed keys whose signatures of the outcome are valid."""
+    offered = {each.key: each.value for each in signed.signatures}
+    data = _PURPOSE + signed.body
+    return {key for key in replicas.signing_keys if key in offered and is_signed(key, offered[key], data)}
+
+
+def verify(signed: Signed, replicas: ReplicaList) -> Outcome:
+    """The outcome. Raises Malformed unless a majority of these replicas signed it."""
+    if (count := len(signers(signed, replicas))) < replicas.majority:
+        raise Malformed(
+            f"the outcome is not signed by this cluster: it has {count} valid signatures, and replica list "
+            f"{replicas.number} needs {replicas.majority}"
+        )
     return decode(signed.body, Outcome)
+
+
+def verify_earlier(signed: Signed, cluster_key: bytes, replicas: ReplicaList, least: int = 1) -> Outcome:
+    """An outcome that may have been signed before `replicas` was issued.
+
+    Raises Malformed unless it has a majority of its own list and `least` signers, one of them still listed.
+    """
+    then = verify_list(signed.replica_list, cluster_key) if signed.replica_list else replicas
+    outcome, keys = verify(signed, then), signers(signed, then)
+    if len(keys) < least or keys.isdisjoint(replicas.signing_keys):
+        raise Malformed(f"too few of the outcome's signers count under replica list {replicas.number}")
+    return outcome

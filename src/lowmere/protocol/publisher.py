@@ -4,18 +4,18 @@ from collections import Counter
 from dataclasses import dataclass, field
 
 import numpy as np
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
 from lowmere.grid.arrays import Floats, pack
 from lowmere.limits.bold import UNMEASURED, Metering
-from lowmere.protocol.codec import Malformed
+from lowmere.protocol.codec import Malformed, decode
 from lowmere.protocol.merge import Proposal
 from lowmere.protocol.messages import SUSPECT, Reason, Signal, Signed
 from lowmere.protocol.orders import Orders
-from lowmere.protocol.outcome import Outcome, policy_sha256, sign, verify
+from lowmere.protocol.outcome import Outcome, policy_sha256, sign, signature_of, verify_earlier
 from lowmere.protocol.policy import STARTING_POLICY
 from lowmere.protocol.records import Decided, Evidence, Head, Opened, RoundLog
+from lowmere.protocol.replica_list import Credentials
 from lowmere.protocol.signal import sign_signal
 from lowmere.protocol.terms import Terms
 
@@ -34,39 +34,45 @@ class Conduct:
 
 
 class Publisher:
-    def __init__(self, key: Ed25519PrivateKey, first_round: int) -> None:
+    def __init__(self, own: Credentials, first_round: int) -> None:
         """Rounds before `first_round` may have been run and then lost from the store."""
         self.head: Head | None = None
         self.round, self.version, self._policy = 0, 0, STARTING_POLICY  # of the last outcome
         self.orders, self.conduct = Orders(), Conduct()
         self.lost: Outcome | None = None  # a version that farms hold and the store doesn't
-        self.first_round, self._key = first_round, key
+        self._basis: Signed | None = None  # the signed outcome behind `lost`, or else the active version
+        self.first_round, self._own = first_round, own
 
     def adopt(self, head: Head) -> None:
-        """Once it is stored."""
-        outcome = verify(head.outcome, self._key.public_key())
+        """Once it is stored, and the replicas have voted. A version that no majority signed is given up."""
+        outcome = decode(head.outcome.body, Outcome)
+        active = decode(head.basis.body, Outcome) if head.basis else None
         self.head, self.round = head, outcome.round
         if head.withdrawn_from:
             self.round, self.first_round = outcome.version, max(self.first_round, head.withdrawn_from)
-        self.version, self._policy = outcome.version, outcome.policy
-        if self.lost and self.lost.version <= outcome.version:
-            self.lost = None
+        self.version, self._policy = (active.version, active.policy) if active else (0, STARTING_POLICY)
+        if self.version != outcome.version:  # The merge's state no longer says what farms are running.
+            self.first_round = max(self.first_round, self.round + 1)
+        if not self.lost or self.lost.version <= self.version:
+            self.lost, self._basis = None, head.basis
 
     def take_back(self, held: Signed, feeder_id: str, opened: Opened) -> bool:
         """If this proves that a later version was once published, the round will be refused, and its outcome
         will name that version, which passed its own check."""
         try:
-            lost = verify(held, self._key.public_key())
+            own = self._own
+            lost = verify_earlier(held, own.cluster_key, own.replicas, own.replicas.least_signers)
         except Malformed:
             return False
         if lost.feeder_id != feeder_id or lost.version <= self.version or lost.round >= opened.round:
             return False
-        self.lost = max(self.lost or lost, lost, key=lambda each: each.version)
+        if not self.lost or lost.version > self.lost.version:
+            self.lost, self._basis = lost, held
         return True
 
     def signal(self, feeder_id: str, fence: int, uptime_s: float, level: float | None) -> Signal:
         """A signed live signal for the last outcome."""
-        return sign_signal(feeder_id, Signal(self.round, self.version, fence, uptime_s, level), self._key)
+        return sign_signal(feeder_id, Signal(self.round, self.version, fence, uptime_s, level), self._own.key)
 
     def propose(self, terms: Terms, log: RoundLog) -> Proposal:
         state, back = self.head.merge_state if self.head else b"", self.orders.going_back(self.version)
@@ -120,4 +126,11 @@ class Publisher:
             median_reward=float(np.median([each.reward for each in log.contributions.values()] or 0)),
             measured_kw=pack(metering.measured_kw) if terms.feeder.metered else b"",
         )
-        return Decided(opened.round, Head(sign(outcome, self._key), decision.state), evidence)
+        return Decided(opened.round, Head(sign(outcome), decision.state, basis=self._basis), evidence)
+
+
+def signed_alone(decided: Decided, own: Credentials) -> Decided:
+    """The entry with its outcome signed by the only replica, where there is no store to read it from."""
+    body = decided.head.outcome.body
+    signed = Signed(body, (signature_of(body, own.key),), own.replica_list)
+    return replace(decided, head=decided.head.signed(signed))

@@ -4,6 +4,7 @@ from dataclasses import dataclass, field
 from typing import assert_never
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from lowmere.grid.outlook import Outlook
 from lowmere.learning.update import LocalUpdate
@@ -80,9 +81,14 @@ class Evidence(Struct, frozen=True):
 class Head(Struct, frozen=True):
     """All that the next round needs of the earlier ones."""
 
-    outcome: Signed
+    outcome: Signed  # It is stored with no signatures, since replicas sign only what they have read there.
     merge_state: bytes
     withdrawn_from: int = 0  # If set, the outcome is from the future and not sent; rounds go on from this.
+    basis: Signed | None = None  # the last that a majority signed, whose version is the active one
+
+    def signed(self, outcome: Signed) -> "Head":
+        """This head, with its outcome as a majority has signed it."""
+        return replace(self, outcome=outcome, basis=outcome)
 
 
 class Decided(Record, frozen=True):

@@ -4,7 +4,10 @@ It is signed by the cluster key, which stays on the operator's machine. Replicas
 the highest list that they have seen, so it can be passed on by anyone.
 """
 
-from typing import Annotated
+import contextlib
+from dataclasses import dataclass
+from functools import cached_property, lru_cache
+from typing import Annotated, Self
 
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
@@ -35,8 +38,17 @@ class ReplicaList(Struct, frozen=True, array_like=True):
         return len(self.replicas) // 2 + 1
 
     @property
+    def least_signers(self) -> int:
+        """The fewest signatures that no one replica can make, unless it is the only one."""
+        return min(2, self.majority)
+
+    @property
     def signing_keys(self) -> list[bytes]:
         return [each.signing_key for each in self.replicas]
+
+    def may_revoke(self, earlier: "ReplicaList") -> bool:
+        """Whether a key has gone since the earlier list, or may have come and gone in between."""
+        return self.number > earlier.number + 1 or not set(earlier.signing_keys) <= set(self.signing_keys)
 
 
 def sign_list(replicas: ReplicaList, private_cluster_key: bytes) -> SignedReplicaList:
@@ -47,8 +59,51 @@ def sign_list(replicas: ReplicaList, private_cluster_key: bytes) -> SignedReplic
 
 def verify_list(signed: SignedReplicaList, cluster_key: bytes) -> ReplicaList:
     """The list. Raises Malformed unless the cluster key signed it."""
-    try:
-        Ed25519PublicKey.from_public_bytes(cluster_key).verify(signed.signature, _PURPOSE + signed.body)
-    except InvalidSignature:
-        raise Malformed("the replica list is not signed by this cluster's key") from None
+    if not is_signed(cluster_key, signed.signature, _PURPOSE + signed.body):
+        raise Malformed("the replica list is not signed by this cluster's key")
     return decode(signed.body, ReplicaList)
+
+
+def highest_list(
+    cluster_key: bytes, pinned: SignedReplicaList, heard: SignedReplicaList | None
+) -> SignedReplicaList:
+    """The list that was heard, if it is valid and higher than the pinned one."""
+    with contextlib.suppress(Malformed):
+        if heard and verify_list(heard, cluster_key).number > verify_list(pinned, cluster_key).number:
+            return heard
+    return pinned
+
+
+@lru_cache(maxsize=64)
+def is_signed(key: bytes, signature: bytes, data: bytes) -> bool:
+    """Whether the key signed the data. Simulated farms that share a process check the same bytes once."""
+    try:
+        Ed25519PublicKey.from_public_bytes(key).verify(signature, data)
+    except InvalidSignature:
+        return False
+    return True
+
+
+@dataclass(frozen=True)
+class Credentials:
+    """A replica's own signing key, and the list by which it knows the others'."""
+
+    key: Ed25519PrivateKey
+    cluster_key: bytes  # public
+    replica_list: SignedReplicaList
+
+    @classmethod
+    def alone(cls, private_key: bytes) -> Self:
+        """For a study, whose one owner is the whole cluster and has no TLS."""
+        key = Ed25519PrivateKey.from_private_bytes(private_key)
+        public = key.public_key().public_bytes_raw()
+        only = ListedReplica("alone", 1, public, bytes(32), bytes(32))
+        return cls(key, public, sign_list(ReplicaList(1, (only,)), private_key))
+
+    @cached_property
+    def public_key(self) -> bytes:
+        return self.key.public_key().public_bytes_raw()
+
+    @cached_property
+    def replicas(self) -> ReplicaList:
+        return verify_list(self.replica_list, self.cluster_key)

@@ -9,8 +9,6 @@ from collections.abc import Iterable, Sequence
 from functools import partial
 from typing import NamedTuple
 
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
-
 from lowmere.grid.outlook import Outlook
 from lowmere.learning.update import LocalUpdate, flaw
 from lowmere.limits.bold import UNMEASURED, Metering
@@ -47,6 +45,7 @@ from lowmere.protocol.records import (
     Sealed,
     Summed,
 )
+from lowmere.protocol.replica_list import Credentials
 from lowmere.protocol.terms import Terms
 from lowmere.secagg.cards import Card
 from lowmere.secagg.keepers import MIN_SUM
@@ -67,7 +66,7 @@ class RoundMachine:
         self,
         now: float,
         terms: Terms,
-        key: Ed25519PrivateKey,
+        own: Credentials,
         head: Head | None,
         entries: Iterable[Entry],
         first_round: int = 1,
@@ -76,7 +75,7 @@ class RoundMachine:
         self.terms = terms
         self.wake_s = math.inf  # when `advance` is next due, if nothing happens before
         self.live = LiveLoop()
-        self._publisher = Publisher(key, first_round)
+        self._publisher = Publisher(own, first_round)
         self._log: RoundLog | None = None
         self._last: RoundLog | None = None
         self._coming: tuple[int, Outlook, Terms] | None = None
@@ -136,7 +135,7 @@ class RoundMachine:
         self.attendance.joined(now, card)
         self._returning.discard(card.site_id)
         self._hold(to)
-        if (head := self._publisher.head) and not head.withdrawn_from:
+        if (head := self._publisher.head) and head.outcome.signatures and not head.withdrawn_from:
             self._send(to, head.outcome)
         if log:
             self._send(to, self._announcement(now, log))
@@ -322,7 +321,7 @@ class RoundMachine:
                 self._attempt = None
                 self._adopt(entry.head)
                 self._hold(list(everyone))
-                self._send(list(everyone), entry.head.outcome)
+                self._send(list(everyone) if entry.head.outcome.signatures else [], entry.head.outcome)
 
     def outbox(self) -> list[Send]:
         sends, self._outbox = self._outbox, []

@@ -6,16 +6,16 @@ earlier than the ping was sent, so the farm can only take a signal for older tha
 """
 
 import math
-from functools import lru_cache
+from collections.abc import Sequence
 from typing import NamedTuple
 
-from cryptography.exceptions import InvalidSignature
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
 from lowmere.protocol.codec import Malformed, encode
 from lowmere.protocol.messages import Pong, Signal
 from lowmere.protocol.outcome import Outcome
+from lowmere.protocol.replica_list import is_signed
 
 LIFE_S = 25.0  # from being issued; with a farm's 3 s between samples, its battery is on firm within 30 s
 RESYNC_S = 600.0  # after which a farm pings again, since two machines' clocks drift apart
@@ -36,16 +36,6 @@ def _signed_bytes(feeder_id: str, signal: Signal) -> bytes:
     )
 
 
-@lru_cache(maxsize=16)
-def _is_signed(key: bytes, signature: bytes, data: bytes) -> bool:
-    """Whether the key signed the data. Simulated farms that share a process check the same bytes once."""
-    try:
-        Ed25519PublicKey.from_public_bytes(key).verify(signature, data)
-    except InvalidSignature:
-        return False
-    return True
-
-
 class _Sync(NamedTuple):
     fence: int
     pinged_s: float  # the farm's uptime
@@ -55,8 +45,9 @@ class _Sync(NamedTuple):
 class SignalReceiver:
     """Keeps a farm's newest valid signal. Times are the farm's uptime, and nothing here survives a boot."""
 
-    def __init__(self, feeder_id: str, cluster_key: Ed25519PublicKey) -> None:
-        self._feeder_id, self._key = feeder_id, cluster_key.public_bytes_raw()
+    def __init__(self, feeder_id: str, keys: Sequence[bytes]) -> None:
+        """`keys` are the listed replicas' signing keys."""
+        self._feeder_id, self._keys = feeder_id, list(keys)
         self._sync: _Sync | None = None
         self._signal: Signal | None = None
         self._expires_s = -math.inf
@@ -66,8 +57,10 @@ class SignalReceiver:
 
     def heard(self, uptime_s: float, signal: Signal) -> None:
         """Take a signal. Raises Malformed, changing nothing, if it is forged or out of range."""
-        if not _is_signed(self._key, signal.signature, _signed_bytes(self._feeder_id, signal)):
+        data = _signed_bytes(self._feeder_id, signal)
+        if not (key := next((each for each in self._keys if is_signed(each, signal.signature, data)), None)):
             raise Malformed("the signal is not signed by this cluster for this feeder")
+        self._keys.sort(key=key.__ne__)  # A signal does not name its key, so the last one is tried first.
         if not math.isfinite(signal.issued_s):
             raise Malformed(f"`issued_s` is {signal.issued_s}, but must be finite")
         if signal.level is not None and not -1 <= signal.level <= 1:

@@ -52,7 +52,7 @@ class Event(Struct, frozen=True, array_like=True, tag=True):
 
 class Booted(Event, frozen=True):
     now_s: float
-    cluster_key: str
+    replica_list: str  # as in its config
     disk: OnDisk
 
 
@@ -177,13 +177,13 @@ class Recorder:
         self._history, self._clock, self._site_id = history, clock, config.site.site_id
         self._disk = Disk(Path(config.data_dir))
         self._connections = count()
-        self._cluster_key = config.cluster_key
+        self._replica_list = config.replica_list
         self._first_step = 0.0, 0.0  # its time, and the charge before it
         self._steps_kw, self._signals = array("f"), array("I")
         self.booted()
 
     def booted(self) -> None:
-        self._add(Booted(*self._stamp(), self._clock.now_s(), self._cluster_key, self._on_disk()))
+        self._add(Booted(*self._stamp(), self._clock.now_s(), self._replica_list, self._on_disk()))
 
     def below_faults(self, dial: Dial) -> Dial:
         @asynccontextmanager

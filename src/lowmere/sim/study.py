@@ -8,7 +8,6 @@ from dataclasses import dataclass, replace
 from pathlib import Path
 
 import numpy as np
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from lowmere.clock import INTERVAL_S
 from lowmere.fleet.faults import NO_FAULTS, Faults
@@ -19,7 +18,9 @@ from lowmere.protocol.codec import encode
 from lowmere.protocol.farm import Dispatch, Identity
 from lowmere.protocol.merge import CheckedMerge
 from lowmere.protocol.messages import Draw, Masks, Update, from_farm
+from lowmere.protocol.publisher import signed_alone
 from lowmere.protocol.records import Decided
+from lowmere.protocol.replica_list import Credentials
 from lowmere.protocol.round import RoundMachine
 from lowmere.protocol.settings import Settings, outlook_at
 from lowmere.protocol.terms import Terms
@@ -58,13 +59,10 @@ class Study:
         self._tariff = tariff_days(fleet)
         self._settings = Settings(first_interval_of(fleet, 1) * INTERVAL_S, rule=options.rule)
         self._now = time.time()  # A wait takes no time here: it only moves this on.
-        signing, enrolment = secrets.token_bytes(32), secrets.token_bytes(32)
-        self._identities = {
-            site_id: self._identity(site_id, enrolment, public_key(signing)) for site_id in fleet.site_ids
-        }
-        key = Ed25519PrivateKey.from_private_bytes(signing)
+        self._own, enrolment = Credentials.alone(secrets.token_bytes(32)), secrets.token_bytes(32)
+        self._identities = {site_id: self._identity(site_id, enrolment) for site_id in fleet.site_ids}
         self._owners = {
-            feeder.feeder_id: RoundMachine(self._now, self._terms(feeder), key, None, ())
+            feeder.feeder_id: RoundMachine(self._now, self._terms(feeder), self._own, None, ())
             for feeder in fleet.feeders
         }
         self._metered = {
@@ -110,6 +108,8 @@ class Study:
         while True:
             for owner in owners:
                 while entry := owner.advance(self._now):
+                    if isinstance(entry, Decided):
+                        entry = signed_alone(entry, self._own)
                     owner.stored(self._now, entry)
                     if isinstance(entry, Decided):
                         self._run.add_round(entry.evidence, began_s)
@@ -158,10 +158,11 @@ class Study:
                 owner.joined(self._now, card)
         return bool(mail)
 
-    def _identity(self, site_id: str, enrolment: bytes, cluster_key: bytes) -> Identity:
+    def _identity(self, site_id: str, enrolment: bytes) -> Identity:
         secret, feeder_id = farm_secret(self._options.seed, site_id), self._fleet.feeder_of(site_id).feeder_id
         card = sign_card(enrolment, site_id, feeder_id, mask_public_key(secret))
-        return Identity(card, secret, public_key(enrolment), cluster_key, self._settings.timetable)
+        keys = public_key(enrolment), self._own.cluster_key
+        return Identity(card, secret, *keys, self._settings.timetable, self._own.replica_list)
 
     def _terms(self, feeder: Feeder) -> Terms:
         rule = self._options.rule

@@ -18,7 +18,7 @@ from lowmere.store.feeder_log import last_outcome
 MAGIC = b"lowmere backup\n"  # then the SHA-256 of the rest, which begins with its format
 # These describe the running processes, and would mislead any others.
 WORKING = (
-    *(layout.ROOT + name for name in ("gap", "log/", "members/", "notice", "owners/", "workers/")),
+    *(layout.ROOT + name for name in ("digest/", "gap", "log/", "members/", "notice", "owners/", "workers/")),
     *(layout.ROOT + name for name in ("live/", "progress/", "report-counts/", "reports/", "roll/")),
 )
 # These are many, and written only once. So they can be read a page at a time, long after the rest, and

@@ -1,11 +1,11 @@
 """Transactions on one etcd member, through its JSON gateway.
 
-There are no leases and no watches: safety rests on the conditions of each transaction.
+There are no leases, and a watch only says when to look: safety rests on the conditions of each transaction.
 """
 
 import asyncio
 import ssl
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import TypeVar
 
 import aiohttp
@@ -35,6 +35,8 @@ class Item(Struct, frozen=True):
     key: str
     value: bytes
     revision: int  # of its last change
+    created: int = 0  # the revision that made the key
+    writes: int = 0  # since then, from 1
 
 
 class ValueIs(Struct, frozen=True):
@@ -142,6 +144,23 @@ class Client:
         request = {"key": key.encode(), "range_end": end.encode(), "count_only": True}
         return (await self.call("kv/range", request, _Range)).count
 
+    async def revisions(self, spans: Sequence[Get], deadline_s: float | None = None) -> dict[str, int]:
+        """The revision of each key in these ranges, without reading their values."""
+        ranges = [{"request_range": {**_span(span), "keys_only": True}} for span in spans]
+        reply = await self.call("kv/txn", {"success": ranges}, _TxnReply, deadline_s)
+        found = [each.response_range.kvs for each in reply.responses if each.response_range]
+        return {pair.key.decode(errors="replace"): pair.mod_revision for pairs in found for pair in pairs}
+
+    async def watch(self, span: Get, on_change: Callable[[], None]) -> None:
+        """Calls `on_change` at the start, and soon after each write in the range, until the member stops."""
+        request = msgspec.json.encode({"create_request": _span(span)})
+        try:
+            async with self._session.post(f"{self._url}/v3/watch", data=request) as response:
+                async for _ in response.content.iter_any():
+                    on_change()
+        except (aiohttp.ClientError, OSError) as error:
+            raise StoreUnavailable(f"etcd can't be reached: {error}") from None
+
     async def call(
         self, path: str, request: object, reply_type: type[Reply], deadline_s: float | None = None
     ) -> Reply:
@@ -169,6 +188,8 @@ class Client:
 class _Pair(Struct):
     key: bytes
     mod_revision: int
+    create_revision: int = 0
+    version: int = 0
     value: bytes = b""
 
 
@@ -218,11 +239,15 @@ def _request(operation: Operation) -> dict[str, object]:
     if isinstance(operation, Put):
         key = operation.key.encode()
         return {"request_put": {"key": key, "value": with_checksum(key, operation.value)}}
-    span = {"key": operation.key.encode(), "range_end": (operation.end or "").encode()}
+    span = _span(operation)
     if isinstance(operation, Get):
         order = {"sort_order": "DESCEND"} if operation.descending else {}
         return {"request_range": {**span, **order, "limit": operation.limit}}
     return {"request_delete_range": span}
+
+
+def _span(operation: Get | Delete) -> dict[str, object]:
+    return {"key": operation.key.encode(), "range_end": (operation.end or "").encode()}
 
 
 def _items(response: _Response) -> list[Item]:
@@ -237,4 +262,4 @@ def _item(pair: _Pair) -> Item:
             f"the value of {pair.key.decode(errors='replace')} fails its checksum on this replica; "
             "restart the replica, which then copies the store from the others"
         )
-    return Item(pair.key.decode(), value, pair.mod_revision)
+    return Item(pair.key.decode(), value, pair.mod_revision, pair.create_revision, pair.version)

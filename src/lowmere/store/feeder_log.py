@@ -3,6 +3,7 @@
 import asyncio
 import zlib
 from collections.abc import Awaitable, Callable
+from functools import partial
 from typing import TypeVar, cast
 
 from msgspec import Struct
@@ -12,6 +13,7 @@ from lowmere.protocol.orders import Orders
 from lowmere.protocol.outcome import Outcome
 from lowmere.protocol.records import Decided, Entry, Evidence, Head, Opened
 from lowmere.protocol.settings import Settings
+from lowmere.protocol.signer import Digest
 from lowmere.store.client import (
     Client,
     Delete,
@@ -22,6 +24,7 @@ from lowmere.store.client import (
     RevisionIs,
     StoreUnavailable,
     revision_of,
+    unchanged,
     value_of,
 )
 from lowmere.store.layout import LAST, FeederKeys
@@ -54,19 +57,33 @@ class FeederLog:
         """The last decided round, what follows it, and the round before, whose receipts may be asked for
         again. The fence keeps both reads consistent."""
         keys = self._keys
-        tips, heads = await persist(lambda wait_s: self._read(wait_s, Get(keys.tip), Get(keys.head)))
+        tips, heads = await self.read(Get(keys.tip), Get(keys.head))
         if tips:
             self._tip, self._tip_revision = decode(tips[0].value, Tip), tips[0].revision
         recent = Get(keys.entry(max(self._tip.decided_round - 1, 0)), keys.entry(LAST))
-        (items,) = await persist(lambda wait_s: self._read(wait_s, recent))
+        (items,) = await self.read(recent)
         entries = [decode(item.value, cast(type[Entry], Entry)) for item in items]
         return value_of(heads, Head, None), entries
 
     async def orders(self) -> Orders:
         """An outcome is stored only if these still stand, so none can follow a confirmed pause."""
-        (items,) = await persist(lambda wait_s: self._read(wait_s, Get(self._keys.orders)))
+        (items,) = await self.read(Get(self._keys.orders))
         self._orders_revision = revision_of(items)
         return orders_in(items)
+
+    async def read(self, *gets: Get) -> list[list[Item]]:
+        """Reads under the fence, however long that takes."""
+        return await persist(lambda wait_s: self._read(wait_s, *gets))
+
+    async def ensure_digest(self, head: Head | None) -> None:
+        """Stores the loaded head's digest, if the feeder is new, or its head was restored or withdrawn."""
+        keys, digest = self._keys, encode(Digest.of(head))
+        while True:
+            (items,) = await self.read(Get(keys.digest))
+            if items and items[0].value == digest:
+                return
+            conditions = [RevisionIs(keys.owner, self._fence), unchanged(keys.digest, items)]
+            await persist(partial(self._client.txn, conditions, [Put(keys.digest, digest)], ()))
 
     async def confirm_fence(self, wait_s: float) -> None:
         """Returns if the fence was still ours at some moment during the call. One try; it may be Fenced."""
@@ -99,6 +116,7 @@ class FeederLog:
             return [Put(keys.entry(round, tip.number), encode(entry))]
         writes: list[Operation] = [
             Put(keys.head, encode(entry.head)),
+            Put(keys.digest, encode(Digest.of(entry.head))),
             Put(keys.evidence(round), zlib.compress(encode(entry.evidence), level=1)),
             Delete(keys.entry(0), keys.entry(max(round - settings.log_rounds + 1, 1))),
         ]

@@ -31,7 +31,7 @@ async def withdraw_future_rounds(client: Client, feeder_id: str, fence: int, fir
     ]
     if (head := value_of(heads, Head, None)) and not decided_round:
         state = dump_state(replace(load_state(head.merge_state), period=0))
-        writes.append(Put(keys.head, encode(Head(head.outcome, state, withdrawn_from=first_round))))
+        writes.append(Put(keys.head, encode(replace(head, merge_state=state, withdrawn_from=first_round))))
     what = f"withdrew the rounds of {feeder_id} from {first_round} to {tip.round}, which were in the future"
     conditions = [RevisionIs(keys.owner, fence), unchanged(keys.tip, tips)]
     if not await change(client, f"the owner of {feeder_id}", what, conditions, writes):

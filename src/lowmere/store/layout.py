@@ -23,6 +23,8 @@ live/F                a metered feeder's real draw and signal, each second; like
 tip/F                 names the last entry of the feeder's log
 log/F/ROUND/N         the entries of recent rounds
 head/F                the last outcome and the merge rule's state
+digest/F              names the outcome to sign; replicas count its writes
+votes/F/KEY           a replica's signature of that outcome, or its refusal
 evidence/F/ROUND      why a recent round ended as it did
 versions/F/VERSION    the SHA-256 of the policy; kept for ever
 """
@@ -45,6 +47,8 @@ REPORT_COUNTS = ROOT + "report-counts/"
 LIVE = ROOT + "live/"
 TIPS = ROOT + "tip/"
 HEADS = ROOT + "head/"
+DIGESTS = ROOT + "digest/"
+VOTES = ROOT + "votes/"
 EVIDENCE = ROOT + "evidence/"
 VERSIONS = ROOT + "versions/"
 TARIFF = ROOT + "tariff/"
@@ -77,6 +81,11 @@ class FeederKeys:
         self.live = LIVE + name
         self.tip = TIPS + name
         self.head = HEADS + name
+        self.digest = DIGESTS + name
+        self.votes = f"{VOTES}{name}/"
+
+    def vote(self, signing_key: bytes) -> str:
+        return self.votes + signing_key.hex()
 
     def entry(self, round: int, number: int = 0) -> str:
         return f"{ROOT}log/{self._name}/{round:010}/{number:06}"

@@ -45,13 +45,18 @@ def list_from_text(text: str) -> SignedReplicaList:
 class KeptList:
     """A replica list that only moves forward, in a file that several processes may share."""
 
-    def __init__(self, cluster_key: bytes, path: Path | None) -> None:
+    def __init__(
+        self, cluster_key: bytes, path: Path | None, pinned: SignedReplicaList | None = None
+    ) -> None:
+        """`pinned` counts unless the file holds a higher list."""
         self._cluster_key, self._path = cluster_key, path
         self.signed: SignedReplicaList | None = None
         self.replicas = ReplicaList(0, ())  # which admits nobody
         self._text = ""
         self.on_change: set[Callable[[], None]] = set()
         self._stamp: object = None  # of the file, when it was last read
+        if pinned:
+            self._take(pinned)
         self.refresh()
 
     def refresh(self) -> ReplicaList:

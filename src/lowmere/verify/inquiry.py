@@ -89,19 +89,19 @@ def _hear(hosts: Iterable[Path]) -> Hearing:
 
 def _farms_events(archive: Archive, host: Path, tally: Tally) -> Iterator[tuple[str, AnyEvent | SteppedRun]]:
     """A host's events by farm, with steps unpacked. Its signals are judged on the way."""
-    broadcasts, cluster_key = Broadcasts(archive.owners, tally), ""
+    broadcasts, replica_list = Broadcasts(archive.owners, tally), ""
     valid: dict[int, Signal | None] = {}  # by number
     for event in read_events(host):
         if isinstance(event, SignalSeen):
             feeder_id = archive.fleet.feeder_of(event.site_id).feeder_id
-            valid[event.number] = event.signal if broadcasts.see(event, feeder_id, cluster_key) else None
+            valid[event.number] = event.signal if broadcasts.see(event, feeder_id, replica_list) else None
         elif isinstance(event, Stepped):
             arrivals = np.frombuffer(zlib.decompress(event.signals), "u4").reshape(-1, 2).tolist()
             signals = [(before, signal) for before, number in arrivals if (signal := valid.get(number))]
             battery_kw = unpack(zlib.decompress(event.battery_kw))
             yield event.site_id, SteppedRun(event.first_s, event.stored_kwh, battery_kw, signals)
         else:
-            cluster_key = event.cluster_key if isinstance(event, Booted) else cluster_key
+            replica_list = event.replica_list if isinstance(event, Booted) else replica_list
             yield event.site_id, event
 
 

@@ -19,7 +19,7 @@ PROMISES = {
 
 
 class Claim(Enum):
-    SIGNED = "P1", "outcomes received bear the cluster's signature"
+    SIGNED = "P1", "outcomes received bear the signatures of a majority of replicas"
     ONE_OUTCOME = "P1", "rounds have one outcome"
     ONE_POLICY = "P1", "versions have one policy"
     STORED_FIRST = "P1", "outcomes received are the ones that the store holds"
@@ -66,7 +66,7 @@ class Claim(Enum):
     VERSION_KEPT = "P6", "versions are in the store at the end"
     HEAD_KEPT = "P6", "feeders end at or after the last outcome that a farm heard"
 
-    SIGNAL = "P8", "signals received bear the cluster's signature, and a level from -1 to 1"
+    SIGNAL = "P8", "signals received bear a listed replica's signature, and a level from -1 to 1"
     LEASE = "P8", "signals were issued by the owner, or within 3 s of its being replaced"
     BOLD_LIMIT = "P8", "charging steps stay under the bold limit"
     FIRM_LIMIT = "P8", "charging steps with no fresh signal for their outcome stay under the firm limit"

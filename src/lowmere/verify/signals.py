@@ -11,8 +11,6 @@ from functools import lru_cache
 from typing import NamedTuple
 
 import numpy as np
-from cryptography.exceptions import InvalidSignature
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
 from lowmere.grid.arrays import Floats
 from lowmere.protocol.codec import encode
@@ -21,6 +19,7 @@ from lowmere.protocol.outcome import Outcome
 from lowmere.sim.feeder_meter import STEP_S
 from lowmere.sim.history import OwnerSeen, SignalSeen
 from lowmere.verify.promises import Claim, Tally
+from lowmere.verify.signatures import listed_keys, verifies
 
 LAPSED_S = 30.0  # from its issue, by when a signal must have stopped steering the battery
 BINDING_S = 20.0  # and until when it must be obeyed, less the time that the farm's last ping took
@@ -42,10 +41,10 @@ class Broadcasts:
         self._now_s: list[float] = []  # rising
         self._wall_s: list[float] = []  # when the host's simulated clock was first seen to show each
 
-    def see(self, event: SignalSeen, feeder_id: str, cluster_key: str) -> bool:
+    def see(self, event: SignalSeen, feeder_id: str, replica_list: str) -> bool:
         """Judges a signal's sender, and returns whether a farm may use the signal."""
         signal, where = event.signal, f"feeder {feeder_id}, round {event.signal.round}"
-        is_signed = _is_signed(feeder_id, cluster_key, signal)
+        is_signed = _is_signed(feeder_id, replica_list, signal)
         is_valid = is_signed and (signal.level is None or -1 <= signal.level <= 1)
         example = "{}: level {}, and its signature is {}"
         self._tally.expect(
@@ -143,11 +142,6 @@ def _level_of(signal: Signal | None, outcome: Outcome | None) -> tuple[float, fl
 
 
 @lru_cache(2**16)  # since one process reads several hosts
-def _is_signed(feeder_id: str, cluster_key: str, signal: Signal) -> bool:
+def _is_signed(feeder_id: str, replica_list: str, signal: Signal) -> bool:
     body = encode((feeder_id, signal.round, signal.version, signal.fence, signal.issued_s, signal.level))
-    try:
-        key = Ed25519PublicKey.from_public_bytes(bytes.fromhex(cluster_key))
-        key.verify(signal.signature, b"lowmere signal" + body)
-    except InvalidSignature:
-        return False
-    return True
+    return any(verifies(key, signal.signature, b"lowmere signal" + body) for key in listed_keys(replica_list))

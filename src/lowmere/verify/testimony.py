@@ -58,14 +58,14 @@ class Testimony:
     """Of one feeder's farms."""
 
     rounds: defaultdict[int, RoundTestimony] = field(default_factory=lambda: defaultdict(RoundTestimony))
-    cluster_keys: set[str] = field(default_factory=set)
+    replica_lists: set[str] = field(default_factory=set)
     blind: dict[str, list[range]] = field(default_factory=dict)  # rounds that a farm's history may have lost
     battery_kw: Floats | float = 0.0  # by interval
 
     def add(self, other: "Testimony") -> None:
         for round, testimony in other.rounds.items():
             self.rounds[round].add(testimony)
-        self.cluster_keys |= other.cluster_keys
+        self.replica_lists |= other.replica_lists
         self.blind |= other.blind
         self.battery_kw = self.battery_kw + other.battery_kw
 

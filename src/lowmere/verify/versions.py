@@ -2,17 +2,16 @@
 
 from collections import defaultdict
 
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
-
-from lowmere.protocol.codec import Malformed, decode, encode
+from lowmere.protocol.codec import decode, encode
 from lowmere.protocol.messages import Signed
-from lowmere.protocol.outcome import Outcome, policy_sha256, verify
+from lowmere.protocol.outcome import Outcome, policy_sha256
 from lowmere.protocol.policy import STARTING_POLICY
 from lowmere.protocol.settings import Settings
 from lowmere.sim.history import name_of
 from lowmere.sim.last_look import Stored
 from lowmere.verify.archive import Archive
 from lowmere.verify.promises import Claim, Tally
+from lowmere.verify.signatures import is_majority_signed
 from lowmere.verify.testimony import Testimony
 
 
@@ -20,8 +19,8 @@ class Versions:
     def __init__(self, archive: Archive, feeder_id: str, testimony: Testimony, tally: Tally) -> None:
         self._archive, self._feeder_id, self._testimony, self._tally = archive, feeder_id, testimony, tally
         self._evidence = archive.evidence[feeder_id]
-        self._heard = {
-            round: [archive.outcome(name) for name in each.outcomes]
+        self._heard = {  # Two owners may send one outcome with different replicas' signatures.
+            round: list({encode(one): one for one in map(archive.outcome, each.outcomes)}.values())
             for round, each in testimony.rounds.items()
         }
         self._hashes: defaultdict[int, set[str]] = defaultdict(set)  # by version
@@ -93,13 +92,8 @@ class Versions:
     def _is_signed(self, name: str) -> bool:
         signed = self._archive.large(name)
         assert isinstance(signed, Signed)
-        keys = [
-            Ed25519PublicKey.from_public_bytes(bytes.fromhex(key)) for key in self._testimony.cluster_keys
-        ]
-        try:
-            return all(verify(signed, key).feeder_id == self._feeder_id for key in keys)
-        except Malformed:
-            return False
+        has_majority = all(is_majority_signed(signed, each) for each in self._testimony.replica_lists)
+        return has_majority and self._archive.outcome(name).feeder_id == self._feeder_id
 
     def _judge_store(self, stored: Stored) -> None:
         last = decode(stored.head.outcome.body, Outcome).round if stored.head else 0

@@ -112,7 +112,7 @@ class Witness:
         self._offered: Outcome | None = None
 
     def _booted(self, event: Booted) -> None:
-        self._testimony.cluster_keys.add(event.cluster_key)
+        self._testimony.replica_lists.add(event.replica_list)
         if (round := self._archive.round_at(int(event.now_s // INTERVAL_S))) > 0:
             self._tally.notes["farm reboots"] += 1
             self._blind_until(round)

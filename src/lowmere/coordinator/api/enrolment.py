@@ -17,17 +17,19 @@ from lowmere.coordinator.api.clock import check_clock_against_rounds
 from lowmere.coordinator.api.feeders import home_of, named_feeders, register_of
 from lowmere.coordinator.api.routes import Call, Conflict, Done, NotFound, Routes
 from lowmere.coordinator.presence import Beat
+from lowmere.coordinator.signing import read_credentials
 from lowmere.errors import UserError
 from lowmere.protocol.codec import decode
 from lowmere.protocol.joining import JOIN_PATH, Admission, Application
 from lowmere.protocol.settings import Settings
-from lowmere.secagg.cards import Key, public_key
+from lowmere.secagg.cards import Key
 from lowmere.store import layout
 from lowmere.store.client import Get, StoreUnavailable, under
 from lowmere.store.gap import gap_in
 from lowmere.store.member.lineup import current_peers
 from lowmere.store.meters import MeterEnrolment
 from lowmere.store.register import Enrolment, Register
+from lowmere.store.replica_list import exchange_replica_list
 from lowmere.trust.authority import certificate_pem, fingerprint
 
 routes = Routes()
@@ -89,13 +91,15 @@ async def join(call: Call, body: Application) -> Admission:
             break
     gaps, (stored,) = await call.client.read(Get(layout.GAP), Get(layout.SETTINGS))
     site, settings = register.sites[site_id], decode(stored.value, Settings)
+    own = read_credentials(call.config)
     return Admission(
         site=site if call.clock.now_s() >= gap_in(gaps).no_rises_until_s else replace(site, share_kw=0.0),
         replicas=doors,
         certificate=certificate_pem(call.config.farm_authority().sign(site_id, tls_key)),
         trusted=Path(call.config.member.tls.trusted).read_bytes(),
         enrolment_key=enrolment_key,
-        cluster_key=public_key(Path(call.config.signing_key).read_bytes()),
+        cluster_key=own.cluster_key,
+        replica_list=await exchange_replica_list(call.client, own.replica_list, own.cluster_key),
         epoch_s=settings.epoch_s,
         round_s=settings.round_s,
     )

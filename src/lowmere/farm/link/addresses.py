@@ -15,15 +15,22 @@ log = logging.getLogger(__name__)
 
 class _Learnt(Struct, frozen=True):
     replicas: tuple[str, ...]
+    is_distrusted: bool = False
 
 
 class Addresses:
     def __init__(self, configured: Sequence[str], folder: Path | None) -> None:
         self._configured, self._path = tuple(configured), folder / "replicas.json" if folder else None
-        self._learnt = self._load()
+        loaded = self._load()
+        self._learnt, self._is_distrusted = loaded.replicas, loaded.is_distrusted
 
     def all(self) -> list[str]:
         return list(dict.fromkeys(self._configured + self._learnt))
+
+    def distrust(self) -> None:
+        """Have the next owner's word replace all that was learnt. Until then it may be the only way in."""
+        self._is_distrusted = True
+        self._save()
 
     def learn(self, replicas: Sequence[Sequence[str]], chance: random.Random) -> None:
         """One worker of each replica, and not the same one for every farm."""
@@ -34,22 +41,22 @@ class Addresses:
             if workers
         ]
         # Only news replaces the list, since a cluster that has just started may know of fewer than we do.
-        if any(each not in known for each in chosen):
-            self._learnt = tuple(chosen)
+        if any(each not in known for each in chosen) or (chosen and self._is_distrusted):
+            self._learnt, self._is_distrusted = tuple(chosen), False
             self._save()
 
-    def _load(self) -> tuple[str, ...]:
+    def _load(self) -> _Learnt:
         try:
-            return decode_json(self._path.read_bytes(), _Learnt).replicas if self._path else ()
+            return decode_json(self._path.read_bytes(), _Learnt) if self._path else _Learnt(())
         except FileNotFoundError:
-            return ()
+            return _Learnt(())
         except (OSError, Malformed) as error:
             log.error("ignoring %s, which can be heard again: %s", self._path, error)
-            return ()
+            return _Learnt(())
 
     def _save(self) -> None:
         try:
             if self._path:
-                write_atomically(self._path, encode_json(_Learnt(self._learnt)))
+                write_atomically(self._path, encode_json(_Learnt(self._learnt, self._is_distrusted)))
         except OSError as error:
             log.error("can't keep the replicas' addresses: %s", error)

@@ -75,6 +75,7 @@ class Link:
         self._report_is_due = asyncio.Event()
         self._deadline: asyncio.Timeout | None = None  # of the connection to `owner`
         self._has_hung_up = False  # since it last dialled
+        self._first_patience_s = patience_s
 
     def report(self, report: HealthReport) -> None:
         """Tell the owner of this if it is news, and tell every later owner too."""
@@ -88,6 +89,12 @@ class Link:
         self._drop_spare()
         if self._deadline and not self._deadline.expired():
             self._deadline.reschedule(0)
+
+    def forget_owner(self) -> None:
+        """Hang up, and drop what an owner has said of where to connect and how long to wait."""
+        self._next, self._named, self._lost, self._patience_s = [], None, None, self._first_patience_s
+        self.addresses.distrust()
+        self.hang_up()
 
     async def run(self) -> None:
         try:
@@ -114,7 +121,7 @@ class Link:
                     self._timeouts += not self.owner
                     self._next = [other for other in self._next if other != address]
             finally:
-                self.owner = None
+                self.owner = self._deadline = None
             # At once after one failure, since a round may be waiting; then ever more slowly.
             if was_sent_on or not is_sent_on:
                 self._failures += 1

@@ -6,6 +6,7 @@ etcd/          the member's data
 previous/      the data before the last rejoin
 kept-N/        data from before a recovery. It may hold writes that the recovery lost, so it is never deleted
 damaged-N/     data that failed its checks. It is never deleted either
+signed.json    the last outcome that this replica signed for each feeder
 etcd.log
 """
 

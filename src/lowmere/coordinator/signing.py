@@ -1,0 +1,186 @@
+"""A replica's signing of every feeder's outcomes: it reads each from the store, and stores its vote."""
+
+import asyncio
+import contextlib
+import logging
+from collections.abc import Callable
+from pathlib import Path
+from typing import NoReturn, Protocol
+
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from msgspec import Struct
+from msgspec.structs import replace
+
+from lowmere.clock import Clock
+from lowmere.coordinator.config import ReplicaConfig
+from lowmere.files import write_atomically
+from lowmere.protocol.codec import Malformed, NewerFormat, decode, decode_json, encode, encode_json
+from lowmere.protocol.messages import SignedReplicaList
+from lowmere.protocol.records import Head
+from lowmere.protocol.replica_list import Credentials
+from lowmere.protocol.signer import NOTHING_TO_SIGN, Digest, LastSigned, Position, Sighting, vote_on
+from lowmere.store import layout
+from lowmere.store.client import Client, Get, Put, StoreUnavailable, unchanged, under, value_of
+from lowmere.store.votes import votes_in
+
+log = logging.getLogger(__name__)
+
+LOOK_S = 0.5  # between looks at the store, unless it reports a new outcome sooner
+RETRY_S = 0.05
+DEADLINE_S = 0.5  # at first, in case the store's leader died with our request; then longer
+AT_ONCE = 8  # feeders
+
+
+class Record(Struct, frozen=True):
+    """What a replica has signed."""
+
+    is_complete: bool = False  # It goes back to the cluster's founding.
+    feeders: dict[str, LastSigned] = {}
+
+
+class RecordStore(Protocol):
+    def load(self) -> Record: ...
+
+    async def save(self, record: Record) -> None: ...
+
+
+class RecordFile:
+    """The record, in the replica's data folder."""
+
+    def __init__(self, data_dir: str) -> None:
+        self._path = Path(data_dir) / "signed.json"
+
+    def load(self) -> Record:
+        """A damaged file counts as an empty disk."""
+        try:
+            return decode_json(self._path.read_bytes(), Record)
+        except FileNotFoundError:
+            return Record()
+        except (OSError, Malformed) as error:
+            log.error("ignoring %s: %s", self._path, error)
+            return Record()
+
+    def write(self, record: Record) -> None:
+        write_atomically(self._path, encode_json(record))
+
+    async def save(self, record: Record) -> None:
+        await asyncio.to_thread(self.write, record)
+
+
+def read_credentials(config: ReplicaConfig) -> Credentials:
+    """A replica's signing key, and the replica list in its folder."""
+    key = Ed25519PrivateKey.from_private_bytes(Path(config.signing_key).read_bytes())
+    replica_list = decode(Path(config.replica_list).read_bytes(), SignedReplicaList)
+    return Credentials(key, bytes.fromhex(config.cluster_key), replica_list)
+
+
+class Signer:
+    """Votes on each write of each feeder's digest. A replica runs one, in its first worker."""
+
+    def __init__(
+        self,
+        client: Client,
+        clock: Clock,
+        disk: RecordStore,
+        credentials: Callable[[], Credentials],
+        era: Callable[[], int],
+    ) -> None:
+        self._client, self._clock, self._disk = client, clock, disk
+        self._credentials, self._era = credentials, era
+        self._record = self._saved = disk.load()
+        self._saving, self._room = asyncio.Lock(), asyncio.Semaphore(AT_ONCE)
+        self._settled: dict[str, tuple[int, ...]] = {}  # by feeder: era, and revisions of digest and vote
+        self._deadline_s = DEADLINE_S
+        self._stirred = asyncio.Event()
+        self._trouble = ""
+
+    async def run(self) -> NoReturn:
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._watch())
+            while True:
+                self._stirred.clear()
+                is_done = await self._look()
+                self._deadline_s = DEADLINE_S if is_done else min(1.5 * self._deadline_s, 10.0)
+                with contextlib.suppress(TimeoutError):
+                    async with asyncio.timeout(LOOK_S if is_done else RETRY_S):
+                        await self._stirred.wait()
+
+    async def _watch(self) -> NoReturn:
+        while True:
+            with contextlib.suppress(StoreUnavailable):
+                await self._client.watch(under(layout.DIGESTS), self._stirred.set)
+            await asyncio.sleep(LOOK_S)
+
+    async def _look(self) -> bool:
+        """Votes wherever that is due, and returns whether the store answered."""
+        try:
+            revisions = await self._client.revisions(
+                [under(layout.DIGESTS), under(layout.VOTES)], self._deadline_s
+            )
+        except StoreUnavailable:
+            return False
+        era, key, due = self._era(), self._credentials().public_key, []
+        for feeder_id in (layout.feeder_of(each) for each in revisions if each.startswith(layout.DIGESTS)):
+            keys = layout.FeederKeys(feeder_id)
+            if self._settled.get(feeder_id) != (
+                era,
+                revisions.get(keys.digest),
+                revisions.get(keys.vote(key)),
+            ):
+                due.append(feeder_id)
+        return all(await asyncio.gather(*map(self._try_to_vote, due)))
+
+    async def _try_to_vote(self, feeder_id: str) -> bool:
+        try:
+            async with self._room:
+                await self._vote(feeder_id)
+        except StoreUnavailable:
+            return False
+        except NewerFormat:
+            raise
+        except (Malformed, OSError) as error:
+            if str(error) != self._trouble:
+                log.error("can't sign for feeder %s: %s", feeder_id, error, extra={"feeder": feeder_id})
+            self._trouble = str(error)
+        return True
+
+    async def _vote(self, feeder_id: str) -> None:
+        keys, own = layout.FeederKeys(feeder_id), self._credentials()
+        era, before_s = self._era(), self._clock.now_s()
+        gets = [Get(keys.digest), Get(keys.head), under(keys.votes)]
+        digests, heads, items = (await self._client.txn((), gets, (), self._deadline_s)).items
+        if not digests or era != self._era():
+            return
+        (digest,), last = digests, self._record.feeders.get(feeder_id)
+        position = Position(feeder_id, era, digest.created, digest.writes)
+        named, head = decode(digest.value, Digest), value_of(heads, Head, None)
+        seen = Sighting(position, named, head, votes_in(items), before_s, self._clock.now_s())
+        vote, signed = vote_on(seen, own, last, self._record.is_complete and not last)
+        if signed:
+            await self._remember(feeder_id, signed)
+        ours = [each for each in items if each.key == keys.vote(own.public_key)]
+        stored = [replace(each, replica_list=own.replica_list) for each in votes_in(ours)]
+        if stored == [vote]:  # It keeps the list under which it first signed.
+            revision = ours[0].revision
+        else:
+            key = keys.vote(own.public_key)
+            result = await self._client.txn(
+                [unchanged(key, ours)], [Put(key, encode(vote))], (), self._deadline_s
+            )
+            if not result.succeeded:
+                self._stirred.set()
+                return
+            revision = result.revision
+            if vote.refusal not in ("", NOTHING_TO_SIGN):
+                message = "not signing the last outcome of feeder %s: %s"
+                log.warning(message, feeder_id, vote.refusal, extra={"feeder": feeder_id})
+        if vote.signature or vote.refusal:
+            self._settled[feeder_id] = era, digest.revision, revision
+
+    async def _remember(self, feeder_id: str, signed: LastSigned) -> None:
+        """Returns once it is on the disk. Feeders that wait together share one write."""
+        self._record = replace(self._record, feeders=self._record.feeders | {feeder_id: signed})
+        async with self._saving:
+            if self._saved.feeders.get(feeder_id) != signed:
+                await self._disk.save(record := self._record)
+                self._saved = record

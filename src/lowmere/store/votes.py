@@ -1,0 +1,106 @@
+"""Replicas' votes on a feeder's head, and how its owner collects a majority's signatures from them."""
+
+import asyncio
+import contextlib
+import math
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from lowmere.protocol.codec import Malformed, decode
+from lowmere.protocol.messages import Signed, SignedReplicaList
+from lowmere.protocol.outcome import Outcome, signers, verify_earlier
+from lowmere.protocol.records import Entry, Head
+from lowmere.protocol.replica_list import Credentials, verify_list
+from lowmere.protocol.settings import Settings
+from lowmere.protocol.signer import Vote, signed_by, skew_s
+from lowmere.store.client import Get, Item, under
+from lowmere.store.feeder_log import FeederLog, Fenced
+from lowmere.store.layout import FeederKeys
+
+FIRST_WAIT_S, LONGEST_WAIT_S = 0.004, 0.1  # between the owner's reads
+STRAGGLER_S = 2.0  # for the other replicas, once a majority has voted but has not signed
+
+
+def votes_in(items: Sequence[Item]) -> list[Vote]:
+    """Those that can be read. Any replica can write any of them, so only their signatures count."""
+    votes = []
+    for item in items:
+        with contextlib.suppress(Malformed):
+            votes.append(decode(item.value, Vote))
+    return votes
+
+
+class Count(NamedTuple):
+    """What the replicas' votes on the stored head came to."""
+
+    head: Head | None  # with a majority's signatures, or with none
+    refusals: list[str]
+    unknown_until_s: float  # No majority will sign a round that had begun by then.
+
+    def first_round(self, least: int, entries: Sequence[Entry], settings: Settings, now_s: float) -> int:
+        """The first round to run: `least`, or a later one if the next to be opened could not be signed."""
+        decided = decode(self.head.outcome.body, Outcome).round if self.head else 0
+        opened = [entry.round for entry in entries if entry.round >= least]
+        is_withdrawn = self.head and self.head.withdrawn_from
+        if not self.unknown_until_s > -math.inf or max(opened, default=0) > decided:
+            return least
+        unsigned = settings.round_at(min(self.unknown_until_s, now_s) + 2 * skew_s(settings.round_s))
+        return max(least, unsigned + 1) if unsigned > decided or is_withdrawn else least
+
+
+async def count_votes(log: FeederLog, keys: FeederKeys, head: Head | None, own: Credentials) -> Count:
+    """Waits until a majority has voted, so each write of the digest is attested before the next."""
+    loop, replicas = asyncio.get_running_loop(), own.replicas
+    wait_s, last_call_s = FIRST_WAIT_S, None
+    while True:
+        await asyncio.sleep(wait_s)
+        wait_s = min(1.2 * wait_s, LONGEST_WAIT_S)
+        digests, items = await log.read(Get(keys.digest), under(keys.votes))
+        if not digests:
+            raise Fenced  # The next owner stores it again.
+        votes, written = votes_in(items), (digests[0].created, digests[0].writes)
+        voters = {
+            vote.key: vote
+            for vote in votes
+            if vote.key in replicas.signing_keys
+            and (vote.latest.position.created, vote.latest.position.writes) == written
+        }
+        if len(voters) < replicas.majority:
+            continue
+        unknown_s = sorted(each.latest.unknown_until_s for each in voters.values())[replicas.majority - 1]
+        if not head or head.withdrawn_from:
+            return Count(head, [], unknown_s)
+        signed = _with_valid_signatures(votes, head, own.replica_list, own)
+        if len(signed.signatures) >= replicas.majority:
+            return Count(head.signed(signed), [], unknown_s)
+        last_call_s = last_call_s or loop.time() + STRAGGLER_S
+        refusals = [
+            f"{each.name}: {vote.refusal[:200]}"
+            for each in replicas.replicas
+            if (vote := voters.get(each.signing_key)) and vote.refusal
+        ]
+        if len(replicas.replicas) - len(refusals) < replicas.majority or loop.time() >= last_call_s:
+            basis = _under_an_earlier_list(votes, head, own) or head.basis
+            return Count(replace(head, basis=basis), refusals or ["the round has not begun"], unknown_s)
+
+
+def _under_an_earlier_list(votes: Sequence[Vote], head: Head, own: Credentials) -> Signed | None:
+    """The outcome as farms may have been sent it before the list changed."""
+    for replica_list in {vote.replica_list for vote in votes}:
+        with contextlib.suppress(Malformed):
+            signed = _with_valid_signatures(votes, head, replica_list, own)
+            verify_earlier(signed, own.cluster_key, own.replicas)
+            return signed
+    return None
+
+
+def _with_valid_signatures(
+    votes: Sequence[Vote], head: Head, replica_list: SignedReplicaList, own: Credentials
+) -> Signed:
+    body = head.outcome.body
+    valid = signers(signed_by(votes, body), verify_list(replica_list, own.cluster_key))
+    return signed_by(
+        list({each.key: each for each in votes if each.key in valid}.values()), body, replica_list
+    )

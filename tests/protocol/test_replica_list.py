@@ -1,0 +1,108 @@
+"""P7: a farm keeps the highest replica list, and drops what a revoked replica alone left in force."""
+
+import dataclasses
+import math
+
+import pytest
+from msgspec.structs import replace
+
+from lowmere.protocol.codec import Malformed, decode
+from lowmere.protocol.messages import Ack, FallBack, Listing, Pong, Signal, Signed
+from lowmere.protocol.outcome import Outcome, sign
+from lowmere.protocol.publisher import signed_alone
+from lowmere.protocol.signal import sign_signal
+from tests.protocol.replicas import credentials
+from tests.protocol.world import REPLICA, SIGNING, World, of_type
+
+ONE = "farm-00"
+A, B, THIEF = credentials(SIGNING, "abc")
+NEW = credentials(SIGNING, "abd", 2)[-1]
+
+
+def signed_world() -> World:
+    """Round 1 is published, and the thief is one of its two signers."""
+    world = World()
+    for site_id, identity in world.identities.items():
+        world.identities[site_id] = dataclasses.replace(identity, replica_list=A.replica_list)
+        world.farms[site_id] = world.boot(site_id)
+    vote_with(world, A, THIEF)
+    world.play(1)
+    return world
+
+
+def vote_with(world: World, *replicas) -> None:
+    def vote(decided):
+        signed = sign(decode(decided.head.outcome.body, Outcome), *(each.key for each in replicas))
+        return replace(decided, head=decided.head.signed(signed))
+
+    world.vote = vote
+
+
+def test_the_highest_list_survives_a_boot_and_no_other_replaces_it():
+    world = signed_world()
+    world.tell(ONE, NEW.replica_list)
+    world.tell(ONE, A.replica_list)
+    with pytest.raises(Malformed, match="not signed"):
+        world.tell(ONE, credentials(b"x" * 32, "c", 3)[0].replica_list)
+    assert world.farms[ONE].replicas == world.boot(ONE).replicas == NEW.replicas
+    assert world.farms[ONE].version == world.boot(ONE).version == 1
+
+
+def test_a_revoked_key_signs_neither_outcomes_nor_signals():
+    world = signed_world()
+    farm, uptime_s = world.farms[ONE], world.moment.uptime_s
+    farm.signal.synchronised(Pong(uptime_s, 1, 0.0))
+    world.tell(ONE, signal := sign_signal("feeder", Signal(1, 1, 1, 0.0, 1.0), THIEF.key))
+    assert farm.signal_level(world.moment) == 1
+    world.tell(ONE, NEW.replica_list)
+    assert math.isnan(farm.signal_level(world.moment))
+    for message in signal, sign(farm.outcome, A.key, THIEF.key):
+        with pytest.raises(Malformed, match="not signed"):
+            world.tell(ONE, message)
+    assert world.tell(ONE, sign(farm.outcome, A.key, NEW.key)) == Ack(1, 1)
+
+
+def test_a_revoked_replicas_listing_order_and_outlook_are_dropped():
+    world = signed_world()
+    site = world.sites[ONE]
+    world.tell(
+        ONE, Listing(replace(site, share_kw=1e4, battery=replace(site.battery, kwh=1e4)), 2**31 - 1, 1)
+    )
+    world.tell(ONE, FallBack(2**31 - 1))
+    world.tell(ONE, NEW.replica_list)
+    for farm in world.farms[ONE], world.boot(ONE):
+        assert farm.site == replace(site, share_kw=0)
+        assert farm.active_limits(world.moment).outlook is None
+    world.tell(ONE, Listing(site, 1, 2))
+    vote_with(world, A, B)
+    assert ONE in world.play(2).checked
+    limits = world.farms[ONE].active_limits(world.moment)
+    assert not limits.fallback and world.farms[ONE]._limit
+
+
+def test_a_list_that_only_adds_a_replica_drops_nothing():
+    world = signed_world()
+    before = world.disks[ONE]
+    world.tell(ONE, longer := credentials(SIGNING, "abcd", 2)[0].replica_list)
+    assert world.disks[ONE] == replace(before, replica_list=longer)
+
+
+def test_an_outcome_that_only_revoked_keys_signed_is_dropped():
+    world = World()
+    world.play(1)
+    world.tell(ONE, NEW.replica_list)
+    assert world.farms[ONE].running_version(world.moment) is None
+    assert world.disks[ONE].outcome is None
+
+
+def test_a_version_that_no_majority_signed_is_never_sent_and_rounds_go_on_without_it():
+    world = World()
+    world.play(1)
+    world.vote = lambda decided: decided
+    assert world.play(2).version == 2
+    world.take_over()
+    world.deliver()
+    assert len(of_type(world.heard[ONE], Signed)) == 1
+    world.vote = lambda decided: signed_alone(decided, REPLICA)
+    evidence = world.play(3)
+    assert (evidence.base_version, evidence.version, world.farms[ONE].version) == (1, 3, 3)

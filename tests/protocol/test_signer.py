@@ -1,0 +1,226 @@
+"""P7: real signers, on a model of the store that a thief with one replica's keys can rewrite."""
+
+import asyncio
+import random
+
+import pytest
+from msgspec.structs import replace
+
+from lowmere.coordinator.signing import Record, Signer
+from lowmere.grid.arrays import pack, unpack
+from lowmere.protocol.codec import Malformed, encode
+from lowmere.protocol.messages import Ack, Signed
+from lowmere.protocol.outcome import Outcome, policy_sha256, sign, signature_of
+from lowmere.protocol.records import Head
+from lowmere.protocol.signer import Digest, signed_by
+from lowmere.sim.clock import SimulatedClock
+from lowmere.store.client import Delete, under
+from lowmere.store.layout import FeederKeys
+from lowmere.store.votes import votes_in
+from tests.protocol.replicas import credentials
+from tests.protocol.world import SETTINGS, SIGNING, World
+from tests.schedules.etcd import Etcd
+from tests.schedules.nodes import Disk
+
+KEYS = FeederKeys("feeder")
+A, B, THIEF = REPLICAS = credentials(SIGNING, "abc")
+
+
+@pytest.fixture(scope="module")
+def first() -> Outcome:
+    world = World()
+    world.play(1)
+    return world.farms["farm-00"].outcome
+
+
+class Cluster(Etcd):
+    """Each look is by a signer that has just started, so it knows only its disk and the store."""
+
+    def __init__(self, first: Outcome) -> None:
+        super().__init__()
+        self.first, self.clock, self.era = first, SimulatedClock(SETTINGS.epoch_s), 0
+        self.disks = {own.public_key: Disk() for own in REPLICAS}
+        self.ever = []  # every vote, as the thief saw it
+
+    async def txn(self, conditions, then, otherwise=(), deadline_s=1.0):
+        return self.apply(conditions, then, otherwise)
+
+    def outcome(self, round: int, variant: int = 0, version: int | None = None) -> Outcome:
+        policy, limit = self.first.policy, self.first.limit
+        policy = replace(policy, parameters=pack(0 * unpack(policy.parameters) + variant / 100))
+        limit = replace(limit, issued=limit.issued + 4 * (round - 1))
+        version = round if version is None else version
+        return Outcome("feeder", round, SETTINGS.start_of(round), 3600, version, policy, limit)
+
+    def write(self, outcome: Outcome, basis: Signed | None = None) -> None:
+        self.put(KEYS.head, encode(head := Head(sign(outcome), b"", basis=basis)))
+        self.put(KEYS.digest, encode(Digest.of(head)))
+
+    def look(self, *replicas) -> None:
+        for own in replicas:
+            signer = Signer(
+                self, self.clock, self.disks[own.public_key], lambda own=own: own, lambda: self.era
+            )
+            assert asyncio.run(signer._look())
+            self.ever += [each for each in self._do(under(KEYS.votes)) if each not in self.ever]
+
+    def play(self, round: int, *replicas) -> Outcome:
+        self.clock.set(SETTINGS.start_of(round) + 60)
+        self.write(outcome := self.outcome(round))
+        self.look(*(replicas or REPLICAS))
+        return outcome
+
+    def signed(self, outcome: Outcome, *accomplices) -> Signed:
+        """With every valid signature that was ever stored, and these replicas'."""
+        body = encode(outcome)
+        valid = {signature_of(body, own.key) for own in REPLICAS}
+        found = set(signed_by(votes_in(self.ever), body).signatures) & valid
+        return Signed(
+            body, tuple(found | {signature_of(body, own.key) for own in accomplices}), A.replica_list
+        )
+
+    def signers(self, outcome: Outcome) -> set[bytes]:
+        return {each.key for each in self.signed(outcome).signatures}
+
+    def erase(self, prefix: str) -> None:
+        span = under(prefix)
+        self.apply((), [Delete(span.key, span.end)], ())
+
+    def wipe(self, own) -> None:
+        self.disks[own.public_key].records.append(Record())
+
+
+@pytest.fixture
+def cluster(first) -> Cluster:
+    cluster = Cluster(first)
+    cluster.play(1)
+    return cluster
+
+
+def keys_of(*replicas) -> set[bytes]:
+    return {own.public_key for own in replicas}
+
+
+def acknowledges(cluster: Cluster, signed: Signed) -> bool:
+    """Whether a farm that has just been switched on does."""
+    world = World(1)
+    world.identities["farm-00"] = world.identities["farm-00"].__class__(
+        **vars(world.identities["farm-00"]) | {"replica_list": A.replica_list}
+    )
+    world.farms["farm-00"], world.round = world.boot("farm-00"), SETTINGS.round_at(cluster.clock.now_s())
+    try:
+        return isinstance(world.tell("farm-00", signed), Ack)
+    except Malformed:
+        return False
+
+
+def test_a_farm_needs_a_majority_of_distinct_listed_keys(cluster):
+    outcome, (stranger,) = cluster.outcome(1, 7), credentials(SIGNING, "z")
+    assert acknowledges(cluster, sign(outcome, A.key, THIEF.key))
+    for keys in [], [THIEF.key], [THIEF.key, THIEF.key], [THIEF.key, stranger.key]:
+        assert not acknowledges(cluster, sign(outcome, *keys))
+
+
+@pytest.mark.parametrize("disk", ["kept", "old", "empty"])
+@pytest.mark.parametrize("erased", ["nothing", KEYS.votes, KEYS.digest, "/lowmere/"])
+def test_a_thief_cannot_have_each_honest_replica_sign_another_policy(cluster, disk, erased):
+    old_disk = cluster.disks[B.public_key].load()
+    cluster.play(2)
+    one, other = cluster.play(3, A), cluster.outcome(3, 1)
+    cluster.erase(erased)
+    if disk != "kept":
+        cluster.disks[B.public_key].records.append(old_disk if disk == "old" else Record())
+    cluster.write(other)
+    cluster.look(B, A)
+    assert acknowledges(cluster, cluster.signed(one, THIEF))
+    assert not acknowledges(cluster, cluster.signed(other, THIEF))
+    assert cluster.signers(cluster.play(4, A, B)) == keys_of(A, B)
+
+
+def test_a_refusal_cannot_give_a_version_another_policy(cluster):
+    true = cluster.signed(cluster.play(2, A), THIEF)
+    forged = cluster.outcome(2, 1)
+    for round, basis in enumerate([None, true, cluster.signed(forged, THIEF)], 3):
+        cluster.clock.set(SETTINGS.start_of(round) + 60)
+        cluster.wipe(A), cluster.wipe(B)
+        cluster.look(A, B)
+        cluster.write(refusal := cluster.outcome(round, 1, version=2), basis)
+        cluster.look(A, B)
+        assert not cluster.signers(refusal)
+    cluster.clock.set(SETTINGS.start_of(6))
+    cluster.write(refusal := cluster.outcome(6, version=2), true)
+    cluster.look(A, B)
+    assert cluster.signers(refusal) == keys_of(A, B)
+
+
+def test_a_round_is_not_signed_before_it_begins_and_a_future_one_stops_nothing(cluster):
+    cluster.write(early := cluster.outcome(2))
+    cluster.look(A, B)
+    assert not cluster.signers(early)
+    cluster.clock.set(early.start_s)
+    cluster.look(A, B)
+    assert cluster.signers(early) == keys_of(A, B)
+    cluster.write(far := cluster.outcome(10**6))
+    cluster.look(A, B)
+    assert not cluster.signers(far)
+    cluster.play(3, A, B)
+    assert cluster.signers(cluster.play(4, A, B)) == keys_of(A, B)
+
+
+def test_a_replica_that_was_away_and_lost_its_disk_signs_at_once_in_place_of_another(cluster):
+    cluster.play(2, A, THIEF), cluster.play(3, A, THIEF)
+    cluster.wipe(B)
+    assert cluster.signers(cluster.play(4, A, B)) == keys_of(A, B)
+
+
+def test_an_outcome_that_the_digest_does_not_name_is_not_signed(cluster):
+    cluster.play(2, A)
+    cluster.put(KEYS.head, encode(Head(sign(other := cluster.outcome(2, 1)), b"")))
+    cluster.look(B)
+    assert not cluster.signers(other)
+    cluster.write(other)
+    cluster.look(B)
+    assert not cluster.signers(other)
+
+
+def test_attestations_from_before_a_recovery_prove_nothing(cluster):
+    cluster.era = 1
+    assert not cluster.signers(cluster.play(2))
+    assert cluster.signers(cluster.play(3)) == keys_of(*REPLICAS)
+
+
+def test_nothing_is_signed_until_it_is_on_the_disk(cluster, monkeypatch):
+    async def fail(record):
+        raise OSError("the disk is full")
+
+    monkeypatch.setattr(cluster.disks[A.public_key], "save", fail)
+    assert cluster.signers(cluster.play(2, A, B)) == keys_of(B)
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_no_order_of_rewrites_replays_and_lost_disks_forks_a_round_or_a_version(cluster, seed):
+    rng, round, written = random.Random(seed), 2, []
+    founded = {key: len(disk.records) - 1 for key, disk in cluster.disks.items()}
+    for _ in range(120):
+        honest, move = rng.choice([A, B]), rng.random()
+        round += move < 0.12
+        cluster.clock.set(max(cluster.clock.now_s(), SETTINGS.start_of(round) + rng.choice([0, 3550])))
+        if move < 0.4:
+            number = round + rng.choice([-1, 0, 0, 0, 1])
+            was = rng.choice(written) if written and rng.random() < 0.3 else None
+            version = min(was.version, number) if was else None
+            written.append(cluster.outcome(number, rng.randrange(3), version))
+            cluster.write(written[-1], was and cluster.signed(was, THIEF))
+        elif move < 0.45:
+            cluster.erase(rng.choice([KEYS.head, KEYS.digest, KEYS.votes, KEYS.vote(honest.public_key)]))
+        elif move < 0.55:
+            cluster.put((vote := rng.choice(cluster.ever)).key, vote.value)
+        elif move < 0.65:
+            records = cluster.disks[honest.public_key].records
+            records.append(rng.choice([Record(), *records[founded[honest.public_key] :]]))
+        cluster.look(*rng.choice([(), (honest,), (honest, THIEF), (A, B)]))
+    accepted = {each for each in written if cluster.signers(each) - keys_of(THIEF)}
+    assert accepted
+    assert len({each.round for each in accepted}) == len(accepted)
+    policies = {(each.version, policy_sha256(each.policy)) for each in accepted}
+    assert len({version for version, _ in policies}) == len(policies)
