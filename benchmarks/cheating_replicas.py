@@ -23,6 +23,7 @@ from lowmere.limits.worst_case import RECENT
 from lowmere.protocol.farm import FarmMachine, Identity, Moment, Saved
 from lowmere.protocol.messages import Check, Listing, Open, Query, Unmask
 from lowmere.protocol.policy import STARTING_POLICY, sum_layout
+from lowmere.protocol.replica_list import Credentials
 from lowmere.protocol.screen import MAX_CANDIDATES
 from lowmere.protocol.settings import outlook_at
 from lowmere.protocol.summing import MAX_CHECKS, outlook_digest, sum_terms
@@ -34,6 +35,7 @@ from lowmere.secagg.ranges import TOP_LEVEL, UNITS_PER_KW, from_total, lows_and_
 from lowmere.timebase import INTERVAL_S
 
 FEEDER, KEY = "feeder", bytes(32)
+REPLICA = Credentials.alone(KEY)
 CANDIDATES = MAX_CANDIDATES - 1  # The other sections of a sum take the room of one.
 COMPANIONS_KW = (MIN_SUM - 1) * TOP_LEVEL / UNITS_PER_KW  # each at the top of the narrowest range
 
@@ -65,7 +67,8 @@ class CheatingReplicas:
     def boot(self, site_id: str) -> None:
         secret, row = hashlib.sha256(site_id.encode()).digest(), self.fleet.row(site_id)
         card = self.cards[site_id] = sign_card(KEY, site_id, FEEDER, mask_public_key(secret))
-        identity = Identity(card, secret, public_key(KEY), public_key(KEY), self.timetable, self.floor_kw)
+        keys = public_key(KEY), REPLICA.cluster_key
+        identity = Identity(card, secret, *keys, self.timetable, REPLICA.replica_list, self.floor_kw)
         farm = FarmMachine(self.fleet.site(site_id), identity, self.disks.get(site_id, Saved()))
         farm.history.record(self.fleet.first_interval, self.demand_kw[row, :HISTORY], np.zeros(HISTORY))
         self.farms[site_id] = farm

@@ -15,6 +15,7 @@ from msgspec import inspect
 from lowmere.coordinator.monitoring.farm_reports import ReportCounts, ReportGroup
 from lowmere.coordinator.monitoring.progress import Progress, Roll
 from lowmere.coordinator.presence import Beat
+from lowmere.farm.key_files import NewKeys
 from lowmere.limits.state import State
 from lowmere.protocol.codec import FORMAT, NewerFormat, decode, decode_json, encode, encode_json
 from lowmere.protocol.farm import Saved
@@ -24,7 +25,9 @@ from lowmere.protocol.meter_messages import FromMeter, ToMeter
 from lowmere.protocol.orders import Orders
 from lowmere.protocol.outcome import Outcome
 from lowmere.protocol.records import Entry
+from lowmere.protocol.replica_list import ReplicaList
 from lowmere.protocol.settings import Prices, TemporaryCap, Timings
+from lowmere.protocol.signer import Digest, Vote
 from lowmere.store.backup import Backup
 from lowmere.store.catalogue import Founding
 from lowmere.store.changes import Change
@@ -45,6 +48,8 @@ RECORDS = [Backup, Beat, Change, Enrolment, Founding, Gap, Orders, Outcome, Pric
 RECORDS += [Saved, State, Status, TemporaryCap, Tip, Token]
 RECORDS += [ReportCounts, ReportGroup]
 RECORDS += [MeterEnrolment, MeterToken]
+RECORDS += [NewKeys]
+RECORDS += [Digest, ReplicaList, Vote]
 KINDS = {kind.__name__: kind for kind in UNIONS + RECORDS}
 # Their fields are checked against each other. Peer is a table of the config too, so it can't gain a field.
 FIXED = {

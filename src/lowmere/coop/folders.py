@@ -10,17 +10,19 @@ from pathlib import Path
 from lowmere.config import write_config
 from lowmere.coop.keys import CoopKeys
 from lowmere.coordinator.config import ApiConfig, ReplicaConfig, read_replica_config
+from lowmere.coordinator.signing import Record, RecordFile
 from lowmere.errors import UserError
 from lowmere.farm.config import FarmConfig
 from lowmere.grid.site import Site
-from lowmere.meter.config import MeterConfig
+from lowmere.meter.config import REPLICA_LIST, MeterConfig
 from lowmere.protocol.codec import encode
+from lowmere.protocol.messages import SignedReplicaList
 from lowmere.protocol.settings import Settings
 from lowmere.secagg.cards import mask_public_key, public_key, sign_card
 from lowmere.store.catalogue import Founding
 from lowmere.store.member.config import MemberConfig, Peer
 from lowmere.store.member.recovery import mark_new_cluster
-from lowmere.trust.authority import write_certificate, write_secret
+from lowmere.trust.authority import write_certificate, write_key, write_secret
 from lowmere.trust.tls import TlsFiles
 
 DEFAULT_PORT = 7400
@@ -84,15 +86,28 @@ def write_replica(
     listen_host: str,
 ) -> Path:
     """For a new cluster. Returns the path of the config."""
-    path = _write_replica(folder, keys, server, [each.peer() for each in servers], listen_host, founding)
-    mark_new_cluster(read_replica_config(path).member)
+    peers, replica_list = [each.peer() for each in servers], keys.first_list(each.name for each in servers)
+    path = _write_replica(folder, keys, server, peers, listen_host, founding, replica_list)
+    member = read_replica_config(path).member
+    mark_new_cluster(member)
+    RecordFile(member.data_dir).write(Record(is_complete=True))
     return path
 
 
-def write_later_replica(folder: Path, keys: CoopKeys, server: Server, peers: Sequence[Peer]) -> Path:
-    """For one that is added or replaces another. It gets nothing that a cluster could be founded with."""
-    others = [peer for peer in peers if peer.name != server.name]
-    return _write_replica(folder, keys, server, [*others, server.peer()], server.listen_host, None)
+def write_later_replica(
+    folder: Path,
+    keys: CoopKeys,
+    server: Server,
+    peers: Sequence[Peer],
+    replica_list: SignedReplicaList,
+    since: int,
+) -> Path:
+    """For one that is added or replaces another. It gets nothing that a cluster could be founded with.
+
+    It gets the keys of list number `since`. A newcomer is not in `replica_list` until it is admitted.
+    """
+    peers = [*(peer for peer in peers if peer.name != server.name), server.peer()]
+    return _write_replica(folder, keys, server, peers, server.listen_host, None, replica_list, since)
 
 
 def _write_replica(
@@ -102,12 +117,17 @@ def _write_replica(
     peers: Sequence[Peer],
     listen_host: str,
     founding: Founding | None,
+    replica_list: SignedReplicaList,
+    since: int = 1,
 ) -> Path:
     folder.mkdir(mode=0o700, parents=True)
-    keys.replicas.issue(server.name, folder / "replica", hosts=[server.host, "127.0.0.1"])
+    own = keys.of_replica(server.name, since)
+    write_key(folder / "replica.key", own.tls)
+    (folder / "replica.crt").write_bytes(own.certificates(server.host))
+    (folder / "replica-list").write_bytes(encode(replica_list))
     write_certificate(folder / "replicas.crt", keys.replicas.certificate)
     keys.farms.save(folder / "farms")
-    write_secret(folder / "signing.key", keys.signing)
+    write_secret(folder / "signing.key", own.signing)
     if founding:
         (folder / "founding").write_bytes(encode(founding))
     member = MemberConfig(
@@ -125,6 +145,8 @@ def _write_replica(
         farm_port=server.farm_port,
         workers=server.workers,
         signing_key="signing.key",
+        cluster_key=public_key(keys.signing).hex(),
+        replica_list="replica-list",
         enrolment_key=public_key(keys.enrolment).hex(),
         founding="founding" if founding else None,
         farm_tls=TlsFiles("replica.crt", "replica.key", "farms.crt"),
@@ -162,6 +184,7 @@ def write_farm(
         ).signature.hex(),
         enrolment_key=public_key(keys.enrolment).hex(),
         cluster_key=public_key(keys.signing).hex(),
+        replica_list=encode(keys.first_list(server.name for server in servers)).hex(),
         epoch_s=settings.epoch_s,
         round_s=settings.round_s,
         site=site,
@@ -180,5 +203,7 @@ def write_meter(
     keys.farms.issue(meter_id, folder / "meter", meter_of=feeder_id)
     write_certificate(folder / "replicas.crt", keys.replicas.certificate)
     replicas = tuple(f"{server.host}:{server.farm_port}" for server in servers)
-    write_config(folder / "meter.toml", MeterConfig(feeder_id, meter_id, cap_kw, replicas))
+    (folder / REPLICA_LIST).write_bytes(encode(keys.first_list(server.name for server in servers)))
+    config = MeterConfig(feeder_id, meter_id, cap_kw, replicas, public_key(keys.signing).hex())
+    write_config(folder / "meter.toml", config)
     return folder / "meter.toml"

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from lowmere.config import Hex, read_config
 from lowmere.store.member.config import MemberConfig
 from lowmere.trust.authority import Authority, load_key
+from lowmere.trust.kept_list import KeptList
 from lowmere.trust.tls import TlsFiles
 
 
@@ -40,13 +41,20 @@ class ReplicaConfig(Struct, frozen=True, forbid_unknown_fields=True):
     host: str  # as farms reach it
     farm_port: Annotated[int, Meta(ge=1, le=65535)]  # worker n listens on this port plus n
     workers: Annotated[int, Meta(ge=1, le=64)]
-    signing_key: str  # path
+    signing_key: str  # path of its own
+    cluster_key: Hex  # public; checks the replica list
+    replica_list: (
+        str  # path of the highest that it has seen; workers replace it with a newer one from the store
+    )
     enrolment_key: Hex  # public
     farm_tls: TlsFiles
     farm_authority_key: str  # path of the key behind farm_tls.trusted, for farms that join or renew
     api: ApiConfig
     member: MemberConfig
     founding: str | None = None  # a founder's: path of the settings and rosters that the cluster starts with
+
+    def kept_list(self) -> KeptList:
+        return KeptList(bytes.fromhex(self.cluster_key), Path(self.replica_list))
 
     def farm_authority(self) -> Authority:
         certificate = x509.load_pem_x509_certificate(Path(self.farm_tls.trusted).read_bytes())
@@ -61,6 +69,7 @@ def read_replica_config(path: Path) -> ReplicaConfig:
     return replace(
         config,
         signing_key=str(folder / config.signing_key),
+        replica_list=str(folder / config.replica_list),
         founding=config.founding and str(folder / config.founding),
         farm_tls=config.farm_tls.within(folder),
         farm_authority_key=str(folder / config.farm_authority_key),
@@ -70,5 +79,7 @@ def read_replica_config(path: Path) -> ReplicaConfig:
             data_dir=str(folder / member.data_dir),
             lineup_file=str(folder / member.lineup_file),
             tls=member.tls.within(folder),
+            cluster_key=config.cluster_key,
+            replica_list=str(folder / config.replica_list),
         ),
     )

@@ -12,12 +12,18 @@ from lowmere.clock import Clock
 from lowmere.config import BadConfig, Hex, naming, read_config
 from lowmere.farm.disk import Disk
 from lowmere.farm.drivers import Driver, Farm, open_driver
+from lowmere.farm.key_files import KeyFiles
+from lowmere.farm.status import is_claimed
 from lowmere.grid.site import Amount, Battery, Site
+from lowmere.protocol.codec import Malformed, decode
 from lowmere.protocol.farm import Identity
+from lowmere.protocol.messages import SignedReplicaList
+from lowmere.protocol.replica_list import verify_list
 from lowmere.protocol.settings import Seconds
 from lowmere.protocol.timetable import Timetable
 from lowmere.secagg.cards import Card, mask_public_key
 from lowmere.trust.checks import check_file, check_folder, check_tls
+from lowmere.trust.kept_list import KeptList
 from lowmere.trust.tls import TlsFiles
 
 
@@ -26,9 +32,11 @@ class FarmConfig(Struct, frozen=True, forbid_unknown_fields=True):
     replicas: Annotated[tuple[str, ...], Meta(min_length=1)]  # host:port
     data_dir: str
     secret: str  # path of 32 random bytes
-    card_signature: Hex
+    card_signature: Hex  # as it joined; a rotation's overrides this
     enrolment_key: Hex
     cluster_key: Hex
+    # In hex, as it joined. A later one overrides this.
+    replica_list: Annotated[str, Meta(pattern=r"^([0-9a-f]{2})+\Z")]
     epoch_s: float  # when round 1 started
     round_s: Seconds
     site: Site  # as it joined; a later listing is kept in data_dir, and overrides this within limits
@@ -38,13 +46,24 @@ class FarmConfig(Struct, frozen=True, forbid_unknown_fields=True):
     shadow: bool = False  # compute everything, and command nothing
     driver: dict[str, Any] | None = None  # see drivers/
 
+    def key_files(self) -> KeyFiles:
+        return KeyFiles(self.secret, self.tls)
+
+    def kept_list(self) -> KeptList:
+        """Beside its certificates, so that an old or empty data folder brings back no revoked replica."""
+        path = Path(self.tls.trusted).with_name("replica-list")
+        return KeptList(bytes.fromhex(self.cluster_key), path, self._first_list())
+
+    def _first_list(self) -> SignedReplicaList:
+        return decode(bytes.fromhex(self.replica_list), SignedReplicaList)
+
     def identity(self) -> Identity:
         secret = Path(self.secret).read_bytes()
-        card = Card(
-            self.site.site_id, self.feeder_id, mask_public_key(secret), bytes.fromhex(self.card_signature)
-        )
+        signature = self.key_files().rotations().card_signature or bytes.fromhex(self.card_signature)
+        card = Card(self.site.site_id, self.feeder_id, mask_public_key(secret), signature)
         keys = bytes.fromhex(self.enrolment_key), bytes.fromhex(self.cluster_key)
-        return Identity(card, secret, *keys, Timetable(self.epoch_s, self.round_s), self.least_noise_kw)
+        timetable = Timetable(self.epoch_s, self.round_s)
+        return Identity(card, secret, *keys, timetable, self._first_list(), self.least_noise_kw)
 
 
 def read_farm_config(path: Path) -> FarmConfig:
@@ -69,7 +88,7 @@ def _refuse_nul(key: str, value: object) -> None:
 
 
 def check_farm(path: Path, config: FarmConfig) -> None:
-    """All that could stop a controller later, or mislead it."""
+    """All that could stop a controller later, or mislead it. It finishes an interrupted rotation."""
     with naming(path):
         _check_site(tomllib.loads(path.read_text())["site"])
         for address in config.replicas:
@@ -82,15 +101,24 @@ def check_farm(path: Path, config: FarmConfig) -> None:
         for key, least, most in (("epoch_s", 0, 2**40), ("round_s", 0.001, 2**40)):
             if not least <= (value := getattr(config, key)) <= most:
                 raise BadConfig(f"`{key}` is {value}, but must be between {least} and {most}")
-        check_file("secret", config.secret, 32)
-        check_tls("tls", config.tls)
         check_folder("data_dir", config.data_dir)
         try:
             Path(config.data_dir).mkdir(mode=0o700, parents=True, exist_ok=True)
         except OSError as error:
             raise BadConfig(f"`data_dir`: can't make {config.data_dir}: {error.strerror}") from None
         Disk(Path(config.data_dir)).check_format()
-        identity = config.identity()
+        try:
+            if not is_claimed(Path(config.data_dir)):  # A running controller may be rotating them now.
+                config.key_files().finish()
+        except (OSError, Malformed) as error:
+            raise BadConfig(f"can't finish rotating the keys: {error}") from None
+        check_file("secret", config.secret, 32)
+        check_tls("tls", config.tls)
+        try:
+            identity = config.identity()
+            verify_list(identity.replica_list, identity.cluster_key)
+        except Malformed as error:
+            raise BadConfig(f"`replica_list` is damaged, or does not fit `cluster_key`: {error}") from None
         if not identity.card.is_signed_by(identity.enrolment_key):
             raise BadConfig(
                 "`card_signature` does not fit `site.site_id`, `feeder_id`, `secret` and `enrolment_key`"

@@ -15,8 +15,9 @@ import msgspec
 from lowmere.config import BadConfig, config_bytes, read_config
 from lowmere.errors import Unavailable, UserError
 from lowmere.farm.config import FarmConfig
+from lowmere.farm.key_files import INVITATION
 from lowmere.files import sync_folder, write_atomically
-from lowmere.protocol.codec import Malformed
+from lowmere.protocol.codec import Malformed, encode
 from lowmere.protocol.joining import JOIN_PATH, Admission, Application, Token
 from lowmere.secagg.cards import Card, mask_public_key, public_key
 from lowmere.trust.authority import key_pem, load_key, new_key, public_der
@@ -143,6 +144,8 @@ def _settle(
         raise UserError(
             f"the replica's `round_s` is {admission.round_s:g}, but the token's is {token.round_s:g}"
         )
+    if token.cluster_key not in (b"", admission.cluster_key):  # Or it could list replicas of its own.
+        raise UserError("the replica named a cluster key that is not the one in this token")
     config = FarmConfig(
         feeder_id=card.feeder_id,
         replicas=admission.replicas,
@@ -151,6 +154,7 @@ def _settle(
         card_signature=card.signature.hex(),
         enrolment_key=admission.enrolment_key.hex(),
         cluster_key=admission.cluster_key.hex(),
+        replica_list=encode(admission.replica_list).hex(),
         epoch_s=admission.epoch_s,
         round_s=admission.round_s,
         site=admission.site,
@@ -161,6 +165,7 @@ def _settle(
     )
     for name in KEY_FILES:
         write_atomically(folder / name, (_pending_keys(token, folder) / name).read_bytes(), 0o600)
+    write_atomically(folder / INVITATION, encode(token.invitation), 0o600)
     write_atomically(folder / "farm.crt", admission.certificate)
     write_atomically(folder / "replicas.crt", admission.trusted)
     write_atomically(folder / "farm.toml", config_bytes(config))

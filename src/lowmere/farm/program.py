@@ -17,13 +17,16 @@ from lowmere.farm.live.refitting import RefittingDriver
 from lowmere.farm.records.logbook import LOCK_WAIT_S, Logbook
 from lowmere.farm.records.scribe import SEND_WAIT_S, Scribe
 from lowmere.farm.renewal import keep_renewed
+from lowmere.farm.rotation import KeyRotator
 from lowmere.farm.status import ImportLimit, Live, Step, answering
 from lowmere.grid.prices import prices
 from lowmere.grid.site import DAY, Site
 from lowmere.protocol import local
 from lowmere.protocol.messages import HealthReport
+from lowmere.trust.websocket import keep_asking_for_lists
 
 HEALTH_EVERY_S = 1.0
+ASK_FOR_LISTS_S = 3600.0  # the longest that a revoked replica can keep a farm that is connected to it
 
 
 class Program:
@@ -32,8 +35,9 @@ class Program:
         self._started_s = clock.uptime_s()
         self._scribe = Scribe(Logbook(Path(config.data_dir)), clock)
         self._tls = config.tls.client()
-        self._dial = self._scribe.recording(dialler(self._tls))
-        self.controller = Controller(config, clock, self._dial)
+        self._kept = config.kept_list()
+        self._dial = self._scribe.recording(dialler(self._tls, self._kept))
+        self.controller = Controller(config, clock, self._dial, kept=self._kept)
         driver = RefittingDriver(driver_for, self.controller.machine)
         self.loop = Loop(self.controller, driver, self._scribe, clock, config.shadow)
 
@@ -46,7 +50,10 @@ class Program:
                 tasks.create_task(
                     keep_renewed(self._config, self.controller.link.addresses, self._dial, self._tls)
                 )
+                tasks.create_task(KeyRotator(self._config, self.controller, self._dial, self._tls).run())
                 tasks.create_task(self.loop.run())
+                addresses = self.controller.link.addresses.all
+                tasks.create_task(keep_asking_for_lists(addresses, self._tls, self._kept, ASK_FOR_LISTS_S))
                 tasks.create_task(self.loop.keep_recalling())
                 tasks.create_task(self._scribe.keep_writing())
                 tasks.create_task(self.keep_reporting_health())

@@ -8,6 +8,7 @@ from msgspec import Meta, Struct
 
 from lowmere.grid.site import Amount, Site
 from lowmere.protocol.codec import Malformed, decode, encode
+from lowmere.protocol.messages import SignedReplicaList
 from lowmere.protocol.settings import Seconds
 from lowmere.secagg.cards import Card, Invitation
 
@@ -34,6 +35,7 @@ class Token(_Printable, frozen=True):
     invitation: Invitation
     urls: tuple[str, ...]  # of the replicas' APIs
     trusted: bytes  # DER: the authorities behind those; if empty, the system's
+    cluster_key: bytes = b""  # public, so that the replica that answers can't name one of its own
     # What the farm will hold the replicas to, so it can't be taken from their answer.
     least_noise_kw: Amount = 0.0  # in any sum
     round_s: Seconds = 3600.0  # A round has a budget of checks.
@@ -61,6 +63,8 @@ class MeterAdmission(Struct, frozen=True):
     replicas: tuple[str, ...]  # where it asks for its feeder's owner
     certificate: bytes  # PEM
     trusted: bytes  # PEM: the replicas' authority
+    cluster_key: bytes
+    replica_list: bytes  # signed and encoded
 
 
 class Application(Struct, frozen=True):
@@ -80,3 +84,4 @@ class Admission(Struct, frozen=True):
     cluster_key: bytes
     epoch_s: float  # when round 1 started
     round_s: Seconds
+    replica_list: SignedReplicaList

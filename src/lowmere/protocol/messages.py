@@ -16,6 +16,7 @@ from lowmere.secagg.ranges import Connection
 
 MAX_FARM_MESSAGE_BYTES = 64 * 2**10
 MAX_COORDINATOR_MESSAGE_BYTES = 8 * 2**20  # a keeper's list of cards for the largest feeder
+MAX_KEY_CHANGES = 128  # in a Hello
 LEVEL_STEPS, STEPS_PER_S = 1024, 64  # An owner rounds a signal's level and time down to these.
 
 Number = Annotated[int, Meta(ge=0, lt=2**31)]
@@ -39,12 +40,21 @@ class Message(Struct, frozen=True, array_like=True, tag=True):
 # Making and keeping a connection.
 
 
+class KeyChange(Struct, frozen=True, array_like=True):
+    """One rotation of a farm's keys: see key_changes.py."""
+
+    old_key: bytes  # the TLS key that was given up, as DER
+    mask_key: bytes  # the new one
+    signature: bytes  # by `old_key`, of `mask_key` and the new TLS key
+
+
 class Hello(Message, frozen=True):
     card: Card
     rebooted: bool  # It has heard no outcome since it started, so its disk may be old.
     lost: Address | None = None  # the owner that it can no longer reach
     site: Site | None = None  # the share and battery that it goes by
     wall_s: float | None = None  # its clock, by which the owner judges its own
+    key_changes: Annotated[tuple[KeyChange, ...], Meta(max_length=MAX_KEY_CHANGES)] = ()  # oldest first
 
 
 class Welcome(Message, frozen=True):
@@ -52,6 +62,13 @@ class Welcome(Message, frozen=True):
     # how long a silence may last, when a message is due, before the farm asks why
     patience_s: Annotated[float, Meta(gt=0, le=86400)]
     replicas: tuple[tuple[Address, ...], ...] = ()  # each one's workers, since replicas are added and moved
+
+
+class SignedReplicaList(Message, frozen=True):
+    """The co-op's list of its replicas: see replica_list.py."""
+
+    body: bytes
+    signature: bytes
 
 
 class Redirect(Message, frozen=True):
@@ -111,10 +128,17 @@ class Renew(Message, frozen=True):
     """In place of Hello, to any worker."""
 
     card: Card
+    tls_key: bytes = b""  # as DER, for a rotation; by default, the key that the farm connected with
 
 
 class Renewed(Message, frozen=True):
-    certificate: bytes  # PEM
+    certificate: bytes  # PEM, followed by its authority's
+
+
+class Rotate(Message, frozen=True):
+    """The operator asks the farm to replace its keys, if its mask key is still this one."""
+
+    mask_key: bytes
 
 
 # A round.
@@ -207,11 +231,17 @@ class Masks(Message, frozen=True):
     total: bytes
 
 
+class Signature(Struct, frozen=True, array_like=True):
+    key: bytes  # a replica's public signing key
+    value: bytes
+
+
 class Signed(Message, frozen=True):
     """A round's outcome: see outcome.py."""
 
     body: bytes
-    signature: bytes
+    signatures: Annotated[tuple[Signature, ...], Meta(max_length=32)] = ()
+    replica_list: SignedReplicaList | None = None  # of which they are a majority
 
 
 class FallBack(Message, frozen=True):
@@ -279,9 +309,9 @@ def shortened(signal: Signal) -> Signal | ShortSignal:
 
 FromFarm = Hello | Renew | Noted | Ping | HealthReport | Update | Draw | Sketch | Masks | Ack | Held
 Instruction = (
-    Listing | Open | Meet | Check | Query | Unmask | Signed | FallBack | Signal
+    SignedReplicaList | Listing | Open | Meet | Check | Query | Unmask | Signed | FallBack | Signal
 )  # what a farm's machine acts on
-ToFarm = Welcome | Renewed | Redirect | Pong | Rejected | Receipt | Instruction
+ToFarm = Welcome | Renewed | Rotate | Redirect | Pong | Rejected | Receipt | Instruction
 
 
 def from_farm(data: bytes) -> FromFarm:

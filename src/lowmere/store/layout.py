@@ -12,6 +12,7 @@ operators             who may use the API
 changes/NUMBER        who changed what, in the order that it was stored; kept for ever
 notice                empty; its revision tells workers that something was changed
 gap                   the first round after the last restore or recovery
+replica-list          the highest signed list of the replicas and their keys
 workers/W             a worker's latest sign of life
 owners/F              the worker that runs the feeder; the key's revision is its fence
 progress/F            its round so far, and how many farms are missing; for show, and can be lost
@@ -22,6 +23,8 @@ live/F                a metered feeder's real draw and signal, each second; like
 tip/F                 names the last entry of the feeder's log
 log/F/ROUND/N         the entries of recent rounds
 head/F                the last outcome and the merge rule's state
+digest/F              names the outcome to sign; replicas count its writes
+votes/F/KEY           a replica's signature of that outcome, or its refusal
 evidence/F/ROUND      why a recent round ended as it did
 versions/F/VERSION    the SHA-256 of the policy; kept for ever
 """
@@ -35,6 +38,7 @@ OPERATORS = ROOT + "operators"
 CHANGES = ROOT + "changes/"
 NOTICE = ROOT + "notice"
 GAP = ROOT + "gap"
+REPLICA_LIST = ROOT + "replica-list"
 WORKERS = ROOT + "workers/"
 OWNERS = ROOT + "owners/"
 ORDERS = ROOT + "orders/"
@@ -43,6 +47,8 @@ REPORT_COUNTS = ROOT + "report-counts/"
 LIVE = ROOT + "live/"
 TIPS = ROOT + "tip/"
 HEADS = ROOT + "head/"
+DIGESTS = ROOT + "digest/"
+VOTES = ROOT + "votes/"
 EVIDENCE = ROOT + "evidence/"
 VERSIONS = ROOT + "versions/"
 TARIFF = ROOT + "tariff/"
@@ -75,6 +81,11 @@ class FeederKeys:
         self.live = LIVE + name
         self.tip = TIPS + name
         self.head = HEADS + name
+        self.digest = DIGESTS + name
+        self.votes = f"{VOTES}{name}/"
+
+    def vote(self, signing_key: bytes) -> str:
+        return self.votes + signing_key.hex()
 
     def entry(self, round: int, number: int = 0) -> str:
         return f"{ROOT}log/{self._name}/{round:010}/{number:06}"

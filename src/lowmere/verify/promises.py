@@ -20,7 +20,7 @@ PROMISES = {
 
 
 class Claim(Enum):
-    SIGNED = "P1", "outcomes received bear the cluster's signature"
+    SIGNED = "P1", "outcomes received bear the signatures of a majority of replicas"
     ONE_OUTCOME = "P1", "rounds have one outcome"
     ONE_POLICY = "P1", "versions have one policy"
     STORED_FIRST = "P1", "outcomes received are the ones that the store holds"
@@ -74,7 +74,7 @@ class Claim(Enum):
     NAMED = "P7", "rounds name only farms that the faults file spoils or makes lie"
     IN_RANGE = "P7", "sums hold no farm whose values are outside its connection"
 
-    SIGNAL = "P8", "signals received bear the cluster's signature, and a level from -1 to 1"
+    SIGNAL = "P8", "signals received bear a listed replica's signature, and a level from -1 to 1"
     LEASE = "P8", "signals were issued by the owner, or within 3 s of its being replaced"
     BOLD_LIMIT = "P8", "charging steps stay under the bold limit"
     FIRM_LIMIT = "P8", "charging steps with no fresh signal for their outcome stay under the firm limit"

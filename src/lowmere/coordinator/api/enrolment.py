@@ -1,8 +1,9 @@
-"""Who may speak for a farm: invitations, joining, and revocation."""
+"""Who may speak for a farm: invitations, joining, rotation and revocation."""
 
 import dataclasses
 import zlib
 from collections import defaultdict
+from collections.abc import Iterable
 from pathlib import Path
 from typing import Annotated
 
@@ -13,14 +14,15 @@ from msgspec import Meta, Struct
 from msgspec.structs import replace
 
 from lowmere.coordinator.api.clock import check_clock_against_rounds
-from lowmere.coordinator.api.feeders import home_of, register_of
+from lowmere.coordinator.api.feeders import home_of, named_feeders, register_of
 from lowmere.coordinator.api.routes import Call, Conflict, Done, NotFound, Routes
 from lowmere.coordinator.presence import Beat
+from lowmere.coordinator.signing import read_credentials
 from lowmere.errors import UserError
 from lowmere.protocol.codec import decode, encode
 from lowmere.protocol.joining import JOIN_PATH, Admission, Application
 from lowmere.protocol.settings import Settings
-from lowmere.secagg.cards import Key, public_key
+from lowmere.secagg.cards import Key
 from lowmere.secagg.noise import NoiseFloor
 from lowmere.store import layout
 from lowmere.store.client import Get, Put, StoreUnavailable, under
@@ -28,6 +30,7 @@ from lowmere.store.gap import gap_in
 from lowmere.store.member.lineup import current_peers
 from lowmere.store.meters import MeterEnrolment
 from lowmere.store.register import Enrolment, Register
+from lowmere.store.replica_list import exchange_replica_list
 from lowmere.trust.authority import certificate_pem, fingerprint
 
 routes = Routes()
@@ -99,18 +102,22 @@ async def join(call: Call, body: Application) -> Admission:
             each.mask_key == card.key for each in register.enrolments.values()
         ):
             raise UserError("the card's mask key is unusable, or has been used before")
-        joined = replace(enrolment, key=key, mask_key=card.key, revoked=False, invited_until_s=0.0)
+        joined = replace(
+            enrolment, key=key, mask_key=card.key, revoked=False, invited_until_s=0.0, must_rotate=False
+        )
         if await _store(call, f"farm {site_id}", "joined", register, {site_id: joined}):
             break
     gaps, (stored,) = await call.client.read(Get(layout.GAP), Get(layout.SETTINGS))
     site, settings = register.sites[site_id], decode(stored.value, Settings)
+    own = read_credentials(call.config)
     return Admission(
         site=site if call.clock.now_s() >= gap_in(gaps).no_rises_until_s else replace(site, share_kw=0.0),
         replicas=doors,
         certificate=certificate_pem(call.config.farm_authority().sign(site_id, tls_key)),
         trusted=Path(call.config.member.tls.trusted).read_bytes(),
         enrolment_key=enrolment_key,
-        cluster_key=public_key(Path(call.config.signing_key).read_bytes()),
+        cluster_key=own.cluster_key,
+        replica_list=await exchange_replica_list(call.client, own.replica_list, own.cluster_key),
         epoch_s=settings.epoch_s,
         round_s=settings.round_s,
     )
@@ -126,6 +133,37 @@ async def revoke_farm(call: Call, site_id: str) -> Done:
             return Done(
                 f"{site_id} is shut out. It keeps its share, and can be invited to join with new keys."
             )
+
+
+@routes.post("/api/v1/farms/{site_id}/rotate", role="operator")
+async def rotate_farm(call: Call, site_id: str) -> Done:
+    """Ask a farm to replace its keys. It does so when it is next connected, and the old ones are refused."""
+    while True:
+        register = await home_of(call, site_id)
+        if not (asked := _asked_to_rotate(register, [site_id])):
+            raise Conflict(f"{site_id} has not joined by token, or is revoked, so it has no keys to rotate")
+        if await _store(call, call.who, f"asked farm {site_id} to rotate its keys", register, asked):
+            return Done(f"{site_id} is asked to rotate its keys. `lowmere farms list` shows until it has.")
+
+
+@routes.post("/api/v1/rotate-farms", role="operator")
+async def rotate_farms(call: Call) -> Done:
+    """Ask every farm that has joined, and is not revoked, to replace its keys."""
+    count = 0
+    for feeder_id in await named_feeders(call.client, None):
+        while asked := _asked_to_rotate(register := await register_of(call, feeder_id), register.sites):
+            what = f"asked {len(asked)} farm(s) of feeder {feeder_id} to rotate their keys"
+            if await _store(call, call.who, what, register, asked):
+                count += len(asked)
+                break
+    return Done(f"{count} farm(s) are asked to rotate their keys. `lowmere farms list` shows which have not.")
+
+
+def _asked_to_rotate(register: Register, site_ids: Iterable[str]) -> dict[str, Enrolment]:
+    enrolments = ((site_id, register.of(site_id)) for site_id in site_ids)
+    return {
+        name: replace(each, must_rotate=True) for name, each in enrolments if each.key and not each.revoked
+    }
 
 
 def must_be_open(what: str, enrolment: Enrolment | MeterEnrolment, key: bytes, now_s: float) -> None:
