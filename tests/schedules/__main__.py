@@ -1,13 +1,11 @@
-"""python -m tests.schedules [--first SEED] [--count N] [--jobs N] [--live] [--trace]"""
+"""python -m tests.schedules [--first SEED] [--count N] [--jobs N] [--live | --hostile] [--trace]"""
 
 import argparse
 import os
 import sys
 import time
 
-from tests.schedules.live import LiveSchedule
-from tests.schedules.schedule import Schedule
-from tests.schedules.sweep import describe, sweep
+from tests.schedules.sweep import describe, schedule_of, sweep
 
 
 def main() -> int:
@@ -16,16 +14,17 @@ def main() -> int:
     parser.add_argument("--count", type=int, default=10_000)
     parser.add_argument("--jobs", type=int, default=os.cpu_count())
     parser.add_argument("--live", action="store_true", help="schedules of a metered feeder's live signal")
+    parser.add_argument("--hostile", action="store_true", help="with a hostile farm, and prying questions")
     parser.add_argument("--trace", action="store_true", help="run the first seed alone, and print its events")
     options = parser.parse_args()
     if options.trace:
         options.count = options.jobs = 1
-        schedule = LiveSchedule(options.first) if options.live else Schedule(options.first)
+        schedule = schedule_of(options.first, options.live, options.hostile)
         for index, (now_s, event) in enumerate(schedule.run()):
             print(f"{index:5} {now_s:8.3f} {describe(event)}")
     started_s = time.monotonic()
     seeds = range(options.first, options.first + options.count)
-    failures, tally = sweep(seeds, options.jobs, live=options.live)
+    failures, tally = sweep(seeds, options.jobs, live=options.live, hostile=options.hostile)
     for name, count in sorted(tally.items()):
         print(f"{count:10,} {name}")
     print(*failures, f"{len(failures)} failed, in {time.monotonic() - started_s:.0f} s", sep="\n")

@@ -1,24 +1,41 @@
 """Holds a history against the promises. It reads events in order, so "before" needs no clock."""
 
 from collections import defaultdict
+from collections.abc import Iterable
 from dataclasses import dataclass, field
+from functools import cache
 
 import numpy as np
 
-from lowmere.grid.arrays import unpack
+from lowmere.grid.arrays import Floats, unpack
 from lowmere.grid.site import DAY
 from lowmere.learning.rules import rule_named
 from lowmere.learning.update import LocalUpdate
 from lowmere.protocol.codec import decode
 from lowmere.protocol.farm import Saved
-from lowmere.protocol.messages import Ack, Check, Draw, Masks, Open, Receipt, Rejected, Signed, Unmask, Update
+from lowmere.protocol.messages import (
+    Ack,
+    Check,
+    Draw,
+    Masks,
+    Open,
+    Query,
+    Receipt,
+    Rejected,
+    Signed,
+    Sketch,
+    Unmask,
+    Update,
+)
 from lowmere.protocol.outcome import Outcome, policy_sha256
 from lowmere.protocol.policy import STARTING_POLICY, Policy
-from lowmere.protocol.records import Accepted, Attempted, Decided, Evidence, Opened, Sealed, Summed
+from lowmere.protocol.records import Accepted, Attempted, Decided, Evidence, Opened, Sealed, Summed, Verified
+from lowmere.verify import unmasking
+from lowmere.verify.sums import candidates_in
 from tests.schedules import history as events
 from tests.schedules import workload
 
-FEWEST_IN_A_SUM = 8
+FEWEST_IN_A_SUM, MOST_CHECKS = 8, 6
 FALLBACK_AFTER_S = 3.5 * 3600
 NOISE_TAIL = 30
 
@@ -39,7 +56,9 @@ class Round:
     sealed: bool = False
     attempts: dict[int, int] = field(default_factory=dict)  # and whose each is
     sums: dict[int, tuple[str, ...]] = field(default_factory=dict)
-    noise_kw: float = 0.0
+    passed: dict[int, tuple[str, ...]] = field(default_factory=dict)  # of each sum's farms
+    checks: dict[int, Check] = field(default_factory=dict)
+    challenges: dict[int, int] = field(default_factory=dict)
     decided: Decided | None = None
 
 
@@ -48,9 +67,15 @@ class Farm:
     updates: set[Update] = field(default_factory=set)
     acknowledged: Ack = field(default_factory=lambda: Ack(0, 0))
     outcomes_saved: set[int] = field(default_factory=set)
+    answers: dict[tuple[type, int, int], Draw | Sketch | Masks] = field(default_factory=dict)  # the first
     # Since it booted:
     saved: Saved | None = None
     draws: dict[tuple[int, int], Draw] = field(default_factory=dict)
+
+
+@cache
+def _unmasker(site_id: str) -> unmasking.Unmasker:
+    return unmasking.Unmasker(site_id, workload.secret(site_id))
 
 
 def check(history: events.History, checker: "Checker") -> None:
@@ -63,7 +88,7 @@ def check(history: events.History, checker: "Checker") -> None:
 
 
 class Checker:
-    def __init__(self) -> None:
+    def __init__(self, hostile: Iterable[str] = ()) -> None:
         self.now_s = 0.0
         self._fence = self._calm_from = 0
         self._rounds: dict[int, Round] = {}
@@ -71,6 +96,7 @@ class Checker:
         self._outcomes: dict[Signed, Outcome] = {}
         self._version, self._policy = 0, STARTING_POLICY
         self._rosters: list[frozenset[str]] = []
+        self._hostile = set(hostile)
 
     def see(self, event: object) -> None:
         match event:
@@ -117,9 +143,12 @@ class Checker:
                 last.sealed = True
             case Attempted():
                 require(entry.attempt not in last.attempts, "P5: an attempt's number was used twice")
+                require(entry.attempt <= MOST_CHECKS, "P5: a round has too many checks")
                 last.attempts[entry.attempt] = self._fence
             case Summed():
                 require(last.sums.setdefault(entry.attempt, entry.sites) == entry.sites, "P5: two sets")
+            case Verified():
+                self._verified(last, entry)
             case Decided():
                 self._decided(last, entry)
 
@@ -131,11 +160,27 @@ class Checker:
             require(update in self._farms[site_id].updates, "P2: an update was not made for this round")
             round.accepted[site_id] = contribution
 
+    def _verified(self, round: Round, entry: Verified) -> None:
+        require(entry.attempt not in round.passed, "P5: two sets")
+        require(entry.named.keys() <= self._hostile, "P7: an honest farm is named")
+        passed = tuple(each for each in round.sums[entry.attempt] if each not in entry.left_out)
+        round.passed[entry.attempt], check = passed, round.checks[entry.attempt]
+        for site_id in self._hostile.intersection(passed):
+            opened = self._opened(site_id, check, unmasking.Layout(workload.FEEDER_ID, check))
+            require(opened.digits.max() < 8, "P7: a draw that is out of range is in a sum")
+
+    def _opened(self, site_id: str, check: Check, layout: unmasking.Layout) -> unmasking.Opened:
+        """A farm's draw is the same after a reboot, since every week is."""
+        draw = self._farms[site_id].answers[Draw, check.round, check.attempt]
+        opened = _unmasker(site_id).open(check, draw, layout)
+        require(opened, "P7: a draw that can't be opened is in a sum")
+        return opened
+
     def _decided(self, round: Round, entry: Decided) -> None:
         outcome, evidence = decode(entry.head.outcome.body, Outcome), entry.evidence
         require(evidence.counted == tuple(sorted(round.accepted)), "P2: counted is not what was accepted")
         require(len(unpack(evidence.weights)) == len(round.accepted), "P2: not one weight for each update")
-        require(not evidence.named, "liveness: an honest farm is named")
+        require(evidence.named.keys() <= self._hostile, "P7: an honest farm is named")
         if evidence.version is not None:
             require(evidence.version == entry.round, "P1: a version does not bear its round's number")
             self._merged(round, outcome.policy)
@@ -156,15 +201,38 @@ class Checker:
 
     def _under_the_cap(self, round: Round, evidence: Evidence, policy: Policy) -> None:
         """Every farm replays the published policy here, whether or not it was checked."""
-        require(round.sums.get(evidence.attempts) == evidence.checked, "P3: published with no stored sum")
+        require(round.passed.get(evidence.attempts) == evidence.checked, "P3: published with no stored sum")
         draws_kw = {site_id: workload.replay_kw(site_id, (policy,))[:DAY] for site_id in workload.SITES}
-        noise_kw = unpack(evidence.verdict.summed_kw) - sum(draws_kw[each] for each in evidence.checked)
-        right = noise_kw.min() > -0.01 and noise_kw.max() < NOISE_TAIL * round.noise_kw
+        check, summed_kw = round.checks[evidence.attempts], unpack(evidence.verdict.summed_kw)
+        rows, (due_kw, rounding_kw) = candidates_in(policy, check), self._sums_kw(check, evidence.checked)
+        right = rows is not None and np.where(rows, np.abs(due_kw - summed_kw), np.inf).min(0).max() < 0.03
+        if not self._hostile.intersection(evidence.checked):
+            noise_kw = summed_kw - sum(draws_kw[each] for each in evidence.checked)
+            right &= noise_kw.min() > -0.01 and noise_kw.max() < NOISE_TAIL * check.noise_kw + 2 * rounding_kw
         require(right, "P3: the sum is not the checked farms' draws and their noise")
         on_the_feeder = frozenset.intersection(*self._rosters) | set(evidence.checked)
         outlook = round.opened.outlook
         cap_kw = np.roll(unpack(outlook.cap_kw), outlook.now % DAY)
         require((sum(draws_kw[each] for each in on_the_feeder) <= cap_kw).all(), "P3: published over the cap")
+
+    def _sums_kw(self, check: Check, site_ids: tuple[str, ...]) -> tuple[Floats, float]:
+        """The sum that these farms' draws make, as candidate x slot, and its margin for rounding."""
+        layout, seeds, steps_kw = unmasking.Layout(workload.FEEDER_ID, check), [], []
+        total_kw = np.zeros(layout.length)
+        for site_id in site_ids:
+            opened = self._opened(site_id, check, layout)
+            lows, steps = layout.ranges(unmasking.connection_of(workload.SITES[site_id]))
+            values_kw = (lows + steps * layout.levels(opened.digits)) * unmasking.UNIT_KW
+            errors_kw = np.abs(values_kw - workload.replay_kw(site_id, check.candidates))
+            near = (errors_kw <= steps * unmasking.UNIT_KW).all()
+            require(near or site_id in self._hostile, "P3: a draw is not its farm's values, to within a step")
+            total_kw += values_kw
+            seeds.append(opened.seeds)
+            steps_kw.append(steps[0] * unmasking.UNIT_KW)
+        for group in zip(*seeds, strict=True):
+            total_kw += unmasking.noise_of_group(layout, group, check.noise_kw) * unmasking.UNIT_KW
+        rounding_kw = min(sum(steps_kw), 3 * np.linalg.norm(steps_kw))
+        return total_kw[layout.firm].reshape(-1, DAY) + rounding_kw, rounding_kw
 
     # Owners.
 
@@ -187,10 +255,17 @@ class Checker:
                 require(same, "P6: a receipt is for an update that is not stored")
             case Check():
                 require(round.attempts.get(message.attempt) == said.fence, "P5: a check is not stored")
-                round.noise_kw = message.noise_kw
-            case Unmask():
+                round.checks[message.attempt] = message
+            case Query():
                 sites = tuple(card.site_id for card in message.cards)
-                require(round.sums.get(message.attempt) == sites, "P5: unmasking a set that is not stored")
+                require(
+                    round.sums.get(message.attempt) == sites, "P5: a challenge for a set that is not stored"
+                )
+                first = round.challenges.setdefault(message.attempt, message.challenge)
+                require(message.challenge == first, "P5: two challenges")
+            case Unmask():
+                sites = tuple(each for each in round.sums[message.attempt] if each not in message.left_out)
+                require(round.passed.get(message.attempt) == sites, "P5: unmasking a set that is not stored")
                 require(len(sites) >= FEWEST_IN_A_SUM, "P5: a sum is of too few farms")
 
     def _rejected(self, said: events.OwnerSaid, answer: Rejected) -> None:
@@ -218,11 +293,14 @@ class Checker:
             case Draw():
                 first = farm.draws.setdefault((message.round, message.attempt), message)
                 require(message == first, "P5: a farm gave two draws for one attempt")
-                readable = np.abs(np.frombuffer(message.masked, "<i4") / 2**31) < 0.01
+                farm.answers.setdefault((Draw, message.round, message.attempt), message)
+                readable = np.frombuffer(message.masked, "<u4") / 2**31 < 0.01
                 require(readable.mean() < 0.2, "P5: a draw is not masked")
-            case Masks():
+            case Sketch() | Masks():
                 kept = farm.saved and farm.saved.kept[:2] == (message.round, message.attempt)
-                require(kept, "P5: a keeper answered before it had saved the set")
+                require(kept, "P5: a keeper answered before it had saved the challenge")
+                first = farm.answers.setdefault((type(message), message.round, message.attempt), message)
+                require(message == first, "P5: a keeper gave two answers in one attempt")
             case Ack():
                 require(message.round in farm.outcomes_saved, "P4: acknowledged before it was saved")
                 require(message.round >= farm.acknowledged.round, "P4: a farm went back to an older outcome")

@@ -14,10 +14,11 @@ from lowmere.coordinator.owner import Owner
 from lowmere.protocol.codec import Malformed, decode, encode
 from lowmere.protocol.farm import FarmMachine, Moment, Reading, Saved
 from lowmere.protocol.messages import (
+    Check,
     FromFarm,
     Instruction,
+    Query,
     ToFarm,
-    Unmask,
     Update,
     from_farm,
     to_farm,
@@ -153,7 +154,10 @@ class Farm:
         try:
             save, reply = self._machine.received(self._moment(), message)
         except Malformed:
-            if isinstance(message, Unmask):  # A keeper rightly refuses one that has been overtaken.
+            if isinstance(message, Query):  # A keeper rightly refuses one that has been overtaken.
+                return
+            earliest = self._schedule.settings.timetable.earliest_round(self._moment().now_s)
+            if isinstance(message, Check) and message.round < earliest:  # And a farm, a past round's.
                 return
             raise
         if save and not (self._survives() and self._save(save)):

@@ -4,28 +4,29 @@ import asyncio
 import math
 from collections.abc import Callable
 
-import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from lowmere.coordinator.lease import Lease
 from lowmere.limits import check
-from lowmere.protocol import farm, signal
+from lowmere.protocol import farm, round, signal, summing
 from lowmere.protocol.farm import FarmMachine, Moment, Reaction
-from lowmere.protocol.messages import Masks, Signed, Unmask
+from lowmere.protocol.messages import Masks, Query, Signed, Sketch
 from lowmere.protocol.records import Attempted, Opened, RoundLog
 from lowmere.protocol.round import RoundMachine
 from lowmere.protocol.signal import SignalReceiver
-from lowmere.secagg import masks
+from lowmere.secagg import masked_sum, masks
+from lowmere.secagg.keeper import KeeperSession
 from lowmere.store.feeder_log import FeederLog
 from tests.schedules.etcd import Etcd
 from tests.schedules.schedule import KEYS, Schedule
 
 PLANTED: dict[str, tuple[Callable[[pytest.MonkeyPatch], None], str]] = {}
+PLANTED_HOSTILE: dict[str, tuple[Callable[[pytest.MonkeyPatch], None], str]] = {}  # need a hostile farm
 PLANTED_LIVE: dict[str, tuple[Callable[[pytest.MonkeyPatch], None], str]] = {}  # need a metered feeder
 
 
-def around(owner: object, name: str, breach: str, live: bool = False) -> Callable:
+def around(owner: object, name: str, breach: str, live: bool = False, hostile: bool = False) -> Callable:
     """The decorated function is called instead of `owner.name`, with the original first."""
 
     def register(bug: Callable) -> Callable:
@@ -33,7 +34,7 @@ def around(owner: object, name: str, breach: str, live: bool = False) -> Callabl
             original = getattr(owner, name)
             patch.setattr(owner, name, lambda *arguments: bug(original, *arguments))
 
-        (PLANTED_LIVE if live else PLANTED)[bug.__name__] = plant, breach
+        (PLANTED_LIVE if live else PLANTED_HOSTILE if hostile else PLANTED)[bug.__name__] = plant, breach
         return bug
 
     return register
@@ -64,7 +65,8 @@ def _unawaited(kind: str) -> Callable:
 
 around(FeederLog, "append", "P1: an outcome was sent before it was stored")(_unawaited("Decided"))
 around(FeederLog, "append", "P6: a receipt is for an update that is not stored")(_unawaited("Accepted"))
-around(FeederLog, "append", "P5: unmasking a set that is not stored")(_unawaited("Summed"))
+around(FeederLog, "append", "P5: a challenge for a set that is not stored")(_unawaited("Summed"))
+around(FeederLog, "append", "P5: unmasking a set that is not stored")(_unawaited("Verified"))
 
 
 @around(FeederLog, "load", "P2: counted is not what was accepted")
@@ -105,7 +107,7 @@ def no_reserve(reserve_kw, *arguments):
     return 0 * reserve_kw(*arguments)
 
 
-@around(masks.MaskedSum, "reveal", "P3: the sum is not the checked farms' draws")
+@around(masked_sum.MaskedSum, "reveal", "P3: the sum is not the checked farms' draws")
 def the_sum_is_a_little_low(reveal, *arguments):
     return 0.99 * reveal(*arguments)
 
@@ -145,9 +147,48 @@ PLANTED["no_fallback"] = (
 )
 
 
-@around(masks._Masks, "expand", "P5: a draw is not masked")
-def no_mask(expand, *arguments):
-    return np.zeros_like(expand(*arguments))
+@around(masks, "masked_share", "P5: a draw is not masked")
+def no_mask(masked_share, levels, blinds, masks, commitment):
+    return masked_share(levels, blinds, 0 * masks, commitment)
+
+
+@around(FarmMachine, "_levels", "P3: a draw is not its farm's values")
+def a_farm_draws_a_level_too_low(levels, *arguments):
+    return (levels(*arguments) - 1).clip(0)
+
+
+def _allow_any_number_of_checks(patch: pytest.MonkeyPatch) -> None:
+    for module in round, summing:
+        patch.setattr(module, "MAX_CHECKS", math.inf)
+
+
+PLANTED["no_limit_on_checks"] = _allow_any_number_of_checks, "P5: a round has too many checks"
+
+
+@around(FarmMachine, "_sketch", "P5: a keeper gave two answers", hostile=True)
+def a_keeper_answers_any_challenge(sketch, machine, moment, query):
+    saved, keeping = machine._saved, machine._keeping
+    if not keeping or keeping[0][:2] != (query.round, query.attempt):
+        return sketch(machine, moment, query)
+    machine._saved, machine._keeping = replace(saved, kept=(0, 0, b"")), None
+    return sketch(machine, moment, query)
+
+
+@around(KeeperSession, "total", "P5: a keeper gave two answers", hostile=True)
+def a_keeper_totals_any_set(total, session, *arguments):
+    session._total = None
+    return total(session, *arguments)
+
+
+@around(masked_sum, "holds", "P7: a draw that is out of range is in a sum", hostile=True)
+def proofs_are_not_checked(holds, *arguments):
+    return True
+
+
+@around(masked_sum.MaskedSum, "judge", "P7: an honest farm is named", hostile=True)
+def a_farm_is_named_when_its_keepers_differ(judge, *arguments):
+    verdict = judge(*arguments)
+    return verdict._replace(named=dict.fromkeys(verdict.left_out, ""), disputed=frozenset())
 
 
 @around(RoundLog, "apply", "P5: an attempt's number was used twice")
@@ -158,7 +199,7 @@ def attempts_are_not_counted(apply, log, entry):
 @around(FarmMachine, "received", "P5: a keeper answered before it had saved")
 def a_keeper_saves_nothing(received, machine, moment, message):
     reaction = received(machine, moment, message)
-    return Reaction(reply=reaction.reply) if isinstance(message, Unmask) else reaction
+    return Reaction(reply=reaction.reply) if isinstance(message, Query) else reaction
 
 
 @around(RoundMachine, "stored", "liveness")
@@ -171,7 +212,7 @@ def attempts_run_out_for_good(stored, machine, now, entry):
 
 @around(RoundMachine, "_take_answer", "raised")
 def a_draw_is_assumed_to_have_a_check(take, machine, site_id, answer):
-    assert machine._attempt or isinstance(answer, Masks)
+    assert machine._attempt or isinstance(answer, Sketch | Masks)
     return take(machine, site_id, answer)
 
 

@@ -44,7 +44,8 @@ class Clock:
 
 
 class Schedule:
-    tenure_type = Tenure
+    tenure_type, farm_type = Tenure, Farm
+    hostile: tuple[str, ...] = ()  # farms
 
     def __init__(self, seed: int) -> None:
         self.rng = rng = random.Random(seed)
@@ -124,7 +125,7 @@ class Schedule:
         self.etcd.put(KEYS.caps, encode(workload.caps(self.rng, first, first + 4 * self._stormy_rounds)))
         self._enrol()
         self._take_over()
-        self._farms = [Farm(self, site_id) for site_id in workload.SITES]
+        self._farms = [self.farm_type(self, site_id) for site_id in workload.SITES]
         for at_s, kind in self.faults.blows(self._calm_s):
             self.later(at_s, self._strike, kind)
         for round in range(1, self._stormy_rounds + CALM_ROUNDS + 1):

@@ -14,30 +14,36 @@ from lowmere.protocol.records import Decided
 from lowmere.secagg.cards import Card
 from tests.schedules.checker import Breach, Checker, check
 from tests.schedules.history import Committed, History, OwnerSaid, Sampled, TookOver
+from tests.schedules.hostile import HostileSchedule
 from tests.schedules.live import LiveSchedule
 from tests.schedules.live_checker import LiveChecker
 from tests.schedules.schedule import Schedule
 
 
-def attempt(seed: int, live: bool = False) -> tuple[str | None, Counter[str]]:
-    schedule, checker = (LiveSchedule(seed), LiveChecker()) if live else (Schedule(seed), Checker())
+def schedule_of(seed: int, live: bool, hostile: bool) -> Schedule:
+    return (LiveSchedule if live else HostileSchedule if hostile else Schedule)(seed)
+
+
+def attempt(seed: int, live: bool = False, hostile: bool = False) -> tuple[str | None, Counter[str]]:
+    schedule = schedule_of(seed, live, hostile)
+    checker = LiveChecker() if live else Checker(schedule.hostile)
     history = schedule.run()
     tally = Counter({f"fault: {kind}": count for kind, count in schedule.faults.struck.items()})
     tally += _tally(history)
     try:
         check(history, checker)
     except Breach as breach:
-        options = f"--first {seed} --trace" + " --live" * live
+        options = f"--first {seed} --trace" + " --live" * live + " --hostile" * hostile
         return f"{breach}. Seed {seed}: python -m tests.schedules {options}", tally
     return None, tally
 
 
 def sweep(
-    seeds: Iterable[int], jobs: int, limit_s: float = math.inf, live: bool = False
+    seeds: Iterable[int], jobs: int, limit_s: float = math.inf, live: bool = False, hostile: bool = False
 ) -> tuple[list[str], Counter[str]]:
     failures, total, until_s = [], Counter(), time.monotonic() + limit_s
     with multiprocessing.get_context("spawn").Pool(jobs) as pool:
-        for failure, tally in pool.imap(partial(attempt, live=live), seeds, chunksize=5):
+        for failure, tally in pool.imap(partial(attempt, live=live, hostile=hostile), seeds, chunksize=5):
             failures += [failure] if failure else []
             total += tally
             if time.monotonic() > until_s:
@@ -61,7 +67,7 @@ def describe(value: object) -> str:
 
 
 def _fields(value: object, names: Iterable[str]) -> str:
-    shown = [name for name in names if name not in ("outlook", "candidates", "last_heard")]
+    shown = [name for name in names if name not in ("outlook", "candidates", "last_heard", "challenge")]
     fields = {name: getattr(value, name) for name in shown}
     text = ", ".join(f"{name}={describe(each)}" for name, each in fields.items() if type(each) is not bytes)
     return f"{type(value).__name__}({text})"
@@ -84,6 +90,7 @@ def _tally(history: History) -> Counter[str]:
             case Committed(_, entry):
                 last = type(entry).__name__
                 if isinstance(entry, Decided):
+                    tally["farms named"] += len(entry.evidence.named)
                     summed = "on its sum" if entry.evidence.checked else "with no sum"
                     tally["rounds published" if entry.evidence.version else f"rounds refused {summed}"] += 1
     return tally

@@ -9,7 +9,7 @@ from lowmere.protocol.messages import Open
 from tests.schedules.faults import BLOWS, CHANCES
 from tests.schedules.history import OwnerSaid
 from tests.schedules.live import LIVE_BLOWS
-from tests.schedules.planted import PLANTED, PLANTED_LIVE
+from tests.schedules.planted import PLANTED, PLANTED_HOSTILE, PLANTED_LIVE
 from tests.schedules.schedule import Schedule
 from tests.schedules.sweep import attempt, sweep
 
@@ -29,11 +29,17 @@ def test_as_many_schedules_as_fit_in_a_minute_keep_every_promise():
     failures, tally = sweep(range(SURE_SEEDS), jobs)
     failures += sweep(range(SURE_SEEDS, 10_000), jobs, MORE_S)[0]
     assert not failures, "\n".join(failures[:10])
-    entries = ("Opened", "Accepted", "Sealed", "Proposed", "Attempted", "Summed", "Decided")
+    entries = ("Opened", "Accepted", "Sealed", "Proposed", "Attempted", "Summed", "Verified", "Decided")
     expected = [f"fault: {kind}" for kind in (*CHANCES, *BLOWS, "old disk", "empty disk")]
     expected += [f"takeover after {entry}" for entry in entries]
     expected += ["messages from a replaced owner", "rounds refused on its sum", "rounds refused with no sum"]
     assert [name for name in expected if not tally[name]] == []
+
+
+def test_the_first_schedules_with_a_hostile_farm_keep_every_promise():
+    failures, tallies = zip(*(attempt(seed, hostile=True) for seed in range(QUICK_SEEDS)), strict=True)
+    assert [failure for failure in failures if failure] == []
+    assert any(tally["farms named"] for tally in tallies)
 
 
 def test_the_first_schedules_of_the_live_signal_keep_every_promise():
@@ -50,12 +56,12 @@ def test_more_schedules_of_the_live_signal_keep_every_promise():
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("bug", [*PLANTED, *PLANTED_LIVE])
+@pytest.mark.parametrize("bug", [*PLANTED, *PLANTED_HOSTILE, *PLANTED_LIVE])
 def test_a_planted_bug_is_caught_and_its_seed_is_given(bug, monkeypatch):
-    plant, breach = (PLANTED | PLANTED_LIVE)[bug]
+    plant, breach = (PLANTED | PLANTED_HOSTILE | PLANTED_LIVE)[bug]
     plant(monkeypatch)
     for seed in range(2000):
-        failure, _ = attempt(seed, live=bug in PLANTED_LIVE)
+        failure, _ = attempt(seed, live=bug in PLANTED_LIVE, hostile=bug in PLANTED_HOSTILE)
         if failure and failure.startswith(breach):
             assert f"--first {seed} " in failure
             print(f"caught at seed {seed}")

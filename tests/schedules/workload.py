@@ -50,15 +50,15 @@ def caps(rng: random.Random, first: int, end: int) -> tuple[TemporaryCap, ...]:
 
 @cache
 def card(site_id: str) -> Card:
-    return sign_card(ENROLMENT, site_id, FEEDER_ID, mask_public_key(_secret(site_id)))
+    return sign_card(ENROLMENT, site_id, FEEDER_ID, mask_public_key(secret(site_id)))
 
 
 @cache
 def identity(site_id: str, timetable: Timetable) -> Identity:
-    return Identity(card(site_id), _secret(site_id), public_key(ENROLMENT), public_key(SIGNING), timetable)
+    return Identity(card(site_id), secret(site_id), public_key(ENROLMENT), public_key(SIGNING), timetable)
 
 
-def _secret(site_id: str) -> bytes:
+def secret(site_id: str) -> bytes:
     return site_id.encode().ljust(32, b".")
 
 

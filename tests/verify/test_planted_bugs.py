@@ -37,6 +37,18 @@ FAULTS = {
             ],
         },
     ),
+    "hostile farms": (
+        3,
+        1,
+        {
+            "events": [
+                {"round": 1, "do": "spoil", "how": "garbage", "sites": 0.05, "rounds": 2},
+                {"round": 2, "do": "spoil", "how": "overstate", "sites": 0.05, "rounds": 2},
+                {"round": 2, "do": "spoil", "how": "lowest", "sites": 0.05},
+                {"round": 2, "do": "lie", "sites": 0.1},
+            ]
+        },
+    ),
     "killed owner": (3, 3, {"events": [{"round": 2, "do": "kill", **BEFORE_COMMIT}]}),
     "paused owner": (5, 3, {"events": [{"round": n, "do": "pause", **BEFORE_COMMIT} for n in (2, 3, 4)]}),
     # Versions 4 and 5 reach only replicas 0 and 2. In round 7, replica 0 is away and replica 2 has lost them.
@@ -63,6 +75,7 @@ class Bug(NamedTuple):
     stalls: bool = False  # the cluster, so the run is stopped once the history shows the bug
 
 
+ADDING_SHARES = "for seed, steps in zip("
 BUGS = {
     "no fence": Bug(
         "paused owner",
@@ -102,12 +115,41 @@ BUGS = {
         "self._disk.save = lambda saved: None",
         {Claim.SAVED_FIRST},
     ),
-    "no mask": Bug(
+    "no mask": Bug("farms", "secagg/masks.py", "return masked_share(", "masks *= 0", {Claim.MASKED}),
+    "no blinds": Bug("farms", "secagg/masks.py", "return masked_share(", "blinds *= 0", {Claim.MASKED}),
+    "no noise": Bug("farms", "secagg/keeper.py", ADDING_SHARES, "total *= 0", {Claim.NOISE, Claim.SUM}),
+    "values are rounded down": Bug(
+        "farms", "secagg/ranges.py", "levels: Integers = np.floor(", "dither = 0 * dither", {Claim.DRAW}
+    ),
+    "no margin for rounding": Bug(
+        "farms", "secagg/ranges.py", "summed: Floats = (total", "rounding = 0", {Claim.SUM, Claim.UPPER_BOUND}
+    ),
+    "a keeper saves nothing": Bug(
         "farms",
-        "secagg/masks.py",
-        "return np.frombuffer(AESGCM(seed)",
-        "return np.zeros(self._length, _WORD)",
-        {Claim.MASKED},
+        "protocol/farm.py",
+        "return Reaction(save, Sketch(",
+        "self._saved, save = save or self._saved, None",
+        {Claim.SAVED_FIRST},
+    ),
+    "each keeper gets its own challenge": Bug(
+        "farms",
+        "protocol/attempt.py",
+        "return Query(",
+        "challenge += self._keepers.index(keeper)",
+        {Claim.ONE_CHALLENGE},
+    ),
+    "a seventh check": Bug(
+        "farms", "protocol/round.py", "return Attempted(", "log.attempts += 6", {Claim.FEW_CHECKS}
+    ),
+    "proofs are not checked": Bug(
+        "hostile farms", "secagg/masked_sum.py", "passed = is_true", "is_true[:] = True", {Claim.IN_RANGE}
+    ),
+    "honest farms are named": Bug(
+        "hostile farms",
+        "secagg/masked_sum.py",
+        "return Verdict(",
+        "named |= dict.fromkeys(sites.tolist() if named else (), OUT_OF_RANGE)",
+        {Claim.NAMED},
     ),
     "runs what is on its disk": Bug(
         "farms",

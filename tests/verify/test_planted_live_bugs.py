@@ -18,7 +18,7 @@ from lowmere.fleet.folder import HISTORY, Fleet, write_fleet
 from lowmere.fleet.synthetic import generate
 from lowmere.verify.inquiry import verify_run
 from lowmere.verify.promises import Claim, Tally
-from tests.verify.test_planted_bugs import Bug, plant
+from tests.verify.test_planted_bugs import ADDING_SHARES, Bug, plant
 
 pytestmark = pytest.mark.cluster
 
@@ -150,16 +150,16 @@ BUGS = {
     ),
     "no noise on the bold sections": Bug(
         "low levels",
-        "protocol/farm.py",
-        "noisy_kw = noisy_kw.clip(",
-        "noisy_kw[-100:] = draw_kw[-100:]",
-        {Claim.BOLD_HIDDEN, Claim.BOLD_DRAW},
+        "secagg/keeper.py",
+        ADDING_SHARES,
+        "total[-100:] = 0",
+        {Claim.BOLD_HIDDEN, Claim.NOISE},
     ),
     "no mask on the last hour": Bug(
         "low levels",
         "secagg/masks.py",
-        "return np.frombuffer(AESGCM(seed)",
-        "return np.append(np.full(self._length - 4, int.from_bytes(seed[:4]), _WORD), np.zeros(4, _WORD))",
+        "return masked_share(",
+        "masks[3 * len(levels) - 12 : 3 * len(levels)] = 0",
         {Claim.BOLD_HIDDEN},
     ),
     "the checked peak leaves out the bold total": Bug(

@@ -105,7 +105,7 @@ def test_what_a_power_cut_takes_is_noted_and_breaks_nothing(original, tmp_path):
 def test_the_command_says_which_promise_is_broken_and_exits_with_1(original, tmp_path):
     clean = CliRunner().invoke(app, ["verify", str(original)])
     assert clean.exit_code == 0
-    assert all(f"P{number}  kept" in clean.output for number in range(1, 7))
+    assert all(f"P{number}  kept" in clean.output for number in range(1, 8))
 
     falsify_round_2(run := copy_of(original, tmp_path), FORGERIES[Claim.SUM])
     broken = CliRunner().invoke(app, ["verify", str(run)])

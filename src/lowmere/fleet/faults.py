@@ -110,6 +110,10 @@ class Faults(Struct, frozen=True):
     meter: MeterErrors = MeterErrors()
     meter_events: tuple[MeterEvent, ...] = ()
 
+    def hostile(self) -> list[SiteEvent]:
+        """The events for which a farm may rightly be named."""
+        return [event for event in self.site_events if event.do in ("lie", "spoil")]
+
     def meter_fault(self, round: int) -> MeterFailure | None:
         """How the feeders' meters fail in this round, if they do."""
         return next((e.how for e in self.meter_events if e.round <= round < e.round + e.rounds), None)

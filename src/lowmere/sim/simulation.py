@@ -78,7 +78,7 @@ class Simulation:
         self._fleet, self._options, self._faults = fleet, options, faults
         self._epoch_s = first_interval_of(fleet, 1) * INTERVAL_S
         manifest = {"rounds": self.rounds, "farms_per_process": packing, "timings": self.timings}
-        manifest["hostile"] = [event for event in faults.site_events if event.do in ("lie", "spoil")]
+        manifest["hostile"] = faults.hostile()
         self._run = RunFolder(
             out.resolve(), fleet, self.rounds, msgspec.to_builtins(vars(options) | manifest)
         )

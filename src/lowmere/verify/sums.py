@@ -5,6 +5,7 @@ from numpy.typing import NDArray
 
 from lowmere.grid.arrays import Floats, unpack
 from lowmere.grid.feeder import Feeder
+from lowmere.grid.history import MAX_READING_KW
 from lowmere.grid.site import DAY
 from lowmere.limits.scales import CLOSED, DAY_PARTS
 from lowmere.protocol.messages import Check
@@ -18,7 +19,7 @@ from lowmere.verify.totals import Recomputed, judge_attempts, judge_farms, recom
 from lowmere.verify.unmasking import connection_of
 from lowmere.verify.updates import Choices
 
-MAX_PEAK = 1.1  # times the farm's connection: a higher report is ignored
+MAX_PEAK = 1.1  # times the farm's connection: a higher report counts as that much
 LOWEST_SHAPE = 0.4
 FLOAT32 = 1e-6  # of the cap
 
@@ -141,7 +142,7 @@ class Sums:
         if found is None:
             self._tally.notes["sums not recomputed, for a lost history"] += 1
             return None
-        rows = _rows(policy, check) if check else None
+        rows = candidates_in(policy, check) if check else None
         self._expect(Claim.CANDIDATE, rows is not None, round, "no farm was asked to check it")
         if rows is None or isinstance(found, str):
             self._expect(Claim.SUM, False, round, found if isinstance(found, str) else "it is no candidate's")
@@ -180,8 +181,8 @@ class Sums:
                 self._peaks_kw[site_id] = np.zeros(DAY_PARTS)
             elif contributions[0].peaks:
                 peaks_kw = unpack(contributions[0].peaks)
-                if peaks_kw.min() >= 0 and peaks_kw.max() <= MAX_PEAK * connection_of(site)[0]:
-                    self._peaks_kw[site_id] = peaks_kw
+                if peaks_kw.min() >= 0 and peaks_kw.max() <= 2 * MAX_READING_KW:
+                    self._peaks_kw[site_id] = peaks_kw.clip(max=MAX_PEAK * connection_of(site)[0])
 
     def _expect_under(self, claim: Claim, round: int, value_kw: Floats, most_kw: Floats) -> None:
         slot = int((value_kw - most_kw).argmax())
@@ -194,7 +195,7 @@ class Sums:
             self._tally.expect(claim, holds, "feeder {}, round {}: {}", feeder_id, round, example)
 
 
-def _rows(policy: Policy, check: Check) -> NDArray[np.bool_] | None:
+def candidates_in(policy: Policy, check: Check) -> NDArray[np.bool_] | None:
     """Candidate x slot: where the policy is that candidate. None if in some slot it is none of them."""
     rows = np.array(
         [

@@ -78,6 +78,7 @@ class Direction:
         feeders = tuple(map(with_noise_floor, fleet.feeders))
         self._founding = Founding(settings, feeders, (operator,), meters=meter_ids(fleet))
         manifest = {**vars(plan), **vars(layout), "replicas": len(layout.servers)}
+        manifest["hostile"] = faults.hostile()
         self._run = RunFolder(out.resolve(), fleet, plan.rounds, msgspec.to_builtins(manifest))
         (self._run.path / LOGS).mkdir()
         self._keys, folder = CoopKeys.create(), self._run.path / NODES / "keys"
