@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from lowmere.coordinator.lease import Lease
 from lowmere.limits import check
-from lowmere.protocol import farm, round, signal, summing
+from lowmere.protocol import farm, signal
 from lowmere.protocol.farm import FarmMachine, Moment, Reaction
 from lowmere.protocol.messages import Masks, Query, Signed, Sketch
 from lowmere.protocol.records import Attempted, Opened, RoundLog
@@ -157,12 +157,9 @@ def a_farm_draws_a_level_too_low(levels, *arguments):
     return (levels(*arguments) - 1).clip(0)
 
 
-def _allow_any_number_of_checks(patch: pytest.MonkeyPatch) -> None:
-    for module in round, summing:
-        patch.setattr(module, "MAX_CHECKS", math.inf)
-
-
-PLANTED["no_limit_on_checks"] = _allow_any_number_of_checks, "P5: a round has too many checks"
+@around(RoundMachine, "_finish_check", "P5: a round has too many checks")
+def an_owner_checks_again_and_again(finish, machine, now, log, attempt):
+    return Attempted(log.opened.round, log.attempts + 1, tuple(map(tuple, attempt.groups)))
 
 
 @around(FarmMachine, "_sketch", "P5: a keeper gave two answers", hostile=True)
