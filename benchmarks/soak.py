@@ -33,6 +33,7 @@ def parse() -> argparse.Namespace:
         help="run the live loop too, with faults in mid-hour and of the meter",
     )
     parser.add_argument("--spiky", action="store_true", help="loads that switch, and follow the weather")
+    parser.add_argument("--hostile", action="store_true", help="farms also spoil their sums, and lie")
     parser.add_argument("--seed", type=int, default=0, help="of the fleet, the faults and the farms")
     return parser.parse_args()
 
@@ -42,7 +43,9 @@ def simulate(given: argparse.Namespace) -> None:
     days = 8 + given.rounds // 24
     generated = generate(given.farms, 1, days, given.seed, spiky=given.spiky, meter=given.metered)
     write_fleet(generated, out / "fleet")
-    planned = random_faults(given.seed, given.rounds, given.replicas, metered=given.metered)
+    planned = random_faults(
+        given.seed, given.rounds, given.replicas, metered=given.metered, hostile=given.hostile
+    )
     (out / "faults.json").write_text(json.dumps(planned, indent=2) + "\n")
     fleet, began_s = read_fleet(out / "fleet"), time.monotonic()
     options = Options(

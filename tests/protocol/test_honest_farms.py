@@ -10,8 +10,9 @@ from lowmere.grid.outlook import Outlook
 from lowmere.grid.site import DAY, Battery, Site
 from lowmere.learning.update import flaw
 from lowmere.protocol.local import StandaloneFarm, local_update
+from lowmere.protocol.messages import Draw, Unmask
 from lowmere.protocol.policy import STARTING_POLICY
-from lowmere.protocol.records import Attempted
+from lowmere.protocol.records import Attempted, Verified
 from tests.protocol.world import World
 
 
@@ -33,3 +34,18 @@ def test_a_farm_that_answered_another_check_of_the_same_number_is_left_out_and_n
     assert world.tell(farm, replace(check, noise_kw=2 * check.noise_kw))  # as a cheating replica could ask
     evidence = world.play()
     assert (evidence.version, evidence.named, len(evidence.checked)) == (1, {}, 11)
+
+
+def test_a_keeper_that_reconnects_is_not_asked_to_total_too_few_farms():
+    world = World(8)
+
+    def spoilt(site_id, message):
+        is_spoilt = site_id == "farm-00" and isinstance(message, Draw)
+        return [replace(message, masked=message.masked[::-1]) if is_spoilt else message]
+
+    world.network = spoilt
+    assert "farm-00" in world.run(1, until=Verified).left_out
+    for identity in world.identities.values():
+        world.owner.joined(world.now, identity.card)
+
+    assert not any(isinstance(send.message, Unmask) for send in world.owner.outbox())

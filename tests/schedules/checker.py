@@ -69,6 +69,7 @@ class Farm:
     outcomes_saved: set[int] = field(default_factory=set)
     answers: dict[tuple[type, int, int], Draw | Sketch | Masks] = field(default_factory=dict)  # the first
     # Since it booted:
+    disk: Saved = field(default_factory=Saved)
     saved: Saved | None = None
     draws: dict[tuple[int, int], Draw] = field(default_factory=dict)
 
@@ -111,9 +112,9 @@ class Checker:
             case events.Committed(fence, entry):
                 require(fence == self._fence, "P6: an owner stored an entry after it was replaced")
                 self._committed(entry)
-            case events.Booted(site_id):
+            case events.Booted(site_id, disk):
                 farm = self._farms[site_id]
-                farm.saved, farm.draws = None, {}
+                farm.disk, farm.saved, farm.draws = disk, None, {}
             case events.TookOver(fence):
                 self._fence = fence
             case events.Enrolled(roster):
@@ -279,7 +280,7 @@ class Checker:
 
     def _farm_saved(self, farm: Farm, saved: Saved) -> None:
         """A keeper's save carries along whatever outcome the farm booted with."""
-        farm.saved = saved
+        farm.disk = farm.saved = saved
         if saved.outcome:
             require(saved.outcome in self._outcomes, "P1: a farm saved an outcome that is not stored")
             farm.outcomes_saved.add(self._outcomes[saved.outcome].round)
@@ -293,6 +294,8 @@ class Checker:
             case Draw():
                 first = farm.draws.setdefault((message.round, message.attempt), message)
                 require(message == first, "P5: a farm gave two draws for one attempt")
+                drawn = farm.disk.drawn[:2] == (message.round, message.attempt)
+                require(drawn, "P5: a farm drew before it had saved the check's number")
                 farm.answers.setdefault((Draw, message.round, message.attempt), message)
                 readable = np.frombuffer(message.masked, "<u4") / 2**31 < 0.01
                 require(readable.mean() < 0.2, "P5: a draw is not masked")

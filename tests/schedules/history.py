@@ -36,6 +36,7 @@ class OwnerSaid(NamedTuple):
 
 class Booted(NamedTuple):
     site_id: str
+    disk: Saved
 
 
 class FarmSaved(NamedTuple):

@@ -154,10 +154,7 @@ class Farm:
         try:
             save, reply = self._machine.received(self._moment(), message)
         except Malformed:
-            if isinstance(message, Query):  # A keeper rightly refuses one that has been overtaken.
-                return
-            earliest = self._schedule.settings.timetable.earliest_round(self._moment().now_s)
-            if isinstance(message, Check) and message.round < earliest:  # And a farm, a past round's.
+            if self._is_overtaken(message):
                 return
             raise
         if save and not (self._survives() and self._save(save)):
@@ -165,6 +162,17 @@ class Farm:
         if reply and self._survives():
             self._reply(connection, reply)
             self._survives()
+
+    def _is_overtaken(self, message: ToFarm) -> bool:
+        """Whether the farm is right to refuse it: its round is over, or it has been past that attempt."""
+        if not isinstance(message, Check | Query):
+            return False
+        attempt, saved = (message.round, message.attempt), self._saves[-1]
+        earliest = self._schedule.settings.timetable.earliest_round(self._moment().now_s)
+        if isinstance(message, Check):
+            return message.round < earliest or attempt < saved.drawn[:2]
+        keeping = self._machine._keeping  # ahead of the disk, if a save failed
+        return message.round < earliest or attempt <= max(saved.kept, keeping[0] if keeping else ())[:2]
 
     def _save(self, save: Saved) -> bool:
         if self._faults.strikes("farm's save fails"):
@@ -194,7 +202,7 @@ class Farm:
         identity = workload.identity(site_id, self._schedule.settings.timetable)
         self._machine = FarmMachine(workload.SITES[site_id], identity, self._saves[-1])
         workload.make_quick(self._machine, self._schedule.rng)
-        self._schedule.record(Booted(site_id))
+        self._schedule.record(Booted(site_id, self._saves[-1]))
         self.dispatch()
 
     def _redial(self) -> None:

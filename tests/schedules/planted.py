@@ -199,6 +199,11 @@ def a_keeper_saves_nothing(received, machine, moment, message):
     return Reaction(reply=reaction.reply) if isinstance(message, Query) else reaction
 
 
+@around(FarmMachine, "_evaluate", "P5: a farm drew before it had saved")
+def a_farm_does_not_save_its_checks(evaluate, *arguments):
+    return Reaction(reply=evaluate(*arguments).reply)
+
+
 @around(RoundMachine, "stored", "liveness")
 def attempts_run_out_for_good(stored, machine, now, entry):
     attempts = machine._attempts_here

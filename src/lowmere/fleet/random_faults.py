@@ -8,7 +8,7 @@ import random
 from collections.abc import Callable, Iterator
 from typing import TypeVar, get_args
 
-from lowmere.fleet.faults import FarmDisk, MeterFailure, MidRejoin, ReplicaAction
+from lowmere.fleet.faults import FarmDisk, MeterFailure, MidRejoin, ReplicaAction, Spoil
 
 T = TypeVar("T")
 Entry = dict[str, object]
@@ -26,15 +26,19 @@ _LIVE: Entry = {"phase": "live"}
 _STOPS = ("kill", "wipe", "rollback")
 
 
-def random_faults(seed: int, rounds: int, replicas: int, *, metered: bool = False) -> dict[str, object]:
+def random_faults(
+    seed: int, rounds: int, replicas: int, *, metered: bool = False, hostile: bool = False
+) -> dict[str, object]:
     """What `json.dumps` makes a faults file of. For 3 or 5 replicas.
 
-    `metered` adds the phase "live", and failures of the feeder's meter.
+    `metered` adds the phase "live", and failures of the feeder's meter. `hostile` adds a few farms that
+    spoil their sums or lie. It leaves the other faults as they are.
     """
     last = rounds - QUIET_ROUNDS
     phases = _PHASES + (_LIVE,) * 3 if metered else _PHASES  # three episodes in eight
     events = [*_Episodes(seed, replicas, phases).until(last), *_site_events(seed, last)]
     events += _meter_events(seed, last) if metered else ()
+    events += _hostile_events(seed, last) if hostile else ()
     return {"seed": seed, "sites": _CHANCES, "events": events}
 
 
@@ -109,6 +113,14 @@ def _meter_events(seed: int, last: int) -> Iterator[Entry]:
         if round > last:
             return
         yield {"do": "meter", "how": how, "round": round}
+
+
+def _hostile_events(seed: int, last: int) -> Iterator[Entry]:
+    """A new kind begins in every round, at one farm in a thousand and at least one."""
+    kinds: list[Entry] = [{"do": "lie"}, *({"do": "spoil", "how": how} for how in get_args(Spoil))]
+    shuffled = _shuffles(random.Random(f"hostile {seed}"), kinds)
+    for round in range(1, last):
+        yield next(shuffled) | {"round": round, "rounds": 2, "sites": 0.001}
 
 
 def _shuffles(draw: random.Random, items: list[T]) -> Iterator[T]:

@@ -14,6 +14,7 @@ from lowmere.protocol.messages import Check, Draw, Masks, Query, Reason, Sketch,
 from lowmere.protocol.summing import sum_terms
 from lowmere.secagg.cards import Card
 from lowmere.secagg.field import WORD, Words
+from lowmere.secagg.keepers import MIN_SUM
 from lowmere.secagg.masked_sum import QUORUM, MaskedSum, Share, Verdict, agreed_total
 from lowmere.secagg.proof import SKETCH_WORDS
 from lowmere.secagg.ranges import Connection
@@ -85,7 +86,7 @@ class Attempt:
             for part in range(len(self._parts))
             if part not in answered
         ]
-        if self.left_out is not None and keeper not in self._totals:
+        if self.left_out is not None and keeper not in self._totals and len(self.passed) >= MIN_SUM:
             asked.append(Unmask(check.round, check.attempt, self.left_out, len(self.passed)))
         return asked
 

@@ -29,7 +29,7 @@ from lowmere.farm.disk import Disk
 from lowmere.farm.link.wire import Dial, Wire
 from lowmere.protocol.codec import decode, encode
 from lowmere.protocol.farm import Dispatch, Reading
-from lowmere.protocol.messages import Ack, FromFarm, Instruction, Masks, Pong, Signal, Sketch, ToFarm
+from lowmere.protocol.messages import Ack, Draw, FromFarm, Instruction, Masks, Pong, Signal, Sketch, ToFarm
 
 HISTORY_FOLDER = "history"
 LARGE = "large"
@@ -43,6 +43,7 @@ class OnDisk(Struct, frozen=True, array_like=True):
     outcome: str | None  # names a large message
     outlook_now: int | None
     kept: tuple[int, int, bytes]
+    drawn: tuple[int, int, bytes] = (0, 0, b"")
 
 
 class Event(Struct, frozen=True, array_like=True, tag=True):
@@ -219,7 +220,7 @@ class Recorder:
         return dispatch
 
     def _sent(self, connection: int, message: FromFarm) -> None:
-        disk = self._on_disk() if isinstance(message, Ack | Sketch | Masks) else None
+        disk = self._on_disk() if isinstance(message, Ack | Draw | Sketch | Masks) else None
         self._add(Sent(*self._stamp(), connection, encode(message), disk))
 
     def _received(self, connection: int, message: ToFarm) -> None:
@@ -248,7 +249,7 @@ class Recorder:
     def _on_disk(self) -> OnDisk:
         saved = self._disk.load()
         outcome = self._history.name(saved.outcome) if saved.outcome else None
-        return OnDisk(outcome, saved.outlook.now if saved.outlook else None, saved.kept)
+        return OnDisk(outcome, saved.outlook.now if saved.outlook else None, saved.kept, saved.drawn)
 
     def _stamp(self) -> tuple[str, float]:
         return self._site_id, time.time()

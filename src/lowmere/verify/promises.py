@@ -66,7 +66,7 @@ class Claim(Enum):
     NOISE = "P5", "keepers' totals are their shares of the checked farms, plus their group's noise"
     FEW_CHECKS = "P5", "checks and their answers are among a round's first six"
 
-    SAVED_FIRST = "P6", "acknowledgements and keepers' answers are on the disk first"
+    SAVED_FIRST = "P6", "acknowledgements, draws' attempts and keepers' answers are on the disk first"
     EVIDENCE_KEPT = "P6", "rounds' evidence is in the store at the end, unchanged"
     VERSION_KEPT = "P6", "versions are in the store at the end"
     HEAD_KEPT = "P6", "feeders end at or after the last outcome that a farm heard"

@@ -175,7 +175,7 @@ class Witness:
             case Update():
                 self._sent_update(message)
             case Draw():
-                self._sent_draw(message)
+                self._sent_draw(message, event.disk)
             case Sketch() if event.disk:
                 self._keeping.sent(message, event.disk)
             case Masks() if event.disk:
@@ -206,8 +206,11 @@ class Witness:
             self._conduct.outcome = outcome
             self._acknowledged[ack.round] = outcome
 
-    def _sent_draw(self, draw: Draw) -> None:
+    def _sent_draw(self, draw: Draw, disk: OnDisk | None) -> None:
         attempt, digest = (draw.round, draw.attempt), hashlib.sha256(draw.masked + draw.seeds).digest()
+        on_disk = disk.drawn[:2] if disk else None
+        example = "drew in {}, but its disk had {}"
+        self._expect(Claim.SAVED_FIRST, on_disk == attempt, draw.round, example, attempt, on_disk)
         if attempt in self._draws:
             self._expect(Claim.SAME_DRAW, self._draws[attempt] == digest, draw.round, "two different draws")
             return
