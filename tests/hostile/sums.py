@@ -101,9 +101,9 @@ class Attacked(World):
         return is_noise and -1.3 * len(farms) < excess_kw.min() and excess_kw.max() < 20 * check.noise_kw
 
     def _carry(self, site_id: str, message: object) -> list:
-        if keeper := self._echoes.get((site_id, type(message))):
-            self.owner.received(self.now, keeper, message)
         changed = self._changes.get((site_id, type(message)), lambda same: same)(message)
+        if changed and (keeper := self._echoes.get((site_id, type(message)))):
+            self.owner.received(self.now, keeper, changed)
         return [changed] if changed else []
 
 
