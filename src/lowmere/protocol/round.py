@@ -411,11 +411,8 @@ class RoundMachine:
 
     def _ask_keepers(self, now: float, attempt: Attempt, kind: type[Query | Unmask]) -> None:
         attempt.ends_s = now + self.terms.settings.timings.grace_s + KEEPER_S_PER_FARM * len(attempt.sites)
-        if len(attempt.passed) >= MIN_SUM:
-            for keeper in (keeper for group in attempt.groups for keeper in group):
-                self._outbox += [
-                    Send([keeper], each) for each in attempt.questions(keeper) if type(each) is kind
-                ]
+        for keeper in (keeper for group in attempt.groups for keeper in group):
+            self._outbox += [Send([keeper], each) for each in attempt.questions(keeper) if type(each) is kind]
 
     def _send(self, site_ids: Sequence[str], message: ToFarm) -> None:
         self._outbox.append(Send(site_ids, message))
