@@ -14,11 +14,12 @@ import numpy as np
 from lowmere.fleet.faults import Faults, SiteEvent
 from lowmere.fleet.folder import Fleet
 from lowmere.grid.arrays import unpack
-from lowmere.protocol.attempt import Attempt
 from lowmere.protocol.merge import CheckedMerge
-from lowmere.protocol.messages import Check, Draw, Masks, Sketch, Unmask, Update
+from lowmere.protocol.messages import Check, Draw, Masks, Sketch, Update
 from lowmere.protocol.policy import sum_layout
+from lowmere.protocol.summing import sum_terms
 from lowmere.secagg.field import WORD
+from lowmere.secagg.masked_sum import MaskedSum, Share
 from lowmere.secagg.proof import add_levels
 from lowmere.secagg.ranges import from_total, lows_and_steps
 from lowmere.sim.study import Study, StudyOptions
@@ -45,7 +46,7 @@ class Tap:
     def __init__(self, owner, fleet: Fleet, seen: Seen) -> None:
         self._owner, self._fleet, self._seen = owner, fleet, seen
         self._rng = np.random.default_rng(0)
-        self._attempt: Attempt | None = None
+        self._check: Check | None = None
         self._missing = np.zeros(len(fleet.site_ids), bool)
 
     def __getattr__(self, name: str):
@@ -54,11 +55,11 @@ class Tap:
     def outbox(self):
         sends = self._owner.outbox()
         for _, message in sends:
-            if isinstance(message, Check) and not (self._attempt and message == self._attempt.check):
-                self._attempt = Attempt(self._owner.terms.feeder.feeder_id, message, set(), 0.0)
+            if isinstance(message, Check) and message != self._check:
+                keepers = [card.site_id for group in message.keepers for card in group]
+                self._sum = MaskedSum(sum_terms(self._owner.terms.feeder.feeder_id, message), keepers)
+                self._check, self._totals = message, {}
                 self._choose_missing(message)
-            elif isinstance(message, Unmask):
-                self._attempt.left_out = message.left_out
         return sends
 
     def received(self, now: float, site_id: str, message: Update | Draw | Sketch | Masks) -> None:
@@ -72,7 +73,7 @@ class Tap:
                 self._seen.draws_kw[row, message.round - 1] = self._as_if_unmasked_kw(message)
             if self._missing[row]:
                 return
-            self._attempt.add_draw(self._owner.attendance.present[site_id], message.connection, message)
+            self._sum.add(site_id, Share(message.masked, message.seeds, message.connection))
         elif isinstance(message, Masks):
             self._open(site_id, message)
             if message.attempt == 1 and message.round % RETRY_EVERY == 0:
@@ -80,7 +81,7 @@ class Tap:
         self._owner.received(now, site_id, message)
 
     def _as_if_unmasked_kw(self, draw: Draw) -> np.ndarray:
-        kinds, connections = sum_layout(self._attempt.check.candidates).kinds, [draw.connection]
+        kinds, connections = sum_layout(self._check.candidates).kinds, [draw.connection]
         total = np.zeros(len(kinds), np.int64)
         add_levels(total, np.frombuffer(draw.masked, WORD), kinds, lows_and_steps(connections)[1][0])
         return from_total(total, kinds, connections)
@@ -96,11 +97,13 @@ class Tap:
             self._missing[targets] = self._rng.random(2) < TARGET_MISSED
 
     def _open(self, site_id: str, masks: Masks) -> None:
-        attempt, seen = self._attempt, self._seen
-        if attempt.undecided() and not attempt.add_masks(site_id, masks) and not attempt.undecided():
+        """Every farm is honest, so all are in the sum, and any member speaks for its group."""
+        self._totals[site_id], seen, groups = masks.total, self._seen, self._check.keepers
+        if len(self._totals) == sum(map(len, groups)):
+            totals = [self._totals[group[0].site_id] for group in groups]
             seen.rounds.append(masks.round - 1)
-            seen.sets.append(np.isin(self._fleet.site_ids, attempt.passed))
-            seen.sums_kw.append(attempt.reveal())
+            seen.sets.append(np.isin(self._fleet.site_ids, self._sum.sites))
+            seen.sums_kw.append(self._sum.reveal(self._sum.sites, totals))
 
 
 def eavesdrop(fleet: Fleet, noise_kw: float | None = None, processes: int | None = None) -> Seen:

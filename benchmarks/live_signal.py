@@ -171,19 +171,22 @@ class Coop:
 
 async def measure_traffic(coop: Coop) -> None:
     """From the kernel's counters: a stretch with only signals, and then one with round 2."""
-    samples, second_s = [], coop.settings.start_of(2)
+    samples, busiest, second_s = [], [], coop.settings.start_of(2)
     moments_s = second_s - ROUND_S + BUSY_S, second_s - PERIOD_S, second_s + BUSY_S
     for moment_s in moments_s:
         await WallClock().sleep_until(moment_s)
         counts = await coop.counts(with_tcp=True)
         assert len(counts.tcp) == coop.farms, f"{len(counts.tcp)} connections for {coop.farms} farms"
         samples.append([counts.signals, *np.sum(counts.tcp, axis=0)])
+        busiest.append(np.subtract(max(counts.tcp), np.median(counts.tcp, axis=0)))
     with_battery = sum(bool(site.battery.kwh) for site in coop.feeder.sites)
     quiet, busy = np.diff(samples, axis=0)
     each_signal, period_s = quiet[1:] / quiet[0], (moments_s[1] - moments_s[0]) * with_battery / quiet[0]
     # A farm with no battery gets no signals, and pings instead. That is counted here too, so these err high.
     each_round = (busy[1:] - busy[0] * each_signal) / coop.farms
     each_round[1] += 2 * each_round[0] / SEGMENT_BYTES  # each with its acknowledgement
+    as_keeper = busiest[2] - busiest[1]  # beyond a usual farm's round
+    as_keeper[1] += 2 * as_keeper[0] / SEGMENT_BYTES
     evidence = await read_evidence(coop.replicas["a"].store, coop.feeder.feeder_id)
     print(f"{coop.farms} farms, {with_battery} with batteries; checked: {[len(e.checked) for e in evidence]}")
     print(f"a signal each {period_s:.2f} s: {each_signal[0]:.0f} B of TLS in {each_signal[1]:.2f} segments")
@@ -194,7 +197,8 @@ async def measure_traffic(coop: Coop) -> None:
         rounds_mb = round_bytes * MONTH_S / 3600 / 1e6
         print(
             f"{name}: {signal_bytes:.0f} B a signal, {round_bytes / 1e3:.1f} KB a round; in 30 days "
-            f"{signals_mb:.1f} + {rounds_mb:.1f} = {signals_mb + rounds_mb:.1f} MB",
+            f"{signals_mb:.1f} + {rounds_mb:.1f} = {signals_mb + rounds_mb:.1f} MB, keepers included; "
+            f"a day as a keeper is {24 * as_keeper @ (1, header_bytes) / 1e6:.1f} MB",
             flush=True,
         )
 

@@ -52,7 +52,7 @@ save 2 s at most, and would send farms on a slow line to the standby and back fo
 - At first a farm pinged again only while it held a fresh signal. After one slow ping every signal seemed old, so it held none, and
   stayed on its firm limit until the pong expired after half an hour. It now pings when a signal seems over 5 s old on arrival.
 - We counted on IPv4. With IPv6's headers the same traffic is 158 MB. A shorter name and 32-bit numbers in the message would save
-  about 7 MB; that was not done.
+  about 7 MB; [that came later](cheating-replicas.md#traffic), with a recount.
 
 ## How it is tested
 
