@@ -25,6 +25,8 @@ def signed_world() -> World:
     for site_id, identity in world.identities.items():
         world.identities[site_id] = dataclasses.replace(identity, replica_list=A.replica_list)
         world.farms[site_id] = world.boot(site_id)
+    world.replica = A
+    world.take_over()
     vote_with(world, A, THIEF)
     world.play(1)
     return world
@@ -106,3 +108,12 @@ def test_a_version_that_no_majority_signed_is_never_sent_and_rounds_go_on_withou
     world.vote = lambda decided: signed_alone(decided, REPLICA)
     evidence = world.play(3)
     assert (evidence.base_version, evidence.version, world.farms[ONE].version) == (1, 3, 3)
+
+
+def test_a_forged_version_in_the_store_gives_way_to_the_one_that_farms_hold():
+    world = World()
+    world.play(1)
+    forged = sign(replace(world.farms[ONE].outcome, version=2**31 - 1), THIEF.key)
+    world.head = replace(world.head, outcome=replace(forged, signatures=()), basis=forged)
+    world.take_over()
+    assert (world.play(2).base_version, world.play(3).version, world.farms[ONE].version) == (1, 3, 3)

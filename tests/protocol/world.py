@@ -52,6 +52,7 @@ class World:
         self.said: dict[str, list] = {site_id: [] for site_id in self.sites}
         # What the network makes of a farm's message: none, one or several.
         self.network: Callable[[str, object], list] = lambda site_id, message: [message]
+        self.replica = REPLICA  # of the next owner
         self.vote: Callable[[Decided], Decided] = lambda decided: signed_alone(decided, REPLICA)
         self.take_over()
 
@@ -69,7 +70,7 @@ class World:
         """A new owner, which knows only what is stored."""
         since = self.evidence[-1].round if self.evidence else 0
         entries = [entry for entry in self.entries if entry.round >= since]
-        self.owner = RoundMachine(self.now, self.terms, REPLICA, self.head, entries, first_round)
+        self.owner = RoundMachine(self.now, self.terms, self.replica, self.head, entries, first_round)
         for identity in self.identities.values():
             self.owner.joined(self.now, identity.card)
 

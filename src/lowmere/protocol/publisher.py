@@ -46,7 +46,7 @@ class Publisher:
     def adopt(self, head: Head) -> None:
         """Once it is stored, and the replicas have voted. A version that no majority signed is given up."""
         outcome = decode(head.outcome.body, Outcome)
-        active = decode(head.basis.body, Outcome) if head.basis else None
+        active = self._verified(head.basis, outcome.feeder_id)
         self.head, self.round = head, outcome.round
         if head.withdrawn_from:
             self.round, self.first_round = outcome.version, max(self.first_round, head.withdrawn_from)
@@ -54,17 +54,21 @@ class Publisher:
         if self.version != outcome.version:  # The merge's state no longer says what farms are running.
             self.first_round = max(self.first_round, self.round + 1)
         if not self.lost or self.lost.version <= self.version:
-            self.lost, self._basis = None, head.basis
+            self.lost, self._basis = None, head.basis if active else None
+
+    def _verified(self, signed: Signed | None, feeder_id: str, least: int = 1) -> Outcome | None:
+        """None unless it is this feeder's and a majority signed it. Farms give back what that loses."""
+        try:
+            outcome = signed and verify_earlier(signed, self._own.cluster_key, self._own.replicas, least)
+        except Malformed:
+            return None
+        return outcome if outcome and outcome.feeder_id == feeder_id else None
 
     def take_back(self, held: Signed, feeder_id: str, opened: Opened) -> bool:
         """If this proves that a later version was once published, the round will be refused, and its outcome
         will name that version, which passed its own check."""
-        try:
-            own = self._own
-            lost = verify_earlier(held, own.cluster_key, own.replicas, own.replicas.least_signers)
-        except Malformed:
-            return False
-        if lost.feeder_id != feeder_id or lost.version <= self.version or lost.round >= opened.round:
+        lost = self._verified(held, feeder_id, self._own.replicas.least_signers)
+        if not lost or lost.version <= self.version or lost.round >= opened.round:
             return False
         if not self.lost or lost.version > self.lost.version:
             self.lost, self._basis = lost, held

@@ -1,6 +1,7 @@
 """Typed messages over TCP, each after 4 bytes of length, between the processes of a simulation."""
 
 import asyncio
+import contextlib
 from typing import Any, ClassVar, Generic, TypeVar
 
 from lowmere.protocol.codec import Malformed, decode, encode
@@ -29,6 +30,9 @@ class Framed(Generic[T]):
             size = int.from_bytes(await self._reader.readexactly(4))
             message: T = decode(await self._reader.readexactly(size), self.kinds)
         except (asyncio.IncompleteReadError, OSError, Malformed):
+            if self._reader.exception():  # Unless the writer's copy is taken too, asyncio may log it at exit.
+                with contextlib.suppress(OSError):
+                    await self._writer.wait_closed()
             return None
         return message
 
