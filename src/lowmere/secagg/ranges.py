@@ -77,7 +77,8 @@ def to_levels(values: Floats, kinds: NDArray[np.uint8], connection: Connection, 
     Rounding is at random, since always rounding up would cost the feeder half a step for every farm.
     """
     (lows,), (steps,) = lows_and_steps([connection])
-    exact = (np.nan_to_num(values, nan=np.inf, posinf=1e12) * UNITS_PER_KW - lows[kinds]) / steps[kinds]
+    finite = np.nan_to_num(values, nan=np.inf).clip(-1e12, 1e12)
+    exact = (finite * UNITS_PER_KW - lows[kinds]) / steps[kinds]
     levels: Integers = np.floor(exact + dither).clip(0, TOP_LEVEL).astype(np.int64)
     return levels
 
