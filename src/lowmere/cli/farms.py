@@ -132,6 +132,7 @@ def rotate(
         json,
         "POST",
         "/api/v1/rotate-farms" if everyone else f"/api/v1/farms/{segment(site_id)}/rotate",
+        {} if everyone else None,
     )
 
 

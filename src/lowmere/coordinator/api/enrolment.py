@@ -128,8 +128,12 @@ async def rotate_farm(call: Call, site_id: str) -> Done:
             return Done(f"{site_id} is asked to rotate its keys. `lowmere farms list` shows until it has.")
 
 
+class EveryFarm(Struct, frozen=True, forbid_unknown_fields=True):
+    """An empty object, so that a stray request rotates nobody's keys."""
+
+
 @routes.post("/api/v1/rotate-farms", role="operator")
-async def rotate_farms(call: Call) -> Done:
+async def rotate_farms(call: Call, body: EveryFarm) -> Done:
     """Ask every farm that has joined, and is not revoked, to replace its keys."""
     count = 0
     for feeder_id in await named_feeders(call.client, None):
