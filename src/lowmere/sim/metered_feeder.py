@@ -14,6 +14,7 @@ from lowmere.control.tracking import Sample, new_states
 from lowmere.grid.arrays import Floats
 from lowmere.protocol.farm import Reading
 from lowmere.protocol.live import LiveLoop
+from lowmere.protocol.messages import rounded_down
 from lowmere.protocol.signal import LIFE_S
 from lowmere.sim.feeder_meter import METER_ID, STEP_S, STEPS, SignalRow, SimulatedMeter
 from lowmere.sim.yard import run_battery
@@ -97,7 +98,8 @@ class MeteredFeeder:
 
     def _tick(self, now_s: float) -> None:
         if sent := self._live.tick(now_s):
-            self._level, self._expires_s = NO_SIGNAL if sent.level is None else sent.level, now_s + LIFE_S
+            _, level = rounded_down(now_s, sent.level)  # as an owner does
+            self._level, self._expires_s = NO_SIGNAL if level is None else level, now_s + LIFE_S
 
 
 @numba.njit(cache=True)
