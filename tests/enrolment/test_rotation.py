@@ -12,12 +12,14 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
+from lowmere.cli.farms import _invite
 from lowmere.clock import WallClock
 from lowmere.coordinator.config import read_replica_config
 from lowmere.coordinator.registrar import MAX_ROTATIONS
 from lowmere.farm import key_files, rotation
 from lowmere.farm.config import check_farm, read_farm_config
 from lowmere.farm.controller import Controller
+from lowmere.farm.joining import join
 from lowmere.farm.link.wire import dialler
 from lowmere.farm.rotation import KeyRotator
 from lowmere.protocol.codec import decode
@@ -209,7 +211,10 @@ def joined_feeder(coop, feeder_id):
     site_ids = [f"{feeder_id}-{number}" for number in range(12)]
     for site_id in site_ids:
         assert coop.post("farms", site_id=site_id, **figures) is None
-    return {site_id: coop.join(site_id) for site_id in site_ids}
+    listed = list(coop.farms(feeder_id).values())
+    for site_id, token in _invite(coop.operator, coop.operator.with_name("keys"), 1, listed).items():
+        join(token, coop.folder / site_id)
+    return {site_id: read_farm_config(coop.folder / site_id / "farm.toml") for site_id in site_ids}
 
 
 async def publishes(coop, controllers):

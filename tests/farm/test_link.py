@@ -113,6 +113,13 @@ def test_replicas_that_name_each_other_are_not_dialled_without_pause():
     assert all(spent_s > 0 for _, spent_s in made[1:])
 
 
+@pytest.mark.parametrize("patience_s", [1e-9, 86400])
+def test_no_welcome_keeps_a_farm_from_waiting_for_a_handshake_or_from_trying_one(patience_s):
+    wires = iter([Scripted(Welcome(None, patience_s), ConnectionResetError())])
+    made = dials(lambda address: next(wires, None), 50)
+    assert 10 < max(spent_s for _, spent_s in made) < 300
+
+
 @pytest.fixture
 def virtual_time(monkeypatch):
     def now_s():

@@ -224,3 +224,10 @@ def test_no_order_of_rewrites_replays_and_lost_disks_forks_a_round_or_a_version(
     assert len({each.round for each in accepted}) == len(accepted)
     policies = {(each.version, policy_sha256(each.policy)) for each in accepted}
     assert len({version for version, _ in policies}) == len(policies)
+
+
+def test_a_false_round_number_does_not_stop_the_signing_of_later_rounds(cluster):
+    cluster.clock.set(SETTINGS.start_of(2) + 60)
+    cluster.write(replace(cluster.outcome(2), round=2**31 - 1, version=2**31 - 1))
+    cluster.look(A, B)
+    assert keys_of(A, B) <= cluster.signers(cluster.play(3, A, B))

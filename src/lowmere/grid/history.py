@@ -49,6 +49,10 @@ class MeterHistory:
         """An empty history, which assumes the larger of the site's share and its battery's kW."""
         return cls(unknown_kw=float(max(site.share_kw, site.battery.kw)))
 
+    def assume_as_for(self, site: Site) -> None:
+        """Keeps the readings, and assumes for unmetered times what an empty history of this site would."""
+        self._unknown_kw = self.of(site)._unknown_kw
+
     def observe(self, interval: int, demand_kw: float, solar_kw: float, battery_kw: float = 0.0) -> None:
         """Records one interval's mean kW. NaN is a missing reading. The same interval again replaces it."""
         self.record(interval, np.array([demand_kw]), np.array([solar_kw]))

@@ -134,8 +134,11 @@ def signed_by(votes: Sequence[Vote], body: bytes, replica_list: SignedReplicaLis
 
 
 def _conflict(this: LastSigned, last: LastSigned | None, seen: Sighting) -> str:
-    """A round that was signed by a clock that has since been set back does not count."""
-    if last and this.round <= last.round and last.start_s <= seen.after_s + 2 * MAX_SKEW_S:
+    """A round that was signed by a clock that has since been set back does not count.
+
+    Rounds are compared by their starts, which our clock bounds. Only farms can tell a false round number.
+    """
+    if last and this.start_s - 2 * ROUNDING_S <= last.start_s <= seen.after_s + 2 * MAX_SKEW_S:
         return f"it has signed another outcome for round {last.round}"
     if last and this.version == last.version and this.policy_sha256 != last.policy_sha256:
         return f"it has signed another policy for version {last.version}"

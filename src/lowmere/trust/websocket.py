@@ -39,7 +39,10 @@ async def open_websocket(
             websocket = await session.ws_connect(f"wss://{address}/", ssl=tls, max_msg_size=max_message_bytes)
         except (aiohttp.ClientError, ValueError) as error:  # A worker can name any address.
             raise ConnectionError(str(error)) from None
-        with _only_while_listed(responses[-1], kept) if kept else contextlib.nullcontext():
+        with (
+            contextlib.closing(responses[-1]),  # or aiohttp logs an error when it is collected
+            _only_while_listed(responses[-1], kept) if kept else contextlib.nullcontext(),
+        ):
             yield websocket
 
 

@@ -12,6 +12,8 @@ from lowmere.protocol.codec import Malformed, decode_json, encode_json
 
 log = logging.getLogger(__name__)
 
+MAX_LEARNT = 16  # far more than a cluster has replicas; each false one costs a dial
+
 
 class _Learnt(Struct, frozen=True):
     replicas: tuple[str, ...]
@@ -32,17 +34,21 @@ class Addresses:
         self._is_distrusted = True
         self._save()
 
-    def learn(self, replicas: Sequence[Sequence[str]], chance: random.Random) -> None:
-        """One worker of each replica, and not the same one for every farm."""
+    def learn(self, replicas: Sequence[Sequence[str]], chance: random.Random, *, adds: bool = False) -> None:
+        """One worker of each replica, and not the same one for every farm.
+
+        With `adds`, nothing is forgotten until `distrust`, so a hostile owner can't hide the other replicas.
+        """
         known = self.all()
         chosen = [
             next((each for each in workers if each in known), None) or chance.choice(workers)
-            for workers in replicas
+            for workers in replicas[:MAX_LEARNT]
             if workers
         ]
         # Only news replaces the list, since a cluster that has just started may know of fewer than we do.
         if any(each not in known for each in chosen) or (chosen and self._is_distrusted):
-            self._learnt, self._is_distrusted = tuple(chosen), False
+            kept = self._learnt if adds and not self._is_distrusted else ()
+            self._learnt, self._is_distrusted = tuple(dict.fromkeys([*kept, *chosen]))[:MAX_LEARNT], False
             self._save()
 
     def _load(self) -> _Learnt:

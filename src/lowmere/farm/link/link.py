@@ -32,6 +32,8 @@ log = logging.getLogger(__name__)
 
 IDLE_PING_S = 60.0  # keeps a router's mapping alive between rounds
 MAX_CONNECT_S = 120.0
+# One replica's word sets the patience. Beyond these, a farm would finish no handshake, or sleep for days.
+MIN_PATIENCE_S, MAX_PATIENCE_S = 0.01, 60.0
 # In patiences. A guess may be a paused replica. But a busy owner or standby shakes hands in turn, and
 # giving up our place there would only add to its work.
 GUESS_WAIT, TURN_WAIT = 2, 8
@@ -185,7 +187,7 @@ class Link:
             self._spare = None
 
     def _wait_s(self, patiences: int, doublings: int) -> float:
-        return min(patiences * self._patience_s * 2.0 ** min(doublings, 8), MAX_CONNECT_S)
+        return min(patiences * self._patience_s * 2.0 ** min(doublings, 13), MAX_CONNECT_S)
 
     def _follow(self, redirect: Redirect) -> None:
         self._named = redirect.owner
@@ -197,8 +199,9 @@ class Link:
 
     def _heed(self, welcome: Welcome) -> None:
         self._next = [address for address in (self.owner, welcome.standby) if address]
-        self._named, self._patience_s = welcome.standby, welcome.patience_s
-        self.addresses.learn(welcome.replicas, self._random)
+        self._named = welcome.standby
+        self._patience_s = min(max(welcome.patience_s, MIN_PATIENCE_S), MAX_PATIENCE_S)
+        self.addresses.learn(welcome.replicas, self._random, adds=True)
 
     async def _listen(self, wire: Wire) -> NoReturn:
         while True:
