@@ -49,7 +49,7 @@ to the store just ahead of the true owner. It did get majorities for outcomes of
 |---|---|---|---|
 | stored an outcome with the present start and the round number 2^31-1 | honest replicas signed it, and then nothing else | reading, then a test | they compare rounds by their starts |
 | listed a share of 1,000,000 kW, and the farm then restarted | it assumed that load for unmetered times, and every round was refused, even after the revocation | running the test | a revocation resets the assumption |
-| welcomed a farm with a patience of a nanosecond or a day, and 1,000 addresses | no handshake finished, or none was tried; the true addresses were gone | reading, then tests | patience is bounded, and addresses are added to, up to 16 |
+| welcomed a farm with a patience of a nanosecond or a day, and 1,000 addresses | no handshake finished, or none was tried; the true addresses were gone | reading, then tests | patience is bounded, and addresses are added to, up to 8 (with 16, a farm took about half a minute to find a replica) |
 
 A wrong turn: the first version of the far-future test passed because the thief's write lacked the digest that signers go by, so nothing was signed.
 It now goes on until it has a majority.

@@ -100,6 +100,7 @@ class Door:
         inside = self._inside.setdefault(holder, [])
         inside.append(transport)
         if len(inside) > CONNECTIONS_PER_FARM:  # The oldest goes, so that a farm can't lock itself out.
+            inside.sort(key=lambda each: not each.is_closing())  # Those that have ended go first.
             oldest = inside.pop(0)
             if not oldest.is_closing():
                 self._on_excess(*holder)

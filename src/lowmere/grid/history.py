@@ -39,7 +39,7 @@ class MeterHistory:
 
     def __init__(self, unknown_kw: float) -> None:
         """`unknown_kw` is the least demand assumed at a time of day that has never been metered."""
-        self._unknown_kw = unknown_kw
+        self._unknown_kw, self._peak_kw = unknown_kw, 0.0
         self._intervals = np.full(KEPT, np.iinfo(np.int64).min, np.int64)
         self._kw = np.full((2, KEPT), np.nan)
         self._battery_kw: dict[int, float] = {}  # of the last few intervals
@@ -85,8 +85,8 @@ class MeterHistory:
 
     def week_before(self, now: int) -> Week:
         """The seven days before interval `now`, with faulty readings mended."""
-        *week, peak_kw = _clean_week(self._intervals, self._kw, now, self._unknown_kw)
-        self._unknown_kw = max(self._unknown_kw, peak_kw)  # A meter may die for longer than we keep readings.
+        *week, peak_kw = _clean_week(self._intervals, self._kw, now, max(self._unknown_kw, self._peak_kw))
+        self._peak_kw = max(self._peak_kw, peak_kw)  # A meter may die for longer than we keep readings.
         return Week(*week)
 
 

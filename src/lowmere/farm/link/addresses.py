@@ -12,7 +12,7 @@ from lowmere.protocol.codec import Malformed, decode_json, encode_json
 
 log = logging.getLogger(__name__)
 
-MAX_LEARNT = 16  # far more than a cluster has replicas; each false one costs a dial
+MAX_LEARNT = 8  # more than a cluster has replicas; each false one costs a dial, and a pause after it
 
 
 class _Learnt(Struct, frozen=True):
