@@ -16,6 +16,7 @@ from msgspec.structs import replace
 from lowmere.coop.keys import CoopKeys
 from lowmere.coop.operator import read_operator_config
 from lowmere.coordinator.api.server import ROUTES
+from lowmere.coordinator.door import CONNECTIONS_PER_FARM
 from lowmere.errors import UserError
 from lowmere.farm import joining
 from lowmere.farm.config import read_farm_config
@@ -23,12 +24,15 @@ from lowmere.farm.link.addresses import Addresses
 from lowmere.farm.link.wire import dialler
 from lowmere.farm.renewal import keep_renewed
 from lowmere.protocol.joining import Token
-from lowmere.protocol.messages import Hello, Rejected, Renew
+from lowmere.protocol.messages import Hello, Ping, Pong, Rejected, Renew
 from lowmere.secagg.cards import Invitation
 from lowmere.trust.authority import load_key, new_key, public_der, write_certificate
 
 pytestmark = pytest.mark.cluster
-REPLICAS, FEEDERS = 1, ["all", "race", "lost", "void", "card", "api", "renew", "revoke", "move", "to"]
+REPLICAS, FEEDERS = (
+    1,
+    ["all", "race", "lost", "void", "card", "api", "renew", "revoke", "move", "to", "short"],
+)
 
 
 async def test_a_farm_joins_by_command_and_its_private_keys_are_nowhere_else(coop):
@@ -199,3 +203,16 @@ async def test_a_farm_moves_to_another_feeder_and_its_old_keys_do_not(coop):
     async with coop.running(new) as controller:
         assert controller.machine.outcome.feeder_id == "new/feeder"
     assert isinstance(await coop.greeting(old, Hello(new.identity().card, True)), Rejected)
+
+
+async def test_connections_that_have_ended_do_not_cost_a_farm_its_live_one(coop):
+    farm = coop.join("short-1")
+    assert await coop.admits(farm)
+    dial = dialler(farm.tls.client())
+    async with asyncio.timeout(120), dial(farm.replicas[0]) as wire:
+        await wire.send(Hello(farm.identity().card, False, None, farm.site))
+        for _ in range(2 * CONNECTIONS_PER_FARM):
+            await coop.greeting(farm, Renew(farm.identity().card))
+        await wire.send(Ping())
+        while not isinstance(await wire.receive(), Pong):
+            pass

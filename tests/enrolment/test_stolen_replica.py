@@ -255,15 +255,18 @@ async def test_its_certificates_get_nobody_in_as_a_farm_or_a_meter(coop):
     meter = joining.join(coop.ask("meters", "add", "names", "main")["token"], coop.folder / "meter")
     coop.ask("meters", "add", "names", "unjoined")
     card = farm.identity().card  # Every replica has seen it.
-    for name in "names-1", "names-2", "nobody":
-        impostor = replace(farm, tls=thief.certify(name))
-        for first in Hello(card, True), Hello(replace(card, site_id=name), True), Renew(card):
-            assert isinstance(await coop.greeting(impostor, first), Rejected)
-    for name, feeder_id, reason in (
-        ("main", "names", "not the key"),
-        ("unjoined", "names", "not the key"),
-        ("nobody", "names", "has no meter"),
-        ("main", "nowhere", "has no meter"),
-    ):
-        assert reason in await refusal(meter.replicas, thief.certify(name, feeder_id))
-    assert await coop.admits(read_farm_config(coop.folder / "names-1/farm.toml"))
+    for is_revoked in False, True:
+        if is_revoked:
+            await revoke(coop, "r0")
+        for name in "names-1", "names-2", "nobody":
+            impostor = replace(farm, tls=thief.certify(name))
+            for first in Hello(card, True), Hello(replace(card, site_id=name), True), Renew(card):
+                assert isinstance(await coop.greeting(impostor, first), Rejected)
+        for name, feeder_id, reason in (
+            ("main", "names", "not the key"),
+            ("unjoined", "names", "not the key"),
+            ("nobody", "names", "has no meter"),
+            ("main", "nowhere", "has no meter"),
+        ):
+            assert reason in await refusal(meter.replicas, thief.certify(name, feeder_id))
+        assert await coop.admits(read_farm_config(coop.folder / "names-1/farm.toml"))
