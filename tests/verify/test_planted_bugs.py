@@ -90,7 +90,7 @@ BUGS = {
     "no start gate": Bug(
         "old disk",
         "store/member/gate.py",
-        'if seen.me.state == "voting":',
+        "step = _decide(seen)",
         "if seen.me.state == 'waiting' and seen.me.log: return Step(Action.START, 'Starting.')",
         {Claim.BASE},
         stalls=True,
