@@ -18,6 +18,7 @@ from lowmere.coop.keys import CoopKeys
 from lowmere.coop.operator import read_operator_config
 from lowmere.coordinator.api.server import ROUTES
 from lowmere.coordinator.config import read_replica_config
+from lowmere.coordinator.door import CONNECTIONS_PER_FARM
 from lowmere.errors import UserError
 from lowmere.farm import joining
 from lowmere.farm.config import read_farm_config
@@ -25,7 +26,7 @@ from lowmere.farm.link.addresses import Addresses
 from lowmere.farm.link.wire import dialler
 from lowmere.farm.renewal import keep_renewed
 from lowmere.protocol.joining import Token
-from lowmere.protocol.messages import Hello, Rejected, Renew
+from lowmere.protocol.messages import Hello, Ping, Pong, Rejected, Renew
 from lowmere.protocol.settings import Settings
 from lowmere.protocol.terms import Terms
 from lowmere.secagg.cards import Invitation
@@ -34,7 +35,10 @@ from lowmere.store.register import read_register
 from lowmere.trust.authority import load_key, new_key, public_der, write_certificate
 
 pytestmark = pytest.mark.cluster
-REPLICAS, FEEDERS = 1, ["all", "race", "lost", "void", "card", "api", "renew", "revoke", "move", "to"]
+REPLICAS, FEEDERS = (
+    1,
+    ["all", "race", "lost", "void", "card", "api", "renew", "revoke", "move", "to", "short"],
+)
 
 
 async def test_a_farm_joins_by_command_and_its_private_keys_are_nowhere_else(coop):
@@ -227,3 +231,16 @@ def test_the_token_pins_the_noise_and_the_budget_and_a_lowered_cap_keeps_that_no
     for arguments, expected_kw in ((100,), 15), ((2000,), 30), ((100, "--least-noise-kw", 0), 1.5):
         coop.ask("feeders", "set-cap", "floor", *arguments)
         assert asyncio.run(noise_kw()) == expected_kw
+
+
+async def test_connections_that_have_ended_do_not_cost_a_farm_its_live_one(coop):
+    farm = coop.join("short-1")
+    assert await coop.admits(farm)
+    dial = dialler(farm.tls.client())
+    async with asyncio.timeout(120), dial(farm.replicas[0]) as wire:
+        await wire.send(Hello(farm.identity().card, False, None, farm.site))
+        for _ in range(2 * CONNECTIONS_PER_FARM):
+            await coop.greeting(farm, Renew(farm.identity().card))
+        await wire.send(Ping())
+        while not isinstance(await wire.receive(), Pong):
+            pass

@@ -39,7 +39,7 @@ class MeterHistory:
 
     def __init__(self, unknown_kw: float) -> None:
         """`unknown_kw` is the least demand assumed at a time of day that has never been metered."""
-        self._unknown_kw = unknown_kw
+        self._unknown_kw, self._peak_kw = unknown_kw, 0.0
         self._intervals = np.full(KEPT, np.iinfo(np.int64).min, np.int64)
         self._kw = np.full((2, KEPT), np.nan)
         self._battery_kw: dict[int, float] = {}  # of the last few intervals
@@ -48,6 +48,10 @@ class MeterHistory:
     def of(cls, site: Site) -> "MeterHistory":
         """An empty history, which assumes the larger of the site's share and its battery's kW."""
         return cls(unknown_kw=float(max(site.share_kw, site.battery.kw)))
+
+    def assume_as_for(self, site: Site) -> None:
+        """Keeps the readings, and assumes for unmetered times what an empty history of this site would."""
+        self._unknown_kw = self.of(site)._unknown_kw
 
     def observe(self, interval: int, demand_kw: float, solar_kw: float, battery_kw: float = 0.0) -> None:
         """Records one interval's mean kW. NaN is a missing reading. The same interval again replaces it."""
@@ -81,8 +85,8 @@ class MeterHistory:
 
     def week_before(self, now: int) -> Week:
         """The seven days before interval `now`, with faulty readings mended."""
-        *week, peak_kw = _clean_week(self._intervals, self._kw, now, self._unknown_kw)
-        self._unknown_kw = max(self._unknown_kw, peak_kw)  # A meter may die for longer than we keep readings.
+        *week, peak_kw = _clean_week(self._intervals, self._kw, now, max(self._unknown_kw, self._peak_kw))
+        self._peak_kw = max(self._peak_kw, peak_kw)  # A meter may die for longer than we keep readings.
         return Week(*week)
 
 
