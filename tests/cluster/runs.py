@@ -7,11 +7,12 @@ from pathlib import Path
 
 import numpy as np
 import pyarrow.parquet as pq
+from msgspec import structs
 
 from lowmere.fleet.faults import Faults, read_faults
-from lowmere.fleet.folder import HISTORY, Fleet
+from lowmere.fleet.folder import HISTORY, Fleet, with_connections
 from lowmere.fleet.synthetic import generate
-from lowmere.grid.site import INTERVALS_PER_HOUR
+from lowmere.grid.site import INTERVALS_PER_HOUR, UNSTATED_KW, Site
 from lowmere.protocol.records import Evidence
 from lowmere.sim.run_folder import stored_evidence
 from lowmere.sim.simulation import Options, Simulation
@@ -68,6 +69,7 @@ def congested(sites: int = 24, feeders: int = 1) -> Fleet:
     """A metered fleet with a high, flat load, whose batteries charge up to the cap in rounds 1 to 4.
 
     Sites with no battery draw more than they ever have, so in round 1 only the signal keeps the cap.
+    Their connections are sized to carry that, since the sum counts no draw beyond a connection.
     """
     fleet = generate(sites, feeders, days=9, seed=1, meter=True)
     share_kw = np.array([[fleet.site(site_id).share_kw] for site_id in fleet.site_ids])
@@ -75,7 +77,14 @@ def congested(sites: int = 24, feeders: int = 1) -> Fleet:
     rows = [fleet.row(site_id) for site_id in fleet.site_ids if not fleet.site(site_id).battery.kwh]
     demand_kw[rows, HISTORY:] += 0.15 * share_kw.sum() / len(rows)
     import_price = np.roll(fleet.import_price, 4 * INTERVALS_PER_HOUR)
-    return replace(fleet, demand_kw=demand_kw, solar_kw=0 * fleet.solar_kw, import_price=import_price)
+    fleet = replace(fleet, demand_kw=demand_kw, solar_kw=0 * fleet.solar_kw, import_price=import_price)
+
+    def able_to_draw(site: Site) -> Site:
+        peak_kw = float(np.nanmax(demand_kw[fleet.row(site.site_id)]))
+        return site if peak_kw <= site.import_kw else structs.replace(site, import_kw=UNSTATED_KW)
+
+    feeders = (structs.replace(each, sites=tuple(map(able_to_draw, each.sites))) for each in fleet.feeders)
+    return with_connections(replace(fleet, feeders=tuple(feeders)))
 
 
 def simulate(fleet: Fleet, folder: Path, faults: dict | Faults, **options) -> Run:

@@ -398,7 +398,7 @@ class FarmMachine:
             ),
         )
         self.site, self._outlook, self._open_round, self._update = site, None, 0, None
-        self.history.assume_as_for(self._joined_as)  # It may have booted with a false listing.
+        self.history.assume_as_for(self._installed)  # It may have booted with a false listing.
         self._held_through = min(self._held_through, self.heard_round)  # A true order must not lapse early.
 
     def _verify_saved_outcome(self) -> None:
