@@ -4,6 +4,7 @@ import pytest
 
 from lowmere.fleet.random_faults import random_faults
 from lowmere.fleet.synthetic import generate
+from lowmere.secagg.keepers import draw_keepers
 from lowmere.verify.inquiry import verify_run
 from tests.cluster.runs import simulate
 
@@ -40,7 +41,10 @@ def test_crashed_farms_run_no_version_whatever_their_disks_hold_and_lost_keepers
     assert not verify_run(run.path, run.fleet, 2).broken
     assert run.manifest["notes"] == []
     assert run.published_rounds() == [1, 2, 3, 4, 5, 6, 7]
-    assert [each.round for each in run.evidence if each.attempts > 1] == [3]
+    # A group needs two keepers, so round 5 takes a second check if two of one group are among the crashed.
+    groups = draw_keepers(fleet.feeders[0].feeder_id, int(run.evidence[4].start_s // 86400), fleet.site_ids)
+    is_group_lost = any(len(set(group) & set(sites.values())) > 1 for group in groups)
+    assert [each.attempts for each in run.evidence] == [1, 1, 2, 1, 1 + is_group_lost, 1, 1]
     rows = run.rows("dispatch")
     hours = {
         disk: [(row["version"], row["mode"]) for row in rows if row["site_id"] == site_id][16::4]

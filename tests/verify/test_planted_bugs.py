@@ -148,7 +148,7 @@ BUGS = {
         "hostile farms",
         "secagg/masked_sum.py",
         "return Verdict(",
-        "named |= dict.fromkeys(sites.tolist() if named else (), OUT_OF_RANGE)",
+        "faults = dict.fromkeys(range(len(sites)) if faults else (), OUT_OF_RANGE)",
         {Claim.NAMED},
     ),
     "runs what is on its disk": Bug(

@@ -6,7 +6,7 @@ import numba
 
 from lowmere.fleet.folder import HISTORY
 from lowmere.grid.arrays import Floats
-from lowmere.grid.history import MeterHistory
+from lowmere.grid.history import KEPT, MeterHistory
 from lowmere.grid.site import INTERVALS_PER_HOUR, Battery, stored_after
 from lowmere.protocol.farm import Dispatch, Reading
 
@@ -22,7 +22,7 @@ class Yard:
         self._columns_metered, self._stored_kwh = interval - self._first_interval, stored_kwh
 
     def give_history(self, history: MeterHistory) -> None:
-        span = slice(self._columns_metered - HISTORY, self._columns_metered)
+        span = slice(max(self._columns_metered - KEPT, 0), self._columns_metered)
         first = self._first_interval + span.start
         history.record(first, self._demand_kw[span].copy(), self._solar_kw[span].copy())
 
