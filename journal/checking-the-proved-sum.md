@@ -36,3 +36,17 @@ The machine was heavily loaded, so no times are given.
 | `benchmarks/soak --farms 90 --rounds 14 --farms-per-process 45 --hostile --metered --seed 2` | 19 faults; 14 rounds published; no claim broken |
 
 `benchmarks/operations` broke none of its 31 claims, at b922296 with 100 farms. An outside scorer found no fault and no breach in either soak. Neither was at 900 farms.
+
+## A roster that understates its connections now causes breaches
+
+The cluster tests' congested fleet gave small farms loads above their listed connections, and other farms 15% of the feeder
+more than they had ever drawn. One test runs a feeder of it with no meter. These are three rounds of its study, for five seeds:
+
+| | breaches | highest draw, of the cap |
+|---|---|---|
+| before the proofs (879c89c) | 0, 0, 0, 0, 0 | 0.981 |
+| with them | 4, 5, 7, 5, 8 | 1.038 |
+| with them, and each connection raised to its farm's peak | 0, 1, 0, 0, 0 | 1.032 |
+
+The sum now cuts each farm to its connection, so the excess was missing from it. Reserving for reported peaks instead would let
+one farm refuse every round, so the fleet's connections were raised. The breach that is left has not been traced.
