@@ -49,4 +49,7 @@ more than they had ever drawn. One test runs a feeder of it with no meter. These
 | with them, and each connection raised to its farm's peak | 0, 1, 0, 0, 0 | 1.032 |
 
 The sum now cuts each farm to its connection, so the excess was missing from it. Reserving for reported peaks instead would let
-one farm refuse every round, so the fleet's connections were raised. The breach that is left has not been traced.
+one farm refuse every round, so the fleet's connections were raised.
+
+The breach that is left is in round 1. The next candidate up passed in that slot, at 999.7 of 1,000 kW on last week's load, and
+the load that no farm had drawn before came on top. With no meter nothing can see that in time.
