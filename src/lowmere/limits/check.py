@@ -170,7 +170,8 @@ class CapCheck:
         centre = self._next_centre(
             state.search_centre, state, outlook, allowances[_SEARCH], (cap_kw - spare_kw)[_SEARCH]
         )
-        state = measured(replace(state, search_centre=centre), summed, outlook.nominal_cap_kw).after(limit)
+        state = replace(state, search_centre=centre)
+        state = measured(state, summed, outlook.nominal_cap_kw, self._noise_kw).after(limit)
         planned_load = (summed.planned_kw + reserves_kw[-1]) / cap_kw if trial.price else np.zeros(DAY)
         price = unpack(trial.price) if trial.price else np.zeros(DAY)
         last = LastCheck(allowances[0], price, spare_kw[0] / self._kwh, planned_load)

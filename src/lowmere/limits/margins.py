@@ -22,6 +22,7 @@ SHIFT = 4  # intervals by which its routine may move overnight, as at a clock ch
 UNMEASURED_TIME_SHIFT = 0.5
 ERROR_FADE = 0.98  # per round
 MAX_ERROR = 1.0
+LARGE_NOISE = 6.0  # times its mean: one value of noise in 400 is larger
 SMALL_LOAD = 0.02  # of the cap: a floor that keeps the sum's noise from passing for a large fraction
 
 
@@ -39,11 +40,17 @@ def shifted(load_kw: Floats) -> Floats:
     return highest_kw
 
 
-def measured(state: State, summed: CheckVector, cap_kw: float) -> State:
-    """The state with the time-shift margin and the error that this sum shows."""
+def measured(state: State, summed: CheckVector, cap_kw: float, noise_kw: float) -> State:
+    """The state with the time-shift margin and the error that this sum shows.
+
+    An error counts in full for the next round. It is remembered for longer only as far as two sums in a row
+    show it, or noise can't explain it: otherwise one large draw of noise would raise the margin for days.
+    """
     floor_kw = SMALL_LOAD * cap_kw
     time_shift = (shifted(summed.demand_kw) - summed.demand_kw) / np.maximum(summed.demand_kw, floor_kw)
-    error = (summed.recent_kw - summed.usual_kw) / max(summed.usual_kw, floor_kw)
-    return replace(
-        state, time_shift_margin=pack(time_shift), error=min(max(error, ERROR_FADE * state.error), MAX_ERROR)
-    )
+    usual_kw = max(summed.usual_kw, floor_kw)
+    error = min((summed.recent_kw - summed.usual_kw) / usual_kw, MAX_ERROR)
+    sure = max(min(error, state.last_error), error - LARGE_NOISE * noise_kw / usual_kw)
+    lasting = max(sure, ERROR_FADE * state.lasting_error)
+    errors = {"error": max(error, lasting), "last_error": error, "lasting_error": lasting}
+    return replace(state, time_shift_margin=pack(time_shift), **errors)

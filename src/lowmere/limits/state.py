@@ -26,7 +26,7 @@ class State(msgspec.Struct, frozen=True):
     peaks: dict[str, bytes] = {}  # the last plausible report of each farm
     search_centre: bytes = b""  # the rows of `SearchCentre`; empty before a first sum
     time_shift_margin: bytes = b""  # per slot, the fraction that a shifted routine would add to demand
-    error: float = 0.0  # the fleet's demand above its forecast, as a fraction: a fading maximum
+    error: float = 0.0  # the fleet's demand above its forecast, as a fraction: the larger of the two below
     allowances: tuple[bytes, ...] = ()  # of the last LIMITS_IN_USE limits
     last_check: bytes = b""  # the rows of the last `LastCheck`, for the rule
     # The highest fallback allowances of this period of FALLBACK_LIFE and of the one before.
@@ -38,6 +38,9 @@ class State(msgspec.Struct, frozen=True):
     bold_centre: bytes = b""  # as `search_centre`, for the bold allowance
     live_rows: bytes = b""  # the arrays of `LiveTerms`
     reconciliation: Reconciliation = Reconciliation()
+    # On any feeder: the last sum's own error, and the fading maximum of those that were more than noise.
+    last_error: float = 0.0
+    lasting_error: float = 0.0
 
     def recent_allowance(self) -> Floats:
         """The most that a farm which is not in fallback can hold."""
