@@ -86,17 +86,19 @@ class Door:
         return True
 
     async def _shake_hands(self, accepted: socket.socket) -> None:
+        """A revoked replica can sign any certificate, and an error that got out would end the worker."""
         try:
             transport, _ = await asyncio.get_running_loop().connect_accepted_socket(
                 self._protocol, accepted, ssl=self._tls, ssl_handshake_timeout=HANDSHAKE_S
             )
-        except OSError:
+        except Exception:  # Reading the certificate raises more kinds than OSError.
             accepted.close()
             return
-        if not (certificate := transport.get_extra_info("peercert")):  # It has gone already.
+        try:
+            holder = common_name(transport.get_extra_info("peercert")), fingerprint(peer_key(transport))
+        except Exception:  # It has gone already, or has no name, or a key that can't be read.
             transport.abort()
             return
-        holder = common_name(certificate), fingerprint(peer_key(transport))
         inside = self._inside.setdefault(holder, [])
         inside.append(transport)
         if len(inside) > CONNECTIONS_PER_FARM:  # The oldest goes, so that a farm can't lock itself out.

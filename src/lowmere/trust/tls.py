@@ -41,7 +41,7 @@ class TlsFiles(Struct, frozen=True, forbid_unknown_fields=True):
 
 
 def peer_key(transport: asyncio.BaseTransport) -> EllipticCurvePublicKey:
-    """The public key in a verified peer's certificate. Our authorities sign no other kind."""
+    """The public key in a verified peer's certificate. Only a forged one holds another kind."""
     der = transport.get_extra_info("ssl_object").getpeercert(binary_form=True)
     return cast(EllipticCurvePublicKey, x509.load_der_x509_certificate(der).public_key())
 
