@@ -150,6 +150,25 @@ async def test_no_version_gets_two_policies(coop):
     assert {version: each for version, each in policies.items() if len(each) > 1} == {}
 
 
+async def test_a_false_start_gives_no_version_a_second_policy(coop):
+    farms, thief = joined_feeder(coop, "start"), steal(coop, "r0")
+    timetable = farms["start-0"].identity().timetable
+    async with running(coop, *farms.values()) as controllers, thief.store() as store:
+        await publishes(coop, controllers)
+        true, tries = controllers[0].machine.outcome, 0
+        async with asyncio.timeout(120):
+            while tries < 3:
+                round = timetable.round_at(time.time()) + 2
+                await asyncio.sleep(timetable.start_of(round) - 0.45 - time.time())
+                false = replace(forged(true, timetable, round, 0.5), round=true.version, version=true.version)
+                if basis := await thief.have_signed(store, false, 0.4):
+                    await asyncio.sleep(timetable.start_of(round + 1) - 0.45 - time.time())
+                    fork = forged(true, timetable, round + 1, 0.5, true.version)
+                    assert not await thief.have_signed(store, fork, 0.4, basis)
+                    tries += 1
+        await publishes(coop, controllers)
+
+
 async def test_nothing_that_it_told_a_farm_outlasts_its_revocation(coop, monkeypatch):
     monkeypatch.setattr(program, "ASK_FOR_LISTS_S", 2.0)
     farms, thief = joined_feeder(coop, "told"), steal(coop, "r1")

@@ -82,11 +82,14 @@ class Thief:
         async with contextlib.aclosing(_Closing(url, member.tls.client(), 30)) as client:
             yield client
 
-    async def have_signed(self, client: Client, outcome: Outcome, within_s: float) -> Signed | None:
+    async def have_signed(
+        self, client: Client, outcome: Outcome, within_s: float, basis: Signed | None = None
+    ) -> Signed | None:
         """Stores the outcome as its feeder's head. Returns it with a majority's signatures, if they come."""
         keys, signed = FeederKeys(outcome.feeder_id), sign(outcome, self.own.key)
         ((stored,),) = await client.read(Get(keys.head))
         head = replace(decode(stored.value, Head), outcome=sign(outcome))
+        head = replace(head, basis=basis or head.basis)
         await client.txn((), [Put(keys.head, encode(head)), Put(keys.digest, encode(Digest.of(head)))])
         until_s = time.monotonic() + within_s
         while time.monotonic() < until_s:

@@ -7,9 +7,10 @@ import pytest
 from msgspec.structs import replace
 
 from lowmere.protocol.codec import Malformed, decode
-from lowmere.protocol.messages import Ack, FallBack, Listing, Pong, Signal, Signed
+from lowmere.protocol.messages import Ack, FallBack, Held, Listing, Pong, Signal, Signed
 from lowmere.protocol.outcome import Outcome, sign
 from lowmere.protocol.publisher import signed_alone
+from lowmere.protocol.records import Opened
 from lowmere.protocol.signal import sign_signal
 from tests.protocol.replicas import credentials
 from tests.protocol.world import REPLICA, SIGNING, World, of_type
@@ -117,3 +118,13 @@ def test_a_forged_version_in_the_store_gives_way_to_the_one_that_farms_hold():
     world.head = replace(world.head, outcome=replace(forged, signatures=()), basis=forged)
     world.take_over()
     assert (world.play(2).base_version, world.play(3).version, world.farms[ONE].version) == (1, 3, 3)
+
+
+def test_an_owner_takes_no_version_from_an_outcome_with_a_false_start():
+    """Replicas know no timetable, so a thief can have one signed, and keep it for a hostile farm to show."""
+    world = signed_world()
+    world.run(5, until=Opened)
+    false = replace(world.farms[ONE].outcome, round=4, version=4)
+    world.owner.received(world.now, ONE, Held(5, sign(false, A.key, THIEF.key)))
+    evidence = world.play()
+    assert (evidence.base_version, evidence.version) == (1, 5)

@@ -231,3 +231,24 @@ def test_a_false_round_number_does_not_stop_the_signing_of_later_rounds(cluster)
     cluster.write(replace(cluster.outcome(2), round=2**31 - 1, version=2**31 - 1))
     cluster.look(A, B)
     assert keys_of(A, B) <= cluster.signers(cluster.play(3, A, B))
+
+
+@pytest.mark.parametrize(("true_s", "false_s"), [(0, 60), (0, 3000), (-0.00099, 0.0011)])
+def test_an_outcome_with_a_false_start_gives_no_version_another_policy(cluster, true_s, false_s):
+    """No farm would take it, but it could be the basis of a refusal that farms do take."""
+    start_s = SETTINGS.start_of(2)
+    cluster.clock.set(start_s + 3100)
+    true = replace(cluster.outcome(2), start_s=start_s + true_s)
+    false = replace(cluster.outcome(2, 1), start_s=start_s + false_s)
+    for outcome, honest in (true, A), (false, B):
+        cluster.write(outcome)
+        cluster.look(honest)
+        if honest is A:  # B attests to the write, but finds nothing to sign.
+            cluster.erase(KEYS.head)
+            cluster.look(B)
+    assert acknowledges(cluster, cluster.signed(true, THIEF))
+    cluster.clock.set(SETTINGS.start_of(4))
+    fork = replace(cluster.outcome(4, 1, version=2), start_s=SETTINGS.start_of(4) - true_s)
+    cluster.write(fork, cluster.signed(false, THIEF))
+    cluster.look(B)
+    assert not acknowledges(cluster, cluster.signed(fork, THIEF))

@@ -16,8 +16,10 @@ from lowmere.protocol.outcome import Outcome, policy_sha256, sign, signature_of,
 from lowmere.protocol.policy import STARTING_POLICY
 from lowmere.protocol.records import Decided, Evidence, Head, Opened, RoundLog
 from lowmere.protocol.replica_list import Credentials
+from lowmere.protocol.screen import screen_times
 from lowmere.protocol.signal import sign_signal
 from lowmere.protocol.terms import Terms
+from lowmere.protocol.timetable import Timetable
 
 
 @dataclass
@@ -34,14 +36,14 @@ class Conduct:
 
 
 class Publisher:
-    def __init__(self, own: Credentials, first_round: int) -> None:
+    def __init__(self, own: Credentials, first_round: int, timetable: Timetable) -> None:
         """Rounds before `first_round` may have been run and then lost from the store."""
         self.head: Head | None = None
         self.round, self.version, self._policy = 0, 0, STARTING_POLICY  # of the last outcome
         self.orders, self.conduct = Orders(), Conduct()
         self.lost: Outcome | None = None  # a version that farms hold and the store doesn't
         self._basis: Signed | None = None  # the signed outcome behind `lost`, or else the active version
-        self.first_round, self._own = first_round, own
+        self.first_round, self._own, self._timetable = first_round, own, timetable
 
     def adopt(self, head: Head) -> None:
         """Once it is stored, and the replicas have voted. A version that no majority signed is given up."""
@@ -57,9 +59,11 @@ class Publisher:
             self.lost, self._basis = None, head.basis if active else None
 
     def _verified(self, signed: Signed | None, feeder_id: str, least: int = 1) -> Outcome | None:
-        """None unless it is this feeder's and a majority signed it. Farms give back what that loses."""
+        """None unless a majority signed it for this feeder and timetable. Farms give back what is lost."""
         try:
             outcome = signed and verify_earlier(signed, self._own.cluster_key, self._own.replicas, least)
+            if outcome:
+                screen_times(outcome, self._timetable)
         except Malformed:
             return None
         return outcome if outcome and outcome.feeder_id == feeder_id else None

@@ -79,7 +79,7 @@ class RoundMachine:
         self.terms = terms
         self.wake_s = math.inf  # when `advance` is next due, if nothing happens before
         self.live = LiveLoop()
-        self._publisher = Publisher(own, first_round)
+        self._publisher = Publisher(own, first_round, terms.settings.timetable)
         self._log: RoundLog | None = None
         self._last: RoundLog | None = None
         self._coming: tuple[int, Outlook, Terms] | None = None

@@ -48,12 +48,18 @@ def screen_open(opened: Open, timetable: Timetable) -> None:
     _require_within_round("outlook.now", opened.outlook.now, opened.round, timetable)
 
 
-def screen_outcome(outcome: Outcome, timetable: Timetable) -> None:
-    """Everything that needs no clock, so it holds for an outcome on the disk too."""
-    limit, start_s = outcome.limit, timetable.start_of(outcome.round)
+def screen_times(outcome: Outcome, timetable: Timetable) -> None:
+    """Raises Malformed unless the outcome's round, version and times fit the timetable."""
+    start_s = timetable.start_of(outcome.round)
     _require_between("version", outcome.version, 0, outcome.round)
     _require_between("start_s", outcome.start_s, start_s - ROUNDING_S, start_s + ROUNDING_S)
     _require_between("length_s", outcome.length_s, timetable.round_s, timetable.round_s)
+
+
+def screen_outcome(outcome: Outcome, timetable: Timetable) -> None:
+    """Everything that needs no clock, so it holds for an outcome on the disk too."""
+    limit = outcome.limit
+    screen_times(outcome, timetable)
     _require_within_round("limit.issued", limit.issued, outcome.round, timetable)
     _require_row("limit.allowance", limit.allowance, CLOSED, OPEN)
     _require_row("limit.fallback_allowance", limit.fallback_allowance, CLOSED, OPEN)

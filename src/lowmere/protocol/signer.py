@@ -148,7 +148,8 @@ def _conflict(this: LastSigned, last: LastSigned | None, seen: Sighting) -> str:
 def _doubt(outcome: Outcome, seen: Sighting, earlier: Attestation, own: Credentials) -> str:
     if outcome.feeder_id != seen.position.feeder_id:
         return f"the outcome is for feeder {outcome.feeder_id}"
-    if outcome.start_s <= earlier.latest_start_s + 2 * ROUNDING_S:
+    # Half a round, so that a start can't be made to pass for the true one in many small steps.
+    if outcome.start_s <= earlier.latest_start_s + max(2 * ROUNDING_S, outcome.length_s / 2):
         return "the store has already held this round, or a later one"
     if outcome.start_s <= earlier.unknown_until_s + 2 * skew_s(outcome.length_s):
         return "it can't tell what the store held earlier in this round"
@@ -166,6 +167,11 @@ def _was_published(outcome: Outcome, basis: Signed | None, own: Credentials) -> 
         least = 1 if own.public_key in signers(basis, own.replicas) else own.replicas.least_signers
         was = verify_earlier(basis, own.cluster_key, own.replicas, least)
     except Malformed:
+        return False
+    # We know no timetable, so we may have signed a used round's number under a later start. Farms hold the
+    # outcome to theirs, so it is enough that the basis is on the same one.
+    start_s = outcome.start_s - (outcome.round - was.round) * outcome.length_s
+    if not (was.length_s == outcome.length_s and abs(was.start_s - start_s) <= ROUNDING_S):
         return False
     return (was.feeder_id, was.version, was.policy) == (outcome.feeder_id, outcome.version, outcome.policy)
 
