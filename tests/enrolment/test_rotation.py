@@ -223,11 +223,11 @@ async def publishes(coop, controllers):
     await coop.until(lambda: all(each.machine.version > version + 1 for each in controllers))
 
 
-async def suspects(coop, feeder_id):
+async def named_on(coop, feeder_id):
     async with store(coop) as client:
         (items,) = await client.read(under(f"{layout.EVIDENCE}{feeder_id}/"))
     assert items
-    return {site_id for item in items for site_id in decode(zlib.decompress(item.value), Evidence).suspects}
+    return {site_id for item in items for site_id in decode(zlib.decompress(item.value), Evidence).named}
 
 
 async def test_farms_that_change_keys_in_the_middle_of_a_check_are_not_blamed(coop):
@@ -251,7 +251,7 @@ async def test_farms_that_change_keys_in_the_middle_of_a_check_are_not_blamed(co
             controller.hear = partial(hear, controller=controller, rotator=rotator)
         await coop.until(lambda: not any(each.card in cards for each in controllers[1:]))
         await hears_a_round(coop, controllers[0])
-        assert await suspects(coop, "midway") == set()
+        assert await named_on(coop, "midway") == set()
         await publishes(coop, controllers)
 
 
@@ -261,7 +261,7 @@ async def test_all_farms_rotate_while_their_owner_is_killed_and_rounds_go_on(coo
         await publishes(coop, controllers)
         for kills in False, True:
             old, cards = [copy_of(coop, site_id) for site_id in farms], {each.card for each in controllers}
-            assert await suspects(coop, "all") == set()
+            assert await named_on(coop, "all") == set()
             owner = replica_at(coop, controllers[0].link.owner)
             asking = asyncio.create_task(asyncio.to_thread(coop.ask, "farms", "rotate", "--all"))
             await coop.until(lambda cards=cards: any(each.card not in cards for each in controllers))

@@ -29,6 +29,7 @@ from lowmere.protocol.messages import (
     Listing,
     Noted,
     Open,
+    Query,
     Redirect,
     Rejected,
     Renew,
@@ -193,7 +194,8 @@ async def test_nothing_that_it_told_a_farm_outlasts_its_revocation(coop, monkeyp
                 FallBack(LAST),
                 sign_signal("told", signal, thief.own.key),
                 sign(forged(true, timetable, LAST, 0.5), thief.own.key),
-                Unmask(LAST, LAST, b"", 1, (), b""),
+                Query(LAST, LAST, b"", bytes(1), 1e3, 1, 0, (), (), b""),
+                Unmask(LAST, LAST, (), 8),
                 Rotate(hello.card.key),
                 Listing(site, LAST, LAST),
             ]
