@@ -145,7 +145,9 @@ def test_nothing_that_a_coordinator_says_crashes_a_farm_or_overdrives_its_batter
         hear(ready, message, world)
     for rng in tries(kind.__name__, 300, record_property):
         farm = copy.copy(ready)
-        if kind is Outcome:  # from a replica that has the signing key
+        if ready._keeping:  # A keeper totals once, so a shared one would refuse every later mutant unread.
+            farm._keeping = ready._keeping[0], copy.copy(ready._keeping[1])
+        if kind is Outcome:  # from replicas that have a majority's keys
             data = encode(sign(mutant(rng, decode(original.body, Outcome)), key))
         else:
             data = encoded_mutant(rng, original, 0.1)
@@ -155,6 +157,8 @@ def test_nothing_that_a_coordinator_says_crashes_a_farm_or_overdrives_its_batter
                 assert farm.heard_round == 1
             if kind is Open:
                 hear(farm, of_type(heard, Check)[0], world)
+            if kind is Query:
+                hear(farm, of_type(heard, Unmask)[0], world)
         battery_kw = farm.dispatch(world.moment, FIRST + 4, Reading(20, 0, rng.choice([0, 50, 100])))[0]
         assert abs(battery_kw) <= 50 + 1e-6
 

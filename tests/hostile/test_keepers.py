@@ -5,6 +5,7 @@ import itertools
 import pytest
 from msgspec.structs import replace
 
+from lowmere.grid.arrays import unpack
 from lowmere.protocol.messages import Draw, Masks, Sketch
 from lowmere.protocol.records import Attempted, Summed, Verified
 from lowmere.secagg.cards import sign_card
@@ -47,6 +48,32 @@ def test_a_liar_is_not_believed_when_its_fellows_are_silent(kind, silent):
     evidence = world.play(1)
     assert (evidence.attempts, evidence.checked, evidence.named) == (2, but(world), {})
     assert world.has_a_true_sum(evidence)
+
+
+@each_order
+def test_a_plausible_lie_that_one_fellow_contradicts_never_lowers_the_sum(order):
+    silent, world = Attacked(20), Attacked(20)
+    liar, _, absent = (world.groups[0][member] for member in order)
+    world.change(liar, Masks, shifted_by(-128))
+    world.withhold(absent, Masks)
+    for keeper in world.groups[0]:
+        silent.withhold(keeper, Masks)
+    expected, evidence = silent.play(1), world.play(1)
+    assert (evidence.version, evidence.verdict, evidence.named) == (1, expected.verdict, {})
+    assert (world.sums[-1] == silent.sums[-1]).all()
+
+
+@pytest.mark.parametrize("unreadable", [False, True])
+@each_member
+def test_one_keeper_that_accuses_every_farm_while_its_fellows_are_silent_has_none_named(member, unreadable):
+    world = Attacked(20)
+    liar = world.groups[0][member]
+    world.lie_about(liar, *world.sites, unreadable=unreadable)
+    for fellow in set(world.groups[0]) - {liar}:
+        world.withhold(fellow, Sketch, Masks)
+    assert world.play(1).named == {}
+    world.behave()
+    assert world.play(2).checked == but(world)
 
 
 def test_a_liar_that_answers_first_is_not_believed_before_the_others_have_spoken():
@@ -180,6 +207,31 @@ def test_two_keepers_of_a_group_can_move_the_sum_but_name_nobody():
     evidence = world.play(1)
     assert world.sums[0] - clean.sums[0] == pytest.approx(50)
     assert evidence.named == {}
+
+
+def test_garbage_that_two_keepers_agree_on_refuses_the_round_tightens_the_limit_and_raises_an_alarm():
+    world = Attacked()
+    before = world.play(1)
+    for liar in world.groups[0][:2]:
+        world.change(liar, Masks, garbage)
+    evidence = world.play(2)
+    assert evidence.version is None
+    assert "implausible" in evidence.verdict.alarms[0]
+    assert (unpack(evidence.limit.allowance) < unpack(before.limit.allowance)).all()
+    assert (unpack(evidence.limit.fallback_allowance) <= unpack(before.limit.fallback_allowance)).all()
+    assert all(farm.outcome.limit == evidence.limit for farm in world.farms.values())
+
+
+@pytest.mark.parametrize(("kind", "field"), [(Sketch, "words"), (Masks, "total")])
+@pytest.mark.parametrize("size", [0, 4])
+def test_misshapen_answers_are_refused_even_if_two_keepers_agree_on_them(kind, field, size):
+    world = Attacked(20)
+    liars = world.groups[0][:2]
+    for liar in liars:
+        world.change(liar, kind, lambda answer: replace(answer, **{field: bytes(size)}))
+    evidence = world.play(1)
+    assert (evidence.version, evidence.attempts, set(evidence.named)) == (1, 2, set(liars))
+    assert world.has_a_true_sum(evidence)
 
 
 def test_farms_that_force_retries_cannot_search_the_feeder_for_keepers():

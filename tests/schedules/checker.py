@@ -3,7 +3,7 @@
 from collections import defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass, field
-from functools import cache
+from functools import cache, lru_cache
 
 import numpy as np
 
@@ -11,7 +11,7 @@ from lowmere.grid.arrays import Floats, unpack
 from lowmere.grid.site import DAY
 from lowmere.learning.rules import rule_named
 from lowmere.learning.update import LocalUpdate
-from lowmere.protocol.codec import decode
+from lowmere.protocol.codec import decode, encode
 from lowmere.protocol.farm import Saved
 from lowmere.protocol.messages import (
     Ack,
@@ -31,6 +31,7 @@ from lowmere.protocol.outcome import Outcome, policy_sha256
 from lowmere.protocol.policy import STARTING_POLICY, Policy
 from lowmere.protocol.records import Accepted, Attempted, Decided, Evidence, Opened, Sealed, Summed, Verified
 from lowmere.verify import unmasking
+from lowmere.verify.signatures import is_majority_signed
 from lowmere.verify.sums import candidates_in
 from tests.schedules import history as events
 from tests.schedules import workload
@@ -77,6 +78,11 @@ class Farm:
 @cache
 def _unmasker(site_id: str) -> unmasking.Unmasker:
     return unmasking.Unmasker(site_id, workload.secret(site_id))
+
+
+@lru_cache(64)
+def _has_a_majority(signed: Signed) -> bool:
+    return is_majority_signed(signed, encode(workload.REPLICAS[0].replica_list).hex())
 
 
 def check(history: events.History, checker: "Checker") -> None:
@@ -241,6 +247,7 @@ class Checker:
         message = said.message
         if isinstance(message, Signed):
             require(message.body in self._outcomes, "P1: an outcome was sent before it was stored")
+            require(_has_a_majority(message), "P1: an outcome was sent with too few signatures")
             return
         if isinstance(message, Rejected):
             self._rejected(said, message)
@@ -283,6 +290,7 @@ class Checker:
         farm.disk = farm.saved = saved
         if saved.outcome:
             require(saved.outcome.body in self._outcomes, "P1: a farm saved an outcome that is not stored")
+            require(_has_a_majority(saved.outcome), "P1: a farm saved an outcome with too few signatures")
             farm.outcomes_saved.add(self._outcomes[saved.outcome.body].round)
 
     def _farm_said(self, farm: Farm, message: object) -> None:

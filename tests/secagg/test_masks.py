@@ -1,6 +1,7 @@
 """One secure sum from end to end, with no messages: masks, seeds, ranges and what each party refuses."""
 
 import itertools
+import math
 import os
 
 import numpy as np
@@ -103,6 +104,15 @@ def test_sixteen_of_the_largest_connections_do_not_wrap_round(kind, value):
     assert farms.reveal(farms.collect(np.full((16, LENGTH), value))) == pytest.approx(expected, abs=10_000)
 
 
+@pytest.mark.parametrize("total_kw", [8e6, -8e6])
+def test_four_times_a_two_gigawatt_cap_does_not_wrap_round(total_kw):
+    farms = Farms(40, Connection(MAX_CONNECTION_KW, MAX_CONNECTION_KW), kind=Kind.DRAW)
+    summed_kw = farms.reveal(farms.collect(np.full((40, LENGTH), np.sign(total_kw) * 1e12)))
+    top_kw = TOP_LEVEL * math.ceil(2 * MAX_CONNECTION_KW * 128 / TOP_LEVEL) / 128  # in whole steps
+    assert (summed_kw == -8e6 + 40 * top_kw * (total_kw > 0)).all()
+    assert summed_kw == pytest.approx(total_kw, abs=40 * 4)
+
+
 def test_no_value_is_out_of_range_and_an_unknown_one_counts_as_the_highest(farms):
     values = np.resize([np.nan, np.inf, 1e9, -np.inf, -1e9], LENGTH)
     assert (
@@ -188,6 +198,26 @@ def test_bad_cards_are_refused_even_after_the_genuine_one_was_cached(farms):
         with pytest.raises(Refusal, match=reason):
             farms.share(keeper, np.zeros(LENGTH), [[card], *farms.group_cards[1:]])
         assert not farms.rings[keeper].unwrap(card, CONNECTION, total.seed_for(keeper, other), farms.terms)
+
+
+def test_a_keeper_opens_no_seed_under_a_bad_card_though_it_was_wrapped_with_that_cards_key(farms):
+    total, (keeper, other, _) = farms.collect(draws_of(12)), farms.groups[0]
+    genuine, ring = farms.cards[other], farms.rings[keeper]
+    rest = CONNECTION, total.seed_for(keeper, other), farms.terms
+    assert ring.unwrap(genuine, *rest)
+    for card in [
+        sign_card(os.urandom(32), other, "f", genuine.key),
+        replace(genuine, signature=farms.cards[keeper].signature),
+        sign_card(ENROLMENT, other, "g", genuine.key),
+    ]:
+        assert ring.unwrap(card, *rest) is None
+    secret = os.urandom(32)
+    for card in replace(genuine, key=mask_public_key(secret)), replace(genuine, site_id="renamed"):
+        forger = Keyring(
+            secret if card.site_id == other else farms.secrets[other], card, public_key(ENROLMENT)
+        )
+        _, seeds = forger.mask(np.zeros(LENGTH, np.int64), CONNECTION, farms.group_cards, farms.terms)
+        assert ring.unwrap(card, CONNECTION, seeds[:SEED_BYTES], farms.terms) is None
 
 
 def test_a_bad_card_does_not_stop_a_keeper_meeting_the_rest(farms):
