@@ -1,5 +1,8 @@
 # The private sum
 
+This is the first design, with noise added by farms and no proofs. [Range proofs](range-proofs.md) have since replaced
+its arithmetic, its noise and its way of judging keepers.
+
 The cap check needs the sum of the farms' per-interval draws. One farm's draw is its meter trace, so no
 replica may read it (P5). Each farm adds three masks, and each mask's seed opens only for one group of up
 to three keeper farms. The code is `src/lowmere/secagg/`. Times are from one core of a busy machine,

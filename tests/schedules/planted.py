@@ -13,6 +13,7 @@ from lowmere.protocol import farm, signal
 from lowmere.protocol.farm import FarmMachine, Moment, Reaction
 from lowmere.protocol.messages import Masks, Query, Signed, Sketch
 from lowmere.protocol.records import Attempted, Opened, RoundLog
+from lowmere.protocol.replica_list import ReplicaList
 from lowmere.protocol.round import RoundMachine
 from lowmere.protocol.signal import SignalReceiver
 from lowmere.secagg import masked_sum, masks
@@ -144,6 +145,12 @@ def a_replaced_owner_answers_a_rebooted_farm(admit, schedule, site_id, rebooted)
 PLANTED["no_fallback"] = (
     lambda patch: patch.setattr(farm, "CONTACT_ROUNDS", math.inf),
     "P4: a cut-off farm is not in fallback",
+)
+
+
+PLANTED["one_signature_is_a_majority"] = (
+    lambda patch: patch.setattr(ReplicaList, "majority", 1),
+    "P1: an outcome was sent with too few signatures",
 )
 
 

@@ -64,7 +64,7 @@ LAST_ATTEMPT = 2**31 - 1
 @dataclass(frozen=True)
 class Identity:
     card: Card
-    secret: bytes  # behind the card's key and the farm's noise; it never leaves the farm
+    secret: bytes  # behind the card's key and the farm's masks; it never leaves the farm
     enrolment_key: bytes  # checks other farms' cards
     cluster_key: bytes  # checks the replica list, which checks outcomes
     timetable: Timetable  # checks rounds and their times

@@ -1,0 +1,34 @@
+# Are the tests of the proved sum as strict as those that they replaced?
+
+The range proofs and the replicas' own keys changed or deleted many fault, attack, fuzz and planted-bug tests. An independent check,
+which wrote none of them, read every such change in `tests/` and `benchmarks/`. No timing, count of rounds or tries, or seed was changed.
+
+## Weaker, and now restored
+
+The system passed each restored test at the first try.
+
+| the old test checked | its replacement | now |
+|---|---|---|
+| an implausible sum refuses the round and raises an alarm, and the tighter limit reaches every farm | none through the machines, though two keepers can still cause one | `test_garbage_that_two_keepers_agree_on_…` |
+| a keeper's lie of 1 kW, with one fellow silent, doesn't lower the sum | only a lie of 600 kW | `test_a_plausible_lie_…`, in every seating |
+| one keeper that says no seed opens, with both fellows silent, costs no farm its next round | only garbage, and only one round | `test_one_keeper_that_accuses_every_farm_…` |
+| a keeper's answer of the wrong size is refused | none | `test_misshapen_answers_…` |
+| a keeper refuses forged cards, and another feeder's | five of its six cards could not have opened the seed anyway | `test_a_keeper_opens_no_seed_under_a_bad_card_…` |
+| ±8 GW is summed exactly | ±3.2 GW of draw, to within 10 MW | exactly again, with 40 farms |
+| each fuzzed request to a keeper is worked through to a total | all copies of the farm shared one total, so those after the first were refused; a fuzzed `Query` was never totalled | a fresh keeper for each, and an `Unmask` after each `Query` |
+| in the seeded schedules, an outcome that is sent or saved is the stored one, signature and all | only its body | it needs a majority's valid signatures too |
+
+The first, second, fourth, fifth and last were each seen to fail with a bug put in for it. The last one's bug stays in `tests/schedules/planted.py`.
+
+## Looser by design
+
+- A lying keeper is outvoted but no longer named, since a farm can make honest keepers differ. The round must now equal a clean one in every field.
+- A sum's upper bound is tight to six steps times the root of the number of farms, and no longer to 1/256 kW a farm, since values are rounded to 512 levels. The schedules
+  allow for that margin too. But they and `lowmere verify` recompute each sum from the opened draws, to 0.03 kW or better, which the schedules did not do before.
+- A value that is not finite is clipped, where it was refused.
+- The schedules let a farm refuse a `Check` whose round or attempt is past. They used to allow any refusal by a keeper, and now allow only those.
+- A fuzzed outcome may be taken if only its replica list or its spare signatures were changed. Farms go by their own list.
+- A seed gives another schedule than before, since signers now crash too.
+
+Two tests that inject no fault had their fleets changed. A refit doubles the battery, since a larger one now needs the installer.
+The test of `go-back` states its farms' connections: with none stated, the margin for rounding closes some slots on its feeder of 12.
