@@ -66,10 +66,11 @@ class Run:
         return self.fleet.feeder_of(row["site_id"]).feeder_id, row["version"]
 
 
-def congested(sites: int = 24, feeders: int = 1) -> Fleet:
+def congested(sites: int = 24, feeders: int = 1, *, underlisted: bool = False) -> Fleet:
     """A metered fleet with a high, flat load, whose batteries charge up to the cap in rounds 1 to 4.
 
     Sites with no battery draw more than they ever have, so in round 1 only the signal keeps the cap.
+    If `underlisted`, some draw beyond their listed connections too, which the check does not see.
     """
     fleet = generate(sites, feeders, days=9, seed=1, meter=True)
     share_kw = np.array([[fleet.site(site_id).share_kw] for site_id in fleet.site_ids])
@@ -78,6 +79,8 @@ def congested(sites: int = 24, feeders: int = 1) -> Fleet:
     demand_kw[rows, HISTORY:] += 0.15 * share_kw.sum() / len(rows)
     import_price = np.roll(fleet.import_price, 4 * INTERVALS_PER_HOUR)
     fleet = replace(fleet, demand_kw=demand_kw, solar_kw=0 * fleet.solar_kw, import_price=import_price)
+    if underlisted:
+        return fleet
     return replace(fleet, feeders=tuple(_with_connections_that_fit(fleet, each) for each in fleet.feeders))
 
 
