@@ -86,7 +86,7 @@ def congested(sites: int = 24, feeders: int = 1, *, underlisted: bool = False) -
 
 def _with_connections_that_fit(fleet: Fleet, feeder: Feeder) -> Feeder:
     """The check takes a listed connection as true, so each must carry its farm's load."""
-    peaks_kw = fleet.demand_kw.max(1)
+    peaks_kw = np.nanmax(fleet.demand_kw, 1)
     sites = (
         structs.replace(site, import_kw=max(site.import_kw, float(peaks_kw[fleet.row(site.site_id)])))
         for site in feeder.sites

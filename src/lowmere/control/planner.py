@@ -16,6 +16,7 @@ from lowmere.grid.site import DAY, INTERVALS_PER_HOUR, Site
 
 CELLS = 64  # a marginal value is kept for each 64th of the battery
 _TIE = 1e-7  # between equal prices act now: later is less certain
+_STANDBY = 0.002  # of the battery's kW: a load too small to make stored energy worth having
 _MAX_SLOPES = 4 * DAY + 1
 
 
@@ -75,7 +76,8 @@ def marginal_values(net, inputs, battery, parameters, steps):  # type: ignore[no
     slopes, lengths = np.empty(_MAX_SLOPES), np.empty(_MAX_SLOPES)
     for day in range(WEEK_DAYS):
         weight = np.exp(0.3 * recency * day) / total_weight
-        slopes[0], lengths[0], count = cheapest * (1 + 0.5 * stored_value), battery.kwh, 1
+        left_over = min(cheapest, _best_gain(net[day], inputs, battery))
+        slopes[0], lengths[0], count = left_over * (1 + 0.5 * stored_value), battery.kwh, 1
         for step in range(DAY - 1, -1, -1):
             if step < steps:
                 _add_cells(values[step], slopes, lengths, count, weight, battery.kwh / CELLS)
@@ -93,6 +95,20 @@ def _prices(inputs, step, battery):  # type: ignore[no-untyped-def]
     surplus_cost = min(inputs.export_price[step] / battery.efficiency, grid_cost)
     gain = min((inputs.import_price[step] - battery.wear_per_kwh) * battery.efficiency, grid_cost)
     return surplus_cost, grid_cost, gain
+
+
+@numba.njit(cache=True)
+def _best_gain(net_kw, inputs, battery):  # type: ignore[no-untyped-def]
+    """The most that a stored kWh could earn on a day with this load, and at least zero.
+
+    Energy left at the day's end is worth no more, or a farm that draws only in cheap hours would buy
+    energy that it can never use.
+    """
+    best = 0.0
+    for step in range(DAY):
+        if net_kw[step] > _STANDBY * battery.kw:
+            best = max(best, _prices(inputs, step, battery)[2])
+    return best
 
 
 @numba.njit(cache=True, inline="always")

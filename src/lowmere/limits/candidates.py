@@ -48,6 +48,15 @@ def search_points(
     return points.clip(CLOSED, OPEN)
 
 
+def above_firm(bold_points: Floats, firm_points: Floats) -> Floats:
+    """The bold points, with the lowest raised over the firm ones, by at most half the way to the next.
+
+    One that is under the firm allowance adds nothing, and after a jump in load it may be the only to pass.
+    """
+    wanted = firm_points[0] + (firm_points[0] - firm_points[1]) / 2
+    return np.vstack([bold_points[:-1], wanted.clip(bold_points[-1], bold_points[-2:].mean(0))])
+
+
 def highest_passing(allowances: Floats, passes: np.ndarray) -> np.ndarray:
     """In each slot, the row of the highest allowance that passed; the last row if none did."""
     rows: np.ndarray = np.where(passes, allowances, -np.inf).argmax(0)

@@ -17,6 +17,7 @@ from lowmere.limits.candidates import (
     OFFSETS,
     LastCheck,
     Proposer,
+    above_firm,
     SearchCentre,
     highest_passing,
     line_search,
@@ -109,7 +110,7 @@ class CapCheck:
         bold = [b""] * len(rows)
         if self._is_metered:
             centre = known.bold_centre or known.search_centre
-            bold[_SEARCH] = map(pack, self._points(centre, known, outlook, BOLD_OFFSETS))
+            bold[_SEARCH] = map(pack, above_firm(self._points(centre, known, outlook, BOLD_OFFSETS), points))
         margin = pack(demand_margin(known))
         candidates = tuple(Allowances(pack(row), margin, each) for row, each in zip(rows, bold, strict=True))
         return Trial(candidates, len(candidates) if is_search else len(own), priced, dump_state(known))
