@@ -12,7 +12,7 @@ from lowmere.limits import check
 from lowmere.protocol import farm, signal
 from lowmere.protocol.farm import FarmMachine, Moment, Reaction
 from lowmere.protocol.messages import Masks, Query, Signed, Sketch
-from lowmere.protocol.records import Attempted, Opened, RoundLog
+from lowmere.protocol.records import Attempted, Decided, Opened, RoundLog
 from lowmere.protocol.replica_list import ReplicaList
 from lowmere.protocol.round import RoundMachine
 from lowmere.protocol.signal import SignalReceiver
@@ -64,7 +64,14 @@ def _unawaited(kind: str) -> Callable:
     return append_without_waiting
 
 
-around(FeederLog, "append", "P1: an outcome was sent before it was stored")(_unawaited("Decided"))
+@around(RoundMachine, "advance", "P1: an outcome was sent before it was stored")
+def speaks_before_decided_is_stored(advance, machine, now):
+    """Merely not waiting for the store is harmless, since an outcome also waits for its signatures."""
+    if isinstance(entry := advance(machine, now), Decided):
+        machine._send(list(machine.attendance.present), entry.head.outcome)
+    return entry
+
+
 around(FeederLog, "append", "P6: a receipt is for an update that is not stored")(_unawaited("Accepted"))
 around(FeederLog, "append", "P5: a challenge for a set that is not stored")(_unawaited("Summed"))
 around(FeederLog, "append", "P5: unmasking a set that is not stored")(_unawaited("Verified"))
