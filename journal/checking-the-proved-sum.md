@@ -51,5 +51,10 @@ more than they had ever drawn. One test runs a feeder of it with no meter. These
 The sum now cuts each farm to its connection, so the excess was missing from it. Reserving for reported peaks instead would let
 one farm refuse every round, so the fleet's connections were raised.
 
+We then tried to keep the old fleet, with a reserve that one farm can't move: each reported excess counted up to the second largest
+(f6133ee, since removed). The unmetered feeder has a single large excess, 13% of its cap, and still reached 100.1%. The metered one counted the load
+twice, and had a round refused. One farm's true report of such a load can't be told from a false one, and P7 forbids acting on a false one. So
+no system that keeps P7 can promise the cap on that roster. The farm raises an alarm, and the operator corrects the roster.
+
 The breach that is left is in round 1. The next candidate up passed in that slot, at 999.7 of 1,000 kW on last week's load, and
 the load that no farm had drawn before came on top. With no meter nothing can see that in time.

@@ -42,4 +42,8 @@ The test of `go-back` states its farms' connections: with none stated, the margi
   and use it again.
 
 At c46def1, three tests in `tests/cluster/test_live_loop.py` failed on both fleets, because no signal was sent in some quarter-hours after the fault:
-the killed and paused owner, every replica isolated, and the owner that wakes. They were left as they are.
+the killed and paused owner, every replica isolated, and the owner that wakes. The system was at fault: after the jump in load, only the lowest bold
+point passed, and it was under the firm allowance. That point is now raised, and the tests pass unchanged.
+
+The planted bug that doesn't wait for an outcome to be stored became harmless, since an outcome now also waits for signatures. It is replaced by one
+that sends the outcome as soon as it is decided, which must break the same claim.

@@ -17,8 +17,8 @@ from lowmere.limits.candidates import (
     OFFSETS,
     LastCheck,
     Proposer,
-    SearchCentre,
     above_firm,
+    SearchCentre,
     highest_passing,
     line_search,
     next_centre,
@@ -160,7 +160,6 @@ class CapCheck:
         allowances = np.array([unpack(candidate.firm) for candidate in trial.candidates])
         state = self._reconciled(state, outlook, summed, absent, metering)
         reserves_kw = reserve_kw(allowances, summed, present, absent, state)
-        reserves_kw += self._roster.unlisted_kw(state.over_connection)
         spare_kw = cap_kw - summed.draw_kw - reserves_kw
         passes = summed.draw_kw + reserves_kw <= cap_kw
 

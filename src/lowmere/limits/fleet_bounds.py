@@ -10,7 +10,7 @@ from lowmere.grid.feeder import Feeder
 from lowmere.grid.history import MAX_READING_KW
 from lowmere.grid.site import DAY
 from lowmere.limits.scales import DAY_PARTS
-from lowmere.secagg.ranges import UNSTATED, Connection
+from lowmere.secagg.ranges import Connection
 
 # In units of a farm's scale: the larger of its share and its battery's kW.
 UNREPORTED_PEAK = 1.5
@@ -96,18 +96,6 @@ class Roster:
             for site_id, kw in {**before, **dict(zip(ids, highest_kw.tolist(), strict=True))}.items()
             if site_id in self._index and kw > self._most_kw[self._index[site_id]]
         }
-
-    def unlisted_kw(self, peaks_kw: Mapping[str, float]) -> float:
-        """The load to reserve for, given `over_connection`, since the sum holds none beyond a connection.
-
-        No farm's excess counts for more than the second largest, so one false report alone reserves nothing.
-        """
-        rows = {self._index[site_id]: kw for site_id, kw in peaks_kw.items() if site_id in self._index}
-        excess_kw = sorted(
-            max(min(kw, UNSTATED * self._scale_kw[row]) - self._import_kw[row], 0.0)
-            for row, kw in rows.items()
-        )
-        return float(sum(excess_kw[:-1]) + excess_kw[-2]) if len(excess_kw) > 1 else 0.0
 
     def connection_alarms(self, peaks_kw: Mapping[str, float]) -> tuple[str, ...]:
         """A sentence for each of the largest peaks from `over_connection`, and one for the rest.
