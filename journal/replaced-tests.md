@@ -47,3 +47,21 @@ point passed, and it was under the firm allowance. That point is now raised, and
 
 The planted bug that doesn't wait for an outcome to be stored became harmless, since an outcome now also waits for signatures. It is replaced by one
 that sends the outcome as soon as it is decided, which must break the same claim.
+
+## A second independent check, at bd2d1b0
+
+It corrects two statements above.
+
+- **The old planted bug is not harmless.** It no longer sends an outcome early, but the owner counts the votes on the previous digest, and
+  gives up a version that is then stored. In 28 of the first 363 schedules the checker found a breach; the first five (seeds 4, 6, 16, 25, 27) were
+  "P1: a round's base is not the active version", and pass without the bug. The new bug is caught in 32 schedules of 32, but doesn't test
+  the wait for the store. The old one should be planted too, under that claim.
+- **Five fault cases in `test_live_loop.py` still use the raised connections**, and pass there. On their original fleet, in one run each, two fail.
+  With every replica isolated, a later quarter-hour is signalled for 0.04 of its length, where 0.9 is required. With the killed and paused owner, the run is
+  3.1% from its study, where 2% is allowed, and the study has such a quarter-hour. Neither breached the cap, or a claim of `lowmere verify`. The cause was not traced.
+
+The original test of a mixed fleet, which has no replica fault, did ask for more than is now promised. One farm draws 145 kW on a listed 52 kW, and P7 bounds
+what its word can do by the listing. Its study has 5 breaches, at up to 103.6% of the cap, and none with the connections raised.
+
+`benchmarks/soak --metered --spiky --farms 90 --rounds 20 --seed 1301` had 14 faults, and broke no promise by `lowmere verify` or an outside scorer.
+Two rounds were lost, with every replica down. The draw reached only 75% of the cap, and no farm was hostile.
