@@ -37,6 +37,8 @@ I took the spiky fleet because it needs the meter, and because on the dairy flee
 | with no meter | 598 EUR | 660 EUR | 4, 11 |
 | all 320 rounds, as a study | 4,798 EUR | 3,041 EUR | 20, 1 |
 
+At a59b02f, with the range proofs, the demo saves 740 EUR.
+
 With no meter, a feeder this small and spiky does better on fixed limits, if it can guess them.
 
 At that commit the demo also loses the hour from 22:00. Four farms stop hearing the signal as the round begins, and the draw falls from

@@ -45,8 +45,8 @@ At c46def1, three tests in `tests/cluster/test_live_loop.py` failed on both flee
 the killed and paused owner, every replica isolated, and the owner that wakes. The system was at fault: after the jump in load, only the lowest bold
 point passed, and it was under the firm allowance. That point is now raised, and the tests pass unchanged.
 
-The planted bug that doesn't wait for an outcome to be stored became harmless, since an outcome now also waits for signatures. It is replaced by one
-that sends the outcome as soon as it is decided, which must break the same claim.
+The planted bug that doesn't wait for an outcome to be stored no longer sent one early, since an outcome now also waits for signatures. We took it for harmless,
+and planted one that sends the outcome as soon as it is decided.
 
 ## A second independent check, at bd2d1b0
 
@@ -55,7 +55,7 @@ It corrects two statements above.
 - **The old planted bug is not harmless.** It no longer sends an outcome early, but the owner counts the votes on the previous digest, and
   gives up a version that is then stored. In 28 of the first 363 schedules the checker found a breach; the first five (seeds 4, 6, 16, 25, 27) were
   "P1: a round's base is not the active version", and pass without the bug. The new bug is caught in 32 schedules of 32, but doesn't test
-  the wait for the store. The old one should be planted too, under that claim.
+  the wait for the store. The old one is planted again, under that claim.
 - **Five fault cases in `test_live_loop.py` still use the raised connections**, and pass there. On their original fleet, in one run each, two fail.
   With every replica isolated, a later quarter-hour is signalled for 0.04 of its length, where 0.9 is required. With the killed and paused owner, the run is
   3.1% from its study, where 2% is allowed, and the study has such a quarter-hour. Neither breached the cap, or a claim of `lowmere verify`. The cause was not traced.

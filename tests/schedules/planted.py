@@ -65,13 +65,13 @@ def _unawaited(kind: str) -> Callable:
 
 
 @around(RoundMachine, "advance", "P1: an outcome was sent before it was stored")
-def speaks_before_decided_is_stored(advance, machine, now):
-    """Merely not waiting for the store is harmless, since an outcome also waits for its signatures."""
+def sends_an_outcome_as_soon_as_it_is_decided(advance, machine, now):
     if isinstance(entry := advance(machine, now), Decided):
         machine._send(list(machine.attendance.present), entry.head.outcome)
     return entry
 
 
+around(FeederLog, "append", "P1: a round's base is not the active version")(_unawaited("Decided"))
 around(FeederLog, "append", "P6: a receipt is for an update that is not stored")(_unawaited("Accepted"))
 around(FeederLog, "append", "P5: a challenge for a set that is not stored")(_unawaited("Summed"))
 around(FeederLog, "append", "P5: unmasking a set that is not stored")(_unawaited("Verified"))
