@@ -65,3 +65,9 @@ what its word can do by the listing. Its study has 5 breaches, at up to 103.6% o
 
 `benchmarks/soak --metered --spiky --farms 90 --rounds 20 --seed 1301` had 14 faults, and broke no promise by `lowmere verify` or an outside scorer.
 Two rounds were lost, with every replica down. The draw reached only 75% of the cap, and no farm was hostile.
+
+## A planted bug that had no effect
+
+At d5de7e6 the bug that leaves the bold total out of the checked peak was not caught. In all three rounds of that run the firm total was the nearer to the cap
+(799.3 against 795.4, 799.7 against 799.1, 799.6 against 799.4 kW), so the peak was right. The same run now keeps the firm total 20 kW clear of the cap,
+which breaks no promise, and is also checked with no bug planted.

@@ -49,6 +49,10 @@ REPLAYING = Bug(
 STAYING = Bug(
     "", "coordinator/worker.py", "if self._view and time.monotonic() - self._view_got", "return", set()
 )
+# Whether the firm or the bold total is nearer to the cap is otherwise up to the sum's noise.
+FIRM_KEEPS_CLEAR = Bug(
+    "", "limits/check.py", "rows = highest_passing(allowances, passes)", "passes &= spare_kw >= 20", set()
+)
 # Round 1 finds no bold allowance above the firm one, so the faults come later.
 SCENARIOS = {
     "lost signal": Scenario(
@@ -59,6 +63,7 @@ SCENARIOS = {
     "replays": Scenario(2, 1, 0.0, [{"round": 2, "do": "meter", "how": "silent"}], REPLAYING),
     "cut-off owner": Scenario(2, 3, 0.0, [in_round_2("isolate", 100, 250)], STAYING),
 }
+SCENARIOS["bold is nearest"] = SCENARIOS["lost signal"]._replace(provocation=FIRM_KEEPS_CLEAR)
 
 BUGS = {
     "a signal never lapses": Bug(
@@ -163,7 +168,7 @@ BUGS = {
         {Claim.BOLD_HIDDEN},
     ),
     "the checked peak leaves out the bold total": Bug(
-        "lost signal",
+        "bold is nearest",
         "limits/check.py",
         "slot = int((total_kw - cap_kw).argmax())",
         "total_kw = summed_kw + reserve_kw",
