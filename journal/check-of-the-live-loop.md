@@ -44,7 +44,7 @@ A soak of 120 farms that was started on 879c89c by mistake was stopped after abo
   The signal was never withdrawn for a fault, but the feeder drew up to 1.4% less in the two hours from the second pause. Most of the gap
   is in the denominator. Over the scored half the savings were 2,989 and 3,000, but the outside scorer's bound, which prices the cap from a
   sample of farms, was 3,354 and 3,304. With every farm in that sample it was 3,375 and 3,370, which makes the shares 0.885 and 0.890.
-  On three other runs, of another fleet, the two agreed to 0.004 as scored.
+  On three other runs, of another fleet, the two agreed to 0.004 as scored. At d1f5374 this fleet and its faults gave 0.896 and 0.893.
 - **A failure that is not seen as a fall from near the cap.** At 65% of the cap, or during 30 s of silence, a meter that went to 0.2, 0.33 or
   0.67 of the draw gave 115%, with no alarm until a round. At 0.4, 0.5 and 0.6 it was caught. Suspecting those parts after every small fall would keep sound
   meters out of use too, so this is now under [what can't be caught](../docs/live-loop.md#what-cant-be-caught).
