@@ -1,18 +1,88 @@
-"""What the operator is told: alarms, which page someone, and notices, which can wait for office hours."""
+"""What the operator is told: alarms, which page someone, and notices, which can wait for office hours.
 
+Each kind is one line here, and has an entry under the same name in docs/runbook.md.
+"""
+
+from collections.abc import Iterable
 from enum import StrEnum
+from typing import Self
 
 from msgspec import Struct
+
+ALARM, NOTICE = True, False
 
 
 class AlarmKind(StrEnum):
     """The type of an alarm or notice. Programs go by this, and never by the text."""
 
-    CAP_BREACHED = "cap_breached"
+    pages: bool
+
+    def __new__(cls, name: str, pages: bool) -> Self:
+        kind = str.__new__(cls, name)
+        kind._value_, kind.pages = name, pages
+        return kind
+
+    # Measured at the feeder
+    CAP_BREACHED = "cap_breached", ALARM
+    METER_MISSING = "meter_missing", ALARM
+    METER_FAULT = "meter_fault", ALARM
+    DRAW_NOT_RECORDED = "draw_not_recorded", ALARM
+
+    # The meter against the farms' summed draw
+    METER_READS_LOW = "meter_reads_low", ALARM
+    METER_BIASED = "meter_biased", ALARM
+    UNEXPLAINED_LOAD = "unexplained_load", ALARM
+
+    # The roster
+    BEYOND_CONNECTION = "beyond_connection", ALARM
+
+    # The cap check
+    SUM_IMPLAUSIBLE = "sum_implausible", ALARM
+    FARM_NAMED = "farm_named", ALARM
+    OVERLOAD_FORECAST = "overload_forecast", ALARM
+    NO_ROOM_TO_CHARGE = "no_room_to_charge", ALARM
+    VERSION_TIGHTENED = "version_tightened", ALARM
+    PEAKS_OVERSTATED = "peaks_overstated", ALARM
+    LOAD_JUMPED = "load_jumped", ALARM
+    ROUNDS_REFUSED = "rounds_refused", ALARM
+
+    # The operator's orders
+    PAUSED = "paused", ALARM
+    HELD_TO_SHARES = "held_to_shares", ALARM
+
+    # Farms
+    FARMS_IN_FALLBACK = "farms_in_fallback", ALARM
+    FARM_FAULT = "farm_fault", ALARM
+    FARM_SOFTWARE_DIFFERS = "farm_software_differs", ALARM
+
+    # Rounds have stopped
+    NO_QUORUM = "no_quorum", ALARM
+    NO_OWNER = "no_owner", ALARM
+    ROUNDS_OVERDUE = "rounds_overdue", ALARM
+    CLOCK_WRONG = "clock_wrong", ALARM
+    NO_PRICES = "no_prices", ALARM
+    RESTORE_UNFINISHED = "restore_unfinished", ALARM
+    ROUNDS_SKIPPED = "rounds_skipped", ALARM
+
+    # Replicas
+    REPLICA_NOT_VOTING = "replica_not_voting", ALARM
+    REPLICA_HAS_NO_WORKER = "replica_has_no_worker", ALARM
+    REPLICA_SOFTWARE_DIFFERS = "replica_software_differs", ALARM
 
 
-class Alarm(Struct, frozen=True):
-    """One thing that the operator is told."""
+class Alarm(Struct, frozen=True, omit_defaults=True):
+    """One thing that the operator is told: an alarm or a notice, as its kind says."""
 
     kind: AlarmKind
     text: str  # one sentence, with its figures
+    feeder_id: str = ""  # set only in the cluster's health, where those of all feeders are in one list
+
+
+def only_alarms(found: Iterable[Alarm]) -> tuple[Alarm, ...]:
+    """Those that page someone."""
+    return tuple(each for each in found if each.kind.pages)
+
+
+def only_notices(found: Iterable[Alarm]) -> tuple[Alarm, ...]:
+    """Those that can wait for office hours."""
+    return tuple(each for each in found if not each.kind.pages)

@@ -30,4 +30,4 @@ def test_one_farm_stops_no_round_and_causes_no_breach(tmp_path, how, is_named, i
     assert run.published_rounds() == [1, 2, 3]
     assert [row["named"] for row in run.rows("rounds")] == [[], [bad] * is_named, []]
     assert [bad in each.checked for each in run.evidence] == [True, is_checked, True]
-    assert (f"{bad} reports a peak of" in " ".join(run.evidence[1].verdict.alarms)) == (how == "false_peaks")
+    assert (f"{bad} reports a peak of" in str(run.evidence[1].verdict.alarms)) == (how == "false_peaks")

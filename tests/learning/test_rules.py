@@ -127,8 +127,8 @@ def test_another_package_cannot_replace_a_rule_or_add_junk(other_package):
 
 def test_grossly_false_peaks_raise_an_alarm():
     world, farms = World().run(1), range(24)
-    assert not any("overstate" in alarm for alarm in world.decisions[0].verdict.alarms)
+    assert not any("overstate" in alarm.text for alarm in world.decisions[0].verdict.alarms)
     lies = {i: LocalUpdate(pack(np.zeros(COUNT)), 0.0, 0.0, pack([700] * 6)) for i in world.ids[:3]}
     world.state = world.merge.propose(world.state, world.active, world.outlook(), lies).state
     decision = world.decide(*world.check(farms), farms)
-    assert any("overstate" in alarm for alarm in decision.verdict.alarms)
+    assert any("overstate" in alarm.text for alarm in decision.verdict.alarms)

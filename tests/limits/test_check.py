@@ -124,7 +124,7 @@ def test_a_merge_over_the_cap_in_sum_is_refused_and_the_limit_keeps_the_feeder_s
     for decision in world.decisions:
         assert decision.policy is None
         assert decision.verdict.checked_peak_kw > decision.verdict.cap_kw
-        assert "no longer passes" in decision.verdict.alarms[0]
+        assert "no longer passes" in decision.verdict.alarms[0].text
 
 
 def test_plain_averaging_is_published_on_a_roomy_feeder():
@@ -180,7 +180,7 @@ def test_batteries_help_and_an_alarm_is_raised_when_load_alone_is_over_the_cap()
     world.run(12)
     assert world.demand_kw.sum(0)[WEEK:][morning].max() > 0.7 * world.cap_kw
     assert world.draw_kw()[morning].max() < 0.6 * world.cap_kw
-    assert "with no charging" in world.decisions[24].verdict.alarms[-1]
+    assert "with no charging" in world.decisions[24].verdict.alarms[-1].text
 
 
 def test_a_feeder_too_small_for_a_sum_runs_on_limits_alone():
@@ -212,7 +212,7 @@ def test_an_implausible_sum_refuses_tightens_and_raises_an_alarm(spoil):
     proposal, summed_kw = world.check(range(24))
     honest, decision = (world.decide(proposal, s, range(24)) for s in (summed_kw, spoil(summed_kw)))
     assert decision.policy is None
-    assert "implausible" in decision.verdict.alarms[0]
+    assert "implausible" in decision.verdict.alarms[0].text
     assert (unpack(decision.limit.allowance) < unpack(honest.limit.allowance))[80:92].all()
 
 

@@ -105,7 +105,7 @@ def test_a_failing_meter_sends_farms_to_firm_before_any_breach(how, into_s):
 def test_it_raises_an_alarm_and_is_used_again_once_it_is_sound(how):
     plant = Plant().run(1200)
     plant.meters["main"] = FAILURES[how]
-    assert "main" in plant.run(120).live.alarms(plant.now_s)[0]
+    assert "main" in plant.run(120).live.alarms(plant.now_s)[0].text
     plant.meters["main"] = lambda kw: kw
     plant.run(1380).decide(replace(SETTLED, confirmed=FIRST + 2))
     assert not plant.run(30).is_on_firm and not plant.live.alarms(plant.now_s)
@@ -130,7 +130,7 @@ def test_a_late_meter():
     plant = Plant().run(1200)
     plant.late_s = 60
     assert plant.run(30).is_on_firm and plant.run(570).is_on_firm
-    assert "late" in plant.live.alarms(plant.now_s)[0]
+    assert "late" in plant.live.alarms(plant.now_s)[0].text
 
 
 def test_with_two_meters_the_higher_counts_and_one_may_fail():
@@ -150,4 +150,4 @@ def test_a_meter_that_the_farms_contradict_is_not_used():
 def test_an_interval_over_the_cap_is_shown():
     plant = Plant(load_kw=5 * CAP_KW).run(910)
     (alarm,) = plant.live.metering(FIRST + 1).alarms
-    assert "the cap of 1000 kW was breached: from 00:00" in alarm
+    assert "the cap of 1000 kW was breached: from 00:00" in alarm.text

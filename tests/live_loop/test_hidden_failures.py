@@ -32,7 +32,7 @@ def test_a_round_does_not_vouch_for_the_lower_of_two_meters(how, is_taken_over):
     alarms = plant.live.alarms(plant.now_s)
     del (take_over(plant) if is_taken_over else plant).meters["main"]
     assert plant.run(1800).is_on_firm and plant.worst_mean_kw < CAP_KW
-    assert "second reads less than another" in alarms[0]
+    assert "second reads less than another" in alarms[0].text
 
 
 def test_the_lower_meter_is_used_again_once_it_agrees():
@@ -57,7 +57,7 @@ def test_a_new_owner_does_not_use_a_meter_that_fell_until_it_is_sound(how):
     plant = Plant().run(1200)
     plant.meters["main"] = FAILURES[how]
     assert take_over(plant.run(300)).run(1200).is_on_firm and plant.worst_mean_kw < CAP_KW
-    assert "main" in plant.live.alarms(plant.now_s)[0]
+    assert "main" in plant.live.alarms(plant.now_s)[0].text
     plant.meters["main"] = lambda kw: kw
     plant.run(900).decide(replace(SETTLED, confirmed=FIRST + 3))
     assert not plant.run(30).is_on_firm
@@ -75,7 +75,7 @@ def test_a_fall_that_is_spread_over_several_readings_a_second_apart(part, over_s
         if plant.live.is_due(now_s) and (sent := plant.live.tick(now_s)):
             level = sent.level
     assert level is None and np.reshape(draws_kw, (-1, 900)).mean(1).max() < CAP_KW
-    assert "main" in plant.live.alarms(now_s)[0]
+    assert "main" in plant.live.alarms(now_s)[0].text
 
 
 @pytest.mark.parametrize("wild_kw", [2.1e6, -2.1e6, 1.7e308])
@@ -91,4 +91,4 @@ def test_a_meter_that_gives_watts_for_kw_is_named_and_not_used():
     plant = Plant().run(900)
     plant.meters["main"] = lambda kw: 1000 * kw
     assert plant.run(30).is_on_firm
-    assert "main reads over 10 times the cap" in plant.run(60).live.alarms(plant.now_s)[0]
+    assert "main reads over 10 times the cap" in plant.run(60).live.alarms(plant.now_s)[0].text

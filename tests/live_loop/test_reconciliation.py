@@ -39,14 +39,14 @@ def test_a_slow_drift_is_corrected_as_it_grows_and_then_told():
     feeder = Feeder()
     for gain in np.linspace(0.99, 0.95, 600):
         assert gain * feeder.run(1, gain).correction > 0.982
-    assert "less than the farms" in feeder.alarms[-1]
+    assert "less than the farms" in feeder.alarms[-1].text
 
 
 @pytest.mark.parametrize("gain", [0.85, 0.5, 0.0, -1.0])
 def test_a_meter_that_is_far_too_low_is_caught_in_one_round_and_trusted_again_when_sound(gain):
     feeder = Feeder()
     before = feeder.run(48)
-    assert feeder.run(1, gain).short_kw > 0 and "not used" in feeder.alarms[-1]
+    assert feeder.run(1, gain).short_kw > 0 and "not used" in feeder.alarms[-1].text
     assert feeder.run(11, gain).confirmed == before.confirmed
     after = feeder.run(1)
     assert not after.short_kw and after.correction < 1.005
@@ -70,7 +70,7 @@ def test_a_sum_that_is_too_low_is_told_and_reserved_for_in_the_same_round():
     feeder = Feeder()
     feeder.run(48, gain=1.0)
     assert feeder.run(1, gain=1.0, lie_kw=-2000).other_load_kw().min() > 1500
-    assert "false" in feeder.alarms[-1]
+    assert "false" in feeder.alarms[-1].text
 
 
 def test_an_interval_is_counted_once_however_short_the_rounds():

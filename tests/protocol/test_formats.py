@@ -79,6 +79,8 @@ def sample(kind: inspect.Type, field: str = "") -> object:
             return {sample(kind.key_type, "key"): sample(kind.value_type, field)}
         case inspect.LiteralType():
             return min(kind.values)
+        case inspect.EnumType():
+            return next(iter(kind.cls))
         case inspect.BytesType():
             return field.encode().ljust(kind.min_length or 0)
         case inspect.FloatType() if kind.le:

@@ -53,7 +53,8 @@ def _explanation(found: dict[str, Any]) -> list[str]:
         f"Round {found['round']} was {found['outcome']}: {found['reason']}.",
         f"Version {found['version']} is active. {found['updates_counted']} updates were counted, "
         f"and {found['sites_checked']} farms were checked.",
-        *(f"  ! {alarm}" for alarm in found["alarms"]),
+        *(f"  ! {alarm['text']}" for alarm in found["alarms"]),
+        *(f"  notice: {notice['text']}" for notice in found["notices"]),
         *(f"  ! named {site_id}: {reason}" for site_id, reason in found["named"].items()),
     ]
     if not found["summed_kw"]:

@@ -75,6 +75,7 @@ async def _examine(replica: Path) -> "Health":
 def _lines(health: "Health") -> Iterator[str]:
     yield "Rounds are running." if health.running else "Rounds are NOT running."
     yield from (f"  ! {problem}" for problem in health.problems)
+    yield from (f"  notice: {notice.text}" for notice in health.notices)
     for replica in health.replicas:
         workers = "" if replica.workers is None else f" Workers: {replica.workers}."
         software = f" Software: {replica.software}." if replica.software else ""

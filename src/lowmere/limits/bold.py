@@ -11,6 +11,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from lowmere.alarms import Alarm
 from lowmere.grid.arrays import Floats, unpack
 from lowmere.grid.site import DAY, INTERVALS_PER_HOUR
 from lowmere.limits.candidates import highest_passing
@@ -22,7 +23,7 @@ class Metering(NamedTuple):
 
     measured_kw: Floats  # the mean draw in each of the four intervals before the round; NaN where unknown
     is_reading: bool = True  # False once the meters have given nothing for a long time
-    alarms: tuple[str, ...] = ()
+    alarms: tuple[Alarm, ...] = ()
     is_in_the_sum: bool = True  # the farms' own draw in those intervals, as it is only in a first attempt
 
 

@@ -7,6 +7,7 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
+from lowmere.alarms import Alarm, AlarmKind
 from lowmere.grid.arrays import Floats, pack, unpack
 from lowmere.grid.feeder import Feeder
 from lowmere.grid.outlook import Outlook
@@ -49,7 +50,7 @@ class CheckResult(msgspec.Struct, frozen=True):
     cap_kw: float  # in that slot
     summed_kw: bytes  # empty without a usable sum
     reserve_kw: bytes
-    alarms: tuple[str, ...]
+    alarms: tuple[Alarm, ...]
     # The same for the bold allowance, if there is one. Where it is no higher, they are the firm one's.
     bold_summed_kw: bytes = b""
     bold_reserve_kw: bytes = b""
@@ -154,8 +155,8 @@ class CapCheck:
             return self._refuse_unchecked(state, outlook, "no sum could be had", ())
         present, absent = self._roster.split(state.peaks, checked)
         if doubt := self._doubt(summed_kw, trial.layout, present, outlook):
-            alarm = f"the sum is implausible: {doubt}"
-            return self._refuse_unchecked(state, outlook, alarm, (alarm,))
+            alarm = Alarm(AlarmKind.SUM_IMPLAUSIBLE, f"the sum is implausible: {doubt}")
+            return self._refuse_unchecked(state, outlook, alarm.text, (alarm,))
         summed, slots = read_check_vector(trial.layout.unpack(summed_kw)), np.arange(DAY)
         allowances = np.array([unpack(candidate.firm) for candidate in trial.candidates])
         state = self._reconciled(state, outlook, summed, absent, metering)
@@ -272,7 +273,7 @@ class CapCheck:
         return None
 
     def _refuse_unchecked(
-        self, state: State, outlook: Outlook, reason: str, alarms: tuple[str, ...]
+        self, state: State, outlook: Outlook, reason: str, alarms: tuple[Alarm, ...]
     ) -> Checked:
         _, everyone = self._roster.split(state.peaks, ())
         cap_kw, load_kw = caps_kw(outlook), unchecked_load_kw(everyone, state)
@@ -303,27 +304,31 @@ def _result(summed_kw: Floats, reserve_kw: Floats, cap_kw: Floats, bold: Choice 
     return result
 
 
-def _alarms(active: Floats, safe: Floats, idle_passes: np.ndarray) -> tuple[str, ...]:
+def _alarms(active: Floats, safe: Floats, idle_passes: np.ndarray) -> tuple[Alarm, ...]:
     alarms = []
     if (failing := (active > safe) | ~idle_passes).any():
-        alarms.append(f"the active version no longer passes, first at {_clock(int(failing.argmax()))}")
+        text = f"the active version no longer passes, first at {_clock(int(failing.argmax()))}"
+        alarms.append(Alarm(AlarmKind.VERSION_TIGHTENED, text))
     if not idle_passes.all():
         slot = int(idle_passes.argmin())
-        alarms.append(f"load and reserve are over the cap with no charging, first at {_clock(slot)}")
+        text = f"load and reserve are over the cap with no charging, first at {_clock(slot)}"
+        alarms.append(Alarm(AlarmKind.NO_ROOM_TO_CHARGE, text))
     return tuple(alarms)
 
 
-def _overload(what: str, load_kw: Floats, cap_kw: Floats) -> tuple[str, ...]:
+def _overload(what: str, load_kw: Floats, cap_kw: Floats) -> tuple[Alarm, ...]:
     over_kw = load_kw - cap_kw
-    alarm = f"{what} over the cap, by {over_kw.max():.0f} kW at {_clock(int(over_kw.argmax()))}"
-    return (alarm,) if over_kw.max() > 0 else ()
+    text = f"{what} over the cap, by {over_kw.max():.0f} kW at {_clock(int(over_kw.argmax()))}"
+    return (Alarm(AlarmKind.OVERLOAD_FORECAST, text),) if over_kw.max() > 0 else ()
 
 
-def _inflated(present: Group, summed: CheckVector, cap_kw: float) -> tuple[str, ...]:
+def _inflated(present: Group, summed: CheckVector, cap_kw: float) -> tuple[Alarm, ...]:
     """False peaks swell the reserve. They are not cut down, since a true one can look the same."""
     claimed_kw, demand_kw = present.peak_kw.max(), summed.demand_kw.max()
-    alarm = f"some farms overstate their peaks: {claimed_kw:.0f} kW reported, {demand_kw:.0f} kW in the sum"
-    return (alarm,) if claimed_kw > max(INFLATED * demand_kw, cap_kw) else ()
+    text = f"some farms overstate their peaks: {claimed_kw:.0f} kW reported, {demand_kw:.0f} kW in the sum"
+    return (
+        (Alarm(AlarmKind.PEAKS_OVERSTATED, text),) if claimed_kw > max(INFLATED * demand_kw, cap_kw) else ()
+    )
 
 
 def _clock(slot: int) -> str:

@@ -5,6 +5,7 @@ from collections.abc import Iterable, Mapping
 import numpy as np
 from numpy.typing import NDArray
 
+from lowmere.alarms import Alarm, AlarmKind
 from lowmere.grid.arrays import Floats, pack, unpack
 from lowmere.grid.feeder import Feeder
 from lowmere.grid.history import MAX_READING_KW
@@ -97,21 +98,21 @@ class Roster:
             if site_id in self._index and kw > self._most_kw[self._index[site_id]]
         }
 
-    def connection_alarms(self, peaks_kw: Mapping[str, float]) -> tuple[str, ...]:
+    def connection_alarms(self, peaks_kw: Mapping[str, float]) -> tuple[Alarm, ...]:
         """A sentence for each of the largest peaks from `over_connection`, and one for the rest.
 
         Such a farm is not named, since a wrong roster looks the same as a false report.
         """
         listed_kw = {i: self._import_kw[self._index[i]] for i in peaks_kw if i in self._index}
         worst = sorted(listed_kw, key=lambda i: (listed_kw[i] - peaks_kw[i], i))
-        alarms = [
+        texts = [
             f"{site_id} reports a peak of {peaks_kw[site_id]:.0f} kW, beyond its listed connection of "
             f"{listed_kw[site_id]:.0f} kW, to which the check clips its draw: check the roster"
             for site_id in worst[:MOST_TOLD]
         ]
         if more := len(worst[MOST_TOLD:]):
-            alarms.append(f"more farms report peaks beyond their listed connections: {more}")
-        return tuple(alarms)
+            texts.append(f"more farms report peaks beyond their listed connections: {more}")
+        return tuple(Alarm(AlarmKind.BEYOND_CONNECTION, text) for text in texts)
 
     def split(self, peaks: Mapping[str, bytes], checked: Iterable[str]) -> tuple[Group, Group]:
         """The checked farms and the rest."""

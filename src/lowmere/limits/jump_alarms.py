@@ -3,6 +3,7 @@
 import numpy as np
 from msgspec.structs import replace
 
+from lowmere.alarms import Alarm, AlarmKind
 from lowmere.grid.arrays import unpack
 from lowmere.grid.outlook import Outlook
 from lowmere.grid.site import DAY
@@ -33,12 +34,15 @@ def with_peaks(state: State, peaks: dict[str, bytes], outlook: Outlook) -> State
     return replace(state, peaks=peaks, jumps=new | lasting)
 
 
-def jump_alarms(state: State) -> tuple[str, ...]:
+def jump_alarms(state: State) -> tuple[Alarm, ...]:
     """A sentence for each of the largest jumps."""
     peaks_kw = {site_id: float(unpack(state.peaks[site_id]).max()) for site_id in state.jumps}
     largest = sorted(peaks_kw, key=lambda i: (state.jumps[i].from_kw - peaks_kw[i], i))[:MOST_NAMED]
     return tuple(
-        f"the load of {site_id} has jumped, from a peak of {state.jumps[site_id].from_kw:.0f} kW to "
-        f"{peaks_kw[site_id]:.0f} kW, which leaves less room for charging"
+        Alarm(
+            AlarmKind.LOAD_JUMPED,
+            f"the load of {site_id} has jumped, from a peak of {state.jumps[site_id].from_kw:.0f} kW to "
+            f"{peaks_kw[site_id]:.0f} kW, which leaves less room for charging",
+        )
         for site_id in largest
     )

@@ -10,6 +10,7 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
+from lowmere.alarms import Alarm, AlarmKind
 from lowmere.grid.arrays import Floats, pack, unpack
 from lowmere.grid.site import DAY, INTERVALS_PER_HOUR
 
@@ -57,21 +58,24 @@ class Reconciliation(msgspec.Struct, frozen=True):
         load_kw: Floats = np.repeat(hourly_kw.clip(0), INTERVALS_PER_HOUR) + self.excess_kw
         return load_kw
 
-    def alarms(self, cap_kw: float) -> tuple[str, ...]:
+    def alarms(self, cap_kw: float) -> tuple[Alarm, ...]:
         """A sentence for each finding that needs the operator."""
         alarms = []
         if self.short_kw:
-            alarms.append(
+            text = (
                 f"the feeder meter read {self.short_kw:.0f} kW less than the farms' summed draw, so it is "
                 "not used, and farms keep to their firm limits"
             )
+            alarms.append(Alarm(AlarmKind.METER_READS_LOW, text))
         elif self.bias > ALARMING_BIAS:
-            alarms.append(f"the feeder meter reads {self.bias:.1%} less than the farms' summed draw")
+            text = f"the feeder meter reads {self.bias:.1%} less than the farms' summed draw"
+            alarms.append(Alarm(AlarmKind.METER_BIASED, text))
         if self.excess_kw > ALARMING_EXCESS * cap_kw:
-            alarms.append(
+            text = (
                 f"the feeder meter read at least {self.excess_kw:.0f} kW more than the farms' summed draw "
                 "and the usual other load: there is new load, or the sum is false. It is reserved for"
             )
+            alarms.append(Alarm(AlarmKind.UNEXPLAINED_LOAD, text))
         return tuple(alarms)
 
 

@@ -11,6 +11,7 @@ from typing import NamedTuple
 import numpy as np
 from msgspec import Struct
 
+from lowmere.alarms import Alarm, AlarmKind
 from lowmere.grid.arrays import Floats
 from lowmere.grid.feeder import Feeder
 from lowmere.grid.outlook import Outlook
@@ -52,7 +53,7 @@ class LiveStatus(Struct, frozen=True):
     level: float | None  # of the signal; None while none is sent
     why_no_signal: str  # empty while one is sent
     meters: dict[str, MeterFault | None]  # every meter that has been heard, and its fault
-    alarms: tuple[str, ...]  # about the meters
+    alarms: tuple[Alarm, ...]  # about the meters
     is_doubted: bool  # The reading is from a meter that may read low, and is not steered by.
     firm_room_kw: float | None  # what batteries may add in this interval with no signal; None until checked
     bold_room_kw: float | None  # and at level 1
@@ -166,7 +167,7 @@ class LiveLoop:
         """What the check of the round that began in interval `now` needs to know, as of the last tick."""
         is_reading = not self._looked_s - self._read_s >= INTERVAL_S
         breaches = tuple(
-            breach_in_words(interval * INTERVAL_S, each.mean_kw, each.cap_kw)
+            breach_alarm(interval * INTERVAL_S, each.mean_kw, each.cap_kw)
             for interval, each in sorted(self.intervals.items())
             if now - INTERVALS_PER_HOUR <= interval < now and each.is_covered and each.mean_kw > each.cap_kw
         )
@@ -192,12 +193,13 @@ class LiveLoop:
             bold_room_kw=bold_kw,
         )
 
-    def alarms(self, now_s: float) -> tuple[str, ...]:
+    def alarms(self, now_s: float) -> tuple[Alarm, ...]:
         """A sentence for each meter that needs the operator."""
         if not self._guards and now_s - self._began_s >= ALARM_AFTER_S:
-            return ("no feeder meter has sent a reading, so farms keep to their firm limits",)
+            text = "no feeder meter has sent a reading, so farms keep to their firm limits"
+            return (Alarm(AlarmKind.METER_MISSING, text),)
         return tuple(
-            f"the feeder meter {meter_id} {_FAULTS[fault]}, and is not used"
+            Alarm(AlarmKind.METER_FAULT, f"the feeder meter {meter_id} {_FAULTS[fault]}, and is not used")
             for meter_id, guard in sorted(self._guards.items())
             if (fault := guard.fault(now_s)) in _FAULTS and fault is not None
             if fault == "fell" or now_s - self._sound_s[meter_id] >= ALARM_AFTER_S
@@ -250,11 +252,11 @@ class LiveLoop:
         return max(guards, key=lambda guard: guard.kw, default=None)
 
 
-def breach_in_words(start_s: float, mean_kw: float, cap_kw: float) -> str:
+def breach_alarm(start_s: float, mean_kw: float, cap_kw: float) -> Alarm:
     """The alarm for an interval whose measured mean was over the cap."""
     hours, minutes = divmod(int(start_s) // 60 % (24 * 60), 60)
     mean = f"from {hours:02}:{minutes:02} the meter's mean was {mean_kw:.0f} kW"
-    return f"the cap of {cap_kw:.0f} kW was breached: {mean}"
+    return Alarm(AlarmKind.CAP_BREACHED, f"the cap of {cap_kw:.0f} kW was breached: {mean}")
 
 
 def _slot(now_s: float) -> int:

@@ -12,6 +12,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
+from lowmere.alarms import only_alarms, only_notices
 from lowmere.clock import INTERVAL_S
 from lowmere.errors import UserError
 from lowmere.fleet.folder import Fleet, read_fleet
@@ -64,7 +65,8 @@ _ROUNDS = pa.schema(
         "named_for": pa.list_(pa.string()),  # why, in the same order
         "reason": pa.string(),
         "attempts": pa.int64(),
-        "alarms": pa.list_(pa.string()),
+        "alarms": pa.list_(pa.string()),  # what would page the operator
+        "notices": pa.list_(pa.string()),
         "messages_rejected": pa.int64(),
         "decided_s": pa.float64(),
         "length_s": pa.float64(),  # real seconds, from the clock's reaching the round until its decision
@@ -218,7 +220,8 @@ def _row(evidence: Evidence, began_s: float) -> dict[str, object]:
         "named_for": list(evidence.named.values()),
         "reason": verdict.reason,
         "attempts": evidence.attempts,
-        "alarms": verdict.alarms,
+        "alarms": [each.text for each in only_alarms(verdict.alarms)],
+        "notices": [each.text for each in only_notices(verdict.alarms)],
         "messages_rejected": sum(evidence.rejected.values()),
         "decided_s": evidence.decided_s,
         "length_s": evidence.decided_s - began_s,

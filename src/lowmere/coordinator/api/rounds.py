@@ -7,6 +7,7 @@ from typing import Annotated, Literal
 from msgspec import Meta, Struct
 from msgspec.structs import asdict
 
+from lowmere.alarms import Alarm, only_alarms, only_notices
 from lowmere.clock import INTERVAL_S
 from lowmere.coordinator.api.feeders import named_feeders
 from lowmere.coordinator.api.routes import Call, NotFound, Routes
@@ -32,7 +33,8 @@ class Round(Struct, frozen=True):
     cap_kw: float
     updates_counted: int
     sites_checked: int
-    alarms: tuple[str, ...]
+    alarms: tuple[Alarm, ...]  # which page someone
+    notices: tuple[Alarm, ...]
     named_farms: int  # how many were surely at fault
     median_reward: float  # saving over an idle battery, as a fraction of the price of filling it once
     parameters: dict[str, float] | None  # of a published version
@@ -101,7 +103,8 @@ def _round(evidence: Evidence) -> Round:
         cap_kw=verdict.cap_kw,
         updates_counted=len(evidence.counted),
         sites_checked=len(evidence.checked),
-        alarms=verdict.alarms,
+        alarms=only_alarms(verdict.alarms),
+        notices=only_notices(verdict.alarms),
         named_farms=len(evidence.named),
         median_reward=evidence.median_reward,
         parameters=dict(zip(PARAMETERS, unpack(policy.parameters).tolist(), strict=True)) if policy else None,

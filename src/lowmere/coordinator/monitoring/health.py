@@ -3,22 +3,27 @@
 `lowmere status`, the page and the metrics all show this. It holds no figure of any one farm.
 """
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 
 from msgspec import Struct
+from msgspec.structs import replace
 
+from lowmere.alarms import Alarm, AlarmKind, only_alarms, only_notices
 from lowmere.clock import MAX_SKEW_S, duration_in_words
 from lowmere.coordinator.clock_guard import is_in_the_future, would_skip_rounds
 from lowmere.coordinator.monitoring.farm_reports import ReportCounts
 from lowmere.coordinator.monitoring.live_draw import IntervalMean, LiveDraw
 from lowmere.coordinator.monitoring.progress import RoundProgress
-from lowmere.protocol.live import breach_in_words
+from lowmere.protocol.live import breach_alarm
 from lowmere.protocol.settings import Settings
 from lowmere.store.gap import Gap, first_unused_round
 
 MANY_REFUSALS = 3
 MANY_IN_FALLBACK = 0.1  # of a feeder's farms. A few are always switched off.
-NO_QUORUM = "The store has no quorum, so no rounds run and farms fall back. See what each replica says."
+NO_QUORUM = Alarm(
+    AlarmKind.NO_QUORUM,
+    "The store has no quorum, so no rounds run and farms fall back. See what each replica says.",
+)
 
 
 class ReplicaHealth(Struct, frozen=True):
@@ -48,7 +53,8 @@ class LastRound(Struct, frozen=True):
     checked: int
     checked_peak_kw: float
     cap_kw: float
-    alarms: tuple[str, ...]
+    alarms: tuple[Alarm, ...]  # which page someone
+    notices: tuple[Alarm, ...]
     named: dict[str, str]  # the first few farms that were surely at fault, and why
     named_farms: int  # how many in all
     attempts: int
@@ -93,7 +99,6 @@ class FeederDetail(Struct, frozen=True):
 class Health(Struct, frozen=True):
     running: bool
     quorum: bool
-    problems: tuple[str, ...]
     answered_by: str
     now_s: float  # on the feeder's clock
     replicas: tuple[ReplicaHealth, ...]
@@ -101,6 +106,9 @@ class Health(Struct, frozen=True):
     round: int = 0  # that `now_s` is in
     round_s: float = 0.0
     tariff_until_s: float | None = None  # Prices run from now until then with no gap.
+    alarms: tuple[Alarm, ...] = ()  # which page someone; the gravest come first
+    notices: tuple[Alarm, ...] = ()  # which can wait for office hours
+    problems: tuple[str, ...] = ()  # the alarms' texts
 
 
 def clock_problem(settings: Settings, now_s: float, opened: int, version: int, gap: Gap, doubt: str) -> str:
@@ -129,64 +137,87 @@ def clock_problem(settings: Settings, now_s: float, opened: int, version: int, g
     return ""
 
 
-def problems(health: Health, gap: Gap) -> Iterator[str]:
-    """Of a cluster that has a quorum. The gravest come first."""
+def with_alarms(health: Health, found: Iterable[Alarm]) -> Health:
+    """The health with these alarms and notices, kept apart."""
+    found = tuple(found)
+    alarms, notices = only_alarms(found), only_notices(found)
+    return replace(health, alarms=alarms, notices=notices, problems=tuple(each.text for each in alarms))
+
+
+def find_alarms(health: Health, gap: Gap) -> Iterator[Alarm]:
+    """The alarms and notices of a cluster that has a quorum. The gravest come first."""
     replicas, feeders = health.replicas, health.feeders
     if gap.is_restoring:
-        yield "A restore is under way, or was interrupted. If so, run `lowmere restore` again."
+        text = "A restore is under way, or was interrupted. If so, run `lowmere restore` again."
+        yield Alarm(AlarmKind.RESTORE_UNFINISHED, text)
     elif gap.first_round > max(health.round, 1):
-        yield f"Farms may hold versions that the store has lost, so rounds go on from {gap.first_round}."
+        text = f"Farms may hold versions that the store has lost, so rounds go on from {gap.first_round}."
+        yield Alarm(AlarmKind.ROUNDS_SKIPPED, text)
     for feeder in feeders:
-        yield from (f"{feeder.feeder_id}: {breach}." for breach in _breaches(feeder))
+        yield from _about(feeder, _breaches(feeder))
     for feeder in feeders:
-        yield from _stoppages(feeder)
+        yield from _about(feeder, _stoppages(feeder))
     for replica in replicas:
         if replica.state != "voting":
-            yield f"{replica.name}: {replica.sentence}"
+            yield Alarm(AlarmKind.REPLICA_NOT_VOTING, f"{replica.name}: {replica.sentence}")
         elif not replica.workers:
-            yield f"{replica.name}: no worker is fit to own a feeder. Check its clock, its disk and its log."
+            text = f"{replica.name}: no worker is fit to own a feeder. Check its clock, its disk and its log."
+            yield Alarm(AlarmKind.REPLICA_HAS_NO_WORKER, text)
     for feeder in feeders:
-        yield from (f"{feeder.feeder_id}: {sentence}" for sentence in _troubles(feeder))
+        yield from _about(feeder, _troubles(feeder))
     if health.tariff_until_s is None:
-        yield "There are no prices for now. Run `lowmere tariff load`."
+        yield Alarm(AlarmKind.NO_PRICES, "There are no prices for now. Run `lowmere tariff load`.")
     if len(versions := sorted({replica.software for replica in replicas if replica.software})) > 1:
-        yield f"Replicas run different software ({', '.join(versions)}). Finish the upgrade."
+        text = f"Replicas run different software ({', '.join(versions)}). Finish the upgrade."
+        yield Alarm(AlarmKind.REPLICA_SOFTWARE_DIFFERS, text)
 
 
-def _breaches(feeder: FeederHealth) -> list[str]:
+def _about(feeder: FeederHealth, found: Iterable[Alarm]) -> Iterator[Alarm]:
+    """Each as a whole sentence that starts with the feeder's name."""
+    for each in found:
+        yield Alarm(each.kind, f"{feeder.feeder_id}: {each.text.removesuffix('.')}.", feeder.feeder_id)
+
+
+def _breaches(feeder: FeederHealth) -> list[Alarm]:
     breaches = feeder.live.breaches if feeder.live else ()
-    return [breach_in_words(each.start_s, each.mean_kw, each.cap_kw) for each in breaches]
+    return [breach_alarm(each.start_s, each.mean_kw, each.cap_kw) for each in breaches]
 
 
-def _stoppages(feeder: FeederHealth) -> Iterator[str]:
+def _stoppages(feeder: FeederHealth) -> Iterator[Alarm]:
     if feeder.clock_problem:
-        yield f"{feeder.feeder_id}: {feeder.clock_problem}"
+        yield Alarm(AlarmKind.CLOCK_WRONG, feeder.clock_problem)
     if not feeder.owner:
-        yield f"{feeder.feeder_id} has no owner."
+        yield Alarm(AlarmKind.NO_OWNER, "it has no owner")
     elif feeder.overdue and not feeder.clock_problem:
-        yield f"{feeder.feeder_id}: rounds are not being decided. See the log of {feeder.owner}."
+        yield Alarm(AlarmKind.ROUNDS_OVERDUE, f"rounds are not being decided. See the log of {feeder.owner}")
 
 
-def _troubles(feeder: FeederHealth) -> Iterator[str]:
-    alarms = [*(feeder.live.alarms if feeder.live else ()), *(feeder.last.alarms if feeder.last else ())]
-    yield from (f"{alarm}." for alarm in dict.fromkeys(alarms) if alarm not in _breaches(feeder))
-    if (last := feeder.last) and last.named_farms:
+def _troubles(feeder: FeederHealth) -> Iterator[Alarm]:
+    last, live = feeder.last, feeder.live
+    found = [*(live.alarms if live else ()), *(last.alarms + last.notices if last else ())]
+    yield from (each for each in dict.fromkeys(found) if each not in _breaches(feeder))
+    if last and last.named_farms:
         named = f"{last.named_farms} of {feeder.farms} farms"
-        yield f"round {last.round} named {named} as at fault. See `lowmere why {feeder.feeder_id}`."
+        text = f"round {last.round} named {named} as at fault. See `lowmere why {feeder.feeder_id}`"
+        yield Alarm(AlarmKind.FARM_NAMED, text)
     if feeder.orders.paused:
-        yield "publishing is paused, until `lowmere resume`."
+        yield Alarm(AlarmKind.PAUSED, "publishing is paused, until `lowmere resume`")
     if feeder.orders.to_share:
-        yield "farms are held to their shares, until `lowmere resume`."
+        yield Alarm(AlarmKind.HELD_TO_SHARES, "farms are held to their shares, until `lowmere resume`")
     if feeder.refusals >= MANY_REFUSALS and not feeder.orders.paused:
-        yield f"{feeder.refusals} rounds in a row were refused. See `lowmere why`."
+        text = f"{feeder.refusals} rounds in a row were refused. See `lowmere why`"
+        yield Alarm(AlarmKind.ROUNDS_REFUSED, text)
     if feeder.in_fallback > MANY_IN_FALLBACK * feeder.farms:
-        yield f"{feeder.in_fallback} of {feeder.farms} farms are in fallback."
-    see = f"See `lowmere status --feeder {feeder.feeder_id}`."
+        text = f"{feeder.in_fallback} of {feeder.farms} farms are in fallback"
+        yield Alarm(AlarmKind.FARMS_IN_FALLBACK, text)
+    see = f"See `lowmere status --feeder {feeder.feeder_id}`"
     if faulty := feeder.reports.faulty:
         faults = ", ".join(f"{fault} {farms}" for fault, farms in feeder.reports.faults.items())
-        yield f"a fault is reported by {faulty} of {feeder.farms} farms ({faults}). {see}"
+        text = f"a fault is reported by {faulty} of {feeder.farms} farms ({faults}). {see}"
+        yield Alarm(AlarmKind.FARM_FAULT, text)
     if feeder.other_software:
-        yield f"the software of {feeder.other_software} of {feeder.farms} farms is not the replicas'. {see}"
+        text = f"the software of {feeder.other_software} of {feeder.farms} farms is not the replicas'. {see}"
+        yield Alarm(AlarmKind.FARM_SOFTWARE_DIFFERS, text)
 
 
 def is_other_software(software: str, replicas: Sequence[ReplicaHealth]) -> bool:

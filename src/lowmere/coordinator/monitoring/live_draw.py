@@ -12,6 +12,7 @@ from collections.abc import Callable, Iterable
 
 from msgspec import Struct
 
+from lowmere.alarms import Alarm, AlarmKind
 from lowmere.clock import INTERVAL_S, Clock
 from lowmere.coordinator.owner import Owner
 from lowmere.grid.site import INTERVALS_PER_HOUR
@@ -39,10 +40,10 @@ class DrawRecord(Struct, frozen=True):
     now_s: float  # by the feeder's
     status: LiveStatus
     intervals: dict[int, MeasuredInterval]
-    inherited_alarms: tuple[str, ...]  # of the last owner, while they may still hold
+    inherited_alarms: tuple[Alarm, ...]  # of the last owner, while they may still hold
 
     @property
-    def alarms(self) -> tuple[str, ...]:
+    def alarms(self) -> tuple[Alarm, ...]:
         return tuple(dict.fromkeys([*self.status.alarms, *self.inherited_alarms]))
 
 
@@ -73,7 +74,7 @@ class LiveDraw(Struct, frozen=True):
 
     now: DrawNow | None  # None with no word from the present owner in the last few seconds
     breaches: tuple[IntervalMean, ...]  # in the last hour
-    alarms: tuple[str, ...]
+    alarms: tuple[Alarm, ...]
 
 
 def live_draw(record: DrawRecord, fence: int | None, age_s: float, now_s: float) -> LiveDraw:
@@ -83,7 +84,8 @@ def live_draw(record: DrawRecord, fence: int | None, age_s: float, now_s: float)
     breaches = [each for each in interval_means(record, now_s, ended=True) if each.mean_kw > each.cap_kw]
     alarms = record.alarms
     if record.fence == fence and age_s > OVERDUE_S:
-        alarms += (f"the owner has stored nothing of the feeder's meter for {age_s:.0f} s",)
+        text = f"the owner has stored nothing of the feeder's meter for {age_s:.0f} s"
+        alarms += (Alarm(AlarmKind.DRAW_NOT_RECORDED, text),)
     return LiveDraw(
         _draw_now(record, max(age_s, 0.0)) if is_current else None,
         tuple(each for each in breaches if each.start_s >= first * INTERVAL_S),
@@ -137,7 +139,7 @@ class DrawRecorder:
 
     def __init__(self, client: Client, clock: Clock) -> None:
         self._client, self._clock = client, clock
-        self._inherited: dict[Owner, tuple[float, tuple[str, ...]]] = {}  # when, and which alarms
+        self._inherited: dict[Owner, tuple[float, tuple[Alarm, ...]]] = {}  # when, and which alarms
 
     async def record(self, owners: list[Owner]) -> None:
         self._inherited = {owner: each for owner, each in self._inherited.items() if owner in owners}

@@ -9,6 +9,7 @@ from typing import NamedTuple, TypeVar
 
 from msgspec.structs import replace
 
+from lowmere.alarms import only_alarms, only_notices
 from lowmere.clock import INTERVAL_S, MAX_SKEW_S, Clock
 from lowmere.coordinator.config import ReplicaConfig
 from lowmere.coordinator.monitoring.farm_reports import ReportCounts, read_reports
@@ -21,8 +22,9 @@ from lowmere.coordinator.monitoring.health import (
     OrdersInForce,
     ReplicaHealth,
     clock_problem,
+    find_alarms,
     is_other_software,
-    problems,
+    with_alarms,
 )
 from lowmere.coordinator.monitoring.live_draw import DrawRecord, LiveDraw, interval_means, live_draw
 from lowmere.coordinator.monitoring.onlooker import Onlooker
@@ -122,7 +124,7 @@ class Monitor:
             with contextlib.suppress(StoreUnavailable):
                 health, self._source = await self._with_quorum(self._client(url), replicas), url
                 return health
-        return Health(False, False, (NO_QUORUM,), member.name, self._clock.now_s(), replicas)
+        return with_alarms(Health(False, False, member.name, self._clock.now_s(), replicas), [NO_QUORUM])
 
     async def _with_quorum(self, client: Client, replicas: Sequence[ReplicaHealth]) -> Health:
         settings, sizes, gap, notice = await _read_settings(client)
@@ -135,7 +137,6 @@ class Monitor:
         health = Health(
             running=not gap.is_restoring and all(each.is_running for each in feeders),
             quorum=True,
-            problems=(),
             answered_by=self._member.name,
             now_s=now_s,
             replicas=replicas,
@@ -144,7 +145,7 @@ class Monitor:
             round_s=settings.round_s,
             tariff_until_s=await self._tariff_until_s(client, int(now_s // INTERVAL_S), notice),
         )
-        return replace(health, problems=tuple(problems(health, gap)))
+        return with_alarms(health, find_alarms(health, gap))
 
     async def _feeders(
         self,
@@ -229,7 +230,8 @@ class Monitor:
             checked=len(evidence.checked),
             checked_peak_kw=verdict.checked_peak_kw,
             cap_kw=verdict.cap_kw,
-            alarms=verdict.alarms,
+            alarms=only_alarms(verdict.alarms),
+            notices=only_notices(verdict.alarms),
             named=dict(list(evidence.named.items())[:MOST_NAMED]),
             named_farms=len(evidence.named),
             attempts=evidence.attempts,

@@ -60,7 +60,7 @@ function showSafety({ feeder, latest, caps }) {
     "safety",
     h("h2", "Is the feeder safe?"),
     h(`p.verdict.state.${level}`, words),
-    last?.alarms.map((alarm) => h("p.bad", sentence(alarm))),
+    last?.alarms.map((alarm) => h("p.bad", sentence(alarm.text))),
     last &&
       h("p", `Round ${last.round} was ${last.published ? "published" : "refused"}. ${sentence(last.reason)}`),
     last && !last.published && h("p", `Version ${version} stays active, within the refusal's limit.`),
@@ -217,7 +217,7 @@ function showRounds({ feeder, rounds, why }) {
       h(
         "td",
         sentence(each.reason),
-        each.alarms.map((alarm) => h("p.bad", sentence(alarm))),
+        each.alarms.map((alarm) => h("p.bad", sentence(alarm.text))),
         each.named_farms > 0 && h("p.warn", `${count(each.named_farms, "farm")} named.`),
       ),
     );

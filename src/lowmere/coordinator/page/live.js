@@ -122,7 +122,7 @@ function showSignal({ now, alarms }) {
         h("h3", "Meters"),
         meters.map(meter),
         !meters.length && h("p.note", now ? "None has been heard." : "Not known."),
-        alarms.map((alarm) => h("p.bad", sentence(alarm))),
+        alarms.map((alarm) => h("p.bad", sentence(alarm.text))),
       ),
     ),
   );
