@@ -161,6 +161,15 @@ async def test_fallback_is_known_across_a_failover_and_comes_with_no_owner_at_al
         assert await scene.in_fallback() == fallen
 
 
+async def test_farms_that_hold_a_round_from_the_future_are_in_fallback(scene):
+    await scene.decide(2)
+    scene.owner.acknowledged |= dict.fromkeys(FARMS, 2)
+    await scene.recorder.record()
+    assert await scene.in_fallback() == ()
+    scene.clock._now_s = QUICK.start_of(2) - 30 * 86400  # The clocks have been set right.
+    assert await scene.in_fallback() == FARMS
+
+
 async def test_a_farm_that_acknowledges_a_round_to_come_puts_no_other_behind(scene):
     scene.owner.acknowledged |= dict.fromkeys(FARMS, 1) | {FARMS[0]: 2**31 - 1}
     await scene.recorder.record()

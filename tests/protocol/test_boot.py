@@ -1,9 +1,11 @@
 """A farm can't tell an old disk from its own, so after a boot it runs nothing until it hears an outcome."""
 
+import pytest
 from msgspec.structs import replace
 
-from lowmere.protocol.farm import Reading
+from lowmere.protocol.farm import Reading, Saved
 from lowmere.protocol.messages import Ack
+from lowmere.protocol.orders import Orders
 from lowmere.protocol.policy import STARTING_POLICY
 from lowmere.protocol.terms import Terms
 from tests.protocol.world import FIRST, SETTINGS, World
@@ -56,3 +58,26 @@ def test_a_long_power_cut_at_every_farm_costs_no_round_after_it():
     world.take_over()
     assert len(world.play(9).checked) == len(world.sites)
     assert {farm.running_version(world.moment) for farm in world.farms.values()} == {9}
+
+
+@pytest.mark.parametrize("victims", [1, 12])
+def test_a_farm_that_lost_its_disk_takes_no_older_version_from_a_restored_store(victims):
+    world = World()
+    world.play(1)
+    backup = world.head, list(world.entries), list(world.evidence)
+    world.play(2)
+    world.head, world.entries, world.evidence = backup
+    for site_id in world.sites:  # The others are switched off, so nobody can hand version 2 back.
+        world.disks[site_id] = Saved()
+        world.farms[site_id] = world.boot(site_id)
+    everyone, world.identities = world.identities, dict(list(world.identities.items())[:victims])
+    world.take_over(first_round=3, gap_end=3)
+    world.deliver()
+    assert {disk.outcome for disk in world.disks.values()} == {None}
+    world.owner.heed(Orders(paused=True))
+    assert world.play(3).version is None
+    assert {disk.outcome for disk in world.disks.values()} == {None}
+    world.identities = everyone
+    world.take_over(first_round=3, gap_end=3)
+    assert len(world.play(4).checked) == len(world.sites)
+    assert {farm.running_version(world.moment) for farm in world.farms.values()} == {4}

@@ -11,6 +11,7 @@ from lowmere.protocol.codec import Malformed
 from lowmere.protocol.farm import Moment
 from lowmere.protocol.messages import Ack, Check, FallBack, Listing, Masks, Open, Query, Unmask
 from lowmere.protocol.outcome import Outcome, sign
+from lowmere.protocol.terms import Terms
 from tests.protocol.world import FIRST, SETTINGS, SIGNING, World, of_type
 
 ONE, NEXT_MONTH = "farm-03", 721
@@ -110,6 +111,27 @@ def from_next_month(world: World, site_id: str, kind: type) -> list:
     if kind is Open:
         return [replace(each, outlook=replace(each.outlook, now=FIRST + 30 * DAY)) for each in heard]
     return heard
+
+
+@pytest.mark.parametrize("reboots", [False, True])
+def test_farms_keep_a_version_that_was_published_while_every_clock_was_ahead(reboots):
+    world = after_round_one()
+    stored = world.head, list(world.entries), list(world.evidence)
+    world.terms = Terms.of(SETTINGS, replace(world.terms.feeder, cap_kw=3000))  # passes with no history
+    assert world.play(NEXT_MONTH).version == NEXT_MONTH
+    assert any(disk.kept[0] == NEXT_MONTH for disk in world.disks.values())
+    world.round, (world.head, world.entries, world.evidence) = 2, stored
+    if reboots:
+        world.farms = {site_id: world.boot(site_id) for site_id in world.sites}
+    world.take_over()
+    for round in (2, 3):
+        world.play(round)
+        for farm in world.farms.values():
+            assert (farm.version, farm.running_version(world.moment)) == (NEXT_MONTH, None)
+            assert farm.active_limits(world.moment).limit is None
+    world.play(NEXT_MONTH + 1)
+    world.play(NEXT_MONTH + 2)
+    assert is_running(world, NEXT_MONTH + 2)
 
 
 @pytest.mark.parametrize("reboots", [False, True])

@@ -66,11 +66,13 @@ class World:
         farm.history.record(FIRST - 7 * DAY, rng.uniform(15, 30, 7 * DAY), np.zeros(7 * DAY))
         return farm
 
-    def take_over(self, first_round: int = 1) -> None:
+    def take_over(self, first_round: int = 1, gap_end: int = 0) -> None:
         """A new owner, which knows only what is stored."""
         since = self.evidence[-1].round if self.evidence else 0
         entries = [entry for entry in self.entries if entry.round >= since]
-        self.owner = RoundMachine(self.now, self.terms, self.replica, self.head, entries, first_round)
+        self.owner = RoundMachine(
+            self.now, self.terms, self.replica, self.head, entries, first_round, gap_end
+        )
         for identity in self.identities.values():
             self.owner.joined(self.now, identity.card)
 

@@ -107,7 +107,9 @@ class Owner:
             facts = await self._facts(self._clock.now_s())
             terms, first_round = self._terms_of(facts), facts.gap.first_round
             first_round = count.first_round(first_round, entries, terms.settings, self._clock.now_s())
-            machine = RoundMachine(self._now(), terms, self._own, count.head, entries, first_round)
+            machine = RoundMachine(
+                self._now(), terms, self._own, count.head, entries, first_round, facts.gap.end
+            )
             await self._heed(machine)
             await self._begin(machine)
             lease = Lease(self._log.confirm_fence, partial(read_clocks, self._clock))

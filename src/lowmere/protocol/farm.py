@@ -260,9 +260,9 @@ class FarmMachine:
 
         Call it only when the owner has opened the round that our own clock shows. Our clock alone may have
         been set back, and would then make a true outcome look false. What holds the battery or a keeper
-        back is not dropped, but cut to `latest`.
+        back is not dropped, but cut to `latest`. A published version is never given up (P4).
         """
-        if self.heard_round > latest:
+        if self.heard_round > latest >= self.version:
             self.discarded = f"the outcome of round {self.heard_round}: no round after {latest} has begun"
             self.outcome = self._heard_uptime_s = None
             self._saved = replace(self._saved, outcome=None)
@@ -300,7 +300,10 @@ class FarmMachine:
         return Reaction(reply=self._update)
 
     def _evaluate(self, moment: Moment, check: Check) -> Reaction:
-        if check.round != self._open_round or not self._is_current(check.round, check.base_version):
+        # A farm that is behind takes part: the candidates are whole policies, and it may be waiting for one.
+        if not self.heard_round < check.round == self._open_round or check.base_version < self.version:
+            return Reaction()
+        if self._saved.drawn[:2] == (check.round, LAST_ATTEMPT):  # Its record was cut back to this round.
             return Reaction()
         assert self._outlook
         answered = (self._draw.round, self._draw.attempt) if self._draw else (0, 0)
@@ -349,8 +352,9 @@ class FarmMachine:
     def _adopt(self, moment: Moment, signed: Signed) -> Reaction:
         outcome = self._screened(verify(signed, self.replicas))
         screen_round(outcome.round, self._timetable, moment.now_s)
-        if self.rebooted and outcome.round < self._timetable.earliest_round(moment.now_s) - 1:
-            return Reaction()  # Rounds have passed since, and a lost disk may have held one of them.
+        is_old = outcome.round < self._timetable.earliest_round(moment.now_s) - 1
+        if self.rebooted and (is_old or outcome.may_be_superseded):
+            return Reaction()  # A disk that it has lost may have held a later version.
         if outcome.round < self.heard_round or outcome.version < self.version:
             return Reaction()
         ack = Ack(outcome.round, outcome.version)

@@ -24,6 +24,8 @@ class Outcome(Struct, frozen=True, array_like=True):
     version: Number  # the active one: this round's, or an earlier one if it was refused
     policy: Policy
     limit: SafetyLimits
+    # The version is from before a restore or recovery, so a farm may have acknowledged a later, lost one.
+    may_be_superseded: bool = False
 
     @property
     def published(self) -> bool:

@@ -36,14 +36,23 @@ class Conduct:
 
 
 class Publisher:
-    def __init__(self, own: Credentials, first_round: int, timetable: Timetable) -> None:
-        """Rounds before `first_round` may have been run and then lost from the store."""
+    def __init__(self, own: Credentials, first_round: int, timetable: Timetable, gap_end: int = 0) -> None:
+        """No round before `first_round` is run. Those before `gap_end` may have been run, and then lost
+        from the store by a restore or recovery."""
         self.head: Head | None = None
         self.round, self.version, self._policy = 0, 0, STARTING_POLICY  # of the last outcome
         self.orders, self.conduct = Orders(), Conduct()
         self.lost: Outcome | None = None  # a version that farms hold and the store doesn't
         self._basis: Signed | None = None  # the signed outcome behind `lost`, or else the active version
         self.first_round, self._own, self._timetable = first_round, own, timetable
+        self._gap_end = gap_end
+
+    @property
+    def announced(self) -> Signed | None:
+        """The outcome to send to farms: the last one, if it is signed and no later one can have been lost."""
+        head = self.head
+        is_current = head and not head.withdrawn_from and self.round >= self._gap_end
+        return head.outcome if head and is_current and head.outcome.signatures else None
 
     def adopt(self, head: Head) -> None:
         """Once it is stored, and the replicas have voted. A version that no majority signed is given up."""
@@ -109,7 +118,14 @@ class Publisher:
             reason = f"farms hold version {version}, which the store had lost; going on from it"
             verdict = replace(verdict, reason=reason)
         outcome = Outcome(
-            feeder_id, opened.round, opened.start_s, opened.length_s, version, policy, decision.limit
+            feeder_id,
+            opened.round,
+            opened.start_s,
+            opened.length_s,
+            version,
+            policy,
+            decision.limit,
+            may_be_superseded=version < self._gap_end,
         )
         conduct, self.conduct = self.conduct, Conduct()
         evidence = Evidence(

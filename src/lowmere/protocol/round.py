@@ -74,12 +74,13 @@ class RoundMachine:
         head: Head | None,
         entries: Iterable[Entry],
         first_round: int = 1,
+        gap_end: int = 0,
     ) -> None:
         """`head` and `entries` are what earlier owners stored: the last decided round, and any after it."""
         self.terms = terms
         self.wake_s = math.inf  # when `advance` is next due, if nothing happens before
         self.live = LiveLoop()
-        self._publisher = Publisher(own, first_round, terms.settings.timetable)
+        self._publisher = Publisher(own, first_round, terms.settings.timetable, gap_end)
         self._log: RoundLog | None = None
         self._last: RoundLog | None = None
         self._coming: tuple[int, Outlook, Terms] | None = None
@@ -140,8 +141,8 @@ class RoundMachine:
         self.attendance.joined(now, card)
         self._returning.discard(card.site_id)
         self._hold(to)
-        if (head := self._publisher.head) and head.outcome.signatures and not head.withdrawn_from:
-            self._send(to, head.outcome)
+        if outcome := self._publisher.announced:
+            self._send(to, outcome)
         if log:
             self._send(to, self._announcement(now, log))
         if attempt and not attempt.closed and not attempt.has_draw_of(card.site_id):

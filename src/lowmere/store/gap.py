@@ -38,6 +38,11 @@ class Gap(Struct, frozen=True):
     def is_restoring(self) -> bool:
         return bool(self.restore_id)
 
+    @property
+    def end(self) -> int:
+        """The first round after those that may have been lost; 0 if none ever was."""
+        return self.first_round if self.first_round > 1 else 0
+
     def writes(self) -> list[Operation]:
         """Every owner is fenced with it, and the next one reads the gap before it begins a round."""
         owners = under(layout.OWNERS)

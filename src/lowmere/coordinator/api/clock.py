@@ -36,7 +36,7 @@ async def confirm_clock(call: Call, body: Confirmation) -> Done:
         )
     what = f"confirmed that the time is {datetime.fromtimestamp(now_s, UTC):%Y-%m-%d %H:%M} UTC"
     await store_orders(call, Feeders(), what, clock_confirmed_s=now_s)
-    return Done(f"You have {what}. Rounds that were held for the clock go on.")
+    return Done(f"You have {what}. `lowmere status` shows whether rounds go on.")
 
 
 async def check_clock_against_rounds(client: Client, now_s: float) -> None:

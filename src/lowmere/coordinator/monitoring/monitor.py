@@ -253,7 +253,7 @@ class Monitor:
 
     def _means_fallback(self, settings: Settings, acknowledged_round: int) -> bool:
         silent_s = self._clock.now_s() - settings.start_of(acknowledged_round)
-        return not acknowledged_round or silent_s >= CONTACT_ROUNDS * settings.round_s
+        return not acknowledged_round or not -MAX_SKEW_S < silent_s < CONTACT_ROUNDS * settings.round_s
 
     def _client(self, url: str) -> Client:
         if url not in self._clients:
