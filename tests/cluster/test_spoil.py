@@ -16,7 +16,7 @@ FARMS = 40  # A fifth of the cap is then beyond any one farm's connection.
         ("garbage", True, False),
         ("understate", True, False),
         ("overstate", True, False),
-        ("false_peaks", False, False),
+        ("false_peaks", True, False),
         ("lowest", False, True),
         ("highest", False, True),
     ],

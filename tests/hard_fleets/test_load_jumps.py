@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from lowmere.fleet.folder import HISTORY
+from lowmere.fleet.folder import HISTORY, with_connections
 from lowmere.fleet.synthetic import generate
 from lowmere.grid.site import DAY
 from lowmere.limits.load_jumps import demand_after_jumps, large_load_kw
@@ -40,6 +40,25 @@ def test_a_jump_causes_no_breach_costs_about_its_headroom_and_is_told(tmp_path):
     told = [any(case.fleet.site_ids[0] in alarm for alarm in each["alarms"]) for each in result.rounds]
     assert not any(told[: first + 1])
     assert sum(told[first + 1 : first + 25]) >= 22
+
+
+STALE = {
+    "in-the-sum": lambda c: c,
+    "cut-off": lambda c: c.cut_off([0], at(1, 18)),
+}
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("name", STALE)
+def test_a_farm_that_outgrows_its_listing_causes_no_breach_and_is_named(name, tmp_path):
+    case = ordinary()
+    case.fleet = with_connections(case.fleet)  # from before the jump
+    case.demand_kw[0, JUMP:] += 0.2 * case.fleet.feeders[0].cap_kw
+    result, first = Result(STALE[name](case), tmp_path), (JUMP - HISTORY) // 4
+    assert result.published == 1
+    named = [each["named"] for each in result.rounds]
+    assert not any(named[: first + 1])
+    assert all(each == [case.fleet.site_ids[0]] for each in named[first + 3 :])
 
 
 @pytest.mark.slow

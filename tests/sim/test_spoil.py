@@ -11,6 +11,7 @@ from lowmere.fleet.faults import Chances, Faults, SiteEvent, read_faults
 from lowmere.fleet.synthetic import generate
 from lowmere.fleet.tables import BadInput
 from lowmere.grid.arrays import unpack
+from lowmere.limits.fleet_bounds import OVER_LISTING
 from lowmere.secagg.masked_sum import OUT_OF_RANGE
 from lowmere.secagg.ranges import Connection
 from tests.sim.test_study import study
@@ -49,7 +50,8 @@ def test_false_peaks_raise_an_alarm_and_refuse_no_round(fleet, tmp_path):
     run, alarm = spoilt(fleet, tmp_path, "false_peaks"), f"{fleet.site_ids[0]} reports a peak of"
     assert [alarm in " ".join(alarms) for alarms in column(run, "alarms")] == [False, True, True, False]
     assert column(run, "sites_checked") == [FARMS, FARMS - 1, FARMS - 1, FARMS]
-    assert (run.published_rounds(), column(run, "named")) == ([1, 2, 3, 4], [[]] * 4)
+    assert run.published_rounds() == [1, 2, 3, 4]
+    assert column(run, "named_for") == [[], [OVER_LISTING], [OVER_LISTING], []]
     assert run.manifest["summary"]["breaches"] == 0
 
 
@@ -64,7 +66,7 @@ def test_lies_within_range_pass_unnamed_and_move_the_sum_by_at_most_the_connecti
     assert np.median(apart_kw) == pytest.approx(sum(Connection.of(fleet.site(fleet.site_ids[0]))), rel=0.1)
 
 
-def test_a_farm_listed_with_too_small_a_connection_gets_an_alarm_and_is_not_named(fleet, tmp_path):
+def test_a_farm_listed_with_too_small_a_connection_gets_an_alarm_and_is_named(fleet, tmp_path):
     (feeder,) = fleet.feeders
     small = msgspec.structs.replace(feeder.sites[0], import_kw=2.0)
     listed = replace(fleet, feeders=(msgspec.structs.replace(feeder, sites=(small, *feeder.sites[1:])),))
@@ -73,7 +75,8 @@ def test_a_farm_listed_with_too_small_a_connection_gets_an_alarm_and_is_not_name
     for (alarm,) in column(run, "alarms"):
         assert alarm.startswith(f"{small.site_id} reports a peak of")
         assert "listed connection of 2 kW" in alarm and alarm.endswith("check the roster")
-    assert (column(run, "named"), column(run, "sites_checked")) == ([[]] * 3, [FARMS, FARMS - 1, FARMS])
+    assert column(run, "named") == [[small.site_id]] * 3
+    assert column(run, "sites_checked") == [FARMS, FARMS - 1, FARMS]
 
 
 def test_no_honest_farm_is_named_whatever_its_link_does(fleet, tmp_path):

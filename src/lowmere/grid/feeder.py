@@ -19,6 +19,8 @@ class Feeder(msgspec.Struct, frozen=True):
     # From a signal's being sent until the batteries have answered it. It sets the live loop's margin.
     response_s: Annotated[float, msgspec.Meta(ge=0, le=MAX_RESPONSE_S)] = 5.0
     least_noise_kw: float = 0.0  # the highest floor in its farms' tokens; it outlasts a lowered cap
+    # Farms whose listed connection the operator holds to be right, whatever load they report beyond it.
+    overruled: tuple[str, ...] = ()
 
 
 def checked_id(text: str) -> str:

@@ -30,7 +30,7 @@ from lowmere.limits.fleet_bounds import Group, Roster
 from lowmere.limits.jump_alarms import jump_alarms, with_peaks
 from lowmere.limits.margins import demand_margin, measured
 from lowmere.limits.reconciliation import Reconciliation, reconciled
-from lowmere.limits.reserve import bold_reserve_kw, reserve_kw, unchecked_load_kw
+from lowmere.limits.reserve import bold_reserve_kw, over_listing_kw, reserve_kw, unchecked_load_kw
 from lowmere.limits.safety_limits import FIRM, caps_kw, checked_limit, expected_load_kw, unchecked_limit
 from lowmere.limits.scales import CLOSED, OPEN
 from lowmere.limits.state import State, dump_state, load_state
@@ -54,6 +54,7 @@ class CheckResult(msgspec.Struct, frozen=True):
     # The same for the bold allowance, if there is one. Where it is no higher, they are the firm one's.
     bold_summed_kw: bytes = b""
     bold_reserve_kw: bytes = b""
+    over_listing: tuple[str, ...] = ()  # farms that report more load than their listed connections
 
 
 class Trial(NamedTuple):
@@ -95,7 +96,6 @@ class CapCheck:
         """
         before = load_state(state)
         known = with_peaks(before, self._roster.remember(before.peaks, peaks), outlook)
-        known = replace(known, over_connection=self._roster.over_connection(before.over_connection, peaks))
         if not self._is_metered:
             known = replace(known, bold_centre=b"", live_rows=b"", reconciliation=Reconciliation())
         points = self._points(known.search_centre, known, outlook)
@@ -129,9 +129,10 @@ class CapCheck:
         found = self._check(trial, active, outlook, checked, summed_kw, metering)
         state = load_state(found.state)
         of_meters = metering.alarms + state.reconciliation.alarms(outlook.nominal_cap_kw)
-        of_farms = jump_alarms(state) + self._roster.connection_alarms(state.over_connection)
+        over = self._roster.over_connection(state.peaks)
+        of_farms = jump_alarms(state) + self._roster.connection_alarms(over)
         alarms = found.result.alarms + of_farms + of_meters
-        return found._replace(result=replace(found.result, alarms=alarms))
+        return found._replace(result=replace(found.result, alarms=alarms, over_listing=tuple(over)))
 
     def after_gap(self, state: bytes, outlook: Outlook) -> bytes:
         """The state once the store has lost outcomes: farms may then hold any safety limits."""
@@ -246,7 +247,7 @@ class CapCheck:
             rows = SearchCentre(*unpack(centre).reshape(-1, DAY))
             return rows.under(unpack(pack(caps_kw(outlook))), self._roster.batteries)
         _, everyone = self._roster.split(state.peaks, ())
-        headroom_kw: Floats = caps_kw(outlook) - everyone.peak_kw
+        headroom_kw: Floats = caps_kw(outlook) - everyone.peak_kw - over_listing_kw(state, everyone)
         return headroom_kw / self._kwh
 
     def _next_centre(

@@ -1,6 +1,7 @@
 """A feeder's farms as arrays, and what public figures and reported peaks say about any group of them."""
 
 from collections.abc import Iterable, Mapping
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -19,7 +20,20 @@ CONNECTION_SLACK = 1.1  # a report may be this far over the farm's connection, s
 FULL = 0.95  # of the cap: the load that a feeder with unreported farms may already carry
 UNSEEN_GIANT = 3.0  # times the largest reported peak: the most that one unreported farm is taken to draw
 NEWCOMER = 3.0  # times the mean reported peak: the most for one that is checked, and will soon report
+OVER_LISTING = "it reports more load than its listed connection"  # why such a farm is named
 MOST_TOLD = 3  # farms beyond their connections that get an alarm each
+
+
+class OverListing(NamedTuple):
+    """Farms that report more load than their listed connections, to which the secure sum clips them."""
+
+    peaks_kw: Floats = np.zeros((0, DAY_PARTS))  # farm x part of the day
+    import_kw: Floats = np.zeros(0)
+
+    def excess_kw(self, factor: float) -> Floats:
+        """Per slot, the sum over farms of max(factor * peak - import_kw, 0)."""
+        excess_kw = (factor * self.peaks_kw - self.import_kw[:, None]).clip(0)
+        return np.repeat(excess_kw.sum(0), DAY // DAY_PARTS)
 
 
 class Group:
@@ -27,6 +41,7 @@ class Group:
 
     def __init__(self, kwh: Floats, kw: Floats, scale_kw: Floats, peaks_kw: Floats) -> None:
         self.count = len(kwh)
+        self.over_listing = OverListing()  # `peak_kw` counts these farms only as far as their connections
         self.scale_kw = float(scale_kw.sum())
         self.peak_kw = np.repeat(peaks_kw.sum(0), DAY // DAY_PARTS)
         self.peak_squares = np.repeat((peaks_kw**2).sum(0), DAY // DAY_PARTS)
@@ -69,6 +84,7 @@ class Roster:
         connections_kw = np.array([Connection.of(site) for site in sites], np.float64).reshape(-1, 2)
         self._import_kw = connections_kw[:, 0]
         self._most_kw = CONNECTION_SLACK * self._import_kw
+        self._overruled = self._index.keys() & feeder.overruled
         self.widest_kw = float(connections_kw.sum(1).max(initial=0))  # the most that one farm can move a sum
         self._cap_kw = feeder.cap_kw
         self.count = len(sites)
@@ -78,36 +94,31 @@ class Roster:
     def remember(self, peaks: Mapping[str, bytes], reports: Mapping[str, bytes]) -> dict[str, bytes]:
         """The peaks of the farms now on the feeder.
 
-        A report over what its farm could draw counts as that much. One that no meter could have made leaves
-        the last one standing.
+        A report that no meter could have made leaves the last one standing. Those of a farm that the operator
+        has overruled are cut to its connection.
         """
         ids = [site_id for site_id, report in reports.items() if report and site_id in self._index]
         reported_kw = unpack(b"".join(reports[site_id] for site_id in ids)).reshape(-1, DAY_PARTS)
         plausible = (reported_kw.min(1) >= 0) & (reported_kw.max(1) <= 2 * MAX_READING_KW)
-        counted_kw = np.minimum(reported_kw, self._most_kw[self._rows(ids), None])
-        known = {**peaks, **{ids[row]: pack(counted_kw[row]) for row in np.flatnonzero(plausible)}}
+        known = {**peaks, **{ids[row]: reports[ids[row]] for row in np.flatnonzero(plausible)}}
+        for site_id in known.keys() & self._overruled:
+            known[site_id] = pack(unpack(known[site_id]).clip(max=self._import_kw[self._index[site_id]]))
         return {site_id: known[site_id] for site_id in self._index if site_id in known}
 
-    def over_connection(self, before: Mapping[str, float], reports: Mapping[str, bytes]) -> dict[str, float]:
-        """The highest peak of each farm whose last report, now or `before`, is beyond its connection."""
-        ids = [site_id for site_id, report in reports.items() if report]
-        highest_kw = unpack(b"".join(reports[site_id] for site_id in ids)).reshape(-1, DAY_PARTS).max(1)
-        return {
-            site_id: kw
-            for site_id, kw in {**before, **dict(zip(ids, highest_kw.tolist(), strict=True))}.items()
-            if site_id in self._index and kw > self._most_kw[self._index[site_id]]
-        }
+    def over_connection(self, peaks: Mapping[str, bytes]) -> dict[str, float]:
+        """The highest peak of each farm that is further beyond its connection than rounding explains."""
+        ids = [site_id for site_id in peaks if site_id in self._index]
+        highest_kw = unpack(b"".join(peaks[site_id] for site_id in ids)).reshape(-1, DAY_PARTS).max(1)
+        over = np.flatnonzero(highest_kw > self._most_kw[self._rows(ids)])
+        return {ids[row]: float(highest_kw[row]) for row in over}
 
     def connection_alarms(self, peaks_kw: Mapping[str, float]) -> tuple[Alarm, ...]:
-        """A sentence for each of the largest peaks from `over_connection`, and one for the rest.
-
-        Such a farm is not named, since a wrong roster looks the same as a false report.
-        """
+        """A sentence for each of the largest peaks from `over_connection`, and one for the rest."""
         listed_kw = {i: self._import_kw[self._index[i]] for i in peaks_kw if i in self._index}
         worst = sorted(listed_kw, key=lambda i: (listed_kw[i] - peaks_kw[i], i))
         texts = [
             f"{site_id} reports a peak of {peaks_kw[site_id]:.0f} kW, beyond its listed connection of "
-            f"{listed_kw[site_id]:.0f} kW, to which the check clips its draw: check the roster"
+            f"{listed_kw[site_id]:.0f} kW. The excess is reserved for: check the roster"
             for site_id in worst[:MOST_TOLD]
         ]
         if more := len(worst[MOST_TOLD:]):
@@ -123,6 +134,9 @@ class Roster:
         inside[self._rows(checked)] = True
         unreported = np.ones(self.count, bool)
         unreported[self._rows(ids)] = False
+        over = ~unreported & (peaks_kw.max(1) > self._import_kw)
+        over_listing = [OverListing(peaks_kw[over & i], self._import_kw[over & i]) for i in (inside, ~inside)]
+        peaks_kw[over] = np.minimum(peaks_kw[over], self._most_kw[over, None])
         present = Group(self._kwh[inside], self._kw[inside], self._scale_kw[inside], peaks_kw[inside])
         hidden_kw = self._hidden_kw(peaks_kw[~unreported], int(unreported.sum()))
         # A checked farm with no history put its scale in the sum, and the rest is reserved for.
@@ -132,6 +146,7 @@ class Roster:
         peaks_kw[unreported] = np.maximum(self._guesses_kw(peaks_kw, unreported), hidden_kw)
         absent = Group(self._kwh[~inside], self._kw[~inside], self._scale_kw[~inside], peaks_kw[~inside])
         absent.peak_kw += np.repeat(newcomers_kw, DAY // DAY_PARTS)
+        present.over_listing, absent.over_listing = over_listing
         return present, absent
 
     def _guesses_kw(self, peaks_kw: Floats, unreported: NDArray[np.bool_]) -> Floats:

@@ -13,6 +13,7 @@ from lowmere.limits.scales import DAY_PARTS
 
 # Peaks are rounded to a power of this, in kW. An exact one would move each day by a seventh of a reading.
 PEAK_GRAIN = 1.1
+MOST_ROUNDED_DOWN = math.sqrt(PEAK_GRAIN)  # a true peak is at most this many times the reported one
 
 
 def reported_peaks_kw(week: Week, outlook: Outlook) -> Floats:

@@ -6,6 +6,7 @@ from lowmere.grid.arrays import Floats
 from lowmere.grid.site import DAY
 from lowmere.limits.fleet_bounds import Group
 from lowmere.limits.margins import SURPRISE, demand_margin, shifted
+from lowmere.limits.peaks import MOST_ROUNDED_DOWN
 from lowmere.limits.scales import CLOSED, DAY_PARTS
 from lowmere.limits.state import State
 from lowmere.limits.worst_case import CheckVector
@@ -30,7 +31,8 @@ def reserve_kw(
     Some checked farms will miss this outcome and keep an older allowance. Farms' own day-to-day
     noise is independent, so it is added in quadrature.
 
-    Load that is no member's is added as a meter has seen it.
+    Load that is no member's is added as a meter has seen it. Load beyond a farm's listing rests on that
+    farm's word, so it counts only in open slots: it can stop charging, but can't refuse a round.
     """
     idle_kw = summed.draw_kw[-1]
     shape = _shape(idle_kw, absent.count / (absent.count + checked.count))
@@ -48,7 +50,8 @@ def reserve_kw(
     stale_kw = MISSING_THE_OUTCOME * np.maximum(checked.charging_kw(state.recent_allowance()) - planned_kw, 0)
     spread_kw = SIGMAS * np.sqrt(np.maximum(summed.variance, 0) + FARM_SPREAD**2 * absent.peak_squares)
     one_off_kw = ONE_OFF_FARMS * (checked.peak_kw + absent.peak_kw).max() / (checked.count + absent.count)
-    margin_kw = np.where(allowances > CLOSED, overshoot_kw + np.hypot(spread_kw, one_off_kw), 0)
+    excess_kw = over_listing_kw(state, checked, absent)
+    margin_kw = np.where(allowances > CLOSED, overshoot_kw + np.hypot(spread_kw, one_off_kw) + excess_kw, 0)
     total_kw: Floats = load_kw + charging_kw + stale_kw + margin_kw + state.reconciliation.other_load_kw()
     return total_kw
 
@@ -72,8 +75,15 @@ def bold_reserve_kw(
     held_kw = checked.charging_kw(state.recent_allowance()) - checked.charging_kw(allowances)
     stale_kw = MISSING_THE_OUTCOME * np.maximum(held_kw, 0)
     spread_kw = SIGMAS * FARM_SPREAD * np.sqrt(absent.peak_squares)
+    excess_kw = sum(group.over_listing.excess_kw(MOST_ROUNDED_DOWN) for group in (checked, absent))
+    load_kw = load_kw + np.where(allowances > CLOSED, excess_kw, 0)
     total_kw: Floats = load_kw + charging_kw + stale_kw + spread_kw + state.reconciliation.other_load_kw()
     return total_kw
+
+
+def over_listing_kw(state: State, *groups: Group) -> Floats:
+    """The load that farms report beyond their listed connections, with the margins of a firm allowance."""
+    return shifted(np.sum([group.over_listing.excess_kw(1 + SURPRISE + state.error) for group in groups], 0))
 
 
 def _shape(idle_kw: Floats, absent_share: float) -> Floats:
@@ -89,4 +99,5 @@ def unchecked_load_kw(everyone: Group, state: State) -> Floats:
     """A bound on the feeder's own load when there is no sum at all: every farm at its peak at once."""
     spread_kw = SIGMAS * FARM_SPREAD * np.sqrt(everyone.peak_squares)
     other_kw = state.reconciliation.other_load_kw()
-    return shifted((1 + SURPRISE + state.error) * everyone.peak_kw + spread_kw + other_kw)
+    listed_kw = shifted((1 + SURPRISE + state.error) * everyone.peak_kw + spread_kw + other_kw)
+    return listed_kw + over_listing_kw(state, everyone)

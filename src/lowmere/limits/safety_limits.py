@@ -15,7 +15,7 @@ from lowmere.grid.site import DAY, INTERVALS_PER_HOUR
 from lowmere.limits.envelope import SafetyLimits
 from lowmere.limits.fleet_bounds import Group
 from lowmere.limits.margins import shifted
-from lowmere.limits.reserve import unchecked_load_kw
+from lowmere.limits.reserve import over_listing_kw, unchecked_load_kw
 from lowmere.limits.scales import CLOSED, OPEN
 from lowmere.limits.state import State
 from lowmere.limits.worst_case import CheckVector
@@ -56,14 +56,16 @@ def checked_limit(
     `safe` is the highest allowance that passed, and `idle_reserve_kw` the reserve with no charging.
     """
     heard_kw, unreachable_kw = expected_load_kw(summed), absent.charging_kw(state.any_allowance())
-    over_kw = (heard_kw + idle_reserve_kw - DISCHARGE_FROM * caps_kw(outlook)).clip(0)
+    over_kw = heard_kw + idle_reserve_kw - DISCHARGE_FROM * caps_kw(outlook)
+    excess_kw = over_listing_kw(state, present, absent)
     # Cancelling unreachable farms' charging comes first: that prevents a breach; the rest only shaves load.
-    offset_kw = np.minimum(over_kw, unreachable_kw)
+    offset_kw = (over_kw + excess_kw).clip(0, unreachable_kw)
+    over_kw = np.maximum(over_kw, offset_kw)
     if offset_kw.sum() / INTERVALS_PER_HOUR > 0.1 * HELD * present.kwh:
         over_kw = offset_kw
     required_discharge = _part(over_kw, heard_kw)
     # A farm in fallback may store all its surplus, so the sun can't be counted on.
-    load_kw = np.maximum(heard_kw, summed.demand_kw) + idle_reserve_kw - unreachable_kw
+    load_kw = np.maximum(heard_kw, summed.demand_kw) + idle_reserve_kw + excess_kw - unreachable_kw
     return _limit(outlook, safe, load_kw, required_discharge, present.kwh + absent.kwh)
 
 

@@ -33,7 +33,6 @@ class State(msgspec.Struct, frozen=True):
     period: int = 0
     fallback_highs: tuple[bytes, bytes] = (_ALL_CLOSED, _ALL_CLOSED)
     jumps: dict[str, Jump] = {}  # of the last day, by farm
-    over_connection: dict[str, float] = {}  # the highest reported kW of farms whose last report was beyond it
     # Only on a metered feeder.
     bold_centre: bytes = b""  # as `search_centre`, for the bold allowance
     live_rows: bytes = b""  # the arrays of `LiveTerms`

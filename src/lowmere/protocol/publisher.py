@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from lowmere.grid.arrays import Floats, pack
 from lowmere.limits.bold import UNMEASURED, Metering
+from lowmere.limits.fleet_bounds import OVER_LISTING
 from lowmere.protocol.codec import Malformed, decode
 from lowmere.protocol.merge import Proposal
 from lowmere.protocol.messages import NAMED_FOR, Reason, Signal, Signed
@@ -128,6 +129,7 @@ class Publisher:
             may_be_superseded=version < self._gap_end,
         )
         conduct, self.conduct = self.conduct, Conduct()
+        over_listing = dict.fromkeys(verdict.over_listing, OVER_LISTING)
         evidence = Evidence(
             feeder_id=feeder_id,
             round=opened.round,
@@ -148,7 +150,7 @@ class Publisher:
             nominal_cap_kw=opened.outlook.nominal_cap_kw,
             median_reward=float(np.median([each.reward for each in log.contributions.values()] or 0)),
             measured_kw=pack(metering.measured_kw) if terms.feeder.metered else b"",
-            named=dict(sorted((conduct.named | log.named).items())),
+            named=dict(sorted((over_listing | conduct.named | log.named).items())),
         )
         return Decided(opened.round, Head(sign(outcome), decision.state, basis=self._basis), evidence)
 

@@ -26,6 +26,7 @@ ON_THE_ROSTER = (
     Claim.SUM,
     Claim.UPPER_BOUND,
     Claim.IN_RANGE,
+    Claim.OVER_LISTING,
     Claim.RESERVE,
     Claim.BOLD_DRAW,
     Claim.BOLD_SUM,

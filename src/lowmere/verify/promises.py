@@ -71,7 +71,8 @@ class Claim(Enum):
     VERSION_KEPT = "P6", "versions are in the store at the end"
     HEAD_KEPT = "P6", "feeders end at or after the last outcome that a farm heard"
 
-    NAMED = "P7", "rounds name only farms that the faults file spoils or makes lie"
+    NAMED = "P7", "rounds name for misconduct only farms that the faults file spoils or makes lie"
+    OVER_LISTING = "P7", "rounds name as beyond their listings only farms that reported so"
     IN_RANGE = "P7", "sums hold no farm whose values are outside its connection"
 
     SIGNAL = "P8", "signals received bear a listed replica's signature, and a level from -1 to 1"

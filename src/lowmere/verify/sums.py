@@ -7,6 +7,7 @@ from lowmere.grid.arrays import Floats, unpack
 from lowmere.grid.feeder import Feeder
 from lowmere.grid.history import MAX_READING_KW
 from lowmere.grid.site import DAY
+from lowmere.limits.fleet_bounds import OVER_LISTING
 from lowmere.limits.scales import CLOSED, DAY_PARTS
 from lowmere.protocol.messages import Check
 from lowmere.protocol.policy import Policy
@@ -19,7 +20,7 @@ from lowmere.verify.totals import Recomputed, judge_attempts, judge_farms, recom
 from lowmere.verify.unmasking import connection_of
 from lowmere.verify.updates import Choices
 
-MAX_PEAK = 1.1  # times the farm's connection: a higher report counts as that much
+MAX_PEAK = 1.1  # times the farm's connection: a higher report gets it named
 LOWEST_SHAPE = 0.4
 FLOAT32 = 1e-6  # of the cap
 
@@ -28,6 +29,8 @@ class Sums:
     def __init__(self, archive: Archive, feeder: Feeder, testimony: Testimony, tally: Tally) -> None:
         self._archive, self._feeder, self._testimony, self._tally = archive, feeder, testimony, tally
         self._peaks_kw = {site.site_id: np.zeros(DAY_PARTS) for site in feeder.sites}  # at least
+        self._import_kw = {site.site_id: connection_of(site)[0] for site in feeder.sites}
+        self._over_listing: set[str] = set()
         self._slack_kw = FLOAT32 * feeder.cap_kw + SLACK_KW
 
     def judge_sets(self) -> None:
@@ -38,6 +41,7 @@ class Sums:
         """Rounds must come in order, since reported peaks are remembered."""
         self._remember_peaks(counted)
         judge_farms(self._archive, evidence, self._testimony.rounds[evidence.round], self._expect)
+        self._judge_named_over_listing(evidence)
         found = self._recompute(evidence)
         self._judge_bold(evidence, found)
         if not evidence.policy:
@@ -54,7 +58,7 @@ class Sums:
         self._expect_under(Claim.WHOLE_FEEDER, round, (summed_kw + told.unchecked_kw) * is_open, cap_kw)
         idle_kw = self._judge_sum(evidence, evidence.policy, summed_kw, found)
         least_kw = self._unchecked_load_kw(evidence, idle_kw) + told.charging_kw
-        self._expect_under(Claim.RESERVE, round, least_kw, reserve_kw)
+        self._expect_under(Claim.RESERVE, round, least_kw + self._excess_kw() * is_open, reserve_kw)
         self._judge_peak(evidence, summed_kw + reserve_kw, cap_kw)
 
     def _judge_peak(self, evidence: Evidence, total_kw: Floats, cap_kw: Floats) -> None:
@@ -92,7 +96,7 @@ class Sums:
         self._expect_under(Claim.BOLD_WHOLE_FEEDER, round, whole_kw * is_open, cap_kw)
         idle_kw = self._judge_bold_sum(evidence, bold, summed_kw, found)
         least_kw = self._unchecked_load_kw(evidence, idle_kw) + told.charging_bold_kw
-        self._expect_under(Claim.BOLD_RESERVE, round, least_kw, reserve_kw)
+        self._expect_under(Claim.BOLD_RESERVE, round, least_kw + self._excess_kw() * is_open, reserve_kw)
 
     def _judge_bold_sum(
         self, evidence: Evidence, bold: Floats, summed_kw: Floats, found: Recomputed | str | None
@@ -163,7 +167,11 @@ class Sums:
     def _unchecked_load_kw(self, evidence: Evidence, idle_kw: Floats | None) -> Floats:
         """The reserve's term `load`. Its others are `charge`, and margins that are never negative."""
         checked = self._archive.checked[self._feeder.feeder_id, evidence.round]
-        absent = [peaks_kw for site_id, peaks_kw in self._peaks_kw.items() if site_id not in checked]
+        absent = [
+            peaks_kw.clip(max=MAX_PEAK * self._import_kw[site_id])
+            for site_id, peaks_kw in self._peaks_kw.items()
+            if site_id not in checked
+        ]
         shape = np.full((DAY_PARTS, DAY // DAY_PARTS), LOWEST_SHAPE)
         if idle_kw is not None:
             parts_kw = idle_kw.reshape(shape.shape)
@@ -172,17 +180,31 @@ class Sums:
         load_kw: Floats = (sum(absent, np.zeros(DAY_PARTS))[:, None] * shape).ravel()
         return load_kw
 
+    def _excess_kw(self) -> Floats:
+        """What farms report beyond their listed connections, which no sum holds."""
+        excess_kw = [(self._peaks_kw[i] - self._import_kw[i]).clip(0) for i in self._over_listing]
+        return np.repeat(sum(excess_kw, np.zeros(DAY_PARTS)), DAY // DAY_PARTS)
+
+    def _judge_named_over_listing(self, evidence: Evidence) -> None:
+        if named := {site_id for site_id, reason in evidence.named.items() if reason == OVER_LISTING}:
+            within = sorted(named - self._over_listing)
+            self._expect(
+                Claim.OVER_LISTING, not within, evidence.round, f"{within[:3]} reported no such load"
+            )
+
     def _remember_peaks(self, counted: Choices) -> None:
         for site_id, contributions in counted.items():
             if site_id not in self._peaks_kw:
                 continue
-            site = self._archive.fleet.site(site_id)
-            if len(contributions) != 1:
+            reports_kw = [unpack(each.peaks) for each in contributions if len(each.peaks) == 4 * DAY_PARTS]
+            reports_kw = [kw for kw in reports_kw if kw.min() >= 0 and kw.max() <= 2 * MAX_READING_KW]
+            if len(contributions) != 1:  # It is not known which one was counted.
                 self._peaks_kw[site_id] = np.zeros(DAY_PARTS)
-            elif contributions[0].peaks:
-                peaks_kw = unpack(contributions[0].peaks)
-                if peaks_kw.min() >= 0 and peaks_kw.max() <= 2 * MAX_READING_KW:
-                    self._peaks_kw[site_id] = peaks_kw.clip(max=MAX_PEAK * connection_of(site)[0])
+            elif reports_kw:
+                self._peaks_kw[site_id] = reports_kw[0]
+                self._over_listing.discard(site_id)
+            if any(kw.max() > MAX_PEAK * self._import_kw[site_id] for kw in reports_kw):
+                self._over_listing.add(site_id)
 
     def _expect_under(self, claim: Claim, round: int, value_kw: Floats, most_kw: Floats) -> None:
         slot = int((value_kw - most_kw).argmax())

@@ -9,6 +9,7 @@ import numpy as np
 
 from lowmere.grid.arrays import Floats
 from lowmere.grid.site import DAY
+from lowmere.limits.fleet_bounds import OVER_LISTING
 from lowmere.protocol.messages import NAMED_FOR, Check, Query
 from lowmere.protocol.records import Evidence
 from lowmere.verify.archive import Archive, Lost
@@ -48,7 +49,8 @@ def judge_farms(archive: Archive, evidence: Evidence, told: RoundTestimony, expe
     honest = {
         each
         for each, reason in evidence.named.items()
-        if not _is_hostile(archive, each, round)
+        if reason != OVER_LISTING  # An honest farm may be named for that, which is a claim of its own.
+        and not _is_hostile(archive, each, round)
         and not (reason in NAMED_FOR.values() and _is_hostile(archive, each, round - 1))
     }
     expect(Claim.NAMED, not honest, round, f"{sorted(honest)[:3]} did nothing wrong")
