@@ -26,6 +26,8 @@ class AlarmKind(StrEnum):
     CAP_BREACHED = "cap_breached", ALARM
     METER_MISSING = "meter_missing", ALARM
     METER_FAULT = "meter_fault", ALARM
+    METERS_DIFFER = "meters_differ", ALARM
+    ONE_METER_TRUSTED = "one_meter_trusted", NOTICE
     DRAW_NOT_RECORDED = "draw_not_recorded", ALARM
 
     # The meter against the farms' summed draw

@@ -9,7 +9,7 @@ from hypothesis import strategies as st
 from pytest import approx
 
 from lowmere.control.planner import BatteryParams, Targets
-from lowmere.control.realtime import HOLD_S, NO_SIGNAL, Bounds, StepInputs, step
+from lowmere.control.realtime import NO_SIGNAL, Bounds, StepInputs, step
 from lowmere.control.tracking import Sample, new_states
 from lowmere.sim.yard import run_battery
 
@@ -56,7 +56,3 @@ def test_nothing_is_released_beyond_bold_nor_beyond_firm_without_a_signal(levels
 def test_when_the_signal_lapses_the_interval_ends_at_the_firm_limit(firm_kw):
     powers_kw = play([1] * 60 + [NO_SIGNAL] * 120, bounds=Bounds(firm_kw, BOLD_KW))
     assert LOAD_KW + powers_kw.mean() == approx(max(firm_kw, LOAD_KW), abs=0.1)
-
-
-def test_on_a_metered_feeder_charging_starts_a_moment_into_the_interval():
-    assert play([1] * 4, bounds=BOUNDS._replace(hold_s=HOLD_S)) == approx([0, 0, 60, 60])

@@ -176,16 +176,23 @@ def set_loop(
     metered: Annotated[
         bool | None, typer.Option("--metered/--not-metered", help="Whether to steer by the feeder's meters.")
     ] = None,
+    meters: Annotated[
+        int | None,
+        typer.Option(
+            help="How many meters it goes by: 2, or 1 to trust one alone and risk an unseen breach."
+        ),
+    ] = None,
     response_s: Annotated[
         float | None, typer.Option(help="From a signal's being sent until the batteries have answered it.")
     ] = None,
     config: OperatorToml = OPERATOR_TOML,
     json: Json = False,
 ) -> None:
-    """Turn a feeder's live loop on or off, or say how fast its batteries are. From the next round."""
+    """Turn a feeder's live loop on or off, or set its meters or its batteries' delay. From the next round."""
     if response_s is not None and not math.isfinite(response_s):
         raise UserError(f"--response-s is {response_s}, but must be a finite number")
-    order(config, json, "POST", f"{feeder_path(feeder)}/loop", {"metered": metered, "response_s": response_s})
+    body = {"metered": metered, "meters": meters, "response_s": response_s}
+    order(config, json, "POST", f"{feeder_path(feeder)}/loop", body)
 
 
 def _invite(config: Path, keys: Path, days: float, listed: list[dict[str, Any]]) -> dict[str, str]:

@@ -35,7 +35,7 @@ def init(
         ),
     ],
     feeders: Annotated[
-        Path, typer.Option(help="feeder_id, cap_kw; and if wanted metered (0 or 1), response_s")
+        Path, typer.Option(help="feeder_id, cap_kw; and if wanted metered (0 or 1), meters, response_s")
     ] = Path("feeders.csv"),
     sites: Annotated[
         Path,
@@ -59,7 +59,7 @@ def init(
 
     from lowmere.coop.founding import write_coop
     from lowmere.fleet.rosters import read_rosters
-    from lowmere.grid.feeder import checked_id
+    from lowmere.grid.feeder import ONE_METER_RISK, checked_id
     from lowmere.learning.rules import rule_named
     from lowmere.protocol.settings import Settings, Timings
     from lowmere.secagg.keepers import MIN_SUM
@@ -95,7 +95,12 @@ def init(
         if len(each.sites) < MIN_SUM
     )
     warnings += "".join(
-        f"\nFeeder {each.feeder_id} is metered: run `lowmere meters add {each.feeder_id} NAME` for its meter."
+        f"\nFeeder {each.feeder_id} is metered: run `lowmere meters add {each.feeder_id} NAME` for "
+        + (
+            f"its meter.\nWarning: {ONE_METER_RISK}."
+            if each.meters == 1
+            else f"each of its {each.meters} meters."
+        )
         for each in rosters
         if each.metered
     )

@@ -33,6 +33,8 @@ def add(
     made = {"feeder_id": feeder, "meter_id": meter_id, "turned_on": added["turned_on"]}
     if added["turned_on"]:
         typer.echo(f"Feeder {feeder} is metered from the next round.", err=True)
+    if added["is_too_few"]:
+        typer.echo("Add a second meter: with one, farms keep to their firm limits.", err=True)
     if api:
         made["token"] = added["secret"]
         made["urls"] = [f"{url}{path}/{segment(meter_id)}/readings" for url in operator.replicas]
@@ -53,7 +55,8 @@ def list_meters(
     listed = ask(config, "GET", f"/api/v1/meters?feeder_id={segment(feeder)}", into=list[dict[str, Any]])
     lines = []
     for each in listed:
-        state = f"metered, response {each['response_s']:g} s" if each["metered"] else "not metered"
+        loop = f"metered, response {each['response_s']:g} s, goes by {each['goes_by']} meter(s)"
+        state = loop if each["metered"] else "not metered"
         lines.append(f"{each['feeder_id']}  {state}{'' if each['meters'] else '  (no meters)'}")
         for meter in each["meters"]:
             until = f" until {meter['invited_until']}" if meter["invited_until"] else ""

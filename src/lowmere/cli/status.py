@@ -127,6 +127,8 @@ def _draw_lines(live: "LiveDraw | None") -> Iterator[str]:
         age = f"measured {now.age_s:.0f} s ago"
         yield f"draw: {now.draw_kw:.0f} of {now.cap_kw:.0f} kW, {room}, {age}{doubt}{mean}"
     yield f"signal: not sent; {now.why_no_signal}" if now.level is None else f"signal: level {now.level:.2f}"
+    if now.firm_only:
+        yield "allowance: firm only, since too few meters report"
     if now.bold_room_kw is not None:
         yield f"room to charge: {now.firm_room_kw:.0f} kW firm, {now.bold_room_kw:.0f} kW bold"
     meters = [f"{name} ({fault or 'sound'})" for name, fault in sorted(now.meters.items())]

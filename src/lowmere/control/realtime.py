@@ -49,20 +49,16 @@ BACKUP_TAPER_S = (
 )
 # Of the battery: a backup that is short by less is not refilled, or a coarse gauge would make it cycle.
 REFILL_SLACK = 0.02
-# On a metered feeder no battery raises its power this early in an interval. Otherwise a meter that fails low
-# just as the cheap hours begin would be hidden by the charging that starts at the same moment.
-HOLD_S = 10.0
 
 
 class Bounds(NamedTuple):
     """What binds a farm's battery in one interval. Limits are on the farm's draw, in kW."""
 
     firm_kw: float  # the import limit with no live signal; -inf where charging is disabled
-    bold_kw: float  # and with one
+    bold_kw: float  # and with one; the firm limit again if that signal can only withhold
     share_kw: float = math.inf  # finite only in fallback
     import_kw: float = math.inf  # the connection, which bounds every sample and not just the mean
     backup_kwh: float = 0.0
-    hold_s: float = 0.0
 
 
 class StepInputs(NamedTuple):
@@ -114,8 +110,6 @@ def bounded_kw(state, sample, wanted_kw, bounds, battery, signal):  # type: igno
     most_out_kw = max(0.0, min(battery.kw, least_load_kw))
     if not np.isnan(signal):
         power_kw = min(power_kw, signal * (max(power_kw, 0.0) if signal > 0 else most_out_kw))
-    if into_s < bounds.hold_s:
-        power_kw = min(power_kw, sample.setpoint_kw)
     lasts = max(left, BACKUP_TAPER_S / INTERVAL_S) if bounds.backup_kwh else left
     lasting_kw = (sample.stored_kwh - bounds.backup_kwh) * battery.efficiency * INTERVALS_PER_HOUR / lasts
     return max(power_kw, -max(0.0, min(most_out_kw, lasting_kw))) + 0.0  # never -0.0

@@ -54,10 +54,10 @@ class SignalSender:
             self._was_metered.set()
 
     def read_meter(self, meter_id: str, measured_s: float, kw: float) -> None:
-        """Take a reading, and tick at once if a new level is due."""
+        """Take a reading, and tick at once if a new level is due and every meter has been heard for it."""
         now_s = self._clock.now_s()
         self._machine.live.read(now_s, meter_id, measured_s, kw)
-        if self._machine.live.is_due(now_s):
+        if self._machine.live.is_due(now_s) and not self._machine.live.awaits_a_reading(now_s):
             self._due_s = now_s + PERIOD_S + TIE_S
             self.tick()
 

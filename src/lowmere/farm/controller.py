@@ -173,7 +173,7 @@ class Controller:
     def _take_signal(self, message: Signal | Pong) -> Ping | None:
         """Wakes the live loop if the level has changed. Only a signal is answered, so pings can't loop."""
         receiver, uptime_s = self.machine.signal, self._clock.uptime_s()
-        was = receiver.level(uptime_s, self.machine.outcome)
+        was = receiver.level(uptime_s, self.machine.outcome), receiver.is_firm_only
         if isinstance(message, Pong):
             receiver.synchronised(message)
         else:
@@ -185,7 +185,7 @@ class Controller:
                 self.signal_trouble = str(error)
                 return None
             self.signal_trouble = ""
-        if receiver.level(uptime_s, self.machine.outcome) != was:
+        if (receiver.level(uptime_s, self.machine.outcome), receiver.is_firm_only) != was:
             self.news.set()
         must_ping = isinstance(message, Signal) and receiver.needs_sync(uptime_s)
         return Ping(time.time(), uptime_s) if must_ping else None

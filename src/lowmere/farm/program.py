@@ -110,6 +110,8 @@ class Program:
             why = "the last round allowed no more, as on a feeder with no meter"
         elif bounds.bold_kw <= bounds.firm_kw:
             why = "the bold limit is no higher at present"
+        elif level is not None and machine.signal.is_firm_only:
+            why = "only one of the feeder's meters reports"
         elif level is not None:
             return ImportLimit("bold", "the live signal is fresh", level)
         elif controller.signal_trouble:

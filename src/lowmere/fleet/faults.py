@@ -27,7 +27,7 @@ ReplicaAction = Literal[
 ]
 SiteAction = Literal["cut_off", "lie", "crash", "lose_keepers", "spoil"]
 Spoil = Literal["garbage", "understate", "overstate", "false_peaks", "lowest", "highest"]
-MeterFailure = Literal["silent", "stuck", "half", "reversed"]
+MeterFailure = Literal["silent", "stuck", "half", "reversed", "low", "lost_phase", "high"]
 MidRejoin = Literal["supervisor", "store", "voter"]
 FarmDisk = Literal["kept", "old", "empty", "corrupt"]
 
@@ -57,11 +57,12 @@ class MeterErrors(Struct, frozen=True, forbid_unknown_fields=True):
 
 
 class MeterEvent(Struct, frozen=True):
-    """A failure of every feeder's meter, from the start of `round`."""
+    """A failure of every feeder's first meter, from the start of `round`."""
 
     round: int
     how: MeterFailure
     rounds: int = 1
+    all: bool = False  # of its other meters too
 
 
 class Event(Struct, frozen=True):
@@ -114,9 +115,10 @@ class Faults(Struct, frozen=True):
         """The events for which a farm may rightly be named."""
         return [event for event in self.site_events if event.do in ("lie", "spoil")]
 
-    def meter_fault(self, round: int) -> MeterFailure | None:
-        """How the feeders' meters fail in this round, if they do."""
-        return next((e.how for e in self.meter_events if e.round <= round < e.round + e.rounds), None)
+    def meter_fault(self, round: int, meter: int = 0) -> MeterFailure | None:
+        """How each feeder's meter of this index fails in this round, if it does."""
+        events = (each for each in self.meter_events if each.all or meter == 0)
+        return next((each.how for each in events if each.round <= round < each.round + each.rounds), None)
 
     def for_site(self, site_id: str, round: int) -> SiteFaults:
         late, reconnect, duplicate, stale_base = _draws(f"chance {self.seed} {round} {site_id}")
@@ -177,6 +179,7 @@ class _Entry(Struct, forbid_unknown_fields=True):
     for_s: Annotated[int, Meta(ge=1, lt=3600)] | None = None
     disk: FarmDisk | None = None
     how: Literal[MeterFailure, Spoil] | None = None
+    all: bool = False
 
 
 class _File(Struct, forbid_unknown_fields=True):
@@ -225,6 +228,8 @@ def _check_options(where: str, entry: _Entry) -> None:
         raise BadInput(f"{where}.disk: only a crash takes a disk")
     if entry.how and entry.do not in ("meter", "spoil"):
         raise BadInput(f"{where}.how: only a meter's failure or a spoil takes a how")
+    if entry.all and entry.do != "meter":
+        raise BadInput(f'{where}.all: only for "meter", but the event is "{entry.do}"')
     for key in ("mid_rejoin", "by_snapshot"):
         if getattr(entry, key) and (entry.do not in STOPPING or entry.replica == "all"):
             raise BadInput(f"{where}.{key}: only for a kill, wipe or rollback of one replica")
@@ -239,8 +244,9 @@ def _meter_event(where: str, entry: _Entry) -> MeterEvent:
     if entry.replica is not None or entry.sites is not None:
         raise BadInput(f"{where}: meter hits every feeder's meter, not a replica or sites")
     if entry.how not in get_args(MeterFailure):
-        raise BadInput(f'{where}.how: meter needs "silent", "stuck", "half" or "reversed"')
-    return MeterEvent(entry.round, cast(MeterFailure, entry.how), entry.rounds)
+        known = ", ".join(get_args(MeterFailure))
+        raise BadInput(f"{where}.how: it is {entry.how!r}, but meter needs one of {known}")
+    return MeterEvent(entry.round, cast(MeterFailure, entry.how), entry.rounds, entry.all)
 
 
 def _spoil(where: str, entry: _Entry) -> Spoil:

@@ -137,7 +137,10 @@ def with_connections(fleet: Fleet) -> Fleet:
 def write_fleet(fleet: Fleet, path: Path | str) -> None:
     folder = Path(path)
     folder.mkdir(parents=True, exist_ok=True)
-    feeders = ((each.feeder_id, each.cap_kw, int(each.metered), each.response_s) for each in fleet.feeders)
+    feeders = (
+        (each.feeder_id, each.cap_kw, int(each.metered), each.response_s, each.meters)
+        for each in fleet.feeders
+    )
     _write_csv(folder / "feeders.csv", FEEDER_COLUMNS + METER_COLUMNS, feeders)
     _write_csv(
         folder / "sites.csv",

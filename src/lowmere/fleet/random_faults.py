@@ -8,7 +8,7 @@ import random
 from collections.abc import Callable, Iterator
 from typing import TypeVar, get_args
 
-from lowmere.fleet.faults import FarmDisk, MeterFailure, MidRejoin, ReplicaAction, Spoil
+from lowmere.fleet.faults import FarmDisk, MidRejoin, ReplicaAction, Spoil
 
 T = TypeVar("T")
 Entry = dict[str, object]
@@ -108,11 +108,11 @@ def _site_events(seed: int, last: int) -> Iterator[Entry]:
 
 def _meter_events(seed: int, last: int) -> Iterator[Entry]:
     draw, round = random.Random(f"meter {seed}"), 0
-    for how in _shuffles(draw, list(get_args(MeterFailure))):
+    for how in _shuffles(draw, ["silent", "stuck", "half", "reversed"]):
         round += draw.randint(3, 12)
         if round > last:
             return
-        yield {"do": "meter", "how": how, "round": round}
+        yield {"do": "meter", "how": how, "round": round, "all": how in ("silent", "stuck")}
 
 
 def _hostile_events(seed: int, last: int) -> Iterator[Entry]:

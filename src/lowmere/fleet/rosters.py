@@ -7,11 +7,11 @@ from msgspec.structs import replace
 
 from lowmere.fleet import tables
 from lowmere.fleet.tables import bad_cell, read_rows
-from lowmere.grid.feeder import MAX_RESPONSE_S, SHARE_ROUNDING, Feeder
+from lowmere.grid.feeder import MAX_METERS, MAX_RESPONSE_S, SHARE_ROUNDING, Feeder
 from lowmere.grid.site import MAX_AMOUNT, Battery, Site
 
 FEEDER_COLUMNS = ("feeder_id", "cap_kw")
-METER_COLUMNS = ("metered", "response_s")  # of feeders.csv; they may be left out, or empty
+METER_COLUMNS = ("metered", "response_s", "meters")  # of feeders.csv; they may be left out, or empty
 SITE_COLUMNS = ("site_id", "feeder_id", "share_kw", "battery_kwh", "battery_kw", "efficiency", "wear_per_kwh")
 LIMIT_COLUMNS = ("import_kw", "export_kw", "backup_kwh")  # of sites.csv; they may be left out, or empty
 
@@ -37,6 +37,8 @@ def _read_feeders(path: Path, parse_id: Callable[[str], str]) -> dict[str, Feede
             feeder = replace(feeder, metered=row.get("metered", _flag))
         if row.cells.get("response_s"):
             feeder = replace(feeder, response_s=row.get("response_s", _response_s))
+        if row.cells.get("meters"):
+            feeder = replace(feeder, meters=row.get("meters", _meters))
         feeders[feeder_id] = feeder
     if not feeders:
         raise bad_cell(path, 2, "feeder_id", "the file lists no feeder")
@@ -100,6 +102,12 @@ def _flag(text: str) -> bool:
     if text.strip() not in ("0", "1", "0.0", "1.0"):
         raise ValueError(f"found {text!r}; expected 0 or 1")
     return float(text) == 1
+
+
+def _meters(text: str) -> int:
+    if (value := tables.non_negative(text)) not in range(1, MAX_METERS + 1):
+        raise ValueError(f"found {text}; expected a whole number from 1 to {MAX_METERS}")
+    return int(value)
 
 
 def _response_s(text: str) -> float:

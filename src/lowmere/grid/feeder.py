@@ -8,7 +8,11 @@ from lowmere.grid.site import Site
 
 SHARE_ROUNDING = 1e-6  # Of the cap: enough for shares that were once float32.
 MAX_RESPONSE_S = 60.0  # slower batteries can't be steered within an interval
+MAX_METERS = 9
 MAX_ID_BYTES = 64  # as much as a certificate's name holds
+ONE_METER_RISK = (
+    "one meter is trusted alone: if it reads low, the feeder can be over its cap for an hour or more, unseen"
+)
 
 
 class Feeder(msgspec.Struct, frozen=True):
@@ -21,6 +25,13 @@ class Feeder(msgspec.Struct, frozen=True):
     least_noise_kw: float = 0.0  # the highest floor in its farms' tokens; it outlasts a lowered cap
     # Farms whose listed connection the operator holds to be right, whatever load they report beyond it.
     overruled: tuple[str, ...] = ()
+    # How many meters it goes by. The bold allowance needs two to report, unless this is 1.
+    meters: Annotated[int, msgspec.Meta(ge=1, le=MAX_METERS)] = 2
+
+    @property
+    def trusts_one_meter(self) -> bool:
+        """Whether the operator has chosen to run ONE_METER_RISK."""
+        return self.metered and self.meters == 1
 
 
 def checked_id(text: str) -> str:

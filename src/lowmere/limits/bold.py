@@ -22,7 +22,7 @@ class Metering(NamedTuple):
     """What the owner knows of its feeder's meters when a round is decided."""
 
     measured_kw: Floats  # the mean draw in each of the four intervals before the round; NaN where unknown
-    is_reading: bool = True  # False once the meters have given nothing for a long time
+    is_reading: bool = True  # False once too few meters have reported for a long time
     alarms: tuple[Alarm, ...] = ()
     is_in_the_sum: bool = True  # the farms' own draw in those intervals, as it is only in a first attempt
 

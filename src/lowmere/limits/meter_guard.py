@@ -1,37 +1,35 @@
-"""Whether a feeder meter's readings can be steered by. A meter that reads low would release too much.
+"""Finds the faults of a feeder's meters: of each by itself, and of each against the others.
 
-Silent, late and stuck meters are plain to see. One that reads low is not, since the draw also falls when
-batteries stop charging. So a sudden fall, or a reading too small to show one, only casts *doubt*: from then
-on the meter may be showing just a part of the true draw. Doubt ends when the meter reads more than a low one
-could, or when the farms' own summed draw bears it out. Until then it is harmless, as long as the draw would
-be under the cap even if the doubt were right. Beyond that the meter is not used.
+One meter can't show that it reads low, since the draw also falls when batteries stop charging. So the loop
+steers by the highest of the meters that report, and releases the bold allowance only while two do.
 
-The farms' draw is compared only with the highest meter, so one that stays under another is not used either.
+    silent, late, stuck, impossible    seen in one meter's own readings        it does not count as reporting
+    frozen                             it holds still while another moves      nor does this one
+    higher                             far over the cap, while another is not  nor this
+    lower                              it stays under another                  it counts, but raises an alarm
+
+Everything here is found again within a minute or two, so a new owner needs none of it from the last.
 """
 
 import math
+from collections.abc import Collection
 from typing import Literal
 
-from lowmere.timebase import INTERVAL_S
-
-MeterFault = Literal["silent", "late", "stuck", "impossible", "fell", "lower", "unconfirmed"]
+MeterFault = Literal["silent", "late", "stuck", "impossible", "frozen", "higher", "lower"]
+BY_COMPARISON = ("frozen", "higher", "lower")  # the faults that only another meter shows
 
 SILENT_S = 12.0  # with no new reading
 LATE_S = 20.0  # from a reading's being taken until it arrives
 STUCK_S = 14.0  # of one value, which a live feeder never holds
 IMPOSSIBLE = 10  # times the feeder's usual cap
-FALL = 0.72  # of the reading before, or of the highest in FALL_S: less than this casts doubt
-FALL_S = 5.0  # A meter that averages spreads a sudden failure over several readings.
-AGREEING = 0.94  # of another meter's reading
-COMPARABLE = 0.25  # of the cap: at a smaller draw, two meters need not agree
-TOO_SMALL = 0.1  # of the cap
-ASSUMED_PART = 0.5  # of the true draw, where the part that the meter shows is unknown
-TELLING = 0.7  # of the cap: a fall from this much says what part the meter may be showing
-NEAR_CAP = 0.88  # of the cap
-MOST_DRAW = 1.4  # of the cap: more than any allowance and any load together reach
-PLANS_CHANGE_S = 45.0  # from the start of an interval: when batteries stop charging by their own plans
-TAKEOVER_S = 40.0  # from the first reading: when the last owner's signal may lapse, and the draw fall
-PATIENCE_S = 14.0  # for a doubted meter to prove itself, as the draw rises
+# Time constants of two moving averages. The short one takes out noise, and the long one also the difference
+# between two meters that sample a spiky load at different moments.
+SHORT_S, LONG_S = 5.0, 20.0
+STILL, MOVED = 0.0025, 0.04  # of the cap: one meter stays within the first, while another spans the second
+TOLERANCE, TOLERANCE_OF_CAP = 0.04, 0.01  # two sound meters differ by less than the sum of these parts
+MOST_DRAW = 2.0  # of the cap: more than any allowance and any load together reach
+CONTRADICTING = 3.0  # times another meter's reading
+COMPARABLE = 0.1  # of the cap: near zero, a meter agrees with another whatever its gain
 
 
 class MeterGuard:
@@ -39,106 +37,81 @@ class MeterGuard:
 
     def __init__(self) -> None:
         self.measured_s, self.kw = -math.inf, math.nan  # the latest reading
-        self._arrived_s = self._changed_s = -math.inf
-        self._first_s = math.inf
-        # The parts of the true draw that it may be showing. Each is True once it has become a risk.
-        self._suspected: dict[float, bool] = {}
-        self._doubted_s, self._risky_since_s = -math.inf, math.inf
-        self._fell = False  # from near the cap, for no known reason
-        self._recent: list[tuple[float, float]] = []  # readings of the last FALL_S
-        self._fall_s = -math.inf  # when the last fall was first seen
-        # Whether it reads less than another meter, and since when every comparison has said otherwise.
-        self._is_lower, self._turning_since_s = False, math.inf
+        self.arrived_s = self._changed_s = -math.inf
         self._impossible_s = -math.inf  # when such a reading last arrived
-
-    def inherit(self, now_s: float, fault: MeterFault | None) -> None:
-        """Keep the last owner's finding that the meter may read low, which its readings no longer show."""
-        if fault == "lower":
-            self._is_lower, self._doubted_s = True, now_s
-        elif fault in ("fell", "unconfirmed"):
-            self._suspected[FALL] = True  # the part that is hardest to rule out
-            self._fell, self._doubted_s = self._fell or fault == "fell", now_s
+        self._short_kw = self._long_kw = 0.0  # the moving averages
+        self._still_kw = math.inf  # the reading from which it has not moved
+        self._spans_kw: dict[MeterGuard, tuple[float, float]] = {}  # each other's least and most since then
+        self._left_behind_s = math.inf  # when one of those first spanned MOVED
+        self._is_lower = self._is_higher = False
 
     def note_impossible(self, now_s: float) -> None:
         """A reading came that no feeder of this size can draw. It counts as none."""
         self._impossible_s = now_s
 
-    def note(self, now_s: float, measured_s: float, kw: float, scale_kw: float, level: float) -> None:
-        """Take a reading. `scale_kw` is the higher of the cap and the usual load; `level` is the signal's."""
+    def note(self, now_s: float, measured_s: float, kw: float, scale_kw: float) -> None:
+        """Take a reading. `scale_kw` is the higher of the feeder's usual cap and its usual load."""
         if not (measured_s > self.measured_s and math.isfinite(kw)):
             return
-        before_kw = self.kw if measured_s - self.measured_s <= SILENT_S else 0.0
-        self._recent = [each for each in self._recent if measured_s - each[0] <= FALL_S]
-        high_kw = max([before_kw, *(each_kw for _, each_kw in self._recent)])
+        gap_s = measured_s - self.measured_s if measured_s - self.measured_s <= SILENT_S else math.inf
+        self._short_kw = kw + (self._short_kw - kw) * math.exp(-gap_s / SHORT_S)
+        self._long_kw = kw + (self._long_kw - kw) * math.exp(-gap_s / LONG_S)
         if kw != self.kw:
             self._changed_s = measured_s
-        self.measured_s, self.kw, self._arrived_s = measured_s, kw, now_s
-        self._first_s = min(self._first_s, measured_s)
-        # Such a fall is doubted as one just before the takeover is, which this owner would not have seen.
-        is_by_takeover = kw < FALL * before_kw and measured_s < self._first_s + TAKEOVER_S
-        if before_kw < TOO_SMALL * scale_kw or is_by_takeover:
-            self._suspect(ASSUMED_PART)
-        elif kw < FALL * high_kw:
-            if measured_s - self._fall_s >= FALL_S:
-                is_expected = measured_s % INTERVAL_S < PLANS_CHANGE_S or level <= 0
-                self._fell |= high_kw >= NEAR_CAP * scale_kw and not is_expected
-                self._fall_s = measured_s
-            self._suspect(ASSUMED_PART)  # A rise at the same moment may have hidden part of a halving.
-            # A small draw often falls by any part at all, and doubting each such fall in full costs too much.
-            if high_kw >= TELLING * scale_kw or kw < TOO_SMALL * high_kw:
-                self._suspect(round(max(kw / high_kw, 0.0), 2))
-        self._recent.append((measured_s, kw))
-        self._weigh(kw / max(scale_kw, 1.0), level)
+        if abs(kw - self._still_kw) > STILL * scale_kw:
+            self._still_kw, self._spans_kw, self._left_behind_s = kw, {}, math.inf
+        self.measured_s, self.kw, self.arrived_s = measured_s, kw, now_s
 
-    def compare(self, other_kw: float, scale_kw: float) -> None:
-        """Hold the latest reading against the highest of the other sound meters."""
-        is_lower = self.kw < AGREEING * other_kw if other_kw >= COMPARABLE * scale_kw else None
-        if is_lower is None or is_lower == self._is_lower:
-            self._turning_since_s = math.inf
-        else:
-            self._turning_since_s = min(self._turning_since_s, self.measured_s)
-            if self.measured_s - self._turning_since_s >= PATIENCE_S:
-                self._is_lower, self._turning_since_s = is_lower, math.inf
-        if self._is_lower:  # A round's mean is then the other's, and says nothing of this one.
-            self._doubted_s = self.measured_s
+    def compare(self, others: Collection["MeterGuard"], scale_kw: float) -> None:
+        """Hold this meter against the others that have a fresh reading."""
+        witnesses = [each for each in others if not each._is_higher]
+        reporting = [each for each in witnesses if not each._is_frozen]
+        self._is_lower = any(_is_under(self._long_kw, each._long_kw, scale_kw) for each in reporting)
+        if not witnesses:
+            return
+        other_kw = max(each.kw for each in witnesses)
+        if self.kw > max(MOST_DRAW * scale_kw, CONTRADICTING * other_kw):
+            self._is_higher = True
+        elif other_kw >= COMPARABLE * scale_kw and not _is_under(other_kw, self.kw, scale_kw):
+            self._is_higher = False
+        for each in witnesses:
+            seen_kw = (*self._spans_kw.get(each, ()), each._short_kw)
+            self._spans_kw[each] = min(seen_kw), max(seen_kw)
+            if max(seen_kw) - min(seen_kw) >= MOVED * scale_kw:
+                self._left_behind_s = min(self._left_behind_s, each.measured_s)
 
-    def confirm(self, interval: int) -> None:
-        """The farms' summed draw bore out the meter's mean in this interval."""
-        if self._doubted_s < interval * INTERVAL_S + PLANS_CHANGE_S:
-            self._suspected, self._fell, self._is_lower = {}, False, False
+    def forget_comparisons(self) -> None:
+        """Another meter has been revoked, so what it showed about this one no longer holds."""
+        self._spans_kw, self._left_behind_s = {}, math.inf
+        self._is_lower = self._is_higher = False
 
     def is_fresh(self, now_s: float) -> bool:
-        """Whether the latest reading is recent and moving, be it doubted or not."""
-        return self.fault(now_s) in (None, "fell", "lower", "unconfirmed")
+        """Whether its own readings show no fault."""
+        return self.fault(now_s) in (None, *BY_COMPARISON)
+
+    def is_reporting(self, now_s: float) -> bool:
+        """Whether its latest reading counts."""
+        return self.fault(now_s) in (None, "lower")
 
     def fault(self, now_s: float) -> MeterFault | None:
-        """Why the latest reading must not be steered by, if it must not."""
-        if not 0 <= now_s - self._arrived_s <= SILENT_S:
+        """The gravest thing that is wrong with it, if anything is."""
+        if not 0 <= now_s - self.arrived_s <= SILENT_S:
             return "impossible" if 0 <= now_s - self._impossible_s <= SILENT_S else "silent"
-        if self._arrived_s - self.measured_s > LATE_S:
+        if self.arrived_s - self.measured_s > LATE_S:
             return "late"
         if self.measured_s - self._changed_s >= STUCK_S:
             return "stuck"
-        if self._is_lower:
-            return "lower"
-        if any(self._suspected.values()):
-            return "fell" if self._fell else "unconfirmed"
-        return None
+        if self._is_higher:
+            return "higher"
+        if self._is_frozen:
+            return "frozen"
+        return "lower" if self._is_lower else None
 
-    def _suspect(self, part: float) -> None:
-        self._suspected.setdefault(part, False)
-        self._doubted_s = self.measured_s
+    @property
+    def _is_frozen(self) -> bool:
+        return self.measured_s - self._left_behind_s >= STUCK_S
 
-    def _weigh(self, of_cap: float, level: float) -> None:
-        """Drop each suspicion that this reading refutes, and mark those that have put the cap at risk."""
-        self._suspected = {
-            part: is_a_risk
-            for part, is_a_risk in self._suspected.items()
-            if of_cap < min(max(MOST_DRAW * part, TOO_SMALL / 2), NEAR_CAP)
-        }
-        self._fell &= bool(self._suspected)
-        over = [part for part in self._suspected if abs(of_cap) >= NEAR_CAP * part]
-        is_risky = over and (level >= 1 or self._fell)
-        self._risky_since_s = min(self._risky_since_s, self.measured_s) if is_risky else math.inf
-        if self.measured_s - self._risky_since_s >= PATIENCE_S:
-            self._suspected |= dict.fromkeys(over, True)
+
+def _is_under(kw: float, other_kw: float, scale_kw: float) -> bool:
+    """Whether `kw` is less than `other_kw` by more than two sound meters differ."""
+    return other_kw - kw > TOLERANCE * max(abs(kw), abs(other_kw)) + TOLERANCE_OF_CAP * scale_kw

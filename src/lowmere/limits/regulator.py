@@ -40,6 +40,11 @@ class Regulator:
         self._over_since_s, self._over_kw = math.inf, 0.0
         self._last_kw = math.inf
 
+    def rescale(self, factor: float) -> None:
+        """Multiply the levels above 0, so that they release the same kW of a span that has changed."""
+        self._sent = deque((sent_s, level * factor if level > 0 else level) for sent_s, level in self._sent)
+        self.level = self._sent[-1][1]
+
     def next_level(
         self,
         now_s: float,

@@ -201,6 +201,8 @@ class FarmMachine:
 
     def step(self, moment: Moment, sample: Sample, inputs: StepInputs) -> float:
         """One control step: the battery's kW until the next sample."""
+        if self.signal.is_firm_only:
+            inputs = inputs._replace(bounds=inputs.bounds._replace(bold_kw=inputs.bounds.firm_kw))
         return float(step(self.control_state, sample, inputs, self.signal_level(moment)))
 
     def dispatch(self, moment: Moment, interval: int, reading: Reading) -> Dispatch:

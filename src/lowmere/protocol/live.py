@@ -1,11 +1,11 @@
 """The owner's side of the live loop: the feeder's meter readings go in, and the signal's level comes out.
 
 A pure machine, and all in memory: a new owner judges the meters afresh, and needs nothing from the last.
-If it is given that one's means and doubts, it takes them over. Times are on the feeder's clock.
+If it is given that one's means, it takes them over. Times are on the feeder's clock.
 """
 
 import math
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable
 from typing import NamedTuple
 
 import numpy as np
@@ -13,11 +13,11 @@ from msgspec import Struct
 
 from lowmere.alarms import Alarm, AlarmKind
 from lowmere.grid.arrays import Floats
-from lowmere.grid.feeder import Feeder
+from lowmere.grid.feeder import ONE_METER_RISK, Feeder
 from lowmere.grid.outlook import Outlook
 from lowmere.grid.site import DAY, INTERVALS_PER_HOUR
 from lowmere.limits.bold import LiveTerms, Metering
-from lowmere.limits.meter_guard import IMPOSSIBLE, MeterFault, MeterGuard
+from lowmere.limits.meter_guard import BY_COMPARISON, IMPOSSIBLE, LATE_S, MeterFault, MeterGuard
 from lowmere.limits.regulator import PERIOD_S, Regulator
 from lowmere.limits.safety_limits import caps_kw
 from lowmere.limits.state import load_state
@@ -28,12 +28,13 @@ KEPT_INTERVALS = 2 * INTERVALS_PER_HOUR
 ALARM_AFTER_S = 60.0  # of a meter's silence, so that a change of owner raises none
 LOOK_AHEAD_S = 20.0  # the signal starts this long before a slot that needs it
 _FAULTS: dict[MeterFault, str] = {
-    "silent": "has sent no reading",
-    "late": "sends its readings too late",
-    "stuck": "is stuck at one value",
-    "impossible": f"reads over {IMPOSSIBLE} times the cap",
-    "lower": "reads less than another meter",
-    "fell": "suddenly read far less, for no known reason",
+    "silent": "has sent no reading, and is not used",
+    "late": "sends its readings too late, and is not used",
+    "stuck": "is stuck at one value, and is not used",
+    "impossible": f"reads over {IMPOSSIBLE} times the cap, and is not used",
+    "frozen": "does not follow the changes that another meter shows, and is not used",
+    "higher": "read far more than both the cap and another meter, and is not used",
+    "lower": "reads less than another meter, so one of them is wrong. The signal goes by the higher",
 }
 
 
@@ -41,6 +42,7 @@ class Broadcast(NamedTuple):
     """What to tell the farms."""
 
     level: float | None  # None sends them to their firm limit at once
+    firm_only: bool = False  # The level scales the firm allowance, and releases nothing beyond it.
 
 
 class LiveStatus(Struct, frozen=True):
@@ -54,9 +56,10 @@ class LiveStatus(Struct, frozen=True):
     why_no_signal: str  # empty while one is sent
     meters: dict[str, MeterFault | None]  # every meter that has been heard, and its fault
     alarms: tuple[Alarm, ...]  # about the meters
-    is_doubted: bool  # The reading is from a meter that may read low, and is not steered by.
+    is_doubted: bool  # The farms' summed draw shows that the reading is too low, so it is not steered by.
     firm_room_kw: float | None  # what batteries may add in this interval with no signal; None until checked
     bold_room_kw: float | None  # and at level 1
+    firm_only: bool = False  # Too few meters report, so a signal can only withhold.
 
 
 class MeasuredInterval(NamedTuple):
@@ -76,7 +79,10 @@ class LiveLoop:
     """Judges a feeder's meters, keeps their interval means, and decides the signal."""
 
     def __init__(self) -> None:
-        self._response_s, self._impossible_kw = PERIOD_S, math.inf
+        self._response_s = PERIOD_S
+        self._usual_cap_kw, self._meters_needed = 0.0, 2
+        self._firm_only = True  # as of the last tick
+        self._first_read_s = math.inf  # since the last time that no meter reported
         self.cap_kw: Floats | None = None  # by slot, from the round in progress; None with no meter
         self._terms: LiveTerms | None = None
         self._guards: dict[str, MeterGuard] = {}
@@ -92,71 +98,78 @@ class LiveLoop:
     def begin(self, feeder: Feeder, outlook: Outlook) -> None:
         """A round has opened. Its caps hold from now on."""
         self._response_s, self.cap_kw = feeder.response_s, caps_kw(outlook) if feeder.metered else None
-        self._impossible_kw = IMPOSSIBLE * feeder.cap_kw
+        self._usual_cap_kw, self._meters_needed = feeder.cap_kw, min(feeder.meters, 2)
 
     def follow(self, check_state: bytes) -> None:
         """A round has been decided, and the cap check has left this state."""
-        self._terms = terms = LiveTerms.of(load_state(check_state))
-        if terms:
-            for guard in self._guards.values():
-                guard.confirm(terms.confirmed)
+        self._terms = LiveTerms.of(load_state(check_state))
 
-    def inherit(
-        self, now_s: float, intervals: dict[int, MeasuredInterval], faults: Mapping[str, MeterFault | None]
-    ) -> None:
-        """Take over what the last owner measured, and its meters' faults. Call it once, at any time."""
+    def inherit(self, now_s: float, intervals: dict[int, MeasuredInterval], meter_ids: Iterable[str]) -> None:
+        """Take over what the last owner measured, and which meters it knew. Call it once, at any time."""
         for interval, theirs in intervals.items():
             ours = self.intervals.get(interval, theirs._replace(covered_s=0.0))
             covered_s = theirs.covered_s + ours.covered_s
             mean_kw = theirs.mean_kw + (ours.mean_kw - theirs.mean_kw) * ours.covered_s / covered_s
             self.intervals[interval] = MeasuredInterval(covered_s, mean_kw, theirs.cap_kw)
-        for meter_id, fault in faults.items():
-            self._guards.setdefault(meter_id, MeterGuard()).inherit(now_s, fault)
+        for meter_id in meter_ids:
+            self._guards.setdefault(meter_id, MeterGuard())
             self._sound_s.setdefault(meter_id, now_s)
 
     def read(self, now_s: float, meter_id: str, measured_s: float, kw: float) -> None:
         """Take a reading of the feeder's draw, import positive. One from the future counts as taken now."""
         if self.cap_kw is None:
             return
-        slot = _slot(now_s)
-        scale_kw = max(self.cap_kw[slot], self._terms.idle_kw[slot] if self._terms else 0.0)
-        level = self._regulator.level if self._regulator else 0.0
+        scale_kw = max(self._usual_cap_kw, float(self._terms.idle_kw[_slot(now_s)]) if self._terms else 0.0)
         guard = self._guards.setdefault(meter_id, MeterGuard())
         self._sound_s.setdefault(meter_id, now_s)
-        if abs(kw) > self._impossible_kw:
+        if abs(kw) > IMPOSSIBLE * self._usual_cap_kw:
             guard.note_impossible(now_s)
             return
-        guard.note(now_s, min(measured_s, now_s), kw, float(scale_kw), level)
-        others = (each for each in self._guards.values() if each is not guard and not each.fault(now_s))
-        if other := self._highest(others):
-            guard.compare(other.kw, float(scale_kw))
+        guard.note(now_s, min(measured_s, now_s), kw, scale_kw)
+        fresh = [each for each in self._guards.values() if each.is_fresh(now_s)]
+        for one in fresh:
+            one.compare([each for each in fresh if each is not one], scale_kw)
 
     def forget(self, meter_id: str) -> None:
         """The meter has been revoked."""
-        self._guards.pop(meter_id, None)
         self._sound_s.pop(meter_id, None)
+        if self._guards.pop(meter_id, None):
+            for guard in self._guards.values():
+                guard.forget_comparisons()
 
     def is_due(self, now_s: float) -> bool:
         """Whether a tick would compute a new level. With none in force, the first reading is used at once."""
         return not self._regulator or not 0 <= now_s - self._ticked_s < 0.9 * PERIOD_S
 
+    def awaits_a_reading(self, now_s: float) -> bool:
+        """Whether a meter that reports has sent nothing since the last level was computed."""
+        return any(each.arrived_s <= self._ticked_s for each in self._reporting(now_s))
+
     def tick(self, now_s: float) -> Broadcast | None:
         """What to send now; None if nothing is needed. A tick that is not due repeats the last level."""
         self._began_s, self._looked_s = min(self._began_s, now_s), now_s
-        if fresh := self._highest(each for each in self._guards.values() if each.is_fresh(now_s)):
-            self._count(fresh)
-        sound = {meter_id: each for meter_id, each in self._guards.items() if not each.fault(now_s)}
-        self._sound_s |= dict.fromkeys(sound, now_s)
-        self._read_s = now_s if fresh else max(self._read_s, self._began_s)
-        terms, guard = self._terms, self._highest(sound.values())
+        self._sound_s |= {name: now_s for name, each in self._guards.items() if not each.fault(now_s)}
+        reporting = self._reporting(now_s)
+        firm_only = len(reporting) < self._meters_needed
+        self._read_s = max(self._read_s, self._began_s) if firm_only else now_s
+        self._first_read_s = min(self._first_read_s, now_s) if reporting else math.inf
+        # Meters never start at the same instant, and the last owner's signal is still in force meanwhile.
+        is_starting = firm_only and not self._regulator and 0 <= now_s - self._first_read_s < PERIOD_S
+        terms, guard = self._terms, None if is_starting else self._highest(reporting)
+        if guard:
+            self._count(guard)
+        was_firm_only, self._firm_only = self._firm_only, firm_only
         if not guard or not terms or not terms.is_trusted or self.cap_kw is None:
             was_sent, self._sent, self._regulator = self._sent, None, None
             return None if was_sent is None else Broadcast(None)
+        if self._regulator and was_firm_only and not firm_only:
+            firm_kw, bold_kw = terms.room_kw(_slot(now_s))
+            self._regulator.rescale(min(max(firm_kw, 0.0) / max(bold_kw, 1.0), 1.0))
         level = self._level(now_s, guard, terms, float(self.cap_kw[_slot(now_s)]))
         if level < 1 or terms.beyond_firm_kw[[_slot(now_s), _slot(now_s + LOOK_AHEAD_S)]].max() > 0:
             self._needed_in = int(now_s // INTERVAL_S)
         self._sent = level if self._needed_in == now_s // INTERVAL_S else None
-        return None if self._sent is None else Broadcast(level)
+        return None if self._sent is None else Broadcast(level, firm_only)
 
     def measured_kw(self, now: int) -> Floats:
         """The mean draw in each of the four intervals before `now`; NaN where there were too few readings."""
@@ -177,7 +190,8 @@ class LiveLoop:
         """The feeder's draw, the signal and the meters' faults, as of `now_s`."""
         now, terms = int(now_s // INTERVAL_S), self._terms
         faults = {name: each.fault(now_s) for name, each in self._guards.items()}
-        guard = self._highest(each for each in self._guards.values() if each.is_fresh(now_s))
+        reporting = self._reporting(now_s)
+        guard = self._highest(reporting)
         firm_kw, bold_kw = terms.room_kw(now % DAY) if terms else (None, None)
         return LiveStatus(
             draw_kw=guard.kw if guard else None,
@@ -188,28 +202,35 @@ class LiveLoop:
             why_no_signal="" if self._sent is not None else self._why_no_signal(faults),
             meters=faults,
             alarms=self.alarms(now_s),
-            is_doubted=bool(guard and (guard.fault(now_s) or (terms and not terms.is_trusted))),
+            is_doubted=bool(guard and terms and not terms.is_trusted),
             firm_room_kw=firm_kw,
             bold_room_kw=bold_kw,
+            firm_only=len(reporting) < self._meters_needed,
         )
 
     def alarms(self, now_s: float) -> tuple[Alarm, ...]:
-        """A sentence for each meter that needs the operator."""
-        if not self._guards and now_s - self._began_s >= ALARM_AFTER_S:
-            text = "no feeder meter has sent a reading, so farms keep to their firm limits"
-            return (Alarm(AlarmKind.METER_MISSING, text),)
-        return tuple(
-            Alarm(AlarmKind.METER_FAULT, f"the feeder meter {meter_id} {_FAULTS[fault]}, and is not used")
-            for meter_id, guard in sorted(self._guards.items())
-            if (fault := guard.fault(now_s)) in _FAULTS and fault is not None
-            if fault == "fell" or now_s - self._sound_s[meter_id] >= ALARM_AFTER_S
-        )
+        """What the operator must know about the meters."""
+        found = []
+        if len(self._guards) < self._meters_needed and now_s - self._began_s >= ALARM_AFTER_S:
+            heard = "only one feeder meter of the two needed has" if self._guards else "no feeder meter has"
+            text = f"{heard} sent a reading, so farms keep to their firm limits"
+            found.append(Alarm(AlarmKind.METER_MISSING, text))
+        for meter_id, guard in sorted(self._guards.items()):
+            if (fault := guard.fault(now_s)) and now_s - self._sound_s[meter_id] >= ALARM_AFTER_S:
+                kind = AlarmKind.METERS_DIFFER if fault in BY_COMPARISON else AlarmKind.METER_FAULT
+                found.append(Alarm(kind, f"the feeder meter {meter_id} {_FAULTS[fault]}"))
+        if self._meters_needed == 1 and self.cap_kw is not None:
+            found.append(Alarm(AlarmKind.ONE_METER_TRUSTED, ONE_METER_RISK))
+        return tuple(found)
+
+    def _reporting(self, now_s: float) -> list[MeterGuard]:
+        return [each for each in self._guards.values() if each.is_reporting(now_s)]
 
     def _level(self, now_s: float, guard: MeterGuard, terms: LiveTerms, cap_kw: float) -> float:
         if self._regulator and not self.is_due(now_s):
             return self._regulator.level
         slot, draw_kw = _slot(now_s), terms.correction * guard.kw
-        span_kw = float(terms.span_kw[slot])
+        span_kw = float((terms.firm_span_kw if self._firm_only else terms.span_kw)[slot])
         if not self._regulator:  # Farms may be charging by another owner's signal, or by their firm limits.
             charging_kw = min(draw_kw, cap_kw) - terms.idle_kw[slot]
             self._regulator = Regulator(self._response_s, float(np.clip(charging_kw / max(span_kw, 1), 0, 1)))
@@ -221,8 +242,11 @@ class LiveLoop:
     def _count(self, guard: MeterGuard) -> None:
         """Add a reading to its interval's mean. It stands for the time since the last one counted."""
         assert self.cap_kw is not None
-        seconds, self._counted_s = guard.measured_s - self._counted_s, guard.measured_s
-        if seconds <= 0:
+        seconds = guard.measured_s - self._counted_s
+        if -LATE_S <= seconds <= 0:  # Another meter's newer reading has been counted.
+            return
+        self._counted_s = guard.measured_s
+        if seconds < 0:  # The clock was set back.
             return
         seconds, interval = min(seconds, 2 * PERIOD_S), int(guard.measured_s // INTERVAL_S)
         if interval not in self.intervals:
@@ -241,10 +265,8 @@ class LiveLoop:
             return "no round has been checked with the meter yet"
         if not self._terms.is_trusted:
             return "the meter reads far less than the farms say that they draw"
-        if None in faults.values():
+        if None in faults.values() or "lower" in faults.values():
             return "none is needed: the firm limits allow as much, and the draw is under the cap"
-        if "unconfirmed" in faults.values():
-            return "the meter's reading fell or was near zero, and nothing has confirmed the meter since"
         return "no meter has a usable reading"
 
     @staticmethod

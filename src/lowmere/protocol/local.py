@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from lowmere.control.congestion import congested
 from lowmere.control.dispatch import Forecast, above_backup_kwh, day_ahead, has_battery
 from lowmere.control.planner import BatteryParams, Plan, PlanInputs, Targets, targets_at
-from lowmere.control.realtime import HOLD_S, NO_SIGNAL, Bounds, StepInputs, step
+from lowmere.control.realtime import NO_SIGNAL, Bounds, StepInputs, step
 from lowmere.control.tracking import Sample, new_states
 from lowmere.grid.arrays import Floats, pack, unpack
 from lowmere.grid.history import MeterHistory, Week
@@ -126,7 +126,6 @@ def step_inputs(farm: LocalFarm, interval: int, active: ActiveLimits) -> StepInp
         bounds._replace(
             firm_kw=float(envelope.import_limit_kw[0]),
             bold_kw=float(envelope.bold_limit_kw[0]),
-            hold_s=HOLD_S if active.limit and active.limit.bold_allowance else 0.0,
         ),
         battery,
     )
@@ -141,8 +140,7 @@ def steady_step(
     sample = Sample(
         float(interval * INTERVAL_S), float(demand_kw), float(solar_kw), 0.0, 0.0, float(stored_kwh)
     )
-    unheld = inputs._replace(bounds=inputs.bounds._replace(hold_s=0.0))
-    return float(step(_UNUSED.copy()[0], sample, unheld, NO_SIGNAL))
+    return float(step(_UNUSED.copy()[0], sample, inputs, NO_SIGNAL))
 
 
 def forecast(farm: LocalFarm, interval: int, stored_kwh: float, active: ActiveLimits) -> Forecast | None:

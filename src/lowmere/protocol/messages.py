@@ -273,6 +273,7 @@ class Signal(Message, frozen=True):
     issued_s: float  # on that owner's uptime
     level: float | None  # from -1 to 1; None withdraws the signal at once
     signature: bytes = b""
+    firm_only: bool = False  # The level scales the firm allowance, and releases nothing beyond it.
 
 
 class ShortSignal(Message, frozen=True, tag="S"):

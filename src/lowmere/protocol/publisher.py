@@ -88,9 +88,12 @@ class Publisher:
             self.lost, self._basis = lost, held
         return True
 
-    def signal(self, feeder_id: str, fence: int, uptime_s: float, level: float | None) -> Signal:
+    def signal(
+        self, feeder_id: str, fence: int, uptime_s: float, level: float | None, firm_only: bool
+    ) -> Signal:
         """A signed live signal for the last outcome."""
-        return sign_signal(feeder_id, Signal(self.round, self.version, fence, uptime_s, level), self._own.key)
+        unsigned = Signal(self.round, self.version, fence, uptime_s, level, firm_only=firm_only)
+        return sign_signal(feeder_id, unsigned, self._own.key)
 
     def propose(self, terms: Terms, log: RoundLog) -> Proposal:
         state, back = self.head.merge_state if self.head else b"", self.orders.going_back(self.version)

@@ -132,7 +132,7 @@ class RoundMachine:
         """Ticks the live loop, and returns the signal to broadcast; None if none is needed."""
         sent = self.live.tick(now_s)
         return sent and self._publisher.signal(
-            self.terms.feeder.feeder_id, fence, *rounded_down(uptime_s, sent.level)
+            self.terms.feeder.feeder_id, fence, *rounded_down(uptime_s, sent.level), sent.firm_only
         )
 
     def joined(self, now: float, card: Card) -> None:

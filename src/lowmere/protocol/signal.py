@@ -31,9 +31,8 @@ def sign_signal(feeder_id: str, unsigned: Signal, key: Ed25519PrivateKey) -> Sig
 
 
 def _signed_bytes(feeder_id: str, signal: Signal) -> bytes:
-    return _PURPOSE + encode(
-        (feeder_id, signal.round, signal.version, signal.fence, signal.issued_s, signal.level)
-    )
+    dated = signal.round, signal.version, signal.fence, signal.issued_s
+    return _PURPOSE + encode((feeder_id, *dated, signal.level, signal.firm_only))
 
 
 class _Sync(NamedTuple):
@@ -97,6 +96,11 @@ class SignalReceiver:
         if not signal or not outcome or uptime_s >= self._expires_s:
             return None
         return signal.level if (signal.round, signal.version) == (outcome.round, outcome.version) else None
+
+    @property
+    def is_firm_only(self) -> bool:
+        """Whether the signal that `level` goes by can only withhold."""
+        return bool(self._signal and self._signal.firm_only)
 
     def why_no_level(self, uptime_s: float) -> str:
         """Why `level` is None, for the farmer."""

@@ -15,6 +15,7 @@ wait has a limit, so no fault can hold time still.
 
 import asyncio
 import contextlib
+import itertools
 import math
 import time
 from collections.abc import AsyncIterator, Callable
@@ -34,7 +35,7 @@ from lowmere.protocol.signal import LIFE_S
 from lowmere.sim import cues
 from lowmere.sim.clock import SimulatedClock
 from lowmere.sim.cluster import Cluster, Replica
-from lowmere.sim.feeder_meter import METER_ID, STEP_S, STEPS, SimulatedMeter, simulated_meters
+from lowmere.sim.feeder_meter import STEP_S, STEPS, SimulatedMeters, meter_names, simulated_meters
 from lowmere.sim.history import History, OwnerSeen
 from lowmere.sim.run_folder import NODES, RunFolder
 from lowmere.sim.scenario import first_interval_of
@@ -55,8 +56,8 @@ class Patience(NamedTuple):
 @dataclass(eq=False)
 class _Feeder:
     feeder_id: str
-    meter: SimulatedMeter
-    link: MeterLink
+    meters: SimulatedMeters
+    links: dict[str, MeterLink]  # by meter id
     owner: Replica | None = None  # the one with the newest fence, if any answered at the last step
     fence: int | None = None  # of the last such owner
     has_lease: bool = False
@@ -73,7 +74,7 @@ class _Feeder:
 
 def meter_ids(fleet: Fleet) -> dict[str, tuple[str, ...]]:
     """The meters that a simulation's cluster is founded with, by feeder."""
-    return {feeder.feeder_id: (METER_ID,) for feeder in fleet.feeders if feeder.metered}
+    return {feeder.feeder_id: meter_names(feeder) for feeder in fleet.feeders if feeder.metered}
 
 
 class Lockstep:
@@ -97,14 +98,19 @@ class Lockstep:
     @contextlib.asynccontextmanager
     async def connected(self, keys: CoopKeys, history_folder: str | None) -> AsyncIterator[None]:
         """Make each meter's folder, and keep its real link to the cluster going."""
-        for number, (feeder, meter) in enumerate(simulated_meters(self._run.fleet, self._faults)):
-            folder, feeder_id = self._run.path / NODES / f"meter-{number}", feeder.feeder_id
-            path = write_meter(folder, keys, feeder_id, feeder.cap_kw, METER_ID, self._cluster.servers)
-            config = read_meter_config(path)
-            link = MeterLink(config.replicas, config.tls.client(), self.clock, config.kept_list())
-            self._feeders.append(_Feeder(feeder_id, meter, link))
+        numbers = itertools.count()
+        for feeder, meters in simulated_meters(self._run.fleet, self._faults):
+            feeder_id, links = feeder.feeder_id, {}
+            for meter_id in meter_names(feeder):
+                folder = self._run.path / NODES / f"meter-{next(numbers)}"
+                path = write_meter(folder, keys, feeder_id, feeder.cap_kw, meter_id, self._cluster.servers)
+                config = read_meter_config(path)
+                links[meter_id] = MeterLink(
+                    config.replicas, config.tls.client(), self.clock, config.kept_list()
+                )
+            self._feeders.append(_Feeder(feeder_id, meters, links))
         self._history = History(history_folder if self._feeders else None, None)
-        tasks = [asyncio.create_task(feeder.link.run()) for feeder in self._feeders]
+        tasks = [asyncio.create_task(link.run()) for each in self._feeders for link in each.links.values()]
         self._stage.watches.append(lambda: next(filter(None, map(_failure, tasks)), None))
         try:
             yield
@@ -173,21 +179,22 @@ class Lockstep:
     async def _send_readings(
         self, feeder: _Feeder, now_s: float, answers: list[cues.Stepped], patience: Patience
     ) -> bool:
-        """Whether an owner took what the meter had to send. A revoked meter has nothing to wait for."""
+        """Whether an owner took what the meters had to send. A revoked meter has nothing to wait for."""
         battery_kw = sum(answer.battery_kw.get(feeder.feeder_id, 0.0) for answer in answers)
-        if feeder.troubled_s is None:
-            wait_s = self._timings.grace_s
-        else:
-            wait_s = self._timings.beat_s if feeder.link.owner or self._is_awaited(feeder, patience) else 0
-        is_taken = True
-        for measured_s, kw in feeder.meter.read(now_s, battery_kw):
-            is_taken = await feeder.link.deliver(measured_s, kw, wait_s)
-        return is_taken or bool(feeder.link.refusal)
+        is_taken = {}
+        for meter_id, measured_s, kw in feeder.meters.read(now_s, battery_kw):
+            link = feeder.links[meter_id]
+            if feeder.troubled_s is None and all(is_taken.values()):
+                wait_s = self._timings.grace_s
+            else:
+                wait_s = self._timings.beat_s if link.owner or self._is_awaited(feeder, patience) else 0
+            is_taken[meter_id] = await link.deliver(measured_s, kw, wait_s) or bool(link.refusal)
+        return all(is_taken.values())
 
     def _file_level(self, feeder: _Feeder, now_s: float) -> None:
         feeder.levels.append(feeder.level_at(now_s))
         if len(feeder.levels) == STEPS:
-            self._run.add_signal(feeder.feeder_id, int(now_s // INTERVAL_S), feeder.meter.row(feeder.levels))
+            self._run.add_signal(feeder.feeder_id, int(now_s // INTERVAL_S), feeder.meters.row(feeder.levels))
             feeder.levels = []
 
     def _find_owners(self) -> None:

@@ -1,4 +1,4 @@
-"""A metered feeder in a study: all its farms' control steps, its meter and its owner, 5 s at a time."""
+"""A metered feeder in a study: all its farms' control steps, its meters and its owner, 5 s at a time."""
 
 import math
 from collections.abc import Sequence
@@ -16,7 +16,7 @@ from lowmere.protocol.farm import Reading
 from lowmere.protocol.live import LiveLoop
 from lowmere.protocol.messages import rounded_down
 from lowmere.protocol.signal import LIFE_S
-from lowmere.sim.feeder_meter import METER_ID, STEP_S, STEPS, SignalRow, SimulatedMeter
+from lowmere.sim.feeder_meter import STEP_S, STEPS, SignalRow, SimulatedMeters
 from lowmere.sim.yard import run_battery
 from lowmere.timebase import INTERVAL_S
 
@@ -56,11 +56,12 @@ class Hardware:
 class MeteredFeeder:
     """Runs intervals through the real control step and the real `LiveLoop`. Only signatures are left out."""
 
-    def __init__(self, farms: int, live: LiveLoop, meter: SimulatedMeter, hardware: Hardware) -> None:
-        self._live, self._meter, self._hardware = live, meter, hardware
+    def __init__(self, farms: int, live: LiveLoop, meters: SimulatedMeters, hardware: Hardware) -> None:
+        self._live, self._meters, self._hardware = live, meters, hardware
         self._states = new_states(farms)
         self._setpoint_kw, self._power_kw = np.zeros((2, farms))
         self._level, self._expires_s = NO_SIGNAL, -math.inf
+        self._firm_only = False
 
     def renew_signal(self, now_s: float) -> None:
         """A signal is bound to its round, so the owner sends another straight after each outcome."""
@@ -76,30 +77,34 @@ class MeteredFeeder:
             BatteryParams(*rows.T[_TARGETS + _BOUNDS : -4]),
         )
         batteries = np.array([battery.kwh + bounds.backup_kwh, battery.efficiency])
+        firm_rows = rows.copy()  # for a signal that can only withhold
+        firm_rows[:, _TARGETS + Bounds._fields.index("bold_kw")] = bounds.firm_kw
         powers_kw, levels = np.empty((STEPS, len(rows))), []
         for index, now_s in enumerate(np.arange(STEPS) * float(STEP_S) + interval * INTERVAL_S):
             level = self._level if now_s < self._expires_s else NO_SIGNAL
             demand_kw = self._hardware.demand_kw(now_s, mean_kw)
             sampled = demand_kw, self._power_kw, stored_kwh
-            _step_farms(self._states, rows, now_s, level, *sampled, self._setpoint_kw)
+            in_force = firm_rows if self._firm_only else rows
+            _step_farms(self._states, in_force, now_s, level, *sampled, self._setpoint_kw)
             self._power_kw = self._hardware.run(
                 self._setpoint_kw, demand_kw - solar_kw, batteries, stored_kwh
             )
             added_kw = self._power_kw.sum() + (
                 0.0 if demand_kw is mean_kw else np.nansum(demand_kw - mean_kw)
             )
-            for measured_s, kw in self._meter.read(now_s, float(added_kw)):
-                self._live.read(now_s, METER_ID, measured_s, kw)
+            for meter_id, measured_s, kw in self._meters.read(now_s, float(added_kw)):
+                self._live.read(now_s, meter_id, measured_s, kw)
             self._tick(now_s)
             powers_kw[index] = self._power_kw
             levels.append(level)
         in_kw, out_kw = powers_kw.clip(min=0).mean(0), (-powers_kw).clip(min=0).mean(0)
-        return Stepped(in_kw - out_kw, np.minimum(in_kw, out_kw), stored_kwh, self._meter.row(levels))
+        return Stepped(in_kw - out_kw, np.minimum(in_kw, out_kw), stored_kwh, self._meters.row(levels))
 
     def _tick(self, now_s: float) -> None:
         if sent := self._live.tick(now_s):
             _, level = rounded_down(now_s, sent.level)  # as an owner does
             self._level, self._expires_s = NO_SIGNAL if level is None else level, now_s + LIFE_S
+            self._firm_only = sent.firm_only
 
 
 @numba.njit(cache=True)

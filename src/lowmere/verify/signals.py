@@ -68,8 +68,8 @@ class Broadcasts:
 class Levels(NamedTuple):
     """The signal at each of a farm's steps; NaN where there is none."""
 
-    usable: Floats  # the highest level that the farm could go by
-    binding: Floats  # the level that it had to go by
+    usable: Floats  # the highest level of the bold allowance that the farm could go by
+    binding: Floats  # the level that it had to go by: of the firm allowance, where none is usable
 
 
 class HeardSignals:
@@ -109,16 +109,16 @@ class HeardSignals:
         self, times_s: Floats, arrivals: Sequence[tuple[int, Signal]], outcome: Outcome | None
     ) -> Levels:
         """For steps at these times, among which each signal arrived after so many of them."""
-        held = np.empty((len(arrivals) + 1, 5))
+        held = np.empty((len(arrivals) + 1, 7))
         held[0] = self._held(outcome)
         for row, (_, signal) in enumerate(arrivals, 1):
             self.heard(signal)
             held[row] = self._held(outcome)
         rows = np.searchsorted([before for before, _ in arrivals], np.arange(len(times_s)), "right")
-        dated, dated_s, undated, undated_s, binds_until_s = held[rows].T
+        dated, dated_bold, dated_s, undated, undated_bold, undated_s, binds_until_s = held[rows].T
         usable = np.fmax(
-            np.where(times_s + STEP_S <= dated_s + LAPSED_S, dated, np.nan),
-            np.where(times_s + STEP_S <= undated_s + LAPSED_S, undated, np.nan),
+            np.where(times_s + STEP_S <= dated_s + LAPSED_S, dated_bold, np.nan),
+            np.where(times_s + STEP_S <= undated_s + LAPSED_S, undated_bold, np.nan),
         )
         return Levels(usable, np.where((times_s < binds_until_s) & np.isnan(undated), dated, np.nan))
 
@@ -133,15 +133,17 @@ class HeardSignals:
         return *_level_of(self._dated, outcome), *_level_of(self._undated, outcome), self._binds_until_s
 
 
-def _level_of(signal: Signal | None, outcome: Outcome | None) -> tuple[float, float]:
-    """The level and time of issue of a signal that was made for this outcome."""
+def _level_of(signal: Signal | None, outcome: Outcome | None) -> tuple[float, float, float]:
+    """Of a signal made for this outcome: its level, that again unless it is firm only, and its time of issue."""
     if not signal or signal.level is None or not outcome:
-        return math.nan, -math.inf
+        return math.nan, math.nan, -math.inf
     is_bound = signal.round == outcome.round and signal.version == outcome.version
-    return signal.level if is_bound else math.nan, signal.issued_s
+    level = signal.level if is_bound else math.nan
+    return level, math.nan if signal.firm_only else level, signal.issued_s
 
 
 @lru_cache(2**16)  # since one process reads several hosts
 def _is_signed(feeder_id: str, replica_list: str, signal: Signal) -> bool:
-    body = encode((feeder_id, signal.round, signal.version, signal.fence, signal.issued_s, signal.level))
+    dated = signal.round, signal.version, signal.fence, signal.issued_s
+    body = encode((feeder_id, *dated, signal.level, signal.firm_only))
     return any(verifies(key, signal.signature, b"lowmere signal" + body) for key in listed_keys(replica_list))

@@ -5,6 +5,7 @@
     always                  battery <= room(bold), and load + battery <= the connection
     with no fresh signal    battery <= room(firm), and low enough to end the interval with its mean there
     with one                battery <= level * room(bold); a negative level asks for that part of the load
+    if it is firm only      as with no signal, and battery <= level * room(firm)
 
 A battery is never expected to discharge beyond its kW, into the grid, or below its backup.
 """
@@ -103,9 +104,10 @@ class Steps:
         self._expect_under(Claim.BOLD_LIMIT, charges, battery_kw, bold_kw)
         self._expect_under(Claim.FIRM_LIMIT, charges & ~is_signalled, battery_kw, firm_kw)
         # A farm that could take the signal for lapsed has its firm limit instead.
-        most_kw = np.maximum(levels.usable * bold_kw, firm_kw)
-        most_kw = np.fmin(most_kw, levels.binding.clip(min=0) * bold_kw)
-        self._expect_under(Claim.LEVEL, charges & is_signalled, battery_kw, most_kw)
+        most_kw = np.fmax(levels.usable * bold_kw, firm_kw)
+        most_kw = np.fmin(most_kw, levels.binding.clip(min=0) * np.where(is_signalled, bold_kw, firm_kw))
+        has_level = is_signalled | ~np.isnan(levels.binding)
+        self._expect_under(Claim.LEVEL, charges & has_level, battery_kw, most_kw)
         if beyond := int((battery_kw > firm_kw + SLACK_KW).sum()):
             self._tally.notes["control steps that charged beyond the firm limit"] += beyond
 

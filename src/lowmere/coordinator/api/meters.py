@@ -14,7 +14,7 @@ from lowmere.coordinator.api.enrolment import must_be_open, offered_key, worker_
 from lowmere.coordinator.api.feeders import named_feeders, register_of
 from lowmere.coordinator.api.meter_readings import key_of_token
 from lowmere.coordinator.api.routes import Call, Conflict, Done, NotFound, Routes
-from lowmere.grid.feeder import MAX_RESPONSE_S, Feeder
+from lowmere.grid.feeder import MAX_METERS, MAX_RESPONSE_S, ONE_METER_RISK, Feeder
 from lowmere.protocol.codec import encode
 from lowmere.protocol.joining import METER_JOIN_PATH, MeterAdmission, MeterApplication
 from lowmere.store.client import Put
@@ -37,6 +37,7 @@ class MeterAdded(Struct, frozen=True):
 
     secret: str  # a control system's bearer token, or what `lowmere meter join` must show
     turned_on: bool  # whether this made the feeder metered
+    is_too_few: bool  # whether the feeder still needs another meter for its bold allowance
 
 
 class ListedMeter(Struct, frozen=True):
@@ -50,6 +51,7 @@ class FeederMeters(Struct, frozen=True):
     metered: bool
     response_s: float
     meters: list[ListedMeter]
+    goes_by: int  # the feeder's `meters` setting
 
 
 class LoopChange(Struct, frozen=True, forbid_unknown_fields=True):
@@ -57,10 +59,12 @@ class LoopChange(Struct, frozen=True, forbid_unknown_fields=True):
 
     metered: bool | None = None
     response_s: Annotated[float, Meta(ge=0, le=MAX_RESPONSE_S)] | None = None
+    # How many meters the feeder goes by. With 1, that meter alone releases the bold allowance.
+    meters: Annotated[int, Meta(ge=1, le=MAX_METERS)] | None = None
 
     def __post_init__(self) -> None:
-        if self.metered is None and self.response_s is None:
-            raise ValueError("give `metered` or `response_s`")
+        if all(value is None for value in asdict(self).values()):
+            raise ValueError("give `metered`, `meters` or `response_s`")
 
 
 @routes.get("/api/v1/meters", role="viewer")
@@ -70,7 +74,7 @@ async def list_meters(call: Call, feeder_id: str = "") -> list[FeederMeters]:
     for each in await named_feeders(call.client, feeder_id or None):
         feeder, meters = (await register_of(call, each)).feeder, await read_meters(call.client, each)
         rows = [_listed(*meter, now_s) for meter in sorted(meters.enrolments.items())]
-        listed.append(FeederMeters(each, feeder.metered, feeder.response_s, rows))
+        listed.append(FeederMeters(each, feeder.metered, feeder.response_s, rows, feeder.meters))
     return listed
 
 
@@ -97,7 +101,8 @@ async def add_meter(call: Call, feeder_id: str, body: NewMeter) -> MeterAdded:
         writes = [meters.put({meter_id: added})]
         writes += [_put_roster(replace(register.feeder, metered=True))] if turns_on else []
         if await call.change(what, [meters.unchanged(), *register.unchanged()], writes):
-            return MeterAdded(secret, turns_on)
+            is_alone = all(each.revoked for name, each in meters.enrolments.items() if name != meter_id)
+            return MeterAdded(secret, turns_on, is_alone and register.feeder.meters > 1)
 
 
 @routes.post(METER_JOIN_PATH, role=None)
@@ -138,7 +143,13 @@ async def revoke_meter(call: Call, feeder_id: str, meter_id: str) -> Done:
         what = f"revoked meter {meter_id} of feeder {feeder_id}"
         if await call.change(what, [meters.unchanged()], [meters.put(revoked)]):
             break
-    if register.feeder.metered and all(each.revoked for each in (meters.enrolments | revoked).values()):
+    left = sum(not each.revoked for each in (meters.enrolments | revoked).values())
+    if register.feeder.metered and left == 1 and register.feeder.meters > 1:
+        return Done(
+            f"Meter {meter_id} is shut out. Feeder {feeder_id} has one left, so its farms keep to their firm "
+            "limits until you add another."
+        )
+    if register.feeder.metered and not left:
         return Done(
             f"Meter {meter_id} is shut out. Feeder {feeder_id} has no other, so its farms keep to their firm "
             f"limits. Add one, or run `lowmere feeders set-loop {feeder_id} --not-metered`."
@@ -148,7 +159,7 @@ async def revoke_meter(call: Call, feeder_id: str, meter_id: str) -> Done:
 
 @routes.post("/api/v1/feeders/{feeder_id}/loop", role="operator")
 async def set_loop(call: Call, feeder_id: str, body: LoopChange) -> Done:
-    """Set whether a feeder is steered by its meters, and how fast its batteries are, from the next round."""
+    """Set whether a feeder is steered by meters, by how many, and its batteries' delay. From next round."""
     given = {key: value for key, value in asdict(body).items() if value is not None}
     while True:
         register = await register_of(call, feeder_id)
@@ -156,10 +167,12 @@ async def set_loop(call: Call, feeder_id: str, body: LoopChange) -> Done:
         state = (
             f"{'metered' if feeder.metered else 'not metered'}, with a response of {feeder.response_s:g} s"
         )
+        state += f", going by {feeder.meters} meter(s)" if body.meters else ""
+        risk = f" Note that {ONE_METER_RISK}." if feeder.trusts_one_meter else ""
         if await call.change(
             f"set feeder {feeder_id} to {state}", register.unchanged(), [_put_roster(feeder)]
         ):
-            return Done(f"From the next round, feeder {feeder_id} is {state}.")
+            return Done(f"From the next round, feeder {feeder_id} is {state}.{risk}")
 
 
 def _put_roster(feeder: Feeder) -> Put:

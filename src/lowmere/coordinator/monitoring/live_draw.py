@@ -58,7 +58,7 @@ class DrawNow(Struct, frozen=True):
 
     draw_kw: float | None
     age_s: float | None  # of that reading
-    is_doubted: bool  # The meter may read low, and is not steered by.
+    is_doubted: bool  # The farms' summed draw shows that the reading is too low, so it is not steered by.
     mean_kw: float | None  # in this interval so far
     cap_kw: float
     unused_kw: float | None  # the cap less the draw, or 0
@@ -67,6 +67,7 @@ class DrawNow(Struct, frozen=True):
     firm_room_kw: float | None  # what all batteries may charge in this interval with no signal
     bold_room_kw: float | None  # and at level 1
     meters: dict[str, MeterFault | None]
+    firm_only: bool = False  # Too few meters report, so a signal can only withhold.
 
 
 class LiveDraw(Struct, frozen=True):
@@ -118,6 +119,7 @@ def _draw_now(record: DrawRecord, age_s: float) -> DrawNow:
         firm_room_kw=status.firm_room_kw,
         bold_room_kw=status.bold_room_kw,
         meters=status.meters,
+        firm_only=status.firm_only,
     )
 
 
@@ -167,9 +169,9 @@ class DrawRecorder:
             record = decode(items[0].value, DrawRecord)
             self._inherited[owner] = self._clock.uptime_s(), record.alarms
             revoked = {name for name, each in enrolments.items() if each.revoked}
-            faults = {name: fault for name, fault in record.status.meters.items() if name not in revoked}
+            meter_ids = record.status.meters.keys() - revoked
             if owner.machine:
-                owner.machine.live.inherit(self._clock.now_s(), record.intervals, faults)
+                owner.machine.live.inherit(self._clock.now_s(), record.intervals, meter_ids)
 
     def _record_of(self, owner: Owner) -> DrawRecord | None:
         if not (machine := owner.machine):

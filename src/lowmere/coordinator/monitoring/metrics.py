@@ -61,14 +61,15 @@ FEEDER: Gauges[FeederHealth] = {
         lambda feeder: len(feeder.live.breaches) if feeder.live else 0,
     ),
     "meter_alarms": (
-        "Alarms about its meters: silent, late, stuck, fallen or never heard.",
+        "Alarms about its meters: silent, late, stuck, differing or never heard.",
         lambda feeder: len(only_alarms(feeder.live.alarms)) if feeder.live else 0,
     ),
 }
 DRAW_NOW: Gauges[DrawNow] = {  # Each is left out while it is not known, so that no old value passes for live.
     "draw_watts": ("The meter's latest reading.", lambda now: _watts(now.draw_kw)),
     "draw_age_seconds": ("Since that was taken.", lambda now: now.age_s),
-    "draw_is_doubted": ("1 if that meter may read low.", lambda now: now.is_doubted),
+    "draw_is_doubted": ("1 if the farms' summed draw shows it to be too low.", lambda now: now.is_doubted),
+    "firm_only": ("1 if too few meters report for the bold allowance.", lambda now: now.firm_only),
     "interval_mean_watts": ("The meter's mean in this interval so far.", lambda now: _watts(now.mean_kw)),
     "cap_watts": ("The cap in this interval.", lambda now: _watts(now.cap_kw)),
     "unused_headroom_watts": ("The cap less the latest reading, or 0.", lambda now: _watts(now.unused_kw)),

@@ -12,8 +12,8 @@ const FAULTS = {
   stuck: "stuck",
   impossible: "impossible readings",
   lower: "reads less than another meter",
-  fell: "suddenly read far less",
-  unconfirmed: "not confirmed yet",
+  higher: "reads far too high",
+  frozen: "does not follow another meter",
 };
 
 /** The feeder as it may be shown `held_s` after the page got it. */
@@ -89,14 +89,15 @@ function measuredSlots({ rounds, measured }) {
   return sorted.filter((slot) => slot.start_s > sorted.at(-1).start_s - SLOTS_SHOWN * SLOT_S);
 }
 
-function levelInWords(level) {
-  if (level >= 1) return "Farms may charge up to the bold allowance.";
-  if (level >= 0) return `Farms may charge ${percent(level)} of what the bold allowance gives.`;
+function levelInWords({ level, firm_only }) {
+  const allowance = firm_only ? "the firm allowance" : "the bold allowance";
+  if (level >= 1) return `Farms may charge up to ${allowance}.`;
+  if (level >= 0) return `Farms may charge ${percent(level)} of what ${allowance} gives.`;
   return `No charging. Batteries are asked to take on ${percent(-level)} of their farms' load.`;
 }
 
 function showSignal({ now, alarms }) {
-  const level = (fault) => (!fault ? "good" : fault === "unconfirmed" ? "unknown" : "warn");
+  const level = (fault) => (fault ? "warn" : "good");
   const meter = ([name, fault]) =>
     h("p.row", h("span", name), h(`span.state.${level(fault)}`, FAULTS[fault] ?? "sound"));
   const room = (words, room_kw) => h("p.row", h("span", words), h("b", kw(room_kw)));
@@ -107,7 +108,8 @@ function showSignal({ now, alarms }) {
     "signal",
     h("h2", "Live signal"),
     isSent ? h("p.verdict", `Level ${twoPlaces(now.level)}`) : h("p.verdict.unknown", unsent),
-    now && h("p", isSent ? levelInWords(now.level) : sentence(now.why_no_signal)),
+    now && h("p", isSent ? levelInWords(now) : sentence(now.why_no_signal)),
+    now?.firm_only && h("p.warn", "Too few meters report, so the bold allowance is not released."),
     h(
       "ul.entries",
       now?.bold_room_kw != null &&

@@ -16,7 +16,7 @@ const is = (level, words) => ({ level, words });
 function measured(live) {
   if (!live) return is("unknown", "Draw not measured");
   if (live.now?.draw_kw == null) return is("warn", "No live reading");
-  if (live.now.is_doubted) return is("unknown", "Meter in doubt"); // as is usual after a sunny noon
+  if (live.now.is_doubted) return is("unknown", "Meter in doubt");
   return is("good", `At ${percent(live.now.draw_kw / Math.max(live.now.cap_kw, 1))} of the cap`);
 }
 
