@@ -93,7 +93,7 @@ class Coop:
     """The replicas, the meter and the farms."""
 
     def __init__(self, folder: Path, stack: contextlib.AsyncExitStack, fleet: Fleet, processes: int) -> None:
-        keys, self.feeder = CoopKeys.create(), replace(fleet.feeders[0], metered=True)
+        keys, self.feeder = CoopKeys.create(), replace(fleet.feeders[0], metered=True, meters=1)
         feeder_id, self.farms = self.feeder.feeder_id, len(fleet.site_ids)
         servers = [Server(name, LOOPBACK, stack.enter_context(claim_ports()), 1) for name in "abc"]
         epoch_s = time.time() + START_S + START_S_PER_FARM * self.farms

@@ -84,7 +84,7 @@ def test_with_no_replica_fault_a_mixed_fleet_does_what_its_study_does(tmp_path):
     fleet = replace(
         fleet, feeders=(fleet.feeders[0], msgspec.structs.replace(fleet.feeders[1], metered=False))
     )
-    faults = msgspec.structs.replace(NO_FAULTS, meter_events=(MeterEvent(2, "silent"),))
+    faults = msgspec.structs.replace(NO_FAULTS, meter_events=(MeterEvent(2, "silent", all=True),))
     run = simulate(fleet, tmp_path, faults, rounds=3, replicas=1, upload_window_s=30)
     studied = study(fleet, tmp_path, faults, 3)
 

@@ -184,17 +184,21 @@ async def test_a_meter_that_was_revoked_between_owners_is_not_expected(station):
     assert (await station.live()).now.meters == {"one": None}
 
 
-async def test_the_signal_and_its_room_are_shown_until_a_reading_is_halved(station):
+async def test_the_signal_and_its_room_are_shown_and_so_is_a_reading_that_is_halved(station):
     rows_kw = np.repeat([300, 400, 250, 150], DAY)  # idle, bold, beyond firm, firm
     station.scene.owner.machine.live.follow(dump_state(State(live_rows=pack(rows_kw))))
-    await station.run(60, one=0.95)
+    await station.run(60, one=0.95, other=0.95)
     gauges = await station.gauges()
     assert (gauges["firm_room_watts"], gauges["bold_room_watts"]) == (150_000, 400_000)
     assert 0 < gauges["signal_level"] <= 1 and not gauges["draw_is_doubted"]
     assert f"signal: level {gauges['signal_level']:.2f}" in await station.status()
-    await station.run(30, one=0.47)
-    assert "IN DOUBT" in await station.status() and "signal_level" not in await station.gauges()
-    assert await station.problems("suddenly read far less")
+    await station.run(30, one=0.47, other=0.95)
+    assert "one (lower)" in await station.status() and f"draw: {0.95 * CAP_KW:.0f}" in await station.status()
+    await station.run(40, one=0.47, other=0.95)
+    assert await station.problems("meter one reads less than another")
+    assert not (await station.gauges())["firm_only"]
+    await station.run(20, one=0.47)
+    assert "firm only" in await station.status() and (await station.gauges())["firm_only"]
 
 
 async def test_the_record_goes_when_the_meter_does(station):

@@ -111,7 +111,8 @@ class Scene(Etcd):
         )
 
     def read_meter(self):
-        self.owner.read_meter("head", self.now_s(), 0.9 * CAP_KW + self.uptime_s() / 1e4)
+        for meter_id in "main", "second":
+            self.owner.read_meter(meter_id, self.now_s(), 0.9 * CAP_KW + self.uptime_s() / 1e4)
 
     async def meter(self, seconds, period_s=1.0):
         for _ in range(round(seconds / period_s)):

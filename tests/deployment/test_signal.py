@@ -139,7 +139,7 @@ class Scene:
 @contextlib.asynccontextmanager
 async def metered(folder, replicas, beat_s=0.5, with_program=False, round_s=3600):
     """Rounds wait for all the farms. By default there is only one, so that no new outcome ends a signal."""
-    timings, feeder = Timings(120, 120, 120, beat_s=beat_s), replace(FEEDER, metered=True)
+    timings, feeder = Timings(120, 120, 120, beat_s=beat_s), replace(FEEDER, metered=True, meters=1)
     with running_coop(folder, replicas, [feeder], round_s, timings) as coop:
         scene = Scene(coop)
         if with_program:

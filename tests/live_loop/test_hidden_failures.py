@@ -2,7 +2,6 @@
 
 import numpy as np
 import pytest
-from msgspec.structs import replace
 
 from tests.live_loop.test_bad_meters import BOLD_KW, CAP_KW, FAILURES, FIRM_KW, FIRST, SETTLED, Plant
 
@@ -10,11 +9,9 @@ LOW = {"half": FAILURES["half"], "a phase lost": FAILURES["a phase lost"], "a te
 
 
 def with_a_low_second_meter(how):
-    """A round has since found the higher meter to be right."""
     plant = Plant()
-    plant.meters["second"] = lambda kw: kw
     plant.run(1200).meters["second"] = LOW[how]
-    plant.run(2400).decide(replace(SETTLED, confirmed=FIRST + 3))
+    plant.run(2400).decide(SETTLED)
     return plant.run(900)
 
 
@@ -27,7 +24,7 @@ def take_over(plant):
 
 @pytest.mark.parametrize("is_taken_over", [False, True])
 @pytest.mark.parametrize("how", LOW)
-def test_a_round_does_not_vouch_for_the_lower_of_two_meters(how, is_taken_over):
+def test_the_lower_of_two_meters_releases_nothing_once_the_other_is_gone(how, is_taken_over):
     plant = with_a_low_second_meter(how)
     alarms = plant.live.alarms(plant.now_s)
     del (take_over(plant) if is_taken_over else plant).meters["main"]
@@ -39,43 +36,47 @@ def test_the_lower_meter_is_used_again_once_it_agrees():
     plant = with_a_low_second_meter("half")
     plant.meters["second"] = lambda kw: kw
     assert not plant.run(60).live.alarms(plant.now_s)
-    del plant.meters["main"]
     assert not plant.run(60).is_on_firm
+    del plant.meters["main"]
+    assert plant.run(60).has_signal and plant.firm_only
 
 
-def test_a_sound_meter_is_used_again_once_a_false_high_one_is_revoked_and_a_round_agrees():
+def test_a_sound_meter_is_used_again_once_a_false_high_one_is_revoked():
     plant = Plant()
     plant.meters["false"] = lambda kw: 1.5 * kw
     del plant.run(900).meters["false"]
     plant.run(5).live.forget("false")
-    plant.run(2700).decide(replace(SETTLED, confirmed=FIRST + 3))
     assert not plant.run(30).is_on_firm and not plant.live.alarms(plant.now_s)
 
 
+@pytest.mark.parametrize("has_second", [True, False])
 @pytest.mark.parametrize("how", ["half", "a phase lost"])
-def test_a_new_owner_does_not_use_a_meter_that_fell_until_it_is_sound(how):
-    plant = Plant().run(1200)
+def test_a_new_owner_does_not_go_by_a_meter_that_fell(how, has_second):
+    plant = Plant().run(1200).with_second(has_second)
     plant.meters["main"] = FAILURES[how]
-    assert take_over(plant.run(300)).run(1200).is_on_firm and plant.worst_mean_kw < CAP_KW
-    assert "main" in plant.live.alarms(plant.now_s)[0].text
-    plant.meters["main"] = lambda kw: kw
-    plant.run(900).decide(replace(SETTLED, confirmed=FIRST + 3))
+    assert take_over(plant.run(300)).run(1200).worst_mean_kw < CAP_KW and plant.is_on_firm != has_second
+    assert ("main" if has_second else "second") in plant.live.alarms(plant.now_s)[0].text
+    plant.meters = {"main": lambda kw: kw, "second": lambda kw: kw}
     assert not plant.run(30).is_on_firm
 
 
+@pytest.mark.parametrize("has_second", [True, False])
 @pytest.mark.parametrize("part", [1 / 3, 1 / 2, 2 / 3])
 @pytest.mark.parametrize("over_s", [2, 3, 5])
-def test_a_fall_that_is_spread_over_several_readings_a_second_apart(part, over_s):
-    plant, rng, level, draws_kw = Plant(), np.random.default_rng(0), None, []
+def test_a_fall_that_is_spread_over_several_readings_a_second_apart(part, over_s, has_second):
+    plant, level, firm_only, draws_kw = Plant(), 1.0, True, []
+    rng, second_rng = np.random.default_rng(0), np.random.default_rng(1)
     for second in range(2700):
         now_s = plant.now_s + second
-        draws_kw.append(plant.load_kw + (FIRM_KW if level is None else level * BOLD_KW))
+        draws_kw.append(plant.load_kw + level * (FIRM_KW if firm_only else BOLD_KW))
         gain = np.interp(second, [1200, 1200 + over_s], [1, part]) + 0.003 * rng.normal()
         plant.live.read(now_s, "main", now_s, gain * draws_kw[-1])
+        if has_second or second < 1200:
+            plant.live.read(now_s, "second", now_s, second_rng.normal(1, 0.003) * draws_kw[-1])
         if plant.live.is_due(now_s) and (sent := plant.live.tick(now_s)):
-            level = sent.level
-    assert level is None and np.reshape(draws_kw, (-1, 900)).mean(1).max() < CAP_KW
-    assert "main" in plant.live.alarms(now_s)[0].text
+            level, firm_only = sent
+    assert firm_only != has_second and np.reshape(draws_kw, (-1, 900)).mean(1).max() < CAP_KW
+    assert ("main" if has_second else "second") in plant.live.alarms(now_s)[0].text
 
 
 @pytest.mark.parametrize("wild_kw", [2.1e6, -2.1e6, 1.7e308])

@@ -1,5 +1,6 @@
 """Whole studies of metered feeders, judged by the feeder's true draw."""
 
+import itertools
 from dataclasses import replace as changed
 
 import numpy as np
@@ -50,15 +51,31 @@ def test_a_meter_earns_more_on_spiky_loads_within_what_was_checked(tmp_path):
         ).max() <= verdict.cap_kw + 0.01
 
 
-@pytest.mark.parametrize("how", ["silent", "stuck", "half", "reversed"])
-@pytest.mark.parametrize("hours_in", [0, 1])
-def test_a_meter_that_fails_in_the_cheap_hours_of_a_cold_day(how, hours_in, tmp_path):
+def failing_on_a_cold_day(how, hours_in, tmp_path, every=False):
+    """Which rounds had an alarm about a meter, and `signal.parquet`, both from the failure on."""
     first = (CHEAP - HISTORY) // 4 + 1 + hours_in
-    case = metered(60, spiky=True, meter_events=(MeterEvent(first, how, 12),)).weather(at(1, 12), demand=1.2)
+    events = (MeterEvent(first, how, 12, every),)
+    case = metered(60, spiky=True, meter_events=events).weather(at(1, 12), demand=1.2)
     told = [any("meter" in alarm for alarm in each["alarms"]) for each in Result(case, tmp_path).rounds]
-    assert told[first] and not told[-1]
-    signalled = pq.read_table(tmp_path / SIGNAL)["signalled"].to_numpy()[4 * (first - 1) :]
+    return told[first:], pq.read_table(tmp_path / SIGNAL)[4 * (first - 1) :]
+
+
+@pytest.mark.parametrize("how", ["silent", "stuck"])
+@pytest.mark.parametrize("hours_in", [0, 1])
+def test_every_meter_stops_in_the_cheap_hours_of_a_cold_day(how, hours_in, tmp_path):
+    told, signal = failing_on_a_cold_day(how, hours_in, tmp_path, every=True)
+    assert told[0] and not told[-1]
+    signalled = signal["signalled"].to_numpy()
     assert signalled[0] < 0.06 and not signalled[1:48].any() and signalled[48:].any()
+
+
+@pytest.mark.parametrize(
+    ("how", "hours_in"),
+    [*itertools.product(["half", "reversed"], [0, 1]), ("silent", 1), ("low", 0), ("high", 0)],
+)
+def test_one_meter_fails_in_the_cheap_hours_of_a_cold_day(how, hours_in, tmp_path):
+    told, signal = failing_on_a_cold_day(how, hours_in, tmp_path)
+    assert told[0] and not told[-1] and signal["signalled"].to_numpy()[48:].any()
 
 
 @pytest.mark.parametrize(

@@ -73,7 +73,13 @@ async def refusal(replicas, tls):
 
 
 async def test_a_meters_life_from_its_token_to_its_revocation(co):
-    assert listed(co, "life") == {"feeder_id": "life", "metered": False, "response_s": 5, "meters": {}}
+    assert listed(co, "life") == {
+        "feeder_id": "life",
+        "metered": False,
+        "response_s": 5,
+        "meters": {},
+        "goes_by": 2,
+    }
     replaced, token = (co.ask("meters", "add", "life", "main")["token"] for _ in range(2))
     assert listed(co, "life")["metered"] and listed(co, "life")["meters"] == {"main": "invited"}
     with pytest.raises(UserError, match="withdrawn or replaced"):
@@ -99,6 +105,9 @@ async def test_a_meters_life_from_its_token_to_its_revocation(co):
     co.ask("meters", "add", "life", "spare")
     assert (listed(co, "life")["metered"], listed(co, "life")["response_s"]) == (False, 20)
     assert co.run("feeders", "set-loop", "life", "--response-s", -1).returncode == 2
+    assert co.run("feeders", "set-loop", "life", "--meters", 0).returncode == 2
+    assert "trusted alone" in co.ask("feeders", "set-loop", "life", "--metered", "--meters", 1)["message"]
+    assert listed(co, "life")["goes_by"] == 1
     assert {(each["who"], each["what"]) for each in co.ask("changes")} >= {
         ("engineer", "added meter main to feeder life, and made the feeder metered"),
         ("meter main", "joined feeder life"),

@@ -1,4 +1,4 @@
-"""The live loop from end to end on the wall clock: three replicas, nine farm programs and `lowmere meter`.
+"""The live loop from end to end on the wall clock: three replicas, nine farm programs and two feeder meters.
 
 The devices are stand-ins on real Modbus and MQTT, whose batteries answer at once. The sudden load is no
 member's, so no farm can see it on its own meter, and only the signal can answer it. `-s` prints the times.
@@ -56,7 +56,7 @@ class MeteredCoop(Founded):
         }
         self.fill_batteries(100)
         stack.enter_context(self._flickering_loads())
-        self._start_meter()
+        self.meters = [self._start_meter(name) for name in ("main", "second")]
         self._start_farms()
 
     @property
@@ -90,11 +90,12 @@ class MeteredCoop(Founded):
             ended.set()
             thread.join()
 
-    def _start_meter(self):
-        self.meter = self._stack.enter_context(SubstationMeter(lambda: exported_watts(self.draw_kw)))
-        self.ask("meter", "join", self.ask("meters", "add", "north", "main")["token"], "--out", "substation")
-        self._append("substation/meter.toml", source=self.meter.source_table)
-        self.start("meter", "run", "substation/meter.toml")
+    def _start_meter(self, name):
+        meter = self._stack.enter_context(SubstationMeter(lambda: exported_watts(self.draw_kw)))
+        self.ask("meter", "join", self.ask("meters", "add", "north", name)["token"], "--out", name)
+        self._append(f"{name}/meter.toml", source=meter.source_table)
+        self.start("meter", "run", f"{name}/meter.toml")
+        return meter
 
     def _start_farms(self):
         self.ask("farms", "invite", "--all", "tokens.csv")
@@ -151,16 +152,13 @@ def test_batteries_answer_a_sudden_load_and_go_to_firm_when_the_meter_is_pulled(
         eventually(lambda: coop.draw_kw > 0.9 * CAP_KW and min(coop.battery_kw) > 0)
         while_charging_s = seconds_over_the_cap(coop, load_kw=300)
 
-        for load_kw in (
-            200,
-            100,
-            0,
-        ):  # If a third of the draw went at once, the owner would distrust the meter.
+        for load_kw in 200, 100, 0:
             coop.other_load_kw = load_kw
             time.sleep(3)
         eventually(lambda: coop.draw_kw > 0.93 * CAP_KW and all(e.limit.kind == "bold" for e in coop.live()))
         bold_kw, pulled_s = coop.draw_kw, time.monotonic()
-        coop.meter.unplug()
+        for meter in coop.meters:
+            meter.unplug()
         eventually(lambda: is_on_firm(coop))
         to_firm_s = time.monotonic() - pulled_s
         firm_kw = sum(max(live.ceiling_kw or 0, DEMAND_KW) for live in coop.live())

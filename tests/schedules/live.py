@@ -64,7 +64,8 @@ class LiveTenure(Tenure):
         if (wait_s := self.paused_until_s - self._schedule.now_s) > 0:
             self._schedule.later(wait_s + 1e-6, self.read_meter, measured_s, kw)
         elif self.alive:
-            self.owner.read_meter("meter", measured_s, kw)
+            for meter_id in "main", "second":
+                self.owner.read_meter(meter_id, measured_s, kw)
 
 
 class LiveFarm(Farm):

@@ -60,7 +60,8 @@ SCENARIOS = {
     ),
     "low levels": Scenario(2, 1, 0.0, [], shock_kw=50.0),
     "backups": Scenario(2, 1, 0.0, [], backup_part=0.49),
-    "replays": Scenario(2, 1, 0.0, [{"round": 2, "do": "meter", "how": "silent"}], REPLAYING),
+    "replays": Scenario(2, 1, 0.0, [{"round": 2, "do": "meter", "how": "silent", "all": True}], REPLAYING),
+    "one meter": Scenario(3, 1, 0.0, [{"round": 3, "do": "meter", "how": "silent"}]),
     "cut-off owner": Scenario(2, 3, 0.0, [in_round_2("isolate", 100, 250)], STAYING),
 }
 SCENARIOS["bold is nearest"] = SCENARIOS["lost signal"]._replace(provocation=FIRM_KEEPS_CLEAR)
@@ -81,6 +82,13 @@ BUGS = {
         "protocol/farm.py",
         "return NO_SIGNAL if level is None else level",
         "level = 1.0 if level is None else level",
+        {Claim.FIRM_LIMIT},
+    ),
+    "a signal from one meter releases bold": Bug(
+        "one meter",
+        "protocol/farm.py",
+        "if self.signal.is_firm_only:",
+        "return float(step(self.control_state, sample, inputs, self.signal_level(moment)))",
         {Claim.FIRM_LIMIT},
     ),
     "no give-back": Bug(
@@ -114,7 +122,7 @@ BUGS = {
     "a level above 1 is sent": Bug(
         "low levels",
         "protocol/publisher.py",
-        "return sign_signal(",
+        "unsigned = Signal(",
         "level = level and level + 0.5",
         {Claim.SIGNAL},
     ),

@@ -181,7 +181,7 @@ class Lockstep:
     ) -> bool:
         """Whether an owner took what the meters had to send. A revoked meter has nothing to wait for."""
         battery_kw = sum(answer.battery_kw.get(feeder.feeder_id, 0.0) for answer in answers)
-        is_taken = {}
+        is_taken: dict[str, bool] = {}
         for meter_id, measured_s, kw in feeder.meters.read(now_s, battery_kw):
             link = feeder.links[meter_id]
             if feeder.troubled_s is None and all(is_taken.values()):

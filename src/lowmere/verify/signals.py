@@ -134,7 +134,7 @@ class HeardSignals:
 
 
 def _level_of(signal: Signal | None, outcome: Outcome | None) -> tuple[float, float, float]:
-    """Of a signal made for this outcome: its level, that again unless it is firm only, and its time of issue."""
+    """The level of a signal for this outcome, that again unless it is firm only, and its time of issue."""
     if not signal or signal.level is None or not outcome:
         return math.nan, math.nan, -math.inf
     is_bound = signal.round == outcome.round and signal.version == outcome.version
