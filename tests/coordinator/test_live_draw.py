@@ -192,9 +192,9 @@ async def test_the_signal_and_its_room_are_shown_and_so_is_a_reading_that_is_hal
     assert (gauges["firm_room_watts"], gauges["bold_room_watts"]) == (150_000, 400_000)
     assert 0 < gauges["signal_level"] <= 1 and not gauges["draw_is_doubted"]
     assert f"signal: level {gauges['signal_level']:.2f}" in await station.status()
-    await station.run(30, one=0.47, other=0.95)
+    for part in (0.94, 0.95) * 7:
+        await station.run(5, one=part / 2, other=part)
     assert "one (lower)" in await station.status() and f"draw: {0.95 * CAP_KW:.0f}" in await station.status()
-    await station.run(40, one=0.47, other=0.95)
     assert await station.problems("meter one reads less than another")
     assert not (await station.gauges())["firm_only"]
     await station.run(20, one=0.47)

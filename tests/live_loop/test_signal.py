@@ -7,8 +7,8 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
 from lowmere.limits.envelope import SafetyLimits
-from lowmere.protocol.codec import Malformed
-from lowmere.protocol.messages import Pong, Signal
+from lowmere.protocol.codec import Malformed, encode
+from lowmere.protocol.messages import Pong, Signal, shortened, to_farm
 from lowmere.protocol.outcome import Outcome
 from lowmere.protocol.policy import STARTING_POLICY
 from lowmere.protocol.signal import LIFE_S, RESYNC_S, SignalReceiver, sign_signal
@@ -101,3 +101,11 @@ def test_a_forged_or_impossible_one_changes_nothing(farm, bad):
     with pytest.raises(Malformed):
         farm.heard(100, bad)
     assert farm.level(100, OUTCOME) == 0.1
+
+
+def test_a_signal_that_can_only_withhold_cannot_be_passed_off_as_one_that_releases(farm):
+    withholding = sign_signal("north", replace(signal(100), firm_only=True), KEY)
+    with pytest.raises(Malformed, match="not signed"):
+        farm.heard(100, replace(withholding, firm_only=False))
+    farm.heard(100, to_farm(encode(shortened(withholding))))
+    assert farm.level(100, OUTCOME) == 0.5 and farm.is_firm_only

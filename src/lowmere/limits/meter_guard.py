@@ -12,6 +12,7 @@ Everything here is found again within a minute or two, so a new owner needs none
 """
 
 import math
+from collections import deque
 from collections.abc import Collection
 from typing import Literal
 
@@ -22,9 +23,8 @@ SILENT_S = 12.0  # with no new reading
 LATE_S = 20.0  # from a reading's being taken until it arrives
 STUCK_S = 14.0  # of one value, which a live feeder never holds
 IMPOSSIBLE = 10  # times the feeder's usual cap
-# Time constants of two moving averages. The short one takes out noise, and the long one also the difference
-# between two meters that sample a spiky load at different moments.
-SHORT_S, LONG_S = 5.0, 20.0
+RECENT = 5  # readings, whose mean takes out enough noise to show that a meter has moved
+LONG_S = 20.0  # of a moving average, in which two meters agree though they sample spikes at different moments
 STILL, MOVED = 0.0025, 0.04  # of the cap: one meter stays within the first, while another spans the second
 TOLERANCE, TOLERANCE_OF_CAP = 0.04, 0.01  # two sound meters differ by less than the sum of these parts
 MOST_DRAW = 2.0  # of the cap: more than any allowance and any load together reach
@@ -39,8 +39,9 @@ class MeterGuard:
         self.measured_s, self.kw = -math.inf, math.nan  # the latest reading
         self.arrived_s = self._changed_s = -math.inf
         self._impossible_s = -math.inf  # when such a reading last arrived
-        self._short_kw = self._long_kw = 0.0  # the moving averages
-        self._still_kw = math.inf  # the reading from which it has not moved
+        self._recent: deque[tuple[float, float]] = deque(maxlen=RECENT)  # time and kW
+        self._long_kw = 0.0  # the moving average
+        self._still_s = self._still_kw = math.inf  # the reading from which it has not moved
         self._spans_kw: dict[MeterGuard, tuple[float, float]] = {}  # each other's least and most since then
         self._left_behind_s = math.inf  # when one of those first spanned MOVED
         self._is_lower = self._is_higher = False
@@ -54,12 +55,13 @@ class MeterGuard:
         if not (measured_s > self.measured_s and math.isfinite(kw)):
             return
         gap_s = measured_s - self.measured_s if measured_s - self.measured_s <= SILENT_S else math.inf
-        self._short_kw = kw + (self._short_kw - kw) * math.exp(-gap_s / SHORT_S)
+        self._recent.append((measured_s, kw))
         self._long_kw = kw + (self._long_kw - kw) * math.exp(-gap_s / LONG_S)
         if kw != self.kw:
             self._changed_s = measured_s
         if abs(kw - self._still_kw) > STILL * scale_kw:
-            self._still_kw, self._spans_kw, self._left_behind_s = kw, {}, math.inf
+            self._still_s, self._still_kw = measured_s, kw
+            self._spans_kw, self._left_behind_s = {}, math.inf
         self.measured_s, self.kw, self.arrived_s = measured_s, kw, now_s
 
     def compare(self, others: Collection["MeterGuard"], scale_kw: float) -> None:
@@ -75,7 +77,9 @@ class MeterGuard:
         elif other_kw >= COMPARABLE * scale_kw and not _is_under(other_kw, self.kw, scale_kw):
             self._is_higher = False
         for each in witnesses:
-            seen_kw = (*self._spans_kw.get(each, ()), each._short_kw)
+            if len(each._recent) < RECENT or each._recent[0][0] < self._still_s + STUCK_S:
+                continue  # It may only be showing, a little later, the last move of this one.
+            seen_kw = (*self._spans_kw.get(each, ()), sum(kw for _, kw in each._recent) / RECENT)
             self._spans_kw[each] = min(seen_kw), max(seen_kw)
             if max(seen_kw) - min(seen_kw) >= MOVED * scale_kw:
                 self._left_behind_s = min(self._left_behind_s, each.measured_s)
