@@ -6,7 +6,7 @@ steers by the highest of the meters that report, and releases the bold allowance
     silent, late, stuck, impossible    seen in one meter's own readings        it does not count as reporting
     frozen                             it holds still while another moves      nor does this one
     higher                             far over the cap, while another is not  nor this
-    lower                              it stays under another                  it counts, but raises an alarm
+    lower                              it is mostly under another              it counts, but raises an alarm
 
 Everything here is found again within a minute or two, so a new owner needs none of it from the last.
 """
@@ -23,8 +23,8 @@ SILENT_S = 12.0  # with no new reading
 LATE_S = 20.0  # from a reading's being taken until it arrives
 STUCK_S = 14.0  # of one value, which a live feeder never holds
 IMPOSSIBLE = 10  # times the feeder's usual cap
-RECENT = 5  # readings, whose mean takes out enough noise to show that a meter has moved
-LONG_S = 20.0  # of a moving average, in which two meters agree though they sample spikes at different moments
+RECENT = 5  # readings, whose trimmed mean takes out noise, and a spike that only one meter sampled
+MEMORY_S = 20.0  # the time constant with which a meter is found to be mostly under another
 STILL, MOVED = 0.0025, 0.04  # of the cap: one meter stays within the first, while another spans the second
 TOLERANCE, TOLERANCE_OF_CAP = 0.04, 0.01  # two sound meters differ by less than the sum of these parts
 MOST_DRAW = 2.0  # of the cap: more than any allowance and any load together reach
@@ -40,11 +40,14 @@ class MeterGuard:
         self.arrived_s = self._changed_s = -math.inf
         self._impossible_s = -math.inf  # when such a reading last arrived
         self._recent: deque[tuple[float, float]] = deque(maxlen=RECENT)  # time and kW
-        self._long_kw = 0.0  # the moving average
+        self._under, self._compared_s = (
+            0.0,
+            -math.inf,
+        )  # the part of the time lately that it was under another
         self._still_s = self._still_kw = math.inf  # the reading from which it has not moved
         self._spans_kw: dict[MeterGuard, tuple[float, float]] = {}  # each other's least and most since then
         self._left_behind_s = math.inf  # when one of those first spanned MOVED
-        self._is_lower = self._is_higher = False
+        self._is_higher = False
 
     def note_impossible(self, now_s: float) -> None:
         """A reading came that no feeder of this size can draw. It counts as none."""
@@ -54,9 +57,7 @@ class MeterGuard:
         """Take a reading. `scale_kw` is the higher of the feeder's usual cap and its usual load."""
         if not (measured_s > self.measured_s and math.isfinite(kw)):
             return
-        gap_s = measured_s - self.measured_s if measured_s - self.measured_s <= SILENT_S else math.inf
         self._recent.append((measured_s, kw))
-        self._long_kw = kw + (self._long_kw - kw) * math.exp(-gap_s / LONG_S)
         if kw != self.kw:
             self._changed_s = measured_s
         if abs(kw - self._still_kw) > STILL * scale_kw:
@@ -67,8 +68,9 @@ class MeterGuard:
     def compare(self, others: Collection["MeterGuard"], scale_kw: float) -> None:
         """Hold this meter against the others that have a fresh reading."""
         witnesses = [each for each in others if not each._is_higher]
-        reporting = [each for each in witnesses if not each._is_frozen]
-        self._is_lower = any(_is_under(self._long_kw, each._long_kw, scale_kw) for each in reporting)
+        is_under = any(_is_under(self.kw, each.kw, scale_kw) for each in witnesses if not each._is_frozen)
+        elapsed_s, self._compared_s = min(self.measured_s - self._compared_s, SILENT_S), self.measured_s
+        self._under = is_under + (self._under - is_under) * math.exp(-elapsed_s / MEMORY_S)
         if not witnesses:
             return
         other_kw = max(each.kw for each in witnesses)
@@ -79,7 +81,8 @@ class MeterGuard:
         for each in witnesses:
             if len(each._recent) < RECENT or each._recent[0][0] < self._still_s + STUCK_S:
                 continue  # It may only be showing, a little later, the last move of this one.
-            seen_kw = (*self._spans_kw.get(each, ()), sum(kw for _, kw in each._recent) / RECENT)
+            middle_kw = sorted(kw for _, kw in each._recent)[1:-1]
+            seen_kw = (*self._spans_kw.get(each, ()), sum(middle_kw) / len(middle_kw))
             self._spans_kw[each] = min(seen_kw), max(seen_kw)
             if max(seen_kw) - min(seen_kw) >= MOVED * scale_kw:
                 self._left_behind_s = min(self._left_behind_s, each.measured_s)
@@ -87,7 +90,7 @@ class MeterGuard:
     def forget_comparisons(self) -> None:
         """Another meter has been revoked, so what it showed about this one no longer holds."""
         self._spans_kw, self._left_behind_s = {}, math.inf
-        self._is_lower = self._is_higher = False
+        self._under, self._is_higher = 0.0, False
 
     def is_fresh(self, now_s: float) -> bool:
         """Whether its own readings show no fault."""
@@ -109,7 +112,7 @@ class MeterGuard:
             return "higher"
         if self._is_frozen:
             return "frozen"
-        return "lower" if self._is_lower else None
+        return "lower" if self._under > 0.5 else None
 
     @property
     def _is_frozen(self) -> bool:
