@@ -186,8 +186,9 @@ def test_it_raises_an_alarm_and_is_used_again_once_it_is_sound(how):
 def test_a_frozen_meter_is_found_once_the_draw_changes_though_the_two_stay_close():
     plant = Plant().run(1200)
     plant.meters["main"] = FAILURES["frozen"]
-    plant.run(30).load_kw += 0.08 * CAP_KW
-    assert "main does not follow" in plant.run(120).live.alarms(plant.now_s)[0].text and plant.is_on_firm
+    for step_kw in 45, -90, 90, -45:
+        plant.run(30).load_kw += step_kw
+    assert "main does not follow" in plant.run(60).live.alarms(plant.now_s)[0].text and plant.is_on_firm
 
 
 @pytest.mark.parametrize("has_second", [True, False])
