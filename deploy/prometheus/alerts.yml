@@ -28,6 +28,12 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.replica }} can own no feeder. Check its clock, its disk and its log."
+      - alert: LowmereReplicaNotSigning
+        expr: max by (replica) (lowmere_replica_signing) == 0 and max by (replica) (lowmere_replica_voting) == 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.replica }} is not signing outcomes. Stop no other replica, and check its log, disk and clock."
       - alert: LowmereStoreLarge
         expr: max by (replica) (lowmere_replica_store_bytes) > 0.75 * 8 * 2^30
         for: 30m
@@ -55,6 +61,12 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "No rounds are being decided on {{ $labels.feeder }}. See `lowmere status`."
+      - alert: LowmereRoundUnsigned
+        expr: min by (feeder) (lowmere_feeder_lacks_signers) == 1
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "Rounds on {{ $labels.feeder }} have stopped, since too few replicas are signing. See `lowmere status`."
       - alert: LowmereClockProblem
         expr: min by (feeder) (lowmere_feeder_clock_problem) == 1
         for: 5m

@@ -31,6 +31,24 @@ tests:
         exp_samples:
           - {value: 1, labels: 'ALERTS{alertstate="firing", alertname="LowmereNoQuorum", severity="page"}'}
 
+  - name: a can't sign; after half an hour b is down too, and rounds stop
+    interval: 1m
+    input_series:
+      - {series: lowmere_quorum, values: 1x60}
+      - {series: 'lowmere_replica_voting{replica="a"}', values: 1x60}
+      - {series: 'lowmere_replica_signing{replica="a"}', values: 0x60}
+      - {series: 'lowmere_replica_voting{replica="b"}', values: 1x30 0x30}
+      - {series: 'lowmere_replica_signing{replica="b"}', values: 1x30 0x30}
+      - {series: 'lowmere_feeder_lacks_signers{feeder="f"}', values: 0x30 1x30}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 5m, exp_samples: []}
+      - expr: *firing
+        eval_time: 50m
+        exp_samples:
+          - {value: 1, labels: 'ALERTS{alertstate="firing", alertname="LowmereReplicaNotSigning", severity="ticket", replica="a"}'}
+          - {value: 1, labels: 'ALERTS{alertstate="firing", alertname="LowmereReplicaOut", severity="ticket", replica="b"}'}
+          - {value: 1, labels: 'ALERTS{alertstate="firing", alertname="LowmereRoundUnsigned", severity="page", feeder="f"}'}
+
   - name: a is in a bad way and b is well, and prices run out
     interval: 1m
     input_series:

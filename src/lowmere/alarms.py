@@ -61,6 +61,7 @@ class AlarmKind(StrEnum):
     NO_QUORUM = "no_quorum", ALARM
     NO_OWNER = "no_owner", ALARM
     ROUNDS_OVERDUE = "rounds_overdue", ALARM
+    ROUND_UNSIGNED = "round_unsigned", ALARM
     CLOCK_WRONG = "clock_wrong", ALARM
     NO_PRICES = "no_prices", ALARM
     RESTORE_UNFINISHED = "restore_unfinished", ALARM
@@ -69,6 +70,7 @@ class AlarmKind(StrEnum):
     # Replicas
     REPLICA_NOT_VOTING = "replica_not_voting", ALARM
     REPLICA_HAS_NO_WORKER = "replica_has_no_worker", ALARM
+    REPLICA_NOT_SIGNING = "replica_not_signing", ALARM
     REPLICA_SOFTWARE_DIFFERS = "replica_software_differs", ALARM
 
 

@@ -14,6 +14,7 @@ from lowmere.coop.keys import CoopKeys
 from lowmere.coordinator.config import read_replica_config
 from lowmere.coordinator.placement import Seat
 from lowmere.coordinator.presence import Beat
+from lowmere.coordinator.signing import run_signer
 from lowmere.coordinator.worker import Worker
 from lowmere.protocol.codec import encode
 from lowmere.protocol.orders import Orders
@@ -68,6 +69,7 @@ def test_a_round_opens_after_a_jump_only_if_other_clocks_agree_and_the_time_is_v
     monkeypatch.setattr("lowmere.coordinator.owner.time", wall)
     monkeypatch.setattr("lowmere.coordinator.presence.time", wall)
     monkeypatch.setattr("lowmere.coordinator.worker.Client", lambda *_: store)
+    monkeypatch.setattr("lowmere.coordinator.signing.Client", lambda *_: store)
 
     orders = Orders(clock_confirmed_s=SETTINGS.epoch_s + hours * 3600 if is_confirmed else None)
     store.put(layout.FeederKeys(workload.FEEDER_ID).orders, encode(orders))
@@ -77,7 +79,7 @@ def test_a_round_opens_after_a_jump_only_if_other_clocks_agree_and_the_time_is_v
             opened.append(entry.round)
 
     async def jump(config):
-        worker = asyncio.create_task(Worker(config, 0, clock, probe).run())
+        worker = asyncio.gather(Worker(config, 0, clock, probe).run(), run_signer(config, clock))
         await store.await_beats(30)
         wall.time = lambda: time.time() + hours * 3600
         store.error_s = hours * 3600 * others_jump_too

@@ -6,6 +6,7 @@ from msgspec.structs import replace
 from lowmere.coop.folders import Server, write_replica
 from lowmere.coop.keys import CoopKeys
 from lowmere.coordinator.config import read_replica_config
+from lowmere.coordinator.signing import run_signer
 from lowmere.coordinator.worker import Worker
 from lowmere.protocol.records import Decided
 from lowmere.protocol.settings import Timings
@@ -19,6 +20,7 @@ from tests.schedules import workload
 async def test_an_error_in_one_feeder_does_not_stop_the_workers_other_feeders(monkeypatch, tmp_path):
     store, decided = Store(), asyncio.Event()
     monkeypatch.setattr("lowmere.coordinator.worker.Client", lambda *_: store)
+    monkeypatch.setattr("lowmere.coordinator.signing.Client", lambda *_: store)
     roster = workload.roster(random.Random(0))
     settings = replace(SETTINGS, timings=Timings(upload_window_s=0.2, grace_s=0.1, beat_s=0.01))
     founding = Founding(settings, (replace(roster, feeder_id="bad"), replace(roster, feeder_id="good")))
@@ -32,8 +34,9 @@ async def test_an_error_in_one_feeder_does_not_stop_the_workers_other_feeders(mo
     with claim_ports() as port:
         server = Server("a", LOOPBACK, port, 1)
         path = write_replica(tmp_path / "a", CoopKeys.create(), founding, server, [server], LOOPBACK)
-        worker = Worker(read_replica_config(path), 0, SimulatedClock(settings.epoch_s), probe)
-        tasks = [asyncio.create_task(worker.run()), asyncio.create_task(decided.wait())]
+        config, clock = read_replica_config(path), SimulatedClock(settings.epoch_s)
+        replica = asyncio.gather(Worker(config, 0, clock, probe).run(), run_signer(config, clock))
+        tasks = [replica, asyncio.create_task(decided.wait())]
         done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
         tasks[0].cancel()
         await asyncio.wait(tasks[:1])

@@ -18,7 +18,7 @@ from lowmere.coordinator.monitoring.progress import Recorder
 from lowmere.coordinator.owner import Owner
 from lowmere.coordinator.placement import Seat
 from lowmere.coordinator.presence import Beat
-from lowmere.coordinator.signing import Signer
+from lowmere.coordinator.signing import Signer, read_credentials
 from lowmere.grid.arrays import pack
 from lowmere.grid.site import DAY
 from lowmere.protocol.codec import encode
@@ -30,7 +30,6 @@ from lowmere.store.catalogue import Founding, found
 from lowmere.store.client import Get, Put
 from lowmere.store.member.status import Link, Status
 from tests.coordinator.test_clock_jump import OWNER_KEY, SETTINGS
-from tests.protocol.world import REPLICA
 from tests.schedules import workload
 from tests.schedules.etcd import Etcd
 from tests.schedules.nodes import Disk
@@ -69,11 +68,12 @@ class Scene:
     def __init__(self, store, config):
         self.store, self.clock, self.tasks = store, SimulatedClock(QUICK.epoch_s), []
         self.monitor = Monitor(config, self.clock)
-        self.tasks.append(asyncio.create_task(Signer(store, self.clock, Disk(), lambda: REPLICA, int).run()))
+        self.own = read_credentials(config)
+        self.tasks.append(asyncio.create_task(Signer(store, self.clock, Disk(), lambda: self.own, int).run()))
 
     async def take_over(self):
         fence = self.store.put(OWNER_KEY, encode(SEATS[0]))
-        self.owner = Owner(ROSTER.feeder_id, fence, self.store, REPLICA, self.clock, None)
+        self.owner = Owner(ROSTER.feeder_id, fence, self.store, self.own, self.clock, None)
         self.recorder = Recorder(self.store, self.owner)
         self.tasks.append(asyncio.create_task(self.owner.run()))
         await self.owner.loaded.wait()

@@ -30,7 +30,7 @@ def list_replicas(
     config: OperatorToml = OPERATOR_TOML,
     json: Json = False,
 ) -> None:
-    """Show each replica's state and software. Exits with 0 only if every one votes and has a worker."""
+    """Show each replica's state and software. Exits with 0 only if all vote, sign and have a worker."""
     until_s = time.monotonic() + wait
     while True:
         try:

@@ -79,7 +79,8 @@ def _lines(health: "Health") -> Iterator[str]:
     for replica in health.replicas:
         workers = "" if replica.workers is None else f" Workers: {replica.workers}."
         software = f" Software: {replica.software}." if replica.software else ""
-        yield f"replica {replica.name}: {replica.sentence}{workers}{software}"
+        signing = {None: "", True: " Signing.", False: " NOT signing."}[replica.is_signing]
+        yield f"replica {replica.name}: {replica.sentence}{workers}{software}{signing}"
     if health.tariff_until_s:
         yield f"prices until {datetime.fromtimestamp(health.tariff_until_s, UTC):%Y-%m-%d %H:%M} UTC"
     for feeder in health.feeders:
@@ -102,7 +103,7 @@ def _feeder_lines(feeder: "FeederHealth") -> Iterator[str]:
         )
     if last := feeder.last:
         age = duration_in_words(last.age_s) + (" ago" if last.age_s > -MAX_SKEW_S else " in the FUTURE")
-        ending = "published" if last.published else "refused"
+        ending = "published" if last.published else "refused" if last.is_signed else "left UNSIGNED"
         yield f"  round {last.round} was {ending} {age}, with {last.checked} farms checked: {last.reason}"
         yield from (f"  named {site_id}: {reason}" for site_id, reason in last.named.items())
         if more := last.named_farms - len(last.named):

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import dataclasses
 import logging
 from collections.abc import Callable
 from pathlib import Path
@@ -21,6 +22,7 @@ from lowmere.protocol.replica_list import Credentials
 from lowmere.protocol.signer import NOTHING_TO_SIGN, Digest, LastSigned, Position, Sighting, vote_on
 from lowmere.store import layout
 from lowmere.store.client import Client, Get, Put, StoreUnavailable, unchanged, under, value_of
+from lowmere.store.member.disk import Disk
 from lowmere.store.votes import votes_in
 
 log = logging.getLogger(__name__)
@@ -74,8 +76,25 @@ def read_credentials(config: ReplicaConfig) -> Credentials:
     return Credentials(key, bytes.fromhex(config.cluster_key), replica_list)
 
 
+async def run_signer(config: ReplicaConfig, clock: Clock) -> None:
+    """A replica's signer, until it is cancelled. It goes by the highest list in the replica's folder."""
+    member, own, kept = config.member, read_credentials(config), config.kept_list()
+
+    def credentials() -> Credentials:
+        nonlocal own
+        if kept.refresh().number > own.replicas.number and kept.signed:
+            own = dataclasses.replace(own, replica_list=kept.signed)
+        return own
+
+    client = Client(member.local_client_url, member.tls.client())
+    try:
+        await Signer(client, clock, RecordFile(member.data_dir), credentials, Disk(member).era).run()
+    finally:
+        await client.close()
+
+
 class Signer:
-    """Votes on each write of each feeder's digest. A replica runs one, in its first worker."""
+    """Votes on each write of each feeder's digest. A replica runs one, in a process of its own."""
 
     def __init__(
         self,

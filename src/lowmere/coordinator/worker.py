@@ -21,7 +21,7 @@ from lowmere.coordinator.owner import Owner, Probe, read_clocks
 from lowmere.coordinator.placement import Seat
 from lowmere.coordinator.presence import DEAD_AFTER_BEATS, Presence, View
 from lowmere.coordinator.registrar import key_refusal, refusal
-from lowmere.coordinator.signing import RecordFile, Signer, read_credentials
+from lowmere.coordinator.signing import read_credentials
 from lowmere.errors import UserError
 from lowmere.protocol.codec import decode
 from lowmere.protocol.messages import Hello, Redirect, Rejected, Renew, Renewed, Welcome
@@ -94,10 +94,6 @@ class Worker:
                 tasks.create_task(self._meters.run())
                 tasks.create_task(record_progress(self._client, self.owners))
                 tasks.create_task(record_draws(self._client, self._clock, self.owners))
-                if self._seat.index == 0:
-                    record = RecordFile(self._config.member.data_dir)
-                    signer = Signer(self._client, self._clock, record, lambda: self._own, self._disk.era)
-                    tasks.create_task(signer.run())
                 while True:
                     await self._turn(tasks)
                     await asyncio.sleep(self._timings.beat_s)

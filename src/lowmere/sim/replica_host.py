@@ -12,6 +12,7 @@ from pathlib import Path
 from lowmere.coordinator.api.server import Api
 from lowmere.coordinator.config import ReplicaConfig, read_replica_config
 from lowmere.coordinator.replica import run_replica
+from lowmere.coordinator.signing import run_signer
 from lowmere.coordinator.worker import Worker
 from lowmere.logs import log_to_stderr
 from lowmere.protocol.records import Accepted, Decided, Entry, Sealed, Summed
@@ -42,7 +43,7 @@ POINTS: dict[tuple[type[Entry], bool], Point] = {
 class Directed:
     def __init__(self, director: Channel, tick: Tick) -> None:
         self.clock = MachineClock(tick.now_s)
-        self.worker: Worker | None = None  # unless this is the API's process
+        self.worker: Worker | None = None  # unless this is the API's process or the signer's
         self._director, self._released = director, asyncio.Event()
         self._obey(tick)
 
@@ -98,6 +99,10 @@ async def serve(address: str, replica: int, config: ReplicaConfig) -> None:
     await _under_director(address, replica, lambda by: Api(config, by.clock).run())
 
 
+async def sign(address: str, replica: int, config: ReplicaConfig) -> None:
+    await _under_director(address, replica, lambda by: run_signer(config, by.clock))
+
+
 async def _under_director(
     address: str, replica: int, body: Callable[[Directed], Coroutine[None, None, None]]
 ) -> None:
@@ -116,4 +121,4 @@ if __name__ == "__main__":
     replica_config = read_replica_config(Path(sys.argv[3]))
     log_to_stderr(replica_config.member.name)
     place = sys.argv[1], int(sys.argv[2])
-    run_replica(replica_config, partial(work, *place), partial(serve, *place))
+    run_replica(replica_config, partial(work, *place), partial(serve, *place), partial(sign, *place))

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from lowmere.protocol.codec import Malformed, decode
 from lowmere.protocol.messages import Signed, SignedReplicaList
-from lowmere.protocol.outcome import Outcome, signers, verify_earlier
+from lowmere.protocol.outcome import Outcome, signers, verify, verify_earlier
 from lowmere.protocol.records import Entry, Head
 from lowmere.protocol.replica_list import Credentials, verify_list
 from lowmere.protocol.settings import Settings
@@ -84,6 +84,15 @@ async def count_votes(log: FeederLog, keys: FeederKeys, head: Head | None, own: 
         if len(replicas.replicas) - len(refusals) < replicas.majority or loop.time() >= last_call_s:
             basis = _under_an_earlier_list(votes, head, own) or head.basis
             return Count(replace(head, basis=basis), refusals or ["the round has not begun"], unknown_s)
+
+
+def has_a_majority(votes: Sequence[Vote], head: Head, cluster_key: bytes) -> bool:
+    """Whether most replicas signed the head's outcome, by the replica list of any of their votes."""
+    for replica_list in {vote.replica_list for vote in votes}:
+        with contextlib.suppress(Malformed):
+            verify(signed_by(votes, head.outcome.body), verify_list(replica_list, cluster_key))
+            return True
+    return False
 
 
 def _under_an_earlier_list(votes: Sequence[Vote], head: Head, own: Credentials) -> Signed | None:

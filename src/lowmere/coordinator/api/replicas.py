@@ -25,7 +25,7 @@ Rule = Callable[[Peer, Lineup, Membership, Mapping[str, Status]], str | None]
 
 
 class Replicas(Struct, frozen=True):
-    settled: bool  # Every replica votes and has a worker, so the next step of a change may be taken.
+    settled: bool  # Every replica votes, signs and has a worker, so a change may take its next step.
     advice: str
     replicas: tuple[ReplicaHealth, ...]
     addresses: tuple[Peer, ...]
@@ -47,7 +47,7 @@ async def list_replicas(call: Call) -> Replicas:
         lineup = await Admin(call.client, lineup).lineup()
     found, kept = await _survey(member, lineup.peers), call.config.kept_list()
     replicas = tuple(each for each in replicas if lineup.named(each.name))
-    working = {each.name for each in replicas if each.workers and each.state == "voting"}
+    working = {each.name for each in replicas if each.workers and each.is_signing}
     voting = {
         name
         for name, each in found.items()

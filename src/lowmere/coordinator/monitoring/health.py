@@ -35,6 +35,7 @@ class ReplicaHealth(Struct, frozen=True):
     software: str = ""
     size_bytes: int = 0  # of its copy of the store
     expires_s: float | None = None  # its certificate
+    is_signing: bool | None = None  # It has voted on each feeder's last outcome; unknown without a quorum.
 
 
 class OrdersInForce(Struct, frozen=True):
@@ -47,7 +48,7 @@ class LastRound(Struct, frozen=True):
     round: int
     start_s: float
     age_s: float  # real seconds since it was decided
-    published: bool
+    published: bool  # It passed the check, and is signed.
     reason: str
     counted: int
     checked: int
@@ -59,6 +60,7 @@ class LastRound(Struct, frozen=True):
     named_farms: int  # how many in all
     attempts: int
     turnaround_s: float  # from when uploads were due until the decision
+    is_signed: bool = True  # by a majority of the replicas. If not, no farm has its outcome.
 
 
 class FeederHealth(Struct, frozen=True):
@@ -78,10 +80,11 @@ class FeederHealth(Struct, frozen=True):
     other_software: int  # farms that run a version that no replica runs
     clock_problem: str = ""  # why a clock keeps its rounds from running, and what to do
     live: LiveDraw | None = None  # None if it has no meter, so that its draw is not measured
+    lacks_signers: bool = False  # Its rounds have stopped, until most replicas sign or refuse the last.
 
     @property
     def is_running(self) -> bool:
-        return bool(self.owner) and not self.overdue and not self.clock_problem
+        return bool(self.owner) and not (self.overdue or self.clock_problem or self.lacks_signers)
 
 
 class FeederDetail(Struct, frozen=True):
@@ -163,6 +166,9 @@ def find_alarms(health: Health, gap: Gap) -> Iterator[Alarm]:
         elif not replica.workers:
             text = f"{replica.name}: no worker is fit to own a feeder. Check its clock, its disk and its log."
             yield Alarm(AlarmKind.REPLICA_HAS_NO_WORKER, text)
+        if replica.state == "voting" and replica.is_signing is False:
+            text = f"{replica.name}: it is not signing outcomes. Check its log, its disk and its clock."
+            yield Alarm(AlarmKind.REPLICA_NOT_SIGNING, text)
     for feeder in feeders:
         yield from _about(feeder, _troubles(feeder))
     if health.tariff_until_s is None:
@@ -188,6 +194,8 @@ def _stoppages(feeder: FeederHealth) -> Iterator[Alarm]:
         yield Alarm(AlarmKind.CLOCK_WRONG, feeder.clock_problem)
     if not feeder.owner:
         yield Alarm(AlarmKind.NO_OWNER, "it has no owner")
+    elif feeder.lacks_signers and not feeder.clock_problem:
+        yield Alarm(AlarmKind.ROUND_UNSIGNED, "rounds have stopped, since too few replicas are signing")
     elif feeder.overdue and not feeder.clock_problem:
         yield Alarm(AlarmKind.ROUNDS_OVERDUE, f"rounds are not being decided. See the log of {feeder.owner}")
 

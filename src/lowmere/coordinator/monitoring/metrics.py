@@ -31,12 +31,14 @@ REPLICA: Gauges[ReplicaHealth] = {
     "voting": ("1 if it answers, has caught up and votes.", lambda replica: replica.state == "voting"),
     "leader": ("1 if it leads the store.", lambda replica: replica.is_leader),
     "workers": ("Workers that are fit to own a feeder.", lambda replica: replica.workers),
+    "signing": ("1 if it has voted on each feeder's last outcome.", lambda replica: replica.is_signing),
     "store_bytes": ("The size of its copy of the store.", lambda replica: replica.size_bytes or None),
     "certificate_expiry_timestamp_seconds": ("When its certificate ends.", lambda replica: replica.expires_s),
 }
 FEEDER: Gauges[FeederHealth] = {
     "owned": ("1 if a live worker owns it.", lambda feeder: feeder.owner is not None),
     "overdue": ("1 if two rounds should have been decided since the last.", lambda feeder: feeder.overdue),
+    "lacks_signers": ("1 if its rounds wait for a majority to sign.", lambda feeder: feeder.lacks_signers),
     "clock_problem": (
         "1 if a clock keeps its rounds from running.",
         lambda feeder: bool(feeder.clock_problem),

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import math
 import time
+from collections import Counter
 from collections.abc import Sequence
 from typing import NamedTuple, TypeVar
 
@@ -29,6 +30,7 @@ from lowmere.coordinator.monitoring.health import (
 from lowmere.coordinator.monitoring.live_draw import DrawRecord, LiveDraw, interval_means, live_draw
 from lowmere.coordinator.monitoring.onlooker import Onlooker
 from lowmere.coordinator.monitoring.progress import Progress, Roll
+from lowmere.coordinator.monitoring.signatures import LOOK_S, VOTE_S, VoteWatch
 from lowmere.coordinator.placement import Seat
 from lowmere.coordinator.presence import timings_for
 from lowmere.grid.arrays import unpack
@@ -37,6 +39,7 @@ from lowmere.grid.site import DAY
 from lowmere.protocol.codec import decode
 from lowmere.protocol.farm import CONTACT_ROUNDS
 from lowmere.protocol.orders import Orders
+from lowmere.protocol.records import Head
 from lowmere.protocol.settings import Prices, Settings
 from lowmere.store import layout
 from lowmere.store.client import Client, Get, Item, StoreUnavailable, revision_of, under, value_of
@@ -44,6 +47,7 @@ from lowmere.store.feeder_log import Tip, count_evidence, last_outcome, read_evi
 from lowmere.store.gap import Gap, gap_in
 from lowmere.store.member.lineup import current_peers
 from lowmere.store.member.status import Link, Status
+from lowmere.store.votes import has_a_majority, votes_in
 
 T = TypeVar("T")
 
@@ -71,10 +75,11 @@ class Monitor:
         self._clients: dict[str, Client] = {}
         self._stack = contextlib.AsyncExitStack()
         self._stack.push_async_exit(self._link)
-        self._onlooker = Onlooker()
+        self._onlooker, self._votes = Onlooker(), VoteWatch()
+        self._kept, self._cluster_key = config.kept_list(), bytes.fromhex(config.cluster_key)
         self._lock = asyncio.Lock()
         self._health: Health | None = None
-        self._looked_s = -math.inf
+        self._looked_s = self._patient_until_s = -math.inf
         self._source = self._member.local_client_url  # the member that last answered
         self._endings: dict[str, _Ending] = {}
         self._draws: dict[str, DrawRecord] = {}
@@ -129,10 +134,22 @@ class Monitor:
     async def _with_quorum(self, client: Client, replicas: Sequence[ReplicaHealth]) -> Health:
         settings, sizes, gap, notice = await _read_settings(client)
         live = await self._onlooker.live(client, timings_for(settings, sizes).beat_s)
+        listed, up = self._kept.refresh(), {each.name for each in replicas if each.state == "voting"}
+        self._patient_until_s = time.monotonic() + VOTE_S  # for signatures, of all feeders together
+        missing = [each for each in await self._votes.missing(client, listed, up) if each.feeder_id in sizes]
         replicas = tuple(
-            replace(each, workers=sum(seat.replica == each.name for seat in live)) for each in replicas
+            replace(
+                each,
+                workers=sum(seat.replica == each.name for seat in live),
+                is_signing=each.name in up and all(vote.replica != each.name for vote in missing),
+            )
+            for each in replicas
         )
-        feeders = await self._feeders(client, settings, sizes, live, replicas, gap)
+        unvoted, spare = Counter(each.feeder_id for each in missing), len(listed.replicas) - listed.majority
+        feeders = tuple(
+            replace(each, lacks_signers=unvoted[each.feeder_id] > spare and not _is_signed(each))
+            for each in await self._feeders(client, settings, sizes, live, replicas, gap)
+        )
         now_s = self._clock.now_s()
         health = Health(
             running=not gap.is_restoring and all(each.is_running for each in feeders),
@@ -210,9 +227,10 @@ class Monitor:
 
     async def _ending(self, client: Client, feeder_id: str, round: int) -> _Ending | None:
         known = self._endings.get(feeder_id)
-        if known and known.last.round == round:
+        if known and known.last.round == round and known.last.is_signed:
             return known
-        (heads,) = await client.read(Get(layout.FeederKeys(feeder_id).head))
+        keys = layout.FeederKeys(feeder_id)
+        heads, is_signed = await self._signed_head(client, keys, may_wait=not known or known.last.is_signed)
         if not heads:
             return None
         outcome = last_outcome(heads[0].value)
@@ -224,7 +242,7 @@ class Monitor:
             round=evidence.round,
             start_s=evidence.start_s,
             age_s=0.0,
-            published=evidence.version is not None,
+            published=evidence.version is not None and is_signed,
             reason=verdict.reason,
             counted=len(evidence.counted),
             checked=len(evidence.checked),
@@ -236,13 +254,27 @@ class Monitor:
             named_farms=len(evidence.named),
             attempts=evidence.attempts,
             turnaround_s=evidence.decided_s - evidence.uploads_due_s,
+            is_signed=is_signed,
         )
-        version = evidence.version or outcome.version
-        refusals = 0 if last.published else await count_evidence(client, feeder_id, version + 1, last.round)
+        version = (evidence.version or outcome.version) if is_signed else evidence.base_version
+        refusals = 0 if evidence.version else await count_evidence(client, feeder_id, version + 1, last.round)
         self._endings[feeder_id] = _Ending(
             last, evidence.decided_s, version, refusals, bool(evidence.measured_kw)
         )
         return self._endings[feeder_id]
+
+    async def _signed_head(
+        self, client: Client, keys: layout.FeederKeys, *, may_wait: bool
+    ) -> tuple[list[Item], bool]:
+        """A feeder's head, and whether a majority has signed it. It may have been stored just now."""
+        while True:
+            heads, votes = await client.read(Get(keys.head), under(keys.votes))
+            head = value_of(heads, Head, None)
+            if not head or head.withdrawn_from or has_a_majority(votes_in(votes), head, self._cluster_key):
+                return heads, True
+            if not may_wait or time.monotonic() >= self._patient_until_s:
+                return heads, False
+            await asyncio.sleep(LOOK_S)
 
     async def _tariff_until_s(self, client: Client, interval: int, notice: int) -> float | None:
         if not self._tariff or self._tariff[0] != (interval, notice):
@@ -270,6 +302,10 @@ async def _read_settings(client: Client) -> tuple[Settings, dict[str, int], Gap,
         raise StoreUnavailable("the cluster is still being founded")
     revision = revision_of(notice)
     return decode(settings[0].value, Settings), decode(sizes[0].value, dict[str, int]), gap_in(gap), revision
+
+
+def _is_signed(feeder: FeederHealth) -> bool:
+    return feeder.last is not None and feeder.last.is_signed
 
 
 def _by_feeder(items: Sequence[Item], kind: type[T]) -> dict[str, T]:

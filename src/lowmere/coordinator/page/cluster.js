@@ -25,13 +25,14 @@ export function showCluster(health) {
   );
 }
 
-function replicaEntry({ name, state, sentence: said, workers, is_leader, software }) {
+function replicaEntry({ name, state, sentence: said, workers, is_signing, is_leader, software }) {
   const isIdle = state === "voting" && workers === 0;
-  const level = isIdle ? "warn" : (REPLICA_LEVELS[state] ?? "bad");
+  const cantSign = state === "voting" && is_signing === false;
+  const level = cantSign ? "bad" : isIdle ? "warn" : (REPLICA_LEVELS[state] ?? "bad");
   const facts = [is_leader && "leader", workers !== null && count(workers, "worker"), software];
   return h(
     "li",
-    h("p.row", h("b", name), h(`span.state.${level}`, state.replace("_", " "))),
+    h("p.row", h("b", name), h(`span.state.${level}`, cantSign ? "not signing" : state.replace("_", " "))),
     h("p.note", state === "voting" ? facts.filter(Boolean).join(" · ") : withCode(said)),
   );
 }

@@ -62,8 +62,8 @@ function showSafety({ feeder, latest, caps }) {
     h(`p.verdict.state.${level}`, words),
     last?.alarms.map((alarm) => h("p.bad", sentence(alarm.text))),
     last &&
-      h("p", `Round ${last.round} was ${last.published ? "published" : "refused"}. ${sentence(last.reason)}`),
-    last && !last.published && h("p", `Version ${version} stays active, within the refusal's limit.`),
+      h("p", `Round ${last.round} was ${endingOf(last)}. ${sentence(last.reason)}`),
+    last?.is_signed && !last.published && h("p", `Version ${version} stays active, within the refusal's limit.`),
     last &&
       h(
         "p.note",
@@ -235,4 +235,9 @@ function showRounds({ feeder, rounds, why }) {
     h("div.strip", rounds.toReversed().map(mark)),
     h("div.scroll", h("table", h("thead", h("tr", head)), h("tbody", rounds.map(row)))),
   );
+}
+
+function endingOf({ published, is_signed }) {
+  if (!is_signed) return "left unsigned, so no farm has it";
+  return published ? "published" : "refused";
 }

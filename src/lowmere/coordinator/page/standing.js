@@ -24,10 +24,12 @@ function isOver(now) {
   return now?.draw_kw > now?.cap_kw && (now.mean_kw > now.cap_kw || now.draw_kw > WELL_OVER * now.cap_kw);
 }
 
-export function standing({ last, owner, overdue, clock_problem, refusals, orders, in_fallback, farms, live }) {
+export function standing(feeder) {
+  const { last, owner, overdue, clock_problem, refusals, orders, in_fallback, farms, live } = feeder;
   if (live?.breaches.length) return is("bad", "Cap breached");
   if (isOver(live?.now)) return is("bad", "Over the cap now");
   if (clock_problem) return is("bad", "Stopped: check the clocks");
+  if (feeder.lacks_signers) return is("bad", "Stopped: too few replicas sign");
   if (live?.alarms.length) return is("bad", "Meter fault");
   if (last?.alarms.length) return is("bad", "Alarm");
   if (!owner || overdue) return is("bad", "Not being checked");
@@ -35,6 +37,7 @@ export function standing({ last, owner, overdue, clock_problem, refusals, orders
   if (orders.to_share) return is("warn", "Held to shares");
   if (orders.paused) return is("warn", "Paused");
   if (!last) return is("unknown", "Not checked yet");
+  if (!last.is_signed) return is("warn", "Last round unsigned");
   if (!last.published) return is("warn", "Last round refused");
   if (in_fallback > MANY_IN_FALLBACK * farms) return is("warn", `${count(in_fallback, "farm")} in fallback`);
   if (last.named_farms) return is("warn", `${count(last.named_farms, "farm")} named`);

@@ -1,0 +1,103 @@
+"""Three real replicas: one is down, and another has a hung process or can't write what it has signed (P6)."""
+
+import contextlib
+import ssl
+import time
+import urllib.request
+from pathlib import Path
+
+import msgspec
+import psutil
+import pytest
+
+from lowmere.coordinator.config import read_replica_config
+from tests.deployment.coop import Coop, eventually, running_coop
+from tests.deployment.farms import running_farms
+from tests.deployment.test_backup import Watch
+
+pytestmark = pytest.mark.cluster
+
+
+def status(coop: Coop) -> dict:
+    return msgspec.json.decode(coop.run("status", "--json").stdout)
+
+
+def alarms(coop: Coop, kind: str) -> list[str]:
+    return [each["text"] for each in status(coop)["alarms"] if each["kind"] == kind]
+
+
+def metrics(coop: Coop) -> str:
+    request = urllib.request.Request(
+        f"{coop.servers[0].api_url}/metrics", headers={"Authorization": f"Bearer {coop.token}"}
+    )
+    with urllib.request.urlopen(request, context=ssl.create_default_context(cafile=coop.trusted)) as answer:
+        return answer.read().decode()
+
+
+def children_by_port(coop: Coop, number: int) -> dict[int | None, psutil.Process]:
+    """A replica's worker, API and signer, by the port that each listens on. The signer has none."""
+    return {
+        next((each.laddr.port for each in child.net_connections() if each.status == "LISTEN"), None): child
+        for child in psutil.Process(coop.replicas[number].pid).children()
+        if "--multiprocessing-fork" in child.cmdline()
+    }
+
+
+@contextlib.contextmanager
+def hung(process: psutil.Process):
+    process.suspend()
+    try:
+        yield
+    finally:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            process.resume()
+
+
+def stop(coop: Coop, number: int) -> None:
+    coop.replicas[number].terminate()
+    coop.replicas[number].wait()
+
+
+def test_rounds_go_on_with_one_replica_down_when_anothers_worker_or_signer_hangs(tmp_path):
+    with running_coop(tmp_path, replicas=3, round_s=4) as coop, running_farms(coop) as farms:
+        watch = Watch(farms)
+        watch.all_pass(0)
+        coop.ask("replicas", "list", "--wait=120")
+        children = children_by_port(coop, 1)
+        with hung(children[read_replica_config(coop.configs[1]).farm_port]):
+            stop(coop, 2)
+            watch.all_pass(coop.settings.round_at(time.time()) + 1)
+            assert not alarms(coop, "replica_not_signing")
+        with hung(children[None]):
+            watch.all_pass(coop.settings.round_at(time.time()) + 1)
+            assert not children[None].is_running()
+
+
+def test_a_replica_that_cant_write_what_it_signs_is_named_and_an_unsigned_round_is_not_published(tmp_path):
+    with running_coop(tmp_path, replicas=3, round_s=4) as coop, running_farms(coop) as farms:
+        watch = Watch(farms)
+        watch.all_pass(0)
+        coop.ask("replicas", "list", "--wait=120")
+        assert [each["is_signing"] for each in status(coop)["replicas"]] == [True] * 3
+        record = Path(read_replica_config(coop.configs[1]).member.data_dir, "signed.json")
+        while not record.is_dir():
+            record.unlink()
+            with contextlib.suppress(FileExistsError):
+                record.mkdir()
+        watch.all_pass(coop.settings.round_at(time.time()))
+        (alarm,) = eventually(lambda: alarms(coop, "replica_not_signing"))
+        assert alarm.startswith("replica-1:") and status(coop)["running"]
+        assert 'lowmere_replica_signing{replica="replica-1"} 0.0' in metrics(coop)
+        assert coop.run("replicas", "list").returncode == 1
+
+        stop(coop, 2)
+        eventually(lambda: alarms(coop, "round_unsigned"))
+        (feeder,), shown = status(coop)["feeders"], coop.run("status")
+        assert feeder["version"] == max(farm.machine.version for farm in farms) < feeder["last"]["round"]
+        assert not feeder["last"]["published"] and not feeder["last"]["is_signed"]
+        assert shown.returncode == 3 and "was left UNSIGNED" in shown.stdout
+        assert 'lowmere_feeder_lacks_signers{feeder="feeder"} 1.0' in metrics(coop)
+
+        record.rmdir()
+        watch.all_pass(feeder["last"]["round"])
+        eventually(lambda: status(coop)["running"] and not alarms(coop, "replica_not_signing"))
