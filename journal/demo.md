@@ -27,7 +27,7 @@ Studies of 27 rounds with a meter and no faults file, seeds 0 to 9. None of them
 | spiky, 24 farms | fa53da0 | 0.62 to 0.94 | −11% to +17% | 3 to 14 of 22 |
 | spiky, 40 farms | 05b188e | 0.77 to 0.93 | −6% to +18% | 5 to 20 of 37 |
 
-The demo is the spiky fleet of 24 with seed 1, **the best of its ten**. On two of the ten, the fixed limits saved more that evening.
+The demo is the spiky fleet of 24 with seed 1, **the best of its ten** at fa53da0. On two of the ten, the fixed limits saved more that evening.
 I took the spiky fleet because it needs the meter, and because on the dairy fleet whole shares were always safe.
 
 | the demo's fleet and faults, at fa53da0 | Lowmere | safe fixed limits | farms that saved more, and less |
@@ -43,6 +43,13 @@ With no meter, a feeder this small and spiky does better on fixed limits, if it 
 
 At that commit the demo also loses the hour from 22:00. Four farms stop hearing the signal as the round begins, and the draw falls from
 1,076 to 714 kW. That could be a failing meter, so the owner withdraws the signal until the farms' sum bears the meter out.
+
+### Measured again at 5bbb930
+
+An independent check ran the ten seeds as studies, this time with the demo's faults. Against safe fixed limits they saved −4.5, −0.5,
++0.4, +6.1, +6.3, **+12.7 (the demo)**, +13.4, +14.4, +16.5 and +22.6%, and none breached. So the demo's seed, chosen as the best, is
+now the fifth of ten, a little above the median of +9.5%. On three of the ten there is no gain to see. Over 13 days, seeds 0 to 3 gained
+15, 61, 14 and 20%: there the demo's seed, which the tutorial uses too, is the outlier.
 
 ## Time
 

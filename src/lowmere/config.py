@@ -1,11 +1,13 @@
 """Reading a TOML config into its type."""
 
 import contextlib
+import re
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Annotated, TypeVar
 
 import msgspec
+from msgspec.inspect import LiteralType, StructType, Type, UnionType, type_info
 
 from lowmere.errors import UserError
 
@@ -22,8 +24,31 @@ def read_config(path: Path, kind: type[T]) -> T:
         return msgspec.toml.decode(path.read_bytes(), type=kind)
     except PermissionError as error:
         raise BadConfig(f"{path}: {error.strerror}; run this as the file's owner (sudo -u USER)") from None
+    except msgspec.ValidationError as error:
+        raise BadConfig(f"{path}: {explain(error, kind)}") from None
     except (OSError, msgspec.DecodeError, ValueError, RecursionError) as error:
         raise BadConfig(f"{path}: {str(error).replace('`$.', '`')}") from None
+
+
+def explain(error: msgspec.ValidationError, kind: object, table: str = "") -> str:
+    """The error as a sentence that names the key, within `table`, and its choices if it has a fixed few."""
+    sentence = str(error)
+    found = re.fullmatch(r"Invalid enum value (.*) - at `\$\.([\w.]+)`", sentence, re.DOTALL)
+    if found and (choices := _choices(type_info(kind), found[2].split("."))):
+        sentence = f"`$.{found[2]}`: found {found[1]}; expected {' or '.join(map(repr, choices))}"
+    return sentence.replace("`$.", f"`{table}." if table else "`")
+
+
+def _choices(kind: Type, keys: list[str]) -> list[object]:
+    match kind:
+        case UnionType():
+            return [choice for each in kind.types for choice in _choices(each, keys)]
+        case StructType() if keys:
+            fields = (each.type for each in kind.fields if each.encode_name == keys[0])
+            return [choice for each in fields for choice in _choices(each, keys[1:])]
+        case LiteralType():
+            return list(kind.values)
+    return []
 
 
 @contextlib.contextmanager

@@ -1,4 +1,4 @@
-"""Checks of a tariff for gaps and for prices that can't be per kWh. Files and the API share them.
+"""Checks of a tariff for gaps, wrong units, swapped columns and past dates. Files and the API share them.
 
 A tariff names no currency, so its prices are judged against `usual_price`: roughly what a kWh costs. A spike
 differs from a wrong unit in how long it lasts.
@@ -70,6 +70,34 @@ def find_wrong_unit(rows: Sequence[PriceRow], usual_price: float, way_through: s
             )
             return TariffProblem(row.row, column, sentence)
     return None
+
+
+def find_swap(rows: Sequence[PriceRow]) -> TariffProblem | None:
+    """The first row where exporting pays more than importing costs, if most rows are like that."""
+    # A negative import price is under a fixed export price with no mistake.
+    upside_down = [row for row in rows if row.export_price > row.import_price >= 0]
+    if 2 * len(upside_down) <= len(rows):
+        return None
+    row = upside_down[0]
+    sentence = (
+        f"found {row.export_price:g}; expected at most the import_price of {row.import_price:g}. It is the "
+        f"higher in {len(upside_down)} of {len(rows)} quarter-hours. Are the two columns swapped?"
+    )
+    return TariffProblem(row.row, "export_price", sentence)
+
+
+def find_all_past(rows: Sequence[PriceRow], now: int) -> TariffProblem | None:
+    """The last row, if even that is over a day before the interval `now`. `rows` is in order.
+
+    Farms train on the last day's prices, so those may be loaded or corrected alone.
+    """
+    if (last := rows[-1]).interval >= (earliest := now - 24 * _PER_HOUR):
+        return None
+    sentence = (
+        f"found {when(last.interval)} as the latest time; expected prices for {when(earliest)} or later. "
+        "Is it an old file, or is the year wrong?"
+    )
+    return TariffProblem(last.row, "time", sentence)
 
 
 def spike_warning(rows: Sequence[PriceRow], usual_price: float) -> str:

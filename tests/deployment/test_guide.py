@@ -66,6 +66,7 @@ class Deployment:
             (farm.home / "driver.toml").write_bytes(msgspec.toml.encode({"driver": driver}))
             shutil.copy(self.engineer.home / "meter.csv", farm.home)
             farm.follow("6. At each farm", 1)
+            farm.follow("6. At each farm", 3)  # It goes live.
             self.running[name] = farm.start("lowmere-farm")
             if name == "ash":  # It compiles for all of them.
                 eventually(lambda: self.live("ash"), within_s=600)

@@ -127,7 +127,6 @@ def start_farm(farm: Container, token: str, history: bytes) -> None:
     farm.must(f"TOKEN={token}\n" + script("6. At each farm"))
     farm.write("driver.toml", DRIVER)
     farm.write("meter.csv", history)
-    farm.must("sudo sed -i 's/^shadow = false/shadow = true/' /var/lib/lowmere-farm/farm.toml")
     farm.must(script("6. At each farm", 1))
 
 

@@ -61,6 +61,8 @@ def sent(monkeypatch):
         (([price / 10 for price in DAY_AHEAD],), "row 2, column import_price: 6.2 at .* in cents"),
         (([0.2] * 240 + [18] * 24 + [0.2] * 240,), "row 242, column import_price: 18 at .* in cents"),
         (([0.2] * 24, None, 5), "row 2, column export_price: 5 at .* in cents"),
+        (([0.05] * 24, None, 0.3), "row 2, column export_price: found 0.3; expected at most .* swapped"),
+        (([0.3] * 2, [-8761, -8760]), "row 3, column time: found .* expected prices for .* old file"),
         (([0.2, -500, 0.2],), "row 3, column import_price: -500 at .* per MWh"),
     ],
 )
@@ -86,6 +88,17 @@ def test_real_prices_load(tmp_path, sent, prices):
     assert {each["import_price"] for each in sent[0]} == set(prices)
 
 
+def test_a_feed_in_tariff_and_old_prices_load_if_the_operator_insists(tmp_path, sent):
+    load(write(tmp_path, [0.05] * 2, [-49, -48], 0.3), insist=True)
+    assert len(sent) == 1
+
+
+def test_a_date_in_another_format_is_named_with_the_one_expected(tmp_path):
+    (tmp_path / "t.csv").write_text("time,import_price,export_price\n03/01/2027,0.3,0.05\n")
+    with pytest.raises(UserError, match="row 2, column time: '03/01/2027' is not a time like 2025-03-03"):
+        load(tmp_path / "t.csv")
+
+
 def test_a_larger_usual_price_moves_the_limits_and_keeps_them(tmp_path, sent):
     load(write(tmp_path, [31] * 24), usual_price=30)
     with pytest.raises(UserError, match="per MWh"):
@@ -95,13 +108,15 @@ def test_a_larger_usual_price_moves_the_limits_and_keeps_them(tmp_path, sent):
 
 @pytest.mark.cluster
 def test_the_api_refuses_the_same_and_has_the_same_ways_through(coop):
-    def post(quarters, price, query=""):
-        body = [{"time": time_at(NOW + n), "import_price": price, "export_price": 0} for n in quarters]
+    def post(quarters, price, query="", sold=0):
+        body = [{"time": time_at(NOW + n), "import_price": price, "export_price": sold} for n in quarters]
         return ask(coop.operator, "POST", f"/api/v1/tariff{query}", body, into=dict)["message"]
 
     for arguments, words in [
         (([0, 1, 40], 0.2), "row 3, `time`: there are no prices .* allow_gaps"),
         ((range(96), 85), "row 1, `import_price`: 85 at .* per MWh"),
+        ((range(96), 0.05, "", 0.3), "row 1, `export_price`: .* swapped.* insist=true"),
+        ((range(-299, -203), 0.2), "row 96, `time`: .* old file.* insist=true"),
         ((range(96), 85, "?usual_price=nan"), "bad usual_price"),
     ]:
         with pytest.raises(UserError, match=words):

@@ -165,3 +165,8 @@ async def test_the_trace_driver_plays_its_file_and_its_battery_stops_by_itself(t
         assert await driver.read() == approx((25, 5, 0, 100 + 0.95 * 40 / 8, ""))
         clock.seconds = 900
         assert math.isnan((await driver.read()).grid_kw)
+
+
+def test_a_wrong_unit_is_named_with_its_choices():
+    with pytest.raises(BadConfig, match=r"`driver\.grid\.unit`: found 'w'; expected 'W' or 'kW'"):
+        driver_for({"kind": "mqtt", "host": "broker", "grid": {"topic": "grid", "unit": "w"}})

@@ -4,6 +4,7 @@ from collections import deque
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 from pytest import approx
 
 from lowmere.farm.disk import Disk
@@ -186,3 +187,17 @@ async def test_a_save_that_fails_is_shown_until_one_works(rig, monkeypatch):
     assert "disk" not in await troubles(rig)
     await rig.run(3)
     assert not await troubles(rig)
+
+
+@pytest.mark.parametrize(("times", "is_fault"), [(1000, True), (10, False)], ids=["watts", "outgrown"])
+async def test_a_meter_in_watts_is_a_lasting_fault_but_an_outgrown_connection_is_not(
+    tmp_path, times, is_fault
+):
+    rig = Rig(tmp_path, shadow=True)
+    rig.config = replace(rig.config, site=replace(SITE, import_kw=69.0, export_kw=69.0))
+    await rig.boot()
+    rig.publish()
+    rig.spoil = lambda sample: sample._replace(grid_kw=times * sample.grid_kw)
+    await rig.run(300)
+    assert ("20000 kW is impossible on a connection of 69 kW" in str(await troubles(rig))) == is_fault
+    assert ("meter" in rig.program.loop.troubles) == is_fault

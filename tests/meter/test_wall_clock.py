@@ -101,6 +101,8 @@ class MeteredCoop(Founded):
         self.ask("farms", "invite", "--all", "tokens.csv")
         for name, token in list(csv.reader((self.folder / "tokens.csv").read_text().splitlines()))[1:]:
             config = self.ask("farm", "join", token, "--out", name)["config"]
+            path = self.folder / config
+            path.write_text(path.read_text().replace("shadow = true", "shadow = false"))
             self._append(config, driver=self.devices[name].driver_table)
             self.ask("farm", "import", config, "meter.csv")
             self.start("farm", "run", config)

@@ -6,7 +6,18 @@ from typing import Annotated
 
 import typer
 
-from lowmere.cli.simulate import FaultsFile, FleetFolder, Out, Rounds, Rule, Seed, print_page, print_result
+from lowmere.cli.inputs import Insist, reviewed_fleet
+from lowmere.cli.simulate import (
+    FaultsFile,
+    FleetFolder,
+    Out,
+    Rounds,
+    Rule,
+    Seed,
+    print_page,
+    print_result,
+    telling_what_is_left,
+)
 
 
 class Role(StrEnum):
@@ -34,11 +45,11 @@ def direct(
     beat: Annotated[float, typer.Option(min=0.01, help="Between a worker's signs of life.")] = 0.25,
     shortest_round: Annotated[float, typer.Option(min=0, help="Real seconds that an hour lasts.")] = 0.0,
     longest_round: Annotated[float, typer.Option(min=0.01, help="Then move on with no outcome.")] = 60.0,
+    insist: Insist = False,
 ) -> None:
     """Pace a simulation whose replicas and farms are started with `lowmere part`, on any machines."""
     from lowmere.coop.folders import Server
     from lowmere.fleet.faults import NO_FAULTS, read_faults
-    from lowmere.fleet.folder import read_fleet
     from lowmere.logs import log_to_stderr
     from lowmere.protocol.settings import Timings
     from lowmere.sim.apart.director import Pace
@@ -51,14 +62,16 @@ def direct(
         for number, each in enumerate(replica)
     )
     layout = Layout(*_address(listen, "--listen"), servers, farm_parts, farms_per_process)
-    farms = read_fleet(fleet)
+    farms = reviewed_fleet(fleet, insist)
     planned = read_faults(faults, farms, len(servers)) if faults else NO_FAULTS
     timings = Timings(upload_window, check_window, grace, patience, beat)
     plan = Plan(rounds or farms.rounds, rule, seed, history, timings, Pace(shortest_round, longest_round))
     log_to_stderr("director")
     direction = Direction(farms, out, layout, plan, planned)
-    print_page(out)
-    print_result(direction.run(), farms, planned, plan.rounds, out)
+    print_page(direction.folder.path)
+    with telling_what_is_left(direction.folder):
+        result = direction.run()
+    print_result(result, farms, planned, plan.rounds, out)
 
 
 def part(

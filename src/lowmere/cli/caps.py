@@ -5,6 +5,7 @@ from typing import Annotated, Any
 
 import typer
 
+from lowmere.cli.inputs import Insist, insisting
 from lowmere.cli.remote import OPERATOR_TOML, Json, OperatorToml, ask, feeder_path, order, segment, show
 from lowmere.errors import UserError
 
@@ -17,12 +18,13 @@ def add(
     kw: float,
     start: Annotated[str | None, typer.Option(help="Such as 2027-06-01T17:00Z. Now, if left out.")] = None,
     end: Annotated[str | None, typer.Option(help="Until it is cancelled, if left out.")] = None,
+    insist: Insist = False,
     config: OperatorToml = OPERATOR_TOML,
     json: Json = False,
 ) -> None:
     """Lower a feeder's cap, now or later. Shares scale with it. Times without an offset are UTC."""
     cap = {"cap_kw": kw, "start": _time(start, "--start"), "end": _time(end, "--end")}
-    order(config, json, "POST", f"{feeder_path(feeder)}/caps", cap)
+    order(config, json, "POST", insisting(f"{feeder_path(feeder)}/caps", insist), cap)
 
 
 @caps.command("list")

@@ -34,13 +34,17 @@ def join(
     driver_step = (
         "check the [driver] table that was already in" if config.driver else "add a [driver] table to"
     )
+    shadow_step = (
+        "\nIt starts in shadow mode, and commands nothing. After the checks before going live, "
+        "set `shadow = false` and restart it."
+    ) * config.shadow
     show(
         {"site_id": config.site.site_id, "feeder_id": config.feeder_id, "config": str(path)},
         json,
         f"{config.site.site_id} has joined feeder {config.feeder_id}. Delete the token.\n"
         f"It is listed with a battery of {site.battery.kwh:g} kWh and {site.battery.kw:g} kW, and a "
         f"connection of {site.import_kw:g} kW in and {site.export_kw:g} kW out. Check those.\n"
-        f"Next, {driver_step} {path}, and start `lowmere farm run {path}`.",
+        f"Next, {driver_step} {path}, and start `lowmere farm run {path}`.{shadow_step}",
     )
 
 

@@ -41,6 +41,7 @@ def account_text(account: Account) -> str:
     if account.shadow:
         lines.append(
             "Shadow mode: the battery is not commanded. Its figures and the saving are make-believe."
+            "\nTo go live, set `shadow = false` in farm.toml, and restart the controller."
         )
     lines += [f"  ! {problem}" for problem in account.problems]
     if account.live:

@@ -7,6 +7,7 @@ from typing import Annotated, Any
 
 import typer
 
+from lowmere.cli.inputs import Insist, insisting
 from lowmere.cli.remote import OPERATOR_TOML, Json, OperatorToml, ask, feeder_path, order, segment, show
 from lowmere.errors import UserError
 
@@ -48,6 +49,7 @@ def add(
     efficiency: Annotated[float, EFFICIENCY] = 0.95,
     wear_per_kwh: Annotated[float, WEAR] = 0,
     backup_kwh: Annotated[float, BACKUP] = 0,
+    insist: Insist = False,
     config: OperatorToml = OPERATOR_TOML,
     json: Json = False,
 ) -> None:
@@ -55,7 +57,13 @@ def add(
     figures = _figures(
         share_kw, battery_kwh, battery_kw, efficiency, wear_per_kwh, import_kw, export_kw, backup_kwh
     )
-    order(config, json, "POST", "/api/v1/farms", {"site_id": site_id, "feeder_id": feeder, **figures})
+    order(
+        config,
+        json,
+        "POST",
+        insisting("/api/v1/farms", insist),
+        {"site_id": site_id, "feeder_id": feeder, **figures},
+    )
 
 
 @farms.command()
@@ -69,6 +77,7 @@ def change(
     efficiency: Annotated[float | None, EFFICIENCY] = None,
     wear_per_kwh: Annotated[float | None, WEAR] = None,
     backup_kwh: Annotated[float | None, BACKUP] = None,
+    insist: Insist = False,
     config: OperatorToml = OPERATOR_TOML,
     json: Json = False,
 ) -> None:
@@ -76,7 +85,7 @@ def change(
     figures = _figures(
         share_kw, battery_kwh, battery_kw, efficiency, wear_per_kwh, import_kw, export_kw, backup_kwh
     )
-    order(config, json, "POST", f"/api/v1/farms/{segment(site_id)}", figures)
+    order(config, json, "POST", insisting(f"/api/v1/farms/{segment(site_id)}", insist), figures)
 
 
 @farms.command()
@@ -149,9 +158,15 @@ def remove(site_id: SiteId, config: OperatorToml = OPERATOR_TOML, json: Json = F
 
 
 @feeders.command("add")
-def add_feeder(feeder: str, cap_kw: float, config: OperatorToml = OPERATOR_TOML, json: Json = False) -> None:
+def add_feeder(
+    feeder: str,
+    cap_kw: float,
+    insist: Insist = False,
+    config: OperatorToml = OPERATOR_TOML,
+    json: Json = False,
+) -> None:
     """Add a feeder with no farms."""
-    order(config, json, "POST", "/api/v1/feeders", {"feeder_id": feeder, "cap_kw": cap_kw})
+    order(config, json, "POST", insisting("/api/v1/feeders", insist), {"feeder_id": feeder, "cap_kw": cap_kw})
 
 
 @feeders.command()
@@ -162,12 +177,13 @@ def set_cap(
         float | None,
         typer.Option(help="Reset the noise floor. Farms that pinned a higher one refuse checks."),
     ] = None,
+    insist: Insist = False,
     config: OperatorToml = OPERATOR_TOML,
     json: Json = False,
 ) -> None:
     """Change a feeder's cap for good, if its shares fit. For a temporary cap, see `lowmere caps`."""
     body = {"cap_kw": cap_kw, "least_noise_kw": least_noise_kw}
-    order(config, json, "POST", f"{feeder_path(feeder)}/nominal-cap", body)
+    order(config, json, "POST", insisting(f"{feeder_path(feeder)}/nominal-cap", insist), body)
 
 
 @feeders.command()

@@ -8,6 +8,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
+from lowmere.cli.inputs import Insist, conclude
 from lowmere.cli.remote import Json, show
 from lowmere.errors import UserError
 
@@ -52,12 +53,14 @@ def init(
     check_window_s: Timing = None,
     grace_s: Timing = None,
     patience_s: Timing = None,
+    insist: Insist = False,
     json: Json = False,
 ) -> None:
     """Make a co-op's keys, a folder for each replica, and the first operator's config."""
     import msgspec
 
     from lowmere.coop.founding import write_coop
+    from lowmere.fleet.review import Review
     from lowmere.fleet.rosters import read_rosters
     from lowmere.grid.feeder import ONE_METER_RISK, checked_id
     from lowmere.learning.rules import rule_named
@@ -66,6 +69,9 @@ def init(
 
     servers = _servers(replica, workers)
     site_ids, rosters = read_rosters(feeders, sites, checked_id, is_real=True)
+    review = Review()
+    review.rosters(feeders, sites)
+    conclude(review, insist)
     if not re.fullmatch(r"[\w.@-]{1,64}", operator):
         raise UserError("--operator must be one word of letters, digits and . @ - _")
     given = {"upload_window_s": upload_window_s, "check_window_s": check_window_s}

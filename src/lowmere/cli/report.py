@@ -5,6 +5,7 @@ from typing import Annotated
 
 import typer
 
+from lowmere.cli.inputs import Insist, reviewed_fleet
 from lowmere.errors import UserError
 
 
@@ -43,6 +44,7 @@ def compare(
     processes: Annotated[
         int | None, typer.Option(min=1, help="Studies at once.", show_default="cores")
     ] = None,
+    insist: Insist = False,
 ) -> None:
     """Study several rules and seeds, with and without the check, into one table and one plot."""
     from lowmere.learning.rules import rule_names
@@ -51,6 +53,8 @@ def compare(
 
     if not all(seed.isdecimal() for seed in _listed(seeds)):
         raise UserError(f"--seeds takes whole numbers with commas between, such as 0,1,2, not {seeds!r}")
+    for folder in fleets:
+        reviewed_fleet(folder, insist)
     try:
         out.mkdir(parents=True, exist_ok=True)
     except OSError as error:

@@ -1,20 +1,26 @@
 """`lowmere simulate` and `lowmere study`."""
 
-from collections.abc import Callable
+import contextlib
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, TypeVar
 
 import typer
 
+from lowmere.cli.inputs import Insist, reviewed_fleet
+
 if TYPE_CHECKING:
     from lowmere.fleet.faults import Faults
     from lowmere.fleet.folder import Fleet
+    from lowmere.sim.run_folder import RunFolder
     from lowmere.sim.simulation import Result
     from lowmere.sim.summary import Summary
 
 T = TypeVar("T")
 FleetFolder = Annotated[Path, typer.Argument(help="The fleet folder.")]
-Out = Annotated[Path, typer.Option(help="The run folder to write. An earlier run there is replaced.")]
+Out = Annotated[
+    Path, typer.Option(help="The run folder to write. When it ends, an earlier run there moves to previous/.")
+]
 FaultsFile = Annotated[Path | None, typer.Option(help="A faults file.")]
 Rounds = Annotated[int | None, typer.Option(min=1, help="Hours to run.", show_default="all")]
 Rule = Annotated[str, typer.Option(help="The merge rule.")]
@@ -39,13 +45,13 @@ def simulate(
         ),
     ] = None,
     history: Annotated[bool, typer.Option(help="Record what `lowmere verify` needs.")] = True,
+    insist: Insist = False,
 ) -> None:
     """Run real replicas and farms on this machine, with simulated time and batteries."""
     from lowmere.fleet.faults import NO_FAULTS, read_faults
-    from lowmere.fleet.folder import read_fleet
     from lowmere.sim.simulation import Options, Simulation
 
-    farms = read_fleet(fleet)
+    farms = reviewed_fleet(fleet, insist)
     planned = read_faults(faults, farms, replicas) if faults else NO_FAULTS
     options = Options(rounds, replicas, rule, seed, upload_window, farms_per_process, history)
     simulation = Simulation(farms, out, options, planned)
@@ -53,7 +59,8 @@ def simulate(
         f"Starting {_count(replicas, 'replica')} and {_count(len(farms.site_ids), 'farm')} on "
         f"{_count(len(farms.feeders), 'feeder')}, for {_count(simulation.rounds, 'round')}."
     )
-    result = _run_with_progress(simulation.run, simulation.rounds, out, on_start=lambda: print_page(out))
+    folder = simulation.folder
+    result = _run_with_progress(simulation.run, simulation.rounds, folder, lambda: print_page(folder.path))
     print_result(result, farms, planned, simulation.rounds, out)
 
 
@@ -66,16 +73,16 @@ def study(
     seed: Seed = 0,
     check: Annotated[bool, typer.Option(help="Without it, the rule publishes whatever it likes.")] = True,
     processes: Annotated[int | None, typer.Option(min=1, show_default="by cores")] = None,
+    insist: Insist = False,
 ) -> None:
     """Run the same farm and merge code with no sockets or store, for long experiments."""
     from lowmere.fleet.faults import NO_FAULTS, read_faults
-    from lowmere.fleet.folder import read_fleet
     from lowmere.sim.study import Study, StudyOptions
 
-    farms = read_fleet(fleet)
+    farms = reviewed_fleet(fleet, insist)
     planned = read_faults(faults, farms, None) if faults else NO_FAULTS
     experiment = Study(farms, out, StudyOptions(rounds, rule, seed, check, processes), planned)
-    summary = _run_with_progress(experiment.run, experiment.rounds, out)
+    summary = _run_with_progress(experiment.run, experiment.rounds, experiment.folder)
     _print([*_figures(summary, farms), ("Run folder", str(out))])
 
 
@@ -107,7 +114,7 @@ def _print(lines: list[tuple[str, str]]) -> None:
 def _run_with_progress(
     run: Callable[[Callable[[int], None]], T],
     total: int,
-    out: Path,
+    folder: "RunFolder",
     on_start: Callable[[], None] = lambda: None,
 ) -> T:
     from rich.console import Console
@@ -125,11 +132,23 @@ def _run_with_progress(
             if not console.is_terminal and round and round % max(total // 8, 1) == 0:
                 typer.echo(f"Round {round} of {total}", err=True)
 
-        try:
+        with telling_what_is_left(folder):
             return run(on_round)
-        except KeyboardInterrupt:
-            typer.echo(f"Stopped. What there is of the run is in {out}.", err=True)
-            raise typer.Exit(130) from None
+
+
+@contextlib.contextmanager
+def telling_what_is_left(folder: "RunFolder") -> Iterator[None]:
+    """Says what the folder holds after Ctrl-C or a failure, and what became of an earlier run."""
+    try:
+        yield
+    except KeyboardInterrupt:
+        typer.echo(f"Stopped. {folder.describe()}", err=True)
+        raise typer.Exit(130) from None
+    except Exception:
+        typer.echo(f"Failed. {folder.describe()}", err=True)
+        raise
+    if folder.replaces_a_run:
+        typer.echo(folder.describe(), err=True)
 
 
 def _figures(summary: "Summary", fleet: "Fleet") -> list[tuple[str, str]]:

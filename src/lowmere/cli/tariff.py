@@ -1,8 +1,7 @@
 """`lowmere tariff`: the prices that farms plan by."""
 
-import csv
 import math
-from datetime import UTC, datetime
+import time
 from itertools import pairwise
 from pathlib import Path
 from typing import Annotated, Any
@@ -10,10 +9,19 @@ from urllib.parse import urlencode
 
 import typer
 
+from lowmere.cli.inputs import Insist, conclude
 from lowmere.cli.remote import OPERATOR_TOML, Json, OperatorToml, ask, order, show
 from lowmere.clock import INTERVAL_S, time_at
 from lowmere.errors import UserError
-from lowmere.tariff_checks import COLUMNS, USUAL_PRICE, PriceRow, find_gap, find_wrong_unit
+from lowmere.tariff_checks import (
+    COLUMNS,
+    USUAL_PRICE,
+    PriceRow,
+    find_all_past,
+    find_gap,
+    find_swap,
+    find_wrong_unit,
+)
 
 tariff = typer.Typer(name="tariff", help="Load and show prices.", no_args_is_help=True)
 
@@ -31,10 +39,13 @@ def load(
         ),
     ] = USUAL_PRICE,
     allow_gaps: Annotated[bool, typer.Option("--allow-gaps", help="Load prices that leave a gap.")] = False,
+    insist: Insist = False,
     config: OperatorToml = OPERATOR_TOML,
     json: Json = False,
 ) -> None:
     """Load prices per kWh, all or none. Rows are 15, 30 or 60 minutes apart, in UTC or with an offset."""
+    from lowmere.fleet.review import KNOWN_TARIFF_COLUMNS, Review
+
     if not 0 < usual_price < math.inf:
         raise UserError(f"--usual-price is {usual_price:g}, but must be a number above 0")
     given = sorted(_read(file))
@@ -44,8 +55,12 @@ def load(
     gap = None if allow_gaps else find_gap(rows, "use --allow-gaps")
     if problem := gap or find_wrong_unit(rows, usual_price, "say what is usual with --usual-price"):
         raise UserError(f"{file}, row {problem.row}, column {problem.column}: {problem.sentence}")
+    review = Review()
+    review.columns(file, KNOWN_TARIFF_COLUMNS)
+    review.add_prices(file, find_swap(rows), find_all_past(rows, int(time.time() // INTERVAL_S)))
+    conclude(review, insist)
     prices = [{"time": time_at(row.interval)} | {key: getattr(row, key) for key in COLUMNS} for row in rows]
-    query = urlencode({"usual_price": usual_price, "allow_gaps": str(allow_gaps).lower()})
+    query = urlencode({"usual_price": usual_price, "allow_gaps": allow_gaps, "insist": insist}).lower()
     order(config, json, "POST", f"/api/v1/tariff?{query}", prices)
 
 
@@ -61,25 +76,15 @@ def show_tariff(
 
 
 def _read(path: Path) -> list[PriceRow]:
-    rows: dict[float, PriceRow] = {}
-    with path.open(newline="", encoding="utf-8-sig", errors="replace") as file:
-        reader = csv.DictReader(file, restval="", skipinitialspace=True)
-        try:
-            for row in reader:
-                time, prices = datetime.fromisoformat(row["time"]), [float(row[key]) for key in COLUMNS]
-                time = time.replace(tzinfo=time.tzinfo or UTC).astimezone(UTC)
-                if not all(map(math.isfinite, prices)):
-                    raise ValueError("a price is not a finite number")
-                interval, rest_s = divmod(time.timestamp(), INTERVAL_S)
-                if rest_s:
-                    raise ValueError(f"{row['time']} is not the start of a quarter of an hour")
-                if interval in rows:
-                    raise ValueError(f"{row['time']} comes twice")
-                rows[interval] = PriceRow(int(interval), reader.line_num, *prices)
-        except KeyError as error:
-            raise UserError(f"{path} has no column {error}") from None
-        except (ValueError, OverflowError, csv.Error) as error:
-            raise UserError(f"{path}, row {reader.line_num}: {error}") from None
+    from lowmere.fleet import tables
+
+    rows: dict[int, PriceRow] = {}
+    tariff_ids: set[str] = set()
+    for row in tables.read_rows(path, ("time", *COLUMNS)):
+        tables.only_tariff(row, tariff_ids)
+        if (interval := row.get("time", tables.interval)) in rows:
+            raise row.bad("time", f"row {rows[interval].row} already has this time")
+        rows[interval] = PriceRow(interval, row.number, *(row.get(key, tables.finite) for key in COLUMNS))
     if not rows:
         raise UserError(f"{path} holds no prices")
     return list(rows.values())

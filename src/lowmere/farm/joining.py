@@ -32,7 +32,7 @@ T = TypeVar("T")
 class InstallerSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """What farm.toml holds if the installer went on to add to it after a join that failed."""
 
-    shadow: bool = False
+    shadow: bool = True  # A new farm commands nothing until its installer has checked it.
     driver: dict[str, Any] | None = None
 
 

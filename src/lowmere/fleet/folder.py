@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from lowmere.clock import INTERVAL_S
 from lowmere.fleet import tables
+from lowmere.fleet.review import Review
 from lowmere.fleet.rosters import (
     FEEDER_COLUMNS,
     LIMIT_COLUMNS,
@@ -22,10 +23,11 @@ from lowmere.fleet.rosters import (
     known_feeder,
     read_rosters,
 )
-from lowmere.fleet.tables import BadInput, bad_cell, read_rows, time_of
+from lowmere.fleet.tables import BadInput, bad_cell, only_tariff, read_rows, time_of
 from lowmere.fleet.traces import Mark, read_span, read_traces, write_traces
 from lowmere.grid.arrays import Floats
 from lowmere.grid.feeder import Feeder
+from lowmere.grid.plausibility import load_doubts
 from lowmere.grid.site import INTERVALS_PER_HOUR, MAX_AMOUNT, UNSTATED_KW, Site
 from lowmere.tariff_checks import USUAL_PRICE, PriceRow, find_wrong_unit
 
@@ -112,6 +114,26 @@ def read_fleet(path: Path | str) -> Fleet:
     return with_connections(fleet)
 
 
+def review_fleet(fleet: Fleet, folder: Path) -> Review:
+    """What looks wrong in a fleet that was read from this folder."""
+    review = Review()
+    demand_kw, solar_kw = (
+        np.fmax.reduce(kw, axis=1, initial=0.0) for kw in (fleet.demand_kw, fleet.solar_kw)
+    )
+    peaks_kw = dict(zip(fleet.site_ids, np.maximum(demand_kw, solar_kw).tolist(), strict=True))
+    usual_price = review.tariff(folder / "tariff.csv")
+    for feeder in fleet.feeders:
+        # Medians, so that a few wild readings don't count.
+        rows = (fleet.demand_kw[fleet.row(site.site_id)] for site in feeder.sites)
+        usual_kw = sum(float(np.median(np.nan_to_num(row))) for row in rows)
+        place = f"{folder / 'traces.parquet'}, feeder {feeder.feeder_id}"
+        review.add(place, load_doubts(usual_kw, feeder.cap_kw))
+    review.rosters(folder / "feeders.csv", folder / "sites.csv", usual_price, peaks_kw)
+    if (folder / "caps.csv").exists():
+        review.temporary_caps(folder / "caps.csv", fleet.feeders)
+    return review
+
+
 def with_connections(fleet: Fleet) -> Fleet:
     """The fleet with every unstated connection sized from the site's traces, so that it never binds.
 
@@ -181,7 +203,9 @@ def _read_tariff(path: Path, first: Mark, last: Mark) -> tuple[tuple[Floats, Flo
     prices: dict[int, tuple[float, float]] = {}
     row_numbers: dict[int, int] = {}
     usual_price, currency = USUAL_PRICE, ""
+    tariff_ids: set[str] = set()
     for row in read_rows(path, _TARIFF):
+        only_tariff(row, tariff_ids)
         interval = row.get("time", tables.interval)
         if interval in prices:
             raise row.bad("time", f"row {row_numbers[interval]} already has this time")

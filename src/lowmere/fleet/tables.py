@@ -6,6 +6,7 @@ import math
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from datetime import UTC, datetime
+from difflib import get_close_matches
 from pathlib import Path
 from typing import TypeVar
 
@@ -13,6 +14,7 @@ from lowmere.clock import INTERVAL_S, time_at
 from lowmere.errors import UserError
 
 T = TypeVar("T")
+_SEPARATORS = {";": "semicolons", "\t": "tabs"}  # that spreadsheets write instead of commas
 
 
 class BadInput(UserError):
@@ -56,6 +58,11 @@ def read_rows(path: Path, columns: Sequence[str]) -> Iterator[Row]:
     reader = csv.reader(io.StringIO(read_text(path), newline=""), strict=True)
     try:
         header = [name.strip() for name in next(reader, [])]
+        if len(header) == 1 and (found := next((name for name in _SEPARATORS if name in header[0]), None)):
+            raise BadInput(
+                f"{path}, row 1: found {_SEPARATORS[found]} between the columns; expected commas. "
+                "Save it as CSV with commas between cells, and points in decimals."
+            )
         require_columns(f"{path}, row 1", header, columns)
         for cells in filter(None, reader):
             if len(cells) != len(header):
@@ -67,11 +74,27 @@ def read_rows(path: Path, columns: Sequence[str]) -> Iterator[Row]:
         raise BadInput(f"{path}, row {reader.line_num}: is not valid CSV ({error})") from None
 
 
+def read_header(path: Path) -> list[str]:
+    """The columns' names, in a file that `read_rows` has accepted."""
+    return [name.strip() for name in next(csv.reader(io.StringIO(read_text(path), newline="")))]
+
+
 def require_columns(where: str, header: list[str], columns: Sequence[str]) -> None:
     for column in columns:
         if header.count(column) != 1:
             problem = "appears more than once" if column in header else "is missing"
+            others = [name for name in header if name not in columns]
+            if column not in header and (near := get_close_matches(column, others, 1)):
+                problem += f". Is {near[0]!r} meant to be it?"
             raise BadInput(f"{where}, column {column}: the column {problem}")
+
+
+def only_tariff(row: Row, seen_ids: set[str]) -> None:
+    """Refuses a tariff's row whose `tariff_id` differs from the earlier rows', which `seen_ids` collects."""
+    seen_ids.add(row.cells.get("tariff_id", ""))
+    if len(seen_ids) > 1:
+        found = " and ".join(map(repr, sorted(seen_ids)))
+        raise row.bad("tariff_id", f"found {found}; expected one. Several tariffs are not supported yet.")
 
 
 def identifier(text: str) -> str:

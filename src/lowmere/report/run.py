@@ -45,7 +45,7 @@ def read_run(path: Path, fleet: Fleet | None = None) -> Run:
     """Without `fleet`, the one that the run names is read."""
     manifest = read_manifest(path)
     if not manifest.get("finished"):
-        raise UserError(f"{path} holds a run that did not finish")
+        raise UserError(f"{path} holds a run that did not finish, so it has no results; run it again")
     fleet = fleet or named_fleet(path)
     try:
         dispatch = pq.read_table(path / "dispatch.parquet", read_dictionary=["site_id", "mode"])

@@ -1,5 +1,10 @@
-"""A run folder: what each battery did, how each round ended, and what farms saved."""
+"""A run folder: what each battery did, how each round ended, and what farms saved.
 
+A finished run is never written over. The next one is written in `next/`, and takes its place only once it has
+finished too. The old run, with its report, then moves to `previous/`.
+"""
+
+import contextlib
 import json
 import shutil
 import zlib
@@ -34,6 +39,7 @@ LOGS = "logs"
 OPERATOR = "operator.toml"  # for the operator's commands, while the run lasts
 OPERATIONS = "operations.json"  # what those commands did, if any were given
 NODES = "nodes"  # the replicas' and farms' own folders, while the run lasts
+NEXT, PREVIOUS = "next", "previous"
 _CONTENTS = (
     "dispatch.parquet",
     "rounds.parquet",
@@ -45,6 +51,9 @@ _CONTENTS = (
     OPERATOR,
     OPERATIONS,
     HISTORY_FOLDER,
+    "report.html",
+    "report.png",
+    MANIFEST,  # last, so that a folder that is half moved or cleared is still known as a run's
 )
 _NO_VERSION = -1
 
@@ -83,8 +92,8 @@ _SIGNAL = pa.schema(
 
 class RunFolder:
     def __init__(self, path: Path, fleet: Fleet, rounds: int, manifest: Mapping[str, object]) -> None:
-        """Replaces an earlier run at `path`, and refuses to touch anything else."""
-        self.path, self.fleet = path, fleet
+        """Refuses a folder that holds anything but a run. `self.path` is where the run's files are now."""
+        self._out, self.fleet = path, fleet
         shape = len(fleet.site_ids), rounds * INTERVALS_PER_HOUR
         self.battery_kw = np.full(shape, np.nan)
         self.cycled_kw = np.zeros(shape)
@@ -96,9 +105,14 @@ class RunFolder:
         self._adoptions: dict[str, list[Adoption]] = {}
         self._manifest = {"fleet": fleet.folder and str(fleet.folder), **manifest}
         try:
-            _clear(path)
+            _take_over(path)  # in case the last run was stopped just as it did this
+            self.replaces_a_run = _is_finished(path)
+            self.path = path / NEXT if self.replaces_a_run else path
+            if self.path.is_dir() and any(self.path.iterdir()) and not (self.path / MANIFEST).exists():
+                raise UserError(f"{self.path} is not empty and is not a run folder; choose another --out")
+            _clear(self.path)
             self._write_manifest({"finished": False})
-            (path / EVIDENCE).touch()
+            (self.path / EVIDENCE).touch()
         except OSError as error:
             raise UserError(f"{path} can't be written: {error.strerror}") from None
 
@@ -148,6 +162,17 @@ class RunFolder:
         if self._adoptions:
             pq.write_table(self.adoptions(), self.path / "adoptions.parquet")
         self._write_manifest({"finished": True, **results})
+        _take_over(self._out)
+        self.path = self._out
+
+    def describe(self) -> str:
+        """What the folder holds now, for the user."""
+        if _is_finished(self.path):
+            earlier = f", and the earlier one in {self._out / PREVIOUS}" if self.replaces_a_run else ""
+            return f"The finished run is in {self.path}{earlier}."
+        logs = f" Its logs are in {self.path / LOGS}." if (self.path / LOGS).exists() else ""
+        earlier = f" The earlier run in {self._out} is as it was." if self.replaces_a_run else ""
+        return f"The run did not finish, so it has no results.{logs}{earlier}"
 
     def _dispatch(self) -> pa.Table:
         sites, intervals = self.battery_kw.shape
@@ -192,9 +217,34 @@ def stored_operations(run: Path) -> Operations:
     return msgspec.json.decode(path.read_bytes(), type=Operations) if path.exists() else ()
 
 
+def _is_finished(run: Path) -> bool:
+    try:
+        return bool(read_manifest(run).get("finished"))
+    except UserError:
+        return False
+
+
+def _take_over(out: Path) -> None:
+    """Moves a finished run from `next/` into `out`. If it is interrupted, it can be run again."""
+    if not _is_finished(out / NEXT):
+        return
+    if (out / MANIFEST).exists():
+        if (out / PREVIOUS / MANIFEST).exists():
+            _clear(out / PREVIOUS)
+        _move(out, out / PREVIOUS)
+    _move(out / NEXT, out)
+    with contextlib.suppress(OSError):  # The user may have put something there.
+        (out / NEXT).rmdir()
+
+
+def _move(source: Path, target: Path) -> None:
+    target.mkdir(exist_ok=True)
+    for name in _CONTENTS:
+        if (source / name).exists():
+            (source / name).replace(target / name)
+
+
 def _clear(path: Path) -> None:
-    if path.is_dir() and any(path.iterdir()) and not (path / MANIFEST).exists():
-        raise UserError(f"{path} is not empty and is not a run folder; choose another --out")
     path.mkdir(parents=True, exist_ok=True)
     for name in _CONTENTS:
         if (path / name).is_dir():

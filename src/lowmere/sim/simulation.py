@@ -79,7 +79,7 @@ class Simulation:
         self._epoch_s = first_interval_of(fleet, 1) * INTERVAL_S
         manifest = {"rounds": self.rounds, "farms_per_process": packing, "timings": self.timings}
         manifest["hostile"] = faults.hostile()
-        self._run = RunFolder(
+        self.folder = self._run = RunFolder(
             out.resolve(), fleet, self.rounds, msgspec.to_builtins(vars(options) | manifest)
         )
         self._configs: dict[str, Path] = {}

@@ -56,7 +56,9 @@ class Study:
         check_request(fleet, options.rule, options.rounds)
         self.rounds = options.rounds or fleet.rounds
         self._fleet, self._options, self._faults = fleet, options, faults
-        self._run = RunFolder(out.resolve(), fleet, self.rounds, vars(options) | {"rounds": self.rounds})
+        self.folder = self._run = RunFolder(
+            out.resolve(), fleet, self.rounds, vars(options) | {"rounds": self.rounds}
+        )
         self._tariff = tariff_days(fleet)
         self._settings = Settings(first_interval_of(fleet, 1) * INTERVAL_S, rule=options.rule)
         self._now = time.time()  # A wait takes no time here: it only moves this on.

@@ -9,10 +9,12 @@ from msgspec import Meta, Struct
 from msgspec.structs import replace
 
 from lowmere.clock import INTERVAL_S, MAX_SKEW_S, time_at
+from lowmere.coordinator.api.doubts import refuse_doubts
 from lowmere.coordinator.api.feeders import named_feeders
 from lowmere.coordinator.api.routes import Call, Done, NotFound, Routes
 from lowmere.errors import UserError
 from lowmere.grid.feeder import Feeder
+from lowmere.grid.plausibility import temporary_cap_doubts
 from lowmere.grid.site import DAY
 from lowmere.limits.safety_limits import FIRM
 from lowmere.protocol.codec import decode, encode
@@ -49,7 +51,7 @@ async def list_caps(call: Call, feeder_id: str) -> list[Cap]:
 
 
 @routes.post("/api/v1/feeders/{feeder_id}/caps", role="operator")
-async def add_cap(call: Call, feeder_id: str, body: NewCap) -> Done:
+async def add_cap(call: Call, feeder_id: str, body: NewCap, insist: bool = False) -> Done:
     """Set or schedule a lower cap. Its times are widened to whole quarters of an hour.
 
     If it starts before a round can be checked against it, farms go to their shares until then.
@@ -62,6 +64,7 @@ async def add_cap(call: Call, feeder_id: str, body: NewCap) -> Done:
         )
         now_s, nominal_kw = call.clock.now_s(), decode(roster.value, Feeder).cap_kw
         cap = _checked(body, now_s, nominal_kw)
+        refuse_doubts(temporary_cap_doubts(cap.cap_kw, nominal_kw), insist)
         caps, orders = _caps_in(stored, cap.announced), orders_in(stored_orders)
         conditions = [unchanged(keys.caps, stored), unchanged(keys.orders, stored_orders)]
         writes, words = [Put(keys.caps, encode([*caps, cap]))], _in_words(cap)
@@ -100,7 +103,8 @@ def _checked(new: NewCap, now_s: float, nominal_kw: float) -> TemporaryCap:
         raise UserError("the cap must end after it starts, and in the future")
     if new.cap_kw >= nominal_kw:
         raise UserError(
-            f"the cap must be below the feeder's {nominal_kw:g} kW; or use `lowmere feeders set-cap`"
+            f"`cap_kw`: found {new.cap_kw:.10g}, but the cap must be below the feeder's {nominal_kw:g} kW; "
+            "or use `lowmere feeders set-cap`"
         )
     start, end, now = start_s // INTERVAL_S, math.ceil(end_s / INTERVAL_S), now_s // INTERVAL_S
     return TemporaryCap(int(start), end, new.cap_kw, announced=int(now) - 1)  # An owner's clock may lag.

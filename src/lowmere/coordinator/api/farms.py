@@ -8,16 +8,19 @@ from typing import Annotated, Literal
 from msgspec import Meta, Struct
 from msgspec.structs import asdict, replace
 
+from lowmere.coordinator.api.doubts import refuse_doubts
 from lowmere.coordinator.api.feeders import find_home, home_of, read_sizes, register_of
 from lowmere.coordinator.api.routes import Call, Conflict, Done, Routes
 from lowmere.coordinator.monitoring.farm_reports import Report, read_reports
 from lowmere.grid.feeder import Feeder, checked_id
+from lowmere.grid.plausibility import cap_doubts, site_doubts
 from lowmere.grid.site import MAX_AMOUNT, Amount, Battery, Efficiency, Site
 from lowmere.protocol.codec import encode
 from lowmere.secagg.noise import NoiseFloor
 from lowmere.store import layout
 from lowmere.store.client import Put, RevisionIs
 from lowmere.store.register import HOLD_S, NEW, Enrolment, Register, put_enrolments, read_register
+from lowmere.tariff_checks import USUAL_PRICE
 
 routes = Routes(use_the_clock=True)
 
@@ -112,7 +115,7 @@ async def list_farms(call: Call, feeder_id: str = "", site_id: str = "") -> list
 
 
 @routes.post("/api/v1/farms", role="operator")
-async def add_farm(call: Call, body: Farm) -> Done:
+async def add_farm(call: Call, body: Farm, insist: bool = False) -> Done:
     """Put a farm on a feeder's roster. It is reserved for from the next round, and joins by invitation."""
     what = f"added farm {body.site_id} to feeder {body.feeder_id}, with a share of {body.share_kw:g} kW"
     while True:
@@ -122,12 +125,13 @@ async def add_farm(call: Call, body: Farm) -> Done:
         register = await register_of(call, body.feeder_id)
         after = _with(register, body.site(), NEW)
         _must_fit(call, register, after)
+        refuse_doubts(site_doubts(body.site(), register.feeder.cap_kw, USUAL_PRICE), insist)
         if await _store(call, what, after, [same_sizes], [_resized(sizes, after.feeder)]):
             return Done(f"{body.site_id} is on the roster. Next: `lowmere farms invite {body.site_id}`.")
 
 
 @routes.post("/api/v1/farms/{site_id}", role="operator")
-async def change_farm(call: Call, site_id: str, body: FarmChange) -> Done:
+async def change_farm(call: Call, site_id: str, body: FarmChange, insist: bool = False) -> Done:
     """Change a farm's share, battery, connection or backup.
 
     A lowered share is free for others once the farm has confirmed it, or after 25 hours.
@@ -141,6 +145,11 @@ async def change_farm(call: Call, site_id: str, body: FarmChange) -> Done:
         held_kw, until_s = (taken_kw, now_s + HOLD_S) if is_held else (0.0, 0.0)
         after = _with(register, site, replace(enrolment, held_kw=held_kw, held_until_s=until_s))
         _must_fit(call, register, after)
+        doubts = site_doubts(site, register.feeder.cap_kw, USUAL_PRICE)
+        accepted = {
+            each.field for each in site_doubts(register.sites[site_id], register.feeder.cap_kw, USUAL_PRICE)
+        }
+        refuse_doubts((each for each in doubts if each.field not in accepted - body.given().keys()), insist)
         if await _store(call, what, after):
             held = (
                 f" Its old {held_kw:g} kW stay taken until it confirms, or for 25 hours." if is_held else ""
@@ -164,9 +173,10 @@ async def remove_farm(call: Call, site_id: str) -> Done:
 
 
 @routes.post("/api/v1/feeders", role="operator")
-async def add_feeder(call: Call, body: NewFeeder) -> Done:
+async def add_feeder(call: Call, body: NewFeeder, insist: bool = False) -> Done:
     """Add a feeder with no farms. Its rounds are refused until it has enough for a secure sum."""
     feeder = Feeder(body.feeder_id, body.cap_kw, ())
+    refuse_doubts(cap_doubts(feeder), insist)
     what = f"added feeder {feeder.feeder_id}, with a cap of {feeder.cap_kw:g} kW"
     while True:
         sizes, same_sizes = await read_sizes(call.client)
@@ -179,7 +189,7 @@ async def add_feeder(call: Call, body: NewFeeder) -> Done:
 
 
 @routes.post("/api/v1/feeders/{feeder_id}/nominal-cap", role="operator")
-async def set_nominal_cap(call: Call, feeder_id: str, body: NewCap) -> Done:
+async def set_nominal_cap(call: Call, feeder_id: str, body: NewCap, insist: bool = False) -> Done:
     """Change a feeder's cap for good, from the next round. It is refused if the shares don't fit."""
     while True:
         register = await register_of(call, feeder_id)
@@ -188,6 +198,7 @@ async def set_nominal_cap(call: Call, feeder_id: str, body: NewCap) -> Done:
             feeder = replace(feeder, least_noise_kw=body.least_noise_kw)
         after = Register(feeder, register.enrolments, register.revisions)
         _must_fit(call, register, after)
+        refuse_doubts(cap_doubts(feeder), insist)
         if await _store(call, f"set the cap of feeder {feeder_id} to {body.cap_kw:g} kW", after):
             return Done(f"The cap of feeder {feeder_id} is {body.cap_kw:g} kW from the next round.")
 

@@ -8,6 +8,7 @@ import numpy as np
 from msgspec import Meta, Struct
 
 from lowmere.clock import INTERVAL_S, time_at
+from lowmere.coordinator.api.doubts import HOW_TO_INSIST
 from lowmere.coordinator.api.routes import Call, Done, Routes
 from lowmere.errors import UserError
 from lowmere.grid.arrays import Floats, pack, unpack
@@ -16,7 +17,16 @@ from lowmere.protocol.codec import decode, encode
 from lowmere.protocol.settings import Prices
 from lowmere.store import layout
 from lowmere.store.client import Get, Item, Put, unchanged
-from lowmere.tariff_checks import USUAL_PRICE, PriceRow, find_gap, find_wrong_unit, spike_warning, when
+from lowmere.tariff_checks import (
+    USUAL_PRICE,
+    PriceRow,
+    find_all_past,
+    find_gap,
+    find_swap,
+    find_wrong_unit,
+    spike_warning,
+    when,
+)
 
 routes = Routes()
 MAX_DAYS = 1000  # as many as fit in one transaction
@@ -49,11 +59,13 @@ async def load_tariff(
     body: Annotated[list[Price], Meta(min_length=1)],
     usual_price: Annotated[float, Meta(gt=0, le=1e6)] = USUAL_PRICE,
     allow_gaps: bool = False,
+    insist: bool = False,
 ) -> Done:
     """Set the prices of these intervals, all or none. Other intervals keep theirs.
 
     Prices far beyond `usual_price`, which is roughly what a kWh costs in the co-op's currency, are refused.
     So is a gap among them, or between the coming prices that are stored and these, unless `allow_gaps`.
+    So are prices that are all over a day old, or mostly higher for export than for import, unless `insist`.
     """
     days = _by_day(body)
     rows = sorted(
@@ -63,6 +75,10 @@ async def load_tariff(
     gap = None if allow_gaps else find_gap(rows, "pass allow_gaps=true")
     if problem := gap or find_wrong_unit(rows, usual_price, "say what is usual with usual_price"):
         raise UserError(f"row {problem.row}, `{problem.column}`: {problem.sentence}")
+    if not insist and (
+        problem := find_swap(rows) or find_all_past(rows, int(call.clock.now_s() // INTERVAL_S))
+    ):
+        raise UserError(f"row {problem.row}, `{problem.column}`: {problem.sentence} {HOW_TO_INSIST}")
     if not allow_gaps:
         await _must_follow_on(call, rows[0].interval)
     keys = [layout.tariff(day) for day in days]

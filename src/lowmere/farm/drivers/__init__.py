@@ -12,7 +12,7 @@ from typing import Any, TypeVar
 
 import msgspec
 
-from lowmere.config import BadConfig
+from lowmere.config import BadConfig, explain
 from lowmere.farm.drivers.driver import Driver, Farm, Kind, Sample
 
 __all__ = ["Driver", "Farm", "Kind", "Sample", "open_driver"]
@@ -31,7 +31,7 @@ def open_driver(table: dict[str, Any], farm: Farm) -> Driver:
     try:
         config: object = msgspec.convert(keys, kind.config)
     except msgspec.ValidationError as error:
-        raise BadConfig(f"[driver]: {str(error).replace('`$.', '`driver.')}") from None
+        raise BadConfig(f"[driver]: {explain(error, kind.config, 'driver')}") from None
     return _Guarded(kind.make(config, farm), farm.shadow)
 
 

@@ -8,6 +8,7 @@ from lowmere.grid.site import Site
 
 LAG_S = 15.0  # by which the meter's figure and the battery's may be out of step
 WILD = 10.0  # times the farm's size
+IMPOSSIBLE = 10.0  # times the farm's connection, which no fuse would carry
 SIZE_HALF_LIFE_S = 86_400.0
 STILL_S = 30.0  # of one figure, before the battery eases off to see whether the meter follows
 FIRST_EASING, EASING_TRIPLES_S = 0.01, 3.0  # small, since a steady load is no fault; all of it after 15 s
@@ -39,6 +40,11 @@ class MeterJudge:
             return below_zero(sample)
         largest_kw = self._largest_kw * 0.5 ** ((now_s - self._largest_s) / SIZE_HALF_LIFE_S)
         figure_kw = max(abs(sample.grid_kw), abs(sample.solar_kw), abs(sample.battery_kw))
+        if figure_kw > IMPOSSIBLE * max(site.import_kw, site.export_kw, site.battery.kw):
+            return (
+                f"a reading of {figure_kw:g} kW is impossible on a connection of {site.import_kw:g} kW: "
+                "is a `unit` in [driver] kW where the device gives W, or is the connection listed too small?"
+            )
         if figure_kw > WILD * max(site.share_kw, site.battery.kw, largest_kw):
             self._wild_since_s = min(self._wild_since_s, now_s)
             if now_s - self._wild_since_s < LAG_S:  # What lasts is real: a farm may far outgrow its share.

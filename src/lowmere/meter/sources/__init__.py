@@ -10,7 +10,7 @@ from pathlib import Path
 import msgspec
 
 from lowmere.clock import Clock
-from lowmere.config import BadConfig, naming
+from lowmere.config import BadConfig, explain, naming
 from lowmere.meter.config import MeterConfig
 from lowmere.meter.sources.source import Source
 from lowmere.meter_link import Sample
@@ -32,11 +32,12 @@ def open_source(path: Path, config: MeterConfig, clock: Clock) -> Source:
             raise BadConfig(f"`source.kind` is {kind!r}, but must be one of {', '.join(sorted(_KINDS))}")
         module, name = _KINDS[kind]
         try:
-            settings = msgspec.convert(keys, getattr(import_module(f"{__name__}.{module}"), name))
+            settings_type = getattr(import_module(f"{__name__}.{module}"), name)
+            settings = msgspec.convert(keys, settings_type)
         except ImportError as error:
             raise BadConfig(f"{error}: run pip install 'lowmere[{module}]'") from None
         except msgspec.ValidationError as error:
-            raise BadConfig(f"[source]: {str(error).replace('`$.', '`source.')}") from None
+            raise BadConfig(f"[source]: {explain(error, settings_type, 'source')}") from None
         source: Source = settings.open(path.resolve().parent, clock)
         return source
 

@@ -79,7 +79,7 @@ class Direction:
         self._founding = Founding(settings, feeders, (operator,), meters=meter_ids(fleet))
         manifest = {**vars(plan), **vars(layout), "replicas": len(layout.servers)}
         manifest["hostile"] = faults.hostile()
-        self._run = RunFolder(out.resolve(), fleet, plan.rounds, msgspec.to_builtins(manifest))
+        self.folder = self._run = RunFolder(out.resolve(), fleet, plan.rounds, msgspec.to_builtins(manifest))
         (self._run.path / LOGS).mkdir()
         self._keys, folder = CoopKeys.create(), self._run.path / NODES / "keys"
         self._keys.save(folder)

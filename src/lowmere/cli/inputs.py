@@ -1,0 +1,33 @@
+"""Asking the user about inputs that look wrong."""
+
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+if TYPE_CHECKING:
+    from lowmere.fleet.folder import Fleet
+    from lowmere.fleet.review import Review
+
+Insist = Annotated[
+    bool, typer.Option("--insist", help="Accept figures or columns that were refused as likely mistakes.")
+]
+
+
+def insisting(path: str, insist: bool) -> str:
+    """The API's path, with the query that `--insist` stands for."""
+    return f"{path}?insist=true" if insist else path
+
+
+def conclude(review: "Review", insist: bool) -> None:
+    """Refuses the review's doubts unless the user insists, and prints its warnings."""
+    for warning in review.conclude(insist):
+        typer.echo(f"Warning: {warning}", err=True)
+
+
+def reviewed_fleet(folder: Path, insist: bool) -> "Fleet":
+    from lowmere.fleet.folder import read_fleet, review_fleet
+
+    fleet = read_fleet(folder)
+    conclude(review_fleet(fleet, folder), insist)
+    return fleet
