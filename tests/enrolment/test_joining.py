@@ -229,7 +229,7 @@ def test_the_token_pins_the_noise_and_the_budget_and_a_lowered_cap_keeps_that_no
             return Terms.of(Settings(0), (await read_register(store, "floor")).feeder).noise_kw
 
     for arguments, expected_kw in ((100,), 15), ((2000,), 30), ((100, "--least-noise-kw", 0), 1.5):
-        coop.ask("feeders", "set-cap", "floor", *arguments)
+        coop.ask("feeders", "set-cap", "floor", *arguments, "--insist")
         assert asyncio.run(noise_kw()) == expected_kw
 
 

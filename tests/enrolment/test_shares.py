@@ -94,7 +94,7 @@ async def test_a_revocation_and_a_cut_outlive_the_owner_that_may_not_have_heard_
 
 def test_a_change_gets_no_allowance_for_rounding(coop):
     coop.ask("feeders", "add", "exact", 45000)
-    add = "farms", "add", "exact-1", "--feeder=exact", "--import-kw=50000"
+    add = "farms", "add", "exact-1", "--feeder=exact", "--import-kw=50000", "--insist"
     assert coop.run(*add, "--share-kw=45000.02").returncode == 2
     coop.ask(*add, "--share-kw=45000")
 

@@ -123,3 +123,9 @@ def test_several_tariffs_are_said_to_be_unsupported(tmp_path):
     write(tmp_path / "tariff.csv", [row | {"tariff_id": name} for name in "ab" for row in rows])
     with pytest.raises(UserError, match="Several tariffs are not supported yet"):
         reviewed_fleet(tmp_path, insist=False)
+
+
+def test_a_site_whose_battery_was_taken_out_of_a_study_keeps_no_backup(tmp_path):
+    write_fleet(FLEET, tmp_path)
+    rewrite(tmp_path / "sites.csv", lambda row: row | {"battery_kwh": 0, "battery_kw": 0, "backup_kwh": 9})
+    assert not any(site.backup_kwh for site in reviewed_fleet(tmp_path, insist=False).feeders[0].sites)

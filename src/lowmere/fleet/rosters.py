@@ -85,6 +85,8 @@ def _site(row: tables.Row, parse_id: Callable[[str], str], is_real: bool) -> Sit
                 "import_kw", f"found {found}; expected the kW of the farm's grid connection, above 0"
             )
         given.setdefault("export_kw", given["import_kw"])
+    if not battery.kwh and not is_real:  # A study may take a site's battery away, and leave its backup.
+        given.pop("backup_kwh", None)
     site = Site(row.get("site_id", parse_id), row.get("share_kw", _amount), battery, **given)
     if site.backup_kwh > battery.kwh:
         raise row.bad("backup_kwh", f"{site.backup_kwh:g} is above the battery_kwh of {battery.kwh:g}")
