@@ -24,6 +24,7 @@ class AlarmKind(StrEnum):
 
     # Measured at the feeder
     CAP_BREACHED = "cap_breached", ALARM
+    OVER_CAP = "over_cap", ALARM
     METER_MISSING = "meter_missing", ALARM
     METER_FAULT = "meter_fault", ALARM
     METERS_DIFFER = "meters_differ", ALARM

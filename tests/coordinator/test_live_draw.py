@@ -204,6 +204,7 @@ async def test_the_signal_and_its_room_are_shown_and_so_is_a_reading_that_is_hal
 async def test_the_record_goes_when_the_meter_does(station):
     await station.run(10, one=0.9)
     machine = station.scene.owner.machine
-    machine.terms = machine.terms.of(QUICK, replace(ROSTER, metered=False))
+    machine.revise(replace(ROSTER, metered=False), machine.outlook)
+    machine.live.tick(station.scene.clock.now_s())
     await station.record()
     assert await station.live() is None

@@ -166,6 +166,7 @@ async def test_a_feeder_with_no_meter_has_no_signal_and_no_lease(scene, metered)
 
 @in_virtual_time
 async def test_a_farm_that_joins_gets_the_last_signal_after_the_outcome_and_a_pong_to_date_it(scene):
+    await scene.meter(2)  # into the gap between two signals
     last = scene.farms[ONE].signals()[-1]
     scene.join(ONE)
     scene.farms[ONE].inbox.put_nowait(Ping(None, 77.0))

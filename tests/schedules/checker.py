@@ -18,6 +18,7 @@ from lowmere.protocol.messages import (
     Check,
     Draw,
     Masks,
+    NewOutlook,
     Open,
     Query,
     Receipt,
@@ -251,6 +252,8 @@ class Checker:
             return
         if isinstance(message, Rejected):
             self._rejected(said, message)
+            return
+        if isinstance(message, NewOutlook):  # It is of no round.
             return
         round = self._rounds.get(message.round)
         require(round, "P1: a round was announced before it was stored")

@@ -181,7 +181,7 @@ def set_cap(
     config: OperatorToml = OPERATOR_TOML,
     json: Json = False,
 ) -> None:
-    """Change a feeder's cap for good, if its shares fit. For a temporary cap, see `lowmere caps`."""
+    """Change a feeder's cap for good, at once, if its shares fit. For a temporary cap, see `lowmere caps`."""
     body = {"cap_kw": cap_kw, "least_noise_kw": least_noise_kw}
     order(config, json, "POST", insisting(f"{feeder_path(feeder)}/nominal-cap", insist), body)
 
@@ -204,7 +204,7 @@ def set_loop(
     config: OperatorToml = OPERATOR_TOML,
     json: Json = False,
 ) -> None:
-    """Turn a feeder's live loop on or off, or set its meters or its batteries' delay. From the next round."""
+    """Turn a feeder's live loop on or off, or set its meters or its batteries' delay."""
     if response_s is not None and not math.isfinite(response_s):
         raise UserError(f"--response-s is {response_s}, but must be a finite number")
     body = {"metered": metered, "meters": meters, "response_s": response_s}

@@ -32,7 +32,7 @@ def add(
     added, operator = ask(config, "POST", path, body, into=dict[str, Any]), read_operator_config(config)
     made = {"feeder_id": feeder, "meter_id": meter_id, "turned_on": added["turned_on"]}
     if added["turned_on"]:
-        typer.echo(f"Feeder {feeder} is metered from the next round.", err=True)
+        typer.echo(f"Feeder {feeder} is now metered.", err=True)
     if added["is_too_few"]:
         typer.echo("Add a second meter: with one, farms keep to their firm limits.", err=True)
     if api:

@@ -34,6 +34,7 @@ def status(
     """Say whether rounds are running, and if not, why and what to do.
 
     Exits with 0 if all is well, 1 if rounds run but something needs attention, and 3 if they don't run.
+    A draw that is over the cap at this moment needs attention.
     """
     from lowmere.coordinator.monitoring.health import FeederDetail
 
@@ -45,7 +46,8 @@ def status(
         show(detail, json, "\n".join(_detail_lines(detail)))
     else:
         show(health, json, "\n".join(_lines(health)))
-    raise typer.Exit(3 if not health.running else 1 if health.problems else 0)
+    needs_attention = health.problems or any(each.is_over_cap for each in health.feeders)
+    raise typer.Exit(3 if not health.running else 1 if needs_attention else 0)
 
 
 def _ask(config: Path) -> "Health":
@@ -94,6 +96,7 @@ def _feeder_lines(feeder: "FeederHealth") -> Iterator[str]:
         f"{feeder.farms} farms, {feeder.late} late, {feeder.silent} silent, {feeder.in_fallback} in fallback"
         f", {feeder.reports.faulty} with a fault"
     )
+    yield f"  {_cap_line(feeder)}"
     yield from (f"  {line}" for line in _draw_lines(feeder.live))
     if software := feeder.reports.software:
         unreported = max(feeder.farms - sum(software.values()), 0)
@@ -110,6 +113,15 @@ def _feeder_lines(feeder: "FeederHealth") -> Iterator[str]:
             yield f"  and {more} more, which `lowmere why` lists"
     if (now := feeder.progress) and now.step != "decided":
         yield f"  round {now.round} is {now.step}: {now.updates} updates and {now.draws} draws are in"
+
+
+def _cap_line(feeder: "FeederHealth") -> str:
+    line = f"cap: {feeder.cap_kw:g} kW"
+    if feeder.cap_kw < feeder.nominal_cap_kw:
+        line += f", cut from {feeder.nominal_cap_kw:g} kW by a temporary cap"
+    if round := feeder.orders.shares_until_round:
+        line += f"; farms keep to their shares until round {round} has been checked"
+    return line
 
 
 def _draw_lines(live: "LiveDraw | None") -> Iterator[str]:

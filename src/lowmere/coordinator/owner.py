@@ -15,7 +15,7 @@ from lowmere.coordinator.clock_guard import ClockGuard, Reading, is_in_the_futur
 from lowmere.coordinator.gateway import Connection, frame
 from lowmere.coordinator.lease import Lease
 from lowmere.coordinator.registrar import Registrar
-from lowmere.coordinator.signal_sender import SignalSender
+from lowmere.coordinator.signal_sender import SignalSender, read_last_signal
 from lowmere.protocol.messages import (
     Ack,
     HealthReport,
@@ -34,7 +34,7 @@ from lowmere.protocol.round import RoundMachine
 from lowmere.protocol.settings import outlook_at
 from lowmere.protocol.terms import Terms
 from lowmere.secagg.cards import Card
-from lowmere.store.catalogue import Facts, read_facts
+from lowmere.store.catalogue import Facts, read_facts, read_prices_and_caps
 from lowmere.store.client import Client
 from lowmere.store.feeder_log import FeederLog, Fenced, persist
 from lowmere.store.future_rounds import withdraw_future_rounds
@@ -94,6 +94,7 @@ class Owner:
         self._terms: tuple[tuple[int, int], Terms] | None = None
         self._stirred = asyncio.Event()
         self._has_news = False
+        self._notices = 0  # of the operator's changes, in this tenure
         self._wall_less_monotonic_s = time.time() - time.monotonic()
         self._compare_clocks, self._jump_s = compare_clocks, 0.0
         self._guard = guard
@@ -112,6 +113,9 @@ class Owner:
             )
             await self._heed(machine)
             await self._begin(machine)
+            await self._revise(machine)
+            if machine.live.is_metered:
+                machine.live.resume(*await persist(partial(read_last_signal, self._client, self.feeder_id)))
             lease = Lease(self._log.confirm_fence, partial(read_clocks, self._clock))
             self.signals = signals = SignalSender(machine, self.fence, lease, self._clock, self._connections)
             self.machine = machine
@@ -204,7 +208,7 @@ class Owner:
 
     def notice(self) -> None:
         """The operator has changed something."""
-        self._has_news = True
+        self._has_news, self._notices = True, self._notices + 1
         self._stirred.set()
 
     async def _heed(self, machine: RoundMachine) -> None:
@@ -215,11 +219,28 @@ class Owner:
             self._guard.confirmed_s = orders.clock_confirmed_s
         self._stir(machine)
 
+    async def _revise(self, machine: RoundMachine) -> None:
+        """Give the machine the operator's feeder, prices and caps as they are now, without a round."""
+        first, _ = self._outlook_intervals(machine)
+        tariff, caps = await persist(partial(read_prices_and_caps, self._client, self.feeder_id, first))
+        feeder = self.registrar.register.feeder if self.registrar.register else machine.terms.feeder
+        first, now = self._outlook_intervals(machine)
+        machine.revise(feeder, outlook_at(first, feeder.cap_kw, tariff, caps, known_at=now))
+        self._stir(machine)
+
+    def _outlook_intervals(self, machine: RoundMachine) -> tuple[int, int]:
+        """The first interval of the round that is running, or the present one if none is; and the present."""
+        now_s, outlook = self._clock.now_s(), machine.outlook
+        now, is_running = int(now_s // INTERVAL_S), machine.round == machine.terms.settings.round_at(now_s)
+        return outlook.now if outlook and is_running else now, now
+
     async def _drive(self, machine: RoundMachine, signals: SignalSender) -> None:
         while True:
             while self._has_news:
                 await self._heed(machine)
                 await persist(self.registrar.refresh)
+                await self._revise(machine)
+                signals.follow_roster()
             self._stirred.clear()
             entry = machine.advance(self._now())
             if entry is None:
@@ -281,6 +302,7 @@ class Owner:
         is_held = self._doubts_clock(machine, now)
         now_s = min(now.feeder_s, settings.start_of(machine.round + 1) - 1) if is_held else now.feeder_s
         self.registrar.round = settings.round_at(now_s)
+        notices = self._notices
         facts = await self._facts(now_s)
         await persist(self.registrar.refresh)  # so that no farm hears this round's outcome before its listing
         self.registrar.begin(may_raise=now_s >= facts.gap.no_rises_until_s)
@@ -291,6 +313,8 @@ class Owner:
         terms = self._terms_of(facts)
         outlook = outlook_at(int(now_s // INTERVAL_S), terms.feeder.cap_kw, facts.tariff, facts.caps)
         machine.begin(facts.settings.round_at(now_s), outlook, terms)
+        if self._notices != notices:  # These facts may be older than the revision that they have replaced.
+            self.notice()
 
     def _doubts_clock(self, machine: RoundMachine, now: Reading) -> bool:
         if not self._guard:

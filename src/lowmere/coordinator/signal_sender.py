@@ -1,17 +1,41 @@
 """Sends a feeder's live signal to its farms (P8). The round machine decides the level, and signs it."""
 
 import asyncio
+import math
 from collections.abc import Mapping
+
+from msgspec import Struct
 
 from lowmere.clock import Clock
 from lowmere.coordinator.gateway import Connection, frame
 from lowmere.coordinator.lease import Lease
 from lowmere.limits.regulator import PERIOD_S
+from lowmere.protocol.codec import Malformed, decode
+from lowmere.protocol.live import Broadcast, LiveStatus
 from lowmere.protocol.messages import Signal
 from lowmere.protocol.round import RoundMachine
+from lowmere.store.client import Client, Get
+from lowmere.store.layout import FeederKeys
 
 # The timer is this much late, so that a reading which comes at the same moment is used by that tick.
 TIE_S = 0.001
+
+
+class _Recorded(Struct, frozen=True):
+    """The part of a `DrawRecord` that a new owner needs before its first signal."""
+
+    now_s: float
+    status: LiveStatus
+
+
+async def read_last_signal(client: Client, feeder_id: str, deadline_s: float) -> tuple[float, Broadcast]:
+    """When the feeder's last owner last recorded its signal, and that signal."""
+    (items,) = (await client.txn((), [Get(FeederKeys(feeder_id).live)], deadline_s=deadline_s)).items
+    try:
+        record = decode(items[0].value, _Recorded)
+    except (IndexError, Malformed):
+        return -math.inf, Broadcast(None)
+    return record.now_s, Broadcast(record.status.level, record.status.firm_only)
 
 
 class SignalSender:
@@ -47,10 +71,10 @@ class SignalSender:
             tasks.create_task(self._keep_ticking())
 
     def follow_roster(self) -> None:
-        """Take up the feeder of the round that has just opened."""
+        """Take up the roster of the round that has just opened, and a meter that has just been added."""
         feeder = self._machine.terms.feeder
         self._with_battery = frozenset(site.site_id for site in feeder.sites if site.battery.kwh)
-        if feeder.metered:
+        if self._machine.live.is_metered:
             self._was_metered.set()
 
     def read_meter(self, meter_id: str, measured_s: float, kw: float) -> None:

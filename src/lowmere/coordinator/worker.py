@@ -24,7 +24,7 @@ from lowmere.coordinator.registrar import key_refusal, refusal
 from lowmere.coordinator.signing import read_credentials
 from lowmere.errors import UserError
 from lowmere.protocol.codec import decode
-from lowmere.protocol.messages import Hello, Redirect, Rejected, Renew, Renewed, Welcome
+from lowmere.protocol.messages import Hello, NewOutlook, Redirect, Rejected, Renew, Renewed, Welcome
 from lowmere.protocol.settings import Timings
 from lowmere.store.catalogue import Founding, found
 from lowmere.store.client import Client, StoreUnavailable
@@ -283,6 +283,8 @@ class Worker:
             connection.reject(Rejected(0, "unknown", reason))
         elif card.site_id not in owner.machine.terms.site_ids:
             owner.heard_clock(card.site_id, hello.wall_s)  # That round may be waiting for farms' clocks.
+            if outlook := owner.machine.outlook:
+                connection.write(frame(NewOutlook(outlook)))
             connection.write(
                 frame(Rejected(0, "unknown", "this farm is new, and takes part from the next round"))
             )

@@ -22,6 +22,7 @@ from lowmere.protocol.messages import (
     Instruction,
     KeyChange,
     Listing,
+    NewOutlook,
     Open,
     Ping,
     Pong,
@@ -39,6 +40,7 @@ from lowmere.trust.kept_list import KeptList
 log = logging.getLogger(__name__)
 
 NEXT_SIGNAL_S = 0.5  # the longest that the battery waits, after an outcome, for that outcome's first signal
+OPEN_WAIT_S = 30.0  # for a round's `Open`: enough for a slow network, or a change of owner
 
 
 class Controller:
@@ -85,6 +87,11 @@ class Controller:
     def skew_s(self) -> float:
         """From the coordinator's clock when it last spoke, and by as much as ours has been set since."""
         return 0.0 if self._true_boot_s is None else _boot_s() - self._true_boot_s
+
+    @property
+    def open_wait_s(self) -> float:
+        """For how long after a round's start, by our clock, it is not yet taken for missed."""
+        return OPEN_WAIT_S + min(max(self.skew_s, 0.0), MAX_SKEW_S)
 
     @property
     def clock_is_wrong(self) -> bool:
@@ -135,7 +142,7 @@ class Controller:
                 self.is_asked_to_rotate = message.mask_key == self.card.key
             case Rejected():
                 log.info("round %d: rejected as %s: %s", message.round, message.reason, message.detail)
-        if isinstance(message, Open | Signed | FallBack | Listing):
+        if isinstance(message, Open | NewOutlook | Signed | FallBack | Listing):
             self.news.set()
         had_signal = self._has_signal()
         reply = self._react(message) if isinstance(message, Instruction) else None

@@ -158,10 +158,7 @@ class Program:
             )
         outlook = machine.active_limits(self.controller.moment()).outlook
         if outlook and not prices(outlook, self._interval(), 1):
-            troubles["prices"] = (
-                "the co-op has sent none, so there is nothing to plan for; "
-                "any that it has loaded come with the next round"
-            )
+            troubles["prices"] = "the co-op has sent none, so there is nothing to plan for"
         return troubles
 
     def _plan(self) -> list[Step]:

@@ -1,10 +1,13 @@
 """Prices for a plan, which looks further ahead than the tariff is known."""
 
 import numpy as np
+from numpy.typing import NDArray
 
 from lowmere.grid.arrays import Floats, unpack
 from lowmere.grid.outlook import Outlook
 from lowmere.grid.site import DAY
+
+STEEP = 0.1  # of the day's range of prices
 
 
 def prices(outlook: Outlook | None, first: int, count: int) -> tuple[Floats, Floats] | None:
@@ -26,3 +29,10 @@ def prices(outlook: Outlook | None, first: int, count: int) -> tuple[Floats, Flo
     source = np.where(exact, wanted, latest[wanted % DAY])
     # Index -1 is the mean, which is appended for this.
     return np.append(bought, bought[known].mean())[source], np.append(sold, sold[known].mean())[source]
+
+
+def steep_falls(outlook: Outlook) -> NDArray[np.bool_]:
+    """By slot, whether the import price falls steeply at its start. Batteries wait for such a slot."""
+    if (tariff := prices(outlook, outlook.now - 1, DAY + 1)) is None:
+        return np.zeros(DAY, bool)
+    return np.roll(-np.diff(tariff[0]) > STEEP * np.ptp(tariff[0]), outlook.now % DAY)

@@ -39,6 +39,13 @@ class Regulator:
         self._sent = deque([(-math.inf, first_level)])
         self._over_since_s, self._over_kw = math.inf, 0.0
         self._last_kw = math.inf
+        self._held_until_s = -math.inf
+
+    def hold(self, most: float, until_s: float) -> None:
+        """Bring the level down to `most` if it is higher, and don't raise it before `until_s`."""
+        self._held_until_s = max(self._held_until_s, until_s)
+        if self.level > most:
+            self.level, self._sent = most, deque([(-math.inf, most)])
 
     def rescale(self, factor: float) -> None:
         """Multiply the levels above 0, so that they release the same kW of a span that has changed."""
@@ -74,7 +81,7 @@ class Regulator:
             used = max(self._last_kw - idle_kw, 0.0) / up_kw
             if self.level > used:
                 self.level, self._sent = used, deque([(-math.inf, used)])
-        self._last_kw, most = draw_kw, self.level if draw_kw > cap_kw else 1.0
+        self._last_kw, most = draw_kw, self.level if draw_kw > cap_kw or now_s <= self._held_until_s else 1.0
         while len(self._sent) > 1 and self._sent[1][0] <= measured_s - self._response_s:
             self._sent.popleft()
         effect_kw, seen_kw = (

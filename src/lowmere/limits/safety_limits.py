@@ -35,6 +35,11 @@ def caps_kw(outlook: Outlook) -> Floats:
     return np.minimum(np.roll(unpack(outlook.cap_kw), outlook.now % DAY), outlook.nominal_cap_kw)
 
 
+def share_scale(outlook: Outlook) -> Floats:
+    """The part of its share that a farm keeps in each slot: below 1 under a temporary cap."""
+    return caps_kw(outlook).clip(0) / outlook.nominal_cap_kw if outlook.nominal_cap_kw else np.zeros(DAY)
+
+
 def expected_load_kw(summed: CheckVector) -> Floats:
     """The checked farms' draw with idle batteries, if demand stays as high as in the last two hours."""
     level = np.clip(summed.recent_kw / max(summed.usual_kw, 1e-9), 1, MAX_LEVEL)
@@ -98,5 +103,5 @@ def _limit(
     fallback = np.minimum(FALLBACK_PART * safe, headroom_kw / max(kwh, 1.0))
     fallback = np.where(fallback > 0, fallback, CLOSED)
     return SafetyLimits(
-        outlook.now, pack(safe), pack(fallback), pack(cap_kw / nominal_kw), pack(required_discharge)
+        outlook.now, pack(safe), pack(fallback), pack(share_scale(outlook)), pack(required_discharge)
     )

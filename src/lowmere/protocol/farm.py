@@ -17,9 +17,10 @@ from lowmere.control.tracking import Sample, new_states
 from lowmere.grid.arrays import Floats, unpack
 from lowmere.grid.history import MeterHistory
 from lowmere.grid.outlook import Outlook
-from lowmere.grid.site import Site, stored_after
+from lowmere.grid.site import DAY, Site, stored_after
 from lowmere.learning.model import Model, ScenarioPlanner
 from lowmere.limits.envelope import SafetyLimits
+from lowmere.limits.safety_limits import share_scale
 from lowmere.protocol import local
 from lowmere.protocol.codec import Malformed, encode
 from lowmere.protocol.local import ActiveLimits
@@ -34,6 +35,7 @@ from lowmere.protocol.messages import (
     Listing,
     Masks,
     Meet,
+    NewOutlook,
     Noted,
     Open,
     Query,
@@ -47,7 +49,7 @@ from lowmere.protocol.messages import (
 from lowmere.protocol.outcome import Outcome, verify, verify_earlier
 from lowmere.protocol.policy import STARTING_POLICY, Policy
 from lowmere.protocol.replica_list import highest_list, verify_list
-from lowmere.protocol.screen import screen_check, screen_open, screen_outcome, screen_round
+from lowmere.protocol.screen import screen_check, screen_open, screen_outcome, screen_outlook, screen_round
 from lowmere.protocol.signal import SignalReceiver
 from lowmere.protocol.summing import outlook_digest, refuse_if_outgrown, refuse_if_prying, sum_terms
 from lowmere.protocol.timetable import Timetable
@@ -132,6 +134,7 @@ class FarmMachine:
         self.signal = SignalReceiver(identity.card.feeder_id, self.replicas.signing_keys)
         self.control_state = new_states(1)[0]
         self._outlook = saved.outlook
+        self._new_outlook: Outlook | None = None  # heard since the last `Open`
         self._open_round = 0
         self._held_through = -1  # the last round that the operator wants spent in fallback
         self._stored_kwh = site.battery.kwh / 2
@@ -176,23 +179,28 @@ class FarmMachine:
         silent_s = max(moment.now_s - self.outcome.start_s, moment.uptime_s - self._heard_uptime_s)
         return silent_s >= CONTACT_ROUNDS * self.outcome.length_s
 
-    def active_limits(self, moment: Moment) -> ActiveLimits:
+    def active_limits(self, moment: Moment, open_wait_s: float = 0.0) -> ActiveLimits:
+        """What it must obey. For `open_wait_s` after a round's start, it waits to hear that round open.
+
+        Only a caller that asks again every few seconds may wait.
+        """
+        outlook = self._new_outlook or self._outlook
         if self.running_version(moment) is None:  # Neutral parameters, and with no limit it doesn't charge.
-            return ActiveLimits(STARTING_POLICY, None, self._outlook, fallback=True)
+            return ActiveLimits(STARTING_POLICY, None, outlook, fallback=True)
         limit = self._limit
-        if limit and self._has_missed_this_round(moment):
+        if limit and self._has_missed_this_round(moment, open_wait_s):
             # The round may have brought a lower cap. The version stays, but within fallback's allowance.
             limit = replace(limit, allowance=limit.fallback_allowance, bold_allowance=b"")
-        return ActiveLimits(self._policy, limit, self._outlook, self.in_fallback(moment))
+        return ActiveLimits(self._policy, limit, outlook, self.in_fallback(moment))
 
     def observe(self, interval: int, reading: Reading) -> None:
         """Files an interval's means, as far as it has run."""
         self.history.observe(interval, reading.demand_kw, reading.solar_kw, reading.battery_kw)
         self._stored_kwh = reading.stored_kwh
 
-    def step_inputs(self, moment: Moment, interval: int) -> StepInputs:
+    def step_inputs(self, moment: Moment, interval: int, open_wait_s: float = 0.0) -> StepInputs:
         """Plans for an interval that has been observed. It holds until the limits or the mean load change."""
-        return self._step_inputs(interval, self.active_limits(moment))
+        return self._step_inputs(interval, self.active_limits(moment, open_wait_s))
 
     def signal_level(self, moment: Moment) -> float:
         """The level of a fresh live signal for the outcome that it runs, or NO_SIGNAL."""
@@ -234,11 +242,8 @@ class FarmMachine:
                     return self._total(message)
                 case Signed():
                     return self._adopt(moment, message)
-                case FallBack():
-                    self._held_through = max(self._held_through, message.round, self.heard_round)
-                    return Reaction()
-                case Signal():
-                    self.signal.heard(moment.uptime_s, message)
+                case FallBack() | NewOutlook() | Signal():
+                    self._steer_by(moment, message)
                     return Reaction()
                 case Listing():
                     return self._note(message)
@@ -278,6 +283,17 @@ class FarmMachine:
             self._saved = replace(self._saved, refitted_round=latest)
         self._held_through = min(self._held_through, latest)
 
+    def _steer_by(self, moment: Moment, message: FallBack | NewOutlook | Signal) -> None:
+        """Takes what holds between rounds. None of it is saved, or answered."""
+        match message:
+            case FallBack():
+                self._held_through = max(self._held_through, message.round, self.heard_round)
+            case NewOutlook():
+                screen_outlook(message.outlook)
+                self._new_outlook = message.outlook
+            case Signal():
+                self.signal.heard(moment.uptime_s, message)
+
     def _open(self, moment: Moment, opened: Open) -> Reaction:
         screen_open(opened, self._timetable)
         screen_round(opened.round, self._timetable, moment.now_s)
@@ -288,7 +304,7 @@ class FarmMachine:
     def _train(self, opened: Open) -> Reaction:
         if opened.round < max(self._open_round, self.heard_round):
             return Reaction()
-        self._open_round, self._outlook = opened.round, opened.outlook
+        self._open_round, self._outlook, self._new_outlook = opened.round, opened.outlook, None
         if self._saved.outcome and opened.round > self.heard_round and opened.base_version < self.version:
             return Reaction(reply=Held(opened.round, self._saved.outcome))
         if opened.seconds_left is None or not self._is_current(opened.round, opened.base_version):
@@ -404,6 +420,7 @@ class FarmMachine:
             ),
         )
         self.site, self._outlook, self._open_round, self._update = site, None, 0, None
+        self._new_outlook = None
         self.history.assume_as_for(self._installed)  # It may have booted with a false listing.
         self._held_through = min(self._held_through, self.heard_round)  # A true order must not lapse early.
 
@@ -424,13 +441,18 @@ class FarmMachine:
         screen_outcome(outcome, self._timetable)
         return outcome
 
-    def _has_missed_this_round(self, moment: Moment) -> bool:
+    def _has_missed_this_round(self, moment: Moment, open_wait_s: float) -> bool:
         """An outcome takes a few minutes, so a round that has just opened with no lower cap is not missed."""
         assert self.outcome
-        rounds_since = (moment.now_s - self.outcome.start_s) / self.outcome.length_s
-        if rounds_since >= 1.25 or self._open_round != self.outcome.round + 1 or not self._outlook:
-            return rounds_since >= 1
-        return bool(unpack(self._outlook.cap_kw)[0] < np.float32(self._outlook.nominal_cap_kw))
+        late_s = moment.now_s - self.outcome.start_s - self.outcome.length_s
+        if late_s >= self.outcome.length_s / 4:
+            return True
+        if self._open_round != self.outcome.round + 1 or not self._outlook:
+            return late_s >= open_wait_s
+        slot = self._outlook.now % DAY
+        return bool(
+            np.float32(share_scale(self._outlook)[slot]) < unpack(self.outcome.limit.share_scale)[slot]
+        )
 
     def _is_current(self, round: int, base_version: int) -> bool:
         return round > self.heard_round and base_version == self.version

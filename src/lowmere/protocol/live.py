@@ -1,7 +1,7 @@
 """The owner's side of the live loop: the feeder's meter readings go in, and the signal's level comes out.
 
 A pure machine, and all in memory: a new owner judges the meters afresh, and needs nothing from the last.
-If it is given that one's means, it takes them over. Times are on the feeder's clock.
+If it is given that one's level and means, it takes them over. Times are on the feeder's clock.
 """
 
 import math
@@ -15,12 +15,14 @@ from lowmere.alarms import Alarm, AlarmKind
 from lowmere.grid.arrays import Floats
 from lowmere.grid.feeder import ONE_METER_RISK, Feeder
 from lowmere.grid.outlook import Outlook
+from lowmere.grid.prices import steep_falls
 from lowmere.grid.site import DAY, INTERVALS_PER_HOUR
 from lowmere.limits.bold import LiveTerms, Metering
 from lowmere.limits.meter_guard import BY_COMPARISON, IMPOSSIBLE, LATE_S, MeterFault, MeterGuard
-from lowmere.limits.regulator import PERIOD_S, Regulator
+from lowmere.limits.regulator import PERIOD_S, Regulator, margin
 from lowmere.limits.safety_limits import caps_kw
 from lowmere.limits.state import load_state
+from lowmere.protocol.signal import LIFE_S
 from lowmere.timebase import INTERVAL_S
 
 COVERED = 0.8  # of an interval: with fewer readings its mean is unknown
@@ -60,6 +62,7 @@ class LiveStatus(Struct, frozen=True):
     firm_room_kw: float | None  # what batteries may add in this interval with no signal; None until checked
     bold_room_kw: float | None  # and at level 1
     firm_only: bool = False  # Too few meters report, so a signal can only withhold.
+    over_cap_s: float = 0.0  # for how long the draw has been over the cap, without a break
 
 
 class MeasuredInterval(NamedTuple):
@@ -67,12 +70,19 @@ class MeasuredInterval(NamedTuple):
 
     covered_s: float
     mean_kw: float
-    cap_kw: float
+    cap_kw: float  # its mean over the same time, since a cap may be set or cancelled at any moment
 
     @property
     def is_covered(self) -> bool:
         """Whether there were enough for its mean to count as known."""
         return self.covered_s >= COVERED * INTERVAL_S
+
+    def plus(self, more: "MeasuredInterval") -> "MeasuredInterval":
+        """These readings and more of the same interval, together."""
+        covered_s = self.covered_s + more.covered_s
+        mean_kw = self.mean_kw + (more.mean_kw - self.mean_kw) * more.covered_s / covered_s
+        cap_kw = self.cap_kw + (more.cap_kw - self.cap_kw) * more.covered_s / covered_s
+        return MeasuredInterval(covered_s, mean_kw, cap_kw)
 
 
 class LiveLoop:
@@ -83,7 +93,7 @@ class LiveLoop:
         self._usual_cap_kw, self._meters_needed = 0.0, 2
         self._firm_only = True  # as of the last tick
         self._first_read_s = math.inf  # since the last time that no meter reported
-        self.cap_kw: Floats | None = None  # by slot, from the round in progress; None with no meter
+        self.cap_kw: Floats | None = None  # by slot; None with no meter
         self._terms: LiveTerms | None = None
         self._guards: dict[str, MeterGuard] = {}
         self._sound_s: dict[str, float] = {}  # when each meter last had no fault
@@ -94,9 +104,19 @@ class LiveLoop:
         self._read_s = self._ticked_s = self._counted_s = -math.inf
         self._sent: float | None = None
         self._needed_in = -1  # the last interval in which a signal could matter
+        self._price_falls = np.zeros(DAY, bool)  # by slot: whether power turns much cheaper at its start
+        self._resumed = -math.inf, Broadcast(None)  # the last owner's signal, and its time
+        self._span_kw = 0.0  # the bold allowance's, at the last tick
+        self._under_cap_s = math.inf  # when the draw was last not known to be over the cap
+
+    @property
+    def is_metered(self) -> bool:
+        """Whether the operator has the feeder steered by meters."""
+        return self.cap_kw is not None
 
     def begin(self, feeder: Feeder, outlook: Outlook) -> None:
-        """A round has opened. Its caps hold from now on."""
+        """A round has opened, or the operator has changed something. These caps hold from now on."""
+        self._price_falls = steep_falls(outlook)
         self._response_s, self.cap_kw = feeder.response_s, caps_kw(outlook) if feeder.metered else None
         self._usual_cap_kw, self._meters_needed = feeder.cap_kw, min(feeder.meters, 2)
 
@@ -104,13 +124,15 @@ class LiveLoop:
         """A round has been decided, and the cap check has left this state."""
         self._terms = LiveTerms.of(load_state(check_state))
 
+    def resume(self, sent_s: float, sent: Broadcast) -> None:
+        """Take the signal that the last owner was sending at `sent_s`. Call it before the first tick."""
+        self._resumed = sent_s, sent
+
     def inherit(self, now_s: float, intervals: dict[int, MeasuredInterval], meter_ids: Iterable[str]) -> None:
         """Take over what the last owner measured, and which meters it knew. Call it once, at any time."""
         for interval, theirs in intervals.items():
             ours = self.intervals.get(interval, theirs._replace(covered_s=0.0))
-            covered_s = theirs.covered_s + ours.covered_s
-            mean_kw = theirs.mean_kw + (ours.mean_kw - theirs.mean_kw) * ours.covered_s / covered_s
-            self.intervals[interval] = MeasuredInterval(covered_s, mean_kw, theirs.cap_kw)
+            self.intervals[interval] = theirs.plus(ours)
         for meter_id in meter_ids:
             self._guards.setdefault(meter_id, MeterGuard())
             self._sound_s.setdefault(meter_id, now_s)
@@ -159,6 +181,8 @@ class LiveLoop:
         if guard:
             self._count(guard)
         was_firm_only, self._firm_only = self._firm_only, firm_only
+        is_over = guard and self.cap_kw is not None and guard.kw > self.cap_kw[_slot(now_s)]
+        self._under_cap_s = min(self._under_cap_s, now_s) if is_over else now_s
         if not guard or not terms or not terms.is_trusted or self.cap_kw is None:
             was_sent, self._sent, self._regulator = self._sent, None, None
             return None if was_sent is None else Broadcast(None)
@@ -206,6 +230,7 @@ class LiveLoop:
             firm_room_kw=firm_kw,
             bold_room_kw=bold_kw,
             firm_only=len(reporting) < self._meters_needed,
+            over_cap_s=max(self._looked_s - self._under_cap_s, 0.0),
         )
 
     def alarms(self, now_s: float) -> tuple[Alarm, ...]:
@@ -227,38 +252,67 @@ class LiveLoop:
         return [each for each in self._guards.values() if each.is_reporting(now_s)]
 
     def _level(self, now_s: float, guard: MeterGuard, terms: LiveTerms, cap_kw: float) -> float:
-        if self._regulator and not self.is_due(now_s):
-            return self._regulator.level
-        slot, draw_kw = _slot(now_s), terms.correction * guard.kw
+        slot, draw_kw, is_due = _slot(now_s), terms.correction * guard.kw, self.is_due(now_s)
         span_kw = float((terms.firm_span_kw if self._firm_only else terms.span_kw)[slot])
-        if not self._regulator:  # Farms may be charging by another owner's signal, or by their firm limits.
-            charging_kw = min(draw_kw, cap_kw) - terms.idle_kw[slot]
-            self._regulator = Regulator(self._response_s, float(np.clip(charging_kw / max(span_kw, 1), 0, 1)))
-        covered_s, mean_kw, _ = self.intervals.get(int(now_s // INTERVAL_S), (0.0, 0.0, 0.0))
+        if not self._regulator:
+            above_usual = float(min(draw_kw, cap_kw) - terms.idle_kw[slot]) / max(span_kw, 1)
+            self._regulator = Regulator(self._response_s, self._first_level(now_s, terms, above_usual))
+            self._regulator.hold(1.0, now_s)
+        elif not self._firm_only:
+            self._anticipate(now_s, self._regulator, terms, (1 - margin(self._response_s)) * cap_kw - draw_kw)
+        self._span_kw = float(terms.span_kw[slot])
+        if not is_due:
+            return self._regulator.level
+        covered_s, mean_kw, mean_cap_kw = self.intervals.get(int(now_s // INTERVAL_S), (0.0, 0.0, cap_kw))
+        mean_kw *= cap_kw / mean_cap_kw if mean_cap_kw else 1.0  # A new cap does not count backwards.
         self._ticked_s, so_far = now_s, (covered_s, terms.correction * mean_kw)
         reading, idle_kw = (guard.measured_s, draw_kw), float(terms.idle_kw[slot])
         return self._regulator.next_level(now_s, reading, so_far, cap_kw, span_kw, idle_kw)
 
+    def _first_level(self, now_s: float, terms: LiveTerms, above_usual: float) -> float:
+        """A level that raises no charging: the last owner's while farms hold it, or else at most firm's.
+
+        `above_usual` is the level at which charging would explain all draw above the usual load.
+        """
+        (sent_s, sent), self._resumed = self._resumed, (-math.inf, Broadcast(None))
+        firm_level = 1.0 if self._firm_only else terms.firm_level(_slot(now_s))
+        if sent.level is None or now_s >= sent_s + LIFE_S:
+            return min(max(above_usual, 0.0), firm_level)
+        return sent.level * firm_level if sent.firm_only and sent.level > 0 else sent.level
+
+    def _anticipate(self, now_s: float, regulator: Regulator, terms: LiveTerms, spare_kw: float) -> None:
+        """Lower the level to what the feeder has room for, before the same level comes to release more.
+
+        It does so when the bold allowance rises, and when power turns cheap and idle batteries all start.
+        """
+        slot, lag_s, spare_kw = _slot(now_s), self._response_s + PERIOD_S, max(spare_kw, 0.0)
+        if (span_kw := float(terms.span_kw[slot])) > self._span_kw:
+            most = (max(regulator.level, 0.0) * self._span_kw + spare_kw) / span_kw
+            if (most := max(most, terms.firm_level(slot))) < regulator.level:
+                regulator.hold(most, now_s + PERIOD_S)
+        next_s = (now_s // INTERVAL_S + 1) * INTERVAL_S
+        if next_s - now_s <= lag_s and self._price_falls[coming := _slot(next_s)]:
+            most = spare_kw / max(float(terms.span_kw[coming]), 1.0)
+            regulator.hold(max(most, terms.firm_level(coming)), next_s + lag_s)
+
     def _count(self, guard: MeterGuard) -> None:
         """Add a reading to its interval's mean. It stands for the time since the last one counted."""
-        assert self.cap_kw is not None
         seconds = guard.measured_s - self._counted_s
         if -LATE_S <= seconds <= 0:  # Another meter's newer reading has been counted.
             return
         self._counted_s = guard.measured_s
-        if seconds < 0:  # The clock was set back.
+        if seconds < 0 or self.cap_kw is None:  # The clock was set back, or the loop turned off.
             return
         seconds, interval = min(seconds, 2 * PERIOD_S), int(guard.measured_s // INTERVAL_S)
         if interval not in self.intervals:
             self.intervals = {
                 i: each for i, each in self.intervals.items() if 0 < interval - i < KEPT_INTERVALS
             }
-        so_far = self.intervals.get(interval) or MeasuredInterval(
-            0.0, 0.0, float(self.cap_kw[interval % DAY])
-        )
-        covered_s = so_far.covered_s + seconds
-        mean_kw = so_far.mean_kw + (guard.kw - so_far.mean_kw) * seconds / covered_s
-        self.intervals[interval] = MeasuredInterval(covered_s, mean_kw, so_far.cap_kw)
+        cap_kw = float(self.cap_kw[interval % DAY])
+        so_far = self.intervals.get(interval) or MeasuredInterval(0.0, 0.0, cap_kw)
+        if interval < self._looked_s // INTERVAL_S:  # A new round's cap for that slot is tomorrow's.
+            cap_kw = so_far.cap_kw
+        self.intervals[interval] = so_far.plus(MeasuredInterval(seconds, guard.kw, cap_kw))
 
     def _why_no_signal(self, faults: dict[str, MeterFault | None]) -> str:
         if not self._terms:

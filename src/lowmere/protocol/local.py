@@ -22,6 +22,7 @@ from lowmere.learning.model import Model, ScenarioPlanner
 from lowmere.learning.update import LocalUpdate, flaw
 from lowmere.limits.envelope import OperatingEnvelope, SafetyLimits, envelope_for, shares_kw
 from lowmere.limits.peaks import reported_peaks_kw
+from lowmere.limits.safety_limits import share_scale
 from lowmere.limits.scales import OPEN
 from lowmere.limits.worst_case import worst_case_draw
 from lowmere.protocol.policy import STARTING_POLICY, Policy, sum_layout
@@ -114,6 +115,8 @@ def step_inputs(farm: LocalFarm, interval: int, active: ActiveLimits) -> StepInp
     """
     site, battery = farm.site, BatteryParams.of(farm.site)
     share_kw = float(shares_kw(site, interval, active.limit, active.fallback)[0])
+    if active.fallback and active.outlook:  # It may have a cap that no outcome has brought yet.
+        share_kw = min(share_kw, site.share_kw * float(share_scale(active.outlook)[interval % DAY]))
     bounds = Bounds(-math.inf, -math.inf, share_kw, float(site.import_kw), float(site.backup_kwh))
     if not has_battery(site) or math.isnan(farm.history.at(interval)[0]):
         return StepInputs(Targets(), bounds, battery._replace(kw=0.0))

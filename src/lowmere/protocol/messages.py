@@ -250,6 +250,12 @@ class FallBack(Message, frozen=True):
     round: Number
 
 
+class NewOutlook(Message, frozen=True):
+    """Prices and caps that no `Open` has brought. A farm steers by them, but never checks with them."""
+
+    outlook: Outlook
+
+
 class Ack(Message, frozen=True):
     """The outcome of this round, and so this version, is on the farm's disk."""
 
@@ -309,9 +315,20 @@ def shortened(signal: Signal) -> Signal | ShortSignal:
 
 
 FromFarm = Hello | Renew | Noted | Ping | HealthReport | Update | Draw | Sketch | Masks | Ack | Held
+# What a farm's machine acts on.
 Instruction = (
-    SignedReplicaList | Listing | Open | Meet | Check | Query | Unmask | Signed | FallBack | Signal
-)  # what a farm's machine acts on
+    SignedReplicaList
+    | Listing
+    | Open
+    | Meet
+    | Check
+    | Query
+    | Unmask
+    | Signed
+    | FallBack
+    | Signal
+    | NewOutlook
+)
 ToFarm = Welcome | Renewed | Rotate | Redirect | Pong | Rejected | Receipt | Instruction
 
 

@@ -8,6 +8,7 @@ import math
 from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
+from lowmere.grid.feeder import Feeder
 from lowmere.grid.outlook import Outlook
 from lowmere.learning.update import LocalUpdate, flaw
 from lowmere.limits.bold import UNMEASURED, Metering
@@ -20,6 +21,7 @@ from lowmere.protocol.messages import (
     FallBack,
     Held,
     Masks,
+    NewOutlook,
     Open,
     Query,
     Reason,
@@ -84,6 +86,7 @@ class RoundMachine:
         self._log: RoundLog | None = None
         self._last: RoundLog | None = None
         self._coming: tuple[int, Outlook, Terms] | None = None
+        self._revised: tuple[Feeder, Outlook] | None = None  # since the last round began
         self._outbox: list[Send] = []
         self._unstored: dict[str, LocalUpdate] = {}  # taken, but not yet accepted
         self._batch_s = self._all_in_s = math.inf
@@ -107,7 +110,27 @@ class RoundMachine:
     def begin(self, round: int, outlook: Outlook, terms: Terms) -> None:
         """The clock has reached `round`. One still in progress is out of time, and will be refused."""
         if round > self.round:
-            self._coming = round, outlook, terms
+            self._coming, self._revised = (round, outlook, terms), None
+
+    def revise(self, feeder: Feeder, outlook: Outlook) -> None:
+        """The feeder, its prices and its caps as the operator has them now.
+
+        The live loop and farms' batteries go by them at once. The check keeps to the round's own outlook.
+        """
+        was, self._revised = self.outlook, (feeder, outlook)
+        self.live.begin(feeder, outlook)
+        if outlook != was:
+            self._send(list(self.attendance.present), NewOutlook(outlook))
+
+    @property
+    def outlook(self) -> Outlook | None:
+        """The newest prices and caps that it has been given."""
+        return self._revised[1] if self._revised else self._rounds_outlook()
+
+    def _rounds_outlook(self) -> Outlook | None:
+        if self._coming:
+            return self._coming[1]
+        return self._log.opened.outlook if self._log else None
 
     def heed(self, orders: Orders) -> None:
         if orders != self._publisher.orders:
@@ -145,6 +168,7 @@ class RoundMachine:
             self._send(to, outcome)
         if log:
             self._send(to, self._announcement(now, log))
+        self._send_revision(to)
         if attempt and not attempt.closed and not attempt.has_draw_of(card.site_id):
             attempt.missing.add(card.site_id)
             self._send(to, attempt.check)
@@ -337,6 +361,7 @@ class RoundMachine:
                 self._attempts_here = 0
                 self.attendance.give_up_on(self.attendance.awaited() - self.terms.site_ids)
                 self._send(list(everyone), self._announcement(now, log))
+                self._send_revision(list(everyone))
                 self._outbox += [Send(*each) for each in self._panel.begin(entry, everyone)]
             case Accepted():
                 for site_id, contribution in entry.contributions.items():
@@ -367,7 +392,7 @@ class RoundMachine:
     def _apply(self, entry: Entry) -> RoundLog:
         if isinstance(entry, Opened):
             self._last, self._log = self._log, RoundLog(entry)
-            self.live.begin(self.terms.feeder, entry.outlook)
+            self.live.begin(*self._revised or (self.terms.feeder, entry.outlook))
             return self._log
         assert self._log and self._log.opened.round == entry.round
         if not isinstance(entry, Decided):
@@ -403,6 +428,11 @@ class RoundMachine:
         return Open(
             opened.round, opened.base_version, opened.outlook, opened.start_s + opened.length_s, now, left_s
         )
+
+    def _send_revision(self, site_ids: list[str]) -> None:
+        """This follows each `Open`, which makes a farm forget the last one."""
+        if self._revised and self._revised[1] != self._rounds_outlook():
+            self._send(site_ids, NewOutlook(self._revised[1]))
 
     def _hold(self, site_ids: list[str]) -> None:
         """This goes before any outcome, which would otherwise bring a farm out of fallback."""

@@ -74,23 +74,30 @@ class TemporaryCap(Struct, frozen=True):
     announced: int
 
 
-def outlook_at(now: int, cap_kw: float, tariff: Iterable[Prices], caps: Iterable[TemporaryCap]) -> Outlook:
-    """What is publicly known at the start of interval `now`."""
-    first = now - PRICE_HISTORY
+def cap_in_force_kw(now: int, cap_kw: float, caps: Iterable[TemporaryCap]) -> float:
+    """The lowest of a feeder's own cap and the temporary ones that hold in interval `now`."""
+    return min([cap_kw, *(cap.cap_kw for cap in caps if max(cap.start, cap.announced) <= now < cap.end)])
+
+
+def outlook_at(
+    now: int, cap_kw: float, tariff: Iterable[Prices], caps: Iterable[TemporaryCap], known_at: int = 0
+) -> Outlook:
+    """The outlook from interval `now`, as publicly known at its start, or at `known_at` if that is later."""
+    first, known_at = now - PRICE_HISTORY, max(now, known_at)
     prices = np.full((2, PRICE_HISTORY + 2 * HORIZON), np.nan, "<f4")
     for block in tariff:
         values = np.stack(
             [np.frombuffer(block.import_price, "<f4"), np.frombuffer(block.export_price, "<f4")]
         )
         columns = block.first - first + np.arange(values.shape[1])
-        wanted = (columns >= 0) & (columns < prices.shape[1]) & (block.announced <= now)
+        wanted = (columns >= 0) & (columns < prices.shape[1]) & (block.announced <= known_at)
         prices[:, columns[wanted]] = values[:, wanted]
     known = int(np.flatnonzero(np.isfinite(prices[0])).max(initial=-1)) + 1
 
     intervals = now + np.arange(HORIZON)
     temporary = np.full(HORIZON, np.inf)
     for cap in caps:
-        during = (intervals >= cap.start) & (intervals < cap.end) & (cap.announced <= now)
+        during = (intervals >= cap.start) & (intervals < cap.end) & (cap.announced <= known_at)
         temporary[during] = np.minimum(temporary[during], cap.cap_kw)
     coming_kw = np.where(np.isfinite(temporary), temporary, cap_kw).astype("<f4")
     return Outlook(

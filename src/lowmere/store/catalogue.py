@@ -77,10 +77,7 @@ async def put_caps(client: Client, feeder_id: str, caps: Sequence[TemporaryCap])
 
 async def read_facts(client: Client, feeder_id: str, interval: int, deadline_s: float) -> Facts:
     keys = layout.FeederKeys(feeder_id)
-    days = Get(
-        layout.tariff((interval - PRICE_HISTORY) // DAY), layout.tariff((interval + 2 * HORIZON) // DAY + 1)
-    )
-    gets = [Get(layout.SETTINGS), Get(keys.roster), days, Get(keys.caps), Get(layout.GAP)]
+    gets = [Get(layout.SETTINGS), Get(keys.roster), _tariff_days(interval), Get(keys.caps), Get(layout.GAP)]
     (settings,), (roster,), tariff, caps, gap = (await client.txn((), gets, deadline_s=deadline_s)).items
     return Facts(
         (settings.revision, roster.revision),
@@ -90,3 +87,17 @@ async def read_facts(client: Client, feeder_id: str, interval: int, deadline_s: 
         value_of(caps, tuple[TemporaryCap, ...], ()),
         gap_in(gap),
     )
+
+
+async def read_prices_and_caps(
+    client: Client, feeder_id: str, interval: int, deadline_s: float
+) -> tuple[list[Prices], tuple[TemporaryCap, ...]]:
+    """The part of the facts that makes the outlook from `interval`."""
+    gets = [_tariff_days(interval), Get(layout.FeederKeys(feeder_id).caps)]
+    tariff, caps = (await client.txn((), gets, deadline_s=deadline_s)).items
+    return [decode(day.value, Prices) for day in tariff], value_of(caps, tuple[TemporaryCap, ...], ())
+
+
+def _tariff_days(interval: int) -> Get:
+    first, last = (interval - PRICE_HISTORY) // DAY, (interval + 2 * HORIZON) // DAY
+    return Get(layout.tariff(first), layout.tariff(last + 1))

@@ -72,6 +72,8 @@ class Operated:
             self._capped_from = min(self._capped_from, round)
             if through := operation.share_through[feeder_id]:
                 self._to_share.append(SentToShare(round, through))
+        elif what.startswith(f"set the cap of feeder {feeder_id} to "):
+            self._to_share.append(SentToShare(round, operation.share_through[feeder_id]))
         elif what.startswith(f"cancelled the cap on {feeder_id} of "):
             self._cancelled_from = min(self._cancelled_from, round)
         elif what.startswith(back := f"sent {feeder_id} back to version "):

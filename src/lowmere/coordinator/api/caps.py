@@ -54,7 +54,8 @@ async def list_caps(call: Call, feeder_id: str) -> list[Cap]:
 async def add_cap(call: Call, feeder_id: str, body: NewCap, insist: bool = False) -> Done:
     """Set or schedule a lower cap. Its times are widened to whole quarters of an hour.
 
-    If it starts before a round can be checked against it, farms go to their shares until then.
+    The live signal and farms' shares go by it from its start. If it starts before a round can be
+    checked against it, farms go to their shares until then.
     """
     await named_feeders(call.client, feeder_id)
     keys = layout.FeederKeys(feeder_id)
@@ -69,7 +70,7 @@ async def add_cap(call: Call, feeder_id: str, body: NewCap, insist: bool = False
         conditions = [unchanged(keys.caps, stored), unchanged(keys.orders, stored_orders)]
         writes, words = [Put(keys.caps, encode([*caps, cap]))], _in_words(cap)
         message = f"{feeder_id} is capped at {words}."
-        if blind := _last_blind_round(cap, decode(settings.value, Settings), now_s):
+        if blind := last_blind_round(cap.start * INTERVAL_S, decode(settings.value, Settings), now_s):
             writes.append(Put(keys.orders, encode(replace(orders, share_through=blind))))
             message += f" Farms go to their shares now, until round {blind + 1} has been checked against it."
         if cap.cap_kw < FIRM * nominal_kw and cap.start < cap.announced + DAY:
@@ -82,7 +83,7 @@ async def add_cap(call: Call, feeder_id: str, body: NewCap, insist: bool = False
 
 @routes.delete("/api/v1/feeders/{feeder_id}/caps/{id}", role="operator")
 async def cancel_cap(call: Call, feeder_id: str, id: str) -> Done:
-    """Cancel a temporary cap, from the next round."""
+    """Cancel a temporary cap. The live signal follows at once, and farms' limits with the next round."""
     await named_feeders(call.client, feeder_id)
     key = layout.FeederKeys(feeder_id).caps
     while True:
@@ -93,7 +94,7 @@ async def cancel_cap(call: Call, feeder_id: str, id: str) -> Done:
         what = f"cancelled the cap on {feeder_id} of {_in_words(cap)}"
         others = Put(key, encode([each for each in caps if _shown(each).id != id]))
         if await call.change(what, [unchanged(key, stored)], [others]):
-            return Done(f"The cap of {_in_words(cap)} is cancelled, from the next round.")
+            return Done(f"The cap of {_in_words(cap)} is cancelled. Farms' limits rise with the next round.")
 
 
 def _checked(new: NewCap, now_s: float, nominal_kw: float) -> TemporaryCap:
@@ -110,10 +111,10 @@ def _checked(new: NewCap, now_s: float, nominal_kw: float) -> TemporaryCap:
     return TemporaryCap(int(start), end, new.cap_kw, announced=int(now) - 1)  # An owner's clock may lag.
 
 
-def _last_blind_round(cap: TemporaryCap, settings: Settings, now_s: float) -> int:
-    """The last round that may have opened without the cap, if its outcome will be in use when that starts."""
+def last_blind_round(start_s: float, settings: Settings, now_s: float) -> int:
+    """The last round that may have opened without a new cap, if its outcome is in use at `start_s`; or 0."""
     blind = settings.round_at(now_s + min(MAX_SKEW_S, settings.round_s / 2))
-    return blind if cap.start * INTERVAL_S < settings.start_of(blind + 1) + settings.round_s / 4 else 0
+    return blind if start_s < settings.start_of(blind + 1) + settings.round_s / 4 else 0
 
 
 def _caps_in(items: list[Item], now: int) -> list[TemporaryCap]:

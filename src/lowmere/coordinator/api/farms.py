@@ -8,6 +8,7 @@ from typing import Annotated, Literal
 from msgspec import Meta, Struct
 from msgspec.structs import asdict, replace
 
+from lowmere.coordinator.api.caps import last_blind_round
 from lowmere.coordinator.api.doubts import refuse_doubts
 from lowmere.coordinator.api.feeders import find_home, home_of, read_sizes, register_of
 from lowmere.coordinator.api.routes import Call, Conflict, Done, Routes
@@ -15,10 +16,12 @@ from lowmere.coordinator.monitoring.farm_reports import Report, read_reports
 from lowmere.grid.feeder import Feeder, checked_id
 from lowmere.grid.plausibility import cap_doubts, site_doubts
 from lowmere.grid.site import MAX_AMOUNT, Amount, Battery, Efficiency, Site
-from lowmere.protocol.codec import encode
+from lowmere.protocol.codec import decode, encode
+from lowmere.protocol.settings import Settings
 from lowmere.secagg.noise import NoiseFloor
 from lowmere.store import layout
-from lowmere.store.client import Put, RevisionIs
+from lowmere.store.client import Get, Put, RevisionIs, unchanged
+from lowmere.store.feeder_log import orders_in
 from lowmere.store.register import HOLD_S, NEW, Enrolment, Register, put_enrolments, read_register
 from lowmere.tariff_checks import USUAL_PRICE
 
@@ -190,7 +193,12 @@ async def add_feeder(call: Call, body: NewFeeder, insist: bool = False) -> Done:
 
 @routes.post("/api/v1/feeders/{feeder_id}/nominal-cap", role="operator")
 async def set_nominal_cap(call: Call, feeder_id: str, body: NewCap, insist: bool = False) -> Done:
-    """Change a feeder's cap for good, from the next round. It is refused if the shares don't fit."""
+    """Change a feeder's cap for good. It is refused if the shares don't fit.
+
+    The live signal goes by it at once. Under a lower one, farms go to their shares until a round has been
+    checked against it.
+    """
+    orders_key = layout.FeederKeys(feeder_id).orders
     while True:
         register = await register_of(call, feeder_id)
         feeder = replace(register.feeder, cap_kw=body.cap_kw)
@@ -199,8 +207,15 @@ async def set_nominal_cap(call: Call, feeder_id: str, body: NewCap, insist: bool
         after = Register(feeder, register.enrolments, register.revisions)
         _must_fit(call, register, after)
         refuse_doubts(cap_doubts(feeder), insist)
-        if await _store(call, f"set the cap of feeder {feeder_id} to {body.cap_kw:g} kW", after):
-            return Done(f"The cap of feeder {feeder_id} is {body.cap_kw:g} kW from the next round.")
+        (settings,), orders = await call.client.read(Get(layout.SETTINGS), Get(orders_key))
+        message, writes = f"The cap of feeder {feeder_id} is {body.cap_kw:g} kW.", []
+        blind = last_blind_round(now_s := call.clock.now_s(), decode(settings.value, Settings), now_s)
+        if blind and body.cap_kw < register.feeder.cap_kw:
+            writes.append(Put(orders_key, encode(replace(orders_in(orders), share_through=blind))))
+            message += f" Farms go to their shares now, until round {blind + 1} has been checked against it."
+        what = f"set the cap of feeder {feeder_id} to {body.cap_kw:g} kW"
+        if await _store(call, what, after, [unchanged(orders_key, orders)], writes):
+            return Done(message)
 
 
 def _with_report(farm: ListedFarm, report: Report | None) -> ListedFarm:

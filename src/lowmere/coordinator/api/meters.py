@@ -80,7 +80,7 @@ async def list_meters(call: Call, feeder_id: str = "") -> list[FeederMeters]:
 
 @routes.post("/api/v1/feeders/{feeder_id}/meters", role="operator")
 async def add_meter(call: Call, feeder_id: str, body: NewMeter) -> MeterAdded:
-    """Add a meter at a feeder's head. The first makes the feeder metered, from the next round.
+    """Add a meter at a feeder's head. The first makes the feeder metered.
 
     A meter that has been revoked, or has yet to join, can be added again with a new secret.
     """
@@ -159,7 +159,10 @@ async def revoke_meter(call: Call, feeder_id: str, meter_id: str) -> Done:
 
 @routes.post("/api/v1/feeders/{feeder_id}/loop", role="operator")
 async def set_loop(call: Call, feeder_id: str, body: LoopChange) -> Done:
-    """Set whether a feeder is steered by meters, by how many, and its batteries' delay. From next round."""
+    """Set whether a feeder is steered by meters, by how many, and its batteries' delay.
+
+    The signal follows at once. A bold allowance comes with the first round that is checked with a meter.
+    """
     given = {key: value for key, value in asdict(body).items() if value is not None}
     while True:
         register = await register_of(call, feeder_id)
@@ -172,7 +175,7 @@ async def set_loop(call: Call, feeder_id: str, body: LoopChange) -> Done:
         if await call.change(
             f"set feeder {feeder_id} to {state}", register.unchanged(), [_put_roster(feeder)]
         ):
-            return Done(f"From the next round, feeder {feeder_id} is {state}.{risk}")
+            return Done(f"Feeder {feeder_id} is now {state}.{risk}")
 
 
 def _put_roster(feeder: Feeder) -> Put:

@@ -91,7 +91,7 @@ async def load_tariff(
             Put(key, encode(_over(day, days[day], found[key]))) for key, day in zip(keys, days, strict=True)
         ]
         if await call.change(what, conditions, writes):
-            done = f"{what[0].upper()}{what[1:]}. Farms get them when the next round opens."
+            done = f"{what[0].upper()}{what[1:]}. Farms get them now."
             return Done(f"{done} {spike_warning(rows, usual_price)}".rstrip())
 
 

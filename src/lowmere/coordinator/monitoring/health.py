@@ -20,6 +20,7 @@ from lowmere.store.gap import Gap, first_unused_round
 
 MANY_REFUSALS = 3
 MANY_IN_FALLBACK = 0.1  # of a feeder's farms. A few are always switched off.
+LONG_OVER_S = 30.0  # over the cap: longer than the live loop needs to answer a step in load
 NO_QUORUM = Alarm(
     AlarmKind.NO_QUORUM,
     "The store has no quorum, so no rounds run and farms fall back. See what each replica says.",
@@ -42,6 +43,9 @@ class OrdersInForce(Struct, frozen=True):
     paused: bool
     to_share: bool  # Farms that obey this are not counted as in fallback.
     going_back: int | None  # to this version
+    shares_until_round: int | None = (
+        None  # Farms keep to their shares until it has been checked against a new cap.
+    )
 
 
 class LastRound(Struct, frozen=True):
@@ -81,6 +85,14 @@ class FeederHealth(Struct, frozen=True):
     clock_problem: str = ""  # why a clock keeps its rounds from running, and what to do
     live: LiveDraw | None = None  # None if it has no meter, so that its draw is not measured
     lacks_signers: bool = False  # Its rounds have stopped, until most replicas sign or refuse the last.
+    cap_kw: float = 0.0  # in force now
+    nominal_cap_kw: float = 0.0  # with no temporary cap
+
+    @property
+    def is_over_cap(self) -> bool:
+        """Whether a fresh reading is over the cap in force."""
+        now = self.live.now if self.live else None
+        return now is not None and now.draw_kw is not None and now.draw_kw > now.cap_kw
 
     @property
     def is_running(self) -> bool:
@@ -157,7 +169,7 @@ def find_alarms(health: Health, gap: Gap) -> Iterator[Alarm]:
         text = f"Farms may hold versions that the store has lost, so rounds go on from {gap.first_round}."
         yield Alarm(AlarmKind.ROUNDS_SKIPPED, text)
     for feeder in feeders:
-        yield from _about(feeder, _breaches(feeder))
+        yield from _about(feeder, [*_overloads(feeder), *_breaches(feeder)])
     for feeder in feeders:
         yield from _about(feeder, _stoppages(feeder))
     for replica in replicas:
@@ -182,6 +194,12 @@ def _about(feeder: FeederHealth, found: Iterable[Alarm]) -> Iterator[Alarm]:
     """Each as a whole sentence that starts with the feeder's name."""
     for each in found:
         yield Alarm(each.kind, f"{feeder.feeder_id}: {each.text.removesuffix('.')}.", feeder.feeder_id)
+
+
+def _overloads(feeder: FeederHealth) -> Iterator[Alarm]:
+    if feeder.is_over_cap and feeder.live and (now := feeder.live.now) and now.over_cap_s >= LONG_OVER_S:
+        text = f"the draw has been over the cap of {now.cap_kw:.0f} kW for more than {LONG_OVER_S:.0f} s"
+        yield Alarm(AlarmKind.OVER_CAP, text)
 
 
 def _breaches(feeder: FeederHealth) -> list[Alarm]:

@@ -68,6 +68,7 @@ class DrawNow(Struct, frozen=True):
     bold_room_kw: float | None  # and at level 1
     meters: dict[str, MeterFault | None]
     firm_only: bool = False  # Too few meters report, so a signal can only withhold.
+    over_cap_s: float = 0.0  # for how long the draw has been over the cap, without a break
 
 
 class LiveDraw(Struct, frozen=True):
@@ -120,6 +121,7 @@ def _draw_now(record: DrawRecord, age_s: float) -> DrawNow:
         bold_room_kw=status.bold_room_kw,
         meters=status.meters,
         firm_only=status.firm_only,
+        over_cap_s=status.over_cap_s,
     )
 
 
@@ -145,7 +147,7 @@ class DrawRecorder:
 
     async def record(self, owners: list[Owner]) -> None:
         self._inherited = {owner: each for owner, each in self._inherited.items() if owner in owners}
-        metered = [owner for owner in owners if owner.machine and owner.machine.terms.feeder.metered]
+        metered = [owner for owner in owners if owner.machine and owner.machine.live.is_metered]
         for owner in metered:
             if owner not in self._inherited:
                 await self._inherit(owner)

@@ -40,9 +40,9 @@ from lowmere.protocol.codec import decode
 from lowmere.protocol.farm import CONTACT_ROUNDS
 from lowmere.protocol.orders import Orders
 from lowmere.protocol.records import Head
-from lowmere.protocol.settings import Prices, Settings
+from lowmere.protocol.settings import Prices, Settings, TemporaryCap, cap_in_force_kw
 from lowmere.store import layout
-from lowmere.store.client import Client, Get, Item, StoreUnavailable, revision_of, under, value_of
+from lowmere.store.client import Client, Get, Item, RevisionIs, StoreUnavailable, revision_of, under, value_of
 from lowmere.store.feeder_log import Tip, count_evidence, last_outcome, read_evidence, read_newest_evidence
 from lowmere.store.gap import Gap, gap_in
 from lowmere.store.member.lineup import current_peers
@@ -66,6 +66,14 @@ class _Ending(NamedTuple):
     was_metered: bool
 
 
+class _Caps(NamedTuple):
+    """What the operator has set for one feeder."""
+
+    roster_revision: int = 0
+    nominal_kw: float = 0.0
+    temporary: tuple[TemporaryCap, ...] = ()
+
+
 class Monitor:
     """Make it inside a running loop. It asks every replica, so its own need not be running."""
 
@@ -83,6 +91,8 @@ class Monitor:
         self._source = self._member.local_client_url  # the member that last answered
         self._endings: dict[str, _Ending] = {}
         self._draws: dict[str, DrawRecord] = {}
+        self._caps: dict[str, _Caps] = {}
+        self._caps_notice = -1  # the operator's last change when they were read
         self._tariff: tuple[tuple[int, int], float | None] | None = None
 
     async def close(self) -> None:
@@ -133,6 +143,7 @@ class Monitor:
 
     async def _with_quorum(self, client: Client, replicas: Sequence[ReplicaHealth]) -> Health:
         settings, sizes, gap, notice = await _read_settings(client)
+        await self._read_caps(client, sizes, notice)
         live = await self._onlooker.live(client, timings_for(settings, sizes).beat_s)
         listed, up = self._kept.refresh(), {each.name for each in replicas if each.state == "voting"}
         self._patient_until_s = time.monotonic() + VOTE_S  # for signatures, of all feeders together
@@ -191,6 +202,7 @@ class Monitor:
             reports = report_counts.get(feeder_id, ReportCounts())
             others = [n for each, n in reports.software.items() if is_other_software(each, replicas)]
             problem = clock_problem(settings, now_s, tip.round, version, gap, progress.clock_doubt)
+            _, nominal_kw, caps = self._caps[feeder_id]
             feeders.append(
                 FeederHealth(
                     feeder_id=feeder_id,
@@ -202,12 +214,14 @@ class Monitor:
                     late=progress.late,
                     silent=progress.silent,
                     in_fallback=sum(fallen),
-                    orders=_in_force(orders.get(feeder_id, Orders()), version),
+                    orders=_in_force(orders.get(feeder_id, Orders()), version, tip.decided_round),
                     last=last,
                     progress=progress.round,
                     reports=reports,
                     other_software=sum(others),
                     clock_problem=problem,
+                    cap_kw=cap_in_force_kw(int(now_s // INTERVAL_S), nominal_kw, caps),
+                    nominal_cap_kw=nominal_kw,
                 )
             )
         # Last, since reading evidence takes time, in which these records grow old.
@@ -216,6 +230,20 @@ class Monitor:
             replace(each, live=self._live(each.feeder_id, live_owners.get(each.feeder_id)))
             for each in feeders
         )
+
+    async def _read_caps(self, client: Client, sizes: dict[str, int], notice: int) -> None:
+        """Only after a change, and a roster only if it is the one that has changed."""
+        if notice == self._caps_notice and sizes.keys() <= self._caps.keys():
+            return
+        (items,) = await client.read(under(layout.CAPS))
+        temporary = _by_feeder(items, tuple[TemporaryCap, ...])
+        for feeder_id in sizes:
+            key, known = layout.FeederKeys(feeder_id).roster, self._caps.get(feeder_id, _Caps())
+            found = await client.txn([RevisionIs(key, known.roster_revision)], (), [Get(key)])
+            for roster in () if found.succeeded else found.items[0]:
+                known = _Caps(roster.revision, decode(roster.value, Feeder).cap_kw)
+            self._caps[feeder_id] = known._replace(temporary=temporary.get(feeder_id, ()))
+        self._caps_notice = notice
 
     def _live(self, feeder_id: str, owner: tuple[Seat, int] | None) -> LiveDraw | None:
         """None for a feeder with no meter. A record that outlived its meter counts until a round says so."""
@@ -328,9 +356,10 @@ def _replica(name: str, status: Status | None) -> ReplicaHealth:
     )
 
 
-def _in_force(orders: Orders, version: int) -> OrdersInForce:
+def _in_force(orders: Orders, version: int, decided_round: int) -> OrdersInForce:
     back = orders.going_back(version)
-    return OrdersInForce(orders.paused, orders.to_share, back.version if back else None)
+    until_round = orders.share_through + 1 if orders.share_through >= max(decided_round, 1) else None
+    return OrdersInForce(orders.paused, orders.to_share, back.version if back else None, until_round)
 
 
 def _first_unpriced(interval: int, days: Sequence[Prices]) -> int:

@@ -28,7 +28,7 @@ const link = (feeder, round) =>
   `#${new URLSearchParams({ feeder: feeder.feeder_id, ...(round && { round }) })}`;
 
 function showHeading({ feeder, caps }, { now_s }) {
-  const { paused, to_share, going_back } = feeder.orders;
+  const { paused, to_share, going_back, shares_until_round } = feeder.orders;
   const capInWords = ({ cap_kw, start, end }) =>
     `Cap of ${kw(cap_kw)}` +
     (unixOf(start) > now_s ? ` from ${dayAndClock(unixOf(start))}` : "") +
@@ -36,6 +36,7 @@ function showHeading({ feeder, caps }, { now_s }) {
   const orders = [
     paused && "Publishing paused",
     to_share && "Farms sent to their shares",
+    shares_until_round && `Farms on their shares until round ${shares_until_round}`,
     going_back !== null && `Going back to version ${going_back}`,
     ...caps.map(capInWords),
   ];
@@ -44,7 +45,8 @@ function showHeading({ feeder, caps }, { now_s }) {
     h("h2", feeder.feeder_id),
     h(
       "span.note",
-      `${count(feeder.farms, "farm")} · version ${feeder.version} · owner ${feeder.owner ?? "none"}`,
+      `${count(feeder.farms, "farm")} · cap ${kw(feeder.cap_kw)} · version ${feeder.version} · `,
+      `owner ${feeder.owner ?? "none"}`,
     ),
     orders.filter(Boolean).map((order) => h("span.chip.warn", order)),
   );

@@ -7,6 +7,7 @@ const LEVELS = ["bad", "warn", "unknown", "good"]; // worst first
 // As in health.py.
 const MANY_REFUSALS = 3;
 const MANY_IN_FALLBACK = 0.1;
+const LONG_OVER_S = 30;
 
 const WELL_OVER = 1.05; // of the cap: more than a meter's noise about a draw that is steered close to it
 
@@ -21,7 +22,8 @@ function measured(live) {
 }
 
 function isOver(now) {
-  return now?.draw_kw > now?.cap_kw && (now.mean_kw > now.cap_kw || now.draw_kw > WELL_OVER * now.cap_kw);
+  if (!(now?.draw_kw > now?.cap_kw)) return false;
+  return now.mean_kw > now.cap_kw || now.draw_kw > WELL_OVER * now.cap_kw || now.over_cap_s >= LONG_OVER_S;
 }
 
 export function standing(feeder) {
@@ -35,6 +37,7 @@ export function standing(feeder) {
   if (!owner || overdue) return is("bad", "Not being checked");
   if (refusals >= MANY_REFUSALS && !orders.paused) return is("bad", `${count(refusals, "round")} refused`);
   if (orders.to_share) return is("warn", "Held to shares");
+  if (orders.shares_until_round) return is("warn", "New cap not checked yet");
   if (orders.paused) return is("warn", "Paused");
   if (!last) return is("unknown", "Not checked yet");
   if (!last.is_signed) return is("warn", "Last round unsigned");

@@ -19,6 +19,7 @@ from lowmere.protocol.messages import (
     FromFarm,
     HealthReport,
     Hello,
+    NewOutlook,
     Ping,
     Redirect,
     Rejected,
@@ -144,6 +145,9 @@ class Link:
             deadline.reschedule(asyncio.get_running_loop().time() + answer_s)
             await wire.send(self._speaker.hello(self._lost))
             answer = await wire.receive()
+            if isinstance(answer, NewOutlook):  # A new farm gets its prices before it can take part.
+                self._speaker.hear(answer)
+                answer = await wire.receive()
             if isinstance(answer, Redirect):
                 self._follow(answer)
                 return answer.owner is not None

@@ -154,7 +154,7 @@ class Loop:
         demand_kw = mean.demand_kw if mean.demand_kw > 0 else load_kw + flows.solar_kw
         battery_kw = 0.0 if self._shadow else mean.battery_kw
         machine.observe(interval, Reading(demand_kw, mean.solar_kw, self.stored_kwh, battery_kw))
-        inputs = machine.step_inputs(moment, interval)
+        inputs = machine.step_inputs(moment, interval, self._controller.open_wait_s)
         if self._controller.check_trouble:  # The check that its limits rest on was made without this farm.
             inputs = inputs._replace(bounds=inputs.bounds._replace(firm_kw=-math.inf, bold_kw=-math.inf))
         setpoint_kw = machine.step(moment, sample, inputs)

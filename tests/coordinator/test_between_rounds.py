@@ -1,0 +1,116 @@
+"""What a real owner does, in virtual time, when the operator changes something in the middle of a round."""
+
+import asyncio
+
+import pytest
+from msgspec.structs import replace
+
+from lowmere.coordinator.monitoring.live_draw import DrawRecorder
+from lowmere.coordinator.owner import Owner
+from lowmere.grid.arrays import pack, unpack
+from lowmere.grid.site import DAY
+from lowmere.protocol.codec import encode
+from lowmere.protocol.farm import Reading
+from lowmere.protocol.messages import NewOutlook
+from lowmere.protocol.orders import Orders
+from lowmere.protocol.settings import Prices, TemporaryCap
+from lowmere.store import layout
+from lowmere.store.catalogue import put_caps, put_tariff
+from lowmere.store.gap import Gap
+from tests.coordinator.test_signal_sender import CAP_KW, ONE, OWNER_KEY, in_virtual_time, scene  # noqa: F401
+from tests.protocol.world import FIRST, REPLICA, of_type
+
+KEYS = layout.FeederKeys("feeder")
+
+
+async def set_caps(scene, *caps):  # noqa: F811
+    await put_caps(scene, "feeder", caps)
+    scene.put(KEYS.orders, encode(Orders(share_through=1)))
+    scene.owner.notice()
+    await asyncio.sleep(0.1)
+
+
+async def change_owner(scene):  # noqa: F811
+    await DrawRecorder(scene, scene).record([scene.owner])
+    scene.tasks[1].cancel()
+    scene.owner = Owner("feeder", scene.put(OWNER_KEY, b""), scene, REPLICA, scene, None)
+    scene.tasks.append(asyncio.create_task(scene.owner.run()))
+    await scene.owner.loaded.wait()
+    for site_id in list(scene.farms):
+        scene.join(site_id)
+    await asyncio.sleep(0.1)
+
+
+def share_kw(scene):  # noqa: F811
+    farm = scene.world.farms[ONE]
+    farm.observe(FIRST, Reading(20.0, 0.0, 50.0))
+    return farm.step_inputs(scene.world.moment, FIRST).bounds.share_kw
+
+
+def shown(scene):  # noqa: F811
+    return scene.owner.machine.live.status(scene.now_s())
+
+
+@pytest.mark.parametrize("metered", [True, False])
+@in_virtual_time
+async def test_a_cap_scales_shares_at_once_through_a_change_of_owner_until_it_is_cancelled(scene, metered):  # noqa: F811
+    await set_caps(scene, TemporaryCap(FIRST, FIRST + DAY, CAP_KW / 2, FIRST - 1))
+    assert share_kw(scene) == 25
+    await change_owner(scene)
+    assert share_kw(scene) == 25
+    await set_caps(scene)
+    assert share_kw(scene) == 50
+
+
+@in_virtual_time
+async def test_the_signal_follows_a_cap_at_once_and_through_a_change_of_owner_until_it_ends(scene):  # noqa: F811
+    await set_caps(scene, TemporaryCap(FIRST, FIRST + 1, 0.8 * CAP_KW, FIRST - 1))
+    await scene.meter(40)
+    level = scene.farms[ONE].signals()[-1].level
+    assert level < 0 and shown(scene).cap_kw == 0.8 * CAP_KW and shown(scene).over_cap_s >= 30
+    await change_owner(scene)
+    await scene.meter(2)
+    assert scene.farms[ONE].signals()[0].level <= level and shown(scene).cap_kw == 0.8 * CAP_KW
+    await scene.meter(1100, 5)
+    assert scene.farms[ONE].signals()[-1].level > 0
+    assert (shown(scene).cap_kw, shown(scene).over_cap_s, shown(scene).alarms) == (CAP_KW, 0, ())
+
+
+@in_virtual_time
+async def test_a_new_owner_does_not_raise_the_level(scene):  # noqa: F811
+    await set_caps(scene, TemporaryCap(FIRST, FIRST + 1, 0.8 * CAP_KW, FIRST - 1))
+    await scene.meter(20)
+    await set_caps(scene)
+    level = scene.farms[ONE].signals()[-1].level
+    await change_owner(scene)
+    await scene.meter(2)
+    assert scene.farms[ONE].signals()[0].level <= level
+
+
+@in_virtual_time
+async def test_the_meter_is_read_while_a_restore_holds_the_rounds(scene):  # noqa: F811
+    scene.put(layout.GAP, encode(Gap(first_round=3)))
+    await change_owner(scene)
+    await scene.meter(10)
+    assert shown(scene).cap_kw == CAP_KW and shown(scene).draw_kw == pytest.approx(0.9 * CAP_KW, abs=1)
+
+
+@pytest.mark.parametrize("metered", [False])
+@in_virtual_time
+async def test_a_new_meter_is_read_at_once(scene, metered):  # noqa: F811
+    scene.put(KEYS.roster, encode(replace(scene.owner.machine.terms.feeder, metered=True)))
+    scene.owner.notice()
+    await scene.meter(10)
+    assert shown(scene).cap_kw == CAP_KW and shown(scene).mean_kw == pytest.approx(0.9 * CAP_KW, abs=1)
+
+
+@in_virtual_time
+async def test_new_prices_reach_farms_at_once_and_other_changes_send_nothing(scene):  # noqa: F811
+    scene.owner.notice()
+    await asyncio.sleep(0.1)
+    assert not of_type(scene.farms[ONE].heard, NewOutlook)
+    await put_tariff(scene, [Prices(FIRST, pack([0.5] * DAY), pack([0.0] * DAY), 0)])
+    scene.owner.notice()
+    await asyncio.sleep(0.1)
+    outlook = scene.world.farms[ONE].active_limits(scene.world.moment).outlook
+    assert unpack(outlook.import_price)[FIRST - outlook.first] == 0.5

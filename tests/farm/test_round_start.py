@@ -1,0 +1,53 @@
+"""A farm that is charging as a round starts."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from lowmere.farm.controller import OPEN_WAIT_S
+from lowmere.farm.live.loop import SAMPLE_S
+from lowmere.grid.site import DAY
+from tests.farm.rig import CEILING_KW, NOW, USUAL_KW, Rig, flat
+
+PRICES = np.where(np.arange(DAY) < 12, 0.1 + np.arange(DAY) / 1000, 0.3)
+FALLBACK_KW = USUAL_KW + 0.1 * 200
+
+
+async def charging(tmp_path, skew_s=0.0):
+    """30 s before round 2, by the farm's clock."""
+    rig = Rig(tmp_path)
+    await rig.boot()
+    rig.open(1, prices=PRICES, skew_s=skew_s)
+    rig.hear_outcome(1)
+    rig.time_s = (NOW + 4) * 900 - 30.0
+    await rig.run(30)
+    assert rig.draws_kw[-1] == pytest.approx(CEILING_KW, abs=0.1)
+    rig.draws_kw.clear()
+    return rig
+
+
+@pytest.mark.parametrize(("late_s", "skew_s"), [(3, 0), (24, 0), (75, 60)])
+async def test_it_goes_on_while_the_opening_is_on_its_way(tmp_path, late_s, skew_s):
+    rig = await charging(tmp_path, skew_s)
+    await rig.run(late_s)
+    rig.open(2, prices=PRICES, skew_s=skew_s)
+    await rig.run(30)
+    assert min(rig.draws_kw) > 0.98 * CEILING_KW
+
+
+async def test_if_no_opening_comes_its_mean_is_within_the_fallback_allowance(tmp_path):
+    rig = await charging(tmp_path)
+    await rig.run(900)
+    assert max(rig.draws_kw[int(OPEN_WAIT_S / SAMPLE_S) + 1 :]) <= FALLBACK_KW + 0.01
+    assert np.mean(rig.draws_kw) <= FALLBACK_KW + 0.01
+
+
+@pytest.mark.parametrize(("checked_part", "most_kw"), [(1.0, FALLBACK_KW), (0.75, CEILING_KW)])
+async def test_a_temporary_cap_cuts_it_only_if_the_last_round_did_not_know(tmp_path, checked_part, most_kw):
+    rig = await charging(tmp_path)
+    machine = rig.program.controller.machine
+    limit = replace(machine.outcome.limit, share_scale=flat(checked_part))
+    machine.outcome = replace(machine.outcome, limit=limit)
+    rig.open(2, cap_kw=750, prices=PRICES)
+    await rig.run(30)
+    assert max(rig.draws_kw) == pytest.approx(most_kw, abs=0.5)

@@ -1,0 +1,110 @@
+"""The live loop through a change of owner, of cap and of price, on an evening that is heavier than usual."""
+
+import numpy as np
+import pytest
+
+from lowmere.grid.arrays import pack
+from lowmere.grid.feeder import Feeder
+from lowmere.grid.outlook import Outlook
+from lowmere.grid.site import DAY
+from lowmere.limits.reconciliation import Reconciliation
+from lowmere.limits.state import State, dump_state
+from lowmere.protocol.live import Broadcast, LiveLoop
+
+CAP_KW, USUAL_KW, LOAD_KW, BOLD_KW = 1000.0, 500.0, 680.0, 480.0  # Level 1 would give 116%.
+FIRST = 20_000 * DAY
+
+
+class Evening:
+    """Batteries charge only while power is cheap, and answer a level within a step of 5 s."""
+
+    def __init__(self, cheap_from=0, bold_kw=BOLD_KW):
+        self.prices = np.where(np.arange(2 * DAY) < cheap_from, 0.35, 0.06)
+        self.now_s, self.level, self.cap_kw, self.bold_kw = FIRST * 900.0, 0.0, CAP_KW, bold_kw
+        self._rng = np.random.default_rng(0)
+        self.change_owner()
+
+    def change_owner(self, resumes=True):
+        self.live = LiveLoop()
+        self.set_cap(self.cap_kw)
+        self.decide(self.bold_kw)
+        if resumes:
+            self.live.resume(self.now_s - 5, Broadcast(self.level))
+
+    def set_cap(self, cap_kw):
+        self.cap_kw, prices = cap_kw, pack(self.prices)
+        outlook = Outlook(FIRST, FIRST, prices, prices, CAP_KW, pack(np.full(DAY, cap_kw)))
+        self.live.begin(Feeder("f", CAP_KW, (), metered=True), outlook)
+
+    def decide(self, bold_kw):
+        self.bold_kw, rows = bold_kw, np.outer([USUAL_KW, bold_kw, bold_kw, 0], np.ones(DAY))
+        self.live.follow(dump_state(State(live_rows=pack(rows), reconciliation=Reconciliation(weight=1e9))))
+
+    def renew_signal(self):
+        if sent := self.live.tick(self.now_s):
+            self.level = sent.level
+
+    def run(self, seconds):
+        """The draw at each step."""
+        draws_kw = []
+        for _ in range(seconds // 5):
+            self.now_s += 5
+            is_cheap = self.prices[int(self.now_s // 900) - FIRST] < 0.1
+            draws_kw.append(LOAD_KW + self.level * (self.bold_kw * is_cheap if self.level > 0 else 500))
+            for meter_id in "main", "second":
+                self.live.read(self.now_s, meter_id, self.now_s, draws_kw[-1] + self._rng.normal())
+            self.renew_signal()
+        return np.array(draws_kw)
+
+
+@pytest.mark.parametrize("cap_kw", [CAP_KW, 500.0])
+def test_a_new_owner_goes_on_from_the_last_level_whether_it_charges_or_discharges(cap_kw):
+    evening = Evening()
+    evening.set_cap(cap_kw)
+    evening.run(200)
+    was = evening.level
+    evening.change_owner()
+    draws_kw = [*evening.run(5)]
+    assert evening.level <= was
+    draws_kw += [*evening.run(60)]
+    assert 0.95 * cap_kw < min(draws_kw) <= max(draws_kw) < cap_kw
+
+
+def test_a_new_owner_that_finds_no_level_does_not_take_load_for_charging():
+    evening = Evening()
+    evening.run(200)
+    evening.change_owner(resumes=False)
+    draws_kw = evening.run(60)
+    assert draws_kw.max() < CAP_KW and draws_kw[-1] > 0.95 * CAP_KW
+
+
+def test_the_cheap_hours_open_under_the_cap_and_are_used_at_once():
+    evening = Evening(cheap_from=1)
+    evening.run(880)
+    assert evening.level == 1
+    evening.run(15)
+    draws_kw = evening.run(60)
+    assert 0.95 * CAP_KW < draws_kw.min() <= draws_kw.max() < CAP_KW
+
+
+def test_an_outcome_with_more_room_does_not_release_it_all_at_once():
+    evening = Evening(bold_kw=100)
+    evening.run(200)
+    assert evening.level == 1
+    evening.decide(BOLD_KW)
+    evening.renew_signal()
+    draws_kw = evening.run(60)
+    assert 0.95 * CAP_KW < draws_kw.min() <= draws_kw.max() < CAP_KW
+
+
+def test_a_cap_that_is_cut_late_in_an_interval_is_held_at_once_and_is_no_breach_of_the_time_before():
+    evening = Evening()
+    evening.run(700)
+    evening.set_cap(600.0)
+    draws_kw = evening.run(195)
+    assert 0.9 * 600 < draws_kw[4:].min() <= draws_kw[4:].max() < 600
+    assert evening.live.status(evening.now_s).cap_kw == 600
+    evening.set_cap(CAP_KW)
+    draws_kw = evening.run(60)
+    assert draws_kw.max() < CAP_KW and draws_kw[-1] > 0.95 * CAP_KW
+    assert not evening.live.metering(FIRST + 1).alarms
