@@ -17,7 +17,7 @@ from lowmere.farm.config import FarmConfig, read_farm_config
 from lowmere.farm.controller import Controller
 from lowmere.farm.joining import join
 from lowmere.farm.link.wire import dialler
-from lowmere.protocol.messages import Hello, Redirect, Rejected, Welcome
+from lowmere.protocol.messages import Hello, NewOutlook, Redirect, Rejected, Welcome
 from lowmere.sim.ports import LOOPBACK, claim_ports
 from tests.deployment.coop import LOWMERE, eventually
 
@@ -89,7 +89,9 @@ class Founded:
                 with contextlib.suppress(OSError):
                     async with dial(addresses.pop()) as wire:
                         await wire.send(first or Hello(farm.identity().card, True, None, farm.site))
-                        if not isinstance(answer := await wire.receive(), Redirect):
+                        if isinstance(answer := await wire.receive(), NewOutlook):
+                            answer = await wire.receive()
+                        if not isinstance(answer, Redirect):
                             return answer
                         addresses += [answer.owner] if answer.owner else []
                 await asyncio.sleep(0.1)
