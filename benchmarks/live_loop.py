@@ -14,7 +14,7 @@ from collections import deque
 from concurrent.futures import ProcessPoolExecutor
 from contextlib import nullcontext
 from functools import partial
-from itertools import product
+from itertools import groupby, product
 from pathlib import Path
 from typing import NamedTuple
 from unittest.mock import patch
@@ -65,6 +65,7 @@ class SwitchingHardware(Hardware):
 
     def __init__(self, fleet: Fleet, setup: Setup, swing: float, seed: int) -> None:
         self.powers_kw: list[float] = []  # of all batteries, at each step
+        self.draws_kw: list[float] = []
         self.saving = 0.0  # billed step by step, so that a late battery's exports earn only the export price
         self.spilt_kwh = 0.0  # discharged into the grid
         self._fleet, self._swing, self._rng = fleet, swing, np.random.default_rng(seed)
@@ -93,6 +94,7 @@ class SwitchingHardware(Hardware):
         self.saving -= cost * STEP_S / 3600
         self.spilt_kwh += (-power_kw - idle_kw.clip(min=0)).clip(min=0).sum() * STEP_S / 3600
         self.powers_kw.append(power_kw.sum())
+        self.draws_kw.append(idle_kw.sum() + power_kw.sum())
         return power_kw
 
     def _bill(self, draw_kw: Floats) -> float:
@@ -120,6 +122,7 @@ def shocked(fleet: Fleet, shock: str) -> Fleet:
 class Result(NamedTuple):
     breaches: int
     peak: float  # the highest mean draw of an interval in which the batteries added to it, of the cap
+    longest_s: int  # for which charging held the draw over the cap without a break
     signalled: float  # the part of the cheap hours with a live signal
     spilt_kwh: float
     saving: float
@@ -145,7 +148,9 @@ def study(given: argparse.Namespace, case: tuple[str, str, str, int]) -> Result:
     draw_kw = Ledger(fleet, len(added_kw)).idle_kw[0] + added_kw
     is_cheap = np.arange(len(signalled)) % DAY >= CHEAP_HOUR * INTERVALS_PER_HOUR
     peak, cheap = draw_kw[added_kw > 0].max() / feeder.cap_kw, signalled[is_cheap]
-    return Result(summary.breaches, peak, cheap.mean(), hardware.spilt_kwh, hardware.saving)
+    is_over = (np.array(hardware.draws_kw) > feeder.cap_kw) & (np.array(hardware.powers_kw) > 0)
+    longest_s = STEP_S * max((len(list(steps)) for over, steps in groupby(is_over) if over), default=0)
+    return Result(summary.breaches, peak, longest_s, cheap.mean(), hardware.spilt_kwh, hardware.saving)
 
 
 def _full_level(regulator: Regulator, *_: object) -> float:
@@ -157,24 +162,25 @@ def main(given: argparse.Namespace) -> bool:
     """Prints a row for each fleet, shock and setup. False if a matched setup had a breach."""
     rows, is_safe = list(product(given.fleets, given.shocks, given.setups)), True
     print(
-        f"{'fleet':<8}{'shock':<15}{'batteries':<20}{'breaches':>9}{'peak':>8}{'signal':>8}"
+        f"{'fleet':<8}{'shock':<15}{'batteries':<20}{'breaches':>9}{'peak':>8}{'over, s':>9}{'signal':>8}"
         f"{'spilt':>8}{'saving':>9}{'of first':>10}"
     )
     with ProcessPoolExecutor(given.processes, multiprocessing.get_context("spawn")) as pool:
         results = pool.map(partial(study, given), [(*row, seed) for row in rows for seed in given.seeds])
         for kind, shock, name in rows:
             each_seed = (next(results) for _ in given.seeds)
-            breaches, peaks, signalled, spilt_kwh, savings = zip(*each_seed, strict=True)
+            breaches, peaks, longest_s, signalled, spilt_kwh, savings = zip(*each_seed, strict=True)
             if name == given.setups[0]:
                 first_saving = sum(savings)
             is_safe &= not (SETUPS[name].is_matched and any(breaches))
             print(
-                f"{kind:<8}{shock:<15}{name:<20}{sum(breaches):>9}{max(peaks):>8.1%}"
+                f"{kind:<8}{shock:<15}{name:<20}{sum(breaches):>9}{max(peaks):>8.1%}{max(longest_s):>9}"
                 f"{np.mean(signalled):>8.0%}{sum(spilt_kwh):>8,.0f}{sum(savings):>9,.0f}"
                 f"{sum(savings) / first_saving:>10.1%}",
                 flush=True,
             )
     print("Over all seeds. Peak: the highest quarter-hour in which batteries added to the draw, of the cap.")
+    print("Over: the longest time for which the draw was above the cap while the batteries were charging.")
     print("Signal: the part of the cheap hours that had one. Spilt: kWh discharged into the grid.")
     return is_safe
 

@@ -56,6 +56,7 @@ class AlarmKind(StrEnum):
     # Farms
     FARMS_IN_FALLBACK = "farms_in_fallback", ALARM
     FARM_FAULT = "farm_fault", ALARM
+    BATTERIES_SLOW = "batteries_slow", NOTICE
     FARM_SOFTWARE_DIFFERS = "farm_software_differs", ALARM
 
     # Rounds have stopped

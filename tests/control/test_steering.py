@@ -8,7 +8,7 @@ from hypothesis import strategies as st
 from pytest import approx
 
 from lowmere.control.planner import BatteryParams
-from lowmere.control.realtime import NO_SIGNAL, Bounds, bounded_kw
+from lowmere.control.realtime import METER_NOISE, NO_SIGNAL, Bounds, bounded_kw
 from lowmere.control.tracking import STEADY_S, Sample, interval_means, new_states, track
 from lowmere.farm.live.loop import HOLD_S
 from lowmere.grid.site import Battery, stored_after
@@ -151,6 +151,17 @@ def test_whatever_the_meter_shows_over_the_connection_comes_off_the_charging_at_
     over_kw = draws_kw[(np.arange(50) - max(lag, 0)).clip(0)] - import_kw
     most_kw = np.maximum(np.append(0, powers_kw[:-1]) - over_kw, 0)
     assert (powers_kw <= most_kw + 1e-9)[over_kw > 0].all()
+
+
+@settings(deadline=None)
+@example([50.0] * 6 + [20] * 5 + [55] + [20] * 38, 3)  # The command rises before the excess is shown.
+@given(st.lists(between(0, 90), min_size=50, max_size=50), st.integers(1, 4))
+def test_an_excess_that_a_late_meter_shows_comes_off_the_power_that_caused_it(loads_kw, lag):
+    powers_kw = play(loads_kw, Aim(50, 1000, math.inf, 60), lag=lag)
+    shown = (np.arange(50) - lag).clip(0)
+    over_kw = np.append(loads_kw[0], loads_kw + powers_kw)[shown] - 60
+    most_kw = np.maximum(np.append(0, powers_kw)[shown] - over_kw, 0)
+    assert (powers_kw <= most_kw + 1e-9)[over_kw > METER_NOISE * 60 + 1e-9].all()
 
 
 @pytest.mark.parametrize("lag", range(-4, 5))

@@ -104,12 +104,16 @@ async def test_a_steady_load_raises_no_alarm_and_costs_little_charging(rig, spoi
     assert np.mean(rig.draws_kw[100:]) - USUAL_KW > least * (CEILING_KW - USUAL_KW)
 
 
-async def test_a_battery_that_stops_by_itself_raises_no_alarm(rig):
+async def test_a_battery_that_stops_by_itself_is_reported_as_that_and_casts_no_doubt_on_the_meter(rig):
     rig.spoil = late("battery_kw", 2)
     await rig.run(60)
     ramp(rig, 0)
     rig.battery_kw = 0.0  # full, by its own reckoning
-    assert await alarms(rig, 300) == 0
+    found = []
+    for _ in range(100):
+        await rig.run(3)
+        found.append(set(rig.program.loop.troubles))
+    assert set().union(*found) == found[-1] == {"setpoint"}
     assert rig.program.loop.setpoint_kw == approx(CEILING_KW - USUAL_KW, abs=0.1)
 
 

@@ -10,7 +10,7 @@ from lowmere.farm.health import FaultFilter
 from lowmere.farm.live.meter_judge import LAG_S
 from lowmere.farm.program import Program
 from lowmere.protocol.codec import Malformed, encode
-from lowmere.protocol.messages import HealthReport, from_farm
+from lowmere.protocol.messages import FAULTS, HealthReport, from_farm
 from tests.farm.rig import farm_toml
 
 
@@ -50,12 +50,18 @@ def test_only_known_parts_are_flagged():
         ("\x1b[2J", ()),
         ("(other)", ()),
         ("1.0", ("the load is 12 kW",)),
-        ("1.0", ("meter",) * 10),
+        ("1.0", ("meter",) * (len(FAULTS) + 1)),
     ],
 )
 def test_a_report_holds_only_a_version_and_known_flags(software, faults):
     with pytest.raises(Malformed):
         from_farm(encode(HealthReport(software, faults)))
+
+
+@pytest.mark.parametrize("response_s", [-5, 7, 65, 12.5, float("nan"), "5"])
+def test_a_response_time_is_coarse_and_bounded(response_s):
+    with pytest.raises(Malformed):
+        from_farm(encode(HealthReport("1.0", (), response_s)))
 
 
 async def test_a_driver_that_never_answers_is_reported_and_never_as_healthy(tmp_path, monkeypatch):

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from lowmere.cli.farm_text import account_text
 from lowmere.farm.account import Account
+from lowmere.farm.live.loop import HOLD_S
 from lowmere.protocol.codec import Malformed, decode, encode
 from lowmere.protocol.messages import Ping, Pong, Signal, to_farm
 from lowmere.protocol.outcome import sign
@@ -20,19 +21,22 @@ FENCE, OWNER_AHEAD_S = 7, 1e6  # of the farm, in uptime
 FIRM_KW, BOLD_KW = 10.0, 40.0  # of charging
 
 
-@pytest.fixture
-async def rig(tmp_path):
-    """In the cheap hours of round 2, whose version has a bold allowance."""
-    rig = Rig(tmp_path)
+async def under_a_bold_version(rig, firm_kw=FIRM_KW):
+    """Boots a farm into the cheap hours of round 2, whose version has a bold allowance."""
     rig.stored_kwh = 0.0
     await rig.boot()
-    rig.publish(allowance=FIRM_KW / 200)
+    rig.publish(allowance=firm_kw / 200)
     first, bold = rig.program.controller.machine.outcome, flat(BOLD_KW / 200)
     rig.open(2)
     policy = replace(first.policy, allowances=replace(first.policy.allowances, bold=bold))
     limit = replace(first.limit, issued=first.limit.issued + 4, bold_allowance=bold)
     outcome = replace(first, round=2, version=2, start_s=first.start_s + 3600, policy=policy, limit=limit)
     rig.program.controller.hear(sign(outcome, KEY))
+
+
+@pytest.fixture
+async def rig(tmp_path):
+    await under_a_bold_version(rig := Rig(tmp_path))
     await rig.run(15)
     return rig
 
@@ -69,6 +73,19 @@ async def test_it_charges_on_bold_under_a_signal_and_is_on_firm_within_30_s_of_t
     await rig.run(6)
     assert rig.battery_kw <= FIRM_KW
     assert "lapsed" in (await limit(rig)).why
+
+
+@pytest.mark.parametrize("level", [0.9, -0.5])
+async def test_no_command_that_rests_on_a_signal_would_outlive_it_if_the_computer_died(rig, level):
+    rig.stored_kwh, issued_s, ends_s = 50.0, rig.time_s, []
+    hear(rig, signed(rig, level))
+    while (now_s := rig.time_s) < issued_s + LIFE_S:
+        await rig.run(3)
+        ends_s.append(now_s + rig.commands[-1][1])
+        assert ends_s[-1] > rig.time_s, "it runs out before the next one"
+    assert max(ends_s) <= issued_s + 30
+    await rig.run(3)
+    assert rig.commands[-1][1] == HOLD_S
 
 
 async def test_a_withdrawal_acts_at_once_and_a_replay_does_not_undo_it(rig):

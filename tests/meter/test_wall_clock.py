@@ -154,9 +154,7 @@ def test_batteries_answer_a_sudden_load_and_go_to_firm_when_the_meter_is_pulled(
         eventually(lambda: coop.draw_kw > 0.9 * CAP_KW and min(coop.battery_kw) > 0)
         while_charging_s = seconds_over_the_cap(coop, load_kw=300)
 
-        for load_kw in 200, 100, 0:
-            coop.other_load_kw = load_kw
-            time.sleep(3)
+        coop.other_load_kw = 0
         eventually(lambda: coop.draw_kw > 0.93 * CAP_KW and all(e.limit.kind == "bold" for e in coop.live()))
         bold_kw, pulled_s = coop.draw_kw, time.monotonic()
         for meter in coop.meters:

@@ -18,7 +18,7 @@ _STATES = {
     "stopped": "NOT RUNNING",
 }
 _MEANINGS = {
-    "HealthReport": "its software's version, and which parts have a fault, such as 'meter'; no readings",
+    "HealthReport": "its software's version, which parts have a fault, and its battery's response time",
     "Hello": "the farm's name, public keys and public sizes, and the time by its clock",
     "Ping": "'are you there?', the time by its clock, and at times how long its computer has been on",
     "Update": "a step for each learned parameter, two scores, and a rounded peak in kW for each four hours",
@@ -63,14 +63,25 @@ def _now(live: Live) -> Iterator[str]:
     yield f"  limits   connection {connection}; {live.backup_kwh:g} kWh kept as backup"
     yield f"  import   {live.limit.kind} limit: {live.limit.why}{_signal(live.limit)}"
     if live.load_kw is None or live.stored_kwh is None:
-        yield "  battery  idle, until the problems above are put right"
+        yield f"  battery  {_measured(live)}; told to be idle, until the problems above are put right"
         return
     bound = "charging is closed" if live.ceiling_kw is None else f"may charge up to {live.ceiling_kw:.1f} kW"
     yield f"  meter    {live.load_kw:.1f} kW without the battery; {bound}"
     if live.remark:
         yield f"           {live.remark}"
-    rate = f" at {abs(live.setpoint_kw):.1f} kW" if live.setpoint_kw else ""
-    yield f"  battery  {_action(live.setpoint_kw, 0)}{rate}, {live.stored_kwh:.1f} kWh stored"
+    told = f"{'would be told' if live.shadow else 'told'}: {_power(live.setpoint_kw, 0)}"
+    yield f"  battery  {_measured(live)}; {told}; {live.stored_kwh:.1f} kWh stored"
+    if live.response_s:
+        yield f"           it answers a command within {live.response_s} s"
+
+
+def _measured(live: Live) -> str:
+    return f"measured: {'no reading' if live.battery_kw is None else _power(live.battery_kw, IDLE_KW)}"
+
+
+def _power(battery_kw: float, idle_kw: float) -> str:
+    action = _action(battery_kw, idle_kw)
+    return action if action == "idle" else f"{action} at {abs(battery_kw):.1f} kW"
 
 
 def _signal(limit: ImportLimit) -> str:

@@ -144,6 +144,7 @@ def _draw_lines(live: "LiveDraw | None") -> Iterator[str]:
         yield "allowance: firm only, since too few meters report"
     if now.bold_room_kw is not None:
         yield f"room to charge: {now.firm_room_kw:.0f} kW firm, {now.bold_room_kw:.0f} kW bold"
+    yield f"batteries: allowed {now.response_s:g} s to answer the signal"
     meters = [f"{name} ({fault or 'sound'})" for name, fault in sorted(now.meters.items())]
     yield f"meters: {', '.join(meters) or 'none has been heard'}"
 

@@ -43,6 +43,10 @@ from lowmere.timebase import INTERVAL_S
 
 NO_SIGNAL = math.nan
 SOON_S = 15.0  # or twice that if a figure is late, since the making up is then seen late too
+# A correction is spread over at least this many of the battery's response times, or it would overshoot.
+RESPONSES = 3.0
+# Of the connection: a smaller excess may be a meter's noise, while the battery charges right up to it.
+METER_NOISE = 0.02
 LEAST_LEFT_S = 6.0  # a command lasts a few seconds, however little of the interval is left
 BACKUP_TAPER_S = (
     45.0  # Discharge tapers towards the backup, so that a late gauge or a last command spares it.
@@ -97,7 +101,8 @@ def bounded_kw(state, sample, wanted_kw, bounds, battery, signal):  # type: igno
     into_s, covered_s = state.now_s % INTERVAL_S, state.mean[COVERED]
     pace = past_to_left = covered_s / INTERVAL_S / left
     if limit_kw > -np.inf and _spare_kw(state, limit_kw) < 0:
-        pace = covered_s / min(SOON_S * (2 if state.together_kw < 0 else 1), INTERVAL_S - into_s)
+        soon_s = max(SOON_S * (2 if state.together_kw < 0 else 1), RESPONSES * state.response_s)
+        pace = covered_s / min(soon_s, INTERVAL_S - into_s)
     charged_kw = state.mean[BATTERY] + _in_doubt_kw(state, -state.opening[BATTERY], state.opening[COVERED])
     power_kw = min(
         wanted_kw,
@@ -110,7 +115,8 @@ def bounded_kw(state, sample, wanted_kw, bounds, battery, signal):  # type: igno
     most_out_kw = max(0.0, min(battery.kw, least_load_kw))
     if not np.isnan(signal):
         power_kw = min(power_kw, signal * (max(power_kw, 0.0) if signal > 0 else most_out_kw))
-    lasts = max(left, BACKUP_TAPER_S / INTERVAL_S) if bounds.backup_kwh else left
+    taper_s = max(BACKUP_TAPER_S, RESPONSES * state.response_s)
+    lasts = max(left, taper_s / INTERVAL_S) if bounds.backup_kwh else left
     lasting_kw = (sample.stored_kwh - bounds.backup_kwh) * battery.efficiency * INTERVALS_PER_HOUR / lasts
     return max(power_kw, -max(0.0, min(most_out_kw, lasting_kw))) + 0.0  # never -0.0
 
@@ -144,11 +150,16 @@ def _load_range_kw(state):  # type: ignore[no-untyped-def]
 def _connection_room_kw(state, load_kw, import_kw):  # type: ignore[no-untyped-def]
     """The most charging that keeps the meter within the connection.
 
-    A figure over it is never put down to lateness: all of the excess comes off the setpoint at once.
+    A figure over it is never put down to lateness: all of the excess comes off at once. It comes off the
+    lowest recent setpoint, since a late meter may be showing that one, and not the present one.
     """
+    recent, least_kw = state.recent, np.inf
     for row in range(state.count):
-        if state.recent[row, DRAW] > import_kw:
-            load_kw = max(load_kw, state.recent[row, DRAW] - state.recent[row, SETPOINT])
+        least_kw = min(least_kw, recent[row, SETPOINT])
+        if recent[row, DRAW] > (1 + METER_NOISE) * import_kw:
+            load_kw = max(load_kw, recent[row, DRAW] - least_kw)
+        elif recent[row, DRAW] > import_kw:
+            load_kw = max(load_kw, recent[row, DRAW] - recent[row, SETPOINT])
     return max(import_kw - load_kw, 0.0)
 
 

@@ -26,6 +26,7 @@ STATE = np.dtype(
         ("peak_kw", "f8"),  # of the load, in this interval
         ("load_kw", "f8"),  # at the last sample
         ("together_kw", "f8"),  # the battery's steps that the meter showed at once, less those it did not
+        ("response_s", "f8"),  # that the battery takes to answer a setpoint; a real farm measures it
         ("mean", "f8", 7),
         ("opening", "f8", 7),  # the mean's first LATE_S, which a late figure fills from the interval before
         ("ended", "f8", 7),  # the interval that the last sample closed; its number is -1 if there is none

@@ -158,6 +158,7 @@ class Owner:
                         continue
                     case HealthReport():
                         self.new_reports[site_id] = message
+                        machine.live.responses.report(site_id, message.response_s)
                         continue
                     case Rejected():
                         machine.reject(site_id, message)

@@ -67,7 +67,8 @@ class Program:
             await asyncio.sleep(HEALTH_EVERY_S)
             troubled = self._faults().keys()
             if self.loop.turned_s is not None or "control" in troubled:  # Before that, nothing is known.
-                self.controller.link.report(HealthReport(software, faults.update(troubled, HEALTH_EVERY_S)))
+                flags = faults.update(troubled, HEALTH_EVERY_S)
+                self.controller.link.report(HealthReport(software, flags, self.loop.response.reported_s))
 
     async def describe(self) -> Live:
         await self._scribe.write(4 * SEND_WAIT_S)  # The asker reads the saving and the messages from there.
@@ -86,6 +87,8 @@ class Program:
             remark=loop.remark,
             load_kw=loop.flows.load_kw if loop.flows else None,
             setpoint_kw=loop.setpoint_kw,
+            battery_kw=loop.battery_kw,
+            response_s=loop.response.reported_s or None,
             stored_kwh=loop.stored_kwh if loop.flows else None,
             ceiling_kw=None if ceiling_kw is None else _finite(ceiling_kw),
             limit=limit,

@@ -53,6 +53,8 @@ class Live(Struct, frozen=True):
     remark: str  # such as a silent solar inverter, which is no trouble at night
     load_kw: float | None  # the draw with an idle battery
     setpoint_kw: float
+    battery_kw: float | None  # as measured
+    response_s: int | None  # that the battery takes to answer a setpoint, once that has been measured
     stored_kwh: float | None
     ceiling_kw: float | None  # by `limit`
     limit: ImportLimit

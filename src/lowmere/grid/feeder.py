@@ -8,6 +8,7 @@ from lowmere.grid.site import Site
 
 SHARE_ROUNDING = 1e-6  # Of the cap: enough for shares that were once float32.
 MAX_RESPONSE_S = 60.0  # slower batteries can't be steered within an interval
+RESPONSE_STEP_S = 5  # Farms measure and report their response times no more finely.
 MAX_METERS = 9
 MAX_ID_BYTES = 64  # as much as a certificate's name holds
 ONE_METER_RISK = (
@@ -20,7 +21,7 @@ class Feeder(msgspec.Struct, frozen=True):
     cap_kw: float
     sites: tuple[Site, ...]  # sorted by site_id
     metered: bool = False  # A meter at its head reports its draw, so it has a live signal.
-    # From a signal's being sent until the batteries have answered it. It sets the live loop's margin.
+    # The least time that the live loop allows for batteries to answer a signal. Farms may report more.
     response_s: Annotated[float, msgspec.Meta(ge=0, le=MAX_RESPONSE_S)] = 5.0
     least_noise_kw: float = 0.0  # the highest floor in its farms' tokens; it outlasts a lowered cap
     # Farms whose listed connection the operator holds to be right, whatever load they report beyond it.

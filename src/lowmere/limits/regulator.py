@@ -14,6 +14,7 @@ Taking off what is still on its way (a Smith predictor) keeps the loop stable wi
 import math
 from collections import deque
 
+from lowmere.grid.feeder import MAX_RESPONSE_S
 from lowmere.timebase import INTERVAL_S
 
 PERIOD_S = 5.0  # between levels
@@ -34,8 +35,8 @@ class Regulator:
     """Computes the level every PERIOD_S. It remembers only the levels that may still be taking effect."""
 
     def __init__(self, response_s: float, first_level: float) -> None:
-        """`response_s` is the time from a level's being sent until the batteries have answered it."""
-        self.level, self._response_s = first_level, response_s
+        """`response_s` is the time from a level's being sent until batteries have answered. It may change."""
+        self.level, self.response_s = first_level, response_s
         self._sent = deque([(-math.inf, first_level)])
         self._over_since_s, self._over_kw = math.inf, 0.0
         self._last_kw = math.inf
@@ -68,7 +69,7 @@ class Regulator:
         and `idle_kw` the feeder's expected draw without them.
         """
         (measured_s, draw_kw), (covered_s, mean_kw) = reading, so_far
-        cap_kw, lag_s = max(cap_kw, 1.0), now_s - measured_s + self._response_s
+        cap_kw, lag_s = max(cap_kw, 1.0), now_s - measured_s + self.response_s
         up_kw, down_kw = max(span_kw, LEAST_SPAN * cap_kw), DISCHARGE * max(cap_kw, draw_kw)
         aim_kw = (1 - margin(lag_s)) * cap_kw
         left_s = max(INTERVAL_S - now_s % INTERVAL_S, LEAST_LEFT_S)
@@ -82,11 +83,12 @@ class Regulator:
             if self.level > used:
                 self.level, self._sent = used, deque([(-math.inf, used)])
         self._last_kw, most = draw_kw, self.level if draw_kw > cap_kw or now_s <= self._held_until_s else 1.0
-        while len(self._sent) > 1 and self._sent[1][0] <= measured_s - self._response_s:
+        while len(self._sent) > 1 and self._sent[1][0] <= measured_s - MAX_RESPONSE_S:
             self._sent.popleft()
-        effect_kw, seen_kw = (
-            each * (up_kw if each > 0 else down_kw) for each in (self.level, self._sent[0][1])
-        )
+        seen = self._sent[0][1]
+        for sent_s, level in self._sent:
+            seen = level if sent_s <= measured_s - self.response_s else seen
+        effect_kw, seen_kw = (each * (up_kw if each > 0 else down_kw) for each in (self.level, seen))
         gain = GAIN_OVER_CAP if draw_kw > cap_kw else GAIN
         effect_kw += gain * (target_kw - draw_kw - (effect_kw - seen_kw))
         if self._cuts_have_failed(now_s, draw_kw - cap_kw, lag_s):

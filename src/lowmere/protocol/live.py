@@ -20,6 +20,7 @@ from lowmere.grid.site import DAY, INTERVALS_PER_HOUR
 from lowmere.limits.bold import LiveTerms, Metering
 from lowmere.limits.meter_guard import BY_COMPARISON, IMPOSSIBLE, LATE_S, MeterFault, MeterGuard
 from lowmere.limits.regulator import PERIOD_S, Regulator, margin
+from lowmere.limits.response_time import ResponseTimes
 from lowmere.limits.safety_limits import caps_kw
 from lowmere.limits.state import load_state
 from lowmere.protocol.signal import LIFE_S
@@ -63,6 +64,8 @@ class LiveStatus(Struct, frozen=True):
     bold_room_kw: float | None  # and at level 1
     firm_only: bool = False  # Too few meters report, so a signal can only withhold.
     over_cap_s: float = 0.0  # for how long the draw has been over the cap, without a break
+    response_s: float = 0.0  # that the signal allows for batteries to answer it
+    notices: tuple[Alarm, ...] = ()  # about the batteries
 
 
 class MeasuredInterval(NamedTuple):
@@ -89,7 +92,7 @@ class LiveLoop:
     """Judges a feeder's meters, keeps their interval means, and decides the signal."""
 
     def __init__(self) -> None:
-        self._response_s = PERIOD_S
+        self.responses = ResponseTimes()
         self._usual_cap_kw, self._meters_needed = 0.0, 2
         self._firm_only = True  # as of the last tick
         self._first_read_s = math.inf  # since the last time that no meter reported
@@ -117,7 +120,8 @@ class LiveLoop:
     def begin(self, feeder: Feeder, outlook: Outlook) -> None:
         """A round has opened, or the operator has changed something. These caps hold from now on."""
         self._price_falls = steep_falls(outlook)
-        self._response_s, self.cap_kw = feeder.response_s, caps_kw(outlook) if feeder.metered else None
+        self.responses.begin(feeder)
+        self.cap_kw = caps_kw(outlook) if feeder.metered else None
         self._usual_cap_kw, self._meters_needed = feeder.cap_kw, min(feeder.meters, 2)
 
     def follow(self, check_state: bytes) -> None:
@@ -231,6 +235,8 @@ class LiveLoop:
             bold_room_kw=bold_kw,
             firm_only=len(reporting) < self._meters_needed,
             over_cap_s=max(self._looked_s - self._under_cap_s, 0.0),
+            response_s=self.responses.allowed_s,
+            notices=self.responses.notices(),
         )
 
     def alarms(self, now_s: float) -> tuple[Alarm, ...]:
@@ -254,12 +260,14 @@ class LiveLoop:
     def _level(self, now_s: float, guard: MeterGuard, terms: LiveTerms, cap_kw: float) -> float:
         slot, draw_kw, is_due = _slot(now_s), terms.correction * guard.kw, self.is_due(now_s)
         span_kw = float((terms.firm_span_kw if self._firm_only else terms.span_kw)[slot])
+        response_s = self.responses.allowed_s
         if not self._regulator:
             above_usual = float(min(draw_kw, cap_kw) - terms.idle_kw[slot]) / max(span_kw, 1)
-            self._regulator = Regulator(self._response_s, self._first_level(now_s, terms, above_usual))
+            self._regulator = Regulator(response_s, self._first_level(now_s, terms, above_usual))
             self._regulator.hold(1.0, now_s)
         elif not self._firm_only:
-            self._anticipate(now_s, self._regulator, terms, (1 - margin(self._response_s)) * cap_kw - draw_kw)
+            self._anticipate(now_s, self._regulator, terms, (1 - margin(response_s)) * cap_kw - draw_kw)
+        self._regulator.response_s = response_s
         self._span_kw = float(terms.span_kw[slot])
         if not is_due:
             return self._regulator.level
@@ -285,7 +293,7 @@ class LiveLoop:
 
         It does so when the bold allowance rises, and when power turns cheap and idle batteries all start.
         """
-        slot, lag_s, spare_kw = _slot(now_s), self._response_s + PERIOD_S, max(spare_kw, 0.0)
+        slot, lag_s, spare_kw = _slot(now_s), self.responses.allowed_s + PERIOD_S, max(spare_kw, 0.0)
         if (span_kw := float(terms.span_kw[slot])) > self._span_kw:
             most = (max(regulator.level, 0.0) * self._span_kw + spare_kw) / span_kw
             if (most := max(most, terms.firm_level(slot))) < regulator.level:

@@ -6,6 +6,7 @@ from typing import Annotated, Literal, cast, get_args
 
 from msgspec import Meta, Struct
 
+from lowmere.grid.feeder import MAX_RESPONSE_S, RESPONSE_STEP_S
 from lowmere.grid.outlook import Outlook
 from lowmere.grid.site import Site
 from lowmere.learning.update import LocalUpdate
@@ -96,7 +97,9 @@ class Rejected(Message, frozen=True):
     detail: str = ""
 
 
-Fault = Literal["meter", "solar", "battery", "clock", "control", "check", "outcome", "disk", "logbook"]
+Fault = Literal[
+    "meter", "solar", "battery", "setpoint", "clock", "control", "check", "outcome", "disk", "logbook"
+]
 FAULTS: tuple[Fault, ...] = get_args(Fault)
 
 
@@ -105,6 +108,8 @@ class HealthReport(Message, frozen=True):
 
     software: Annotated[str, Meta(pattern=r"^[0-9A-Za-z.+!_-]{1,40}\Z")]  # Lowmere's version
     faults: Annotated[tuple[Fault, ...], Meta(max_length=len(FAULTS))]
+    # That its battery takes to answer a setpoint: 0 if it is not being steered, None if it has yet to answer.
+    response_s: Annotated[int, Meta(ge=0, le=int(MAX_RESPONSE_S), multiple_of=RESPONSE_STEP_S)] | None = 0
 
 
 # Enrolment.

@@ -18,6 +18,7 @@ from lowmere.protocol.outcome import Outcome
 from lowmere.protocol.replica_list import is_signed
 
 LIFE_S = 25.0  # from being issued; with a farm's 3 s between samples, its battery is on firm within 30 s
+COMMAND_LIFE_S = 29.0  # from being issued, of a command that rests on it; a driver may round up by a second
 RESYNC_S = 600.0  # after which a farm pings again, since two machines' clocks drift apart
 SYNC_LIFE_S = 3 * RESYNC_S
 SLOW_S = 5.0  # A signal that seems older than this on arrival may have been dated by a slow ping.
@@ -101,6 +102,11 @@ class SignalReceiver:
     def is_firm_only(self) -> bool:
         """Whether the signal that `level` goes by can only withhold."""
         return bool(self._signal and self._signal.firm_only)
+
+    @property
+    def commands_end_s(self) -> float:
+        """The uptime by which every command that rests on the present signal must have run out."""
+        return self._expires_s + COMMAND_LIFE_S - LIFE_S
 
     def why_no_level(self, uptime_s: float) -> str:
         """Why `level` is None, for the farmer."""

@@ -26,6 +26,7 @@ SOFTWARE = version("lowmere")
 class Report(Struct, frozen=True):
     software: str
     faults: tuple[str, ...]
+    response_s: int | None = 0  # as in `HealthReport`
 
 
 class ReportGroup(Struct, frozen=True):
@@ -75,15 +76,23 @@ class ReportRecorder:
 
     async def record(self) -> None:
         owner, register = self._owner, self._owner.registrar.register
-        if not owner.machine or not register or time.monotonic() < self._written_s + WRITE_EVERY_S:
+        if (
+            not (machine := owner.machine)
+            or not register
+            or time.monotonic() < self._written_s + WRITE_EVERY_S
+        ):
             return
         if self._reports is None:
             self._reports = self._stored = await read_reports(self._client, owner.feeder_id)
+            machine.live.responses.inherit(
+                {site_id: each.response_s for site_id, each in self._reports.items()}
+            )
         if not owner.new_reports and register.revisions == self._revisions:
             return
         new, owner.new_reports, self._revisions = owner.new_reports, {}, None
         heard = {
-            site_id: Report(each.software, tuple(sorted(set(each.faults)))) for site_id, each in new.items()
+            site_id: Report(each.software, tuple(sorted(set(each.faults))), each.response_s)
+            for site_id, each in new.items()
         }
         self._reports = {
             site_id: report

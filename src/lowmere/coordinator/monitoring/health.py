@@ -220,7 +220,7 @@ def _stoppages(feeder: FeederHealth) -> Iterator[Alarm]:
 
 def _troubles(feeder: FeederHealth) -> Iterator[Alarm]:
     last, live = feeder.last, feeder.live
-    found = [*(live.alarms if live else ()), *(last.alarms + last.notices if last else ())]
+    found = [*(live.alarms + live.notices if live else ()), *(last.alarms + last.notices if last else ())]
     yield from (each for each in dict.fromkeys(found) if each not in _breaches(feeder))
     if last and last.named_farms:
         named = f"{last.named_farms} of {feeder.farms} farms"

@@ -67,6 +67,7 @@ class DrawNow(Struct, frozen=True):
     firm_room_kw: float | None  # what all batteries may charge in this interval with no signal
     bold_room_kw: float | None  # and at level 1
     meters: dict[str, MeterFault | None]
+    response_s: float  # that the signal allows for batteries to answer it
     firm_only: bool = False  # Too few meters report, so a signal can only withhold.
     over_cap_s: float = 0.0  # for how long the draw has been over the cap, without a break
 
@@ -77,6 +78,7 @@ class LiveDraw(Struct, frozen=True):
     now: DrawNow | None  # None with no word from the present owner in the last few seconds
     breaches: tuple[IntervalMean, ...]  # in the last hour
     alarms: tuple[Alarm, ...]
+    notices: tuple[Alarm, ...] = ()  # about the batteries
 
 
 def live_draw(record: DrawRecord, fence: int | None, age_s: float, now_s: float) -> LiveDraw:
@@ -92,6 +94,7 @@ def live_draw(record: DrawRecord, fence: int | None, age_s: float, now_s: float)
         _draw_now(record, max(age_s, 0.0)) if is_current else None,
         tuple(each for each in breaches if each.start_s >= first * INTERVAL_S),
         alarms,
+        record.status.notices,
     )
 
 
@@ -120,6 +123,7 @@ def _draw_now(record: DrawRecord, age_s: float) -> DrawNow:
         firm_room_kw=status.firm_room_kw,
         bold_room_kw=status.bold_room_kw,
         meters=status.meters,
+        response_s=status.response_s,
         firm_only=status.firm_only,
         over_cap_s=status.over_cap_s,
     )

@@ -76,6 +76,7 @@ DRAW_NOW: Gauges[DrawNow] = {  # Each is left out while it is not known, so that
     "cap_watts": ("The cap in this interval.", lambda now: _watts(now.cap_kw)),
     "unused_headroom_watts": ("The cap less the latest reading, or 0.", lambda now: _watts(now.unused_kw)),
     "signal_level": ("From 1, the bold allowance, through 0, no charging, to -1.", lambda now: now.level),
+    "response_seconds": ("That the signal allows for batteries to answer it.", lambda now: now.response_s),
     "firm_room_watts": (
         "What all batteries may charge with no signal.",
         lambda now: _watts(now.firm_room_kw),

@@ -110,6 +110,7 @@ function showSignal({ now, alarms }) {
     isSent ? h("p.verdict", `Level ${twoPlaces(now.level)}`) : h("p.verdict.unknown", unsent),
     now && h("p", isSent ? levelInWords(now) : sentence(now.why_no_signal)),
     now?.firm_only && h("p.warn", "Too few meters report, so the bold allowance is not released."),
+    now && h("p.note", `Batteries are allowed ${now.response_s} s to answer it.`),
     h(
       "ul.entries",
       now?.bold_room_kw != null &&

@@ -11,6 +11,7 @@ from lowmere.control.realtime import Bounds
 from lowmere.control.tracking import Flows
 from lowmere.farm.controller import Controller
 from lowmere.farm.drivers import Driver, Sample
+from lowmere.farm.live.battery_response import BatteryResponse
 from lowmere.farm.live.meter_judge import MeterJudge, Verdict, below_zero
 from lowmere.farm.records.logbook import Entry
 from lowmere.farm.records.scribe import Scribe
@@ -34,10 +35,13 @@ class Loop:
         self.flows: Flows | None = None  # in the last turn, if its sample was good
         self.bounds: Bounds | None = None  # in the last turn, if it could plan
         self.setpoint_kw = 0.0
+        self.battery_kw: float | None = None  # as measured in the last turn
+        self.response = BatteryResponse()
         self.stored_kwh = controller.machine.site.battery.kwh / 2  # make-believe in shadow mode
         self._controller, self._machine = controller, controller.machine
         self._driver, self._scribe, self._clock, self._shadow = driver, scribe, clock, shadow
         self._commanded_s = clock.uptime_s()
+        self._ends_s = math.inf  # the uptime by which this turn's command must have run out
         self._judge = MeterJudge()
         self._recalled: tuple[int, int] | None = None
 
@@ -87,6 +91,9 @@ class Loop:
         sample = await self._read()
         await self._controller.await_due_signal()
         troubles, verdict = self._troubles_in(sample), Verdict()
+        self.battery_kw, self._ends_s = None if "battery" in troubles else sample.battery_kw, math.inf
+        if is_judged := self.battery_kw is not None and not self._shadow:
+            self.response.sampled(self._clock.uptime_s(), sample, self._machine.site)
         if not troubles.keys() & {"meter", "battery"}:
             verdict = self._judge.judge(self._clock.uptime_s(), sample, self._machine.site, not self._shadow)
         self.flows, self.bounds, doubt, battery_kw = None, None, verdict.trouble, 0.0
@@ -101,6 +108,8 @@ class Loop:
             troubles["solar" if sample.trouble and doubt == below_zero(sample) else "meter"] = doubt
         self.remark = "" if troubles else sample.trouble
         troubles = await self._command(battery_kw) | troubles
+        if is_judged and self.response.trouble and "battery" not in troubles:
+            troubles["setpoint"] = self.response.trouble
         for part in {*troubles, *self.troubles}:
             if (part in troubles) != (part in self.troubles):
                 log.warning("the %s: %s", part, troubles.get(part, "all is well again"))
@@ -121,10 +130,12 @@ class Loop:
         if self._shadow:
             self.stored_kwh = stored_after(battery, self.stored_kwh, was_kw * intervals)
         elif battery.kwh:
+            hold_s = max(math.floor(min(HOLD_S, self._ends_s - now_s)), 1)
             try:
-                await self._driver.command(battery_kw, HOLD_S)
+                await self._driver.command(battery_kw, hold_s)
             except Exception as error:
                 return {"battery": f"it took no command: {str(error) or repr(error)}"}
+            self.response.commanded(now_s, battery_kw, hold_s)
         return {}
 
     def _troubles_in(self, sample: Sample) -> dict[str, str]:
@@ -157,7 +168,10 @@ class Loop:
         inputs = machine.step_inputs(moment, interval, self._controller.open_wait_s)
         if self._controller.check_trouble:  # The check that its limits rest on was made without this farm.
             inputs = inputs._replace(bounds=inputs.bounds._replace(firm_kw=-math.inf, bold_kw=-math.inf))
+        machine.control_state["response_s"] = 0.0 if self._shadow else self.response.assumed_s
         setpoint_kw = machine.step(moment, sample, inputs)
+        if not math.isnan(machine.signal_level(moment)):
+            self._ends_s = machine.signal.commands_end_s
         for each in tracking.interval_means(machine.control_state):
             self._scribe.note(Entry(each, self.stored_kwh, self._shadow))
         self.bounds = None if math.isnan(machine.history.at(interval)[0]) else inputs.bounds
