@@ -1,4 +1,4 @@
-"""The bold reserve, against what unchecked farms would really have added to the sum."""
+"""The bold allowance's sum and reserve, against what the farms would really draw under it."""
 
 import numpy as np
 import pytest
@@ -11,16 +11,16 @@ from lowmere.grid.outlook import Outlook
 from lowmere.grid.site import DAY
 from lowmere.limits.check import CapCheck
 from lowmere.limits.peaks import reported_peaks_kw
-from lowmere.limits.scales import CLOSED
+from lowmere.limits.scales import CLOSED, OPEN
 from lowmere.protocol.local import StandaloneFarm, check_vector
-from lowmere.protocol.policy import STARTING_POLICY
+from lowmere.protocol.policy import STARTING_POLICY, sum_layout
 from lowmere.verify.meter import Meter
 
 ROUNDS = 6  # in which the search finds the cap
 
 
-@pytest.mark.parametrize("absent", [slice(0, 1), slice(5, 7), slice(10, 13)])
-def test_it_covers_a_few_unchecked_farms_whose_load_has_another_shape(absent):
+def last_check(absent, bold_noise=0.0):
+    """`bold_noise` is added to every bold candidate's sum, as a part of the cap."""
     fleet = generate(24, days=8, seed=5, spiky=True, meter=True)
     (feeder,), now = fleet.feeders, fleet.first_interval + HISTORY
     outlook = Outlook(now, now, b"", b"", feeder.cap_kw, pack(np.full(DAY, feeder.cap_kw)))
@@ -39,11 +39,29 @@ def test_it_covers_a_few_unchecked_farms_whose_load_has_another_shape(absent):
         trial = cap_check.propose(state, outlook, peaks)
         candidates = [replace(STARTING_POLICY, allowances=each) for each in trial.candidates]
         summed_kw = sum(check_vector(farms[site_id], candidates, outlook, 0.0) for site_id in checked)
+        sum_layout(candidates).unpack(summed_kw)["bold_kw"][:] += bold_noise * feeder.cap_kw
         _, limit, state, result = cap_check.check(
             trial, STARTING_POLICY.allowances, outlook, checked, summed_kw
         )
-
     bold = unpack(limit.bold_allowance)
-    true_kw = sum(Meter(fleet, site_id).bold_cases_kw(now, bold[None])[0] for site_id in unchecked)
-    assert (bold > unpack(limit.allowance)).any()
-    assert (true_kw <= unpack(result.bold_reserve_kw))[bold > CLOSED].all()
+    true_kw = (
+        sum(Meter(fleet, site_id).bold_cases_kw(now, bold[None])[0] for site_id in site_ids)
+        for site_ids in (checked, unchecked)
+    )
+    return bold, unpack(limit.allowance), result, *true_kw
+
+
+@pytest.mark.parametrize("absent", [slice(0, 1), slice(5, 7), slice(10, 13)])
+def test_it_covers_a_few_unchecked_farms_whose_load_has_another_shape(absent):
+    bold, firm, result, checked_kw, unchecked_kw = last_check(absent)
+    assert (bold > firm).any()
+    assert (unchecked_kw <= unpack(result.bold_reserve_kw))[bold > CLOSED].all()
+    assert (checked_kw <= unpack(result.bold_summed_kw) + 0.01).all()
+
+
+def test_noise_that_fails_every_bold_candidate_still_leaves_a_safe_allowance_above_firm():
+    bold, firm, result, checked_kw, unchecked_kw = last_check(slice(0, 1), bold_noise=1.0)
+    is_limited = (firm > CLOSED) & (firm < OPEN)
+    assert is_limited.any() and (bold > firm)[is_limited].all()
+    assert (checked_kw <= unpack(result.bold_summed_kw) + 0.01).all()
+    assert (checked_kw + unchecked_kw <= result.cap_kw)[bold > CLOSED].all()

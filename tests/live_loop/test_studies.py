@@ -42,7 +42,7 @@ def test_a_meter_earns_more_on_spiky_loads_within_what_was_checked(tmp_path):
     with_meter, without = (Result(metered(60, True, each), tmp_path / str(each)) for each in (True, False))
     assert with_meter.savings.sum() > 1.05 * without.savings.sum()
     published = [evidence for evidence in stored_evidence(tmp_path / "True") if evidence.policy]
-    assert len(published) > 60
+    assert len(published) == 72
     for evidence in published:
         allowances, verdict = evidence.policy.allowances, evidence.verdict
         assert (unpack(allowances.bold) >= unpack(allowances.firm)).all()

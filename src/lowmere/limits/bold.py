@@ -2,7 +2,9 @@
 
 It is checked on the week as it was, with no demand margin and no spread, since the signal answers for those:
 
-    bold(t) = the highest candidate with  summed draw + reserve <= cap,  and at least the firm allowance
+    bold(t) = the highest  candidate + (cap - summed draw - reserve) / the feeder's battery kWh
+
+over the open candidates that pass, firm ones included. It is at least the firm allowance.
 
 Arrays are per slot, or candidate x slot.
 """
@@ -15,7 +17,10 @@ from lowmere.alarms import Alarm
 from lowmere.grid.arrays import Floats, unpack
 from lowmere.grid.site import DAY, INTERVALS_PER_HOUR
 from lowmere.limits.candidates import highest_passing
+from lowmere.limits.scales import CLOSED, OPEN
 from lowmere.limits.state import State
+
+ROUNDING = 0.001  # of the cap: left unused, since allowances and sums are stored in 32 bits
 
 
 class Metering(NamedTuple):
@@ -69,11 +74,23 @@ class Choice(NamedTuple):
     reserve_kw: Floats
 
 
-def bold_choice(candidates: Choice, firm: Choice, cap_kw: Floats) -> Choice:
-    """In each slot, the highest bold candidate that passed, or `firm` if that is no lower."""
-    passes = candidates.summed_kw + candidates.reserve_kw <= cap_kw
-    rows, slots = highest_passing(candidates.allowance, passes), np.arange(DAY)
-    is_bolder = passes[rows, slots] & (candidates.allowance[rows, slots] > firm.allowance)
+def bold_choice(
+    candidates: Choice, firm: Choice, cap_kw: Floats, checked_kwh: float, absent_kwh: float
+) -> Choice:
+    """In each slot, the highest allowance that a candidate shows to fit, or `firm` if that is no lower.
+
+    A farm's draw rises by at most its battery's kWh for each unit of allowance. So an open candidate that
+    passes can be raised until that bound fills the cap. The sum's noise then costs only its own kW, and
+    not the gap to the next candidate.
+    """
+    spare_kw = cap_kw - candidates.summed_kw - candidates.reserve_kw
+    passes = (spare_kw >= 0) & (candidates.allowance > CLOSED)
+    rise = (spare_kw - ROUNDING * cap_kw).clip(0) / max(checked_kwh + absent_kwh, 1.0)
+    raised = (candidates.allowance + rise).clip(max=OPEN).astype(np.float32).astype(np.float64)
+    rise = raised - candidates.allowance
+    bounds = raised, candidates.summed_kw + rise * checked_kwh, candidates.reserve_kw + rise * absent_kwh
+    rows, slots = highest_passing(raised, passes), np.arange(DAY)
+    is_bolder = passes[rows, slots] & (raised[rows, slots] > firm.allowance)
     return Choice(
-        *(np.where(is_bolder, new[rows, slots], old) for new, old in zip(candidates, firm, strict=True))
+        *(np.where(is_bolder, new[rows, slots], old) for new, old in zip(bounds, firm, strict=True))
     )

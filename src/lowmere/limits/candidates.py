@@ -16,7 +16,7 @@ from lowmere.limits.scales import CLOSED, OPEN
 
 # Highest first, in units of how far the checked sum moves from one round to the next.
 OFFSETS = np.array([1.5, -0.5, -3.0, -14.0])
-# Wider: where no bold point passes, the slot falls all the way to its firm allowance.
+# Wider, so that some point still passes after a jump in load.
 BOLD_OFFSETS = np.array([1.0, -2.0, -7.0, -22.0])
 LOWEST_CENTRE = -0.15  # below this hardly any farm is under its import limit
 DAMPING = 0.5
@@ -46,15 +46,6 @@ def search_points(
     unit = max(0.002, 0.07 / math.sqrt(max(farms, 1))) * cap_kw / kwh
     points: Floats = np.maximum(centre, LOWEST_CENTRE) + unit * offsets[:, None]
     return points.clip(CLOSED, OPEN)
-
-
-def above_firm(bold_points: Floats, firm_points: Floats) -> Floats:
-    """The bold points, with the lowest raised over the firm ones, by at most half the way to the next.
-
-    One that is under the firm allowance adds nothing, and after a jump in load it may be the only to pass.
-    """
-    wanted = firm_points[0] + (firm_points[0] - firm_points[1]) / 2
-    return np.vstack([bold_points[:-1], wanted.clip(bold_points[-1], bold_points[-2:].mean(0))])
 
 
 def highest_passing(allowances: Floats, passes: np.ndarray) -> np.ndarray:

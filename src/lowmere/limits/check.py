@@ -19,7 +19,6 @@ from lowmere.limits.candidates import (
     LastCheck,
     Proposer,
     SearchCentre,
-    above_firm,
     highest_passing,
     line_search,
     next_centre,
@@ -111,7 +110,7 @@ class CapCheck:
         bold = [b""] * len(rows)
         if self._is_metered:
             centre = known.bold_centre or known.search_centre
-            bold[_SEARCH] = map(pack, above_firm(self._points(centre, known, outlook, BOLD_OFFSETS), points))
+            bold[_SEARCH] = map(pack, self._points(centre, known, outlook, BOLD_OFFSETS))
         margin = pack(demand_margin(known))
         candidates = tuple(Allowances(pack(row), margin, each) for row, each in zip(rows, bold, strict=True))
         return Trial(candidates, len(candidates) if is_search else len(own), priced, dump_state(known))
@@ -223,10 +222,14 @@ class CapCheck:
         if not len(summed.bold_kw):
             return None, state
         points = np.array([unpack(candidate.bold) for candidate in trial.candidates if candidate.bold])
-        reserves_kw = bold_reserve_kw(points, summed, *groups, state)
+        # A firm candidate's worst case bounds the draw under the same allowance as a bold one too.
+        allowances = np.vstack([points, *(unpack(candidate.firm) for candidate in trial.candidates)])
+        draws_kw = np.vstack([summed.bold_kw, summed.draw_kw])
+        reserves_kw = bold_reserve_kw(allowances, summed._replace(bold_kw=draws_kw), *groups, state)
         before = state.bold_centre or state.search_centre
-        centre = self._next_centre(before, state, outlook, points, summed.bold_kw + reserves_kw)
-        bold = bold_choice(Choice(points, summed.bold_kw, reserves_kw), firm, caps_kw(outlook))
+        centre = self._next_centre(before, state, outlook, points, (draws_kw + reserves_kw)[: len(points)])
+        candidates, (present, absent) = Choice(allowances, draws_kw, reserves_kw), groups
+        bold = bold_choice(candidates, firm, caps_kw(outlook), present.kwh, absent.kwh)
         is_granted = metering.is_reading and not state.reconciliation.short_kw
         used = bold if is_granted else firm
         idle_kw = expected_load_kw(summed) + state.reconciliation.other_load_kw()

@@ -41,7 +41,7 @@ class Claim(Enum):
     RESERVE = "P3", "reserves hold the unchecked farms' peaks and charging"
     WHOLE_FEEDER = "P3", "published versions fit with unchecked farms' true worst cases"
     BOLD_DRAW = "P3", "draws under bold allowances, and the last hour's, are the farm's own, so rounded"
-    BOLD_CANDIDATE = "P3", "bold allowances are made of checked candidates, and are never below firm"
+    BOLD_CANDIDATE = "P3", "bold allowances are bounded by checked candidates, and are never below firm"
     BOLD_SUM = "P3", "bold sums are recomputed from the traces"
     BOLD_UNDER_CAP = "P3", "bold sums and their reserves are under the cap"
     BOLD_RESERVE = "P3", "bold reserves hold the unchecked farms' peaks and charging"

@@ -101,7 +101,8 @@ class Sums:
     def _judge_bold_sum(
         self, evidence: Evidence, bold: Floats, summed_kw: Floats, found: Recomputed | str | None
     ) -> Floats | None:
-        """In each slot it is a bold candidate, or a firm one. Returns the idle draw, if it can be known."""
+        """In each slot it is a candidate, or is raised from an open one. Its sum must then be raised too, by
+        the most that the checked farms' batteries could add. Returns the idle draw, if it can be known."""
         round, check = evidence.round, self._check_of(evidence)
         if found is None:
             return None
@@ -110,9 +111,14 @@ class Sums:
             return None
         offered = [each.allowances for each in check.candidates]
         packed = [each.firm for each in offered] + [each.bold for each in offered]
-        rows = unpack(b"".join(packed)).reshape(-1, DAY) == bold
-        self._expect(Claim.BOLD_CANDIDATE, rows.any(0).all(), round, "no farm was asked to check it")
-        self._expect_sum(Claim.BOLD_SUM, round, summed_kw, rows, found)
+        candidates = unpack(b"".join(packed)).reshape(-1, DAY)
+        rows = (candidates == bold) | ((candidates > CLOSED) & (candidates < bold))
+        batteries = (self._archive.fleet.site(site_id).battery for site_id in evidence.checked)
+        rise_kw = (bold - candidates) * sum(battery.kwh for battery in batteries if battery.kw > 0)
+        raised = Recomputed(found.summed_kw + rise_kw, found.true_kw + rise_kw)
+        is_bounded = (rows & (raised.summed_kw <= summed_kw + self._slack_kw)).any(0).all()
+        self._expect(Claim.BOLD_CANDIDATE, is_bounded, round, "no candidate that farms checked bounds it")
+        self._expect_sum(Claim.BOLD_SUM, round, summed_kw, rows, raised)
         idle_kw: Floats = found.summed_kw[len(offered) - 1]
         return idle_kw
 
