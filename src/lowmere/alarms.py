@@ -33,7 +33,7 @@ class AlarmKind(StrEnum):
 
     # The meter against the farms' summed draw
     METER_READS_LOW = "meter_reads_low", ALARM
-    METER_BIASED = "meter_biased", ALARM
+    SUM_ABOVE_METER = "sum_above_meter", ALARM
     UNEXPLAINED_LOAD = "unexplained_load", ALARM
 
     # The roster

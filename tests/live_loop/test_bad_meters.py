@@ -18,7 +18,7 @@ from lowmere.protocol.signal import LIFE_S
 
 CAP_KW, IDLE_KW, FIRM_KW, BOLD_KW = 1000.0, 500.0, 200.0, 500.0  # the last two: what batteries would charge
 FIRST = 20_000 * DAY
-SETTLED = Reconciliation(weight=1e9)
+SETTLED = Reconciliation()
 
 
 class Plant:

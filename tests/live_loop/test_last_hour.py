@@ -26,3 +26,13 @@ def test_it_is_given_only_to_a_metered_feeder_and_only_in_the_first_attempt():
     assert last_hour_kw(BOLD, 1) == approx([20, 20, 20, 40], abs=0.02)
     assert not last_hour_kw(BOLD, 2).any()
     assert not len(last_hour_kw(FIRM, 1))
+
+
+def test_a_quiet_site_gives_what_it_read_and_a_gap_never_more_than_the_weeks_lowest():
+    farm = Farm.of(Site("works", 50.0, Battery(100.0, 50.0, 0.95, 0.03)))
+    demand_kw = np.repeat([200.0, 200, 200, 30, 200, 200, 200], DAY) + np.arange(7 * DAY) % 2 / 100
+    demand_kw[-8:] = [*[19.81] * 7, np.nan]
+    farm.history.record(NOW - 7 * DAY, demand_kw, np.zeros(7 * DAY))
+
+    last_hour_kw = read_sum(farm.check_vector([BOLD], OUTLOOK, 0.0, 1), [BOLD]).last_hour_kw
+    assert last_hour_kw == approx([19.81, 19.81, 19.81, 30], abs=0.02)

@@ -4,27 +4,54 @@ import numpy as np
 import pytest
 from pytest import approx
 
+from lowmere.alarms import AlarmKind
 from lowmere.grid.site import DAY
-from lowmere.limits.reconciliation import Reconciliation, reconciled
+from lowmere.limits.fleet_bounds import Group
+from lowmere.limits.reconciliation import FarmsDraw, Reconciliation, absent_draw_kw, reconciled
+from lowmere.limits.scales import DAY_PARTS
 
 CAP_KW, NOISE_KW, FIRST = 10_000.0, 150.0, 20_000 * DAY
 
 
-class Feeder:
-    def __init__(self):
-        self.found, self.now, self._rng = Reconciliation(), FIRST, np.random.default_rng(0)
-        self.alarms = []
+def group(count, each_kw):
+    """Farms with a peak of `each_kw`, and batteries of half that."""
+    sizes = np.full(count, each_kw)
+    return Group(sizes, sizes / 2, sizes, np.tile(sizes[:, None], DAY_PARTS))
 
-    def run(self, hours, gain=0.99, other_kw=lambda hour: 0.0, lie_kw=0.0, absent=0.0):
+
+def exactly(draw_kw):
+    return FarmsDraw(*np.full((3, 4), draw_kw), NOISE_KW, 0.0)
+
+
+class Feeder:
+    """Farms of one size, any of which can move the sum by twice its part of the cap."""
+
+    def __init__(self, farms=200):
+        self.found, self.now, self._rng = Reconciliation(), FIRST, np.random.default_rng(0)
+        self.alarms, self._farms = [], farms
+
+    def run(self, hours, gain=0.99, other_kw=lambda hour: 0.0, lie_kw=0.0, absent=0.0, absent_draw=1.0):
+        """`absent_draw` is what each absent farm draws, over what a checked one does."""
+        each_kw, away = CAP_KW / self._farms, round(absent * self._farms)
+        groups = group(self._farms - away, each_kw), group(away, each_kw)
         for _ in range(hours):
-            farms_kw = self._rng.uniform(0.3, 0.95, 4) * CAP_KW
-            meter_kw = gain * (farms_kw + other_kw(self.now % DAY // 4))
-            summed_kw = (1 - absent) * farms_kw + lie_kw + self._rng.exponential(NOISE_KW, 4)
+            farm_kw = self._rng.uniform(0.3, 0.95, 4) * each_kw
+            checked_kw = (self._farms - away) * farm_kw
+            meter_kw = gain * (checked_kw + away * absent_draw * farm_kw + other_kw(self.now % DAY // 4))
+            checked_kw += lie_kw + self._rng.exponential(NOISE_KW, 4) - NOISE_KW
             self.now += 4
-            absent_kw = np.full(4, absent * CAP_KW)
-            self.found = reconciled(self.found, self.now, meter_kw, summed_kw, absent_kw, NOISE_KW, CAP_KW)
+            ranges_kw = checked_kw + np.array(absent_draw_kw(checked_kw, *groups, self.now))
+            farms = FarmsDraw(*ranges_kw, NOISE_KW, 2 * each_kw)
+            self.found = reconciled(self.found, self.now, meter_kw, farms, CAP_KW)
             self.alarms += self.found.alarms(CAP_KW)
         return self.found
+
+    def kinds(self):
+        return {alarm.kind for alarm in self.alarms}
+
+
+def village_kw(hour):
+    return 700.0
 
 
 @pytest.mark.parametrize("absent", [0.0, 0.02, 0.3])
@@ -32,31 +59,63 @@ def test_a_sound_meter_raises_no_alarm_in_a_month_and_costs_little(absent):
     feeder = Feeder()
     found = feeder.run(720, absent=absent)
     assert not feeder.alarms and found.other_load_kw().max() < 0.015 * CAP_KW
-    assert found.correction < (1.011 if absent > 0.1 else 1.005)
+    assert found.correction < 1.005
+
+
+@pytest.mark.parametrize("absent_draw", [0.0, 1.5])
+@pytest.mark.parametrize("away", [1, 3, 12])
+def test_whatever_a_small_feeders_absent_farms_draw_is_not_held_against_the_meter(away, absent_draw):
+    feeder = Feeder(farms=30)
+    feeder.run(48, other_kw=village_kw)
+    found = feeder.run(336, other_kw=village_kw, absent=away / 30, absent_draw=absent_draw)
+    assert not feeder.alarms and found.correction < 1.01
 
 
 def test_a_slow_drift_is_corrected_as_it_grows_and_then_told():
     feeder = Feeder()
     for gain in np.linspace(0.99, 0.95, 600):
         assert gain * feeder.run(1, gain).correction > 0.982
-    assert "less than the farms" in feeder.alarms[-1].text
+    assert feeder.alarms[-1].kind == AlarmKind.SUM_ABOVE_METER
+
+
+@pytest.mark.parametrize(("farms", "absent"), [(10, 0.0), (200, 0.0), (900, 0.05)])
+def test_an_error_that_other_load_would_hide_is_told_and_stays_corrected(farms, absent):
+    feeder = Feeder(farms)
+    feeder.run(72, other_kw=village_kw, absent=absent)
+    assert not feeder.alarms
+    feeder.run(3, 0.9, village_kw, absent=absent)
+    hours = [feeder.run(1, 0.9, village_kw, absent=absent) for _ in range(336)]
+    assert all(found.alarms(CAP_KW) for found in hours)
+    assert [0.9 * found.correction for found in hours] == approx([1.0] * 336, abs=0.035)
+    feeder.run(3, other_kw=village_kw, absent=absent)
+    assert not feeder.found.alarms(CAP_KW)
 
 
 @pytest.mark.parametrize("gain", [0.85, 0.5, 0.0, -1.0])
 def test_a_meter_that_is_far_too_low_is_caught_in_one_round_and_trusted_again_when_sound(gain):
     feeder = Feeder()
-    before = feeder.run(48)
+    feeder.run(48)
     assert feeder.run(1, gain).short_kw > 0 and "not used" in feeder.alarms[-1].text
-    assert feeder.run(11, gain).confirmed == before.confirmed
+    assert feeder.run(11, gain).short_kw > 0
     after = feeder.run(1)
     assert not after.short_kw and after.correction < 1.005
+
+
+@pytest.mark.parametrize(("farms", "withholds_bold"), [(200, False), (15, False), (6, True)])
+def test_one_farms_false_draw_is_not_blamed_on_the_meter(farms, withholds_bold):
+    feeder = Feeder(farms)
+    feeder.run(48)
+    hours = [feeder.run(1, lie_kw=2 * CAP_KW / farms) for _ in range(72)]
+    assert feeder.kinds() <= {AlarmKind.SUM_ABOVE_METER}
+    assert all("a farm overstates its draw" in alarm.text for alarm in feeder.alarms)
+    assert any(found.short_kw for found in hours) == withholds_bold
 
 
 @pytest.mark.parametrize(("gain", "is_confirmed"), [(0.99, True), (2 / 3, False), (0.5, False)])
 def test_a_small_draw_is_enough_to_confirm_a_sound_meter_and_no_other(gain, is_confirmed):
     """With the least noise that a sum can have, which flatters a low meter most."""
     for draw_kw in np.linspace(0.11, 0.2, 10) * CAP_KW:
-        hour = np.full(4, gain * draw_kw), np.full(4, draw_kw), np.zeros(4), NOISE_KW, CAP_KW
+        hour = np.full(4, gain * draw_kw), exactly(draw_kw - NOISE_KW), CAP_KW
         assert (not reconciled(Reconciliation(short_kw=900.0), FIRST, *hour).short_kw) == is_confirmed
 
 
@@ -73,7 +132,34 @@ def test_a_sum_that_is_too_low_is_told_and_reserved_for_in_the_same_round():
     assert "false" in feeder.alarms[-1].text
 
 
+@pytest.mark.parametrize(("gain", "hours"), [(9, 1), (3, 24)])
+def test_wild_readings_teach_nothing(gain, hours):
+    feeder = Feeder()
+    feeder.run(42, other_kw=village_kw)
+    feeder.run(hours, gain, village_kw)
+    feeder.alarms.clear()
+    assert all(feeder.run(1, other_kw=village_kw).other_load_kw().max() < 1000 for _ in range(48))
+    assert not feeder.alarms
+
+
+def test_a_wild_reading_is_not_reserved_for_once_the_meter_is_silent():
+    found = reconciled(Reconciliation(), FIRST, np.full(4, 45_000.0), exactly(5000.0), CAP_KW)
+    found = reconciled(found, FIRST + 4, np.full(4, np.nan), exactly(5000.0), CAP_KW)
+    assert not found.other_load_kw().any()
+
+
+def test_revoking_a_meter_clears_what_was_learned_once():
+    feeder = Feeder()
+    feeder.run(96, gain=3)
+    feeder.found = feeder.found.without(("stolen",), feeder.now)
+    assert not feeder.found.other_load_kw().any()
+    learned = feeder.run(24, other_kw=village_kw)
+    assert learned.without(("stolen",), feeder.now) == learned
+    rejoined = learned.without((), feeder.now)
+    assert rejoined.other_load_kw().any() and not rejoined.without(("stolen",), FIRST).other_load_kw().any()
+
+
 def test_an_interval_is_counted_once_however_short_the_rounds():
-    hour = np.full(4, 5000.0), np.full(4, 5150.0), np.zeros(4), NOISE_KW, CAP_KW
+    hour = np.full(4, 5000.0), exactly(5000.0), CAP_KW
     once = reconciled(Reconciliation(), FIRST, *hour)
     assert reconciled(once, FIRST, *hour) == once

@@ -117,6 +117,7 @@ class MeterServer:
         meters, connection = await self._meters_of(meter.feeder_id, read_again=read_again), meter.connection
         if reason := meters.refusal(connection.site_id, connection.fingerprint):
             connection.write(frame(MeterRefused(reason)))
+        self._tell_owner(meters)  # It may have taken the feeder since they were read.
         return not reason
 
     async def _meters_of(self, feeder_id: str, *, read_again: bool = False) -> Meters:
@@ -143,9 +144,15 @@ class MeterServer:
                 log.warning("meter %s is cut off: %s", meter_id, reason, extra={"feeder": meter.feeder_id})
                 meter.connection.write(frame(MeterRefused(reason)))
                 meter.connection.close()
+        self._tell_owner(meters)
+
+    def _tell_owner(self, meters: Meters) -> None:
+        """Which meters are revoked, so that it forgets their readings and what they taught the check."""
         if (owner := self._owner_of(meters.feeder_id)) and owner.machine:
-            for meter_id in (each for each, enrolment in meters.enrolments.items() if enrolment.revoked):
-                owner.machine.live.forget(meter_id)
+            live = owner.machine.live
+            live.revoked = tuple(sorted(name for name, each in meters.enrolments.items() if each.revoked))
+            for meter_id in live.revoked:
+                live.forget(meter_id)
 
     def _direct(self, meter: _Meter) -> None:
         if not (view := self._view):

@@ -61,8 +61,11 @@ class MeterHistory:
             del self._battery_kw[next(iter(self._battery_kw))]
 
     def draw_kw(self, interval: int) -> float:
-        """The mean draw in a recent interval, battery included; NaN if the reading is missing."""
-        demand_kw, solar_kw = self.at(interval)
+        """The measured mean draw in a recent interval, battery included; NaN if the reading is missing.
+
+        A reading that `at` doubts counts as it was read: a quiet site looks the same as a dead meter.
+        """
+        demand_kw, solar_kw = self.as_read(interval)
         return demand_kw - solar_kw + self._battery_kw.get(interval, 0.0)
 
     def metered_slots(self, now: int) -> int:
@@ -79,7 +82,13 @@ class MeterHistory:
 
     def at(self, interval: int) -> tuple[float, float]:
         """Demand and solar; both NaN if either is missing, or if the meter seems to be hiding load."""
-        if self._intervals[interval % KEPT] != interval or _hides_load(self._intervals, self._kw, interval):
+        return (
+            (np.nan, np.nan) if _hides_load(self._intervals, self._kw, interval) else self.as_read(interval)
+        )
+
+    def as_read(self, interval: int) -> tuple[float, float]:
+        """Demand and solar; both NaN if either is missing."""
+        if self._intervals[interval % KEPT] != interval:
             return np.nan, np.nan
         return float(self._kw[0, interval % KEPT]), float(self._kw[1, interval % KEPT])
 

@@ -30,6 +30,7 @@ class Metering(NamedTuple):
     is_reading: bool = True  # False once too few meters have reported for a long time
     alarms: tuple[Alarm, ...] = ()
     is_in_the_sum: bool = True  # the farms' own draw in those intervals, as it is only in a first attempt
+    revoked: tuple[str, ...] | None = None  # the feeder's revoked meters; None if the owner has not heard
 
 
 UNMEASURED = Metering(np.full(INTERVALS_PER_HOUR, np.nan))

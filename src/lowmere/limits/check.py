@@ -11,7 +11,7 @@ from lowmere.alarms import Alarm, AlarmKind
 from lowmere.grid.arrays import Floats, pack, unpack
 from lowmere.grid.feeder import Feeder
 from lowmere.grid.outlook import Outlook
-from lowmere.grid.site import DAY, INTERVALS_PER_HOUR
+from lowmere.grid.site import DAY
 from lowmere.limits.bold import UNMEASURED, Choice, Metering, bold_choice
 from lowmere.limits.candidates import (
     BOLD_OFFSETS,
@@ -28,7 +28,7 @@ from lowmere.limits.envelope import Allowances, SafetyLimits
 from lowmere.limits.fleet_bounds import Group, Roster
 from lowmere.limits.jump_alarms import jump_alarms, with_peaks
 from lowmere.limits.margins import demand_margin, measured
-from lowmere.limits.reconciliation import Reconciliation, reconciled
+from lowmere.limits.reconciliation import FarmsDraw, Reconciliation, absent_draw_kw, reconciled
 from lowmere.limits.reserve import bold_reserve_kw, over_listing_kw, reserve_kw, unchecked_load_kw
 from lowmere.limits.safety_limits import FIRM, caps_kw, checked_limit, expected_load_kw, unchecked_limit
 from lowmere.limits.scales import CLOSED, OPEN
@@ -159,7 +159,7 @@ class CapCheck:
             return self._refuse_unchecked(state, outlook, alarm.text, (alarm,))
         summed, slots = read_check_vector(trial.layout.unpack(summed_kw)), np.arange(DAY)
         allowances = np.array([unpack(candidate.firm) for candidate in trial.candidates])
-        state = self._reconciled(state, outlook, summed, absent, metering)
+        state = self._reconciled(state, outlook, summed, (present, absent), metering)
         reserves_kw = reserve_kw(allowances, summed, present, absent, state)
         spare_kw = cap_kw - summed.draw_kw - reserves_kw
         passes = summed.draw_kw + reserves_kw <= cap_kw
@@ -192,21 +192,24 @@ class CapCheck:
         return Checked(None, limit, dump_state(state), replace(result, alarms=alarms))
 
     def _reconciled(
-        self, state: State, outlook: Outlook, summed: CheckVector, absent: Group, metering: Metering
+        self,
+        state: State,
+        outlook: Outlook,
+        summed: CheckVector,
+        groups: tuple[Group, Group],
+        metering: Metering,
     ) -> State:
         """The state once the meter has been held against the farms' own draw of the last hour."""
-        if not len(summed.last_hour_kw) or not metering.is_in_the_sum:
-            return state
-        slots = np.arange(outlook.now - INTERVALS_PER_HOUR, outlook.now) % DAY
-        absent_kw = (absent.peak_kw + absent.charging_kw(state.any_allowance()))[slots]
-        compared = (
-            metering.measured_kw,
-            summed.last_hour_kw,
-            absent_kw,
-            self._noise_kw,
-            outlook.nominal_cap_kw,
-        )
-        return replace(state, reconciliation=reconciled(state.reconciliation, outlook.now, *compared))
+        found, now = state.reconciliation, outlook.now
+        if metering.revoked is not None:
+            found = found.without(metering.revoked, now)
+        if len(summed.last_hour_kw) and metering.is_in_the_sum:
+            checked_kw = summed.last_hour_kw - self._noise_kw  # The noise's mean is its standard deviation.
+            absent_kw = absent_draw_kw(checked_kw, *groups, now)
+            least_kw, likely_kw, most_kw = checked_kw + np.array(absent_kw)
+            farms = FarmsDraw(least_kw, likely_kw, most_kw, self._noise_kw, self._roster.widest_kw)
+            found = reconciled(found, now, metering.measured_kw, farms, outlook.nominal_cap_kw)
+        return replace(state, reconciliation=found)
 
     def _bold(
         self,

@@ -41,6 +41,7 @@ class Group:
 
     def __init__(self, kwh: Floats, kw: Floats, scale_kw: Floats, peaks_kw: Floats) -> None:
         self.count = len(kwh)
+        self.export_kw = 0.0  # by their listed connections; set only for absent farms
         self.over_listing = OverListing()  # `peak_kw` counts these farms only as far as their connections
         self.scale_kw = float(scale_kw.sum())
         self.peak_kw = np.repeat(peaks_kw.sum(0), DAY // DAY_PARTS)
@@ -82,7 +83,7 @@ class Roster:
         self._scale_kw = np.maximum([site.share_kw for site in sites], self._kw)
         self._share_kw = np.array([site.share_kw for site in sites], np.float64)
         connections_kw = np.array([Connection.of(site) for site in sites], np.float64).reshape(-1, 2)
-        self._import_kw = connections_kw[:, 0]
+        self._import_kw, self._export_kw = connections_kw.T
         self._most_kw = CONNECTION_SLACK * self._import_kw
         self._overruled = self._index.keys() & feeder.overruled
         self.widest_kw = float(connections_kw.sum(1).max(initial=0))  # the most that one farm can move a sum
@@ -147,6 +148,7 @@ class Roster:
         absent = Group(self._kwh[~inside], self._kw[~inside], self._scale_kw[~inside], peaks_kw[~inside])
         absent.peak_kw += np.repeat(newcomers_kw, DAY // DAY_PARTS)
         present.over_listing, absent.over_listing = over_listing
+        absent.export_kw = float(self._export_kw[~inside].sum())
         return present, absent
 
     def _guesses_kw(self, peaks_kw: Floats, unreported: NDArray[np.bool_]) -> Floats:

@@ -1,10 +1,18 @@
-"""Compares the feeder's meter with the farms' own summed draw, once a round. Each checks the other.
+"""Compares the feeder's meters with the farms' own summed draw, once a round. Each checks the other.
 
-meter < farms    the meter reads low. A little is corrected for, and by a lot the meter is not used
-meter > farms    load that is no member's (losses, a village), or a false sum. Either way it is reserved for
+    corrected meter = checked farms + absent farms + other load
+
+Absent farms' draw is known only as a range, and nothing within that range is held against the meters.
+
+    the meter shows less    readings are scaled up. Far under the farms' draw alone, it is not used
+    the meter shows more    load that is no member's (losses, a village), or a false sum: it is reserved for
+
+One farm that overstates its draw looks just like a meter that reads low. So the meter is blamed only for more
+than any one farm can have done.
 """
 
 import math
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
@@ -13,19 +21,54 @@ from msgspec.structs import replace
 from lowmere.alarms import Alarm, AlarmKind
 from lowmere.grid.arrays import Floats, pack, unpack
 from lowmere.grid.site import DAY, INTERVALS_PER_HOUR
+from lowmere.limits.fleet_bounds import Group
+from lowmere.limits.scales import OPEN
 
 HOURS = DAY // INTERVALS_PER_HOUR
-# Parts of the cap by which the meter must fall short, beyond the sum's noise, to be far too low.
-LOW_IN_AN_INTERVAL, LOW_IN_AN_HOUR = 0.05, 0.03
-CONFIRMING_DRAW = 0.1  # of the cap: a smaller draw can't show that a meter is sound
-CONFIRMING_PART = 0.8  # of what the farms and others drew
-USUAL_BIAS = 0.02  # the standard deviation of a new meter's error, as a part of its reading
+NOISE_SIGMAS = 5.0  # the sum's noise has a long upper tail
+UNLIKE = 2.0  # Once absent farms are half of the feeder, the checked farms say nothing about them.
+# Parts of the cap.
+TOLERANCE = 0.01  # for a sound meter's own error
+CONFIRMING_DRAW = 0.1  # a smaller draw can't show that a meter is sound
+VAGUE = 0.06  # an hour's other load is not first learned from a wider range than this
+MOST_AT_FIRST = 0.3  # the other load that is believed when an hour of the day is first seen
+MOST_LEARNED = 0.1  # by which a later day can raise it
+ALARMING_EXCESS = 0.05
+# Parts of the true draw.
+CONFIRMING_PART = 0.8
 COVERED_BIAS = 0.01  # is left to the regulator's margin
-ALARMING_BIAS = 0.03
-FADE = 0.98  # a round, of the evidence on the bias
-LEARNING = 0.3  # a day, of the other load at one hour
-VAGUE = 0.03  # of the cap: with more doubt about absent farms' draw, nothing is learned
-ALARMING_EXCESS = 0.05  # of the cap
+ALARMING_BIAS = 0.04
+MOST_BIAS = 0.15  # A larger correction could cost more than keeping to the firm limits does.
+# Parts of an hour's error that are taken in.
+BIAS_GAIN, OTHER_LOAD_GAIN = 0.05, 0.3
+FADE = 0.98  # an hour, of a bias that the sum neither shows nor rules out
+
+
+class FarmsDraw(NamedTuple):
+    """What all of a feeder's farms drew, in kW in each of the last four intervals, by the secure sum."""
+
+    least_kw: Floats
+    likely_kw: Floats
+    most_kw: Floats
+    noise_kw: float  # the standard deviation of each value
+    one_farm_kw: float  # the most by which one farm can have moved the sum
+
+
+def absent_draw_kw(
+    checked_kw: Floats, checked: Group, absent: Group, now: int
+) -> tuple[Floats, Floats, Floats]:
+    """The least, the likely and the most that the farms outside a sum drew in the hour before `now`.
+
+    A few among many behave as the checked farms do, give or take their own spread. Where one farm is most of
+    them, or they are much of the feeder, the range is all that their peaks and batteries allow.
+    """
+    slots, export_kw = np.arange(now - INTERVALS_PER_HOUR, now) % DAY, absent.export_kw
+    most_kw = (absent.peak_kw + absent.charging_kw(np.full(DAY, OPEN)))[slots]
+    peak_kw, checked_peak_kw = absent.peak_kw[slots].clip(1e-9), checked.peak_kw[slots].clip(1e-9)
+    likely_kw = np.clip(checked_kw * peak_kw / checked_peak_kw, -export_kw, most_kw)
+    doubt = np.sqrt(absent.peak_squares[slots]) / peak_kw + UNLIKE * peak_kw / (peak_kw + checked_peak_kw)
+    doubt_kw = doubt * (most_kw + export_kw)
+    return np.maximum(likely_kw - doubt_kw, -export_kw), likely_kw, np.minimum(likely_kw + doubt_kw, most_kw)
 
 
 class Reconciliation(msgspec.Struct, frozen=True):
@@ -34,42 +77,56 @@ class Reconciliation(msgspec.Struct, frozen=True):
     through: int = 0  # the interval after the last one compared
     other_kw: bytes = b""  # by hour of the day, the meter less the farms; NaN where not yet seen
     excess_kw: float = 0.0  # by which the last hour's difference was surely above that
-    # Fading sums for a weighted least-squares fit of (farms - meter) = bias * farms.
-    moment: float = 0.0
-    weight: float = 0.0
-    short_kw: float = 0.0  # by how much the meter last fell far short; 0 once it has been confirmed again
+    excess_hours: tuple[int, ...] = ()  # hours of the day that had an excess when last seen
+    bias: float = 0.0  # the part of the true draw that the meter misses
+    short_kw: float = 0.0  # by how much the meter last fell far short; 0 once it has agreed again
     confirmed: int = -1  # the last interval in which the farms' draw bore the meter out
-
-    @property
-    def bias(self) -> float:
-        """The part of the farms' draw that the meter misses."""
-        return self.moment / (self.weight + USUAL_BIAS**-2)
+    is_meter_at_fault: bool = False  # No one farm can have caused that shortfall.
+    revoked: tuple[str, ...] = ()  # the feeder's revoked meters, none of which has taught it anything
 
     @property
     def correction(self) -> float:
-        """The factor for readings. It errs high by one standard deviation, so a new meter is used warily."""
-        doubt = 1 / math.sqrt(self.weight + USUAL_BIAS**-2)
-        return 1 / (1 - min(max(self.bias + doubt - COVERED_BIAS, 0.0), 0.5))
+        """The factor for readings."""
+        return 1 / (1 - (self.bias if self.is_biased else max(self.bias - COVERED_BIAS, 0.0)))
+
+    @property
+    def is_biased(self) -> bool:
+        return self.bias > ALARMING_BIAS
 
     def other_load_kw(self) -> Floats:
         """The load to reserve for, by slot. An hour that has not been seen counts as the highest that has."""
         hourly_kw = unpack(self.other_kw) if self.other_kw else np.zeros(HOURS)
         hourly_kw = np.nan_to_num(hourly_kw, nan=np.fmax.reduce(hourly_kw, initial=0.0))
-        load_kw: Floats = np.repeat(hourly_kw.clip(0), INTERVALS_PER_HOUR) + self.excess_kw
+        load_kw: Floats = np.repeat(hourly_kw, INTERVALS_PER_HOUR) + self.excess_kw
         return load_kw
+
+    def without(self, revoked: tuple[str, ...], now: int) -> "Reconciliation":
+        """This, or a fresh start from interval `now` if a meter has been revoked since."""
+        kept = self if set(revoked) <= set(self.revoked) else Reconciliation(through=now)
+        return replace(kept, revoked=revoked)
 
     def alarms(self, cap_kw: float) -> tuple[Alarm, ...]:
         """A sentence for each finding that needs the operator."""
         alarms = []
-        if self.short_kw:
+        if self.short_kw and self.is_meter_at_fault:
             text = (
                 f"the feeder meter read {self.short_kw:.0f} kW less than the farms' summed draw, so it is "
                 "not used, and farms keep to their firm limits"
             )
             alarms.append(Alarm(AlarmKind.METER_READS_LOW, text))
-        elif self.bias > ALARMING_BIAS:
-            text = f"the feeder meter reads {self.bias:.1%} less than the farms' summed draw"
-            alarms.append(Alarm(AlarmKind.METER_BIASED, text))
+        elif self.short_kw:
+            text = (
+                f"the farms' summed draw was {self.short_kw:.0f} kW above the measured draw, so farms keep "
+                "to their firm limits: a farm overstates its draw, or the meters share an error"
+            )
+            alarms.append(Alarm(AlarmKind.SUM_ABOVE_METER, text))
+        elif self.is_biased:
+            text = (
+                f"the farms' summed draw and the usual other load are {self.correction - 1:.0%} above the "
+                "measured draw, so readings are scaled up: a farm overstates its draw, the other load has "
+                "fallen, or the meters share an error"
+            )
+            alarms.append(Alarm(AlarmKind.SUM_ABOVE_METER, text))
         if self.excess_kw > ALARMING_EXCESS * cap_kw:
             text = (
                 f"the feeder meter read at least {self.excess_kw:.0f} kW more than the farms' summed draw "
@@ -80,53 +137,71 @@ class Reconciliation(msgspec.Struct, frozen=True):
 
 
 def reconciled(
-    before: Reconciliation,
-    now: int,
-    meter_kw: Floats,
-    checked_kw: Floats,
-    absent_kw: Floats,
-    noise_kw: float,
-    cap_kw: float,
+    before: Reconciliation, now: int, meter_kw: Floats, farms: FarmsDraw, cap_kw: float
 ) -> Reconciliation:
-    """`before`, with the four intervals up to `now` taken in.
-
-    `meter_kw` is the meter's means, NaN where unknown. `checked_kw` is the sum of the checked farms' draws,
-    in which the noise has a mean and a standard deviation of `noise_kw`. `absent_kw` is the most that the
-    other farms can have drawn.
-    """
+    """`before`, with the four intervals up to `now` taken in. `meter_kw` is their means, NaN if unknown."""
     intervals = np.arange(now - INTERVALS_PER_HOUR, now)
+    if before.through == now:
+        return before
     new = np.isfinite(meter_kw) & ((intervals >= before.through) | (before.through > now))
     if not new.any():
-        return before
-    intervals, meter_kw, absent_kw = intervals[new], meter_kw[new], absent_kw[new]
-    least_kw = checked_kw[new] - noise_kw
-    hour_noise_kw = noise_kw / math.sqrt(len(intervals))
-    short_kw = least_kw - meter_kw
-    if (
-        short_kw.max() > LOW_IN_AN_INTERVAL * cap_kw + 6 * noise_kw
-        or short_kw.mean() > LOW_IN_AN_HOUR * cap_kw + 4 * hour_noise_kw
-    ):
-        return replace(before, through=now, short_kw=float(short_kw.max()))
-
-    after, hour = replace(before, through=now), int(intervals[-1]) % DAY // INTERVALS_PER_HOUR
+        return replace(before, excess_kw=0.0)
+    read_kw, least_kw, likely_kw, most_kw = (float(kw[new].mean()) for kw in (meter_kw, *farms[:3]))
+    slack_kw = NOISE_SIGMAS * farms.noise_kw / math.sqrt(new.sum()) + TOLERANCE * cap_kw
+    hour = int(intervals[new][-1]) % DAY // INTERVALS_PER_HOUR
     other_kw = unpack(before.other_kw) if before.other_kw else np.full(HOURS, np.nan)
-    most_kw = least_kw + absent_kw + np.fmax(other_kw[hour], 0.0)
-    agrees = meter_kw >= np.maximum(CONFIRMING_PART * most_kw, CONFIRMING_DRAW * cap_kw)
-    if agrees.any():
-        after = replace(after, confirmed=int(intervals[agrees][-1]), short_kw=0.0)
-    excess_kw = (meter_kw - most_kw).mean() - 3 * hour_noise_kw - COVERED_BIAS * cap_kw
-    after = replace(after, excess_kw=max(float(excess_kw), 0.0) if np.isfinite(other_kw[hour]) else 0.0)
-    if after.short_kw or absent_kw.max() / 2 > VAGUE * cap_kw:
+    is_known = bool(np.isfinite(other_kw[hour]))
+    usual_kw = float(other_kw[hour]) if is_known else 0.0
+
+    after = replace(before, through=now, excess_kw=0.0)
+    short_kw, correctable_kw = least_kw - read_kw, min(farms.one_farm_kw, MOST_BIAS * cap_kw)
+    if short_kw - slack_kw > max(correctable_kw, ALARMING_BIAS * abs(least_kw)):
+        return replace(after, short_kw=short_kw, is_meter_at_fault=short_kw - slack_kw > farms.one_farm_kw)
+    if read_kw >= max(CONFIRMING_PART * (likely_kw + usual_kw), CONFIRMING_DRAW * cap_kw):
+        after = replace(after, confirmed=int(intervals[new][-1]))
+    elif before.short_kw:
         return after
 
-    farms_kw = least_kw + absent_kw / 2
-    weights = 1 / (noise_kw**2 + (absent_kw / 2) ** 2 + (0.002 * cap_kw) ** 2 + 1e-9)
-    seen_kw = (meter_kw - farms_kw).mean()
-    was_kw = other_kw[hour] if np.isfinite(other_kw[hour]) else seen_kw
-    other_kw[hour] = was_kw + LEARNING * (seen_kw - was_kw)
-    return replace(
-        after,
-        other_kw=pack(other_kw),
-        moment=FADE * before.moment + float((weights * farms_kw * (farms_kw - meter_kw)).sum()),
-        weight=FADE * before.weight + float((weights * farms_kw**2).sum()),
-    )
+    unseen_kw = 0.0 if is_known else MOST_AT_FIRST * cap_kw
+    expected_kw = least_kw + usual_kw, likely_kw + usual_kw, most_kw + usual_kw + unseen_kw
+    after = replace(after, short_kw=0.0, bias=_next_bias(before, read_kw, expected_kw, slack_kw, cap_kw))
+    if after.is_biased:  # Or the other load would be unlearned, and hide the error.
+        return after
+
+    read_kw *= after.correction
+    excess_kw = read_kw - most_kw - usual_kw - slack_kw if read_kw > expected_kw[2] + slack_kw else 0.0
+    # An excess is reserved for at once, but learned only when it comes again the next day.
+    if not excess_kw or hour in before.excess_hours:
+        error_kw = _outside(read_kw - usual_kw, least_kw, most_kw)
+        if is_known:
+            other_kw[hour] = max(usual_kw + min(OTHER_LOAD_GAIN * error_kw, MOST_LEARNED * cap_kw), 0.0)
+        elif most_kw - least_kw <= VAGUE * cap_kw:
+            other_kw[hour] = np.clip(read_kw - likely_kw, 0.0, unseen_kw)
+    excess_hours = tuple(each for each in before.excess_hours if each != hour) + (hour,) * bool(excess_kw)
+    return replace(after, other_kw=pack(other_kw), excess_kw=excess_kw, excess_hours=excess_hours)
+
+
+def _next_bias(
+    before: Reconciliation,
+    read_kw: float,
+    expected_kw: tuple[float, float, float],
+    slack_kw: float,
+    cap_kw: float,
+) -> float:
+    """A step of normalised least mean squares. An error that noise can't explain is taken in whole."""
+    least_kw, likely_kw, most_kw = expected_kw
+    if read_kw <= 0:  # Scaling up an export would release more power, not less.
+        return before.bias
+    scale = 1 / (1 - before.bias)
+    gain, error_kw = BIAS_GAIN, -_outside(scale * read_kw, least_kw, most_kw)
+    if not error_kw and not before.is_biased:
+        return FADE * before.bias
+    if abs(error_kw) > slack_kw:
+        gain, error_kw = 1.0, likely_kw - scale * read_kw
+    scale += gain * error_kw * read_kw / max(read_kw, cap_kw / 2) ** 2
+    return min(1 - 1 / max(scale, 1.0), MOST_BIAS)
+
+
+def _outside(kw: float, least_kw: float, most_kw: float) -> float:
+    """How far `kw` is above a range, or below it if negative."""
+    return kw - min(max(kw, least_kw), most_kw)

@@ -98,6 +98,7 @@ class LiveLoop:
         self._first_read_s = math.inf  # since the last time that no meter reported
         self.cap_kw: Floats | None = None  # by slot; None with no meter
         self._terms: LiveTerms | None = None
+        self.revoked: tuple[str, ...] | None = None  # the feeder's revoked meters, once they are known
         self._guards: dict[str, MeterGuard] = {}
         self._sound_s: dict[str, float] = {}  # when each meter last had no fault
         self.intervals: dict[int, MeasuredInterval] = {}
@@ -212,7 +213,9 @@ class LiveLoop:
             for interval, each in sorted(self.intervals.items())
             if now - INTERVALS_PER_HOUR <= interval < now and each.is_covered and each.mean_kw > each.cap_kw
         )
-        return Metering(self.measured_kw(now), is_reading, breaches + self.alarms(self._looked_s))
+        return Metering(
+            self.measured_kw(now), is_reading, breaches + self.alarms(self._looked_s), revoked=self.revoked
+        )
 
     def status(self, now_s: float) -> LiveStatus:
         """The feeder's draw, the signal and the meters' faults, as of `now_s`."""

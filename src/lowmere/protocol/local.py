@@ -103,9 +103,13 @@ def check_vector(
 
 
 def _last_hour_kw(farm: LocalFarm, week: Week, now: int) -> Floats:
-    """The real draw in each of the four intervals before `now`, or the usual load where it is unknown."""
+    """The measured draw in each of the four intervals before `now`.
+
+    With no reading it is the week's lowest load at that time: a high guess would accuse the feeder's meter.
+    """
     draw_kw = np.array([farm.history.draw_kw(each) for each in range(now - INTERVALS_PER_HOUR, now)])
-    return np.where(np.isfinite(draw_kw), draw_kw, week.baseline_kw[-INTERVALS_PER_HOUR:])
+    lowest_kw = np.minimum((week.demand_kw - week.solar_kw).min(0), week.baseline_kw)
+    return np.where(np.isfinite(draw_kw), draw_kw, lowest_kw[-INTERVALS_PER_HOUR:])
 
 
 def step_inputs(farm: LocalFarm, interval: int, active: ActiveLimits) -> StepInputs:

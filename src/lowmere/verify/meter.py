@@ -69,10 +69,16 @@ class Meter:
         return draw_kw
 
     def last_hour_kw(self, now: int, battery_kw: Mapping[int, float]) -> Floats:
-        """The draw in each of the four intervals before `now`, or the usual load where that is unknown."""
-        intervals = range(now - INTERVALS_PER_HOUR, now)
-        draw_kw = np.array([self.net_kw(each) + battery_kw.get(each, 0.0) for each in intervals])
-        return np.where(np.isnan(draw_kw), self._week_before(now).baseline_kw[-INTERVALS_PER_HOUR:], draw_kw)
+        """The draw in each of the four intervals before `now`, or the week's lowest with no reading."""
+        week, intervals = self._week_before(now), range(now - INTERVALS_PER_HOUR, now)
+        draw_kw = np.array([self._read_kw(each) + battery_kw.get(each, 0.0) for each in intervals])
+        lowest_kw = np.vstack([week.demand_kw - week.solar_kw, week.baseline_kw]).min(0)
+        return np.where(np.isnan(draw_kw), lowest_kw[-INTERVALS_PER_HOUR:], draw_kw)
+
+    def _read_kw(self, interval: int) -> float:
+        """The net load as it was read, whether or not it can be trusted."""
+        demand_kw, solar_kw = self._readings.as_read(interval)
+        return demand_kw - solar_kw
 
     def _after_jumps(self, demand_kw: Floats) -> Floats:
         has_jumped = max(np.ptp(demand_kw.min(1)), np.ptp(demand_kw.mean(1))) > self._large_kw
