@@ -7,12 +7,10 @@ from pathlib import Path
 
 import numpy as np
 import pyarrow.parquet as pq
-from msgspec import structs
 
 from lowmere.fleet.faults import Faults, read_faults
 from lowmere.fleet.folder import HISTORY, Fleet
 from lowmere.fleet.synthetic import generate
-from lowmere.grid.feeder import Feeder
 from lowmere.grid.site import INTERVALS_PER_HOUR
 from lowmere.protocol.records import Evidence
 from lowmere.sim.run_folder import stored_evidence
@@ -66,11 +64,10 @@ class Run:
         return self.fleet.feeder_of(row["site_id"]).feeder_id, row["version"]
 
 
-def congested(sites: int = 24, feeders: int = 1, *, underlisted: bool = False) -> Fleet:
+def congested(sites: int = 24, feeders: int = 1) -> Fleet:
     """A metered fleet with a high, flat load, whose batteries charge up to the cap in rounds 1 to 4.
 
     Sites with no battery draw more than they ever have, so in round 1 only the signal keeps the cap.
-    If `underlisted`, some draw beyond their listed connections too, which the check does not see.
     """
     fleet = generate(sites, feeders, days=9, seed=1, meter=True)
     share_kw = np.array([[fleet.site(site_id).share_kw] for site_id in fleet.site_ids])
@@ -78,20 +75,7 @@ def congested(sites: int = 24, feeders: int = 1, *, underlisted: bool = False) -
     rows = [fleet.row(site_id) for site_id in fleet.site_ids if not fleet.site(site_id).battery.kwh]
     demand_kw[rows, HISTORY:] += 0.15 * share_kw.sum() / len(rows)
     import_price = np.roll(fleet.import_price, 4 * INTERVALS_PER_HOUR)
-    fleet = replace(fleet, demand_kw=demand_kw, solar_kw=0 * fleet.solar_kw, import_price=import_price)
-    if underlisted:
-        return fleet
-    return replace(fleet, feeders=tuple(_with_connections_that_fit(fleet, each) for each in fleet.feeders))
-
-
-def _with_connections_that_fit(fleet: Fleet, feeder: Feeder) -> Feeder:
-    """The check takes a listed connection as true, so each must carry its farm's load."""
-    peaks_kw = np.nanmax(fleet.demand_kw, 1)
-    sites = (
-        structs.replace(site, import_kw=max(site.import_kw, float(peaks_kw[fleet.row(site.site_id)])))
-        for site in feeder.sites
-    )
-    return structs.replace(feeder, sites=tuple(sites))
+    return replace(fleet, demand_kw=demand_kw, solar_kw=0 * fleet.solar_kw, import_price=import_price)
 
 
 def simulate(fleet: Fleet, folder: Path, faults: dict | Faults, **options) -> Run:

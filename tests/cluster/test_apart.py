@@ -110,7 +110,7 @@ def test_parts_carry_on_after_a_kill_and_their_outputs_are_joined(tmp_path):
 
 
 def test_a_metered_feeder_is_stepped_on_while_parts_are_killed(tmp_path):
-    fleet, rounds = congested(40, underlisted=True), 8
+    fleet, rounds = congested(40), 8
     write_fleet(fleet, tmp_path / "fleet")
     with contextlib.ExitStack() as stack:
         machines = Machines(tmp_path, stack, rounds)

@@ -96,7 +96,7 @@ def test_with_no_replica_fault_a_mixed_fleet_does_what_its_study_does(tmp_path):
 
 
 def test_random_faults_with_some_in_mid_hour_break_no_promise(tmp_path):
-    fleet = congested(underlisted=True)
+    fleet = congested()
     run = simulate(fleet, tmp_path, random_faults(1, rounds=12, replicas=3, metered=True), rounds=12)
 
     events = read_faults(tmp_path / "faults.json", run.fleet, 3).site_events
