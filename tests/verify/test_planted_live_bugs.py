@@ -136,8 +136,8 @@ BUGS = {
     "bold is published without passing": Bug(
         "low levels",
         "limits/bold.py",
-        "rows, slots = highest_passing(",
-        "passes[:] = True",
+        "passes = (spare_kw >= 0)",
+        "spare_kw += 0.03 * cap_kw",
         {Claim.BOLD_UNDER_CAP, Claim.BOLD_WHOLE_FEEDER},
     ),
     "bold is above what was checked": Bug(
