@@ -19,8 +19,8 @@ from lowmere.verify.meter import Meter
 ROUNDS = 6  # in which the search finds the cap
 
 
-def last_check(absent, bold_noise=0.0):
-    """`bold_noise` is added to every bold candidate's sum, as a part of the cap."""
+def last_check(absent, bold_noise=0.0, jump=0.0):
+    """As parts of the cap, `bold_noise` is added to every bold sum, and `jump` to the last round's draws."""
     fleet = generate(24, days=8, seed=5, spiky=True, meter=True)
     (feeder,), now = fleet.feeders, fleet.first_interval + HISTORY
     outlook = Outlook(now, now, b"", b"", feeder.cap_kw, pack(np.full(DAY, feeder.cap_kw)))
@@ -35,11 +35,13 @@ def last_check(absent, bold_noise=0.0):
     checked = [site_id for site_id in farms if site_id not in unchecked]
 
     cap_check, state = CapCheck(feeder, noise_kw=0.0), b""
-    for _ in range(ROUNDS):
+    for round in range(1, ROUNDS + 1):
         trial = cap_check.propose(state, outlook, peaks)
         candidates = [replace(STARTING_POLICY, allowances=each) for each in trial.candidates]
         summed_kw = sum(check_vector(farms[site_id], candidates, outlook, 0.0) for site_id in checked)
-        sum_layout(candidates).unpack(summed_kw)["bold_kw"][:] += bold_noise * feeder.cap_kw
+        sections, jump_kw = sum_layout(candidates).unpack(summed_kw), jump * feeder.cap_kw * (round == ROUNDS)
+        sections["bold_kw"] += bold_noise * feeder.cap_kw + jump_kw
+        sections["draw_kw"] += jump_kw
         _, limit, state, result = cap_check.check(
             trial, STARTING_POLICY.allowances, outlook, checked, summed_kw
         )
@@ -65,3 +67,9 @@ def test_noise_that_fails_every_bold_candidate_still_leaves_a_safe_allowance_abo
     assert is_limited.any() and (bold > firm)[is_limited].all()
     assert (checked_kw <= unpack(result.bold_summed_kw) + 0.01).all()
     assert (checked_kw + unchecked_kw <= result.cap_kw)[bold > CLOSED].all()
+
+
+def test_a_jump_in_load_leaves_a_bold_allowance_wherever_there_is_still_room():
+    bold, firm, result, *_ = last_check(slice(0, 0), jump=0.5)
+    has_room = unpack(result.summed_kw) + unpack(result.reserve_kw) < 0.8 * result.cap_kw
+    assert (has_room & (firm == CLOSED)).any() and (bold > firm)[has_room].all()

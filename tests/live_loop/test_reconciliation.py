@@ -6,8 +6,8 @@ from pytest import approx
 
 from lowmere.alarms import AlarmKind
 from lowmere.grid.site import DAY
-from lowmere.limits.fleet_bounds import Group
-from lowmere.limits.reconciliation import FarmsDraw, Reconciliation, absent_draw_kw, reconciled
+from lowmere.limits.fleet_bounds import Group, OverListing
+from lowmere.limits.reconciliation import FarmsDraw, Reconciliation, reconciled
 from lowmere.limits.scales import DAY_PARTS
 
 CAP_KW, NOISE_KW, FIRST = 10_000.0, 150.0, 20_000 * DAY
@@ -38,10 +38,9 @@ class Feeder:
             farm_kw = self._rng.uniform(0.3, 0.95, 4) * each_kw
             checked_kw = (self._farms - away) * farm_kw
             meter_kw = gain * (checked_kw + away * absent_draw * farm_kw + other_kw(self.now % DAY // 4))
-            checked_kw += lie_kw + self._rng.exponential(NOISE_KW, 4) - NOISE_KW
+            summed_kw = checked_kw + lie_kw + self._rng.exponential(NOISE_KW, 4)
             self.now += 4
-            ranges_kw = checked_kw + np.array(absent_draw_kw(checked_kw, *groups, self.now))
-            farms = FarmsDraw(*ranges_kw, NOISE_KW, 2 * each_kw)
+            farms = FarmsDraw.of(summed_kw, NOISE_KW, *groups, 2 * each_kw, self.now)
             self.found = reconciled(self.found, self.now, meter_kw, farms, CAP_KW)
             self.alarms += self.found.alarms(CAP_KW)
         return self.found
@@ -123,6 +122,13 @@ def test_load_that_is_no_members_is_reserved_for_at_its_time_of_day():
     found = Feeder().run(96, gain=1.0, other_kw=lambda hour: 1500.0 if 17 <= hour < 21 else 400.0)
     assert found.other_load_kw()[68:84] == approx(1500, abs=200)
     assert found.other_load_kw()[:68] == approx(400, abs=200)
+
+
+def test_load_beyond_a_listing_is_not_reserved_for_a_second_time():
+    checked = group(200, 50.0)
+    checked.over_listing = OverListing(np.full((1, DAY_PARTS), 2050.0), np.array([50.0]))
+    farms = FarmsDraw.of(np.full(4, 5000 + NOISE_KW), NOISE_KW, checked, group(0, 50.0), 100.0, FIRST)
+    assert not reconciled(Reconciliation(), FIRST, np.full(4, 7000.0), farms, CAP_KW).other_load_kw().any()
 
 
 def test_a_sum_that_is_too_low_is_told_and_reserved_for_in_the_same_round():

@@ -45,7 +45,6 @@ class LiveTerms(NamedTuple):
     firm_span_kw: Floats  # the span under the firm allowance; only for show
     correction: float  # by which readings are multiplied, since the meter may read low
     is_trusted: bool  # False while the farms' summed draw shows the meter to be far too low
-    confirmed: int  # the last interval in which that draw bore the meter out
 
     def room_kw(self, slot: int) -> tuple[float, float]:
         """What batteries could add to the draw in this slot under the firm allowance, and under the bold."""
@@ -63,7 +62,7 @@ class LiveTerms(NamedTuple):
             return None
         idle_kw, span_kw, beyond_firm_kw, firm_span_kw = unpack(state.live_rows).reshape(-1, DAY)
         meter = state.reconciliation
-        trust = meter.correction, not meter.short_kw, meter.confirmed
+        trust = meter.correction, not meter.short_kw
         return cls(idle_kw, span_kw, beyond_firm_kw, firm_span_kw, *trust)
 
 

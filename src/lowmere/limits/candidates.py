@@ -16,8 +16,7 @@ from lowmere.limits.scales import CLOSED, OPEN
 
 # Highest first, in units of how far the checked sum moves from one round to the next.
 OFFSETS = np.array([1.5, -0.5, -3.0, -14.0])
-# Wider, so that some point still passes after a jump in load.
-BOLD_OFFSETS = np.array([1.0, -2.0, -7.0, -22.0])
+BOLD_OFFSETS = np.array([1.0, -2.0, -7.0])  # and a fourth point, from `with_low_point`
 LOWEST_CENTRE = -0.15  # below this hardly any farm is under its import limit
 DAMPING = 0.5
 
@@ -46,6 +45,14 @@ def search_points(
     unit = max(0.002, 0.07 / math.sqrt(max(farms, 1))) * cap_kw / kwh
     points: Floats = np.maximum(centre, LOWEST_CENTRE) + unit * offsets[:, None]
     return points.clip(CLOSED, OPEN)
+
+
+def with_low_point(points: Floats) -> Floats:
+    """`points`, and one that lets farms draw no more than their baselines.
+
+    After a jump in load it may be the only one to pass, and the bold allowance is then raised from it.
+    """
+    return np.vstack([points, np.clip(2 * points[-1] - points[0], CLOSED, 0.0)])
 
 
 def highest_passing(allowances: Floats, passes: np.ndarray) -> np.ndarray:

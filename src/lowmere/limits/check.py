@@ -23,12 +23,13 @@ from lowmere.limits.candidates import (
     line_search,
     next_centre,
     search_points,
+    with_low_point,
 )
 from lowmere.limits.envelope import Allowances, SafetyLimits
 from lowmere.limits.fleet_bounds import Group, Roster
 from lowmere.limits.jump_alarms import jump_alarms, with_peaks
 from lowmere.limits.margins import demand_margin, measured
-from lowmere.limits.reconciliation import FarmsDraw, Reconciliation, absent_draw_kw, reconciled
+from lowmere.limits.reconciliation import FarmsDraw, Reconciliation, reconciled
 from lowmere.limits.reserve import bold_reserve_kw, over_listing_kw, reserve_kw, unchecked_load_kw
 from lowmere.limits.safety_limits import FIRM, caps_kw, checked_limit, expected_load_kw, unchecked_limit
 from lowmere.limits.scales import CLOSED, OPEN
@@ -110,7 +111,7 @@ class CapCheck:
         bold = [b""] * len(rows)
         if self._is_metered:
             centre = known.bold_centre or known.search_centre
-            bold[_SEARCH] = map(pack, self._points(centre, known, outlook, BOLD_OFFSETS))
+            bold[_SEARCH] = map(pack, with_low_point(self._points(centre, known, outlook, BOLD_OFFSETS)))
         margin = pack(demand_margin(known))
         candidates = tuple(Allowances(pack(row), margin, each) for row, each in zip(rows, bold, strict=True))
         return Trial(candidates, len(candidates) if is_search else len(own), priced, dump_state(known))
@@ -204,10 +205,7 @@ class CapCheck:
         if metering.revoked is not None:
             found = found.without(metering.revoked, now)
         if len(summed.last_hour_kw) and metering.is_in_the_sum:
-            checked_kw = summed.last_hour_kw - self._noise_kw  # The noise's mean is its standard deviation.
-            absent_kw = absent_draw_kw(checked_kw, *groups, now)
-            least_kw, likely_kw, most_kw = checked_kw + np.array(absent_kw)
-            farms = FarmsDraw(least_kw, likely_kw, most_kw, self._noise_kw, self._roster.widest_kw)
+            farms = FarmsDraw.of(summed.last_hour_kw, self._noise_kw, *groups, self._roster.widest_kw, now)
             found = reconciled(found, now, metering.measured_kw, farms, outlook.nominal_cap_kw)
         return replace(state, reconciliation=found)
 
@@ -230,7 +228,8 @@ class CapCheck:
         draws_kw = np.vstack([summed.bold_kw, summed.draw_kw])
         reserves_kw = bold_reserve_kw(allowances, summed._replace(bold_kw=draws_kw), *groups, state)
         before = state.bold_centre or state.search_centre
-        centre = self._next_centre(before, state, outlook, points, (draws_kw + reserves_kw)[: len(points)])
+        near = slice(len(BOLD_OFFSETS))
+        centre = self._next_centre(before, state, outlook, points[near], (draws_kw + reserves_kw)[near])
         candidates, (present, absent) = Choice(allowances, draws_kw, reserves_kw), groups
         bold = bold_choice(candidates, firm, caps_kw(outlook), present.kwh, absent.kwh)
         is_granted = metering.is_reading and not state.reconciliation.short_kw

@@ -50,25 +50,28 @@ class FarmsDraw(NamedTuple):
     least_kw: Floats
     likely_kw: Floats
     most_kw: Floats
-    noise_kw: float  # the standard deviation of each value
+    noise_kw: float  # the standard deviation of each value; it is the mean of the sum's noise too
     one_farm_kw: float  # the most by which one farm can have moved the sum
 
+    @classmethod
+    def of(
+        cls, summed_kw: Floats, noise_kw: float, checked: Group, absent: Group, one_farm_kw: float, now: int
+    ) -> "FarmsDraw":
+        """From the checked farms' noisy sum for the hour before interval `now`.
 
-def absent_draw_kw(
-    checked_kw: Floats, checked: Group, absent: Group, now: int
-) -> tuple[Floats, Floats, Floats]:
-    """The least, the likely and the most that the farms outside a sum drew in the hour before `now`.
-
-    A few among many behave as the checked farms do, give or take their own spread. Where one farm is most of
-    them, or they are much of the feeder, the range is all that their peaks and batteries allow.
-    """
-    slots, export_kw = np.arange(now - INTERVALS_PER_HOUR, now) % DAY, absent.export_kw
-    most_kw = (absent.peak_kw + absent.charging_kw(np.full(DAY, OPEN)))[slots]
-    peak_kw, checked_peak_kw = absent.peak_kw[slots].clip(1e-9), checked.peak_kw[slots].clip(1e-9)
-    likely_kw = np.clip(checked_kw * peak_kw / checked_peak_kw, -export_kw, most_kw)
-    doubt = np.sqrt(absent.peak_squares[slots]) / peak_kw + UNLIKE * peak_kw / (peak_kw + checked_peak_kw)
-    doubt_kw = doubt * (most_kw + export_kw)
-    return np.maximum(likely_kw - doubt_kw, -export_kw), likely_kw, np.minimum(likely_kw + doubt_kw, most_kw)
+        A few absent farms among many draw as the checked ones do, give or take their own spread. Where one
+        farm is most of them, or they are much of the feeder, the range is all that they can draw or export.
+        Load beyond a farm's listing is not in the sum, and has a reserve of its own.
+        """
+        slots, checked_kw = np.arange(now - INTERVALS_PER_HOUR, now) % DAY, summed_kw - noise_kw
+        low_kw, high_kw = -absent.export_kw, (absent.peak_kw + absent.charging_kw(np.full(DAY, OPEN)))[slots]
+        peak_kw, checked_peak_kw = absent.peak_kw[slots].clip(1e-9), checked.peak_kw[slots].clip(1e-9)
+        likely_kw = np.clip(checked_kw * peak_kw / checked_peak_kw, low_kw, high_kw)
+        doubt = np.sqrt(absent.peak_squares[slots]) / peak_kw + UNLIKE * peak_kw / (peak_kw + checked_peak_kw)
+        unlisted_kw = checked.over_listing.excess_kw(1.0) + absent.over_listing.excess_kw(1.0)
+        least_kw = np.maximum(likely_kw - doubt * (high_kw - low_kw), low_kw)
+        most_kw = np.minimum(likely_kw + doubt * (high_kw - low_kw), high_kw) + unlisted_kw[slots]
+        return cls(checked_kw + least_kw, checked_kw + likely_kw, checked_kw + most_kw, noise_kw, one_farm_kw)
 
 
 class Reconciliation(msgspec.Struct, frozen=True):
@@ -80,7 +83,6 @@ class Reconciliation(msgspec.Struct, frozen=True):
     excess_hours: tuple[int, ...] = ()  # hours of the day that had an excess when last seen
     bias: float = 0.0  # the part of the true draw that the meter misses
     short_kw: float = 0.0  # by how much the meter last fell far short; 0 once it has agreed again
-    confirmed: int = -1  # the last interval in which the farms' draw bore the meter out
     is_meter_at_fault: bool = False  # No one farm can have caused that shortfall.
     revoked: tuple[str, ...] = ()  # the feeder's revoked meters, none of which has taught it anything
 
@@ -157,9 +159,7 @@ def reconciled(
     short_kw, correctable_kw = least_kw - read_kw, min(farms.one_farm_kw, MOST_BIAS * cap_kw)
     if short_kw - slack_kw > max(correctable_kw, ALARMING_BIAS * abs(least_kw)):
         return replace(after, short_kw=short_kw, is_meter_at_fault=short_kw - slack_kw > farms.one_farm_kw)
-    if read_kw >= max(CONFIRMING_PART * (likely_kw + usual_kw), CONFIRMING_DRAW * cap_kw):
-        after = replace(after, confirmed=int(intervals[new][-1]))
-    elif before.short_kw:
+    if before.short_kw and read_kw < max(CONFIRMING_PART * (likely_kw + usual_kw), CONFIRMING_DRAW * cap_kw):
         return after
 
     unseen_kw = 0.0 if is_known else MOST_AT_FIRST * cap_kw
