@@ -22,6 +22,11 @@ class AlarmKind(StrEnum):
         kind._value_, kind.pages = name, pages
         return kind
 
+    @classmethod
+    def _missing_(cls, value: object) -> "AlarmKind":
+        """A kind that a later version has stored must not make its record unreadable during an upgrade."""
+        return cls.UNKNOWN
+
     # Measured at the feeder
     CAP_BREACHED = "cap_breached", ALARM
     OVER_CAP = "over_cap", ALARM
@@ -42,22 +47,26 @@ class AlarmKind(StrEnum):
     # The cap check
     SUM_IMPLAUSIBLE = "sum_implausible", ALARM
     FARM_NAMED = "farm_named", ALARM
+    BAD_MESSAGE = "bad_message", NOTICE
     OVERLOAD_FORECAST = "overload_forecast", ALARM
-    NO_ROOM_TO_CHARGE = "no_room_to_charge", ALARM
-    VERSION_TIGHTENED = "version_tightened", ALARM
-    PEAKS_OVERSTATED = "peaks_overstated", ALARM
-    LOAD_JUMPED = "load_jumped", ALARM
-    ROUNDS_REFUSED = "rounds_refused", ALARM
+    TEMPORARY_CAP_UNCHECKED = "temporary_cap_unchecked", ALARM
+    PEAKS_OVER_CAP = "peaks_over_cap", NOTICE
+    NO_ROOM_TO_CHARGE = "no_room_to_charge", NOTICE
+    VERSION_TIGHTENED = "version_tightened", NOTICE
+    PEAKS_OVERSTATED = "peaks_overstated", NOTICE
+    LOAD_JUMPED = "load_jumped", NOTICE
+    ROUNDS_REFUSED = "rounds_refused", NOTICE
 
     # The operator's orders
-    PAUSED = "paused", ALARM
-    HELD_TO_SHARES = "held_to_shares", ALARM
+    PAUSED = "paused", NOTICE
+    HELD_TO_SHARES = "held_to_shares", NOTICE
 
     # Farms
-    FARMS_IN_FALLBACK = "farms_in_fallback", ALARM
-    FARM_FAULT = "farm_fault", ALARM
+    FARMS_IN_FALLBACK = "farms_in_fallback", NOTICE
+    MANY_FARM_FAULTS = "many_farm_faults", ALARM
+    FARM_FAULT = "farm_fault", NOTICE
     BATTERIES_SLOW = "batteries_slow", NOTICE
-    FARM_SOFTWARE_DIFFERS = "farm_software_differs", ALARM
+    FARM_SOFTWARE_DIFFERS = "farm_software_differs", NOTICE
 
     # Rounds have stopped
     NO_QUORUM = "no_quorum", ALARM
@@ -65,15 +74,18 @@ class AlarmKind(StrEnum):
     ROUNDS_OVERDUE = "rounds_overdue", ALARM
     ROUND_UNSIGNED = "round_unsigned", ALARM
     CLOCK_WRONG = "clock_wrong", ALARM
-    NO_PRICES = "no_prices", ALARM
+    NO_PRICES = "no_prices", NOTICE
     RESTORE_UNFINISHED = "restore_unfinished", ALARM
-    ROUNDS_SKIPPED = "rounds_skipped", ALARM
+    ROUNDS_SKIPPED = "rounds_skipped", NOTICE
 
     # Replicas
     REPLICA_NOT_VOTING = "replica_not_voting", ALARM
     REPLICA_HAS_NO_WORKER = "replica_has_no_worker", ALARM
     REPLICA_NOT_SIGNING = "replica_not_signing", ALARM
-    REPLICA_SOFTWARE_DIFFERS = "replica_software_differs", ALARM
+    REPLICA_SOFTWARE_DIFFERS = "replica_software_differs", NOTICE
+
+    # Stored by a later version
+    UNKNOWN = "unknown", ALARM
 
 
 class Alarm(Struct, frozen=True, omit_defaults=True):

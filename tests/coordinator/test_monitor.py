@@ -12,6 +12,7 @@ from lowmere.clock import INTERVAL_S
 from lowmere.coop.folders import Server, write_replica
 from lowmere.coop.keys import CoopKeys
 from lowmere.coordinator.config import read_replica_config
+from lowmere.coordinator.monitoring.health import find_alarms
 from lowmere.coordinator.monitoring.monitor import Monitor
 from lowmere.coordinator.monitoring.onlooker import Onlooker
 from lowmere.coordinator.monitoring.progress import Recorder
@@ -28,6 +29,7 @@ from lowmere.sim.ports import LOOPBACK
 from lowmere.store import layout
 from lowmere.store.catalogue import Founding, found
 from lowmere.store.client import Get, Put
+from lowmere.store.gap import Gap
 from lowmere.store.member.status import Link, Status
 from tests.coordinator.test_clock_jump import OWNER_KEY, SETTINGS
 from tests.schedules import workload
@@ -125,7 +127,16 @@ async def test_rounds_that_were_never_run_are_not_refusals(scene):
         await scene.decide(round)
     health = await scene.monitor.health()
     assert (health.feeders[0].refusals, health.feeders[0].last.round) == (3, 9)
-    assert any("3 rounds in a row were refused" in problem for problem in health.problems)
+    started = replace(health, feeders=(replace(health.feeders[0], awaits_farms=False),))
+    assert any("3 rounds in a row were refused" in each.text for each in find_alarms(started, Gap()))
+
+
+async def test_a_feeder_that_no_farm_has_joined_yet_raises_nothing(scene):
+    for round in 2, 3, 4, 5:
+        await scene.decide(round)
+    health = await scene.monitor.health()
+    assert health.feeders[0].awaits_farms and not health.alarms
+    assert not [each for each in health.notices if each.feeder_id]
 
 
 async def test_a_feeder_whose_owner_decides_nothing_is_not_running(scene, monkeypatch):

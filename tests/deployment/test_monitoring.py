@@ -97,6 +97,7 @@ def test_a_named_farm_is_in_status_why_and_the_metrics_until_it_is_mended(coop):
         assert all(f"named farm-3: {OUT_OF_RANGE}" in each.stdout for each in (told, why))
         assert coop.ask("rounds", "feeder")[0]["named_farms"] == 1
         assert 'named_farms{feeder="feeder"} 1.0' in get(coop, "/metrics", token=coop.token)[1]
+        assert 'lowmere_alarms{feeder="feeder",kind="farm_named"}' in get(coop, "/metrics", 0, coop.token)[1]
         spoiler.how = None
         eventually(lambda: not troubles())
 
@@ -111,18 +112,22 @@ def test_a_viewer_scrapes_every_metric_that_an_alert_names(coop):
     with running_farms(coop):
         assert "There are no prices for now" in coop.run("status").stdout
         coop.ask("tariff", "load", "tariff.csv")
-        _, health = eventually(lambda: (found := status(coop))[0] == 0 and found)
+        _, health = eventually(lambda: (found := status(coop))[1]["tariff_until_s"] and found)
         assert health["tariff_until_s"] == (now + 30) * 3600
+        eventually(lambda: status(coop)[1]["feeders"][0]["last"])
         assert get(coop, "/metrics")[0] == 401
         code, text = get(coop, "/metrics", token=token)
         assert get(coop, "/api/v1/feeders/other", token=token)[0] == 404
         coop.ask("pause")
         eventually(lambda: status(coop)[1]["feeders"][0]["refusals"] >= 2)
+        assert status(coop)[0] == 0
+        assert 'lowmere_notices{feeder="feeder",kind="paused"} 1.0' in get(coop, "/metrics", token=token)[1]
         assert "feeder: publishing is paused" in coop.run("status").stdout
     lint = subprocess.run(["promtool", "check", "metrics"], input=text, capture_output=True, text=True)
     assert (code, lint.returncode) == (200, 0), lint.stderr
     values = {each.name: each.value for kind in text_string_to_metric_families(text) for each in kind.samples}
-    assert set(re.findall(r"lowmere_\w+", ALERTS.read_text())) <= values.keys()
+    by_kind = {"lowmere_alarms", "lowmere_notices"}  # which have a series only while there is one
+    assert set(re.findall(r"lowmere_\w+", ALERTS.read_text())) <= values.keys() | by_kind
     assert (values["lowmere_feeder_farms"], values["lowmere_last_round_cap_watts"]) == (9, 600_000)
     assert 28 * 3600 < values["lowmere_tariff_left_seconds"] <= 30 * 3600
     assert not any(site.site_id in text for site in SITES)

@@ -37,7 +37,7 @@ def test_a_jump_causes_no_breach_costs_about_its_headroom_and_is_told(tmp_path):
     lower_cap = Result(ordinary().cap(0.85, JUMP, 100, notice_h=0), tmp_path / "cap")
     assert result.savings.sum() > 0.9 * lower_cap.savings.sum()
     first = (JUMP - HISTORY) // 4
-    told = [any(case.fleet.site_ids[0] in alarm for alarm in each["alarms"]) for each in result.rounds]
+    told = [any(case.fleet.site_ids[0] in text for text in each["notices"]) for each in result.rounds]
     assert not any(told[: first + 1])
     assert sum(told[first + 1 : first + 25]) >= 22
 

@@ -139,7 +139,7 @@ def test_the_page_says_who_was_named_and_why(page, tmp_path):
         expect(named).to_contain_text("fits its connection")
         expect(named.locator(".names")).to_have_text("farm-3")
         expect(page.locator("#safety .verdict")).to_have_text("1 farm named")
-        expect(page.locator("#rounds tbody tr").first).to_contain_text("1 farm named")
+        expect(page.locator("#rounds tbody tr").first).to_contain_text("named 1 of 9 farms")
         expect(page.locator("#problems")).to_contain_text("named 1 of 9 farms as at fault")
 
 

@@ -40,6 +40,7 @@ def test_a_farm_out_of_range_is_named_and_left_out_for_just_as_long(fleet, tmp_p
     run, bad = spoilt(fleet, tmp_path, how), fleet.site_ids[0]
     assert column(run, "named") == [[], [bad], [bad], []]
     assert column(run, "named_for")[1] == [OUT_OF_RANGE]
+    assert [bad in " ".join(alarms) for alarms in column(run, "alarms")] == [False, True, True, False]
     assert column(run, "sites_checked") == [FARMS, FARMS - 1, FARMS - 1, FARMS]
     assert (run.published_rounds(), column(run, "attempts")) == ([1, 2, 3, 4], [1] * 4)
     assert run.manifest["summary"]["breaches"] == 0

@@ -53,9 +53,9 @@ def _explanation(found: dict[str, Any]) -> list[str]:
         f"Round {found['round']} was {found['outcome']}: {found['reason']}.",
         f"Version {found['version']} is active. {found['updates_counted']} updates were counted, "
         f"and {found['sites_checked']} farms were checked.",
-        *(f"  ! {alarm['text']}" for alarm in found["alarms"]),
-        *(f"  notice: {notice['text']}" for notice in found["notices"]),
-        *(f"  ! named {site_id}: {reason}" for site_id, reason in found["named"].items()),
+        *(f"  ! {alarm['text']} [{alarm['kind']}]" for alarm in found["alarms"]),
+        *(f"  notice: {notice['text']} [{notice['kind']}]" for notice in found["notices"]),
+        *(f"  named {site_id}: {reason}" for site_id, reason in found["named"].items()),
     ]
     if not found["summed_kw"]:
         return [*lines, "There was no usable sum. One needs at least 8 farms, and their keepers' answers."]

@@ -33,8 +33,8 @@ def status(
 ) -> None:
     """Say whether rounds are running, and if not, why and what to do.
 
-    Exits with 0 if all is well, 1 if rounds run but something needs attention, and 3 if they don't run.
-    A draw that is over the cap at this moment needs attention.
+    Alarms begin with `!`, and notices can wait. The runbook has an entry for each kind, given in brackets.
+    Exits with 0 if all is well, 1 if there is an alarm or the draw is over the cap, and 3 if rounds don't run.
     """
     from lowmere.coordinator.monitoring.health import FeederDetail
 
@@ -46,7 +46,7 @@ def status(
         show(detail, json, "\n".join(_detail_lines(detail)))
     else:
         show(health, json, "\n".join(_lines(health)))
-    needs_attention = health.problems or any(each.is_over_cap for each in health.feeders)
+    needs_attention = health.alarms or any(each.is_over_cap for each in health.feeders)
     raise typer.Exit(3 if not health.running else 1 if needs_attention else 0)
 
 
@@ -76,8 +76,8 @@ async def _examine(replica: Path) -> "Health":
 
 def _lines(health: "Health") -> Iterator[str]:
     yield "Rounds are running." if health.running else "Rounds are NOT running."
-    yield from (f"  ! {problem}" for problem in health.problems)
-    yield from (f"  notice: {notice.text}" for notice in health.notices)
+    yield from (f"  ! {alarm.text} [{alarm.kind}]" for alarm in health.alarms)
+    yield from (f"  notice: {notice.text} [{notice.kind}]" for notice in health.notices)
     for replica in health.replicas:
         workers = "" if replica.workers is None else f" Workers: {replica.workers}."
         software = f" Software: {replica.software}." if replica.software else ""
@@ -90,6 +90,8 @@ def _lines(health: "Health") -> Iterator[str]:
 
 
 def _feeder_lines(feeder: "FeederHealth") -> Iterator[str]:
+    from lowmere.secagg.keepers import MIN_SUM
+
     back = "" if feeder.orders.going_back is None else f", going back to {feeder.orders.going_back}"
     yield (
         f"feeder {feeder.feeder_id} on {feeder.owner or 'no worker'}: version {feeder.version}{back}; "
@@ -97,6 +99,8 @@ def _feeder_lines(feeder: "FeederHealth") -> Iterator[str]:
         f", {feeder.reports.faulty} with a fault"
     )
     yield f"  {_cap_line(feeder)}"
+    if feeder.awaits_farms:
+        yield f"  waiting for farms: the first version needs {MIN_SUM} in the check"
     yield from (f"  {line}" for line in _draw_lines(feeder.live))
     if software := feeder.reports.software:
         unreported = max(feeder.farms - sum(software.values()), 0)

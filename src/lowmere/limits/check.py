@@ -28,6 +28,14 @@ from lowmere.limits.candidates import (
 from lowmere.limits.envelope import Allowances, SafetyLimits
 from lowmere.limits.fleet_bounds import Group, Roster
 from lowmere.limits.jump_alarms import jump_alarms, with_peaks
+from lowmere.limits.load_alarms import (
+    overload_alarms,
+    overstated_peaks,
+    refusal_notices,
+    slot_in_words,
+    unchecked_alarms,
+    with_forecast,
+)
 from lowmere.limits.margins import demand_margin, measured
 from lowmere.limits.reconciliation import FarmsDraw, Reconciliation, reconciled
 from lowmere.limits.reserve import bold_reserve_kw, over_listing_kw, reserve_kw, unchecked_load_kw
@@ -37,7 +45,6 @@ from lowmere.limits.state import State, dump_state, load_state
 from lowmere.limits.worst_case import CheckVector, check_layout, read_check_vector
 from lowmere.secagg.layout import SumLayout
 
-INFLATED = 2.0  # times the summed demand: honest peaks add up to less, though they don't coincide
 NOISE_TAIL = 30  # standard deviations that the sum's noise never reaches
 _SEARCH = slice(-1 - len(OFFSETS), -1)  # the candidates of the line search
 
@@ -130,7 +137,7 @@ class CapCheck:
         state = load_state(found.state)
         of_meters = metering.alarms + state.reconciliation.alarms(outlook.nominal_cap_kw)
         over = self._roster.over_connection(state.peaks)
-        of_farms = jump_alarms(state) + self._roster.connection_alarms(over)
+        of_farms = jump_alarms(state, outlook.now) + self._roster.connection_alarms(over)
         alarms = found.result.alarms + of_farms + of_meters
         return found._replace(result=replace(found.result, alarms=alarms, over_listing=tuple(over)))
 
@@ -182,14 +189,16 @@ class CapCheck:
 
         rows = highest_passing(allowances[: trial.offered], passes[: trial.offered])
         result = _result(summed.draw_kw[rows, slots], reserves_kw[rows, slots], cap_kw, bold)
-        alarms = _overload("load alone is", expected_load_kw(summed), cap_kw)
-        result = replace(result, alarms=alarms + _inflated(present, summed, outlook.nominal_cap_kw))
+        unreported, _ = self._roster.split(state.peaks, [i for i in checked if i not in state.peaks])
+        state = with_forecast(state, summed, unreported.scale_kw, self._noise_kw)
+        alarms = overload_alarms(state, outlook, self._noise_kw)
+        result = replace(result, alarms=alarms + overstated_peaks(state.peaks, checked, summed))
         if passes[rows, slots].all():
             passed = replace(
                 trial.candidates[0], firm=pack(allowances[rows, slots]), bold=limit.bold_allowance
             )
             return Checked(passed, limit, dump_state(state), result)
-        alarms = result.alarms + _alarms(unpack(active.firm), safe.allowance, passes[-1])
+        alarms = result.alarms + refusal_notices(unpack(active.firm), safe.allowance, passes[-1])
         return Checked(None, limit, dump_state(state), replace(result, alarms=alarms))
 
     def _reconciled(
@@ -284,7 +293,8 @@ class CapCheck:
         _, everyone = self._roster.split(state.peaks, ())
         cap_kw, load_kw = caps_kw(outlook), unchecked_load_kw(everyone, state)
         limit = unchecked_limit(outlook, everyone, state, alarmed=bool(alarms))
-        alarms += _overload("reported peaks are", everyone.peak_kw, cap_kw)
+        reported, _ = self._roster.split(state.peaks, state.peaks)
+        alarms += unchecked_alarms(reported.peak_kw, outlook)
         result = _result(np.zeros(DAY), load_kw + everyone.charging_kw(unpack(limit.allowance)), cap_kw)
         result = replace(result, reason=reason, summed_kw=b"", alarms=alarms)
         return Checked(None, limit, dump_state(state.after(limit)), result)
@@ -300,42 +310,13 @@ def _result(summed_kw: Floats, reserve_kw: Floats, cap_kw: Floats, bold: Choice 
         total_kw = np.maximum(total_kw, bold.summed_kw + bold.reserve_kw)
     slot = int((total_kw - cap_kw).argmax())
     # Never "under the cap": this is a forecast, and only a meter can say that.
-    side = "passed the check on last week's load" if total_kw[slot] <= cap_kw[slot] else "over the cap"
-    reason = f"{side}: {total_kw[slot]:.0f} of {cap_kw[slot]:.0f} kW at {_clock(slot)}"
+    side = (
+        "passed the check on last week's load" if total_kw[slot] <= cap_kw[slot] else "forecast over the cap"
+    )
+    reason = f"{side}: {total_kw[slot]:.0f} of {cap_kw[slot]:.0f} kW at {slot_in_words(slot)}"
     result = CheckResult(
         reason, float(total_kw[slot]), float(cap_kw[slot]), pack(summed_kw), pack(reserve_kw), ()
     )
     if bold:
         return replace(result, bold_summed_kw=pack(bold.summed_kw), bold_reserve_kw=pack(bold.reserve_kw))
     return result
-
-
-def _alarms(active: Floats, safe: Floats, idle_passes: np.ndarray) -> tuple[Alarm, ...]:
-    alarms = []
-    if (failing := (active > safe) | ~idle_passes).any():
-        text = f"the active version no longer passes, first at {_clock(int(failing.argmax()))}"
-        alarms.append(Alarm(AlarmKind.VERSION_TIGHTENED, text))
-    if not idle_passes.all():
-        slot = int(idle_passes.argmin())
-        text = f"load and reserve are over the cap with no charging, first at {_clock(slot)}"
-        alarms.append(Alarm(AlarmKind.NO_ROOM_TO_CHARGE, text))
-    return tuple(alarms)
-
-
-def _overload(what: str, load_kw: Floats, cap_kw: Floats) -> tuple[Alarm, ...]:
-    over_kw = load_kw - cap_kw
-    text = f"{what} over the cap, by {over_kw.max():.0f} kW at {_clock(int(over_kw.argmax()))}"
-    return (Alarm(AlarmKind.OVERLOAD_FORECAST, text),) if over_kw.max() > 0 else ()
-
-
-def _inflated(present: Group, summed: CheckVector, cap_kw: float) -> tuple[Alarm, ...]:
-    """False peaks swell the reserve. They are not cut down, since a true one can look the same."""
-    claimed_kw, demand_kw = present.peak_kw.max(), summed.demand_kw.max()
-    text = f"some farms overstate their peaks: {claimed_kw:.0f} kW reported, {demand_kw:.0f} kW in the sum"
-    return (
-        (Alarm(AlarmKind.PEAKS_OVERSTATED, text),) if claimed_kw > max(INFLATED * demand_kw, cap_kw) else ()
-    )
-
-
-def _clock(slot: int) -> str:
-    return f"{slot // 4:02}:{slot % 4 * 15:02} UTC"

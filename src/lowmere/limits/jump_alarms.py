@@ -6,11 +6,12 @@ from msgspec.structs import replace
 from lowmere.alarms import Alarm, AlarmKind
 from lowmere.grid.arrays import unpack
 from lowmere.grid.outlook import Outlook
-from lowmere.grid.site import DAY
+from lowmere.grid.site import DAY, INTERVALS_PER_HOUR
 from lowmere.limits.load_jumps import large_load_kw
 from lowmere.limits.scales import DAY_PARTS
 from lowmere.limits.state import Jump, State
 
+TOLD_AFTER = 2 * INTERVALS_PER_HOUR  # A load that only switches on and off has usually gone by then.
 TOLD_FOR = DAY  # intervals
 MOST_NAMED = 3
 
@@ -34,14 +35,15 @@ def with_peaks(state: State, peaks: dict[str, bytes], outlook: Outlook) -> State
     return replace(state, peaks=peaks, jumps=new | lasting)
 
 
-def jump_alarms(state: State) -> tuple[Alarm, ...]:
-    """A sentence for each of the largest jumps."""
-    peaks_kw = {site_id: float(unpack(state.peaks[site_id]).max()) for site_id in state.jumps}
+def jump_alarms(state: State, now: int) -> tuple[Alarm, ...]:
+    """A notice for each of the largest jumps that have lasted until interval `now`."""
+    lasting = [site_id for site_id, jump in state.jumps.items() if now - jump.interval >= TOLD_AFTER]
+    peaks_kw = {site_id: float(unpack(state.peaks[site_id]).max()) for site_id in lasting}
     largest = sorted(peaks_kw, key=lambda i: (state.jumps[i].from_kw - peaks_kw[i], i))[:MOST_NAMED]
     return tuple(
         Alarm(
             AlarmKind.LOAD_JUMPED,
-            f"the load of {site_id} has jumped, from a peak of {state.jumps[site_id].from_kw:.0f} kW to "
+            f"the peak that {site_id} reports has jumped from {state.jumps[site_id].from_kw:.0f} kW to "
             f"{peaks_kw[site_id]:.0f} kW, which leaves less room for charging",
         )
         for site_id in largest

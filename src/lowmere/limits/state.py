@@ -40,6 +40,7 @@ class State(msgspec.Struct, frozen=True):
     # On any feeder: the last sum's own error, and the fading maximum of those that were more than noise.
     last_error: float = 0.0
     lasting_error: float = 0.0
+    forecasts_kw: tuple[bytes, ...] = ()  # of the last few sums: mean load and recent rise, by slot
 
     def recent_allowance(self) -> Floats:
         """The most that a farm which is not in fallback can hold."""

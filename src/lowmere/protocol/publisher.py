@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 import numpy as np
 from msgspec.structs import replace
 
+from lowmere.alarms import Alarm, AlarmKind
 from lowmere.grid.arrays import Floats, pack
 from lowmere.limits.bold import UNMEASURED, Metering
 from lowmere.limits.fleet_bounds import OVER_LISTING
@@ -21,6 +22,8 @@ from lowmere.protocol.screen import screen_times
 from lowmere.protocol.signal import sign_signal
 from lowmere.protocol.terms import Terms
 from lowmere.protocol.timetable import Timetable
+
+MOST_TOLD = 3  # farms that one alarm lists
 
 
 @dataclass
@@ -132,6 +135,7 @@ class Publisher:
             may_be_superseded=version < self._gap_end,
         )
         conduct, self.conduct = self.conduct, Conduct()
+        verdict = replace(verdict, alarms=verdict.alarms + _naming_alarms(terms, log, conduct))
         over_listing = dict.fromkeys(verdict.over_listing, OVER_LISTING)
         evidence = Evidence(
             feeder_id=feeder_id,
@@ -156,6 +160,26 @@ class Publisher:
             named=dict(sorted((over_listing | conduct.named | log.named).items())),
         )
         return Decided(opened.round, Head(sign(outcome), decision.state, basis=self._basis), evidence)
+
+
+def _naming_alarms(terms: Terms, log: RoundLog, conduct: Conduct) -> tuple[Alarm, ...]:
+    """An alarm for farms that spoilt the secure sum, and a notice for those that only sent a bad message.
+
+    The first are left out of the check. A bad message is dropped, and its farm is still checked.
+    """
+    found = [
+        (AlarmKind.FARM_NAMED, "in the secure sum", sorted(log.named)),
+        (AlarmKind.BAD_MESSAGE, "for a bad message", sorted(conduct.named.keys() - log.named.keys())),
+    ]
+    return tuple(
+        Alarm(
+            kind,
+            f"round {log.opened.round} named {len(ids)} of {len(terms.feeder.sites)} farms as at fault {why} "
+            f"({', '.join(ids[:MOST_TOLD])}{', ...' * (len(ids) > MOST_TOLD)})",
+        )
+        for kind, why, ids in found
+        if ids
+    )
 
 
 def signed_alone(decided: Decided, own: Credentials) -> Decided:

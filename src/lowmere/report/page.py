@@ -122,7 +122,8 @@ def _rounds_answer(found: Findings) -> Answer:
     run = found.run
     refused, missed = len(run.refusals), run.rounds_due - len(run.rounds)
     alarmed, published = sum(bool(row["alarms"]) for row in run.rounds), len(run.rounds) - refused
-    detail = f"{refused:,} refused, {missed:,} missed, {alarmed:,} with an alarm."
+    noticed = sum(bool(row["notices"]) for row in run.rounds)
+    detail = f"{refused:,} refused, {missed:,} missed, {alarmed:,} with an alarm, {noticed:,} with a notice."
     tone = "watch" if alarmed or published < 0.8 * run.rounds_due else "good"
     return Answer("Were rounds published?", f"{published:,} of {run.rounds_due:,}", detail, tone)
 
@@ -273,16 +274,18 @@ def _saving_section(found: Findings) -> Iterable[str]:
 
 
 def _rounds_section(found: Findings) -> Iterable[str]:
-    yield "<h2>Refusals and alarms</h2>"
+    yield "<h2>Refusals, alarms and notices</h2>"
     yield (
         "<p>A round is refused when its new policy can't be shown to keep under the cap. The farms then keep "
-        "the last version, with tighter limits if need be. An alarm needs the operator's attention.</p>"
+        "the last version, with tighter limits if need be. An alarm would page the operator, and a notice "
+        "can wait for office hours.</p>"
     )
     yield _figure(plots.rounds, found, 2.6)
     in_order = sorted(found.run.rounds, key=lambda row: row["round"])
     refusals = [(row["reason"], row) for row in in_order if row["outcome"] == "refused"]
     alarms = [(alarm, row) for row in in_order for alarm in row["alarms"]]
-    for thing, events in (("refusal", refusals), ("alarm", alarms)):
+    notices = [(notice, row) for row in in_order for notice in row["notices"]]
+    for thing, events in (("refusal", refusals), ("alarm", alarms), ("notice", notices)):
         yield f"<h3>{_count(len(events), thing)}</h3>" if events else f"<p>There were no {thing}s.</p>"
         if events:
             columns = ["Reason, as first given", "Times", "Feeders", "First round", "Last round"]
@@ -292,10 +295,10 @@ def _rounds_section(found: Findings) -> Iterable[str]:
 
 
 def _by_kind(events: Sequence[tuple[str, dict[str, Any]]]) -> Iterable[Sequence[object]]:
-    """Reasons that differ only in their numbers are of one kind."""
+    """Reasons that differ only in their numbers, or in a list of farms, are of one kind."""
     kinds: dict[str, list[tuple[str, dict[str, Any]]]] = {}
     for text, row in events:
-        kinds.setdefault(re.sub(r"-?\d[\d.,]*", "", text), []).append((text, row))
+        kinds.setdefault(re.sub(r"\(.*\)|-?\d[\d.,]*", "", text), []).append((text, row))
     for kind in sorted(kinds.values(), key=len, reverse=True):
         (text, first), (_, last) = kind[0], kind[-1]
         yield text, len(kind), len({row["feeder_id"] for _, row in kind}), first["round"], last["round"]

@@ -21,6 +21,7 @@ from lowmere.store.gap import Gap, first_unused_round
 MANY_REFUSALS = 3
 MANY_IN_FALLBACK = 0.1  # of a feeder's farms. A few are always switched off.
 LONG_OVER_S = 30.0  # over the cap: longer than the live loop needs to answer a step in load
+MANY_FAULTY = 0.1  # of a feeder's farms: the cap then rests on batteries that may not answer
 NO_QUORUM = Alarm(
     AlarmKind.NO_QUORUM,
     "The store has no quorum, so no rounds run and farms fall back. See what each replica says.",
@@ -87,6 +88,7 @@ class FeederHealth(Struct, frozen=True):
     lacks_signers: bool = False  # Its rounds have stopped, until most replicas sign or refuse the last.
     cap_kw: float = 0.0  # in force now
     nominal_cap_kw: float = 0.0  # with no temporary cap
+    awaits_farms: bool = False  # It has never published, and too few farms answered for a secure sum.
 
     @property
     def is_over_cap(self) -> bool:
@@ -222,25 +224,22 @@ def _troubles(feeder: FeederHealth) -> Iterator[Alarm]:
     last, live = feeder.last, feeder.live
     found = [*(live.alarms + live.notices if live else ()), *(last.alarms + last.notices if last else ())]
     yield from (each for each in dict.fromkeys(found) if each not in _breaches(feeder))
-    if last and last.named_farms:
-        named = f"{last.named_farms} of {feeder.farms} farms"
-        text = f"round {last.round} named {named} as at fault. See `lowmere why {feeder.feeder_id}`"
-        yield Alarm(AlarmKind.FARM_NAMED, text)
     if feeder.orders.paused:
         yield Alarm(AlarmKind.PAUSED, "publishing is paused, until `lowmere resume`")
     if feeder.orders.to_share:
         yield Alarm(AlarmKind.HELD_TO_SHARES, "farms are held to their shares, until `lowmere resume`")
-    if feeder.refusals >= MANY_REFUSALS and not feeder.orders.paused:
+    if feeder.refusals >= MANY_REFUSALS and not feeder.orders.paused and not feeder.awaits_farms:
         text = f"{feeder.refusals} rounds in a row were refused. See `lowmere why`"
         yield Alarm(AlarmKind.ROUNDS_REFUSED, text)
-    if feeder.in_fallback > MANY_IN_FALLBACK * feeder.farms:
+    if feeder.in_fallback > MANY_IN_FALLBACK * feeder.farms and not feeder.awaits_farms:
         text = f"{feeder.in_fallback} of {feeder.farms} farms are in fallback"
         yield Alarm(AlarmKind.FARMS_IN_FALLBACK, text)
     see = f"See `lowmere status --feeder {feeder.feeder_id}`"
     if faulty := feeder.reports.faulty:
         faults = ", ".join(f"{fault} {farms}" for fault, farms in feeder.reports.faults.items())
         text = f"a fault is reported by {faulty} of {feeder.farms} farms ({faults}). {see}"
-        yield Alarm(AlarmKind.FARM_FAULT, text)
+        is_many = faulty > MANY_FAULTY * feeder.farms
+        yield Alarm(AlarmKind.MANY_FARM_FAULTS if is_many else AlarmKind.FARM_FAULT, text)
     if feeder.other_software:
         text = f"the software of {feeder.other_software} of {feeder.farms} farms is not the replicas'. {see}"
         yield Alarm(AlarmKind.FARM_SOFTWARE_DIFFERS, text)

@@ -1,5 +1,6 @@
 """The cluster's health as Prometheus gauges. Labels name replicas and feeders, and never a farm."""
 
+from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
 from typing import TypeVar
 
@@ -7,7 +8,7 @@ from prometheus_client import generate_latest
 from prometheus_client.core import GaugeMetricFamily
 from prometheus_client.registry import Collector
 
-from lowmere.alarms import only_alarms
+from lowmere.alarms import Alarm, only_alarms
 from lowmere.coordinator.monitoring.health import FeederHealth, Health, LastRound, ReplicaHealth
 from lowmere.coordinator.monitoring.live_draw import DrawNow
 from lowmere.protocol.messages import FAULTS
@@ -21,7 +22,7 @@ WATTS_PER_KW = 1000
 CLUSTER: Gauges[Health] = {
     "quorum": ("1 if this replica can read from a quorum.", lambda health: health.quorum),
     "running": ("1 if every feeder has an owner that decides its rounds.", lambda health: health.running),
-    "problems": ("How many problems `lowmere status` lists.", lambda health: len(health.problems)),
+    "problems": ("How many alarms `lowmere status` lists.", lambda health: len(health.problems)),
     "tariff_left_seconds": (
         "For how much longer prices are known.",
         lambda health: (health.tariff_until_s or health.now_s) - health.now_s if health.quorum else None,
@@ -96,6 +97,7 @@ LAST_ROUND: Gauges[LastRound] = {
     ),
     "cap_watts": ("The cap at that time of day.", lambda last: last.cap_kw * WATTS_PER_KW),
     "alarms": ("Alarms that it raised.", lambda last: len(last.alarms)),
+    "notices": ("Notices that it raised.", lambda last: len(last.notices)),
     "named_farms": ("Farms that it found at fault.", lambda last: last.named_farms),
 }
 
@@ -128,6 +130,16 @@ class _Collector(Collector):
             software.add_metric([replica.name, replica.software], 1)
         yield software
         yield from _report_families(feeders)
+        yield _by_kind("alarms", "Alarms of this kind, which page someone.", self._health.alarms)
+        yield _by_kind("notices", "Notices of this kind, which can wait.", self._health.notices)
+
+
+def _by_kind(name: str, meaning: str, found: Sequence[Alarm]) -> GaugeMetricFamily:
+    """A series for each kind and feeder that has any. The feeder is empty for those of the whole cluster."""
+    family = GaugeMetricFamily(f"lowmere_{name}", meaning, labels=["kind", "feeder"])
+    for (kind, feeder_id), count in Counter((each.kind, each.feeder_id) for each in found).items():
+        family.add_metric([kind.value, feeder_id], count)
+    return family
 
 
 def _report_families(feeders: Sequence[FeederHealth]) -> Iterator[GaugeMetricFamily]:

@@ -222,6 +222,7 @@ class Monitor:
                     clock_problem=problem,
                     cap_kw=cap_in_force_kw(int(now_s // INTERVAL_S), nominal_kw, caps),
                     nominal_cap_kw=nominal_kw,
+                    awaits_farms=not version and not (last and last.checked),
                 )
             )
         # Last, since reading evidence takes time, in which these records grow old.

@@ -4,18 +4,25 @@ import { h, show } from "./dom.js";
 import { count, dayAndClock, sentence, unixOf } from "./format.js";
 import { standing, worstFirst } from "./standing.js";
 
-const PROBLEMS_IN_VIEW = 3; // without scrolling
+const ALARMS_IN_VIEW = 3; // without scrolling
 const REPLICA_LEVELS = { voting: "good", catching_up: "warn" };
 
 /** The API puts commands between backticks. */
 const withCode = (words) => words.split("`").map((part, index) => (index % 2 ? h("code", part) : part));
 
+/** The kind is the name of its entry in the runbook. */
+const withKind = ({ text, kind }) => [...withCode(text), h("span.note", ` [${kind}]`)];
+
 export function showCluster(health) {
-  const problems = health.quorum ? health.problems : []; // The banner tells of a lost quorum.
+  const alarms = health.quorum ? health.alarms : []; // The banner tells of a lost quorum.
   show(
     "problems",
-    problems.length > PROBLEMS_IN_VIEW && h("li", h("b", `${problems.length} things need attention`)),
-    problems.map((problem) => h("li.state.warn", withCode(problem))),
+    alarms.length > ALARMS_IN_VIEW && h("li", h("b", count(alarms.length, "alarm"))),
+    alarms.map((alarm) => h("li.state.bad", withKind(alarm))),
+  );
+  show(
+    "notices",
+    health.notices.map((notice) => h("li.state.unknown", "Notice: ", withKind(notice))),
   );
   const voting = health.replicas.filter((replica) => replica.state === "voting").length;
   show(

@@ -52,6 +52,13 @@ function showHeading({ feeder, caps }, { now_s }) {
   );
 }
 
+function alarmsAndNotices({ alarms, notices }) {
+  return [
+    ...alarms.map(({ text }) => h("p.bad", sentence(text))),
+    ...notices.map(({ text }) => h("p.note", `Notice: ${text}.`)),
+  ];
+}
+
 function showSafety({ feeder, latest, caps }) {
   const { last, version } = feeder;
   let { level, words } = standing(feeder);
@@ -62,7 +69,7 @@ function showSafety({ feeder, latest, caps }) {
     "safety",
     h("h2", "Is the feeder safe?"),
     h(`p.verdict.state.${level}`, words),
-    last?.alarms.map((alarm) => h("p.bad", sentence(alarm.text))),
+    last && alarmsAndNotices(last),
     last &&
       h("p", `Round ${last.round} was ${endingOf(last)}. ${sentence(last.reason)}`),
     last?.is_signed && !last.published && h("p", `Version ${version} stays active, within the refusal's limit.`),
@@ -219,8 +226,7 @@ function showRounds({ feeder, rounds, why }) {
       h(
         "td",
         sentence(each.reason),
-        each.alarms.map((alarm) => h("p.bad", sentence(alarm.text))),
-        each.named_farms > 0 && h("p.warn", `${count(each.named_farms, "farm")} named.`),
+        alarmsAndNotices(each),
       ),
     );
   const optional = (...names) => names.map((name) => h("th.roomy", name));

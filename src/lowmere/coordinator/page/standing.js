@@ -33,9 +33,11 @@ export function standing(feeder) {
   if (clock_problem) return is("bad", "Stopped: check the clocks");
   if (feeder.lacks_signers) return is("bad", "Stopped: too few replicas sign");
   if (live?.alarms.length) return is("bad", "Meter fault");
-  if (last?.alarms.length) return is("bad", "Alarm");
+  if (last?.alarms.some(({ kind }) => kind !== "farm_named")) return is("bad", "Alarm");
+  if (last?.alarms.length) return is("bad", `${count(last.named_farms, "farm")} named`);
   if (!owner || overdue) return is("bad", "Not being checked");
-  if (refusals >= MANY_REFUSALS && !orders.paused) return is("bad", `${count(refusals, "round")} refused`);
+  if (feeder.awaits_farms && !orders.paused && !orders.to_share) return is("unknown", "Waiting for farms");
+  if (refusals >= MANY_REFUSALS && !orders.paused) return is("warn", `${count(refusals, "round")} refused`);
   if (orders.to_share) return is("warn", "Held to shares");
   if (orders.shares_until_round) return is("warn", "New cap not checked yet");
   if (orders.paused) return is("warn", "Paused");

@@ -1,0 +1,110 @@
+"""What the cap check tells the operator about the feeder's own load. All of it is forecast, and says so.
+
+Only one finding pages: that load will be over the cap with idle batteries, which no policy can cure. One
+sum can't show that, since it is noisy and scales the whole day by the last two hours' demand. So:
+
+    forecast(t) = lowest week's mean load(t) + lowest rise for recent demand(t) - what noise could still add
+
+Each is the lowest in the last SUMS sums. The noise is exponential and never negative, so the lowest of
+n sums has a mean noise of noise_kw / n. Arrays are per slot.
+"""
+
+from collections.abc import Mapping, Sequence
+
+import numpy as np
+from msgspec.structs import replace
+
+from lowmere.alarms import Alarm, AlarmKind
+from lowmere.grid.arrays import Floats, pack, unpack
+from lowmere.grid.outlook import Outlook
+from lowmere.grid.site import DAY
+from lowmere.limits.safety_limits import MAX_LEVEL, caps_kw, expected_load_kw
+from lowmere.limits.scales import DAY_PARTS
+from lowmere.limits.state import State
+from lowmere.limits.worst_case import CheckVector
+
+SUMS = 3
+NOISE_BOUND = 9.0  # times its mean: one value of noise in 8,000 is larger
+# A quarter-hour is at most twice its half-hour's mean, which is at most 4/3 of what is interpolated from
+# it, and a peak is rounded up by at most 5%.
+PEAK_OVER_SUM = 2 * 4 / 3 * 1.05
+
+
+def with_forecast(state: State, summed: CheckVector, assumed_kw: float, noise_kw: float) -> State:
+    """The state with this sum's expected load, less what was `assumed_kw` for farms with no readings.
+
+    Noise in the recent demand would scale the whole day, most of all in a quiet hour, so it is taken off.
+    """
+    recent_kw = summed.recent_kw - NOISE_BOUND * noise_kw / SUMS
+    rise_kw = expected_load_kw(summed._replace(recent_kw=recent_kw)) - summed.draw_kw[-1]
+    forecast_kw = pack([summed.draw_kw[-1] - MAX_LEVEL * assumed_kw, rise_kw])
+    return replace(state, forecasts_kw=(*state.forecasts_kw, forecast_kw)[-SUMS:])
+
+
+def overload_alarms(state: State, outlook: Outlook, noise_kw: float) -> tuple[Alarm, ...]:
+    """An alarm if the last sums all forecast more load than the cap, by more than their noise."""
+    lowest_kw = unpack(b"".join(state.forecasts_kw)).reshape(-1, 2, DAY).min(0).sum(0)
+    over_kw = lowest_kw - NOISE_BOUND * noise_kw / len(state.forecasts_kw) - caps_kw(outlook)
+    if over_kw.max() <= 0:
+        return ()
+    text = f"with idle batteries, load is forecast to be over the cap, by at least {_most(over_kw)}"
+    return (Alarm(AlarmKind.OVERLOAD_FORECAST, text),)
+
+
+def unchecked_alarms(reported_kw: Floats, outlook: Outlook) -> tuple[Alarm, ...]:
+    """What the peaks that farms have reported say when there is no sum.
+
+    Peaks need not coincide, so they often add up to more than the usual cap. That pages only under a
+    temporary cap, which nothing has checked and the feeder has no record of keeping.
+    """
+    over_kw = reported_kw - caps_kw(outlook)
+    over_lowered_kw = np.where(np.isclose(caps_kw(outlook), outlook.nominal_cap_kw), 0, over_kw)
+    words = "if farms' reported peaks coincide, load will be over the cap, by"
+    if over_lowered_kw.max() > 0:
+        text = f"a temporary cap could not be checked, and {words} {_most(over_lowered_kw)}"
+        return (Alarm(AlarmKind.TEMPORARY_CAP_UNCHECKED, text),)
+    return (Alarm(AlarmKind.PEAKS_OVER_CAP, f"{words} {_most(over_kw)}"),) if over_kw.max() > 0 else ()
+
+
+def overstated_peaks(
+    peaks: Mapping[str, bytes], checked: Sequence[str], summed: CheckVector
+) -> tuple[Alarm, ...]:
+    """A notice if a checked farm reports a peak that the demand of all of them together can't hold.
+
+    False peaks swell the reserve. Their total shows nothing, since honest ones can be twice the demand.
+    """
+    ids = sorted(site_id for site_id in checked if site_id in peaks)
+    peaks_kw = unpack(b"".join(peaks[site_id] for site_id in ids)).reshape(-1, DAY_PARTS)
+    demand_kw = summed.demand_kw.reshape(DAY_PARTS, -1).max(1)
+    excess_kw = peaks_kw - np.maximum(PEAK_OVER_SUM * demand_kw, 1.0)  # No peak is reported as under 1 kW.
+    if excess_kw.max(initial=0) <= 0:
+        return ()
+    row, part = np.unravel_index(excess_kw.argmax(), excess_kw.shape)
+    text = (
+        f"{ids[row]} may overstate its peak: it reports {peaks_kw[row, part]:.0f} kW at a time of day when "
+        f"all checked farms together use {demand_kw[part]:.0f} kW"
+    )
+    return (Alarm(AlarmKind.PEAKS_OVERSTATED, text),)
+
+
+def refusal_notices(active: Floats, safe: Floats, idle_passes: np.ndarray) -> tuple[Alarm, ...]:
+    """What a refusal means for the `active` allowance, given the highest that passed."""
+    notices = []
+    if (failing := (active > safe) | ~idle_passes).any():
+        first = slot_in_words(int(failing.argmax()))
+        text = f"the active version no longer passes, first at {first}, so its allowance is cut there"
+        notices.append(Alarm(AlarmKind.VERSION_TIGHTENED, text))
+    if not idle_passes.all():
+        first = slot_in_words(int(idle_passes.argmin()))
+        text = f"the forecast of load, with its reserve, fails the check with no charging, first at {first}"
+        notices.append(Alarm(AlarmKind.NO_ROOM_TO_CHARGE, text))
+    return tuple(notices)
+
+
+def slot_in_words(slot: int) -> str:
+    """The time of day at which a slot starts."""
+    return f"{slot // 4:02}:{slot % 4 * 15:02} UTC"
+
+
+def _most(over_kw: Floats) -> str:
+    return f"{over_kw.max():.0f} kW at {slot_in_words(int(over_kw.argmax()))}"
