@@ -12,7 +12,7 @@ from collections.abc import Callable, Iterable
 
 from msgspec import Struct
 
-from lowmere.alarms import Alarm, AlarmKind
+from lowmere.alarms import Alarm, AlarmKind, only_alarms, only_notices
 from lowmere.clock import INTERVAL_S, Clock
 from lowmere.coordinator.owner import Owner
 from lowmere.grid.site import INTERVALS_PER_HOUR
@@ -77,8 +77,8 @@ class LiveDraw(Struct, frozen=True):
 
     now: DrawNow | None  # None with no word from the present owner in the last few seconds
     breaches: tuple[IntervalMean, ...]  # in the last hour
-    alarms: tuple[Alarm, ...]
-    notices: tuple[Alarm, ...] = ()  # about the batteries
+    alarms: tuple[Alarm, ...]  # which page someone
+    notices: tuple[Alarm, ...]
 
 
 def live_draw(record: DrawRecord, fence: int | None, age_s: float, now_s: float) -> LiveDraw:
@@ -93,8 +93,8 @@ def live_draw(record: DrawRecord, fence: int | None, age_s: float, now_s: float)
     return LiveDraw(
         _draw_now(record, max(age_s, 0.0)) if is_current else None,
         tuple(each for each in breaches if each.start_s >= first * INTERVAL_S),
-        alarms,
-        record.status.notices,
+        only_alarms(alarms),
+        only_notices(alarms) + record.status.notices,
     )
 
 

@@ -8,7 +8,7 @@ from prometheus_client import generate_latest
 from prometheus_client.core import GaugeMetricFamily
 from prometheus_client.registry import Collector
 
-from lowmere.alarms import Alarm, only_alarms
+from lowmere.alarms import Alarm
 from lowmere.coordinator.monitoring.health import FeederHealth, Health, LastRound, ReplicaHealth
 from lowmere.coordinator.monitoring.live_draw import DrawNow
 from lowmere.protocol.messages import FAULTS
@@ -65,7 +65,7 @@ FEEDER: Gauges[FeederHealth] = {
     ),
     "meter_alarms": (
         "Alarms about its meters: silent, late, stuck, differing or never heard.",
-        lambda feeder: len(only_alarms(feeder.live.alarms)) if feeder.live else 0,
+        lambda feeder: len(feeder.live.alarms) if feeder.live else 0,
     ),
 }
 DRAW_NOW: Gauges[DrawNow] = {  # Each is left out while it is not known, so that no old value passes for live.
