@@ -105,6 +105,7 @@ def test_the_deployment_guide(tmp_path, capfd):
         coop.next_round(outcome="published", sites_checked=9)
         eventually(lambda: coop.farms["ash"].run(commands("6. At each farm", 2)[0]).returncode == 0)
         coop.engineer.follow("8. Watch it")
+        assert not any(each["alarms"] for each in coop.ask("rounds north --last 720"))
         nothing_secret_or_large_is_where_it_should_not_be(coop)
         a_version_moves_the_setpoint(coop)
         coop.engineer.follow("9. Back up")

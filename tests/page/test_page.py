@@ -1,7 +1,10 @@
 """The page of real replicas on the wall clock, over TLS."""
 
 import contextlib
+import re
 import signal
+import time
+from datetime import UTC, datetime
 
 import psutil
 import pytest
@@ -11,8 +14,9 @@ from playwright.sync_api import Error, expect
 from lowmere.grid.feeder import Feeder
 from lowmere.protocol.messages import HealthReport
 from tests.deployment.control_system import posting_readings
-from tests.deployment.coop import SITES, Coop, eventually, running_coop
+from tests.deployment.coop import FEEDER, SITES, Coop, eventually, running_coop
 from tests.deployment.farms import running_farms, spoiling
+from tests.deployment.test_monitoring import get, status
 
 pytestmark = pytest.mark.cluster
 
@@ -168,3 +172,36 @@ def test_the_draw_is_shown_only_while_it_is_measured(page, tmp_path):
             posting.kw = None
             expect(live).to_contain_text("No meter has a fresh reading")
             expect(live.locator(".tally")).to_have_count(0)
+
+
+def test_a_new_coop_raises_nothing_before_or_after_its_farms_start(page, tmp_path):
+    """Shares fill the cap, so what is assumed of farms that have not reported is well over it."""
+    with running_coop(tmp_path, replicas=3, feeders=[replace(FEEDER, cap_kw=450)]) as coop:
+        hours = range(int(time.time() // 3600) - 24, int(time.time() // 3600) + 48)
+        rows = [f"{datetime.fromtimestamp(hour * 3600, UTC).isoformat()},0.2,0.1" for hour in hours]
+        (tmp_path / "tariff.csv").write_text("\n".join(["time,import_price,export_price", *rows]))
+        coop.ask("tariff", "load", "tariff.csv")
+        eventually(lambda: [each["workers"] for each in status(coop)[1]["replicas"]] == [1, 1, 1])
+        log_in(page, coop, coop.token)
+
+        def feeder() -> dict:
+            return status(coop)[1]["feeders"][0]
+
+        def expect_green(words: str) -> None:
+            health = coop.ask("status")
+            assert health["alarms"] == health["notices"] == []
+            assert not any(each["alarms"] for each in coop.ask("rounds", "feeder"))
+            assert not re.findall(
+                r"\nlowmere_(?:alarms|notices)\{.*", get(coop, "/metrics", 0, coop.token)[1]
+            )
+            expect(page.locator("#safety .verdict")).to_have_text(words)
+            expect(page.locator("#room .bad:not(#rounds *)")).to_have_count(0)
+
+        eventually(lambda: feeder()["refusals"] >= 4)
+        expect_green("Waiting for farms")
+        with running_farms(coop):
+            eventually(lambda: feeder()["version"] and not feeder()["in_fallback"])
+            expect_green("Draw not measured")
+            coop.ask("pause")
+            expect(page.locator("#notices")).to_contain_text("publishing is paused")
+            expect(page.locator("#problems")).to_be_hidden()

@@ -34,7 +34,7 @@ def status(
     """Say whether rounds are running, and if not, why and what to do.
 
     Alarms begin with `!`, and notices can wait. The runbook has an entry for each kind, given in brackets.
-    Exits with 0 if all is well, 1 if there is an alarm or the draw is over the cap, and 3 if rounds don't run.
+    Exits with 0 if all is well, 1 for an alarm or a draw over the cap, and 3 if rounds don't run.
     """
     from lowmere.coordinator.monitoring.health import FeederDetail
 
