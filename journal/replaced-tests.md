@@ -71,3 +71,26 @@ Two rounds were lost, with every replica down. The draw reached only 75% of the 
 At d5de7e6 the bug that leaves the bold total out of the checked peak was not caught. In all three rounds of that run the firm total was the nearer to the cap
 (799.3 against 795.4, 799.7 against 799.1, 799.6 against 799.4 kW), so the peak was right. The same run now keeps the firm total 20 kW clear of the cap,
 which breaks no promise, and is also checked with no bug planted.
+
+## Two meters
+
+The rules on falls were deleted ([why](two-meters.md)), and with them what these tests asserted. Their faults, moments, loads and seeds
+are kept; the second meter has a random stream of its own. The old tests had one meter, so each now runs with a second meter that is
+sound, and where farms had to be on firm, also with none. "On firm" now includes a signal that is marked firm only.
+**Not asked any more:** that a meter which is trusted alone, or both at once, is caught within 45 s of reading low.
+
+| test | before | now |
+|---|---|---|
+| `test_bad_meters.py`, a failing meter at 8 moments | on firm in 45 s, no breach | the same with no other meter; no breach, no discharge and an alarm with a sound one; silent and stuck also when trusted alone. Four more faults |
+| the alarm, and use once sound | used again after a round | used again in 120 s, with no round |
+| failed at a small draw | on firm, no breach | the same with no other meter; no breach and an alarm with one |
+| a new owner and a lapsing signal | one guard has no fault | the same readings on two meters |
+| `test_hidden_failures.py`, a fall before a takeover, or spread over seconds | on firm, no breach, the meter named | with a sound second: no breach, the meter named. With the second gone: on firm, no breach, and the second is named |
+| the lower meter agrees again | it releases bold alone | it releases bold with the other, and only withholds alone |
+| a false high meter is revoked | bold after a round | bold within 30 s |
+| `test_studies.py`, a cold day | no breach, an alarm, no signal for 12 hours | silent and stuck: the same, on every meter. Half and reversed: on the first meter, no breach and an alarm; the signal goes on |
+| `test_live_draw.py`, a halved reading | in doubt, no signal | named as lower, and the higher is shown; firm only once that stops |
+| `test_step.py`, the 10 s hold | | deleted with the hold |
+| a silent meter in `cluster/test_live_loop.py`, `test_planted_live_bugs.py`, `test_wall_clock.py`; silent and stuck in random faults | the one meter | both, with the same assertions |
+| `deployment/test_signal.py` | one meter | the same, with `meters` = 1 |
+| `report/test_measured.py` | some cycling, with no fault | a meter now stops in every other round, since without the old rules that day has no cycling |

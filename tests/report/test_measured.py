@@ -9,6 +9,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
+from lowmere.fleet.faults import NO_FAULTS, Faults, MeterEvent
 from lowmere.fleet.folder import read_fleet, write_fleet
 from lowmere.fleet.synthetic import generate
 from lowmere.report.findings import examine
@@ -18,11 +19,11 @@ from lowmere.sim.study import Study, StudyOptions
 from tests.report.test_commands import lowmere
 
 
-def study(folder, metered: tuple[bool, ...], rounds: int):
+def study(folder, metered: tuple[bool, ...], rounds: int, faults=NO_FAULTS):
     fleet = generate(12 * len(metered), feeders=len(metered), days=8)
     feeders = (msgspec.structs.replace(f, metered=m) for f, m in zip(fleet.feeders, metered, strict=True))
     write_fleet(replace(fleet, feeders=tuple(feeders)), folder / "fleet")
-    Study(read_fleet(folder / "fleet"), folder / "run", StudyOptions(rounds=rounds, processes=1)).run()
+    Study(read_fleet(folder / "fleet"), folder / "run", StudyOptions(rounds=rounds, processes=1), faults).run()
     return folder / "run"
 
 
@@ -40,7 +41,9 @@ def test_with_no_meter_the_report_says_that_the_draw_is_not_measured(tmp_path):
 
 @pytest.mark.slow
 def test_a_metered_run_shows_its_meter_and_counts_its_cycling(tmp_path):
-    run = study(tmp_path, (True, False), rounds=24)
+    # When a meter stops in the cheap hours, batteries give back what they have just charged beyond firm.
+    faults = Faults(meter_events=tuple(MeterEvent(round, "silent") for round in range(2, 25, 2)))
+    run = study(tmp_path, (True, False), 24, faults)
     found, summary = examine(read_run(run)), json.loads((run / "run.json").read_text())["summary"]
     assert found.run.cycled_kw.any()
     saving = found.lowmere.saving_by_farm.sum()

@@ -1,0 +1,47 @@
+"""The simulated feeder meters, from a fleet's `meters` column and a faults file."""
+
+import json
+from dataclasses import replace as changed
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from lowmere.fleet.faults import read_faults
+from lowmere.fleet.folder import read_fleet, write_fleet
+from lowmere.fleet.synthetic import generate
+from lowmere.fleet.tables import BadInput
+from lowmere.sim.feeder_meter import STEP_S, SimulatedMeters
+from lowmere.timebase import INTERVAL_S
+
+FLEET = generate(8, days=8, meter=True)
+LOAD_KW = 100.0
+
+
+def readings_kw(folder, *events):
+    """Meter x step, in the first interval."""
+    (folder / "faults.json").write_text(json.dumps({"meter": {"bias": 0, "delay_s": 5}, "events": events}))
+    faults = read_faults(folder / "faults.json", FLEET, None)
+    meters = SimulatedMeters(FLEET.feeders[0], faults, 0, np.full(4, LOAD_KW))
+    return np.array([[kw for *_, kw in meters.read(now_s, 0.0)] for now_s in range(0, INTERVAL_S, STEP_S)]).T
+
+
+def test_there_are_two_by_default_and_each_has_noise_of_its_own(tmp_path):
+    first, second = readings_kw(tmp_path)
+    assert [first.std(), second.std()] == pytest.approx([1, 1], abs=0.2)
+    assert abs(np.corrcoef(first, second)[0, 1]) < 0.3
+
+
+@pytest.mark.parametrize("every", [False, True])
+@pytest.mark.parametrize(("how", "gain"), [("half", 0.5), ("low", 0.85), ("lost_phase", 2 / 3), ("high", 9)])
+def test_an_event_hits_the_first_meter_or_all(tmp_path, how, gain, every):
+    read_kw = readings_kw(tmp_path, {"round": 1, "do": "meter", "how": how, "all": every})
+    assert read_kw.mean(1) / LOAD_KW == pytest.approx([gain, gain if every else 1], rel=0.005)
+
+
+def test_the_meters_column_is_kept_and_checked(tmp_path):
+    write_fleet(changed(FLEET, feeders=(replace(FLEET.feeders[0], meters=1),)), tmp_path)
+    assert read_fleet(tmp_path).feeders[0].trusts_one_meter
+    (tmp_path / "feeders.csv").write_text("feeder_id,cap_kw,meters\nnorth,900,0\n")
+    with pytest.raises(BadInput, match="meters: found 0; expected a whole number"):
+        read_fleet(tmp_path)
