@@ -23,7 +23,9 @@ def study(folder, metered: tuple[bool, ...], rounds: int, faults=NO_FAULTS):
     fleet = generate(12 * len(metered), feeders=len(metered), days=8)
     feeders = (msgspec.structs.replace(f, metered=m) for f, m in zip(fleet.feeders, metered, strict=True))
     write_fleet(replace(fleet, feeders=tuple(feeders)), folder / "fleet")
-    Study(read_fleet(folder / "fleet"), folder / "run", StudyOptions(rounds=rounds, processes=1), faults).run()
+    Study(
+        read_fleet(folder / "fleet"), folder / "run", StudyOptions(rounds=rounds, processes=1), faults
+    ).run()
     return folder / "run"
 
 
