@@ -27,7 +27,9 @@ SITES = "site_id,feeder_id,share_kw,battery_kwh,battery_kw,efficiency,wear_per_k
 class Founded:
     """Each test has a feeder of its own, of two farms, whose shares of 50 kW fill its cap."""
 
-    def __init__(self, folder: Path, stack: contextlib.ExitStack, replicas: int, feeders: list[str]) -> None:
+    def __init__(
+        self, folder: Path, stack: contextlib.ExitStack, replicas: int, feeders: list[str], round_s: int = 2
+    ) -> None:
         self.folder, self.operator, self._stack = folder, folder / "coop/operator.toml", stack
         (folder / "feeders.csv").write_text("feeder_id,cap_kw\n" + "".join(f"{f},100\n" for f in feeders))
         rows = (
@@ -36,7 +38,9 @@ class Founded:
         (folder / "sites.csv").write_text(SITES + "".join(rows))
         ports = [stack.enter_context(claim_ports()) for _ in range(replicas)]
         options = [f"--replica=r{number}={LOOPBACK}:{port}" for number, port in enumerate(ports)]
-        self.configs = self.ask("init", "coop", *options, "--round-s=2", "--operator=engineer")["replicas"]
+        self.configs = self.ask("init", "coop", *options, f"--round-s={round_s}", "--operator=engineer")[
+            "replicas"
+        ]
         self.replicas = {name: self.start("replica", config) for name, config in self.configs.items()}
         eventually(lambda: self.run("changes").returncode == 0)
 

@@ -164,6 +164,9 @@ def test_the_draw_is_shown_only_while_it_is_measured(page, tmp_path):
             posting.kw = 700
             expect(verdict).to_have_text("Over the cap now")
             expect(page.locator("#signal")).to_contain_text("Batteries are asked to take on")
+            coop.ask("caps", "add", "feeder", 300)
+            expect(page.locator("#heading")).to_contain_text("cap 300 kW")
+            expect(live.locator(".tally")).to_contain_text("300 kW")
 
             with paused(coop.replicas):
                 expect(live).to_contain_text("No live reading")

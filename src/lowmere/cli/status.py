@@ -93,9 +93,11 @@ def _feeder_lines(feeder: "FeederHealth") -> Iterator[str]:
     from lowmere.secagg.keepers import MIN_SUM
 
     back = "" if feeder.orders.going_back is None else f", going back to {feeder.orders.going_back}"
+    is_ordered = feeder.orders.to_share or feeder.orders.shares_until_round
+    fallback = "all sent to their shares" if is_ordered else f"{feeder.in_fallback} in fallback"
     yield (
         f"feeder {feeder.feeder_id} on {feeder.owner or 'no worker'}: version {feeder.version}{back}; "
-        f"{feeder.farms} farms, {feeder.late} late, {feeder.silent} silent, {feeder.in_fallback} in fallback"
+        f"{feeder.farms} farms, {feeder.late} late, {feeder.silent} silent, {fallback}"
         f", {feeder.reports.faulty} with a fault"
     )
     yield f"  {_cap_line(feeder)}"

@@ -1,0 +1,40 @@
+"""A farm that is added in the middle of an hour-long round."""
+
+import asyncio
+import contextlib
+import time
+from datetime import UTC, datetime
+
+import pytest
+
+from lowmere.clock import INTERVAL_S, WallClock
+from lowmere.farm.controller import Controller
+from lowmere.grid.prices import prices
+from lowmere.grid.site import DAY
+from tests.deployment.coop import eventually
+from tests.enrolment.conftest import Founded
+
+pytestmark = pytest.mark.cluster
+
+
+async def test_it_gets_prices_at_once_but_no_outcome(tmp_path):
+    now = int(time.time() // INTERVAL_S)
+    times = (datetime.fromtimestamp(each * INTERVAL_S, UTC) for each in range(now - DAY, now + DAY))
+    rows = "".join(f"{each.isoformat()},0.25,0.05\n" for each in times)
+    (tmp_path / "tariff.csv").write_text(f"time,import_price,export_price\n{rows}")
+    with contextlib.ExitStack() as stack:
+        coop = Founded(tmp_path, stack, 1, ["north"], round_s=3600)
+        eventually(lambda: "round 1 " in coop.run("status").stdout)
+        coop.ask("tariff", "load", "tariff.csv")
+        coop.ask("feeders", "set-cap", "north", 150)
+        battery = {"battery_kwh": 100, "battery_kw": 50, "efficiency": 0.95, "wear_per_kwh": 0.03}
+        assert not coop.post("farms", site_id="new", feeder_id="north", share_kw=50, import_kw=200, **battery)
+        farm = Controller(coop.join("new"), WallClock())
+        link = asyncio.create_task(farm.link.run())
+        stack.callback(link.cancel)
+        await coop.until(lambda: "this farm is new" in farm.link.trouble)
+        assert prices(farm.machine.active_limits(farm.moment()).outlook, now, 1) == (
+            [0.25],
+            [pytest.approx(0.05)],
+        )
+        assert farm.machine.outcome is None
