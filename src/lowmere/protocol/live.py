@@ -292,19 +292,19 @@ class LiveLoop:
         return sent.level * firm_level if sent.firm_only and sent.level > 0 else sent.level
 
     def _anticipate(self, now_s: float, regulator: Regulator, terms: LiveTerms, spare_kw: float) -> None:
-        """Lower the level to what the feeder has room for, before the same level comes to release more.
+        """Lower the level before the same level comes to release more.
 
-        It does so when the bold allowance rises, and when power turns cheap and idle batteries all start.
+        A higher bold allowance may add only `spare_kw`. When power turns cheap the draw says nothing of the
+        room, since batteries may have been carrying the load, so charging starts from the firm allowance.
         """
-        slot, lag_s, spare_kw = _slot(now_s), self.responses.allowed_s + PERIOD_S, max(spare_kw, 0.0)
+        slot, spare_kw = _slot(now_s), max(spare_kw, 0.0)
         if (span_kw := float(terms.span_kw[slot])) > self._span_kw:
             most = (max(regulator.level, 0.0) * self._span_kw + spare_kw) / span_kw
             if (most := max(most, terms.firm_level(slot))) < regulator.level:
                 regulator.hold(most, now_s + PERIOD_S)
         next_s = (now_s // INTERVAL_S + 1) * INTERVAL_S
-        if next_s - now_s <= lag_s and self._price_falls[coming := _slot(next_s)]:
-            most = spare_kw / max(float(terms.span_kw[coming]), 1.0)
-            regulator.hold(max(most, terms.firm_level(coming)), next_s + lag_s)
+        if next_s - now_s <= 2 * PERIOD_S and self._price_falls[coming := _slot(next_s)]:
+            regulator.hold(terms.firm_level(coming), next_s + self.responses.allowed_s)
 
     def _count(self, guard: MeterGuard) -> None:
         """Add a reading to its interval's mean. It stands for the time since the last one counted."""
