@@ -83,7 +83,7 @@ def _read(path: Path) -> list[PriceRow]:
     for row in tables.read_rows(path, ("time", *COLUMNS)):
         tables.only_tariff(row, tariff_ids)
         if (interval := row.get("time", tables.interval)) in rows:
-            raise row.bad("time", f"row {rows[interval].row} already has this time")
+            raise row.bad("time", f"{row.cells['time']} comes twice, here and in row {rows[interval].row}")
         rows[interval] = PriceRow(interval, row.number, *(row.get(key, tables.finite) for key in COLUMNS))
     if not rows:
         raise UserError(f"{path} holds no prices")

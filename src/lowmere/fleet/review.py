@@ -9,21 +9,15 @@ from difflib import get_close_matches
 from pathlib import Path
 
 from lowmere.fleet import tables
-from lowmere.fleet.rosters import read_rosters
+from lowmere.fleet.rosters import FEEDER_COLUMNS, LIMIT_COLUMNS, METER_COLUMNS, SITE_COLUMNS, read_rosters
 from lowmere.fleet.tables import BadInput, read_header, read_rows
 from lowmere.grid.feeder import Feeder
 from lowmere.grid.plausibility import Doubt, cap_doubts, site_doubts, temporary_cap_doubts
 from lowmere.tariff_checks import COLUMNS, USUAL_PRICE, PriceRow, TariffProblem, find_swap
 
 # Every column that the formats name, whether or not it is used yet.
-KNOWN_FEEDER_COLUMNS = (
-    *("feeder_id", "cap_kw", "metered", "meters", "response_s"),
-    *("firm_cap_kw", "uninstalled_peak_kw"),
-)
-KNOWN_SITE_COLUMNS = (
-    *("site_id", "feeder_id", "share_kw", "battery_kwh", "battery_kw", "efficiency", "wear_per_kwh"),
-    *("import_kw", "export_kw", "backup_kwh", "installed", "tariff_id"),
-)
+KNOWN_FEEDER_COLUMNS = (*FEEDER_COLUMNS, *METER_COLUMNS, "firm_cap_kw", "uninstalled_peak_kw")
+KNOWN_SITE_COLUMNS = (*SITE_COLUMNS, *LIMIT_COLUMNS, "installed", "tariff_id")
 KNOWN_TARIFF_COLUMNS = ("time", *COLUMNS, "usual_price", "currency", "tariff_id")
 KNOWN_CAP_COLUMNS = ("feeder_id", "start", "end", "cap_kw", "announced")
 

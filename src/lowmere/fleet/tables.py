@@ -143,7 +143,7 @@ def unix_s(text: str) -> float:
 def interval(text: str) -> int:
     whole, rest = divmod(unix_s(text), INTERVAL_S)
     if rest:
-        raise ValueError(f"{text} is not the start of a 15-minute interval")
+        raise ValueError(f"{text} is not the start of a quarter of an hour")
     return int(whole)
 
 
