@@ -94,3 +94,12 @@ sound, and where farms had to be on firm, also with none. "On firm" now includes
 | a silent meter in `cluster/test_live_loop.py`, `test_planted_live_bugs.py`, `test_wall_clock.py`; silent and stuck in random faults | the one meter | both, with the same assertions |
 | `deployment/test_signal.py` | one meter | the same, with `meters` = 1 |
 | `report/test_measured.py` | some cycling, with no fault | a meter now stops in every other round, since without the old rules that day has no cycling |
+
+## A battery that stops by itself
+
+`tests/farm/test_doubts.py::test_a_battery_that_stops_by_itself_raises_no_alarm` stopped a battery at 10% charge for five minutes, under a late figure, and
+required no trouble at all. Such a battery must now be reported. The fault, its timing and the check of the setpoint are the same. The only trouble allowed
+is `setpoint`, which must be there at the end, so the meter is still never doubted. That a full or empty battery raises nothing is in
+`tests/live_loop/test_slow_batteries.py`. This change has not yet been checked independently.
+
+`tests/meter/test_wall_clock.py` again removes its 300 kW at once, as it did before 54369bd.

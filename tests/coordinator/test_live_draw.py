@@ -208,3 +208,13 @@ async def test_the_record_goes_when_the_meter_does(station):
     machine.live.tick(station.scene.clock.now_s())
     await station.record()
     assert await station.live() is None
+
+
+async def test_slow_batteries_are_a_notice_and_what_the_signal_allows_for_them_is_shown(station):
+    for site in ROSTER.sites:
+        station.scene.owner.machine.live.responses.report(site.site_id, 35)
+    await station.run(10, main=0.5, second=0.5)
+    notices = (await station.scene.monitor.health()).notices
+    assert any("batteries take up to 35 s to answer" in each.text for each in notices)
+    assert "batteries: allowed 35 s" in await station.status()
+    assert (await station.gauges())["response_seconds"] == 35

@@ -1,6 +1,7 @@
 """A real farm's meter and battery die, and the operator of real replicas is told."""
 
 import contextlib
+import re
 import time
 from importlib.metadata import version
 
@@ -52,7 +53,7 @@ def test_a_dead_meter_reaches_the_operator_and_outlives_the_owner_and_the_farm(t
         assert 'lowmere_feeder_farms_by_fault{fault="meter",feeder="feeder"} 1.0' in metrics
         assert f'lowmere_feeder_farms_by_software{{feeder="feeder",software="{ours}"}} 1.0' in metrics
         sent = coop.run("farm", "status", config, "--sent").stdout
-        assert f"bytes: (software {ours}, faults (meter))" in sent
+        assert re.search(rf"bytes: \(software {re.escape(ours)}, faults \(meter\), response_s \w+\)", sent)
 
         farm.kill()
         owner = status(coop)[1]["feeders"][0]["owner"]
