@@ -24,6 +24,12 @@ async def test_batteries_that_answer_30_s_late_do_not_make_the_feeder_swing(tmp_
     assert not any(farm.program.loop.troubles for farm in plant.farms.values())
 
 
+@pytest.mark.parametrize(("delays_s", "response_s"), [([30] * FARMS, 60), ([15] * 8 + [40] * 2, 5)])
+async def test_batteries_that_are_faster_than_is_allowed_for_do_not_either(tmp_path, delays_s, response_s):
+    draws = await (await Plant.start(tmp_path, delays_s, response_s)).run(900)
+    assert draws.mean() <= 1 and draws[300:].mean() > 0.9 and draws[300:].std() < 0.05
+
+
 @pytest.mark.parametrize(
     "lie", [lambda true_s: true_s, lambda _: 60, lambda _: None], ids=["none", "slow", "unknown"]
 )

@@ -8,7 +8,8 @@ asks their batteries to take on that part of their load. The cap applies to an i
     effect <- effect + gain * (target - draw - what earlier levels have yet to change)
 
 where `effect` is the level in kW: times the bold allowance's charging above 0, and DISCHARGE * cap below.
-Taking off what is still on its way (a Smith predictor) keeps the loop stable with slow batteries.
+Taking off what is still on its way (a Smith predictor) keeps the loop stable with slow batteries. Only a
+bound on their delay is known, so of all the delays up to that, the one that asks for the least change counts.
 """
 
 import math
@@ -85,17 +86,28 @@ class Regulator:
         self._last_kw, most = draw_kw, self.level if draw_kw > cap_kw or now_s <= self._held_until_s else 1.0
         while len(self._sent) > 1 and self._sent[1][0] <= measured_s - MAX_RESPONSE_S:
             self._sent.popleft()
-        seen = self._sent[0][1]
-        for sent_s, level in self._sent:
-            seen = level if sent_s <= measured_s - self.response_s else seen
-        effect_kw, seen_kw = (each * (up_kw if each > 0 else down_kw) for each in (self.level, seen))
+        levels = self.level, *self._levels_shown(measured_s)
+        effect_kw, *shown_kw = (each * (up_kw if each > 0 else down_kw) for each in levels)
+        seen_kw = shown_kw[0]
+        # The draw may show any of those levels. Move only as far as is right whichever it shows.
+        least_kw, most_kw = (each + target_kw - draw_kw for each in (min(shown_kw), max(shown_kw)))
         gain = GAIN_OVER_CAP if draw_kw > cap_kw else GAIN
-        effect_kw += gain * (target_kw - draw_kw - (effect_kw - seen_kw))
+        effect_kw += gain * (min(max(effect_kw, least_kw), most_kw) - effect_kw)
         if self._cuts_have_failed(now_s, draw_kw - cap_kw, lag_s):
             effect_kw = min(effect_kw, min(seen_kw, 0.0) + min(target_kw - draw_kw, 0.0))
         self.level = min(effect_kw / up_kw if effect_kw > 0 else max(effect_kw / down_kw, -1.0), most)
         self._sent.append((now_s, self.level))
         return self.level
+
+    def _levels_shown(self, measured_s: float) -> list[float]:
+        """The levels that a reading may show, oldest first: batteries take from PERIOD_S to `response_s`."""
+        shown: list[float] = []
+        for sent_s, level in self._sent:
+            if sent_s <= measured_s - self.response_s:
+                shown = [level]
+            elif sent_s <= measured_s - PERIOD_S or not shown:
+                shown.append(level)
+        return shown
 
     def _cuts_have_failed(self, now_s: float, over_kw: float, lag_s: float) -> bool:
         """Whether the feeder has stayed well over its cap through a cut, as when nobody was charging."""
