@@ -103,3 +103,10 @@ is `setpoint`, which must be there at the end, so the meter is still never doubt
 `tests/live_loop/test_slow_batteries.py`. This change has not yet been checked independently.
 
 `tests/meter/test_wall_clock.py` again removes its 300 kW at once, as it did before 54369bd.
+
+## The hold after a stolen replica
+
+`test_nothing_that_it_told_a_farm_outlasts_its_revocation` compares a misled farm's limits with an honest one's. After `--stolen` every farm's allowance is now closed,
+which would make that comparison weaker. So the test makes it as before, then confirms the caps and rosters, and makes it again. Its faults, timing and fleet are unchanged.
+
+`test_clock_jump.py` and `test_failing_feeder.py` start the signer beside the worker, which no longer runs it. Nothing else in them changed.

@@ -79,6 +79,7 @@ class AlarmKind(StrEnum):
     ROUNDS_SKIPPED = "rounds_skipped", NOTICE
 
     # Replicas
+    CHARGING_HELD = "charging_held", ALARM
     REPLICA_NOT_VOTING = "replica_not_voting", ALARM
     REPLICA_HAS_NO_WORKER = "replica_has_no_worker", ALARM
     REPLICA_NOT_SIGNING = "replica_not_signing", ALARM

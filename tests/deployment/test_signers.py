@@ -53,6 +53,16 @@ def hung(process: psutil.Process):
             process.resume()
 
 
+def make_unwritable(coop: Coop, number: int) -> Path:
+    """Puts a folder in the place of the file in which a replica records what it has signed."""
+    record = Path(read_replica_config(coop.configs[number]).member.data_dir, "signed.json")
+    while not record.is_dir():
+        record.unlink()
+        with contextlib.suppress(FileExistsError):
+            record.mkdir()
+    return record
+
+
 def stop(coop: Coop, number: int) -> None:
     coop.replicas[number].terminate()
     coop.replicas[number].wait()
@@ -79,11 +89,7 @@ def test_a_replica_that_cant_write_what_it_signs_is_named_and_an_unsigned_round_
         watch.all_pass(0)
         coop.ask("replicas", "list", "--wait=120")
         assert [each["is_signing"] for each in status(coop)["replicas"]] == [True] * 3
-        record = Path(read_replica_config(coop.configs[1]).member.data_dir, "signed.json")
-        while not record.is_dir():
-            record.unlink()
-            with contextlib.suppress(FileExistsError):
-                record.mkdir()
+        record = make_unwritable(coop, 1)
         watch.all_pass(coop.settings.round_at(time.time()))
         (alarm,) = eventually(lambda: alarms(coop, "replica_not_signing"))
         assert alarm.startswith("replica-1:") and status(coop)["running"]

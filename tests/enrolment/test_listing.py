@@ -124,6 +124,48 @@ def test_a_changed_connection_or_backup_waits_for_an_outcome_too(change):
     assert world.farms[ONE].dispatch(world.moment, FIRST, Reading(20, 0, 0)).battery_kw == 0
 
 
+def installed(world: World, **figures: float) -> Site:
+    """As when the installer edits farm.toml, and restarts the controller."""
+    world.sites[ONE] = replace(world.sites[ONE], **figures)
+    world.farms[ONE] = world.boot(ONE)
+    return world.sites[ONE]
+
+
+def draw_kw(world: World) -> float:
+    interval = FIRST + 4 * (world.round - 1)
+    return 20 + world.farms[ONE].dispatch(world.moment, interval, Reading(20, 0, 0)).battery_kw
+
+
+def test_a_listing_lifts_no_fuse_limit_and_the_farm_stays_in_the_sum():
+    world = World(import_kw=48, export_kw=10)
+    listed = world.sites[ONE]
+    installed(world, import_kw=24, backup_kwh=30)
+    world.tell(ONE, Listing(listed, 0, 1))
+    for round in 1, 2, 3:
+        evidence = world.play(round)
+        assert ONE in evidence.checked and not evidence.named
+    assert draw_kw(world) == pytest.approx(24)
+    assert (world.boot(ONE).site.import_kw, world.boot(ONE).site.backup_kwh) == (24, 30)
+
+    outcome = world.farms[ONE]._saved.outcome
+    installed(world, import_kw=48)
+    world.tell(ONE, outcome)
+    assert not world.farms[ONE].rebooted and draw_kw(world) == 20  # It was checked with the lower.
+    world.play(4)
+    assert draw_kw(world) > 24
+
+
+@pytest.mark.parametrize(
+    ("battery_kwh", "backup_kwh", "kept_kwh"), [(100, 0, 30), (100, 40, 40), (200, 30, 60), (20, 0, 20)]
+)
+def test_a_listing_takes_nothing_from_the_installed_backup(battery_kwh, backup_kwh, kept_kwh):
+    world = World()
+    site = installed(world, backup_kwh=30, battery=Battery(100, 50, 0.95, 0))
+    battery = replace(site.battery, kwh=battery_kwh)
+    world.tell(ONE, Listing(replace(site, battery=battery, backup_kwh=backup_kwh), 0, 1))
+    assert world.farms[ONE].site.backup_kwh == kept_kwh
+
+
 async def test_a_new_battery_gets_a_new_driver():
     class Half:
         def __init__(self, site):

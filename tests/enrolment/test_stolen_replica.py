@@ -86,7 +86,7 @@ def steal(coop, name):
 
 
 async def revoke(coop, name):
-    """Replaces the replica at its old address, and waits for the new one."""
+    """Replaces the replica at its old address, and waits for the new one. Charging is then on hold."""
 
     def replace_it():
         coop.replicas[name].terminate()
@@ -96,6 +96,13 @@ async def revoke(coop, name):
         coop.ask("replicas", "list", "--wait=120")
 
     await asyncio.to_thread(replace_it)
+
+
+async def confirm(coop, controllers):
+    """Ends the hold, under which every farm's allowance is closed, and so the same."""
+    review = await asyncio.to_thread(coop.ask, "replicas", "confirm")
+    await asyncio.to_thread(coop.ask, "replicas", "confirm", "--digest", review["digest"])
+    await coop.until(lambda: not any(each.machine.is_charging_held for each in controllers))
 
 
 def send_to(thief, controller):
@@ -215,6 +222,8 @@ async def test_nothing_that_it_told_a_farm_outlasts_its_revocation(coop, monkeyp
                 await asyncio.sleep(2)
                 assert victims[0].link.owner == thief.address and victims[0].machine.is_sent_to_share
                 await revoke(coop, "r1")
+                await is_as_if_untouched(coop, victims, honest, farms)
+                await confirm(coop, [*victims, *honest])
                 await is_as_if_untouched(coop, victims, honest, farms)
 
             # It was cut off all the while, and meets the thief again before any other.

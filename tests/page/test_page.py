@@ -17,6 +17,7 @@ from tests.deployment.control_system import posting_readings
 from tests.deployment.coop import FEEDER, SITES, Coop, eventually, running_coop
 from tests.deployment.farms import running_farms, spoiling
 from tests.deployment.test_monitoring import get, status
+from tests.deployment.test_signers import make_unwritable
 
 pytestmark = pytest.mark.cluster
 
@@ -208,3 +209,13 @@ def test_a_new_coop_raises_nothing_before_or_after_its_farms_start(page, tmp_pat
             coop.ask("pause")
             expect(page.locator("#notices")).to_contain_text("publishing is paused")
             expect(page.locator("#problems")).to_be_hidden()
+
+
+def test_the_page_names_a_replica_that_cant_sign_and_calls_no_unsigned_round_published(page, tmp_path):
+    with running_coop(tmp_path) as coop, running_farms(coop):
+        log_in(page, coop, coop.token)
+        expect(page.locator("#safety")).to_contain_text("was published")
+        make_unwritable(coop, 0)
+        expect(page.locator("#replicas")).to_contain_text("not signing")
+        expect(page.locator("#safety")).to_contain_text("too few replicas sign")
+        expect(page.locator("#safety")).to_contain_text("was left unsigned")

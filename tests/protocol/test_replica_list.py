@@ -7,13 +7,15 @@ import pytest
 from msgspec.structs import replace
 
 from lowmere.protocol.codec import Malformed, decode
+from lowmere.protocol.farm import Reading
 from lowmere.protocol.messages import Ack, FallBack, Held, Listing, Pong, Signal, Signed
 from lowmere.protocol.outcome import Outcome, sign
 from lowmere.protocol.publisher import signed_alone
 from lowmere.protocol.records import Opened
+from lowmere.protocol.replica_list import UNTIL_CONFIRMED, sign_list
 from lowmere.protocol.signal import sign_signal
 from tests.protocol.replicas import credentials
-from tests.protocol.world import REPLICA, SIGNING, World, of_type
+from tests.protocol.world import FIRST, REPLICA, SETTINGS, SIGNING, World, of_type
 
 ONE = "farm-00"
 A, B, THIEF = credentials(SIGNING, "abc")
@@ -128,3 +130,24 @@ def test_an_owner_takes_no_version_from_an_outcome_with_a_false_start():
     world.owner.received(world.now, ONE, Held(5, sign(false, A.key, THIEF.key)))
     evidence = world.play()
     assert (evidence.base_version, evidence.version) == (1, 5)
+
+
+def test_after_a_theft_a_farm_charges_only_under_a_round_that_follows_the_confirmation():
+    def charges() -> bool:
+        interval = FIRST + 4 * (world.round - 1)
+        return world.farms[ONE].dispatch(world.moment, interval, Reading(20, 0, 0)).battery_kw > 0
+
+    def tell_list(number: int, charge_from_s: float) -> None:
+        world.tell(ONE, sign_list(replace(A.replicas, number=number, charge_from_s=charge_from_s), SIGNING))
+
+    world = signed_world()
+    assert charges()
+    tell_list(2, UNTIL_CONFIRMED)
+    assert not charges()
+    world.tell(ONE, A.replica_list)
+    world.farms[ONE] = world.boot(ONE)
+    assert ONE in world.play(2).checked and not charges()
+    tell_list(3, SETTINGS.start_of(3))
+    assert not charges()  # Round 2 may have had a thief's cap.
+    world.play(3)
+    assert charges()

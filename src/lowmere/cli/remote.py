@@ -3,6 +3,7 @@
 import contextlib
 import http.client
 import ssl
+from collections.abc import Collection
 from pathlib import Path
 from typing import Annotated, Any, TypeVar
 from urllib.parse import quote, urlsplit
@@ -24,10 +25,20 @@ ANSWER_S = 40.0  # A replica that has lost power closes nothing.
 WHOLE_STORE_S = 600.0  # for a backup or a restore
 
 
-def ask(config: Path, method: str, path: str, body: object = None, *, into: type[T], shun: str = "") -> T:
+def ask(
+    config: Path,
+    method: str,
+    path: str,
+    body: object = None,
+    *,
+    into: type[T],
+    shun: str = "",
+    listed: Collection[bytes] | None = None,
+) -> T:
     """`into=bytes` gives the answer as it came. A body of bytes is sent as it is, and any other as JSON.
 
-    The replica called `shun` is not asked, and is not shown the token.
+    The replica called `shun` is not asked, and is not shown the token. Nor, given the TLS keys that are
+    `listed`, is any replica whose keys were revoked.
     """
     from lowmere.coop.operator import read_operator_config
 
@@ -44,6 +55,8 @@ def ask(config: Path, method: str, path: str, body: object = None, *, into: type
             with contextlib.closing(_connect(url, tls)) as connection:
                 if shun and _name_of(connection) == shun:
                     raise ConnectionError(f"that is {shun} itself")
+                if listed is not None and _is_revoked(connection, listed):
+                    raise ConnectionError("its keys are not in the replica list")
                 # A paused replica accepts connections, and one without a quorum can't say what it stored.
                 if method != "GET" and not _has_quorum(connection, headers):
                     raise ConnectionError("it has no quorum")
@@ -91,6 +104,21 @@ def _name_of(connection: http.client.HTTPConnection) -> str:
     connection.connect()
     certificate = connection.sock.getpeercert() if isinstance(connection.sock, ssl.SSLSocket) else None
     return common_name(certificate) if certificate else ""
+
+
+def _is_revoked(connection: http.client.HTTPConnection, listed: Collection[bytes]) -> bool:
+    """Whether it shows a replica's certificate for an unlisted key. An API may have one from elsewhere."""
+    from cryptography import x509
+
+    from lowmere.trust.authority import REPLICA_AUTHORITY, fingerprint
+
+    if not connection.sock:
+        connection.connect()
+    if not isinstance(connection.sock, ssl.SSLSocket):
+        return False
+    certificate = x509.load_der_x509_certificate(connection.sock.getpeercert(binary_form=True) or b"")
+    is_a_replicas = REPLICA_AUTHORITY in certificate.issuer.rfc4514_string()
+    return is_a_replicas and fingerprint(certificate.public_key()) not in listed
 
 
 def _has_quorum(connection: http.client.HTTPConnection, headers: dict[str, str]) -> bool:

@@ -8,6 +8,7 @@ import msgspec
 import typer
 
 from lowmere.cli.remote import OPERATOR_TOML, Json, OperatorToml, ask, segment, show
+from lowmere.cli.review_text import review_text
 from lowmere.errors import Unavailable, UserError
 
 if TYPE_CHECKING:
@@ -21,6 +22,12 @@ replicas = typer.Typer(
 
 PATH = "/api/v1/replicas"
 Workers = Annotated[int, typer.Option(min=1, max=64, help="On this replica.")]
+Stolen = Annotated[
+    bool,
+    typer.Option(
+        "--stolen", help="Even if it still answers. No farm charges until `lowmere replicas confirm`."
+    ),
+]
 NOT_RECORDED = "The cluster has no quorum or can't be reached, so this is missing from `lowmere changes`."
 
 
@@ -86,7 +93,7 @@ def replace(
         str, typer.Argument(metavar="NAME[=HOST[:PORT]]", help="Without a host, it stays put.")
     ],
     workers: Workers = 1,
-    stolen: Annotated[bool, typer.Option("--stolen", help="Even if something still answers as it.")] = False,
+    stolen: Stolen = False,
     config: OperatorToml = OPERATOR_TOML,
     json: Json = False,
 ) -> None:
@@ -99,7 +106,7 @@ def replace(
     peers = _peers(listed)
     old = server_of(_named(name, peers), workers)
     server = Server.parse(replica, workers) if "=" in replica else old
-    signed = coop.lists.draft(name, since := coop.lists.take_number())
+    signed = coop.lists.draft(name, since := coop.lists.take_number(), is_stolen=stolen)
     try:
         note = _post(config, f"/replacements?stolen={stolen}", server.peer(), signed)
     except Unavailable:
@@ -112,22 +119,76 @@ def replace(
     coop.adopt(signed)
     folder = coop.write_folder(server, list(peers.values()), since)
     coop.point_at(server, instead_of=old)
-    _say(f"{note} Copy {folder} to {server.host} and start it there.", [folder], json)
+    held = (
+        " Once it runs, no farm charges until `lowmere replicas confirm`."
+        if stolen and note == NOT_RECORDED
+        else ""
+    )
+    _say(f"{note} Copy {folder} to {server.host} and start it there.{held}", [folder], json)
     raise typer.Exit(int(note == NOT_RECORDED))
 
 
 @replicas.command()
-def remove(name: str, config: OperatorToml = OPERATOR_TOML, json: Json = False) -> None:
+def remove(
+    name: str, stolen: Stolen = False, config: OperatorToml = OPERATOR_TOML, json: Json = False
+) -> None:
     """Take a replica out of the cluster, running or not, and revoke its keys."""
     from lowmere.coop.replicas import CoopFolder, server_of
 
     coop = CoopFolder(config)
     peer = _named(name, _peers(_catch_up(coop, config, shun=name)))
-    signed = coop.lists.draft(name, None)
-    note = _post(config, "/removals", peer, signed)
+    signed = coop.lists.draft(name, None, is_stolen=stolen)
+    note = _post(config, f"/removals?stolen={stolen}", peer, signed)
     coop.adopt(signed)
     coop.retire(name)
     coop.point_at(None, instead_of=server_of(peer, 1))
+    _say(note, [], json)
+
+
+@replicas.command()
+def confirm(
+    digest: Annotated[
+        str, typer.Option(help="Of caps and rosters that you have already reviewed; it then asks nothing.")
+    ] = "",
+    config: OperatorToml = OPERATOR_TOML,
+    json: Json = False,
+) -> None:
+    """After a theft: show the caps and rosters, and if you confirm them, let farms charge again.
+
+    With --json and no --digest, it only shows them.
+    """
+    from lowmere.coop.replicas import CoopFolder
+    from lowmere.trust.kept_list import list_as_text, list_from_text
+
+    coop, path = CoopFolder(config), f"{PATH}/confirmation"
+
+    def ask_listed(method: str, path: str, body: object = None) -> dict[str, Any]:
+        """The thief must neither show the review nor be handed the list that ends the hold."""
+        keys = {each.tls_key for each in coop.lists.kept.replicas.replicas}
+        return ask(
+            config, method, path, body, into=dict[str, Any], listed=keys or None
+        )  # None: no list is kept yet
+
+    coop.adopt(list_from_text(ask_listed("GET", PATH)["replica_list"]))
+    review = ask_listed("GET", path)
+    if not review["is_due"]:
+        raise UserError("charging is not on hold, so there is nothing to confirm")
+    if not digest:
+        show(review, json, review_text(review))
+        if json:
+            return
+        typer.confirm("Does all of this agree with your own records?", abort=True)
+        digest = review["digest"]
+        review = ask_listed("GET", path)  # Rounds may have passed meanwhile.
+    if digest != review["digest"]:  # Before a list is signed, since whoever has that can end the hold.
+        raise UserError(
+            f"the digest is {digest}, but the caps and rosters now have {review['digest']}; "
+            "they have changed, so review them again"
+        )
+    signed = coop.lists.confirmation(review["charge_from_s"])
+    body = {"digest": digest, "replica_list": list_as_text(signed)}
+    note = ask_listed("POST", path, body)["message"]
+    coop.adopt(signed)
     _say(note, [], json)
 
 

@@ -6,7 +6,7 @@ from lowmere.coop.keys import CoopKeys
 from lowmere.errors import UserError
 from lowmere.files import write_atomically
 from lowmere.protocol.messages import SignedReplicaList
-from lowmere.protocol.replica_list import ListedReplica, ReplicaList, sign_list
+from lowmere.protocol.replica_list import UNTIL_CONFIRMED, ListedReplica, ReplicaList, sign_list
 from lowmere.secagg.cards import public_key
 from lowmere.trust.kept_list import KeptList
 
@@ -31,9 +31,18 @@ class ListIssuer:
             raise UserError(f"{self._counter}: {error}") from None
         return number
 
-    def draft(self, name: str, since: int | None) -> SignedReplicaList:
-        """The next list: with the keys of number `since` for `name`, or without `name`."""
+    def draft(self, name: str, since: int | None, *, is_stolen: bool = False) -> SignedReplicaList:
+        """The next list: with the keys of number `since` for `name`, or without `name`.
+
+        After a theft it holds all charging, and so does each later list, until `confirmation`.
+        """
         entries = [each for each in self.kept.replicas.replicas if each.name != name]
         entries += [self._keys.of_replica(name, since).listed] if since else []
         entries.sort(key=lambda each: each.name)
-        return sign_list(ReplicaList(self.take_number(), tuple(entries)), self._keys.signing)
+        charge_from_s = UNTIL_CONFIRMED if is_stolen else self.kept.replicas.charge_from_s
+        return sign_list(ReplicaList(self.take_number(), tuple(entries), charge_from_s), self._keys.signing)
+
+    def confirmation(self, charge_from_s: float) -> SignedReplicaList:
+        """The next list: the same replicas, and farms may charge again from the round that starts then."""
+        listed = ReplicaList(self.take_number(), self.kept.replicas.replicas, charge_from_s)
+        return sign_list(listed, self._keys.signing)

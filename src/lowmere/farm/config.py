@@ -39,7 +39,7 @@ class FarmConfig(Struct, frozen=True, forbid_unknown_fields=True):
     replica_list: Annotated[str, Meta(pattern=r"^([0-9a-f]{2})+\Z")]
     epoch_s: float  # when round 1 started
     round_s: Seconds
-    site: Site  # as it joined; a later listing is kept in data_dir, and overrides this within limits
+    site: Site  # as installed. A listing overrides this, but can't raise `import_kw` or lower `backup_kwh`.
     tls: TlsFiles
     least_noise_kw: Amount = 0.0  # from its token: it takes no part in a sum with less
     patience_s: Seconds = 5.0  # until the coordinator says otherwise

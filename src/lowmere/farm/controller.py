@@ -122,7 +122,7 @@ class Controller:
         self._kept.refresh()
         self.is_asked_to_rotate = False  # An owner that wants it asks again.
         machine = self.machine
-        return Hello(self.card, machine.rebooted, lost, machine.site, time.time(), self._key_changes)
+        return Hello(self.card, machine.rebooted, lost, machine.listed, time.time(), self._key_changes)
 
     def hear(self, message: ToFarm) -> FromFarm | None:
         """Raises ConnectionResetError once a wrong clock is right, so the owner repeats what was missed."""

@@ -154,6 +154,17 @@ class Program:
         link, machine, troubles = self.controller.link, self.controller.machine, self._faults()
         if not link.owner:
             troubles["link"] = link.trouble or "not connected yet"
+        if machine.is_charging_held:
+            troubles["charging"] = (
+                "one of the co-op's replicas was stolen, so it charges nothing until a round has followed "
+                "the operator's confirmation of the caps and rosters"
+            )
+        if (listed := machine.listed) != machine.site:
+            troubles["listing"] = (
+                f"the co-op lists import_kw {listed.import_kw:g} and backup_kwh {listed.backup_kwh:g}, but "
+                f"it keeps to {machine.site.import_kw:g} and {machine.site.backup_kwh:g}, by farm.toml; if "
+                "the listing is right, put it in farm.toml and restart the controller"
+            )
         if (known := machine.history.metered_slots(self._interval())) < DAY:
             troubles["history"] = (
                 f"the last week has readings for {known} of the day's {DAY} quarter-hours, so the plan is "

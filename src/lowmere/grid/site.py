@@ -36,6 +36,20 @@ class Site(msgspec.Struct, frozen=True):
         return max(self.battery.kwh - self.backup_kwh, 0.0)
 
 
+def stricter_of(listed: Site, installed: Site) -> Site:
+    """The listed site, with the lower of the two connections and the higher of the two backups (P8).
+
+    Drivers turn a percentage into kWh by the listed battery. So if that is the larger, the installed backup
+    grows with it, and stays the same part of the real battery.
+    """
+    growth = max(listed.battery.kwh / installed.battery.kwh, 1.0) if installed.battery.kwh else 1.0
+    return msgspec.structs.replace(
+        listed,
+        import_kw=min(listed.import_kw, installed.import_kw),
+        backup_kwh=max(listed.backup_kwh, min(growth * installed.backup_kwh, listed.battery.kwh)),
+    )
+
+
 def stored_after(battery: Battery, stored_kwh: float, power_kw: float) -> float:
     """The energy in the battery after one interval at `power_kw` (positive is charging)."""
     if power_kw == 0:

@@ -14,13 +14,14 @@ from msgspec.structs import replace
 
 from lowmere.control.realtime import NO_SIGNAL, StepInputs, step
 from lowmere.control.tracking import Sample, new_states
-from lowmere.grid.arrays import Floats, unpack
+from lowmere.grid.arrays import Floats, pack, unpack
 from lowmere.grid.history import MeterHistory
 from lowmere.grid.outlook import Outlook
-from lowmere.grid.site import DAY, Site, stored_after
+from lowmere.grid.site import DAY, Site, stored_after, stricter_of
 from lowmere.learning.model import Model, ScenarioPlanner
 from lowmere.limits.envelope import SafetyLimits
 from lowmere.limits.safety_limits import share_scale
+from lowmere.limits.scales import CLOSED
 from lowmere.protocol import local
 from lowmere.protocol.codec import Malformed, encode
 from lowmere.protocol.local import ActiveLimits
@@ -80,10 +81,11 @@ class Saved(Struct, frozen=True):
     outcome: Signed | None = None
     outlook: Outlook | None = None
     kept: tuple[int, int, bytes] = (0, 0, b"")  # the last round, attempt and challenge that it answered
-    site: Site | None = None  # the last listing, which overrides the config
+    site: Site | None = None  # the last listing; see `stricter_of` for what it can't override
     refitted_round: int = 0  # the last whose limit may have been made for another battery or connection
     replica_list: SignedReplicaList | None = None  # the highest heard, which overrides the config
     drawn: tuple[int, int, bytes] = (0, 0, b"")  # the last round, attempt and check that it gave a draw for
+    drawn_as: Site | None = None  # the site that that draw was for
 
 
 class Reaction(NamedTuple):
@@ -114,6 +116,11 @@ class Dispatch(NamedTuple):
     cycled_kw: float = 0.0  # the mean power that went both in and out
 
 
+def _is_refitted(was: Site, now: Site) -> bool:
+    """Whether anything but the share differs."""
+    return replace(now, share_kw=was.share_kw) != was
+
+
 class FarmMachine:
     # What it computes from its site, history and model. A test of the protocol alone can replace these.
     _local_update = local.local_update
@@ -122,8 +129,10 @@ class FarmMachine:
 
     def __init__(self, site: Site, identity: Identity, saved: Saved) -> None:
         self._installed = site  # as the installer last confirmed it
-        self.site = site = saved.site or site
-        self.history = MeterHistory.of(site)
+        self._list_as(saved.site or site)
+        if saved.drawn_as and _is_refitted(saved.drawn_as, self.site):  # The installer has changed it.
+            saved = replace(saved, refitted_round=max(saved.refitted_round, saved.drawn[0]))
+        self.history = MeterHistory.of(self.site)
         self.model: Model = ScenarioPlanner()
         self.outcome: Outcome | None = None
         self.discarded = ""  # a saved outcome that it has given up, and why, until that is logged
@@ -137,7 +146,7 @@ class FarmMachine:
         self._new_outlook: Outlook | None = None  # heard since the last `Open`
         self._open_round = 0
         self._held_through = -1  # the last round that the operator wants spent in fallback
-        self._stored_kwh = site.battery.kwh / 2
+        self._stored_kwh = self.site.battery.kwh / 2
         self._heard_uptime_s: float | None = None
         self._verified: Outcome | None = None  # and being saved
         # A retry repeats the first answer exactly: a different one would be more to learn from.
@@ -163,6 +172,13 @@ class FarmMachine:
     @property
     def is_sent_to_share(self) -> bool:
         return self.heard_round <= self._held_through
+
+    @property
+    def is_charging_held(self) -> bool:
+        """Whether a replica was stolen, and it has no outcome from after the operator's confirmation."""
+        if not self.outcome:
+            return self.replicas.holds_charging
+        return self.outcome.start_s + self.outcome.length_s / 2 < self.replicas.charge_from_s
 
     def holds_a_future_outcome(self, moment: Moment) -> bool:
         return self.outcome is not None and self.outcome.round > self._timetable.latest_round(moment.now_s)
@@ -191,6 +207,9 @@ class FarmMachine:
         if limit and self._has_missed_this_round(moment, open_wait_s):
             # The round may have brought a lower cap. The version stays, but within fallback's allowance.
             limit = replace(limit, allowance=limit.fallback_allowance, bold_allowance=b"")
+        if limit and self.is_charging_held:
+            closed = pack(np.full(DAY, CLOSED))
+            limit = replace(limit, allowance=closed, fallback_allowance=closed, bold_allowance=b"")
         return ActiveLimits(self._policy, limit, outlook, self.in_fallback(moment))
 
     def observe(self, interval: int, reading: Reading) -> None:
@@ -330,11 +349,12 @@ class FarmMachine:
         drawn = check.round, check.attempt, hashlib.sha256(encode(check)).digest()
         if (check.round, check.attempt) > answered:
             refuse_if_prying(check, self._timetable, moment.now_s, self._identity.least_noise_kw)
-            refuse_if_outgrown(self.site, self._installed)
+            refuse_if_outgrown(self.listed, self._installed)
             if drawn != self._saved.drawn and drawn[:2] <= self._saved.drawn[:2]:
                 raise Refusal(f"round {check.round}, attempt {check.attempt} is past, or had another check")
             terms = sum_terms(self._identity.card.feeder_id, check)
-            connection = Connection.of(self.site).on_feeder(self._outlook.nominal_cap_kw)
+            # As listed, or a load between the two connections would be clipped, and not reserved for.
+            connection = Connection.of(self.listed).on_feeder(self._outlook.nominal_cap_kw)
             values = self._check_vector(check.candidates, self._outlook, self._stored_kwh, check.attempt)
             levels = self._levels(values, connection, terms)
             masked, seeds = self._keyring.mask(levels, connection, check.keepers, terms)
@@ -342,7 +362,8 @@ class FarmMachine:
         if drawn != self._drawn:  # The draw would fail that check's proof, and get this farm named.
             return Reaction()
         # Saved first, so that a reboot does not renew the round's budget.
-        return Reaction(None if self._saved.drawn == drawn else replace(self._saved, drawn=drawn), self._draw)
+        save = None if self._saved.drawn == drawn else replace(self._saved, drawn=drawn, drawn_as=self.site)
+        return Reaction(save, self._draw)
 
     def _levels(self, values: Floats, connection: Connection, terms: SumTerms) -> Integers:
         """Values are clipped to the connection, so no reading keeps the farm out of the sum."""
@@ -386,10 +407,15 @@ class FarmMachine:
         """It holds at once, and is part of every later save: no outcome is adopted without it."""
         if listing.site.site_id != self.site.site_id:
             raise Malformed(f"the listing is for farm {listing.site.site_id}")
-        if replace(listing.site, share_kw=self.site.share_kw) != self.site:  # The check knew the old figures.
+        if _is_refitted(self.listed, listing.site):  # The check knew the old figures.
             self._saved = replace(self._saved, refitted_round=listing.round)
-        self.site, self._saved = listing.site, replace(self._saved, site=listing.site)
+        self._list_as(listing.site)
+        self._saved = replace(self._saved, site=listing.site)
         return Reaction(self._saved, Noted(listing.edition))
+
+    def _list_as(self, listed: Site) -> None:
+        """`listed` is what the replicas know it by, and `site` what it trains, checks and steers by."""
+        self.listed, self.site = listed, stricter_of(listed, self._installed)
 
     def _take_list(self, moment: Moment, signed: SignedReplicaList) -> Reaction:
         """A newer list holds at once, and is part of every later save."""
@@ -409,7 +435,7 @@ class FarmMachine:
         Until then the farm has no share, since the one that it joined with may have gone to another.
         """
         site, round = replace(self._installed, share_kw=0.0), self._timetable.round_at(moment.now_s)
-        is_refitted = replace(self.site, share_kw=0.0) != site
+        is_refitted = _is_refitted(self.listed, site)
         self._saved = replace(
             self._saved,
             site=site,
@@ -419,7 +445,8 @@ class FarmMachine:
                 self._saved.kept, (max(self._timetable.latest_round(moment.now_s), 0), LAST_ATTEMPT, b"")
             ),
         )
-        self.site, self._outlook, self._open_round, self._update = site, None, 0, None
+        self._list_as(site)
+        self._outlook, self._open_round, self._update = None, 0, None
         self._new_outlook = None
         self.history.assume_as_for(self._installed)  # It may have booted with a false listing.
         self._held_through = min(self._held_through, self.heard_round)  # A true order must not lapse early.

@@ -53,7 +53,7 @@ class Hello(Message, frozen=True):
     card: Card
     rebooted: bool  # It has heard no outcome since it started, so its disk may be old.
     lost: Address | None = None  # the owner that it can no longer reach
-    site: Site | None = None  # the share and battery that it goes by
+    site: Site | None = None  # as it was last listed
     wall_s: float | None = None  # its clock, by which the owner judges its own
     key_changes: Annotated[tuple[KeyChange, ...], Meta(max_length=MAX_KEY_CHANGES)] = ()  # oldest first
 

@@ -5,6 +5,7 @@ the highest list that they have seen, so it can be passed on by anyone.
 """
 
 import contextlib
+import math
 from dataclasses import dataclass
 from functools import cached_property, lru_cache
 from typing import Annotated, Self
@@ -17,6 +18,7 @@ from lowmere.protocol.codec import Malformed, decode, encode
 from lowmere.protocol.messages import Number, SignedReplicaList
 
 _PURPOSE = b"lowmere replica list"
+UNTIL_CONFIRMED = math.inf
 
 Bytes32 = Annotated[bytes, Meta(min_length=32, max_length=32)]
 
@@ -32,6 +34,13 @@ class ListedReplica(Struct, frozen=True, array_like=True):
 class ReplicaList(Struct, frozen=True, array_like=True):
     number: Number  # from 1
     replicas: Annotated[tuple[ListedReplica, ...], Meta(min_length=1)]
+    # No farm charges under the outcome of a round that started earlier, since a thief may have set its caps
+    # or its roster. It is UNTIL_CONFIRMED from a theft until the operator has confirmed those.
+    charge_from_s: float = 0.0
+
+    @property
+    def holds_charging(self) -> bool:
+        return self.charge_from_s == UNTIL_CONFIRMED
 
     @property
     def majority(self) -> int:

@@ -15,6 +15,7 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.hazmat.primitives.asymmetric.types import PublicKeyTypes
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
+REPLICA_AUTHORITY = "Lowmere replica "  # begins the name of each replica's own authority
 AUTHORITY_LIFE = timedelta(days=30 * 365)
 CERTIFICATE_LIFE = timedelta(days=2 * 365)
 CLOCK_SLACK = timedelta(days=1)
@@ -90,7 +91,7 @@ class Authority:
 
 
 def replica_authority_name(name: str, since: int) -> str:
-    return f"Lowmere replica {name} {since}"
+    return f"{REPLICA_AUTHORITY}{name} {since}"
 
 
 def trust_anchor(name: str, compressed_key: bytes) -> x509.Certificate:

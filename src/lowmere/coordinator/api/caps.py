@@ -97,6 +97,11 @@ async def cancel_cap(call: Call, feeder_id: str, id: str) -> Done:
             return Done(f"The cap of {_in_words(cap)} is cancelled. Farms' limits rise with the next round.")
 
 
+def shown_caps(items: list[Item], now: int) -> list[Cap]:
+    """Every stored cap that has not ended by interval `now`."""
+    return [_shown(cap) for cap in _caps_in(items, now)]
+
+
 def _checked(new: NewCap, now_s: float, nominal_kw: float) -> TemporaryCap:
     start_s = max(new.start.timestamp(), now_s) if new.start else now_s
     end_s = new.end.timestamp() if new.end else NO_END * INTERVAL_S

@@ -27,6 +27,10 @@ from lowmere.tariff_checks import USUAL_PRICE
 
 routes = Routes(use_the_clock=True)
 
+NEEDS_THE_INSTALLER = (
+    " The farm uses no higher connection or lower backup than is in its farm.toml, "
+    "so its installer may have to change that too."
+)
 SUM_ERROR_KW = 1e-8  # of adding floats
 Cap = Annotated[float, Meta(gt=0, le=MAX_AMOUNT)]
 Standing = Literal["new", "invited", "joined", "revoked"]
@@ -157,7 +161,9 @@ async def change_farm(call: Call, site_id: str, body: FarmChange, insist: bool =
             held = (
                 f" Its old {held_kw:g} kW stay taken until it confirms, or for 25 hours." if is_held else ""
             )
-            return Done(f"{site_id} is changed.{held}")
+            was = register.sites[site_id]
+            is_looser = site.import_kw > was.import_kw or site.backup_kwh < was.backup_kwh
+            return Done(f"{site_id} is changed.{held}{NEEDS_THE_INSTALLER * is_looser}")
 
 
 @routes.delete("/api/v1/farms/{site_id}", role="operator")

@@ -7,9 +7,10 @@ from msgspec import Struct
 
 from lowmere.coordinator.api.routes import Call, Conflict, Done, NotFound, Routes
 from lowmere.coordinator.api.status import get_status
-from lowmere.coordinator.monitoring.health import ReplicaHealth
+from lowmere.coordinator.monitoring.health import CHARGING_HELD, ReplicaHealth
 from lowmere.errors import UserError
 from lowmere.protocol.codec import Malformed, encode
+from lowmere.protocol.messages import SignedReplicaList
 from lowmere.protocol.replica_list import ReplicaList, verify_list
 from lowmere.store import layout
 from lowmere.store.client import Put, StoreUnavailable
@@ -21,6 +22,7 @@ from lowmere.store.member.status import Link, Status
 from lowmere.trust.kept_list import HEADER, list_from_text
 
 routes = Routes()
+_AS_STOLEN = ", as stolen, and put charging on hold"
 Rule = Callable[[Peer, Lineup, Membership, Mapping[str, Status]], str | None]
 
 
@@ -94,20 +96,26 @@ async def add_replica(call: Call, body: ReplicaChange, no_old_images: bool = Fal
 async def replace_replica(call: Call, body: ReplicaChange, stolen: bool = False) -> Done:
     """Give a replica's name to a new machine, at the same address or another, and revoke its old keys.
 
-    It must have stopped, unless it is `stolen`.
+    It must have stopped, unless it is `stolen`. Then the list must hold all charging.
     """
     peer = body.peer
-    what = f"replaced replica {peer.name}, now at {peer.peer_url}"
+    what = f"replaced replica {peer.name}, now at {peer.peer_url}{_AS_STOLEN * stolen}"
     await _change(call, body, against_replacing, what, is_stolen=stolen)
-    return Done(f"The old keys of {peer.name} are revoked, and the cluster expects it at {peer.peer_url}.")
+    done = f"The old keys of {peer.name} are revoked, and the cluster expects it at {peer.peer_url}."
+    return Done(done + f" {CHARGING_HELD}" * stolen)
 
 
 @routes.post("/api/v1/replicas/removals", role="operator")
-async def remove_replica(call: Call, body: ReplicaChange) -> Done:
-    """Take a replica out of the cluster, running or not, and revoke its keys."""
+async def remove_replica(call: Call, body: ReplicaChange, stolen: bool = False) -> Done:
+    """Take a replica out of the cluster, running or not, and revoke its keys.
+
+    If it is `stolen`, the list must hold all charging.
+    """
     name = body.peer.name
-    lineup = await _change(call, body, against_removing, f"removed replica {name}", is_removal=True)
-    return Done(f"{name} is removed, and its keys are revoked.{_if_even(lineup)}")
+    what = f"removed replica {name}{_AS_STOLEN * stolen}"
+    lineup = await _change(call, body, against_removing, what, is_removal=True, is_stolen=stolen)
+    done = f"{name} is removed, and its keys are revoked.{_if_even(lineup)}"
+    return Done(done + f" {CHARGING_HELD}" * stolen)
 
 
 @routes.post("/api/v1/replicas/{name}/renewals", role="operator")
@@ -125,6 +133,15 @@ def _if_even(lineup: Lineup) -> str:
     return "" if count % 2 else f" {count} replicas ride out no more than {count - 1} do, so add another."
 
 
+def offered_list(call: Call, text: str) -> tuple[SignedReplicaList, ReplicaList]:
+    """The replica list in a request. Raises UserError unless the cluster key signed it."""
+    try:
+        signed = list_from_text(text)
+        return signed, verify_list(signed, bytes.fromhex(call.config.cluster_key))
+    except Malformed as error:
+        raise UserError(f"`replica_list`: {error}") from None
+
+
 async def _change(
     call: Call,
     body: ReplicaChange,
@@ -136,11 +153,9 @@ async def _change(
 ) -> Lineup:
     """Store the next lineup and the next replica list together."""
     member, peer, kept = call.config.member, body.peer, call.config.kept_list()
-    try:
-        signed = list_from_text(body.replica_list)
-        listed = verify_list(signed, bytes.fromhex(call.config.cluster_key))
-    except Malformed as error:
-        raise UserError(f"`replica_list`: {error}") from None
+    signed, listed = offered_list(call, body.replica_list)
+    if is_stolen and not listed.holds_charging:
+        raise UserError("`replica_list` lets farms charge, but after a theft it must hold all charging")
     key = next((each.tls_key for each in listed.replicas if each.name == peer.name), None)
     while True:
         membership = await Admin(call.client, read_lineup(member)).membership()
@@ -148,7 +163,7 @@ async def _change(
         assert lineup
         is_newcomer = not lineup.named(peer.name)
         found = await _survey(member, [*lineup.peers, peer] if is_newcomer else lineup.peers, key)
-        if is_stolen:
+        if is_stolen and not is_removal:
             found.pop(peer.name, None)
         if objection := rule(peer, lineup, membership, found):
             raise Conflict(objection)
@@ -163,9 +178,12 @@ async def _change(
 
 
 def _check_follows(listed: ReplicaList, last: ReplicaList, lineup: Lineup, name: str) -> None:
-    """The list must be of the next lineup, with new keys for `name` and no keys that were revoked."""
+    """The list must be of the next lineup, with new keys for `name` and no keys that were revoked.
+
+    Only a confirmation may end a hold on charging.
+    """
     since = {each.name: each.since for each in listed.replicas}
-    is_behind = any(
+    is_behind = listed.charge_from_s < last.charge_from_s or any(
         since[each.name] < each.since + (each.name == name) for each in last.replicas if each.name in since
     )
     if listed.number <= last.number or is_behind or since.keys() != {peer.name for peer in lineup.peers}:

@@ -27,6 +27,11 @@ NO_QUORUM = Alarm(
     "The store has no quorum, so no rounds run and farms fall back. See what each replica says.",
 )
 
+CHARGING_HELD = (
+    "A replica was stolen, so no farm charges until you confirm the caps and rosters: "
+    "`lowmere replicas confirm`."
+)
+
 
 class ReplicaHealth(Struct, frozen=True):
     name: str
@@ -123,6 +128,7 @@ class Health(Struct, frozen=True):
     round: int = 0  # that `now_s` is in
     round_s: float = 0.0
     tariff_until_s: float | None = None  # Prices run from now until then with no gap.
+    is_charging_held: bool = False  # since a replica was stolen, until the operator confirms
     alarms: tuple[Alarm, ...] = ()  # which page someone; the gravest come first
     notices: tuple[Alarm, ...] = ()  # which can wait for office hours
     problems: tuple[str, ...] = ()  # the alarms' texts
@@ -164,6 +170,8 @@ def with_alarms(health: Health, found: Iterable[Alarm]) -> Health:
 def find_alarms(health: Health, gap: Gap) -> Iterator[Alarm]:
     """The alarms and notices of a cluster that has a quorum. The gravest come first."""
     replicas, feeders = health.replicas, health.feeders
+    if health.is_charging_held:
+        yield Alarm(AlarmKind.CHARGING_HELD, CHARGING_HELD)
     if gap.is_restoring:
         text = "A restore is under way, or was interrupted. If so, run `lowmere restore` again."
         yield Alarm(AlarmKind.RESTORE_UNFINISHED, text)
@@ -175,14 +183,7 @@ def find_alarms(health: Health, gap: Gap) -> Iterator[Alarm]:
     for feeder in feeders:
         yield from _about(feeder, _stoppages(feeder))
     for replica in replicas:
-        if replica.state != "voting":
-            yield Alarm(AlarmKind.REPLICA_NOT_VOTING, f"{replica.name}: {replica.sentence}")
-        elif not replica.workers:
-            text = f"{replica.name}: no worker is fit to own a feeder. Check its clock, its disk and its log."
-            yield Alarm(AlarmKind.REPLICA_HAS_NO_WORKER, text)
-        if replica.state == "voting" and replica.is_signing is False:
-            text = f"{replica.name}: it is not signing outcomes. Check its log, its disk and its clock."
-            yield Alarm(AlarmKind.REPLICA_NOT_SIGNING, text)
+        yield from _replica_faults(replica)
     for feeder in feeders:
         yield from _about(feeder, _troubles(feeder))
     if health.tariff_until_s is None:
@@ -190,6 +191,17 @@ def find_alarms(health: Health, gap: Gap) -> Iterator[Alarm]:
     if len(versions := sorted({replica.software for replica in replicas if replica.software})) > 1:
         text = f"Replicas run different software ({', '.join(versions)}). Finish the upgrade."
         yield Alarm(AlarmKind.REPLICA_SOFTWARE_DIFFERS, text)
+
+
+def _replica_faults(replica: ReplicaHealth) -> Iterator[Alarm]:
+    if replica.state != "voting":
+        yield Alarm(AlarmKind.REPLICA_NOT_VOTING, f"{replica.name}: {replica.sentence}")
+    elif not replica.workers:
+        text = f"{replica.name}: no worker is fit to own a feeder. Check its clock, its disk and its log."
+        yield Alarm(AlarmKind.REPLICA_HAS_NO_WORKER, text)
+    if replica.state == "voting" and replica.is_signing is False:
+        text = f"{replica.name}: it is not signing outcomes. Check its log, its disk and its clock."
+        yield Alarm(AlarmKind.REPLICA_NOT_SIGNING, text)
 
 
 def _about(feeder: FeederHealth, found: Iterable[Alarm]) -> Iterator[Alarm]:

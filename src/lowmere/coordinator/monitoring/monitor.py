@@ -171,6 +171,7 @@ class Monitor:
             feeders=feeders,
             round=settings.round_at(now_s),
             round_s=settings.round_s,
+            is_charging_held=listed.holds_charging,
             tariff_until_s=await self._tariff_until_s(client, int(now_s // INTERVAL_S), notice),
         )
         return with_alarms(health, find_alarms(health, gap))
