@@ -107,3 +107,15 @@ def test_a_cap_that_is_cut_late_in_an_interval_is_held_at_once_and_is_no_breach_
     draws_kw = evening.run(60)
     assert draws_kw.max() < CAP_KW and draws_kw[-1] > 0.95 * CAP_KW
     assert not evening.live.metering(FIRST + 1).alarms
+
+
+def test_farms_leave_their_shares_without_all_charging_at_once():
+    evening = Evening()
+    evening.bold_kw = 0.0  # They charge nothing, whatever the level.
+    evening.run(200)
+    assert evening.level == 1
+    evening.decide(BOLD_KW)
+    evening.live.expect_all_to_start()
+    evening.renew_signal()
+    draws_kw = evening.run(60)
+    assert draws_kw.max() < CAP_KW and draws_kw[-1] > 0.95 * CAP_KW

@@ -102,3 +102,13 @@ def test_an_earlier_policy_that_no_longer_fits_is_cut_and_one_that_cannot_be_che
     assert "cut" in back.verdict.reason
     assert unpack(back.policy.allowances.firm).max() < OPEN
     assert back.verdict.checked_peak_kw <= back.verdict.cap_kw
+
+
+def test_the_live_loop_is_warned_of_the_outcome_that_frees_farms_from_their_shares():
+    world, warned_in = World(), []
+    world.owner.live.expect_all_to_start = lambda: warned_in.append(world.round)
+    world.play(1)
+    world.owner.heed(Orders(share_through=2))
+    for round in 2, 3, 4:
+        world.play(round)
+    assert warned_in == [3]

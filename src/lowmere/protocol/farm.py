@@ -143,7 +143,7 @@ class FarmMachine:
         self.signal = SignalReceiver(identity.card.feeder_id, self.replicas.signing_keys)
         self.control_state = new_states(1)[0]
         self._outlook = saved.outlook
-        self._new_outlook: Outlook | None = None  # heard since the last `Open`
+        self.new_outlook: Outlook | None = None  # heard since the last `Open`
         self._open_round = 0
         self._held_through = -1  # the last round that the operator wants spent in fallback
         self._stored_kwh = self.site.battery.kwh / 2
@@ -200,7 +200,7 @@ class FarmMachine:
 
         Only a caller that asks again every few seconds may wait.
         """
-        outlook = self._new_outlook or self._outlook
+        outlook = self.new_outlook or self._outlook
         if self.running_version(moment) is None:  # Neutral parameters, and with no limit it doesn't charge.
             return ActiveLimits(STARTING_POLICY, None, outlook, fallback=True)
         limit = self._limit
@@ -309,7 +309,7 @@ class FarmMachine:
                 self._held_through = max(self._held_through, message.round, self.heard_round)
             case NewOutlook():
                 screen_outlook(message.outlook)
-                self._new_outlook = message.outlook
+                self.new_outlook = message.outlook
             case Signal():
                 self.signal.heard(moment.uptime_s, message)
 
@@ -323,7 +323,7 @@ class FarmMachine:
     def _train(self, opened: Open) -> Reaction:
         if opened.round < max(self._open_round, self.heard_round):
             return Reaction()
-        self._open_round, self._outlook, self._new_outlook = opened.round, opened.outlook, None
+        self._open_round, self._outlook, self.new_outlook = opened.round, opened.outlook, None
         if self._saved.outcome and opened.round > self.heard_round and opened.base_version < self.version:
             return Reaction(reply=Held(opened.round, self._saved.outcome))
         if opened.seconds_left is None or not self._is_current(opened.round, opened.base_version):
@@ -447,7 +447,7 @@ class FarmMachine:
         )
         self._list_as(site)
         self._outlook, self._open_round, self._update = None, 0, None
-        self._new_outlook = None
+        self.new_outlook = None
         self.history.assume_as_for(self._installed)  # It may have booted with a false listing.
         self._held_through = min(self._held_through, self.heard_round)  # A true order must not lapse early.
 

@@ -111,6 +111,7 @@ class LiveLoop:
         self._price_falls = np.zeros(DAY, bool)  # by slot: whether power turns much cheaper at its start
         self._resumed = -math.inf, Broadcast(None)  # the last owner's signal, and its time
         self._span_kw = 0.0  # the bold allowance's, at the last tick
+        self._all_start = False  # at the next tick
         self._under_cap_s = math.inf  # when the draw was last not known to be over the cap
 
     @property
@@ -132,6 +133,10 @@ class LiveLoop:
     def resume(self, sent_s: float, sent: Broadcast) -> None:
         """Take the signal that the last owner was sending at `sent_s`. Call it before the first tick."""
         self._resumed = sent_s, sent
+
+    def expect_all_to_start(self) -> None:
+        """Farms are about to leave their shares, under which the level could rise without any effect."""
+        self._all_start = True
 
     def inherit(self, now_s: float, intervals: dict[int, MeasuredInterval], meter_ids: Iterable[str]) -> None:
         """Take over what the last owner measured, and which meters it knew. Call it once, at any time."""
@@ -271,7 +276,7 @@ class LiveLoop:
         elif not self._firm_only:
             self._anticipate(now_s, self._regulator, terms, (1 - margin(response_s)) * cap_kw - draw_kw)
         self._regulator.response_s = response_s
-        self._span_kw = float(terms.span_kw[slot])
+        self._span_kw, self._all_start = float(terms.span_kw[slot]), False
         if not is_due:
             return self._regulator.level
         covered_s, mean_kw, mean_cap_kw = self.intervals.get(int(now_s // INTERVAL_S), (0.0, 0.0, cap_kw))
@@ -294,14 +299,16 @@ class LiveLoop:
     def _anticipate(self, now_s: float, regulator: Regulator, terms: LiveTerms, spare_kw: float) -> None:
         """Lower the level before the same level comes to release more.
 
-        A higher bold allowance may add only `spare_kw`. When power turns cheap the draw says nothing of the
-        room, since batteries may have been carrying the load, so charging starts from the firm allowance.
+        A higher bold allowance may add only `spare_kw`. When power turns cheap, or farms leave their shares,
+        charging starts from the firm allowance: batteries may have carried load that the draw doesn't show.
         """
         slot, spare_kw = _slot(now_s), max(spare_kw, 0.0)
         if (span_kw := float(terms.span_kw[slot])) > self._span_kw:
             most = (max(regulator.level, 0.0) * self._span_kw + spare_kw) / span_kw
             if (most := max(most, terms.firm_level(slot))) < regulator.level:
                 regulator.hold(most, now_s + PERIOD_S)
+        if self._all_start:
+            regulator.hold(terms.firm_level(slot), now_s + PERIOD_S)
         next_s = (now_s // INTERVAL_S + 1) * INTERVAL_S
         if next_s - now_s <= 2 * PERIOD_S and self._price_falls[coming := _slot(next_s)]:
             regulator.hold(terms.firm_level(coming), next_s + self.responses.allowed_s)

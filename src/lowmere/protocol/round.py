@@ -91,6 +91,7 @@ class RoundMachine:
         self._unstored: dict[str, LocalUpdate] = {}  # taken, but not yet accepted
         self._batch_s = self._all_in_s = math.inf
         self._sealing = False
+        self._has_held_farms = False  # to their shares, since the last outcome
         self._attempt: Attempt | None = None
         self._attempts_here = 0
         self._panel = Panel(terms.feeder.feeder_id)
@@ -382,7 +383,10 @@ class RoundMachine:
             case Decided():
                 self._attempt = None
                 self._adopt(entry.head)
+                had_held, self._has_held_farms = self._has_held_farms, False
                 self._hold(list(everyone))
+                if had_held and not self._has_held_farms:
+                    self.live.expect_all_to_start()
                 self._send(list(everyone) if entry.head.outcome.signatures else [], entry.head.outcome)
 
     def outbox(self) -> list[Send]:
@@ -437,6 +441,7 @@ class RoundMachine:
     def _hold(self, site_ids: list[str]) -> None:
         """This goes before any outcome, which would otherwise bring a farm out of fallback."""
         if (round := self._publisher.orders.falls_back_through(self._publisher.round)) is not None:
+            self._has_held_farms = True
             self._send(site_ids, FallBack(round))
 
     def _ask_keepers(self, now: float, attempt: Attempt, kind: type[Query | Unmask]) -> None:

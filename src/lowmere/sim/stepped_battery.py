@@ -37,7 +37,8 @@ class SteppedBattery:
         if not into_s:
             self._begin(interval)
         if self._battery.kwh or not into_s:
-            limits = (machine, machine.outcome, machine.site, machine.rebooted, machine.is_sent_to_share)
+            heard = machine.outcome, machine.new_outlook, machine.site
+            limits = (machine, *heard, machine.rebooted, machine.is_sent_to_share)
             if limits != self._planned_for:
                 self._planned_for = limits
                 self._plan(controller, interval)
