@@ -2,6 +2,7 @@
 
 Each row is a study of a metered feeder, so the check, the regulator and the control step are the product's.
 Only the hardware differs, except in the unregulated rows, which show that a breach would be seen.
+A study's farms measure no response time, so the regulator goes by `response_s` alone.
 Exits 1 on a breach where `response_s` allows for the batteries.
 """
 
@@ -12,7 +13,7 @@ import sys
 import tempfile
 from collections import deque
 from concurrent.futures import ProcessPoolExecutor
-from contextlib import nullcontext
+from contextlib import AbstractContextManager, nullcontext
 from functools import partial
 from itertools import groupby, product
 from pathlib import Path
@@ -30,7 +31,7 @@ from lowmere.fleet.synthetic import HISTORY_DAYS, generate
 from lowmere.grid.arrays import Floats
 from lowmere.grid.site import DAY, INTERVALS_PER_HOUR, UNSTATED_KW
 from lowmere.limits.regulator import Regulator
-from lowmere.sim.feeder_meter import STEP_S, STEPS
+from lowmere.sim.feeder_meter import STEP_S, STEPS, SimulatedMeters
 from lowmere.sim.ledger import Ledger
 from lowmere.sim.metered_feeder import Hardware
 from lowmere.sim.study import Study, StudyOptions
@@ -65,7 +66,6 @@ class SwitchingHardware(Hardware):
 
     def __init__(self, fleet: Fleet, setup: Setup, swing: float, seed: int) -> None:
         self.powers_kw: list[float] = []  # of all batteries, at each step
-        self.draws_kw: list[float] = []
         self.saving = 0.0  # billed step by step, so that a late battery's exports earn only the export price
         self.spilt_kwh = 0.0  # discharged into the grid
         self._fleet, self._swing, self._rng = fleet, swing, np.random.default_rng(seed)
@@ -94,7 +94,6 @@ class SwitchingHardware(Hardware):
         self.saving -= cost * STEP_S / 3600
         self.spilt_kwh += (-power_kw - idle_kw.clip(min=0)).clip(min=0).sum() * STEP_S / 3600
         self.powers_kw.append(power_kw.sum())
-        self.draws_kw.append(idle_kw.sum() + power_kw.sum())
         return power_kw
 
     def _bill(self, draw_kw: Floats) -> float:
@@ -141,16 +140,31 @@ def study(given: argparse.Namespace, case: tuple[str, str, str, int]) -> Result:
         StudyOptions(rounds, seed=seed, processes=1),
     )
     regulation = nullcontext() if setup.is_regulated else patch.object(Regulator, "next_level", _full_level)
-    with tempfile.TemporaryDirectory(prefix="lowmere-") as out, regulation:
+    draws_kw: list[float] = []
+    with tempfile.TemporaryDirectory(prefix="lowmere-") as out, regulation, _recording(draws_kw):
         summary = Study(fleet, Path(out), options, Faults(seed, CHANCES), lambda _: hardware).run()
         signalled = pq.read_table(Path(out) / "signal.parquet")["signalled"].to_numpy()
     added_kw = np.reshape(hardware.powers_kw, (-1, STEPS)).mean(1)
     draw_kw = Ledger(fleet, len(added_kw)).idle_kw[0] + added_kw
     is_cheap = np.arange(len(signalled)) % DAY >= CHEAP_HOUR * INTERVALS_PER_HOUR
     peak, cheap = draw_kw[added_kw > 0].max() / feeder.cap_kw, signalled[is_cheap]
-    is_over = (np.array(hardware.draws_kw) > feeder.cap_kw) & (np.array(hardware.powers_kw) > 0)
+    is_over = (np.array(draws_kw) > feeder.cap_kw) & (np.array(hardware.powers_kw) > 0)
     longest_s = STEP_S * max((len(list(steps)) for over, steps in groupby(is_over) if over), default=0)
     return Result(summary.breaches, peak, longest_s, cheap.mean(), hardware.spilt_kwh, hardware.saving)
+
+
+def _recording(draws_kw: list[float]) -> AbstractContextManager[object]:
+    """Notes the true draw at each step. Only the meters know it: they add a step in load of their own."""
+    read = SimulatedMeters.read
+
+    def read_and_note(
+        meters: SimulatedMeters, now_s: float, added_kw: float
+    ) -> list[tuple[str, float, float]]:
+        readings = read(meters, now_s, added_kw)
+        draws_kw.append(meters.true_kw)
+        return readings
+
+    return patch.object(SimulatedMeters, "read", read_and_note)
 
 
 def _full_level(regulator: Regulator, *_: object) -> float:

@@ -63,6 +63,7 @@ class SimulatedMeters:
         self._late_s = STEP_S * max(math.ceil(faults.meter.delay_s / STEP_S) - 1, 0)
         self._on_the_way: deque[tuple[str, float, float]] = deque()
         self._interval = -1
+        self.true_kw = math.nan  # the feeder's draw at the last step, with no error
         self._idle_kw: list[float] = []  # at each step of that interval
 
     def read(self, now_s: float, added_kw: float) -> list[tuple[str, float, float]]:
@@ -73,7 +74,7 @@ class SimulatedMeters:
         interval, into_s = divmod(int(now_s), INTERVAL_S)
         if interval != self._interval:
             self._begin(interval)
-        true_kw = self._idle_kw[into_s // STEP_S] + added_kw
+        self.true_kw = true_kw = self._idle_kw[into_s // STEP_S] + added_kw
         for meter in self._meters:
             if meter.fault != "stuck" or math.isnan(meter.last_kw):
                 meter.last_kw = true_kw * meter.gains[into_s // STEP_S]
