@@ -31,6 +31,7 @@ class AlarmKind(StrEnum):
     CAP_BREACHED = "cap_breached", ALARM
     OVER_CAP = "over_cap", ALARM
     METER_MISSING = "meter_missing", ALARM
+    SECOND_METER_MISSING = "second_meter_missing", NOTICE
     METER_FAULT = "meter_fault", ALARM
     METERS_DIFFER = "meters_differ", ALARM
     ONE_METER_TRUSTED = "one_meter_trusted", NOTICE

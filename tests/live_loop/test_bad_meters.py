@@ -89,7 +89,7 @@ def test_sound_meters_keep_the_feeder_just_under_its_cap():
 def test_one_meter_releases_nothing_beyond_firm_and_the_operator_is_told():
     plant = Plant().with_second(False).run(900)
     assert max(plant.charged_kw) == FIRM_KW and plant.live.status(plant.now_s).firm_only
-    assert {each.kind for each in plant.told} == {AlarmKind.METER_MISSING}
+    assert {each.kind for each in plant.told} == {AlarmKind.SECOND_METER_MISSING}
     assert not plant.run(900).live.metering(FIRST + 2).is_reading
 
 

@@ -199,7 +199,7 @@ def test_a_new_coop_raises_nothing_before_or_after_its_farms_start(page, tmp_pat
                 r"\nlowmere_(?:alarms|notices)\{.*", get(coop, "/metrics", 0, coop.token)[1]
             )
             expect(page.locator("#safety .verdict")).to_have_text(words)
-            expect(page.locator("#room .bad:not(#rounds *)")).to_have_count(0)
+            expect(page.locator("#room :is(.bad, rect.over)")).to_have_count(0)
 
         eventually(lambda: feeder()["refusals"] >= 4)
         expect_green("Waiting for farms")

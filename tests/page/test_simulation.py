@@ -69,8 +69,10 @@ def test_the_page_follows_a_simulation_and_explains_a_refusal(address, page, tmp
     lowmere("caps", "add", "feeder-000", 50, *config)
     expect(page.locator("#heading")).to_contain_text("Cap of 50 kW")
     expect(page.locator("#changes")).to_contain_text("Capped feeder-000 at 50 kW")
-    expect(safety).to_contain_text(re.compile(r"was refused\. Over the cap: \d+ of 50 kW"))
-    expect(page.locator("#rounds tbody tr").first).to_contain_text(re.compile("refused.*Over the cap"))
+    expect(safety).to_contain_text(re.compile(r"was refused\. Forecast over the cap: \d+ of 50 kW"))
+    expect(page.locator("#rounds tbody tr").first).to_contain_text(
+        re.compile("refused.*Forecast over the cap")
+    )
     expect(page.locator("#day rect.over").first).to_be_visible()
     expect(page.locator("#learning")).to_contain_text("Nothing is published")
 

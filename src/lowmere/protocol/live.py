@@ -253,7 +253,8 @@ class LiveLoop:
         if len(self._guards) < self._meters_needed and now_s - self._began_s >= ALARM_AFTER_S:
             heard = "only one feeder meter of the two needed has" if self._guards else "no feeder meter has"
             text = f"{heard} sent a reading, so farms keep to their firm limits"
-            found.append(Alarm(AlarmKind.METER_MISSING, text))
+            kind = AlarmKind.SECOND_METER_MISSING if self._guards else AlarmKind.METER_MISSING
+            found.append(Alarm(kind, text))
         for meter_id, guard in sorted(self._guards.items()):
             if (fault := guard.fault(now_s)) and now_s - self._sound_s[meter_id] >= ALARM_AFTER_S:
                 kind = AlarmKind.METERS_DIFFER if fault in BY_COMPARISON else AlarmKind.METER_FAULT

@@ -135,18 +135,23 @@ function daySlots(why, caps) {
 function showDay({ feeder, why, latest, caps }, { now_s }) {
   if (!why) return show("day", h("h2", "The checked day"), h("p.note", "No round has been decided."));
   const isLatest = why.round === latest.round;
+  const back = !isLatest && h("small", h("a.link", { href: link(feeder) }, "Back to the latest"));
+  const heading = h("h2", "The checked day", h("small", `round ${why.round}, ${why.outcome}`), back);
+  if (!why.summed_kw.length) {
+    const words = "This round had no usable sum, so nothing was checked. Its limits assume the worst of every farm.";
+    return show("day", heading, h("p", words));
+  }
   const slots = daySlots(why, isLatest ? caps : []);
   const legend = [
-    why.summed_kw.length > 0 && h("li.draw", "Checked draw"),
-    h("li.reserve", why.summed_kw.length ? "Reserve" : "Reserve for every farm: there was no sum"),
+    h("li.draw", "Checked draw"),
+    h("li.reserve", "Reserve"),
     h("li.cap", "Cap"),
     slots.some((slot) => slot.is_cut) && h("li.cut", "Temporary cap"),
-    slots.some((slot) => slot.draw_kw + slot.reserve_kw > slot.cap_kw) && h("li.over", "Over the cap"),
+    slots.some((slot) => slot.draw_kw + slot.reserve_kw > slot.cap_kw) && h("li.over", "Forecast over the cap"),
   ];
-  const back = !isLatest && h("small", h("a.link", { href: link(feeder) }, "Back to the latest"));
   show(
     "day",
-    h("h2", "The checked day", h("small", `round ${why.round}, ${why.outcome}`), back),
+    heading,
     h("ul.legend", legend),
     dayChart(slots, now_s, roomIn("day")),
     h(
@@ -220,7 +225,7 @@ function showRounds({ feeder, rounds, why }) {
       each.round === why?.round ? { "aria-current": "true" } : {},
       h("td", h("a.link", { href: link(feeder, each.round) }, each.round)),
       h("td.roomy", clock(unixOf(each.start))),
-      h("td", h(each.outcome === "refused" ? "span.state.bad" : "span", each.outcome)),
+      h("td", h(each.outcome === "refused" ? "span.state.warn" : "span", each.outcome)),
       h("td.roomy", whole(each.updates_counted)),
       h("td.roomy", whole(each.sites_checked)),
       h(

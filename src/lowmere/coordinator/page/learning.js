@@ -20,10 +20,10 @@ function movement(published) {
   return Math.max(...Object.keys(newest).map((name) => Math.abs(newest[name] - oldest[name])));
 }
 
-function verdict({ orders, owner, overdue, clock_problem }, recent, published) {
+function verdict({ orders, owner, overdue, clock_problem, awaits_farms }, recent, published) {
   if (!owner || overdue || clock_problem) return ["warn", "No rounds are running"];
   if (orders.paused) return ["warn", "Paused"];
-  if (recent.length < 2) return ["unknown", "Too early to say"];
+  if (awaits_farms || recent.length < 2) return ["unknown", "Too early to say"];
   if (!recent[0].updates_counted) return ["warn", "No updates are coming"];
   if (!recent.slice(0, 3).some((each) => each.parameters)) return ["warn", "Nothing is published"];
   if (published.length < 2) return ["unknown", "Too early to say"];
