@@ -5,10 +5,16 @@ import pytest
 from pytest import approx
 
 from lowmere.alarms import AlarmKind
+from lowmere.fleet.synthetic import generate
+from lowmere.grid.arrays import pack
+from lowmere.grid.outlook import Outlook
 from lowmere.grid.site import DAY
+from lowmere.limits.check import CapCheck
 from lowmere.limits.fleet_bounds import Group, OverListing
 from lowmere.limits.reconciliation import FarmsDraw, Reconciliation, reconciled
 from lowmere.limits.scales import DAY_PARTS
+from lowmere.limits.state import State, dump_state, load_state
+from lowmere.protocol.live import LiveLoop
 
 CAP_KW, NOISE_KW, FIRST = 10_000.0, 150.0, 20_000 * DAY
 
@@ -163,6 +169,23 @@ def test_revoking_a_meter_clears_what_was_learned_once():
     assert learned.without(("stolen",), feeder.now) == learned
     rejoined = learned.without((), feeder.now)
     assert rejoined.other_load_kw().any() and not rejoined.without(("stolen",), FIRST).other_load_kw().any()
+
+
+def test_the_check_forgets_the_other_load_once_the_owner_hears_of_a_revocation():
+    (feeder,), live = generate(8, days=8, meter=True).feeders, LiveLoop()
+    outlook = Outlook(FIRST, FIRST, b"", b"", feeder.cap_kw, pack(np.full(DAY, feeder.cap_kw)))
+    cap_check, checked = CapCheck(feeder), [site.site_id for site in feeder.sites]
+    state = dump_state(State(reconciliation=Reconciliation(other_kw=pack(np.full(24, feeder.cap_kw)))))
+    trial = cap_check.propose(state, outlook, {})
+
+    def other_kw():
+        summed_kw, metering = np.full(trial.layout.length, 50.0), live.metering(FIRST)
+        found = cap_check.check(trial, trial.candidates[-1], outlook, checked, summed_kw, metering)
+        return load_state(found.state).reconciliation.other_load_kw().max()
+
+    assert other_kw() == feeder.cap_kw
+    live.revoked = ("stolen",)
+    assert other_kw() == 0
 
 
 def test_an_interval_is_counted_once_however_short_the_rounds():

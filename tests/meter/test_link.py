@@ -132,3 +132,4 @@ async def test_revoking_cuts_off_an_idle_meter_and_the_owner_forgets_it(rig):
             await asyncio.sleep(0.01)
     assert not await rig.deliver(800)
     assert (len(rig.read), rig.forgotten) == (1, ["main"])
+    assert rig.machine.live.revoked == ("main",)
