@@ -174,13 +174,12 @@ def test_revoking_a_meter_clears_what_was_learned_once():
 def test_the_check_forgets_the_other_load_once_the_owner_hears_of_a_revocation():
     (feeder,), live = generate(8, days=8, meter=True).feeders, LiveLoop()
     outlook = Outlook(FIRST, FIRST, b"", b"", feeder.cap_kw, pack(np.full(DAY, feeder.cap_kw)))
-    cap_check, checked = CapCheck(feeder), [site.site_id for site in feeder.sites]
+    cap_check = CapCheck(feeder)
     state = dump_state(State(reconciliation=Reconciliation(other_kw=pack(np.full(24, feeder.cap_kw)))))
     trial = cap_check.propose(state, outlook, {})
 
     def other_kw():
-        summed_kw, metering = np.full(trial.layout.length, 50.0), live.metering(FIRST)
-        found = cap_check.check(trial, trial.candidates[-1], outlook, checked, summed_kw, metering)
+        found = cap_check.check(trial, trial.candidates[-1], outlook, (), None, live.metering(FIRST))
         return load_state(found.state).reconciliation.other_load_kw().max()
 
     assert other_kw() == feeder.cap_kw

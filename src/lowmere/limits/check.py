@@ -159,6 +159,8 @@ class CapCheck:
         """Slots are checked apart from each other, so the published allowance takes, in each slot, the
         highest candidate that passed there. If none passed in some slot, the round is refused."""
         state, cap_kw = load_state(trial.state), caps_kw(outlook)
+        if metering.revoked is not None:
+            state = replace(state, reconciliation=state.reconciliation.without(metering.revoked, outlook.now))
         if summed_kw is None or not checked:
             return self._refuse_unchecked(state, outlook, "no sum could be had", ())
         present, absent = self._roster.split(state.peaks, checked)
@@ -210,12 +212,11 @@ class CapCheck:
         metering: Metering,
     ) -> State:
         """The state once the meter has been held against the farms' own draw of the last hour."""
-        found, now = state.reconciliation, outlook.now
-        if metering.revoked is not None:
-            found = found.without(metering.revoked, now)
-        if len(summed.last_hour_kw) and metering.is_in_the_sum:
-            farms = FarmsDraw.of(summed.last_hour_kw, self._noise_kw, *groups, self._roster.widest_kw, now)
-            found = reconciled(found, now, metering.measured_kw, farms, outlook.nominal_cap_kw)
+        if not len(summed.last_hour_kw) or not metering.is_in_the_sum:
+            return state
+        now, cap_kw = outlook.now, outlook.nominal_cap_kw
+        farms = FarmsDraw.of(summed.last_hour_kw, self._noise_kw, *groups, self._roster.widest_kw, now)
+        found = reconciled(state.reconciliation, now, metering.measured_kw, farms, cap_kw)
         return replace(state, reconciliation=found)
 
     def _bold(
