@@ -110,3 +110,13 @@ is `setpoint`, which must be there at the end, so the meter is still never doubt
 which would make that comparison weaker. So the test makes it as before, then confirms the caps and rosters, and makes it again. Its faults, timing and fleet are unchanged.
 
 `test_clock_jump.py` and `test_failing_feeder.py` start the signer beside the worker, which no longer runs it. Nothing else in them changed.
+
+## The original congested fleet is back
+
+Every test in `tests/cluster/test_live_loop.py` has its original fleet again, with farms that draw beyond their listed connections. The system
+was changed to pass: see [the bold allowance between candidates](bold-between-candidates.md). `test_a_meter_earns_more…` again asks for all 72 rounds.
+
+- **The planted bug "bold is published without passing"** used to mark every candidate as passed. That no longer changes its run: in both rounds every failing
+  candidate is under one that was raised from a passing one. It now adds 3% of the cap to every candidate's spare. Its faults, fleet and claims are the same.
+- **`test_reconciliation.py`** calls the comparison in its new form, with the same feeder, gains, limits and seed. Its absent farms are now counted out of 200.
+  Where it asked that a low meter is not confirmed, it asks that the meter stays out of use, since confirmation is gone.

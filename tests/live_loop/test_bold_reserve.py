@@ -7,11 +7,14 @@ from msgspec.structs import replace
 from lowmere.fleet.folder import HISTORY
 from lowmere.fleet.synthetic import generate
 from lowmere.grid.arrays import pack, unpack
+from lowmere.grid.feeder import Feeder
 from lowmere.grid.outlook import Outlook
-from lowmere.grid.site import DAY
+from lowmere.grid.site import DAY, Battery, Site
+from lowmere.limits.candidates import SearchCentre
 from lowmere.limits.check import CapCheck
 from lowmere.limits.peaks import reported_peaks_kw
-from lowmere.limits.scales import CLOSED, OPEN
+from lowmere.limits.scales import CLOSED, DAY_PARTS, OPEN
+from lowmere.limits.state import State, dump_state
 from lowmere.protocol.local import StandaloneFarm, check_vector
 from lowmere.protocol.policy import STARTING_POLICY, sum_layout
 from lowmere.verify.meter import Meter
@@ -73,3 +76,18 @@ def test_a_jump_in_load_leaves_a_bold_allowance_wherever_there_is_still_room():
     bold, firm, result, *_ = last_check(slice(0, 0), jump=0.5)
     has_room = unpack(result.summed_kw) + unpack(result.reserve_kw) < 0.8 * result.cap_kw
     assert (has_room & (firm == CLOSED)).any() and (bold > firm)[has_room].all()
+
+
+def test_bold_candidates_make_room_at_once_for_load_newly_reported_beyond_a_listing():
+    sites = tuple(Site(str(i), 50.0, Battery(100.0, 50.0, 0.95, 0.03), import_kw=100.0) for i in range(10))
+    outlook = Outlook(0, 0, b"", b"", 1000.0, pack(np.full(DAY, 1000.0)))
+    cap_check = CapCheck(Feeder("f", 1000.0, sites, metered=True))
+    centre = SearchCentre(*np.tile([[0.5], [1000], [0.5], [1000]], DAY))
+    state = dump_state(State(search_centre=pack(centre)))
+
+    def first_point(state, peak_kw):
+        trial = cap_check.propose(state, outlook, {"0": pack(np.full(DAY_PARTS, peak_kw))})
+        return unpack(trial.candidates[0].bold), trial.state
+
+    usual, state = first_point(state, 80.0)
+    assert first_point(state, 300.0)[0] == pytest.approx(usual - 200 / 1000)

@@ -117,8 +117,7 @@ class CapCheck:
         rows = [*([] if is_search else own), *points, np.full(DAY, CLOSED)]
         bold = [b""] * len(rows)
         if self._is_metered:
-            centre = known.bold_centre or known.search_centre
-            bold[_SEARCH] = map(pack, with_low_point(self._points(centre, known, outlook, BOLD_OFFSETS)))
+            bold[_SEARCH] = map(pack, self._bold_points(before, known, outlook))
         margin = pack(demand_margin(known))
         candidates = tuple(Allowances(pack(row), margin, each) for row, each in zip(rows, bold, strict=True))
         return Trial(candidates, len(candidates) if is_search else len(own), priced, dump_state(known))
@@ -252,9 +251,19 @@ class CapCheck:
         state = replace(state, bold_centre=centre, live_rows=live_rows)
         return bold if is_granted else None, state
 
-    def _points(self, centre: bytes, state: State, outlook: Outlook, offsets: Floats = OFFSETS) -> Floats:
+    def _points(self, centre: bytes, state: State, outlook: Outlook) -> Floats:
         middle = self._centre(centre, state, outlook)
-        return search_points(middle, caps_kw(outlook), self._roster.count, self._kwh, offsets)
+        return search_points(middle, caps_kw(outlook), self._roster.count, self._kwh)
+
+    def _bold_points(self, before: State, known: State, outlook: Outlook) -> Floats:
+        """The bold candidates. They make room at once for load that is newly reported beyond a listing."""
+        centre = known.bold_centre or known.search_centre
+        middle = self._centre(centre, known, outlook)
+        if centre and self._roster.over_connection(known.peaks):
+            (_, was), (_, now) = (self._roster.split(state.peaks, ()) for state in (before, known))
+            middle -= (now.over_listing.excess_kw(1.0) - was.over_listing.excess_kw(1.0)).clip(0) / self._kwh
+        points = search_points(middle, caps_kw(outlook), self._roster.count, self._kwh, BOLD_OFFSETS)
+        return with_low_point(points)
 
     def _centre(self, centre: bytes, state: State, outlook: Outlook) -> Floats:
         """The allowance that a stored `SearchCentre` expects to meet this round's cap."""
