@@ -236,11 +236,11 @@ class Checker:
             require(near or site_id in self._hostile, "P3: a draw is not its farm's values, to within a step")
             total_kw += values_kw
             seeds.append(opened.seeds)
-            steps_kw.append(steps[0] * unmasking.UNIT_KW)
+            steps_kw.append(steps[layout.firm] * unmasking.UNIT_KW)
         for group in zip(*seeds, strict=True):
             total_kw += unmasking.noise_of_group(layout, group, check.noise_kw) * unmasking.UNIT_KW
-        rounding_kw = min(sum(steps_kw), 3 * np.linalg.norm(steps_kw))
-        return total_kw[layout.firm].reshape(-1, DAY) + rounding_kw, rounding_kw
+        rounding_kw = np.minimum(sum(steps_kw), 3 * np.linalg.norm(steps_kw, axis=0))
+        return (total_kw[layout.firm] + rounding_kw).reshape(-1, DAY), rounding_kw.max()
 
     # Owners.
 

@@ -24,7 +24,7 @@ CONNECTION = Connection(511, 511)  # so that a step is 2 kW
 STEP_KW = 2
 
 
-def terms_of(kind=Kind.BOUND, name=b"round 1, attempt 1", subject=b"", noise_kw=0.0) -> SumTerms:
+def terms_of(kind=Kind.NET_BOUND, name=b"round 1, attempt 1", subject=b"", noise_kw=0.0) -> SumTerms:
     return SumTerms(name, subject, bytes([kind] * LENGTH), noise_kw)
 
 
@@ -99,7 +99,7 @@ def test_rounding_is_unbiased():
 @pytest.mark.parametrize("value", [1e12, -1e12])
 def test_sixteen_of_the_largest_connections_do_not_wrap_round(kind, value):
     farms = Farms(16, Connection(MAX_CONNECTION_KW, MAX_CONNECTION_KW), kind=kind)
-    ranges = {Kind.DEMAND: (0, 4e5), Kind.VARIANCE: (0, 1e6)}
+    ranges = {Kind.BOUND: (0, 2e5), Kind.DEMAND: (0, 4e5), Kind.VARIANCE: (0, 1e6)}
     expected = 16 * ranges.get(kind, (-2e5, 2e5))[value > 0]
     assert farms.reveal(farms.collect(np.full((16, LENGTH), value))) == pytest.approx(expected, abs=10_000)
 
@@ -234,7 +234,7 @@ def test_a_farm_refuses_too_few_empty_or_overlapping_groups(farms):
 
 
 @pytest.mark.parametrize(
-    ("kinds", "noise_kw"), [(b"", 0), (bytes(MAX_VALUES + 1), 0), (b"\4", 0), (b"\0", -1), (b"\0", np.nan)]
+    ("kinds", "noise_kw"), [(b"", 0), (bytes(MAX_VALUES + 1), 0), (b"\5", 0), (b"\0", -1), (b"\0", np.nan)]
 )
 def test_impossible_terms_are_refused(kinds, noise_kw):
     with pytest.raises(Refusal):

@@ -21,7 +21,7 @@ from lowmere.secagg.ranges import VARIANCE_UNIT_KW, Kind
 HALF_HOURS = DAY // 2
 RECENT = 8  # intervals over which the forecast error is measured
 _KINDS = {
-    **dict.fromkeys(("draw_kw", "bold_kw"), Kind.BOUND),
+    "bold_kw": Kind.NET_BOUND,
     **dict.fromkeys(("demand_kw", "recent_kw", "usual_kw"), Kind.DEMAND),
     "variance": Kind.VARIANCE,
 }
@@ -41,10 +41,14 @@ class CheckVector(NamedTuple):
 
 
 def check_layout(candidates: Sequence[Allowances], with_plan: bool) -> SumLayout:
-    """The sections of the secure sum. `CheckVector` says what each one means."""
+    """The sections of the secure sum. `CheckVector` says what each one means.
+
+    An open slot's worst case has no sun, so no farm can prove an export there to make room for charging.
+    """
+    is_open = np.array([unpack(candidate.firm) > CLOSED for candidate in candidates])
     bold_count = sum(bool(candidate.bold) for candidate in candidates)
     return SumLayout(
-        _KINDS,
+        {**_KINDS, "draw_kw": np.where(is_open, Kind.BOUND, Kind.NET_BOUND)},
         planned_kw=(DAY if with_plan else 0,),
         draw_kw=(len(candidates), DAY),
         variance=(HALF_HOURS,),

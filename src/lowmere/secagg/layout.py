@@ -13,12 +13,12 @@ from lowmere.secagg.ranges import Kind
 class SumLayout:
     """Section names and shapes, in the order of their values. `()` is one number, and `(0,)` is none."""
 
-    def __init__(self, kinds: Mapping[str, Kind] | None = None, /, **shapes: tuple[int, ...]) -> None:
-        """`kinds` sets each section's range. One that it leaves out holds draws."""
+    def __init__(self, kinds: Mapping[str, ArrayLike] | None = None, /, **shapes: tuple[int, ...]) -> None:
+        """`kinds` has a `Kind` for a section, or for each of its values. One that it leaves out holds draws."""
         self.shapes = shapes
         self.length = sum(math.prod(shape) for shape in shapes.values())
-        by_section = np.array([(kinds or {}).get(name, Kind.DRAW) for name in shapes], np.uint8)
-        self.kinds = by_section.repeat([math.prod(shape) for shape in shapes.values()])  # of each value
+        sections = (np.full(shape, (kinds or {}).get(name, Kind.DRAW)) for name, shape in shapes.items())
+        self.kinds = np.concatenate([each.ravel() for each in sections]).astype(np.uint8)  # of each value
 
     def pack(self, **sections: ArrayLike) -> Floats:
         """One vector of `length` values. Every section must be given, in its shape."""

@@ -34,9 +34,10 @@ class Kind(IntEnum):
     """What a value in the sum is."""
 
     DRAW = 0  # from -export_kw to import_kw
-    BOUND = 1  # a draw whose sum must not come out too low
-    DEMAND = 2  # from 0 to their sum, the span
+    BOUND = 1  # from 0 to import_kw: a draw with no sun, whose sum must not come out too low
+    DEMAND = 2  # from 0 to import_kw + export_kw, the span
     VARIANCE = 3  # from 0 to that of seven days which are all at one end of the span or the other
+    NET_BOUND = 4  # as BOUND, but net of solar, so from -export_kw
 
 
 class Connection(NamedTuple):
@@ -66,8 +67,14 @@ def lows_and_steps(connections: Sequence[Connection]) -> tuple[Integers, Integer
     import_kw, export_kw = np.array(connections, np.int64).reshape(-1, 2).T
     span_kw = import_kw + export_kw
     most_variance = np.minimum(span_kw**2 * 2 // int(7 * VARIANCE_UNIT_KW) + 1, int(MAX_VARIANCE))
-    lows = -UNITS_PER_KW * np.stack([export_kw, export_kw, 0 * span_kw, 0 * span_kw], 1)
-    spans = UNITS_PER_KW * np.stack([span_kw, span_kw, span_kw, most_variance], 1)
+    ranges_kw = {
+        Kind.DRAW: (-export_kw, span_kw),
+        Kind.BOUND: (0 * import_kw, import_kw),
+        Kind.DEMAND: (0 * span_kw, span_kw),
+        Kind.VARIANCE: (0 * span_kw, most_variance),
+        Kind.NET_BOUND: (-export_kw, span_kw),
+    }
+    lows, spans = UNITS_PER_KW * np.stack([ranges_kw[kind] for kind in Kind], -1)
     return lows, np.maximum(-(-spans // TOP_LEVEL), 1)
 
 
@@ -84,9 +91,9 @@ def to_levels(values: Floats, kinds: NDArray[np.uint8], connection: Connection, 
 
 
 def from_total(total: Integers, kinds: NDArray[np.uint8], connections: Sequence[Connection]) -> Floats:
-    """The sum of the values, given that of step * level. A `Kind.BOUND` gains what rounding may hide."""
+    """The sum of the values, given that of step * level. A bound gains what rounding may hide."""
     lows, steps = lows_and_steps(connections)
-    step = steps[:, Kind.BOUND].astype(np.float64)
-    rounding = min(step.sum(), ROUNDING_BOUND * math.sqrt((step**2).sum()))
-    summed: Floats = (total + lows.sum(0)[kinds] + rounding * (kinds == Kind.BOUND)) / UNITS_PER_KW
+    rounding = np.minimum(steps.sum(0), ROUNDING_BOUND * np.linalg.norm(steps, axis=0))
+    is_bound = np.isin(list(Kind), (Kind.BOUND, Kind.NET_BOUND))
+    summed: Floats = (total + (lows.sum(0) + rounding * is_bound)[kinds]) / UNITS_PER_KW
     return summed

@@ -41,7 +41,7 @@ def spoilt_levels(
     how: Spoil, levels: Integers, connection: Connection, terms: SumTerms, cap_kw: float
 ) -> Integers:
     """What a farm masks in place of its true `levels`. Nothing is clipped back into range."""
-    is_draw = np.isin(terms.kinds, (Kind.DRAW, Kind.BOUND))
+    is_draw = np.isin(terms.kinds, (Kind.DRAW, Kind.BOUND, Kind.NET_BOUND))
     match how:
         case "garbage":
             rng = np.random.default_rng(zlib.crc32(terms.context + levels.tobytes()))

@@ -71,7 +71,7 @@ class Draws:
         is_decisive = evidence and evidence.attempts == draw.attempt and draw.round == self._round
         if is_decisive and self._site_id in self._archive.checked[self._feeder_id, draw.round]:
             shares = np.array([layout.levels(mask) * steps % PRIME for mask in opened.masks])
-            step_kw = float(steps[layout.firm.start]) * UNIT_KW
+            step_kw = steps.astype(np.float64) * UNIT_KW
             seeds = {self._site_id: opened.seeds}
             self._decisive[draw.seeds] = Subtotal(seeds, values_kw, true_kw, shares, step_kw, step_kw**2)
 

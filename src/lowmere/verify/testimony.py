@@ -29,16 +29,16 @@ class Subtotal:
     values_kw: Floats = field(default_factory=lambda: np.zeros(1))  # as the farms rounded them
     true_kw: Floats = field(default_factory=lambda: np.zeros(1))  # by the traces, cut to the connections
     shares: Integers = field(default_factory=lambda: np.zeros(1, np.int64))  # group x value
-    steps_kw: float = 0.0  # between the levels of a draw
-    squared_steps: float = 0.0
+    steps_kw: Floats = field(default_factory=lambda: np.zeros(1))  # between the levels of each value
+    squared_steps: Floats = field(default_factory=lambda: np.zeros(1))
 
     def add(self, other: "Subtotal") -> None:
         self.seeds |= other.seeds
         self.values_kw = self.values_kw + other.values_kw
         self.true_kw = self.true_kw + other.true_kw
         self.shares = self.shares + other.shares
-        self.steps_kw += other.steps_kw
-        self.squared_steps += other.squared_steps
+        self.steps_kw = self.steps_kw + other.steps_kw
+        self.squared_steps = self.squared_steps + other.squared_steps
 
 
 @dataclass

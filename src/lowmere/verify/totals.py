@@ -83,7 +83,7 @@ def recompute(
             if total is not None and not archive.is_made_to("spoil", keeper, check.round):
                 _judge_total(check.round, keeper, total, due, layout, expect)
     noise_kw = noise.sum(0) * UNIT_KW
-    rounding_kw = min(whole.steps_kw, ROUNDING_SIGMAS * whole.squared_steps**0.5)
+    rounding_kw = np.minimum(whole.steps_kw, ROUNDING_SIGMAS * whole.squared_steps**0.5)
     summed_kw, true_kw = (
         np.append(values_kw[layout.firm], values_kw[layout.bold]).reshape(-1, DAY)
         for values_kw in (whole.values_kw + noise_kw + rounding_kw, whole.true_kw + noise_kw)

@@ -21,8 +21,9 @@ from cryptography.hazmat.primitives.kdf.hkdf import HKDF
 from msgspec import msgpack
 from numpy.typing import NDArray
 
-from lowmere.grid.arrays import Floats
+from lowmere.grid.arrays import Floats, unpack
 from lowmere.grid.site import DAY, INTERVALS_PER_HOUR, UNSTATED_KW, Site
+from lowmere.limits.scales import CLOSED
 from lowmere.protocol.codec import encode
 from lowmere.protocol.messages import Check, Draw
 
@@ -34,7 +35,7 @@ TOP_LEVEL = 511
 PLACES = np.array([1, 8, 64])  # of a level's three digits
 COLUMNS, BLIND_ROWS = 16, 3  # of the table that holds the digits
 WRAPPED_BYTES = 44  # a nonce of 12, a seed of 16 and a tag of 16
-DRAW, BOUND, DEMAND, VARIANCE = range(4)  # the kinds of value
+DRAW, BOUND, DEMAND, VARIANCE, NET_BOUND = range(5)  # the kinds of value
 
 
 class Layout:
@@ -45,9 +46,13 @@ class Layout:
         plan = DAY if check.candidates[0].price else 0  # A rule with a price sums the farms' plans too.
         last_hour = INTERVALS_PER_HOUR if bold else 0
         sizes = plan, DAY * len(check.candidates), DAY // 2, DAY // 2 + 2, bold, last_hour
-        self.kinds = np.repeat(np.array([DRAW, BOUND, VARIANCE, DEMAND, BOUND, DRAW], np.uint8), sizes)
+        self.kinds = np.repeat(
+            np.array([DRAW, NET_BOUND, VARIANCE, DEMAND, NET_BOUND, DRAW], np.uint8), sizes
+        )
         self.length = length = sum(sizes)
         self.firm, self.metered = slice(plan, plan + sizes[1]), slice(length - bold - last_hour, length)
+        is_open = unpack(b"".join(each.allowances.firm for each in check.candidates)) > CLOSED
+        self.kinds[self.firm][is_open] = BOUND
         self.bold = slice(self.metered.start, length - last_hour)
         self.digits = math.ceil(length * len(PLACES) / COLUMNS) * COLUMNS  # with the last row's padding
         name = encode((feeder_id, check.round, check.attempt))
@@ -58,8 +63,9 @@ class Layout:
     def ranges(self, connection: tuple[int, int]) -> tuple[Integers, Integers]:
         """Each value's lowest, and its step from level to level, in UNIT_KW."""
         span_kw = sum(connection)
-        widths = np.where(self.kinds == VARIANCE, min(span_kw**2 // 35 + 1, 10**6), span_kw) / UNIT_KW
-        lows = np.where(self.kinds <= BOUND, -connection[1] / UNIT_KW, 0)
+        widths_kw = np.where(self.kinds == BOUND, connection[0], span_kw)
+        widths = np.where(self.kinds == VARIANCE, min(span_kw**2 // 35 + 1, 10**6), widths_kw) / UNIT_KW
+        lows = np.where(np.isin(self.kinds, (DRAW, NET_BOUND)), -connection[1] / UNIT_KW, 0)
         return lows.astype(np.int64), np.ceil(widths / TOP_LEVEL).clip(min=1).astype(np.int64)
 
     def levels(self, digits: Integers) -> Integers:
