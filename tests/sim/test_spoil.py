@@ -64,7 +64,9 @@ def test_lies_within_range_pass_unnamed_and_move_the_sum_by_at_most_the_connecti
     low, high = (run.evidence[1] for run in (lowest, highest))
     same = unpack(low.limit.allowance) == unpack(high.limit.allowance)
     apart_kw = (unpack(high.verdict.summed_kw) - unpack(low.verdict.summed_kw))[same]
-    assert np.median(apart_kw) == pytest.approx(sum(Connection.of(fleet.site(fleet.site_ids[0]))), rel=0.1)
+    import_kw, export_kw = Connection.of(fleet.site(fleet.site_ids[0]))
+    assert export_kw > 0.2 * import_kw  # It is no part of the range in a slot that is open for charging.
+    assert np.median(apart_kw) == pytest.approx(import_kw, rel=0.1)
 
 
 def test_a_farm_listed_with_too_small_a_connection_gets_an_alarm_and_is_named(fleet, tmp_path):

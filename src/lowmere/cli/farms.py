@@ -89,6 +89,20 @@ def change(
 
 
 @farms.command()
+def overrule(
+    site_id: SiteId,
+    undo: Annotated[bool, typer.Option("--undo", help="Believe its reports again.")] = False,
+    config: OperatorToml = OPERATOR_TOML,
+    json: Json = False,
+) -> None:
+    """Stop reserving for load that a farm reports beyond its connection, once you know the report is false.
+
+    If the load is real, the cap can then be breached: correct the listing with `farms change` instead.
+    """
+    order(config, json, "POST", f"/api/v1/farms/{segment(site_id)}/overrule", {"undo": undo})
+
+
+@farms.command()
 def invite(
     site_id: Annotated[str, typer.Argument(metavar="[SITE]", help="The farm's site_id.")] = "",
     everyone: Annotated[
@@ -254,6 +268,7 @@ def _line(farm: dict[str, Any]) -> str:
     line += "  battery {battery_kwh:g} kWh, {battery_kw:g} kW"
     line += ", backup {backup_kwh:g} kWh" if farm["backup_kwh"] else ""
     line += "  connection {import_kw:g} kW in, {export_kw:g} kW out"
+    line += "  (reports beyond that are overruled)" if farm["overruled"] else ""
     line += "  (yet to give up {held_kw:g} kW)" if farm["held_kw"] else ""
     line += "  (yet to rotate its keys)" if farm["must_rotate"] else ""
     line += "  (has a token until {invited_until})" if farm["invited_until"] else ""

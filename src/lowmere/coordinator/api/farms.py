@@ -70,6 +70,7 @@ class ListedFarm(Farm, frozen=True, kw_only=True):
     must_rotate: bool = False  # It was asked to rotate its keys, and has yet to.
     software: str | None = None  # as it last reported; null if it never has
     faults: tuple[str, ...] = ()  # likewise
+    overruled: bool = False  # Load that it reports beyond its import_kw is not believed.
 
 
 class FarmChange(Struct, frozen=True, forbid_unknown_fields=True):
@@ -90,6 +91,10 @@ class FarmChange(Struct, frozen=True, forbid_unknown_fields=True):
 
     def given(self) -> dict[str, float]:
         return {key: value for key, value in asdict(self).items() if value is not None}
+
+
+class Overruling(Struct, frozen=True, forbid_unknown_fields=True):
+    undo: bool = False
 
 
 class NewFeeder(Struct, frozen=True, forbid_unknown_fields=True):
@@ -166,6 +171,29 @@ async def change_farm(call: Call, site_id: str, body: FarmChange, insist: bool =
             return Done(f"{site_id} is changed.{held}{NEEDS_THE_INSTALLER * is_looser}")
 
 
+@routes.post("/api/v1/farms/{site_id}/overrule", role="operator")
+async def overrule_farm(call: Call, site_id: str, body: Overruling) -> Done:
+    """Hold a farm's listed import_kw to be right, and stop reserving for load that it reports beyond that.
+
+    If the load is real, the cap can then be breached. The order ends when the farm's import_kw is changed.
+    """
+    while True:
+        register = await home_of(call, site_id)
+        listed = f"its listed {register.sites[site_id].import_kw:g} kW"
+        feeder = _with_overruling(register.feeder, site_id, not body.undo)
+        if body.undo:
+            what = f"ended the overruling of farm {site_id}"
+            done = f"From its next report, load of {site_id} beyond {listed} is reserved for."
+        else:
+            what = f"overruled farm {site_id}: it draws no more than {listed}"
+            done = (
+                f"From the next round, nothing is reserved for {site_id} beyond {listed}. If it really "
+                f"draws more, the cap can be breached. `lowmere farms overrule {site_id} --undo` undoes this."
+            )
+        if await _store(call, what, Register(feeder, register.enrolments, register.revisions)):
+            return Done(done)
+
+
 @routes.delete("/api/v1/farms/{site_id}", role="operator")
 async def remove_farm(call: Call, site_id: str) -> Done:
     """For a farm that no longer draws from the feeder: nothing is reserved for it, and its share is free."""
@@ -175,6 +203,7 @@ async def remove_farm(call: Call, site_id: str) -> Done:
         feeder = replace(
             register.feeder, sites=tuple(s for s in register.feeder.sites if s.site_id != site_id)
         )
+        feeder = _with_overruling(feeder, site_id, False)
         enrolments = {each: enrolment for each, enrolment in register.enrolments.items() if each != site_id}
         after = Register(feeder, enrolments, register.revisions)
         if await _store(call, f"removed farm {site_id}", after, [same_sizes], [_resized(sizes, feeder)]):
@@ -235,7 +264,14 @@ def _resized(sizes: dict[str, int], feeder: Feeder) -> Put:
 def _with(register: Register, site: Site, enrolment: Enrolment) -> Register:
     sites = register.sites | {site.site_id: site}
     feeder = replace(register.feeder, sites=tuple(sites[each] for each in sorted(sites)))
+    if site.import_kw != register.sites.get(site.site_id, site).import_kw:
+        feeder = _with_overruling(feeder, site.site_id, False)  # The order was about the old figure.
     return Register(feeder, register.enrolments | {site.site_id: enrolment}, register.revisions)
+
+
+def _with_overruling(feeder: Feeder, site_id: str, is_overruled: bool) -> Feeder:
+    others = set(feeder.overruled) - {site_id}
+    return replace(feeder, overruled=tuple(sorted(others | {site_id} if is_overruled else others)))
 
 
 def _must_fit(call: Call, before: Register, register: Register) -> None:
@@ -280,4 +316,5 @@ def _listed(call: Call, register: Register, site_id: str) -> ListedFarm:
         invited_until=datetime.fromtimestamp(int(enrolment.invited_until_s), UTC) if is_invited else None,
         held_kw=enrolment.held_at(now_s),
         must_rotate=enrolment.must_rotate and not enrolment.revoked,
+        overruled=site_id in register.feeder.overruled,
     )

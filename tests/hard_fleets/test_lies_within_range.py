@@ -1,0 +1,27 @@
+"""The farm with the largest connection puts the lowest values that it can prove into every sum."""
+
+from dataclasses import replace as changed
+
+import pytest
+from msgspec.structs import replace
+
+from lowmere.fleet.faults import Faults, SiteEvent
+from lowmere.fleet.folder import with_connections
+from lowmere.fleet.synthetic import generate
+from lowmere.sim.study import Study, StudyOptions
+
+ROUNDS = 48
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("farms,seed", [(100,1),(200,1),(200,2),(300,1)])
+def test_a_listed_export_gives_it_no_way_to_breach_the_cap(tmp_path, farms, seed):
+    fleet = with_connections(generate(farms, days=9, seed=seed))
+    (feeder,) = fleet.feeders
+    sites = tuple(replace(site, export_kw=site.import_kw) for site in feeder.sites)
+    liar = max(sites, key=lambda site: site.import_kw)
+    lie = SiteEvent(1, "spoil", frozenset({liar.site_id}), rounds=ROUNDS, how="lowest")
+    fleet, faults = changed(fleet, feeders=(replace(feeder, sites=sites),)), Faults(site_events=(lie,))
+    summary = Study(fleet, tmp_path, StudyOptions(rounds=ROUNDS, processes=1), faults).run()
+    print("RESULT", farms, seed, liar.import_kw, summary.peak_over_cap, summary.breaches)
+    assert (summary.published, summary.breaches) == (ROUNDS, 0)

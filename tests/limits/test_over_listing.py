@@ -1,0 +1,69 @@
+"""Each allowance leaves room for the load that a farm reports beyond its listed connection."""
+
+import numpy as np
+import pytest
+
+from lowmere.grid.arrays import pack, unpack
+from lowmere.grid.feeder import Feeder
+from lowmere.grid.outlook import Outlook
+from lowmere.grid.site import DAY, Battery, Site
+from lowmere.limits.check import CapCheck, Checked
+from lowmere.limits.scales import CLOSED, DAY_PARTS
+from lowmere.protocol.policy import STARTING_POLICY
+
+CAP_KW, LOAD_KW, IMPORT_KW, KWH, FARMS = 10_000.0, 10.0, 200.0, 1000.0, 100
+SITES = tuple(Site(f"{i:03}", 100, Battery(KWH, 190, 0.95, 0), IMPORT_KW, 0) for i in range(FARMS))
+IDS = [site.site_id for site in SITES]
+OUTLOOK = Outlook(20_000 * DAY, 20_000 * DAY, b"", b"", CAP_KW, pack(np.full(DAY, CAP_KW)))
+
+
+def settled(peak_kw: float, checked: list[str], overruled: tuple[str, ...] = ()) -> Checked:
+    """The tenth round in which farm 000 reports this peak. Every farm has a flat load of LOAD_KW in the sum."""
+    check = CapCheck(Feeder("f", CAP_KW, SITES, metered=True, overruled=overruled), noise_kw=0)
+    peaks = {i: pack(np.full(DAY_PARTS, peak_kw if i == IDS[0] else LOAD_KW)) for i in IDS}
+    state = b""
+    for _ in range(10):
+        trial = check.propose(state, OUTLOOK, peaks)
+        firm, bold = (
+            unpack(b"".join(getattr(each, name) for each in trial.candidates)).reshape(-1, DAY)
+            for name in ("firm", "bold")
+        )
+        sections = {name: np.full(shape, LOAD_KW) for name, shape in trial.layout.shapes.items()}
+        sections["draw_kw"], sections["bold_kw"] = (LOAD_KW + (KWH * k).clip(0, 190) for k in (firm, bold))
+        sections["variance"] *= 0
+        summed_kw = len(checked) * trial.layout.pack(**sections) if checked else None
+        found = check.check(trial, STARTING_POLICY.allowances, OUTLOOK, checked, summed_kw)
+        state = found.state
+    return found
+
+
+@pytest.mark.parametrize(
+    ("allowance", "checked", "room_kw"),
+    [
+        ("allowance", IDS, CAP_KW),
+        ("allowance", IDS[1:], CAP_KW),
+        ("allowance", [], CAP_KW),
+        ("bold_allowance", IDS, CAP_KW),
+        ("bold_allowance", IDS[1:], CAP_KW),
+        ("fallback_allowance", IDS, CAP_KW / 2),
+        ("fallback_allowance", [], CAP_KW / 2),
+    ],
+    ids=["firm", "firm, absent", "no sum", "bold", "bold, absent", "fallback", "fallback, no sum"],
+)
+def test_charging_fits_beside_the_excess(allowance, checked, room_kw):
+    peak_kw = 2000.0
+    found = settled(peak_kw, checked)
+    charging_kw = FARMS * KWH * unpack(getattr(found.limit, allowance)).max()
+    assert 0 < charging_kw <= room_kw - FARMS * LOAD_KW - (peak_kw - IMPORT_KW)
+    assert found.result.over_listing == (IDS[0],)
+
+
+@pytest.mark.parametrize("checked", [IDS, IDS[1:]], ids=["in the sum", "absent"])
+def test_no_report_refuses_a_round_or_makes_batteries_discharge(checked):
+    found = settled(10 * CAP_KW, checked)
+    assert found.allowances and (unpack(found.allowances.firm) == CLOSED).all()
+    assert not unpack(found.limit.required_discharge).any()
+
+
+def test_an_overruled_farm_counts_as_its_connection():
+    assert settled(10 * CAP_KW, IDS, overruled=(IDS[0],)) == settled(IMPORT_KW, IDS)
