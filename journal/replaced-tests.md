@@ -120,3 +120,15 @@ was changed to pass: see [the bold allowance between candidates](bold-between-ca
   candidate is under one that was raised from a passing one. It now adds 3% of the cap to every candidate's spare. Its faults, fleet and claims are the same.
 - **`test_reconciliation.py`** calls the comparison in its new form, with the same feeder, gains, limits and seed. Its absent farms are now counted out of 200.
   Where it asked that a low meter is not confirmed, it asks that the meter stays out of use, since confirmation is gone.
+
+## A farm beyond its listing is now named, and the range is narrower
+
+P7 now says that such a farm is named, where these tests required that it was not. Their faults, timing, fleets and seeds are unchanged.
+
+| test | asked | asks now |
+|---|---|---|
+| `tests/sim/test_spoil.py`: false peaks, and too small a connection | nobody is named | that farm alone is named, in just those rounds |
+| `tests/cluster/test_spoil.py`, `false_peaks` | the same | the same |
+| `tests/sim/test_spoil.py`: lies within range | the sum moves by `import_kw + export_kw` | by `import_kw` alone |
+
+`lowmere verify` no longer counts that name as an honest farm wrongly named. It has a claim of its own, that the farm's last counted report was beyond its listing.

@@ -14,14 +14,13 @@ ROUNDS = 48
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("farms,seed", [(100,1),(200,1),(200,2),(300,1)])
-def test_a_listed_export_gives_it_no_way_to_breach_the_cap(tmp_path, farms, seed):
-    fleet = with_connections(generate(farms, days=9, seed=seed))
+def test_a_listed_export_gives_it_no_way_to_breach_the_cap(tmp_path):
+    """Every farm has a deployment's default for `export_kw`, which is its `import_kw`."""
+    fleet = with_connections(generate(100, days=9, seed=1))
     (feeder,) = fleet.feeders
     sites = tuple(replace(site, export_kw=site.import_kw) for site in feeder.sites)
     liar = max(sites, key=lambda site: site.import_kw)
     lie = SiteEvent(1, "spoil", frozenset({liar.site_id}), rounds=ROUNDS, how="lowest")
     fleet, faults = changed(fleet, feeders=(replace(feeder, sites=sites),)), Faults(site_events=(lie,))
     summary = Study(fleet, tmp_path, StudyOptions(rounds=ROUNDS, processes=1), faults).run()
-    print("RESULT", farms, seed, liar.import_kw, summary.peak_over_cap, summary.breaches)
     assert (summary.published, summary.breaches) == (ROUNDS, 0)

@@ -18,7 +18,7 @@ OUTLOOK = Outlook(20_000 * DAY, 20_000 * DAY, b"", b"", CAP_KW, pack(np.full(DAY
 
 
 def settled(peak_kw: float, checked: list[str], overruled: tuple[str, ...] = ()) -> Checked:
-    """The tenth round in which farm 000 reports this peak. Every farm has a flat load of LOAD_KW in the sum."""
+    """The tenth round in which farm 000 reports this peak. In the sum, every farm's load is LOAD_KW."""
     check = CapCheck(Feeder("f", CAP_KW, SITES, metered=True, overruled=overruled), noise_kw=0)
     peaks = {i: pack(np.full(DAY_PARTS, peak_kw if i == IDS[0] else LOAD_KW)) for i in IDS}
     state = b""

@@ -151,6 +151,13 @@ BUGS = {
         "faults = dict.fromkeys(range(len(sites)) if faults else (), OUT_OF_RANGE)",
         {Claim.NAMED},
     ),
+    "farms within their listings are named": Bug(
+        "hostile farms",
+        "limits/fleet_bounds.py",
+        "return {ids[row]: float(highest_kw[row])",
+        "over = np.arange(len(ids))",
+        {Claim.OVER_LISTING},
+    ),
     "runs what is on its disk": Bug(
         "farms",
         "protocol/farm.py",
