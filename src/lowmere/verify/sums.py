@@ -192,11 +192,9 @@ class Sums:
         return np.repeat(sum(excess_kw, np.zeros(DAY_PARTS)), DAY // DAY_PARTS)
 
     def _judge_named_over_listing(self, evidence: Evidence) -> None:
-        if named := {site_id for site_id, reason in evidence.named.items() if reason == OVER_LISTING}:
-            within = sorted(named - self._over_listing)
-            self._expect(
-                Claim.OVER_LISTING, not within, evidence.round, f"{within[:3]} reported no such load"
-            )
+        named = {site_id for site_id, reason in evidence.named.items() if reason == OVER_LISTING}
+        within = sorted(named - self._over_listing)
+        self._expect(Claim.OVER_LISTING, not within, evidence.round, f"{within[:3]} reported no such load")
 
     def _remember_peaks(self, counted: Choices) -> None:
         for site_id, contributions in counted.items():
