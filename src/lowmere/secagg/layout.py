@@ -14,7 +14,7 @@ class SumLayout:
     """Section names and shapes, in the order of their values. `()` is one number, and `(0,)` is none."""
 
     def __init__(self, kinds: Mapping[str, ArrayLike] | None = None, /, **shapes: tuple[int, ...]) -> None:
-        """`kinds` has a `Kind` for a section, or for each of its values. One that it leaves out holds draws."""
+        """`kinds` has one `Kind` for a section, or one for each value. A section left out holds draws."""
         self.shapes = shapes
         self.length = sum(math.prod(shape) for shape in shapes.values())
         sections = (np.full(shape, (kinds or {}).get(name, Kind.DRAW)) for name, shape in shapes.items())
