@@ -13,7 +13,7 @@ Studies of the cluster tests' original congested fleet, 3 rounds, 20 seeds of th
 | | seeds with a quarter-hour not signalled | pairs of seeds over 2% apart | mean charging, summed kW |
 |---|---|---|---|
 | before (5bbb930) | 6 | 42% | 4,710 |
-| raised from the passing candidates; the rows below add to this | not run. Three of the eight cluster tests still failed | | |
+| raised from the passing candidates; the rows below add to this | not run. Two cluster tests still lost a quarter-hour this way | | |
 | a lowest bold candidate of 0; load beyond a listing reserved for once | 0 | 6% | 4,718 |
 | bold candidates lowered at once by newly reported load beyond a listing (kept) | 0 | 0 | 4,791 |
 

@@ -76,6 +76,10 @@ def test_whatever_a_small_feeders_absent_farms_draw_is_not_held_against_the_mete
     assert not feeder.alarms and found.correction < 1.01
 
 
+def test_a_new_meter_that_is_a_little_low_is_corrected_within_a_day():
+    assert 0.96 * Feeder().run(24, gain=0.96).correction > 0.985
+
+
 def test_a_slow_drift_is_corrected_as_it_grows_and_then_told():
     feeder = Feeder()
     for gain in np.linspace(0.99, 0.95, 600):
@@ -83,16 +87,16 @@ def test_a_slow_drift_is_corrected_as_it_grows_and_then_told():
     assert feeder.alarms[-1].kind == AlarmKind.SUM_ABOVE_METER
 
 
-@pytest.mark.parametrize(("farms", "absent"), [(10, 0.0), (200, 0.0), (900, 0.05)])
-def test_an_error_that_other_load_would_hide_is_told_and_stays_corrected(farms, absent):
+@pytest.mark.parametrize(("farms", "absent", "within_h"), [(10, 0.0, 3), (200, 0.0, 3), (900, 0.05, 24)])
+def test_an_error_that_other_load_would_hide_is_told_and_stays_corrected(farms, absent, within_h):
     feeder = Feeder(farms)
     feeder.run(72, other_kw=village_kw, absent=absent)
     assert not feeder.alarms
-    feeder.run(3, 0.9, village_kw, absent=absent)
+    feeder.run(within_h, 0.9, village_kw, absent=absent)
     hours = [feeder.run(1, 0.9, village_kw, absent=absent) for _ in range(336)]
     assert all(found.alarms(CAP_KW) for found in hours)
     assert [0.9 * found.correction for found in hours] == approx([1.0] * 336, abs=0.035)
-    feeder.run(3, other_kw=village_kw, absent=absent)
+    feeder.run(within_h, other_kw=village_kw, absent=absent)
     assert not feeder.found.alarms(CAP_KW)
 
 

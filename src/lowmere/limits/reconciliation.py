@@ -30,7 +30,7 @@ UNLIKE = 2.0  # Once absent farms are half of the feeder, the checked farms say 
 # Parts of the cap.
 TOLERANCE = 0.01  # for a sound meter's own error
 CONFIRMING_DRAW = 0.1  # a smaller draw can't show that a meter is sound
-VAGUE = 0.06  # an hour's other load is not first learned from a wider range than this
+VAGUE = 0.06  # a wider range of the farms' draw has no useful middle
 MOST_AT_FIRST = 0.3  # the other load that is believed when an hour of the day is first seen
 MOST_LEARNED = 0.1  # by which a later day can raise it
 ALARMING_EXCESS = 0.05
@@ -39,9 +39,9 @@ CONFIRMING_PART = 0.8
 COVERED_BIAS = 0.01  # is left to the regulator's margin
 ALARMING_BIAS = 0.04
 MOST_BIAS = 0.15  # A larger correction could cost more than keeping to the firm limits does.
-# Parts of an hour's error that are taken in.
-BIAS_GAIN, OTHER_LOAD_GAIN = 0.05, 0.3
-FADE = 0.98  # an hour, of a bias that the sum neither shows nor rules out
+OTHER_LOAD_GAIN = 0.3  # the part of an hour's error that is learned
+FADE = 0.98  # an hour: of the evidence on the bias, and of a bias that the sum neither shows nor rules out
+PRIOR_HOURS = 0.5  # at the cap: the evidence that a new meter is taken to have for being sound
 
 
 class FarmsDraw(NamedTuple):
@@ -82,6 +82,7 @@ class Reconciliation(msgspec.Struct, frozen=True):
     excess_kw: float = 0.0  # by which the last hour's difference was surely above that
     excess_hours: tuple[int, ...] = ()  # hours of the day that had an excess when last seen
     bias: float = 0.0  # the part of the true draw that the meter misses
+    weight: float = 0.0  # the evidence for it, in hours at the cap
     short_kw: float = 0.0  # by how much the meter last fell far short; 0 once it has agreed again
     is_meter_at_fault: bool = False  # No one farm can have caused that shortfall.
     revoked: tuple[str, ...] = ()  # the feeder's revoked meters, none of which has taught it anything
@@ -164,7 +165,8 @@ def reconciled(
 
     unseen_kw = 0.0 if is_known else MOST_AT_FIRST * cap_kw
     expected_kw = least_kw + usual_kw, likely_kw + usual_kw, most_kw + usual_kw + unseen_kw
-    after = replace(after, short_kw=0.0, bias=_next_bias(before, read_kw, expected_kw, slack_kw, cap_kw))
+    hours = int(new.sum()) / INTERVALS_PER_HOUR
+    after = _fitted(replace(after, short_kw=0.0), read_kw, expected_kw, hours, slack_kw, cap_kw)
     if after.is_biased:  # Or the other load would be unlearned, and hide the error.
         return after
 
@@ -181,25 +183,31 @@ def reconciled(
     return replace(after, other_kw=pack(other_kw), excess_kw=excess_kw, excess_hours=excess_hours)
 
 
-def _next_bias(
+def _fitted(
     before: Reconciliation,
     read_kw: float,
     expected_kw: tuple[float, float, float],
+    hours: float,
     slack_kw: float,
     cap_kw: float,
-) -> float:
-    """A step of normalised least mean squares. An error that noise can't explain is taken in whole."""
+) -> Reconciliation:
+    """The bias after a step of recursive least squares. An error that noise can't explain is taken whole."""
     least_kw, likely_kw, most_kw = expected_kw
     if read_kw <= 0:  # Scaling up an export would release more power, not less.
-        return before.bias
-    scale = 1 / (1 - before.bias)
-    gain, error_kw = BIAS_GAIN, -_outside(scale * read_kw, least_kw, most_kw)
+        return before
+    scale, fade = 1 / (1 - before.bias), FADE**hours
+    error_kw = -_outside(scale * read_kw, least_kw, most_kw)
     if not error_kw and not before.is_biased:
-        return FADE * before.bias
-    if abs(error_kw) > slack_kw:
-        gain, error_kw = 1.0, likely_kw - scale * read_kw
-    scale += gain * error_kw * read_kw / max(read_kw, cap_kw / 2) ** 2
-    return min(1 - 1 / max(scale, 1.0), MOST_BIAS)
+        return replace(before, bias=fade * before.bias)
+    is_sudden = abs(error_kw) > slack_kw
+    if is_sudden or (before.is_biased and most_kw - least_kw <= VAGUE * cap_kw):
+        error_kw = likely_kw - scale * read_kw  # The range's edge would leave part of a known error.
+    weight = fade * before.weight + hours * (read_kw / cap_kw) ** 2
+    if is_sudden:
+        scale += error_kw * read_kw / max(read_kw, cap_kw / 2) ** 2
+    else:
+        scale += error_kw * hours * read_kw / cap_kw**2 / (weight + PRIOR_HOURS)
+    return replace(before, bias=min(1 - 1 / max(scale, 1.0), MOST_BIAS), weight=weight)
 
 
 def _outside(kw: float, least_kw: float, most_kw: float) -> float:
