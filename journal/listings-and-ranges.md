@@ -18,6 +18,7 @@ reserved for, the farm is named, and `lowmere farms overrule` ends that for a re
 | now | 0 | 96.1% | 0.844 | 1 |
 
 The refusal came while that farm was absent from the sum and counted at its connection: 10,046 of 10,000 kW in a closed slot, where the excess is not counted.
+Run again with the narrower range, and with other changes to the check made since, the two cases gave 0.794 and 0.841, with no breach and no refusal.
 On the 60 farms of `test_load_jumps.py`, a stale listing gave 26 and 20 breaches before, and none now.
 
 What we chose, and the options that we argued against without running them:
@@ -29,7 +30,7 @@ What we chose, and the options that we argued against without running them:
 - **The check remembers reports unclipped**, so a corrected listing is reserved for in full even while its farm is silent. That replaced a second table of farms.
 - **The order is part of the feeder's roster, not of the farm's listing**, since the farm need not hear of it. It ends when `import_kw` changes.
 
-We expected the false peaks to cost about 0.04 of the optimum. They cost nothing measurable, probably because peaks are by part of the day and the cheap hours
+We expected the false peaks to cost about 0.04 of the optimum. They cost at most 0.003, probably because peaks are by part of the day and the cheap hours
 are when that farm draws least. A liar who chose its figures could stop all charging until it is overruled.
 
 We also feared naming honest farms, since a jump is counted generously. On five fleets of measured homes and factories, with connections 15% above each site's
