@@ -72,3 +72,10 @@ exports of honest farms, so the hourly comparison finds that a sound meter reads
 | `autumn`, 96 rounds | 0 | 20 |
 | 29 factories in summer, 72 rounds | 0 | 18 |
 | 60 farms on market prices, 72 rounds | 0 | 3 |
+
+## A guess must not refuse a round
+
+With the narrower range, the hard fleet `largest-batteries-never-heard` published 78% of its rounds, where it had published 82%; its test asks for 80%.
+The range was not the cause. Farms that never reported are taken to fill the feeder to 95% of its cap, and the sum's noise adds about as much as is left. So
+the closed candidate passed or failed by chance: every refusal was within 4% of the cap, on a feeder whose real load peaked at 68%. That guess now counts only
+where charging is allowed, like load beyond a listing, and the fleet publishes every round.

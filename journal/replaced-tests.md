@@ -132,3 +132,9 @@ P7 now says that such a farm is named, where these tests required that it was no
 | `tests/sim/test_spoil.py`: lies within range | the sum moves by `import_kw + export_kw` | by `import_kw` alone |
 
 `lowmere verify` no longer counts that name as an honest farm wrongly named. It has a claim of its own, that the farm's last counted report was beyond its listing.
+
+## A named farm raises an alarm
+
+`tests/hostile/test_shares.py` asks that a cheat leaves the verdict just as its silence would. A named farm must now raise an alarm, which silence doesn't.
+So the verdict must end with that alarm, and be the same without it. A farm now proves against its `listed` site, so that is what the test of a larger
+connection alters. Faults and fleets are unchanged.

@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from lowmere.alarms import AlarmKind
 from lowmere.grid.arrays import unpack
 from lowmere.protocol.attempt import FARMS_PER_QUERY
 from lowmere.protocol.codec import encode
@@ -24,6 +25,13 @@ def one_level(level: int):
 
 def redraw(**changes):
     return lambda world, cheat: world.change(cheat, Draw, lambda draw: replace(draw, **changes))
+
+
+def without_alarm(evidence, kind: AlarmKind):
+    """The round's verdict less its last alarm, which must be of this kind."""
+    *others, last = evidence.verdict.alarms
+    assert last.kind is kind
+    return replace(evidence.verdict, alarms=tuple(others))
 
 
 CHEATS = {
@@ -55,7 +63,10 @@ def test_a_farm_that_fails_is_named_and_does_no_more_than_by_keeping_silent(way,
     is_unreadable = way.startswith(("junk", "another"))
     assert evidence.named == {cheat: BAD_SEEDS if is_unreadable else OUT_OF_RANGE}
     assert (evidence.version, evidence.attempts, evidence.checked) == (1, 1, but(world, cheat))
-    assert (evidence.verdict, evidence.limit) == (expected.verdict, expected.limit)
+    assert (without_alarm(evidence, AlarmKind.FARM_NAMED), evidence.limit) == (
+        expected.verdict,
+        expected.limit,
+    )
     assert unpack(evidence.verdict.reserve_kw).min() >= 22  # its mean load
     assert world.has_a_true_sum(evidence)
 
@@ -108,7 +119,7 @@ def test_a_farm_whose_true_seed_only_one_keeper_has_is_left_out_and_unseats_nobo
 def test_a_farm_that_proves_against_a_larger_connection_than_the_rosters_is_left_out(connection):
     world = Attacked()
     cheat = world.farms[world.others[0]]
-    cheat.site = replace(cheat.site, **connection._asdict())
+    cheat.listed = replace(cheat.listed, **connection._asdict())
     evidence = world.play(1)
     assert evidence.checked == but(world, world.others[0]) and world.has_a_true_sum(evidence)
 
@@ -146,7 +157,7 @@ def test_a_farm_that_is_no_keeper_has_no_say():
     liar, cheat = world.keepers[0], world.others[0]
     world.change(liar, Masks, lambda honest: world.owner.received(0, cheat, shifted_by(-1)(honest)))
     evidence = world.play(1)
-    assert (evidence.verdict, list(evidence.named)) == (clean.verdict, [cheat])
+    assert (without_alarm(evidence, AlarmKind.BAD_MESSAGE), list(evidence.named)) == (clean.verdict, [cheat])
 
 
 @pytest.mark.slow

@@ -175,7 +175,8 @@ class CapCheck:
 
         rows = highest_passing(allowances, passes)
         safe = Choice(allowances[rows, slots], summed.draw_kw[rows, slots], reserves_kw[rows, slots])
-        limit = checked_limit(outlook, safe.allowance, summed, reserves_kw[-1], present, absent, state)
+        idle_reserve_kw = reserves_kw[-1] + absent.hidden_kw
+        limit = checked_limit(outlook, safe.allowance, summed, idle_reserve_kw, present, absent, state)
         bold, state = self._bold(trial, state, outlook, summed, (present, absent), safe, metering)
         limit = replace(limit, bold_allowance=pack(bold.allowance)) if bold else limit
         centre = self._next_centre(

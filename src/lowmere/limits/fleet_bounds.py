@@ -42,6 +42,7 @@ class Group:
     def __init__(self, kwh: Floats, kw: Floats, scale_kw: Floats, peaks_kw: Floats) -> None:
         self.count = len(kwh)
         self.export_kw = 0.0  # by their listed connections; set only for absent farms
+        self.hidden_kw = np.zeros(DAY)  # the part of `peak_kw` that only `Roster._hidden_kw` vouches for
         self.over_listing = OverListing()  # `peak_kw` counts these farms only as far as their connections
         self.scale_kw = float(scale_kw.sum())
         self.peak_kw = np.repeat(peaks_kw.sum(0), DAY // DAY_PARTS)
@@ -144,9 +145,12 @@ class Roster:
         usual_kw = peaks_kw[~unreported].sum(0) / max(len(ids), 1)
         newcomer_kw = np.minimum(hidden_kw, NEWCOMER * usual_kw)
         newcomers_kw = (newcomer_kw - self._scale_kw[unreported & inside, None]).clip(0).sum(0)
-        peaks_kw[unreported] = np.maximum(self._guesses_kw(peaks_kw, unreported), hidden_kw)
+        guesses_kw = self._guesses_kw(peaks_kw, unreported)
+        peaks_kw[unreported] = np.maximum(guesses_kw, hidden_kw)
         absent = Group(self._kwh[~inside], self._kw[~inside], self._scale_kw[~inside], peaks_kw[~inside])
         absent.peak_kw += np.repeat(newcomers_kw, DAY // DAY_PARTS)
+        beyond_guesses_kw = (peaks_kw[unreported] - guesses_kw)[~inside[unreported]].sum(0)
+        absent.hidden_kw = np.repeat(beyond_guesses_kw, DAY // DAY_PARTS)
         present.over_listing, absent.over_listing = over_listing
         absent.export_kw = float(self._export_kw[~inside].sum())
         return present, absent

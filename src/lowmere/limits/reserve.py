@@ -32,11 +32,12 @@ def reserve_kw(
     noise is independent, so it is added in quadrature.
 
     Load that is no member's is added as a meter has seen it. Load beyond a farm's listing rests on that
-    farm's word, so it counts only in open slots: it can stop charging, but can't refuse a round.
+    farm's word, and hidden load on nothing but the cap. So both count only in open slots: they can stop
+    charging, but can't refuse a round.
     """
     idle_kw = summed.draw_kw[-1]
     shape = _shape(idle_kw, absent.count / (absent.count + checked.count))
-    load_kw = absent.peak_kw * shape
+    load_kw = (absent.peak_kw - np.where(allowances > CLOSED, 0, absent.hidden_kw)) * shape
     charging_kw = absent.charging_kw(np.maximum(allowances, state.any_allowance()))
     planned_kw = checked.charging_kw(allowances)
     proportion = np.maximum(
