@@ -17,6 +17,12 @@ from lowmere.fleet.synthetic import generate
 from lowmere.sim.study import Study, StudyOptions
 
 SITES, DAYS = 30, 9
+KINDS = {
+    "window": {},
+    "market": {"market": True},
+    "drift": {"drift": True},
+    "metered": {"meter": True, "spiky": True},
+}
 STUDIES = [  # the kind of fleet, and the rule
     ("window", "default"),
     ("market", "default"),
@@ -24,12 +30,13 @@ STUDIES = [  # the kind of fleet, and the rule
     ("window", "price"),
     ("market", "default-price"),
     ("window", "switching"),
+    ("metered", "default"),
 ]
 ROUND_COLUMNS = ["round", "outcome", "sites_checked", "updates_counted", "checked_peak_kw"]
 
 
 def digest(kind: str, rule: str, out: Path) -> str:
-    fleet = generate(SITES, days=DAYS, seed=1, market=kind == "market", drift=kind == "drift")
+    fleet = generate(SITES, days=DAYS, seed=1, **KINDS[kind])
     few, most = frozenset(fleet.site_ids[:5]), frozenset(fleet.site_ids[4:])
     events = SiteEvent(10, "cut_off", few, rounds=16), SiteEvent(34, "cut_off", most, rounds=2)
     faults = Faults(1, Chances(0.1, 0.1, 0.1, 0.1), events)
