@@ -12,27 +12,27 @@ from typing import NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
-from lowmere.fleet.folder import HISTORY, Fleet, with_connections
-from lowmere.fleet.synthetic import HISTORY_DAYS, generate
 from lowmere.grid.arrays import Floats, pack
 from lowmere.grid.history import WEEK_DAYS
 from lowmere.grid.site import DAY, INTERVALS_PER_HOUR
+from lowmere.grid.time import INTERVAL_S
+from lowmere.lab.fleet.folder import HISTORY, Fleet, with_connections
+from lowmere.lab.fleet.synthetic import HISTORY_DAYS, generate
 from lowmere.limits.envelope import Allowances
 from lowmere.limits.scales import CLOSED, MAX_OVER_PEAK
 from lowmere.limits.worst_case import RECENT
-from lowmere.protocol.farm import FarmMachine, Identity, Moment, Saved
+from lowmere.protocol.farm.machine import FarmMachine, Identity, Moment, Saved
 from lowmere.protocol.messages import Check, Listing, Open, Query, Unmask
 from lowmere.protocol.policy import STARTING_POLICY, sum_layout
 from lowmere.protocol.replica_list import Credentials
-from lowmere.protocol.screen import MAX_CANDIDATES
 from lowmere.protocol.settings import outlook_at
 from lowmere.protocol.summing import MAX_CHECKS, outlook_digest, sum_terms
 from lowmere.protocol.timetable import Timetable
-from lowmere.secagg.cards import mask_public_key, public_key, sign_card
+from lowmere.protocol.validation import MAX_CANDIDATES
 from lowmere.secagg.keepers import GROUP_SIZE, GROUPS, MIN_SUM
+from lowmere.secagg.mask_keys import mask_public_key, public_key, sign_card
 from lowmere.secagg.masked_sum import MaskedSum, Share
 from lowmere.secagg.ranges import TOP_LEVEL, UNITS_PER_KW, from_total, lows_and_steps
-from lowmere.timebase import INTERVAL_S
 
 FEEDER, KEY = "feeder", bytes(32)
 REPLICA = Credentials.alone(KEY)

@@ -12,9 +12,9 @@ from pathlib import Path
 
 import pyarrow.parquet as pq
 
-from lowmere.fleet.faults import Chances, Faults, SiteEvent
-from lowmere.fleet.synthetic import generate
-from lowmere.sim.study import Study, StudyOptions
+from lowmere.lab.fleet.faults import Chances, Faults, SiteEvent
+from lowmere.lab.fleet.synthetic import generate
+from lowmere.lab.study.study import Study, StudyOptions
 
 SITES, DAYS = 30, 9
 KINDS = {

@@ -11,9 +11,10 @@ from pathlib import Path
 
 import numpy as np
 
-from lowmere.fleet.faults import Faults, SiteEvent
-from lowmere.fleet.folder import Fleet
 from lowmere.grid.arrays import unpack
+from lowmere.lab.fleet.faults import Faults, SiteEvent
+from lowmere.lab.fleet.folder import Fleet
+from lowmere.lab.study.study import Study, StudyOptions
 from lowmere.protocol.merge import CheckedMerge
 from lowmere.protocol.messages import Check, Draw, Masks, Sketch, Update
 from lowmere.protocol.policy import sum_layout
@@ -22,7 +23,6 @@ from lowmere.secagg.field import WORD
 from lowmere.secagg.masked_sum import MaskedSum, Share
 from lowmere.secagg.proof import add_levels
 from lowmere.secagg.ranges import from_total, lows_and_steps
-from lowmere.sim.study import Study, StudyOptions
 
 MISSED, TARGET_MISSED, RETRY_EVERY = 0.05, 1 / 3, 3
 

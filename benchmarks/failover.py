@@ -7,10 +7,10 @@ from pathlib import Path
 
 import pyarrow.parquet as pq
 
-from lowmere.fleet.faults import NO_FAULTS, Chances, Event, Faults
-from lowmere.fleet.synthetic import generate
-from lowmere.sim.run_folder import stored_evidence
-from lowmere.sim.simulation import Options, Simulation
+from lowmere.lab.cluster.simulation import Options, Simulation
+from lowmere.lab.fleet.faults import NO_FAULTS, Chances, Event, Faults
+from lowmere.lab.fleet.synthetic import generate
+from lowmere.lab.run.folder import stored_evidence
 
 FIRST_ROUND = 2  # Round 1 also pays for first key agreements.
 CHOICES = {

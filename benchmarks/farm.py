@@ -20,21 +20,21 @@ from msgspec.structs import replace
 
 from lowmere.clock import INTERVAL_S, WallClock
 from lowmere.config import write_config
-from lowmere.coop.folders import Server, write_farm, write_replica
-from lowmere.coop.keys import CoopKeys
 from lowmere.coordinator.config import read_replica_config
+from lowmere.farm.app import Program
 from lowmere.farm.config import driver_of, read_farm_config
-from lowmere.farm.program import Program
-from lowmere.farm.records.logbook import Logbook
-from lowmere.fleet.folder import Fleet
-from lowmere.fleet.synthetic import generate
-from lowmere.fleet.tables import time_of
+from lowmere.farm.database import Logbook
 from lowmere.grid.site import DAY
-from lowmere.protocol.local import warm_up
+from lowmere.lab.cluster.ports import LOOPBACK, claim_ports
+from lowmere.lab.fleet.folder import Fleet
+from lowmere.lab.fleet.synthetic import generate
+from lowmere.lab.run.scenario import tariff_days
+from lowmere.protocol.farm.local import warm_up
 from lowmere.protocol.settings import Settings, Timings
+from lowmere.provision.folders import Server, write_farm, write_replica
+from lowmere.provision.keys import CoopKeys
+from lowmere.provision.tables import time_of
 from lowmere.secagg.keepers import draw_keepers
-from lowmere.sim.ports import LOOPBACK, claim_ports
-from lowmere.sim.scenario import tariff_days
 from lowmere.store.catalogue import Founding, put_tariff
 from lowmere.store.client import Client
 from lowmere.store.feeder_log import persist, read_evidence

@@ -9,9 +9,9 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
-from lowmere.fleet.faults import Faults, SiteFaults, read_faults
-from lowmere.fleet.folder import Fleet, read_fleet
-from lowmere.sim.run_folder import stored_evidence
+from lowmere.lab.fleet.faults import Faults, SiteFaults, read_faults
+from lowmere.lab.fleet.folder import Fleet, read_fleet
+from lowmere.lab.run.folder import stored_evidence
 
 SIZES = (0, 500, 2000, 8000, 10**9)  # of feeders, in farms
 

@@ -25,17 +25,17 @@ import pyarrow.parquet as pq
 from live_meter import by_sample
 from msgspec.structs import replace
 
-from lowmere.fleet.faults import Chances, Faults
-from lowmere.fleet.folder import HISTORY, Fleet, with_connections
-from lowmere.fleet.synthetic import HISTORY_DAYS, generate
+from lowmere.feedback.regulator import Regulator
 from lowmere.grid.arrays import Floats
 from lowmere.grid.site import DAY, INTERVALS_PER_HOUR, UNSTATED_KW
-from lowmere.limits.regulator import Regulator
-from lowmere.sim.feeder_meter import STEP_S, STEPS, SimulatedMeters
-from lowmere.sim.ledger import Ledger
-from lowmere.sim.metered_feeder import Hardware
-from lowmere.sim.study import Study, StudyOptions
-from lowmere.timebase import INTERVAL_S
+from lowmere.grid.time import INTERVAL_S
+from lowmere.lab.fleet.faults import Chances, Faults
+from lowmere.lab.fleet.folder import HISTORY, Fleet, with_connections
+from lowmere.lab.fleet.synthetic import HISTORY_DAYS, generate
+from lowmere.lab.plant.feeder_meter import STEP_S, STEPS, SimulatedMeters
+from lowmere.lab.plant.metered_feeder import Hardware
+from lowmere.lab.run.accounting import Ledger
+from lowmere.lab.study.study import Study, StudyOptions
 
 CHANCES = Chances(late=0.04, reconnect=0.04, duplicate=0.05, stale_base=0.02)
 CHEAP_HOUR = 20

@@ -10,18 +10,19 @@ from functools import partial
 
 import numpy as np
 
-from lowmere.control import realtime, tracking
-from lowmere.farm.live.loop import SAMPLE_S
-from lowmere.fleet.folder import HISTORY, Fleet
-from lowmere.fleet.synthetic import generate
+from lowmere.control import step as realtime
+from lowmere.control import tracking
+from lowmere.farm.control_loop import SAMPLE_S
 from lowmere.grid.arrays import pack
 from lowmere.grid.site import DAY, stored_after
+from lowmere.lab.fleet.folder import HISTORY, Fleet
+from lowmere.lab.fleet.synthetic import generate
+from lowmere.lab.run.scenario import tariff_days
 from lowmere.limits.envelope import SafetyLimits
-from lowmere.protocol import local
-from lowmere.protocol.local import ActiveLimits, StandaloneFarm
+from lowmere.protocol.farm import local
+from lowmere.protocol.farm.local import ActiveLimits, StandaloneFarm
 from lowmere.protocol.policy import STARTING_POLICY
 from lowmere.protocol.settings import outlook_at
-from lowmere.sim.scenario import tariff_days
 
 SAMPLES = round(900 / SAMPLE_S)
 WAYS = {  # the samples by which the meter lags; the battery's figure, if below 0

@@ -25,27 +25,27 @@ import psutil
 from msgspec.structs import replace
 from signal_farms import Counts, run_farms
 
+from lowmere.client.meter_session import MeterLink
 from lowmere.clock import INTERVAL_S, WallClock
-from lowmere.coop.folders import Server, write_farm, write_meter, write_replica
-from lowmere.coop.keys import CoopKeys
 from lowmere.coordinator.config import read_replica_config
 from lowmere.coordinator.placement import Seat
-from lowmere.fleet.folder import Fleet
-from lowmere.fleet.synthetic import generate
+from lowmere.etcd.status import Link
+from lowmere.feedback.regulator import PERIOD_S
 from lowmere.grid.site import DAY
-from lowmere.limits.regulator import PERIOD_S
+from lowmere.lab.cluster.ports import LOOPBACK, claim_ports
+from lowmere.lab.fleet.folder import Fleet
+from lowmere.lab.fleet.synthetic import generate
+from lowmere.lab.run.scenario import tariff_days
 from lowmere.meter.config import read_meter_config
-from lowmere.meter_link import MeterLink
 from lowmere.protocol.codec import decode
 from lowmere.protocol.settings import Settings, Timings
 from lowmere.protocol.signal import RESYNC_S
-from lowmere.sim.ports import LOOPBACK, claim_ports
-from lowmere.sim.scenario import tariff_days
+from lowmere.provision.folders import Server, write_farm, write_meter, write_replica
+from lowmere.provision.keys import CoopKeys
 from lowmere.store.catalogue import Founding, put_tariff
 from lowmere.store.client import Client, Get, StoreUnavailable
 from lowmere.store.feeder_log import persist, read_evidence
 from lowmere.store.layout import FeederKeys
-from lowmere.store.member.status import Link
 
 LOWMERE = Path(sys.executable).parent / "lowmere"
 FAULTS = ("kill-worker", "kill-replica", "pause-replica")

@@ -15,25 +15,25 @@ import pyarrow.parquet as pq
 from round import MIB, family, workers_and_apis
 
 from lowmere.coordinator.config import read_replica_config
-from lowmere.fleet.faults import Chances, Faults
-from lowmere.fleet.synthetic import generate
-from lowmere.sim.run_folder import NODES
-from lowmere.sim.simulation import Options, Simulation
+from lowmere.etcd.config import MemberConfig
+from lowmere.lab.cluster.simulation import Options, Simulation
+from lowmere.lab.fleet.faults import Chances, Faults
+from lowmere.lab.fleet.synthetic import generate
+from lowmere.lab.run.folder import NODES
 from lowmere.store import layout
 from lowmere.store.client import Client, Item, under
-from lowmere.store.member.config import MemberConfig
 
 
 def memory_mib(run: Path) -> dict[str, float]:
     """The resident size of the largest process of each kind."""
-    replicas = family("lowmere.sim.replica_host")
+    replicas = family("lowmere.lab.cluster.replica_host")
     workers, apis = workers_and_apis(run)
     kinds = {
-        "supervisor": [each for each in replicas if "lowmere.sim.replica_host" in each.cmdline()],
+        "supervisor": [each for each in replicas if "lowmere.lab.cluster.replica_host" in each.cmdline()],
         "worker": workers,
         "api": apis,
         "etcd": [each for each in replicas if each.name() == "etcd"],
-        "farm": family("lowmere.sim.farm_host")[1:],
+        "farm": family("lowmere.lab.cluster.farm_host")[1:],
     }
     return {
         kind: max((each.memory_info().rss for each in them), default=0) / MIB for kind, them in kinds.items()

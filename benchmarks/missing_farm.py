@@ -9,12 +9,12 @@ from typing import NamedTuple
 
 import numpy as np
 
-from lowmere.fleet.synthetic import HISTORY_DAYS, generate
 from lowmere.grid.arrays import Floats
 from lowmere.grid.site import DAY, INTERVALS_PER_HOUR
-from lowmere.report.yardsticks import planning_alone
+from lowmere.lab.fleet.synthetic import HISTORY_DAYS, generate
+from lowmere.lab.report.baselines import planning_alone
+from lowmere.lab.run.accounting import Ledger
 from lowmere.secagg.noise import noise_for
-from lowmere.sim.ledger import Ledger
 
 METER_GAIN = 0.99
 METER_ERROR = 0.01 / 180**0.5  # of an interval's mean: 1% in each of its readings, one every 5 s

@@ -8,12 +8,12 @@ import numpy as np
 
 from benchmarks.eavesdrop import Seen, eavesdrop, set_noise
 from benchmarks.rebuild import Attacker
-from lowmere.fleet.folder import Fleet
-from lowmere.fleet.synthetic import HISTORY_DAYS, generate
 from lowmere.grid.site import INTERVALS_PER_HOUR
-from lowmere.report.yardsticks import planning_alone
-from lowmere.sim.ledger import Ledger
-from lowmere.sim.study import Study, StudyOptions
+from lowmere.lab.fleet.folder import Fleet
+from lowmere.lab.fleet.synthetic import HISTORY_DAYS, generate
+from lowmere.lab.report.baselines import planning_alone
+from lowmere.lab.run.accounting import Ledger
+from lowmere.lab.study.study import Study, StudyOptions
 
 ATTACKS = ("draws", "sums", "retries", "scalars", "peaks")
 SAMPLE = 60  # farms whose median is the typical one

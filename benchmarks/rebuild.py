@@ -3,9 +3,9 @@
 import numpy as np
 
 from benchmarks.eavesdrop import Seen
-from lowmere.fleet.folder import HISTORY, Fleet
 from lowmere.grid.history import WEEK_DAYS
 from lowmere.grid.site import DAY
+from lowmere.lab.fleet.folder import HISTORY, Fleet
 from lowmere.limits.scales import DAY_PARTS
 from lowmere.limits.worst_case import HALF_HOURS
 

@@ -11,12 +11,12 @@ import numpy as np
 import psutil
 import pyarrow.parquet as pq
 
-from lowmere.coop.operator import read_operator_config
-from lowmere.fleet.faults import Chances, Faults
-from lowmere.fleet.synthetic import generate
-from lowmere.sim.run_folder import OPERATOR
-from lowmere.sim.simulation import Options, Simulation
-from lowmere.sim.summary import Summary
+from lowmere.lab.cluster.simulation import Options, Simulation
+from lowmere.lab.fleet.faults import Chances, Faults
+from lowmere.lab.fleet.synthetic import generate
+from lowmere.lab.run.folder import OPERATOR
+from lowmere.lab.run.summary import Summary
+from lowmere.provision.operator import read_operator_config
 
 MIB = 2**20
 
@@ -31,7 +31,9 @@ def workers_and_apis(run: Path) -> tuple[list[psutil.Process], list[psutil.Proce
     """A replica starts both in the same way, so an API is told by its port."""
     ports = {int(url.rpartition(":")[2]) for url in read_operator_config(run / OPERATOR).replicas}
     started = [
-        each for each in family("lowmere.sim.replica_host") if "--multiprocessing-fork" in each.cmdline()
+        each
+        for each in family("lowmere.lab.cluster.replica_host")
+        if "--multiprocessing-fork" in each.cmdline()
     ]
     apis = [each for each in started if any(end.laddr.port in ports for end in each.net_connections())]
     return [each for each in started if each not in apis], apis
@@ -50,7 +52,10 @@ class Meter:
             return
         sign = -1 if round == 1 else 1
         self.spent_s["wall"] += sign * time.monotonic()
-        parts = {"replicas": family("lowmere.sim.replica_host"), "farms": family("lowmere.sim.farm_host")}
+        parts = {
+            "replicas": family("lowmere.lab.cluster.replica_host"),
+            "farms": family("lowmere.lab.cluster.farm_host"),
+        }
         parts["etcd"] = [process for process in parts["replicas"] if process.name() == "etcd"]
         for name, processes in parts.items():
             self.spent_s[name] += sign * sum(sum(process.cpu_times()[:2]) for process in processes)

@@ -15,8 +15,8 @@ import uvloop
 
 from lowmere.clock import WallClock
 from lowmere.farm.config import read_farm_config
-from lowmere.farm.controller import Controller
-from lowmere.protocol.local import warm_up
+from lowmere.farm.round_client import Controller
+from lowmere.protocol.farm.local import warm_up
 from lowmere.protocol.messages import FromFarm, Pong, Signal, ToFarm
 
 History = tuple[int, np.ndarray, np.ndarray]  # the first interval, demand and solar

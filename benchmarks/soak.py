@@ -10,11 +10,11 @@ from pathlib import Path
 
 import pyarrow.parquet as pq
 
-from lowmere.fleet.faults import read_faults
-from lowmere.fleet.folder import read_fleet, write_fleet
-from lowmere.fleet.random_faults import random_faults
-from lowmere.fleet.synthetic import generate
-from lowmere.sim.simulation import Options, Simulation
+from lowmere.lab.cluster.simulation import Options, Simulation
+from lowmere.lab.fleet.faults import read_faults
+from lowmere.lab.fleet.folder import read_fleet, write_fleet
+from lowmere.lab.fleet.random_faults import random_faults
+from lowmere.lab.fleet.synthetic import generate
 
 
 def parse() -> argparse.Namespace:

@@ -5,7 +5,7 @@ Its claims were listed from the promises, the README and `docs/`, apart from the
 
 ## What is recorded
 
-Each farm host appends to one file ([`sim/history.py`](../src/lowmere/sim/history.py)): boots, every message
+Each farm host appends to one file ([`sim/history.py`](../src/lowmere/lab/run/history.py)): boots, every message
 really sent and received, which of those got past the faults, every dispatch, and what the disk held at each
 `Ack` and keeper's answer. At the end, the store is read once more. That is 5.5 KB a farm-round at 900 farms.
 Only each farm's own order is used, so wrong clocks don't matter. "Late" means: sent after this farm had been
@@ -13,7 +13,7 @@ told of the seal, or rejected every time that it was sent.
 
 ## The promises
 
-[`verify/promises.py`](../src/lowmere/verify/promises.py) has them as claims, each with its count. Those of a metered feeder came [later](checking-the-live-signal.md).
+[`verify/promises.py`](../src/lowmere/lab/checker/invariants.py) has them as claims, each with its count. Those of a metered feeder came [later](checking-the-live-signal.md).
 
 | | claims |
 |---|---|

@@ -35,7 +35,7 @@ two keepers to bar a farm: one, with its group silent, could bar the whole feede
 
 There were 512 places for handshakes, each held for up to 20 s and given in order of arrival. With 2,048 idle sockets
 and no certificate, a farm had not connected after 30 s. A shorter timeout would shut out slow rural lines, and
-more places only raise the price a little. Now [addresses take turns](../src/lowmere/coordinator/door.py), and the
+more places only raise the price a little. Now [addresses take turns](../src/lowmere/coordinator/admission.py), and the
 busiest gives up its oldest handshake after 2 s. Behind 15,000 idle sockets from four addresses, the farm waited 0.1 s.
 
 ## Floods of the API
@@ -78,7 +78,7 @@ same cost, and only slow honest ones would lose. For that reason too the log nam
   check found that only 3 slots of 96 then tightened, and restored the test. Now each open slot loses a tenth or more.
 - Any message renewed the wait for draws, so a chattering farm held each check for its whole window.
 - Each bad HTTP request logged a traceback and no name. Now a farm is named, once in ten minutes.
-- A farm computed with policies of any shape, and saved them. It now [screens them](../src/lowmere/protocol/screen.py).
+- A farm computed with policies of any shape, and saved them. It now [screens them](../src/lowmere/protocol/validation.py).
 
 A wrong guess: that a flood of empty frames would fill aiohttp's queue. Version 3.14, which is locked, counts them.
 

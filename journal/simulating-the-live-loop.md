@@ -6,7 +6,7 @@ All figures are from one 32-core machine with a load of 25 to 40 from other work
 
 ## One step
 
-[`sim/lockstep.py`](../src/lowmere/sim/lockstep.py) makes four round trips:
+[`sim/lockstep.py`](../src/lowmere/lab/cluster/lockstep.py) makes four round trips:
 
 1. Farm hosts wait until their farms have heard the last signal, step them, and report the batteries' sum.
 2. The owner is told the time. Its timers are not woken yet.

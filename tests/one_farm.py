@@ -7,8 +7,8 @@ from lowmere.grid.arrays import pack
 from lowmere.grid.site import DAY
 from lowmere.limits.envelope import Allowances
 from lowmere.limits.worst_case import read_check_vector
-from lowmere.protocol import local
-from lowmere.protocol.local import StandaloneFarm
+from lowmere.protocol.farm import local
+from lowmere.protocol.farm.local import StandaloneFarm
 from lowmere.protocol.policy import STARTING_POLICY, Policy, sum_layout
 
 

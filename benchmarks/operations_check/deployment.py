@@ -13,9 +13,9 @@ from typing import Any
 import aiohttp
 
 from benchmarks.operations_check.record import FEEDER, UNKNOWN, UNSENT, Event, Recorder
-from lowmere.coop.operator import OperatorConfig, read_operator_config
-from lowmere.sim.ports import LOOPBACK, claim_ports
-from lowmere.sim.processes import ProcessGroup
+from lowmere.lab.cluster.ports import LOOPBACK, claim_ports
+from lowmere.lab.cluster.processes import ProcessGroup
+from lowmere.provision.operator import OperatorConfig, read_operator_config
 
 COMMAND = "benchmarks.operations_check.command"
 SHARE_KW, SPARE_KW = 50, 12  # So little is spare that racing changes of share often can't both fit.

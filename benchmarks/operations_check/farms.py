@@ -16,12 +16,12 @@ import numpy as np
 import uvloop
 
 from benchmarks.operations_check.record import Recorder
+from lowmere.client.connection import Wire, dialler
 from lowmere.clock import INTERVAL_S, WallClock
 from lowmere.farm.config import read_farm_config
-from lowmere.farm.controller import Controller
-from lowmere.farm.link.wire import Wire, dialler
+from lowmere.farm.round_client import Controller
 from lowmere.grid.arrays import unpack
-from lowmere.grid.outlook import Outlook
+from lowmere.grid.round_inputs import Outlook
 from lowmere.grid.site import DAY
 from lowmere.protocol import messages
 from lowmere.protocol.codec import decode, encode

@@ -20,11 +20,11 @@ from benchmarks.operations_check.farm_claims import PROMPT_S
 from benchmarks.operations_check.farms import Farms
 from benchmarks.operations_check.record import FEEDER, UNKNOWN, Event
 from lowmere.clock import INTERVAL_S, time_at
-from lowmere.coop.invitations import Inviter
 from lowmere.errors import Unavailable, UserError
 from lowmere.farm.joining import join
 from lowmere.grid.site import DAY
 from lowmere.protocol.joining import Token
+from lowmere.provision.invitations import Inviter
 
 AT = f"/feeders/{FEEDER}"
 RACED_FARMS = 6  # whose shares are changed

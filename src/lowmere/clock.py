@@ -5,8 +5,8 @@ import time
 from datetime import UTC, datetime
 from typing import Protocol
 
-from lowmere.timebase import INTERVAL_S as INTERVAL_S
-from lowmere.timebase import MAX_SKEW_S as MAX_SKEW_S
+from lowmere.grid.time import INTERVAL_S as INTERVAL_S
+from lowmere.grid.time import MAX_SKEW_S as MAX_SKEW_S
 
 
 def time_at(interval: int) -> datetime:

@@ -13,12 +13,12 @@ import numpy as np
 import pyarrow.parquet as pq
 import pytest
 
-from lowmere.fleet.folder import write_fleet
-from lowmere.fleet.synthetic import generate
 from lowmere.grid.site import stored_after
-from lowmere.sim.history import Booted, Dispatched, read_events
-from lowmere.sim.ports import LOOPBACK, claim_ports
-from lowmere.verify.inquiry import verify_run
+from lowmere.lab.checker.run import verify_run
+from lowmere.lab.cluster.ports import LOOPBACK, claim_ports
+from lowmere.lab.fleet.folder import write_fleet
+from lowmere.lab.fleet.synthetic import generate
+from lowmere.lab.run.history import Booted, Dispatched, read_events
 from tests.cluster.runs import congested
 
 pytestmark = pytest.mark.cluster

@@ -10,8 +10,8 @@ from pathlib import Path
 import psutil
 import pytest
 
-from lowmere.fleet.folder import write_fleet
-from lowmere.fleet.synthetic import generate
+from lowmere.lab.fleet.folder import write_fleet
+from lowmere.lab.fleet.synthetic import generate
 
 pytestmark = pytest.mark.cluster
 

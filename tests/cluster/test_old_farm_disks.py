@@ -2,8 +2,8 @@
 
 import pytest
 
-from lowmere.fleet.synthetic import generate
-from lowmere.verify.inquiry import verify_run
+from lowmere.lab.checker.run import verify_run
+from lowmere.lab.fleet.synthetic import generate
 from tests.cluster.runs import simulate
 
 pytestmark = pytest.mark.cluster

@@ -6,15 +6,15 @@ from dataclasses import replace as changed
 import pytest
 from msgspec.structs import replace
 
-from lowmere.fleet.folder import read_fleet, with_connections, write_fleet
-from lowmere.fleet.synthetic import generate
 from lowmere.grid.arrays import unpack
+from lowmere.lab.checker.invariants import Claim
+from lowmere.lab.checker.run import verify_run
+from lowmere.lab.cluster.simulation import Options, Simulation
+from lowmere.lab.fleet.folder import read_fleet, with_connections, write_fleet
+from lowmere.lab.fleet.synthetic import generate
+from lowmere.lab.run.folder import OPERATOR
 from lowmere.limits.fleet_bounds import OVER_LISTING
 from lowmere.limits.scales import CLOSED
-from lowmere.sim.run_folder import OPERATOR
-from lowmere.sim.simulation import Options, Simulation
-from lowmere.verify.inquiry import verify_run
-from lowmere.verify.promises import Claim
 from tests.cluster.runs import Run
 from tests.deployment.coop import LOWMERE, eventually
 

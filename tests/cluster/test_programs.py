@@ -12,16 +12,16 @@ from pathlib import Path
 import pytest
 
 from lowmere.cli.farm import import_history
-from lowmere.coop.folders import Server, write_farm, write_replica
-from lowmere.coop.keys import CoopKeys
-from lowmere.farm.disk import Disk
-from lowmere.fleet.tables import time_of
+from lowmere.farm.state_file import Disk
 from lowmere.grid.feeder import Feeder
 from lowmere.grid.site import Battery, Site
+from lowmere.lab.cluster.ports import LOOPBACK, claim_ports
 from lowmere.protocol.codec import decode
 from lowmere.protocol.outcome import Outcome
 from lowmere.protocol.settings import Settings, Timings
-from lowmere.sim.ports import LOOPBACK, claim_ports
+from lowmere.provision.folders import Server, write_farm, write_replica
+from lowmere.provision.keys import CoopKeys
+from lowmere.provision.tables import time_of
 from lowmere.store.catalogue import Founding
 
 pytestmark = pytest.mark.cluster

@@ -2,10 +2,10 @@
 
 import pytest
 
-from lowmere.fleet.random_faults import random_faults
-from lowmere.fleet.synthetic import generate
+from lowmere.lab.checker.run import verify_run
+from lowmere.lab.fleet.random_faults import random_faults
+from lowmere.lab.fleet.synthetic import generate
 from lowmere.secagg.keepers import draw_keepers
-from lowmere.verify.inquiry import verify_run
 from tests.cluster.runs import simulate
 
 pytestmark = pytest.mark.cluster

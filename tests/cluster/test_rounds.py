@@ -3,11 +3,11 @@
 import numpy as np
 import pytest
 
-from lowmere.fleet.faults import Faults, SiteFaults
-from lowmere.fleet.folder import Fleet
-from lowmere.fleet.synthetic import generate
 from lowmere.grid.feeder import Feeder
 from lowmere.grid.site import DAY, Battery, Site
+from lowmere.lab.fleet.faults import Faults, SiteFaults
+from lowmere.lab.fleet.folder import Fleet
+from lowmere.lab.fleet.synthetic import generate
 from tests.cluster.runs import simulate
 
 pytestmark = pytest.mark.cluster

@@ -2,7 +2,7 @@
 
 import pytest
 
-from lowmere.fleet.synthetic import generate
+from lowmere.lab.fleet.synthetic import generate
 from tests.cluster.runs import simulate
 
 pytestmark = pytest.mark.cluster

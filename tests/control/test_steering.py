@@ -8,9 +8,9 @@ from hypothesis import strategies as st
 from pytest import approx
 
 from lowmere.control.planner import BatteryParams
-from lowmere.control.realtime import METER_NOISE, NO_SIGNAL, Bounds, bounded_kw
+from lowmere.control.step import METER_NOISE, NO_SIGNAL, Bounds, bounded_kw
 from lowmere.control.tracking import STEADY_S, Sample, interval_means, new_states, track
-from lowmere.farm.live.loop import HOLD_S
+from lowmere.farm.control_loop import HOLD_S
 from lowmere.grid.site import Battery, stored_after
 
 BATTERY = Battery(400.0, 50.0, 0.9, 0.0)

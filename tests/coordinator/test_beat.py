@@ -1,6 +1,6 @@
 import pytest
 
-from lowmere.coordinator.presence import View
+from lowmere.coordinator.heartbeat import View
 from lowmere.protocol.settings import Settings, Timings
 
 

@@ -5,18 +5,18 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
-from lowmere.coordinator.monitoring.live_draw import DrawRecorder
 from lowmere.coordinator.owner import Owner
+from lowmere.coordinator.status_records.live_draw import DrawRecorder
 from lowmere.grid.arrays import pack, unpack
 from lowmere.grid.site import DAY
 from lowmere.protocol.codec import encode
-from lowmere.protocol.farm import Reading
+from lowmere.protocol.farm.machine import Reading
 from lowmere.protocol.messages import NewOutlook
-from lowmere.protocol.orders import Orders
+from lowmere.protocol.overrides import Orders
 from lowmere.protocol.settings import Prices, TemporaryCap
 from lowmere.store import layout
 from lowmere.store.catalogue import put_caps, put_tariff
-from lowmere.store.gap import Gap
+from lowmere.store.recovery_marker import Gap
 from tests.coordinator.test_signal_sender import CAP_KW, ONE, OWNER_KEY, in_virtual_time, scene  # noqa: F401
 from tests.protocol.world import FIRST, REPLICA, of_type
 

@@ -9,19 +9,19 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
-from lowmere.coop.folders import Server, write_replica
-from lowmere.coop.keys import CoopKeys
 from lowmere.coordinator.config import read_replica_config
+from lowmere.coordinator.heartbeat import Beat
 from lowmere.coordinator.placement import Seat
-from lowmere.coordinator.presence import Beat
 from lowmere.coordinator.signing import run_signer
 from lowmere.coordinator.worker import Worker
+from lowmere.lab.cluster.clock import SimulatedClock
+from lowmere.lab.cluster.ports import LOOPBACK, claim_ports
 from lowmere.protocol.codec import encode
-from lowmere.protocol.orders import Orders
+from lowmere.protocol.overrides import Orders
 from lowmere.protocol.records import Opened
 from lowmere.protocol.settings import Timings
-from lowmere.sim.clock import SimulatedClock
-from lowmere.sim.ports import LOOPBACK, claim_ports
+from lowmere.provision.folders import Server, write_replica
+from lowmere.provision.keys import CoopKeys
 from lowmere.store import layout
 from lowmere.store.catalogue import Founding
 from tests.schedules import workload
@@ -67,7 +67,7 @@ def test_a_round_opens_after_a_jump_only_if_other_clocks_agree_and_the_time_is_v
     store, clock, opened = Store(), SimulatedClock(SETTINGS.epoch_s), []
     wall = SimpleNamespace(time=time.time, monotonic=time.monotonic)
     monkeypatch.setattr("lowmere.coordinator.owner.time", wall)
-    monkeypatch.setattr("lowmere.coordinator.presence.time", wall)
+    monkeypatch.setattr("lowmere.coordinator.heartbeat.time", wall)
     monkeypatch.setattr("lowmere.coordinator.worker.Client", lambda *_: store)
     monkeypatch.setattr("lowmere.coordinator.signing.Client", lambda *_: store)
 

@@ -1,11 +1,11 @@
 from collections import Counter
 from pathlib import Path
 
-from lowmere.coop.folders import Server, write_farm
-from lowmere.coop.keys import CoopKeys
 from lowmere.farm.config import read_farm_config
 from lowmere.grid.site import Battery, Site
 from lowmere.protocol.settings import Settings
+from lowmere.provision.folders import Server, write_farm
+from lowmere.provision.keys import CoopKeys
 
 
 def test_farms_first_connections_are_spread_over_every_worker(tmp_path: Path) -> None:

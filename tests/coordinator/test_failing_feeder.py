@@ -3,15 +3,15 @@ import random
 
 from msgspec.structs import replace
 
-from lowmere.coop.folders import Server, write_replica
-from lowmere.coop.keys import CoopKeys
 from lowmere.coordinator.config import read_replica_config
 from lowmere.coordinator.signing import run_signer
 from lowmere.coordinator.worker import Worker
+from lowmere.lab.cluster.clock import SimulatedClock
+from lowmere.lab.cluster.ports import LOOPBACK, claim_ports
 from lowmere.protocol.records import Decided
 from lowmere.protocol.settings import Timings
-from lowmere.sim.clock import SimulatedClock
-from lowmere.sim.ports import LOOPBACK, claim_ports
+from lowmere.provision.folders import Server, write_replica
+from lowmere.provision.keys import CoopKeys
 from lowmere.store.catalogue import Founding
 from tests.coordinator.test_clock_jump import SETTINGS, Store
 from tests.schedules import workload

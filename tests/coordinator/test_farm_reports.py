@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from lowmere.coordinator.monitoring.farm_reports import SOFTWARE, Report, count_reports, read_reports
+from lowmere.coordinator.status_records.farm_reports import SOFTWARE, Report, count_reports, read_reports
 from lowmere.protocol.codec import encode
 from lowmere.protocol.messages import HealthReport
 from lowmere.store.client import Put, StoreUnavailable
@@ -14,7 +14,7 @@ DEAD, WELL = HealthReport("1.0", ("meter", "battery", "meter")), HealthReport("1
 
 @pytest.fixture
 def prompt(scene, monkeypatch):  # noqa: F811
-    monkeypatch.setattr("lowmere.coordinator.monitoring.farm_reports.WRITE_EVERY_S", 0)
+    monkeypatch.setattr("lowmere.coordinator.status_records.farm_reports.WRITE_EVERY_S", 0)
     return scene
 
 
@@ -68,7 +68,7 @@ async def test_a_revoked_farms_report_is_dropped(prompt):
 
 
 async def test_a_farm_that_keeps_changing_its_report_causes_no_more_writes(prompt, monkeypatch):
-    monkeypatch.setattr("lowmere.coordinator.monitoring.farm_reports.WRITE_EVERY_S", 600)
+    monkeypatch.setattr("lowmere.coordinator.status_records.farm_reports.WRITE_EVERY_S", 600)
     for number in range(50):
         await faults_after(prompt, {FARMS[0]: HealthReport(str(number), ())})
     assert sum(isinstance(each, Put) and "/reports/" in each.key for each in prompt.store.operations) == 1

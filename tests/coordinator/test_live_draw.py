@@ -8,10 +8,10 @@ import pytest
 from msgspec.structs import replace
 from prometheus_client.parser import text_string_to_metric_families
 
+from lowmere.admin.api.rounds import _round
+from lowmere.admin.monitoring.metrics import exposition
 from lowmere.cli.status import _feeder_lines
-from lowmere.coordinator.api.rounds import _round
-from lowmere.coordinator.monitoring.live_draw import DrawRecorder
-from lowmere.coordinator.monitoring.metrics import exposition
+from lowmere.coordinator.status_records.live_draw import DrawRecorder
 from lowmere.grid.arrays import pack
 from lowmere.grid.site import DAY
 from lowmere.limits.state import State, dump_state
@@ -101,7 +101,7 @@ async def test_a_record_grows_old_by_its_owners_clock_whatever_ours_says(
 ):
     async def now_after(written_s):
         owners = SimpleNamespace(time=lambda: time.time() + owners_error_s - written_s)
-        monkeypatch.setattr("lowmere.coordinator.monitoring.live_draw.time", owners)
+        monkeypatch.setattr("lowmere.coordinator.status_records.live_draw.time", owners)
         await station.run(5, one=0.9)
         station.scene.store.beat(SEATS[0], owners_error_s)
         return (await station.live()).now

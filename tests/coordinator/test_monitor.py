@@ -8,29 +8,29 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
+from lowmere.admin.monitoring.health import find_alarms
+from lowmere.admin.monitoring.liveness import Onlooker
+from lowmere.admin.monitoring.monitor import Monitor
 from lowmere.clock import INTERVAL_S
-from lowmere.coop.folders import Server, write_replica
-from lowmere.coop.keys import CoopKeys
 from lowmere.coordinator.config import read_replica_config
-from lowmere.coordinator.monitoring.health import find_alarms
-from lowmere.coordinator.monitoring.monitor import Monitor
-from lowmere.coordinator.monitoring.onlooker import Onlooker
-from lowmere.coordinator.monitoring.progress import Recorder
+from lowmere.coordinator.heartbeat import Beat
 from lowmere.coordinator.owner import Owner
 from lowmere.coordinator.placement import Seat
-from lowmere.coordinator.presence import Beat
 from lowmere.coordinator.signing import Signer, read_credentials
+from lowmere.coordinator.status_records.progress import Recorder
+from lowmere.etcd.status import Link, Status
 from lowmere.grid.arrays import pack
 from lowmere.grid.site import DAY
+from lowmere.lab.cluster.clock import SimulatedClock
+from lowmere.lab.cluster.ports import LOOPBACK
 from lowmere.protocol.codec import encode
 from lowmere.protocol.settings import Prices, Timings
-from lowmere.sim.clock import SimulatedClock
-from lowmere.sim.ports import LOOPBACK
+from lowmere.provision.folders import Server, write_replica
+from lowmere.provision.keys import CoopKeys
 from lowmere.store import layout
 from lowmere.store.catalogue import Founding, found
 from lowmere.store.client import Get, Put
-from lowmere.store.gap import Gap
-from lowmere.store.member.status import Link, Status
+from lowmere.store.recovery_marker import Gap
 from tests.coordinator.test_clock_jump import OWNER_KEY, SETTINGS
 from tests.schedules import workload
 from tests.schedules.etcd import Etcd
@@ -109,8 +109,8 @@ async def scene(monkeypatch, tmp_path, roster):
         return {"a": Status("a", "", "voting")}
 
     monkeypatch.setattr(Link, "survey", survey)
-    monkeypatch.setattr("lowmere.coordinator.monitoring.monitor.Client", lambda *_: store)
-    monkeypatch.setattr("lowmere.coordinator.monitoring.monitor.FRESH_S", -1)
+    monkeypatch.setattr("lowmere.admin.monitoring.monitor.Client", lambda *_: store)
+    monkeypatch.setattr("lowmere.admin.monitoring.monitor.FRESH_S", -1)
     await found(store, founding)
     store.beat(SEATS[0])
     scene = Scene(store, read_replica_config(path))
@@ -142,7 +142,7 @@ async def test_a_feeder_that_no_farm_has_joined_yet_raises_nothing(scene):
 async def test_a_feeder_whose_owner_decides_nothing_is_not_running(scene, monkeypatch):
     assert (await scene.monitor.health()).running
     later = SimpleNamespace(time=lambda: time.time() + 2 * QUICK.round_s + 200, monotonic=time.monotonic)
-    monkeypatch.setattr("lowmere.coordinator.monitoring.monitor.time", later)
+    monkeypatch.setattr("lowmere.admin.monitoring.monitor.time", later)
     health = await scene.monitor.health()
     assert not health.running and "rounds are not being decided" in health.problems[0]
 
@@ -153,7 +153,7 @@ async def test_large_records_are_read_once_and_callers_share_a_look(scene, monke
     await scene.feeder()
     kinds = {each.key.split("/")[2] for each in scene.store.operations}
     assert kinds and not kinds & {"evidence", "head", "roster", "roll", "tariff"}
-    monkeypatch.setattr("lowmere.coordinator.monitoring.monitor.FRESH_S", 600)
+    monkeypatch.setattr("lowmere.admin.monitoring.monitor.FRESH_S", 600)
     scene.store.operations.clear()
     await asyncio.gather(scene.feeder(), scene.feeder())
     assert not scene.store.operations
@@ -226,8 +226,8 @@ async def test_an_onlooker_tells_a_slow_clock_from_a_wrong_one_and_from_death(
             store.beat(seat, error_s * (seat == doubtful))
 
     clock = SimpleNamespace(time=time.time, monotonic=lambda: sum(waits))
-    monkeypatch.setattr("lowmere.coordinator.monitoring.onlooker.time", clock)
-    monkeypatch.setattr("lowmere.coordinator.monitoring.onlooker.asyncio", SimpleNamespace(sleep=sleep))
+    monkeypatch.setattr("lowmere.admin.monitoring.liveness.time", clock)
+    monkeypatch.setattr("lowmere.admin.monitoring.liveness.asyncio", SimpleNamespace(sleep=sleep))
     for seat in SEATS:
         store.beat(seat, error_s * (seat == doubtful))
     onlooker = Onlooker()

@@ -10,14 +10,14 @@ from pathlib import Path
 import pytest
 
 from lowmere.config import BadConfig
-from lowmere.coop.folders import Server, write_replica
-from lowmere.coop.keys import CoopKeys
 from lowmere.coordinator.config import read_replica_config
 from lowmere.coordinator.preflight import check_replica
+from lowmere.lab.cluster.ports import LOOPBACK, claim_ports
+from lowmere.pki.authority import load_key, new_key, write_certificate, write_key
 from lowmere.protocol.settings import Settings
-from lowmere.sim.ports import LOOPBACK, claim_ports
+from lowmere.provision.folders import Server, write_replica
+from lowmere.provision.keys import CoopKeys
 from lowmere.store.catalogue import Founding
-from lowmere.trust.authority import load_key, new_key, write_certificate, write_key
 
 KEYS = CoopKeys.create()
 Spoil = Callable[[Path], object]

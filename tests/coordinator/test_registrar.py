@@ -2,9 +2,9 @@ from types import SimpleNamespace
 
 from msgspec.structs import replace
 
-from lowmere.coordinator.registrar import Registrar
+from lowmere.coordinator.roster_sync import Registrar
 from lowmere.protocol.messages import Hello, to_farm
-from lowmere.store.register import Register
+from lowmere.store.credentials import Register
 from tests.protocol.world import World
 
 

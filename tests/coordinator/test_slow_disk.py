@@ -3,14 +3,14 @@
 import asyncio
 import random
 
-from lowmere.coop.folders import Server, write_replica
-from lowmere.coop.keys import CoopKeys
 from lowmere.coordinator.config import read_replica_config
 from lowmere.coordinator.placement import Seat
 from lowmere.coordinator.worker import Worker
+from lowmere.lab.cluster.clock import SimulatedClock
+from lowmere.lab.cluster.ports import LOOPBACK, claim_ports
 from lowmere.protocol.codec import decode
-from lowmere.sim.clock import SimulatedClock
-from lowmere.sim.ports import LOOPBACK, claim_ports
+from lowmere.provision.folders import Server, write_replica
+from lowmere.provision.keys import CoopKeys
 from lowmere.store.catalogue import Founding
 from lowmere.store.client import StoreUnavailable
 from tests.coordinator.test_clock_jump import OWNER_KEY, SETTINGS

@@ -7,18 +7,18 @@ import time
 import pytest
 from msgspec.structs import replace
 
-from lowmere.coop.folders import Server, write_replica
-from lowmere.coop.keys import CoopKeys
 from lowmere.coordinator.config import read_replica_config
+from lowmere.coordinator.heartbeat import DEAD_AFTER_BEATS, Beat
 from lowmere.coordinator.placement import Seat
-from lowmere.coordinator.presence import DEAD_AFTER_BEATS, Beat
 from lowmere.coordinator.worker import DESERTED_AFTER_BEATS, Worker
+from lowmere.lab.cluster.clock import SimulatedClock
+from lowmere.lab.cluster.ports import LOOPBACK
 from lowmere.protocol.codec import decode, encode
 from lowmere.protocol.messages import Hello, Redirect, to_farm
 from lowmere.protocol.settings import Timings
-from lowmere.secagg.cards import public_key
-from lowmere.sim.clock import SimulatedClock
-from lowmere.sim.ports import LOOPBACK
+from lowmere.provision.folders import Server, write_replica
+from lowmere.provision.keys import CoopKeys
+from lowmere.secagg.mask_keys import public_key
 from lowmere.store import layout
 from lowmere.store.catalogue import Founding, found
 from tests.coordinator.test_clock_jump import OWNER_KEY, SETTINGS

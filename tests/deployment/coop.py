@@ -10,13 +10,13 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
-from lowmere.coop.folders import Server, write_replica
-from lowmere.coop.keys import CoopKeys
-from lowmere.coop.operator import write_operator
 from lowmere.grid.feeder import Feeder
 from lowmere.grid.site import Battery, Site
+from lowmere.lab.cluster.ports import LOOPBACK, claim_ports
 from lowmere.protocol.settings import Settings, Timings
-from lowmere.sim.ports import LOOPBACK, claim_ports
+from lowmere.provision.folders import Server, write_replica
+from lowmere.provision.keys import CoopKeys
+from lowmere.provision.operator import write_operator
 from lowmere.store.catalogue import Founding
 from lowmere.store.operators import new_operator
 

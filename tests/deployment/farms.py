@@ -10,13 +10,13 @@ from collections.abc import Iterator
 import numpy as np
 
 from lowmere.clock import INTERVAL_S, WallClock
-from lowmere.coop.folders import write_farm
 from lowmere.farm.config import read_farm_config
-from lowmere.farm.controller import Controller
-from lowmere.fleet.faults import Spoil
+from lowmere.farm.round_client import Controller
 from lowmere.grid.site import DAY
-from lowmere.protocol.farm import Moment
-from lowmere.sim.spoiling import Spoiler
+from lowmere.lab.fleet.faults import Spoil
+from lowmere.lab.plant.spoiling import Spoiler
+from lowmere.protocol.farm.machine import Moment
+from lowmere.provision.folders import write_farm
 from tests.deployment.coop import FEEDER, Coop
 
 

@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 
-from lowmere.coop.folders import Server
+from lowmere.provision.folders import Server
 
 FOLDER = Path(__file__).parents[2] / "deploy/prometheus"
 

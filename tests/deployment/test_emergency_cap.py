@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from lowmere.clock import INTERVAL_S
-from lowmere.protocol.farm import Reading
+from lowmere.protocol.farm.machine import Reading
 from tests.deployment.control_system import posting_readings
 from tests.deployment.coop import FEEDER, QUICK, eventually, running_coop
 from tests.deployment.farms import in_fallback, running_farms

@@ -9,8 +9,8 @@ import msgspec
 import pytest
 
 from lowmere.cli.remote import ask
-from lowmere.coop.folders import write_farm
 from lowmere.protocol.messages import HealthReport
+from lowmere.provision.folders import write_farm
 from tests.deployment.coop import SITES, eventually, running_coop
 from tests.deployment.farms import running_farms
 from tests.deployment.test_monitoring import get, status

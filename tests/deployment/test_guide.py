@@ -12,7 +12,7 @@ import msgspec
 import pytest
 
 from examples import trial
-from lowmere.sim.ports import LOOPBACK, claim_ports
+from lowmere.lab.cluster.ports import LOOPBACK, claim_ports
 from tests.deployment.coop import eventually
 from tests.deployment.guide import Machine, build, commands
 from tests.devices.mqtt import Broker, MqttFarm

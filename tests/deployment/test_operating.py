@@ -10,11 +10,11 @@ from datetime import UTC, datetime, timedelta
 
 import pytest
 
-from lowmere.coordinator.api.server import ROUTES
+from lowmere.admin.api.server import ROUTES
 from lowmere.coordinator.config import read_replica_config
 from lowmere.grid.arrays import unpack
 from lowmere.protocol.codec import encode
-from lowmere.protocol.orders import Orders
+from lowmere.protocol.overrides import Orders
 from lowmere.protocol.records import Decided
 from lowmere.store.client import Client, Put
 from lowmere.store.feeder_log import FeederLog, Fenced

@@ -10,9 +10,9 @@ import pytest
 
 from lowmere.clock import WallClock
 from lowmere.farm.config import read_farm_config
-from lowmere.farm.controller import Controller
-from lowmere.sim.ports import LOOPBACK, claim_ports
-from lowmere.trust.checks import expiry_s
+from lowmere.farm.round_client import Controller
+from lowmere.lab.cluster.ports import LOOPBACK, claim_ports
+from lowmere.pki.checks import expiry_s
 from tests.deployment.coop import SITES, Coop, eventually, running_coop
 from tests.deployment.farms import running_farms
 from tests.store.test_damage import flip

@@ -11,18 +11,18 @@ import pytest
 from aiohttp import web
 from msgspec.structs import replace
 
+from lowmere.client.meter_session import MeterLink
 from lowmere.clock import WallClock
-from lowmere.coop.folders import write_meter
 from lowmere.coordinator.config import ReplicaConfig, read_replica_config
+from lowmere.etcd.config import Peer
+from lowmere.etcd.status import Link
 from lowmere.farm.config import read_farm_config
-from lowmere.farm.controller import Controller
+from lowmere.farm.round_client import Controller
+from lowmere.lab.cluster.ports import LOOPBACK, claim_ports
 from lowmere.meter.config import read_meter_config
-from lowmere.meter_link import MeterLink
-from lowmere.sim.ports import LOOPBACK, claim_ports
+from lowmere.pki.websocket import keep_asking_for_lists, open_websocket
+from lowmere.provision.folders import write_meter
 from lowmere.store.client import Client, StoreUnavailable
-from lowmere.store.member.config import Peer
-from lowmere.store.member.status import Link
-from lowmere.trust.websocket import keep_asking_for_lists, open_websocket
 from tests.deployment.coop import FEEDER, SITES, Coop, eventually, running_coop
 from tests.deployment.farms import running_farms
 from tests.deployment.test_replicas import await_a_version, refused, settled, start, stop

@@ -17,24 +17,24 @@ import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
+from lowmere.client.connection import dialler
+from lowmere.client.meter_session import MeterLink
 from lowmere.clock import INTERVAL_S, WallClock
-from lowmere.coop.folders import write_farm, write_meter
 from lowmere.coordinator.lease import LEASE_S
 from lowmere.farm.config import read_farm_config
-from lowmere.farm.controller import Controller
-from lowmere.farm.link.wire import dialler
-from lowmere.farm.records.logbook import Logbook
-from lowmere.fleet.tables import time_of
+from lowmere.farm.database import Logbook
+from lowmere.farm.round_client import Controller
+from lowmere.feedback.regulator import PERIOD_S
 from lowmere.grid.site import DAY
-from lowmere.limits.regulator import PERIOD_S
 from lowmere.meter.config import read_meter_config
-from lowmere.meter_link import MeterLink
+from lowmere.pki.websocket import open_websocket, receive_bytes
 from lowmere.protocol.codec import encode
 from lowmere.protocol.messages import Pong, Signal
 from lowmere.protocol.meter_messages import Reading
 from lowmere.protocol.settings import Timings
 from lowmere.protocol.signal import LIFE_S, sign_signal
-from lowmere.trust.websocket import open_websocket, receive_bytes
+from lowmere.provision.folders import write_farm, write_meter
+from lowmere.provision.tables import time_of
 from tests.deployment.coop import FEEDER, METER_ID, running_coop
 
 pytestmark = pytest.mark.cluster

@@ -14,8 +14,8 @@ import time
 from paho.mqtt.client import Client, MQTTv5
 from paho.mqtt.enums import CallbackAPIVersion
 
-from lowmere.sim.ports import LOOPBACK, claim_ports
-from lowmere.trust.authority import Authority
+from lowmere.lab.cluster.ports import LOOPBACK, claim_ports
+from lowmere.pki.authority import Authority
 
 USERNAME, PASSWORD = "lowmere", "moo cow"
 

@@ -10,7 +10,7 @@ from pymodbus.constants import ExcCodes
 from pymodbus.server import ModbusTcpServer
 from pymodbus.simulator import DataType, SimData, SimDevice
 
-from lowmere.sim.ports import LOOPBACK, claim_ports
+from lowmere.lab.cluster.ports import LOOPBACK, claim_ports
 
 ADDRESS, UNIT = 3060, 7
 READ_INPUT_REGISTERS = 4

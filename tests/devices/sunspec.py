@@ -17,7 +17,7 @@ from pymodbus.server import ModbusTcpServer
 from pymodbus.simulator import DataType, SimData, SimDevice
 from sunspec2.device import Model
 
-from lowmere.sim.ports import LOOPBACK, claim_ports
+from lowmere.lab.cluster.ports import LOOPBACK, claim_ports
 
 BATTERY, METER, SOLAR = 1, 2, 3
 

@@ -11,7 +11,7 @@ from pathlib import Path
 import uvloop
 
 from lowmere.clock import WallClock
-from lowmere.farm.drivers import Farm, open_driver
+from lowmere.devices.batteries import Farm, open_driver
 from lowmere.grid.site import Battery, Site
 
 SITE = Site("farm-7", 50.0, Battery(kwh=200.0, kw=100.0, efficiency=0.95, wear_per_kwh=0.02))

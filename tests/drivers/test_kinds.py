@@ -13,8 +13,8 @@ from aiohttp.test_utils import RawTestServer
 from pytest import approx
 
 from lowmere.config import BadConfig
-from lowmere.farm import drivers
-from lowmere.farm.drivers.mqtt_topics import Setpoint, Stored
+from lowmere.devices import batteries
+from lowmere.devices.mqtt_topics import Setpoint, Stored
 from tests.drivers.rig import driver_for, opened
 
 DOCS = Path(__file__).parents[2] / "docs"
@@ -70,7 +70,7 @@ def test_the_installers_examples_are_accepted(tmp_path):
 
 
 def test_a_missing_extra_is_named(monkeypatch):
-    monkeypatch.delitem(sys.modules, "lowmere.farm.drivers.mqtt", raising=False)
+    monkeypatch.delitem(sys.modules, "lowmere.devices.batteries.mqtt", raising=False)
     monkeypatch.setitem(sys.modules, "aiomqtt", None)
     with pytest.raises(BadConfig, match=re.escape("pip install 'lowmere[mqtt]'")):
         driver_for(MQTT)
@@ -106,7 +106,7 @@ async def test_no_driver_hangs_or_is_sent_nan(installed, monkeypatch):
         await asyncio.Event().wait()
 
     monkeypatch.setattr("my_driver.Acme.read", hang)
-    monkeypatch.setattr(drivers, "PATIENCE_S", 0.05)
+    monkeypatch.setattr(batteries, "PATIENCE_S", 0.05)
     driver = driver_for({"kind": "acme", "url": "unused"})
     with pytest.raises(OSError, match="no answer"):
         await driver.read()

@@ -5,7 +5,7 @@ import signal
 import pytest
 from pytest import approx
 
-from lowmere.trust.authority import Authority
+from lowmere.pki.authority import Authority
 from tests.devices.mqtt import PASSWORD, USERNAME, Broker, MqttFarm
 from tests.drivers.rig import charging_process, opened, read_until, until
 

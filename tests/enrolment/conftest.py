@@ -10,15 +10,15 @@ from pathlib import Path
 import pytest
 
 from lowmere.cli.remote import ask
+from lowmere.client.connection import dialler
 from lowmere.clock import WallClock
 from lowmere.coordinator.config import read_replica_config
 from lowmere.errors import UserError
 from lowmere.farm.config import FarmConfig, read_farm_config
-from lowmere.farm.controller import Controller
 from lowmere.farm.joining import join
-from lowmere.farm.link.wire import dialler
+from lowmere.farm.round_client import Controller
+from lowmere.lab.cluster.ports import LOOPBACK, claim_ports
 from lowmere.protocol.messages import Hello, NewOutlook, Redirect, Rejected, Welcome
-from lowmere.sim.ports import LOOPBACK, claim_ports
 from tests.deployment.coop import LOWMERE, eventually
 
 SITES = "site_id,feeder_id,share_kw,battery_kwh,battery_kw,efficiency,wear_per_kwh,import_kw\n"

@@ -14,20 +14,20 @@ import pytest
 from msgspec.structs import replace
 
 from lowmere.clock import WallClock
-from lowmere.coop.replicas import CoopFolder
 from lowmere.farm.config import read_farm_config
-from lowmere.farm.controller import Controller
 from lowmere.farm.joining import join
+from lowmere.farm.round_client import Controller
 from lowmere.grid.feeder import Feeder
 from lowmere.grid.site import DAY
+from lowmere.grid.time import INTERVAL_S
+from lowmere.lab.cluster.ports import LOOPBACK, claim_ports
+from lowmere.pki.replica_list_cache import list_as_text
 from lowmere.protocol.codec import decode, encode
-from lowmere.protocol.farm import Reading
+from lowmere.protocol.farm.machine import Reading
 from lowmere.protocol.replica_list import sign_list
-from lowmere.sim.ports import LOOPBACK, claim_ports
+from lowmere.provision.replicas import CoopFolder
 from lowmere.store import layout
 from lowmere.store.client import Delete, Get, Put
-from lowmere.timebase import INTERVAL_S
-from lowmere.trust.kept_list import list_as_text
 from tests.deployment.coop import LOWMERE, eventually
 from tests.enrolment.conftest import SITES, Founded
 from tests.enrolment.test_stolen_replica import revoke, steal

@@ -8,7 +8,7 @@ from datetime import UTC, datetime
 import pytest
 
 from lowmere.clock import INTERVAL_S, WallClock
-from lowmere.farm.controller import Controller
+from lowmere.farm.round_client import Controller
 from lowmere.grid.prices import prices
 from lowmere.grid.site import DAY
 from tests.deployment.coop import eventually

@@ -14,25 +14,25 @@ import pytest
 from cryptography import x509
 from msgspec.structs import replace
 
-from lowmere.coop.keys import CoopKeys
-from lowmere.coop.operator import read_operator_config
-from lowmere.coordinator.api.server import ROUTES
+from lowmere.admin.api.server import ROUTES
+from lowmere.client.addresses import Addresses
+from lowmere.client.connection import dialler
+from lowmere.coordinator.admission import CONNECTIONS_PER_FARM
 from lowmere.coordinator.config import read_replica_config
-from lowmere.coordinator.door import CONNECTIONS_PER_FARM
 from lowmere.errors import UserError
 from lowmere.farm import joining
 from lowmere.farm.config import read_farm_config
-from lowmere.farm.link.addresses import Addresses
-from lowmere.farm.link.wire import dialler
 from lowmere.farm.renewal import keep_renewed
+from lowmere.pki.authority import load_key, new_key, public_der, write_certificate
 from lowmere.protocol.joining import Token
 from lowmere.protocol.messages import Hello, Ping, Pong, Rejected, Renew
+from lowmere.protocol.owner.round_config import Terms
 from lowmere.protocol.settings import Settings
-from lowmere.protocol.terms import Terms
-from lowmere.secagg.cards import Invitation
+from lowmere.provision.keys import CoopKeys
+from lowmere.provision.operator import read_operator_config
+from lowmere.secagg.mask_keys import Invitation
 from lowmere.store.client import Client
-from lowmere.store.register import read_register
-from lowmere.trust.authority import load_key, new_key, public_der, write_certificate
+from lowmere.store.credentials import read_register
 
 pytestmark = pytest.mark.cluster
 REPLICAS, FEEDERS = (

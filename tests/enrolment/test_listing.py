@@ -6,18 +6,18 @@ import os
 import pytest
 from msgspec.structs import replace
 
-from lowmere.coordinator.api.farms import FarmChange, change_farm
-from lowmere.coordinator.api.routes import Call, Conflict
-from lowmere.coordinator.registrar import Registrar
-from lowmere.farm.live.refitting import RefittingDriver
+from lowmere.admin.api.farms import FarmChange, change_farm
+from lowmere.admin.api.routes import Call, Conflict
+from lowmere.coordinator.roster_sync import Registrar
+from lowmere.devices.batteries.reloading import RefittingDriver
 from lowmere.grid.feeder import Feeder
 from lowmere.grid.site import Battery, Site
-from lowmere.protocol.farm import Reading
+from lowmere.lab.cluster.clock import SimulatedClock
+from lowmere.protocol.farm.machine import Reading
 from lowmere.protocol.messages import Hello, Listing, Noted, to_farm
-from lowmere.secagg.cards import Invitation, mask_public_key, public_key
-from lowmere.sim.clock import SimulatedClock
+from lowmere.secagg.mask_keys import Invitation, mask_public_key, public_key
 from lowmere.store.catalogue import Founding, found
-from lowmere.store.register import read_register
+from lowmere.store.credentials import read_register
 from tests.protocol.world import ENROLMENT, FIRST, SETTINGS, World
 from tests.schedules.etcd import Etcd
 

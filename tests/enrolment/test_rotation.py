@@ -13,24 +13,25 @@ import pytest
 from msgspec.structs import replace
 
 from lowmere.cli.farms import _invite
+from lowmere.client.connection import dialler
 from lowmere.clock import WallClock
 from lowmere.coordinator.config import read_replica_config
-from lowmere.coordinator.registrar import MAX_ROTATIONS
-from lowmere.farm import key_files, rotation
+from lowmere.coordinator.roster_sync import MAX_ROTATIONS
+from lowmere.farm import keys as key_files
+from lowmere.farm import rotation
 from lowmere.farm.config import check_farm, read_farm_config
-from lowmere.farm.controller import Controller
 from lowmere.farm.joining import join
-from lowmere.farm.link.wire import dialler
 from lowmere.farm.rotation import KeyRotator
+from lowmere.farm.round_client import Controller
+from lowmere.pki.authority import fingerprint, load_key
 from lowmere.protocol.codec import decode
 from lowmere.protocol.key_changes import sign_key_change
 from lowmere.protocol.messages import Check, Hello, Rejected, Renew, Rotate
 from lowmere.protocol.records import Evidence
-from lowmere.secagg.cards import Invitation, mask_public_key
+from lowmere.secagg.mask_keys import Invitation, mask_public_key
 from lowmere.store import layout
 from lowmere.store.client import Client, under
-from lowmere.store.register import read_register
-from lowmere.trust.authority import fingerprint, load_key
+from lowmere.store.credentials import read_register
 from tests.deployment.coop import eventually
 
 pytestmark = pytest.mark.cluster

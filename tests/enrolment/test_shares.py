@@ -4,7 +4,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from lowmere.clock import WallClock
-from lowmere.farm.controller import Controller
+from lowmere.farm.round_client import Controller
 from lowmere.protocol.messages import Rejected
 
 pytestmark = pytest.mark.cluster

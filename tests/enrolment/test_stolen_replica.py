@@ -14,13 +14,14 @@ import pytest
 from msgspec.structs import replace
 
 from lowmere.clock import WallClock
-from lowmere.coop.keys import CoopKeys
-from lowmere.farm import program
+from lowmere.devices.batteries import DeviceSample
+from lowmere.farm import app
+from lowmere.farm.app import Program
 from lowmere.farm.config import read_farm_config
-from lowmere.farm.drivers import Sample
-from lowmere.farm.program import Program
-from lowmere.grid.outlook import Outlook
+from lowmere.grid.round_inputs import Outlook
+from lowmere.grid.time import INTERVAL_S
 from lowmere.meter import joining
+from lowmere.pki.authority import load_key, write_certificate
 from lowmere.protocol.codec import decode
 from lowmere.protocol.messages import (
     Ack,
@@ -40,10 +41,9 @@ from lowmere.protocol.messages import (
 )
 from lowmere.protocol.outcome import Outcome, policy_sha256, sign
 from lowmere.protocol.signal import sign_signal
+from lowmere.provision.keys import CoopKeys
 from lowmere.store.client import Get
 from lowmere.store.layout import FeederKeys
-from lowmere.timebase import INTERVAL_S
-from lowmere.trust.authority import load_key, write_certificate
 from tests.deployment.coop import eventually
 from tests.enrolment.test_rotation import joined_feeder, publishes
 from tests.enrolment.thief import Thief, forged
@@ -57,7 +57,7 @@ LAST = 2**31 - 1
 
 class IdleBattery:
     async def read(self):
-        return Sample(20.0, 0.0, 0.0, 50.0)
+        return DeviceSample(20.0, 0.0, 0.0, 50.0)
 
     async def command(self, battery_kw, hold_s):
         pass
@@ -178,7 +178,7 @@ async def test_a_false_start_gives_no_version_a_second_policy(coop):
 
 
 async def test_nothing_that_it_told_a_farm_outlasts_its_revocation(coop, monkeypatch):
-    monkeypatch.setattr(program, "ASK_FOR_LISTS_S", 2.0)
+    monkeypatch.setattr(app, "ASK_FOR_LISTS_S", 2.0)
     farms, thief = joined_feeder(coop, "told"), steal(coop, "r1")
     captive, misled, asleep, *others = farms.values()
     timetable, authority = captive.identity().timetable, CoopKeys.load(coop.folder / "coop/keys").farms

@@ -14,19 +14,19 @@ from lowmere.coordinator import gateway
 from lowmere.coordinator.config import read_replica_config
 from lowmere.coordinator.gateway import Connection, frame
 from lowmere.coordinator.signing import read_credentials
+from lowmere.grid.time import INTERVAL_S
+from lowmere.lab.cluster.ports import LOOPBACK, claim_ports
+from lowmere.pki.authority import certificate_pem
+from lowmere.pki.tls import TlsFiles
 from lowmere.protocol.codec import decode, encode
 from lowmere.protocol.messages import Hello, Ping, Pong, Renew, Renewed, Signed, ToFarm
 from lowmere.protocol.outcome import Outcome, sign, signers
 from lowmere.protocol.records import Head
 from lowmere.protocol.signer import Digest, signed_by
 from lowmere.protocol.timetable import Timetable
-from lowmere.sim.ports import LOOPBACK, claim_ports
 from lowmere.store.client import Client, Get, Put, under
 from lowmere.store.layout import FeederKeys
 from lowmere.store.votes import votes_in
-from lowmere.timebase import INTERVAL_S
-from lowmere.trust.authority import certificate_pem
-from lowmere.trust.tls import TlsFiles
 from tests.farm.rig import flat
 
 

@@ -8,21 +8,21 @@ import numpy as np
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
-from lowmere.coop.folders import Server, write_farm
-from lowmere.coop.keys import CoopKeys
+from lowmere.devices.batteries import DeviceSample
+from lowmere.farm.app import Program
 from lowmere.farm.config import read_farm_config
-from lowmere.farm.drivers import Sample
-from lowmere.farm.live.loop import SAMPLE_S
-from lowmere.farm.program import Program
-from lowmere.farm.records.logbook import Logbook
+from lowmere.farm.control_loop import SAMPLE_S
+from lowmere.farm.database import Logbook
 from lowmere.grid.arrays import pack
-from lowmere.grid.outlook import Outlook
+from lowmere.grid.round_inputs import Outlook
 from lowmere.grid.site import DAY, Battery, Site, stored_after
 from lowmere.limits.envelope import SafetyLimits
 from lowmere.protocol.messages import Open
 from lowmere.protocol.outcome import Outcome, sign
 from lowmere.protocol.policy import STARTING_POLICY
 from lowmere.protocol.settings import Settings
+from lowmere.provision.folders import Server, write_farm
+from lowmere.provision.keys import CoopKeys
 
 NOW = 20_000 * DAY
 SITE = Site("dairy", 30.0, Battery(200.0, 50.0, 0.95, 0.03))
@@ -69,8 +69,8 @@ class Rig:
 
     uptime_s = now_s
 
-    async def read(self) -> Sample:
-        return self.spoil(Sample(self.load_kw + self.battery_kw, 0.0, self.battery_kw, self.stored_kwh))
+    async def read(self) -> DeviceSample:
+        return self.spoil(DeviceSample(self.load_kw + self.battery_kw, 0.0, self.battery_kw, self.stored_kwh))
 
     async def command(self, battery_kw: float, hold_s: float) -> None:
         assert math.isfinite(battery_kw)

@@ -1,7 +1,7 @@
 import random
 from pathlib import Path
 
-from lowmere.farm.link.addresses import MAX_LEARNT, Addresses
+from lowmere.client.addresses import MAX_LEARNT, Addresses
 
 CHANCE = random.Random(0)
 

@@ -4,8 +4,8 @@ import os
 import pytest
 
 from lowmere.config import BadConfig
-from lowmere.farm.disk import Disk
-from lowmere.protocol.farm import Saved
+from lowmere.farm.state_file import Disk
+from lowmere.protocol.farm.machine import Saved
 
 SAVED = Saved(kept=(3, 1, b"set"))
 

@@ -7,12 +7,12 @@ import pytest
 from msgspec.structs import replace
 from pytest import approx
 
-from lowmere.farm.disk import Disk
+from lowmere.farm.state_file import Disk
 from lowmere.protocol.messages import Check, Draw, FallBack
 from lowmere.protocol.policy import STARTING_POLICY
 from lowmere.protocol.summing import outlook_digest
-from lowmere.secagg.cards import mask_public_key, sign_card
 from lowmere.secagg.keepers import GROUPS
+from lowmere.secagg.mask_keys import mask_public_key, sign_card
 from tests.farm.rig import CEILING_KW, CHEAP_FIRST, KEYS, NOW, SITE, USUAL_KW, Rig
 from tests.farm.test_loop import troubles
 

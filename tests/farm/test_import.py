@@ -9,8 +9,8 @@ from typer.testing import CliRunner
 from lowmere.cli.farm import farm
 from lowmere.control.tracking import Flows, IntervalMean
 from lowmere.errors import UserError
-from lowmere.farm.records import logbook
-from lowmere.farm.records.logbook import Entry, Logbook, Sent
+from lowmere.farm import database
+from lowmere.farm.database import Entry, Logbook, Sent
 from tests.farm.rig import farm_toml
 
 DUBLIN = ZoneInfo("Europe/Dublin")
@@ -173,8 +173,8 @@ def test_an_import_never_overwrites_what_was_measured_and_an_earlier_import_only
 
 
 def test_the_logbook_keeps_only_its_newest_rows(load, monkeypatch):
-    monkeypatch.setattr(logbook, "KEPT_READINGS", 10)
-    monkeypatch.setattr(logbook, "KEPT_MESSAGES", 3)
+    monkeypatch.setattr(database, "KEPT_READINGS", 10)
+    monkeypatch.setattr(database, "KEPT_MESSAGES", 3)
     entries = [Entry(IntervalMean(FIRST - back, 0, 900, Flows(1)), 0, False) for back in range(30, -1, -1)]
     load.logbook.write(entries, [Sent(time_s, "a:1", "Ping", 1, {}) for time_s in range(9)])
     assert list(load.demand_kw()) == list(range(-9, 1))

@@ -8,8 +8,8 @@ from types import SimpleNamespace
 
 import pytest
 
-from lowmere.farm.link import link
-from lowmere.farm.link.link import Link
+from lowmere.client import session
+from lowmere.client.session import Link
 from lowmere.protocol.messages import Ping, Pong, Redirect, Signal, Welcome
 from tests.schedules.loop import JumpingLoop
 
@@ -125,7 +125,7 @@ def virtual_time(monkeypatch):
     def now_s():
         return asyncio.get_running_loop().time()
 
-    monkeypatch.setattr(link, "time", SimpleNamespace(monotonic=now_s, time=now_s))
+    monkeypatch.setattr(session, "time", SimpleNamespace(monotonic=now_s, time=now_s))
 
 
 def test_the_standby_named_last_is_dialled_while_the_owner_is_silent_and_greeted_after(virtual_time):

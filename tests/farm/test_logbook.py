@@ -1,4 +1,4 @@
-from lowmere.farm.records.logbook import Logbook
+from lowmere.farm.database import Logbook
 
 EXTRA = 3
 

@@ -9,9 +9,9 @@ from msgspec.structs import replace
 from pytest import approx
 
 from lowmere.cli.farm_text import _now
-from lowmere.farm.account import give_account
-from lowmere.farm.live import loop
-from lowmere.farm.records import logbook
+from lowmere.farm import control_loop
+from lowmere.farm import database as logbook
+from lowmere.farm.summary import give_account
 from lowmere.protocol.messages import FallBack, Listing
 from tests.farm.rig import CEILING_KW, CHEAP_FIRST, NOW, SITE, USUAL_KW, Rig
 
@@ -39,7 +39,7 @@ async def test_when_milking_starts_the_battery_backs_off_and_the_mean_stays_unde
     assert rig.battery_kw < 0
     await rig.run(294)
     assert CEILING_KW - 1 < np.mean(rig.draws_kw) <= CEILING_KW + 0.01
-    assert {hold_s for _, hold_s in rig.commands} == {loop.HOLD_S}
+    assert {hold_s for _, hold_s in rig.commands} == {control_loop.HOLD_S}
 
 
 def relist(rig: Rig, **limits: float) -> None:
@@ -88,7 +88,7 @@ async def test_when_the_load_falls_it_stops_discharging_into_the_grid(rig):
     ids=["outcome", "fallback", "lower cap"],
 )
 async def test_news_takes_effect_at_once_and_stopping_closes_the_driver(rig, event, most_kw, monkeypatch):
-    monkeypatch.setattr(loop, "SAMPLE_S", 1e12)
+    monkeypatch.setattr(control_loop, "SAMPLE_S", 1e12)
     running = asyncio.create_task(rig.program.run())
     async with asyncio.timeout(60):
         while not rig.commands:

@@ -14,13 +14,13 @@ from typer.testing import CliRunner
 from lowmere.cli.farm import farm, import_history
 from lowmere.clock import WallClock
 from lowmere.config import BadConfig
-from lowmere.coop.folders import write_farm
-from lowmere.farm.live.loop import HOLD_S
-from lowmere.farm.records.scribe import Scribe
-from lowmere.fleet.tables import time_of
+from lowmere.farm.buffered_writer import Scribe
+from lowmere.farm.control_loop import HOLD_S
 from lowmere.grid.arrays import unpack
 from lowmere.protocol.codec import encode
 from lowmere.protocol.messages import Ping
+from lowmere.provision.folders import write_farm
+from lowmere.provision.tables import time_of
 from tests.deployment.coop import LOWMERE, SITES, eventually, running_coop
 from tests.devices.sunspec import SunSpecFarm
 from tests.farm.rig import SITE, Rig, farm_toml
@@ -61,7 +61,7 @@ def test_a_bad_config_is_refused_before_anything_starts(tmp_path, monkeypatch, o
 
 
 async def test_an_update_is_on_record_in_plain_before_it_leaves(tmp_path, monkeypatch):
-    monkeypatch.setattr("lowmere.farm.records.scribe.SEND_WAIT_S", 60)
+    monkeypatch.setattr("lowmere.farm.buffered_writer.SEND_WAIT_S", 60)
     rig = Rig(tmp_path)
     await rig.boot()
     update, on_record = rig.open(1), []
@@ -119,7 +119,7 @@ def test_a_real_farm_joins_in_reports_and_survives_a_kill(tmp_path, monkeypatch)
         process.send_signal(signal.SIGSTOP)
         with monkeypatch.context() as patch:
             patch.setattr("lowmere.farm.status.ANSWER_S", 0.2)
-            patch.setattr("lowmere.farm.records.logbook.LOCK_WAIT_S", 0.2)
+            patch.setattr("lowmere.farm.database.LOCK_WAIT_S", 0.2)
             paused = status(config, "--json")
         process.kill()
         process.wait()

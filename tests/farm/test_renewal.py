@@ -5,10 +5,10 @@ from pathlib import Path
 
 import pytest
 
-from lowmere.farm.renewal import install_renewal
+from lowmere.client.renewal import install_renewal
+from lowmere.pki.authority import Authority, certificate_pem, load_key, new_key
+from lowmere.pki.tls import TlsFiles
 from lowmere.protocol.codec import Malformed
-from lowmere.trust.authority import Authority, certificate_pem, load_key, new_key
-from lowmere.trust.tls import TlsFiles
 
 
 @pytest.mark.parametrize("meter_of", [None, "north"])

@@ -4,8 +4,8 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from lowmere.farm.controller import OPEN_WAIT_S
-from lowmere.farm.live.loop import SAMPLE_S
+from lowmere.farm.control_loop import SAMPLE_S
+from lowmere.farm.round_client import OPEN_WAIT_S
 from lowmere.grid.site import DAY
 from tests.farm.rig import CEILING_KW, NOW, USUAL_KW, Rig, flat
 

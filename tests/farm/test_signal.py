@@ -8,8 +8,8 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
 from lowmere.cli.farm_text import account_text
-from lowmere.farm.account import Account
-from lowmere.farm.live.loop import HOLD_S
+from lowmere.farm.control_loop import HOLD_S
+from lowmere.farm.summary import Account
 from lowmere.protocol.codec import Malformed, decode, encode
 from lowmere.protocol.messages import Ping, Pong, Signal, to_farm
 from lowmere.protocol.outcome import sign
@@ -131,7 +131,7 @@ async def test_a_farm_with_a_wrong_clock_or_no_answer_to_the_check_ignores_bold(
 
 
 async def test_a_signal_wakes_the_live_loop(rig, monkeypatch):
-    monkeypatch.setattr("lowmere.farm.live.loop.SAMPLE_S", 1e9)
+    monkeypatch.setattr("lowmere.farm.control_loop.SAMPLE_S", 1e9)
     rig.stored_kwh = 50.0
     running = asyncio.create_task(rig.program.loop.run())
     await asyncio.sleep(0)

@@ -2,11 +2,11 @@ import time
 
 import pytest
 
-from lowmere.coop.folders import Server, write_farm
-from lowmere.coop.keys import CoopKeys
 from lowmere.farm.config import check_farm, read_farm_config
 from lowmere.grid.site import Battery, Site
 from lowmere.protocol.settings import Settings
+from lowmere.provision.folders import Server, write_farm
+from lowmere.provision.keys import CoopKeys
 
 
 @pytest.mark.parametrize("now_s", [0.0, 4e9])

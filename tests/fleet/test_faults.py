@@ -8,11 +8,11 @@ import msgspec
 import numpy as np
 import pytest
 
-from lowmere.fleet.faults import NO_FAULTS, Event, Faults, SiteFaults, lie, read_faults
-from lowmere.fleet.random_faults import random_faults
-from lowmere.fleet.synthetic import generate
-from lowmere.fleet.tables import BadInput
+from lowmere.lab.fleet.faults import NO_FAULTS, Event, Faults, SiteFaults, lie, read_faults
+from lowmere.lab.fleet.random_faults import random_faults
+from lowmere.lab.fleet.synthetic import generate
 from lowmere.learning.update import LocalUpdate
+from lowmere.provision.tables import BadInput
 
 FLEET = generate(sites=200, days=8)
 KILL = {"round": 1, "do": "kill", "replica": 0}

@@ -8,10 +8,10 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from lowmere.fleet import traces
-from lowmere.fleet.folder import CapChange, read_fleet, write_fleet
-from lowmere.fleet.synthetic import generate
-from lowmere.fleet.tables import BadInput
+from lowmere.lab.fleet import traces
+from lowmere.lab.fleet.folder import CapChange, read_fleet, write_fleet
+from lowmere.lab.fleet.synthetic import generate
+from lowmere.provision.tables import BadInput
 
 START = datetime(2025, 4, 7, tzinfo=UTC)
 LENGTH = 8 * 96

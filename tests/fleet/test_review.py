@@ -9,9 +9,9 @@ from typer.testing import CliRunner
 from lowmere.cli.inputs import reviewed_fleet
 from lowmere.cli.main import app
 from lowmere.errors import UserError
-from lowmere.fleet.folder import write_fleet
-from lowmere.fleet.synthetic import generate
-from lowmere.fleet.tables import time_of
+from lowmere.lab.fleet.folder import write_fleet
+from lowmere.lab.fleet.synthetic import generate
+from lowmere.provision.tables import time_of
 
 FLEET = generate(8, 1, 8, 3)
 FEEDER = {"feeder_id": "north", "cap_kw": 450}

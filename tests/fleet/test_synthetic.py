@@ -4,9 +4,9 @@ import typer
 from typer.testing import CliRunner
 
 from lowmere.cli.fleet import fleet as fleet_command
-from lowmere.fleet.faults import read_faults
-from lowmere.fleet.folder import HISTORY, read_fleet
-from lowmere.fleet.synthetic import generate, starting_at
+from lowmere.lab.fleet.faults import read_faults
+from lowmere.lab.fleet.folder import HISTORY, read_fleet
+from lowmere.lab.fleet.synthetic import generate, starting_at
 
 
 def peaks_of_cap(fleet, feeder):

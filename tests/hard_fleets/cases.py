@@ -9,9 +9,9 @@ from functools import partial
 import numpy as np
 from msgspec.structs import replace
 
-from lowmere.fleet.faults import Chances, Faults, SiteEvent
-from lowmere.fleet.folder import HISTORY, CapChange
 from lowmere.grid.site import DAY, UNSTATED_KW
+from lowmere.lab.fleet.faults import Chances, Faults, SiteEvent
+from lowmere.lab.fleet.folder import HISTORY, CapChange
 
 FOREVER = 10_000
 

@@ -7,12 +7,12 @@ from hypothesis import strategies as st
 
 from lowmere.grid.arrays import pack, unpack
 from lowmere.grid.history import KEPT, WEEK, MeterHistory
-from lowmere.grid.outlook import Outlook
+from lowmere.grid.round_inputs import Outlook
 from lowmere.grid.site import DAY, Battery, Site
 from lowmere.learning.update import flaw
 from lowmere.limits.envelope import SafetyLimits
 from lowmere.limits.scales import CLOSED, OPEN
-from lowmere.protocol.local import envelope_of
+from lowmere.protocol.farm.local import envelope_of
 from lowmere.protocol.policy import STARTING_POLICY
 from tests.one_farm import Farm, flat_policy, read_sum
 

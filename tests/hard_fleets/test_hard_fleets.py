@@ -4,11 +4,11 @@ import numpy as np
 import pyarrow.parquet as pq
 import pytest
 
-from lowmere.fleet.faults import Chances, Faults
-from lowmere.fleet.folder import with_connections
-from lowmere.fleet.synthetic import generate
-from lowmere.sim.ledger import Ledger
-from lowmere.sim.study import Study, StudyOptions
+from lowmere.lab.fleet.faults import Chances, Faults
+from lowmere.lab.fleet.folder import with_connections
+from lowmere.lab.fleet.synthetic import generate
+from lowmere.lab.run.accounting import Ledger
+from lowmere.lab.study.study import Study, StudyOptions
 from tests.hard_fleets.cases import HOSTILE, ROOMY, Case, at
 
 pytestmark = pytest.mark.slow

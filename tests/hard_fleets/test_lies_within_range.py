@@ -5,10 +5,10 @@ from dataclasses import replace as changed
 import pytest
 from msgspec.structs import replace
 
-from lowmere.fleet.faults import Faults, SiteEvent
-from lowmere.fleet.folder import with_connections
-from lowmere.fleet.synthetic import generate
-from lowmere.sim.study import Study, StudyOptions
+from lowmere.lab.fleet.faults import Faults, SiteEvent
+from lowmere.lab.fleet.folder import with_connections
+from lowmere.lab.fleet.synthetic import generate
+from lowmere.lab.study.study import Study, StudyOptions
 
 ROUNDS = 48
 

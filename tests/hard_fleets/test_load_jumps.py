@@ -6,9 +6,9 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from lowmere.fleet.folder import HISTORY, with_connections
-from lowmere.fleet.synthetic import generate
 from lowmere.grid.site import DAY
+from lowmere.lab.fleet.folder import HISTORY, with_connections
+from lowmere.lab.fleet.synthetic import generate
 from lowmere.limits.load_jumps import demand_after_jumps, large_load_kw
 from tests.hard_fleets.cases import Case, at
 from tests.hard_fleets.test_hard_fleets import Result

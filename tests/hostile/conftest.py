@@ -16,16 +16,16 @@ import psutil
 import pytest
 
 from lowmere.clock import INTERVAL_S, WallClock
-from lowmere.coop.folders import Server, write_farm, write_replica
-from lowmere.coop.keys import CoopKeys
 from lowmere.coordinator.config import read_replica_config
 from lowmere.farm.config import read_farm_config
-from lowmere.farm.controller import Controller
+from lowmere.farm.round_client import Controller
 from lowmere.grid.feeder import Feeder
 from lowmere.grid.site import DAY, Battery, Site
+from lowmere.lab.cluster.ports import LOOPBACK, claim_ports
 from lowmere.protocol.records import Evidence
 from lowmere.protocol.settings import Settings, Timings
-from lowmere.sim.ports import LOOPBACK, claim_ports
+from lowmere.provision.folders import Server, write_farm, write_replica
+from lowmere.provision.keys import CoopKeys
 from lowmere.store.catalogue import Founding
 from lowmere.store.client import Client
 from lowmere.store.feeder_log import persist, read_evidence

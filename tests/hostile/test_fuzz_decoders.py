@@ -8,13 +8,13 @@ from functools import cache
 import pytest
 
 from lowmere.config import BadConfig
-from lowmere.coop.folders import Server, write_farm, write_replica
-from lowmere.coop.keys import CoopKeys
 from lowmere.coordinator.config import read_replica_config
+from lowmere.etcd import protobuf, wal
+from lowmere.etcd.wal_records import CHECKSUM, Damaged, encode_records
 from lowmere.farm.config import read_farm_config
-from lowmere.farm.disk import Disk
+from lowmere.farm.state_file import Disk
 from lowmere.protocol.codec import Malformed, decode, encode
-from lowmere.protocol.farm import Saved
+from lowmere.protocol.farm.machine import Saved
 from lowmere.protocol.messages import (
     FromFarm,
     HealthReport,
@@ -29,9 +29,9 @@ from lowmere.protocol.messages import (
 )
 from lowmere.protocol.outcome import Outcome
 from lowmere.protocol.records import Entry, Evidence, Head
+from lowmere.provision.folders import Server, write_farm, write_replica
+from lowmere.provision.keys import CoopKeys
 from lowmere.store.catalogue import Founding
-from lowmere.store.member import protobuf, wal
-from lowmere.store.member.wal_records import CHECKSUM, Damaged, encode_records
 from tests.hostile.mutate import bytes_mutant, encoded_mutant, tries
 from tests.protocol.world import SETTINGS, World
 

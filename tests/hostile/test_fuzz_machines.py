@@ -11,7 +11,7 @@ from lowmere.grid.site import DAY
 from lowmere.learning.rules import rule_names
 from lowmere.learning.update import MAX_STEP, flaw
 from lowmere.protocol.codec import Malformed, decode, encode
-from lowmere.protocol.farm import Reading
+from lowmere.protocol.farm.machine import Reading
 from lowmere.protocol.merge import CheckedMerge
 from lowmere.protocol.messages import (
     Check,
@@ -28,7 +28,7 @@ from lowmere.protocol.messages import (
     to_farm,
 )
 from lowmere.protocol.outcome import Outcome, sign
-from lowmere.protocol.screen import screen_outcome
+from lowmere.protocol.validation import screen_outcome
 from tests.hostile.mutate import encoded_mutant, mutant, tries
 from tests.protocol.world import FIRST, SETTINGS, SIGNING, World, of_type
 

@@ -8,8 +8,8 @@ from msgspec.structs import replace
 from lowmere.grid.arrays import unpack
 from lowmere.protocol.messages import Draw, Masks, Sketch
 from lowmere.protocol.records import Attempted, Summed, Verified
-from lowmere.secagg.cards import sign_card
 from lowmere.secagg.keepers import draw_keepers
+from lowmere.secagg.mask_keys import sign_card
 from lowmere.secagg.masked_sum import BAD_SEEDS, OUT_OF_RANGE
 from tests.hostile.sums import Attacked, but, garbage, shifted_by
 from tests.protocol.world import ENROLMENT, FIRST, of_type

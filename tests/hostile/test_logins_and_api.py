@@ -13,14 +13,14 @@ import aiohttp
 import psutil
 import pytest
 
+from lowmere.admin.api.connections import ANONYMOUS_S, CONNECTIONS_PER_LOGIN, MAX_ANONYMOUS_BYTES
 from lowmere.cli.remote import ask
-from lowmere.coop.operator import read_operator_config
-from lowmere.coordinator.api.connections import ANONYMOUS_S, CONNECTIONS_PER_LOGIN, MAX_ANONYMOUS_BYTES
+from lowmere.client.connection import dialler
+from lowmere.coordinator.admission import CONNECTIONS_PER_FARM
 from lowmere.coordinator.config import read_replica_config
-from lowmere.coordinator.door import CONNECTIONS_PER_FARM
-from lowmere.farm.link.wire import dialler
+from lowmere.lab.cluster.ports import LOOPBACK
 from lowmere.protocol.messages import Hello, Ping, Pong, Welcome
-from lowmere.sim.ports import LOOPBACK
+from lowmere.provision.operator import read_operator_config
 from lowmere.store.backup import unpack
 from tests.deployment.coop import LOWMERE, eventually
 from tests.enrolment.conftest import Founded

@@ -14,10 +14,11 @@ import aiohttp
 import pytest
 from msgspec.structs import replace
 
-from lowmere.coop.keys import CoopKeys
-from lowmere.coordinator.door import CONNECTIONS_PER_FARM, HANDSHAKE_S, MAX_HANDSHAKES
-from lowmere.farm.link.wire import dialler
+from lowmere.client.connection import dialler
+from lowmere.coordinator.admission import CONNECTIONS_PER_FARM, HANDSHAKE_S, MAX_HANDSHAKES
+from lowmere.lab.cluster.ports import LOOPBACK
 from lowmere.learning.update import LocalUpdate
+from lowmere.pki.authority import new_key, write_certificate, write_key
 from lowmere.protocol.codec import encode
 from lowmere.protocol.messages import (
     Ack,
@@ -34,8 +35,7 @@ from lowmere.protocol.messages import (
     Welcome,
     to_farm,
 )
-from lowmere.sim.ports import LOOPBACK
-from lowmere.trust.authority import new_key, write_certificate, write_key
+from lowmere.provision.keys import CoopKeys
 from tests.hostile.mutate import SCALE, TEXTS, bytes_mutant, encoded_mutant, tries
 
 pytestmark = pytest.mark.cluster

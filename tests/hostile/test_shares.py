@@ -8,9 +8,9 @@ from msgspec.structs import replace
 
 from lowmere.alarms import AlarmKind
 from lowmere.grid.arrays import unpack
-from lowmere.protocol.attempt import FARMS_PER_QUERY
 from lowmere.protocol.codec import encode
 from lowmere.protocol.messages import MAX_FARM_MESSAGE_BYTES, Draw, Masks, Sketch, Update
+from lowmere.protocol.owner.secagg_session import FARMS_PER_QUERY
 from lowmere.protocol.records import Attempted, Summed
 from lowmere.secagg.field import P
 from lowmere.secagg.masked_sum import BAD_SEEDS, OUT_OF_RANGE

@@ -11,7 +11,7 @@ from lowmere.grid.feeder import Feeder
 from lowmere.grid.site import DAY
 from lowmere.learning.rules import rule_named, rule_names
 from lowmere.learning.update import MAX_STEP, PARAMETERS, LocalUpdate
-from lowmere.limits.candidates import LastCheck
+from lowmere.limits.search import LastCheck
 from lowmere.protocol.merge import CheckedMerge
 from lowmere.protocol.policy import STARTING_POLICY, sum_layout
 from tests.limits.test_check import World

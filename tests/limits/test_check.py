@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from lowmere.grid.arrays import pack, unpack
 from lowmere.grid.feeder import Feeder
-from lowmere.grid.outlook import Outlook
+from lowmere.grid.round_inputs import Outlook
 from lowmere.grid.site import DAY, Battery, Site, stored_after
 from lowmere.learning.rules import rule_names
 from lowmere.learning.update import MAX_STEP, LocalUpdate

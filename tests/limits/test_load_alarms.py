@@ -6,7 +6,7 @@ import pytest
 from lowmere.alarms import AlarmKind
 from lowmere.grid.arrays import pack
 from lowmere.grid.feeder import Feeder
-from lowmere.grid.outlook import Outlook
+from lowmere.grid.round_inputs import Outlook
 from lowmere.grid.site import DAY, Battery, Site
 from lowmere.limits.check import CapCheck
 from lowmere.protocol.policy import STARTING_POLICY

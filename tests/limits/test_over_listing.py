@@ -5,7 +5,7 @@ import pytest
 
 from lowmere.grid.arrays import pack, unpack
 from lowmere.grid.feeder import Feeder
-from lowmere.grid.outlook import Outlook
+from lowmere.grid.round_inputs import Outlook
 from lowmere.grid.site import DAY, Battery, Site
 from lowmere.limits.check import CapCheck, Checked
 from lowmere.limits.scales import CLOSED, DAY_PARTS

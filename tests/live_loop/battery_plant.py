@@ -8,11 +8,11 @@ from pathlib import Path
 import numpy as np
 from msgspec.structs import replace
 
-from lowmere.farm.live.loop import SAMPLE_S
+from lowmere.farm.control_loop import SAMPLE_S
+from lowmere.feedback.regulator import PERIOD_S, Regulator
+from lowmere.feedback.response_time import ResponseTimes
 from lowmere.grid.feeder import Feeder
 from lowmere.grid.site import stored_after
-from lowmere.limits.regulator import PERIOD_S, Regulator
-from lowmere.limits.response_time import ResponseTimes
 from tests.farm.rig import SITE, USUAL_KW, Rig
 from tests.farm.test_signal import BOLD_KW, hear, signed, under_a_bold_version
 

@@ -7,13 +7,13 @@ import pytest
 from msgspec.structs import replace
 
 from lowmere.alarms import AlarmKind
+from lowmere.feedback.controller import LiveLoop
+from lowmere.feedback.reconciliation import Reconciliation
 from lowmere.grid.arrays import pack
 from lowmere.grid.feeder import Feeder
-from lowmere.grid.outlook import Outlook
+from lowmere.grid.round_inputs import Outlook
 from lowmere.grid.site import DAY
-from lowmere.limits.reconciliation import Reconciliation
 from lowmere.limits.state import State, dump_state
-from lowmere.protocol.live import LiveLoop
 from lowmere.protocol.signal import LIFE_S
 
 CAP_KW, IDLE_KW, FIRM_KW, BOLD_KW = 1000.0, 500.0, 200.0, 500.0  # the last two: what batteries would charge

@@ -4,20 +4,20 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from lowmere.fleet.folder import HISTORY
-from lowmere.fleet.synthetic import generate
 from lowmere.grid.arrays import pack, unpack
 from lowmere.grid.feeder import Feeder
-from lowmere.grid.outlook import Outlook
+from lowmere.grid.round_inputs import Outlook
 from lowmere.grid.site import DAY, Battery, Site
-from lowmere.limits.candidates import SearchCentre
+from lowmere.lab.checker.meter import Meter
+from lowmere.lab.fleet.folder import HISTORY
+from lowmere.lab.fleet.synthetic import generate
 from lowmere.limits.check import CapCheck
 from lowmere.limits.peaks import reported_peaks_kw
 from lowmere.limits.scales import CLOSED, DAY_PARTS, OPEN
+from lowmere.limits.search import SearchCentre
 from lowmere.limits.state import State, dump_state
-from lowmere.protocol.local import StandaloneFarm, check_vector
+from lowmere.protocol.farm.local import StandaloneFarm, check_vector
 from lowmere.protocol.policy import STARTING_POLICY, sum_layout
-from lowmere.verify.meter import Meter
 
 ROUNDS = 6  # in which the search finds the cap
 

@@ -3,12 +3,12 @@
 import numpy as np
 import pytest
 
+from lowmere.feedback.controller import Broadcast, LiveLoop
 from lowmere.grid.arrays import pack
 from lowmere.grid.feeder import Feeder
-from lowmere.grid.outlook import Outlook
+from lowmere.grid.round_inputs import Outlook
 from lowmere.grid.site import DAY
 from lowmere.limits.state import State, dump_state
-from lowmere.protocol.live import Broadcast, LiveLoop
 
 CAP_KW, USUAL_KW, LOAD_KW, BOLD_KW = 1000.0, 500.0, 680.0, 480.0  # Level 1 would give 116%.
 FIRST = 20_000 * DAY

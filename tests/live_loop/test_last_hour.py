@@ -5,7 +5,7 @@ from msgspec.structs import replace
 from pytest import approx
 
 from lowmere.grid.arrays import pack
-from lowmere.grid.outlook import Outlook
+from lowmere.grid.round_inputs import Outlook
 from lowmere.grid.site import DAY, Battery, Site
 from tests.one_farm import Farm, flat_policy, read_sum
 

@@ -5,16 +5,16 @@ import pytest
 from pytest import approx
 
 from lowmere.alarms import AlarmKind
-from lowmere.fleet.synthetic import generate
+from lowmere.feedback.controller import LiveLoop
+from lowmere.feedback.reconciliation import FarmsDraw, Reconciliation, reconciled
 from lowmere.grid.arrays import pack
-from lowmere.grid.outlook import Outlook
+from lowmere.grid.round_inputs import Outlook
 from lowmere.grid.site import DAY
+from lowmere.lab.fleet.synthetic import generate
 from lowmere.limits.check import CapCheck
 from lowmere.limits.fleet_bounds import Group, OverListing
-from lowmere.limits.reconciliation import FarmsDraw, Reconciliation, reconciled
 from lowmere.limits.scales import DAY_PARTS
 from lowmere.limits.state import State, dump_state, load_state
-from lowmere.protocol.live import LiveLoop
 
 CAP_KW, NOISE_KW, FIRST = 10_000.0, 150.0, 20_000 * DAY
 

@@ -9,9 +9,9 @@ from hypothesis import strategies as st
 from pytest import approx
 
 from lowmere.control.planner import BatteryParams, Targets
-from lowmere.control.realtime import NO_SIGNAL, Bounds, StepInputs, step
+from lowmere.control.step import NO_SIGNAL, Bounds, StepInputs, step
 from lowmere.control.tracking import Sample, new_states
-from lowmere.sim.yard import run_battery
+from lowmere.lab.plant.site import run_battery
 
 BATTERY = BatteryParams(400.0, 100.0, 0.95, 0.0)
 HUNGRY, IDLE = Targets(math.inf, 400.0, 400.0), Targets()

@@ -8,11 +8,11 @@ import pyarrow.parquet as pq
 import pytest
 from msgspec.structs import replace
 
-from lowmere.fleet.faults import MeterErrors, MeterEvent
-from lowmere.fleet.folder import HISTORY
-from lowmere.fleet.synthetic import generate
 from lowmere.grid.arrays import unpack
-from lowmere.sim.run_folder import SIGNAL, stored_evidence
+from lowmere.lab.fleet.faults import MeterErrors, MeterEvent
+from lowmere.lab.fleet.folder import HISTORY
+from lowmere.lab.fleet.synthetic import generate
+from lowmere.lab.run.folder import SIGNAL, stored_evidence
 from tests.hard_fleets.cases import HOSTILE, ROOMY, Case, at
 from tests.hard_fleets.test_hard_fleets import FARMS, Result
 

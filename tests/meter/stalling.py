@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 
-from lowmere.sim.ports import LOOPBACK
+from lowmere.lab.cluster.ports import LOOPBACK
 
 
 class StallingProxy:

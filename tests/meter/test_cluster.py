@@ -14,23 +14,23 @@ import msgspec
 import psutil
 import pytest
 
+from lowmere.client.connection import dialler
+from lowmere.client.meter_session import MeterLink
 from lowmere.clock import WallClock
-from lowmere.coop.keys import CoopKeys
-from lowmere.coop.operator import read_operator_config
 from lowmere.errors import UserError
-from lowmere.farm.link.wire import dialler
 from lowmere.meter.config import read_meter_config
 from lowmere.meter.joining import join
-from lowmere.meter_link import MeterLink
+from lowmere.pki.authority import load_key, write_certificate
+from lowmere.pki.checks import expiry_s
+from lowmere.pki.tls import TlsFiles
+from lowmere.pki.websocket import open_websocket, receive_bytes
 from lowmere.protocol.codec import encode
 from lowmere.protocol.messages import Hello, Rejected, Renew
 from lowmere.protocol.meter_messages import Directions, MeterRefused, Reading, to_meter
+from lowmere.provision.keys import CoopKeys
+from lowmere.provision.operator import read_operator_config
 from lowmere.store.backup import unpack
 from lowmere.store.layout import FeederKeys
-from lowmere.trust.authority import load_key, write_certificate
-from lowmere.trust.checks import expiry_s
-from lowmere.trust.tls import TlsFiles
-from lowmere.trust.websocket import open_websocket, receive_bytes
 from tests.deployment.coop import eventually
 from tests.devices.substation import SubstationMeter, exported_watts
 from tests.enrolment.conftest import coop  # noqa: F401

@@ -6,17 +6,17 @@ from types import SimpleNamespace
 
 import pytest
 
-from lowmere.coop.folders import Server, write_meter
-from lowmere.coop.keys import CoopKeys
+from lowmere.client.meter_session import MeterLink
 from lowmere.coordinator import gateway
 from lowmere.coordinator import meters as server_module
 from lowmere.coordinator.meters import MeterServer
+from lowmere.lab.cluster.ports import LOOPBACK, claim_ports
 from lowmere.meter.config import read_meter_config
-from lowmere.meter_link import MeterLink
-from lowmere.sim.ports import LOOPBACK, claim_ports
+from lowmere.pki.authority import write_certificate
+from lowmere.pki.tls import TlsFiles
+from lowmere.provision.folders import Server, write_meter
+from lowmere.provision.keys import CoopKeys
 from lowmere.store.meters import MeterEnrolment, Meters
-from lowmere.trust.authority import write_certificate
-from lowmere.trust.tls import TlsFiles
 from tests.meter.stalling import StallingProxy
 
 

@@ -11,9 +11,9 @@ import pytest
 
 from lowmere.clock import WallClock
 from lowmere.config import BadConfig
-from lowmere.meter.config import MeterConfig
-from lowmere.meter.sources import open_source, samples
-from lowmere.sim.ports import LOOPBACK
+from lowmere.devices.meters import samples
+from lowmere.lab.cluster.ports import LOOPBACK
+from lowmere.meter.config import MeterConfig, open_source
 from tests.devices.mqtt import PASSWORD, USERNAME, Broker, MqttFarm
 from tests.devices.substation import SubstationMeter, exported_watts
 from tests.devices.sunspec import METER, SunSpecFarm

@@ -15,7 +15,7 @@ import pytest
 
 from examples import trial
 from lowmere.farm import status
-from lowmere.sim.ports import LOOPBACK, claim_ports
+from lowmere.lab.cluster.ports import LOOPBACK, claim_ports
 from tests.deployment.coop import eventually
 from tests.devices.mqtt import Broker, MqttFarm
 from tests.devices.substation import SubstationMeter, exported_watts

@@ -10,7 +10,7 @@ import pytest
 from playwright.sync_api import expect
 
 from lowmere.clock import time_at
-from lowmere.fleet.folder import read_fleet
+from lowmere.lab.fleet.folder import read_fleet
 from tests.deployment.coop import LOWMERE
 
 pytestmark = pytest.mark.cluster

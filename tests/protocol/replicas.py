@@ -6,7 +6,7 @@ from collections.abc import Iterable
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from lowmere.protocol.replica_list import Credentials, ListedReplica, ReplicaList, sign_list
-from lowmere.secagg.cards import public_key
+from lowmere.secagg.mask_keys import public_key
 
 
 def credentials(cluster_key: bytes, names: Iterable[str], number: int = 1) -> list[Credentials]:

@@ -3,11 +3,11 @@
 import pytest
 from msgspec.structs import replace
 
-from lowmere.protocol.farm import Reading, Saved
+from lowmere.protocol.farm.machine import Reading, Saved
 from lowmere.protocol.messages import Ack
-from lowmere.protocol.orders import Orders
+from lowmere.protocol.overrides import Orders
+from lowmere.protocol.owner.round_config import Terms
 from lowmere.protocol.policy import STARTING_POLICY
-from lowmere.protocol.terms import Terms
 from tests.protocol.world import FIRST, SETTINGS, World
 
 ONE = "farm-03"

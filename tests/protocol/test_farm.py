@@ -3,7 +3,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
 from lowmere.protocol.codec import Malformed
-from lowmere.protocol.farm import Moment, Reading
+from lowmere.protocol.farm.machine import Moment, Reading
 from lowmere.protocol.messages import Draw, Query, Unmask
 from lowmere.protocol.outcome import sign
 from tests.protocol.world import FIRST, SETTINGS, SIGNING, World, of_type

@@ -12,32 +12,32 @@ import msgspec
 import pytest
 from msgspec import inspect
 
-from lowmere.coordinator.monitoring.farm_reports import ReportCounts, ReportGroup
-from lowmere.coordinator.monitoring.progress import Progress, Roll
-from lowmere.coordinator.presence import Beat
-from lowmere.farm.key_files import NewKeys
+from lowmere.coordinator.heartbeat import Beat
+from lowmere.coordinator.status_records.farm_reports import ReportCounts, ReportGroup
+from lowmere.coordinator.status_records.progress import Progress, Roll
+from lowmere.etcd.config import Peer
+from lowmere.etcd.recovery import Order
+from lowmere.etcd.status import Status
+from lowmere.farm.keys import NewKeys
 from lowmere.limits.state import State
 from lowmere.protocol.codec import FORMAT, NewerFormat, decode, decode_json, encode, encode_json
-from lowmere.protocol.farm import Saved
+from lowmere.protocol.farm.machine import Saved
 from lowmere.protocol.joining import MeterToken, Token
 from lowmere.protocol.messages import FromFarm, ToFarm
 from lowmere.protocol.meter_messages import FromMeter, ToMeter
-from lowmere.protocol.orders import Orders
 from lowmere.protocol.outcome import Outcome
+from lowmere.protocol.overrides import Orders
 from lowmere.protocol.records import Entry
 from lowmere.protocol.replica_list import ReplicaList
 from lowmere.protocol.settings import Prices, TemporaryCap, Timings
 from lowmere.protocol.signer import Digest, Vote
+from lowmere.store.audit import Change
 from lowmere.store.backup import Backup
 from lowmere.store.catalogue import Founding
-from lowmere.store.changes import Change
+from lowmere.store.credentials import Enrolment
 from lowmere.store.feeder_log import Tip
-from lowmere.store.gap import Gap
-from lowmere.store.member.config import Peer
-from lowmere.store.member.recovery import Order
-from lowmere.store.member.status import Status
 from lowmere.store.meters import MeterEnrolment
-from lowmere.store.register import Enrolment
+from lowmere.store.recovery_marker import Gap
 
 GOLDEN = Path(__file__).with_name("formats.json")
 UNIONS = [

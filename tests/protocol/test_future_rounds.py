@@ -8,10 +8,10 @@ from msgspec.structs import replace
 from lowmere.grid.arrays import pack
 from lowmere.grid.site import DAY
 from lowmere.protocol.codec import Malformed
-from lowmere.protocol.farm import Moment
+from lowmere.protocol.farm.machine import Moment
 from lowmere.protocol.messages import Ack, Check, FallBack, Listing, Masks, Open, Query, Unmask
 from lowmere.protocol.outcome import Outcome, sign
-from lowmere.protocol.terms import Terms
+from lowmere.protocol.owner.round_config import Terms
 from tests.protocol.world import FIRST, SETTINGS, SIGNING, World, of_type
 
 ONE, NEXT_MONTH = "farm-03", 721

@@ -6,10 +6,10 @@ import numpy as np
 from msgspec.structs import replace
 
 from lowmere.grid.arrays import pack
-from lowmere.grid.outlook import Outlook
+from lowmere.grid.round_inputs import Outlook
 from lowmere.grid.site import DAY, Battery, Site
 from lowmere.learning.update import flaw
-from lowmere.protocol.local import StandaloneFarm, local_update
+from lowmere.protocol.farm.local import StandaloneFarm, local_update
 from lowmere.protocol.messages import Draw, Unmask
 from lowmere.protocol.policy import STARTING_POLICY
 from lowmere.protocol.records import Attempted, Verified

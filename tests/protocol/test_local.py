@@ -5,7 +5,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from lowmere.grid.arrays import pack, unpack
-from lowmere.grid.outlook import Outlook
+from lowmere.grid.round_inputs import Outlook
 from lowmere.grid.site import DAY, Battery, Site, stored_after
 from lowmere.learning.update import MAX_STEP, LocalUpdate, flaw
 from lowmere.limits.envelope import SafetyLimits

@@ -6,7 +6,7 @@ from lowmere.grid.arrays import pack, unpack
 from lowmere.grid.site import DAY
 from lowmere.limits.scales import OPEN
 from lowmere.protocol.messages import Draw
-from lowmere.protocol.orders import GoBack, Orders
+from lowmere.protocol.overrides import GoBack, Orders
 from lowmere.protocol.records import Decided, Proposed
 from tests.one_farm import with_allowance
 from tests.protocol.world import World

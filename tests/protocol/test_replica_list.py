@@ -7,10 +7,10 @@ import pytest
 from msgspec.structs import replace
 
 from lowmere.protocol.codec import Malformed, decode
-from lowmere.protocol.farm import Reading
+from lowmere.protocol.farm.machine import Reading
 from lowmere.protocol.messages import Ack, FallBack, Held, Listing, Pong, Signal, Signed
 from lowmere.protocol.outcome import Outcome, sign
-from lowmere.protocol.publisher import signed_alone
+from lowmere.protocol.owner.publisher import signed_alone
 from lowmere.protocol.records import Opened
 from lowmere.protocol.replica_list import UNTIL_CONFIRMED, sign_list
 from lowmere.protocol.signal import sign_signal

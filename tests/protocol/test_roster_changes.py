@@ -2,8 +2,8 @@ from msgspec.structs import replace
 
 from lowmere.grid.arrays import unpack
 from lowmere.protocol.messages import Receipt, Rejected, Update
+from lowmere.protocol.owner.round_config import Terms
 from lowmere.protocol.records import Accepted, Attempted, Proposed
-from lowmere.protocol.terms import Terms
 from tests.protocol.world import SETTINGS, World, of_type
 
 ONE, OTHER = "farm-03", "farm-04"

@@ -8,12 +8,12 @@ from msgspec.structs import replace
 
 from lowmere.coordinator.signing import Record, Signer
 from lowmere.grid.arrays import pack, unpack
+from lowmere.lab.cluster.clock import SimulatedClock
 from lowmere.protocol.codec import Malformed, encode
 from lowmere.protocol.messages import Ack, Signed
 from lowmere.protocol.outcome import Outcome, policy_sha256, sign, signature_of
 from lowmere.protocol.records import Head
 from lowmere.protocol.signer import Digest, signed_by
-from lowmere.sim.clock import SimulatedClock
 from lowmere.store.client import Delete, under
 from lowmere.store.layout import FeederKeys
 from lowmere.store.votes import votes_in

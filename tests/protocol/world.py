@@ -8,7 +8,7 @@ from lowmere.grid.arrays import pack
 from lowmere.grid.feeder import Feeder
 from lowmere.grid.site import DAY, Battery, Site
 from lowmere.protocol.codec import encode
-from lowmere.protocol.farm import FarmMachine, Identity, Moment, Saved
+from lowmere.protocol.farm.machine import FarmMachine, Identity, Moment, Saved
 from lowmere.protocol.messages import (
     Draw,
     Held,
@@ -19,13 +19,13 @@ from lowmere.protocol.messages import (
     from_farm,
     to_farm,
 )
-from lowmere.protocol.publisher import signed_alone
+from lowmere.protocol.owner.publisher import signed_alone
+from lowmere.protocol.owner.round import RoundMachine
+from lowmere.protocol.owner.round_config import Terms
 from lowmere.protocol.records import Decided, Entry, Evidence, Head
 from lowmere.protocol.replica_list import Credentials
-from lowmere.protocol.round import RoundMachine
 from lowmere.protocol.settings import Prices, Settings, Timings, outlook_at
-from lowmere.protocol.terms import Terms
-from lowmere.secagg.cards import mask_public_key, public_key, sign_card
+from lowmere.secagg.mask_keys import mask_public_key, public_key, sign_card
 
 FIRST = 20_000 * DAY
 SIGNING, ENROLMENT = b"s" * 32, b"e" * 32

@@ -11,14 +11,14 @@ from typer.testing import CliRunner
 
 from lowmere.cli.main import app
 from lowmere.errors import UserError
-from lowmere.fleet.folder import read_fleet, write_fleet
-from lowmere.fleet.synthetic import generate
-from lowmere.report.findings import examine
-from lowmere.report.page import answers
-from lowmere.report.run import read_run
-from lowmere.report.score import score
-from lowmere.report.yardsticks import planning_alone, uncoordinated
-from lowmere.sim.study import Study, StudyOptions
+from lowmere.lab.fleet.folder import read_fleet, write_fleet
+from lowmere.lab.fleet.synthetic import generate
+from lowmere.lab.report.baselines import planning_alone, uncoordinated
+from lowmere.lab.report.findings import examine
+from lowmere.lab.report.page import answers
+from lowmere.lab.report.run import read_run
+from lowmere.lab.report.score import score
+from lowmere.lab.study.study import Study, StudyOptions
 
 PNG = b"\x89PNG"
 

@@ -9,13 +9,13 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from lowmere.fleet.faults import NO_FAULTS, Faults, MeterEvent
-from lowmere.fleet.folder import read_fleet, write_fleet
-from lowmere.fleet.synthetic import generate
-from lowmere.report.findings import examine
-from lowmere.report.measured import Measured, MeterTotals, totals
-from lowmere.report.run import read_run
-from lowmere.sim.study import Study, StudyOptions
+from lowmere.lab.fleet.faults import NO_FAULTS, Faults, MeterEvent
+from lowmere.lab.fleet.folder import read_fleet, write_fleet
+from lowmere.lab.fleet.synthetic import generate
+from lowmere.lab.report.findings import examine
+from lowmere.lab.report.measured import Measured, MeterTotals, totals
+from lowmere.lab.report.run import read_run
+from lowmere.lab.study.study import Study, StudyOptions
 from tests.report.test_commands import lowmere
 
 

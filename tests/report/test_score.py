@@ -3,14 +3,14 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from lowmere.fleet.folder import HISTORY, CapChange, Fleet
-from lowmere.fleet.synthetic import FIRST_INTERVAL, generate
 from lowmere.grid.feeder import Feeder
 from lowmere.grid.site import DAY, Battery, Site
-from lowmere.report.optimum import _pooled, optimum
-from lowmere.report.score import score
-from lowmere.report.yardsticks import planning_alone, safe_part, uncoordinated
-from lowmere.sim.ledger import Ledger
+from lowmere.lab.fleet.folder import HISTORY, CapChange, Fleet
+from lowmere.lab.fleet.synthetic import FIRST_INTERVAL, generate
+from lowmere.lab.report.baselines import planning_alone, safe_part, uncoordinated
+from lowmere.lab.report.optimum import _pooled, optimum
+from lowmere.lab.report.score import score
+from lowmere.lab.run.accounting import Ledger
 
 PRICES = [0.1] * 4 + [0.5] * 4  # a cheap hour, then a dear one
 

@@ -9,10 +9,13 @@ import numpy as np
 
 from lowmere.grid.arrays import Floats, unpack
 from lowmere.grid.site import DAY
+from lowmere.lab.checker import unmasking
+from lowmere.lab.checker.signatures import is_majority_signed
+from lowmere.lab.checker.sums import candidates_in
 from lowmere.learning.rules import rule_named
 from lowmere.learning.update import LocalUpdate
 from lowmere.protocol.codec import decode, encode
-from lowmere.protocol.farm import Saved
+from lowmere.protocol.farm.machine import Saved
 from lowmere.protocol.messages import (
     Ack,
     Check,
@@ -31,9 +34,6 @@ from lowmere.protocol.messages import (
 from lowmere.protocol.outcome import Outcome, policy_sha256
 from lowmere.protocol.policy import STARTING_POLICY, Policy
 from lowmere.protocol.records import Accepted, Attempted, Decided, Evidence, Opened, Sealed, Summed, Verified
-from lowmere.verify import unmasking
-from lowmere.verify.signatures import is_majority_signed
-from lowmere.verify.sums import candidates_in
 from tests.schedules import history as events
 from tests.schedules import workload
 

@@ -2,7 +2,7 @@
 
 from typing import NamedTuple
 
-from lowmere.protocol.farm import Dispatch, Saved
+from lowmere.protocol.farm.machine import Dispatch, Saved
 from lowmere.protocol.messages import FromFarm, Pong, Signal, ToFarm
 from lowmere.protocol.records import Entry
 

@@ -5,9 +5,9 @@ from contextlib import suppress
 
 from msgspec.structs import replace
 
+from lowmere.lab.plant.spoiling import Spoiler
 from lowmere.protocol.codec import Malformed
 from lowmere.protocol.messages import Check, FromFarm, Masks, Query, Sketch, ToFarm, Unmask
-from lowmere.sim.spoiling import Spoiler
 from tests.schedules import workload
 from tests.schedules.history import FarmSaid
 from tests.schedules.nodes import Connection, Farm

@@ -12,7 +12,7 @@ from collections.abc import Callable
 from msgspec.structs import replace
 
 from lowmere.protocol.codec import Malformed, encode
-from lowmere.protocol.farm import Moment
+from lowmere.protocol.farm.machine import Moment
 from lowmere.protocol.messages import Ping, Pong, Signal, ToFarm
 from lowmere.store import layout
 from tests.schedules import workload

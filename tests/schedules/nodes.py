@@ -12,7 +12,7 @@ from lowmere.coordinator.gateway import frame
 from lowmere.coordinator.owner import Owner
 from lowmere.coordinator.signing import Record, Signer
 from lowmere.protocol.codec import Malformed, decode, encode
-from lowmere.protocol.farm import FarmMachine, Moment, Reading, Saved
+from lowmere.protocol.farm.machine import FarmMachine, Moment, Reading, Saved
 from lowmere.protocol.messages import (
     Check,
     FromFarm,

@@ -9,12 +9,13 @@ from msgspec.structs import replace
 
 from lowmere.coordinator.lease import Lease
 from lowmere.limits import check
-from lowmere.protocol import farm, signal
-from lowmere.protocol.farm import FarmMachine, Moment, Reaction
+from lowmere.protocol import signal
+from lowmere.protocol.farm import machine as farm
+from lowmere.protocol.farm.machine import FarmMachine, Moment, Reaction
 from lowmere.protocol.messages import Masks, Query, Signed, Sketch
+from lowmere.protocol.owner.round import RoundMachine
 from lowmere.protocol.records import Attempted, Decided, Opened, RoundLog
 from lowmere.protocol.replica_list import ReplicaList
-from lowmere.protocol.round import RoundMachine
 from lowmere.protocol.signal import SignalReceiver
 from lowmere.secagg import masked_sum, masks
 from lowmere.secagg.keeper import KeeperSession

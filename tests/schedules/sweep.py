@@ -11,7 +11,7 @@ from msgspec import Struct
 
 from lowmere.protocol.messages import Signal
 from lowmere.protocol.records import Decided
-from lowmere.secagg.cards import Card
+from lowmere.secagg.mask_keys import Card
 from tests.schedules.checker import Breach, Checker, check
 from tests.schedules.history import Committed, History, OwnerSaid, Sampled, TookOver
 from tests.schedules.hostile import HostileSchedule

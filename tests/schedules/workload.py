@@ -6,7 +6,7 @@ from functools import cache
 import numpy as np
 
 from lowmere.control.planner import BatteryParams, Targets
-from lowmere.control.realtime import Bounds, StepInputs
+from lowmere.control.step import Bounds, StepInputs
 from lowmere.grid.arrays import Floats, pack
 from lowmere.grid.feeder import Feeder
 from lowmere.grid.history import MeterHistory, Week
@@ -15,11 +15,11 @@ from lowmere.learning.model import ScenarioPlanner
 from lowmere.learning.update import MAX_STEP, PARAMETERS, LocalUpdate
 from lowmere.limits.scales import DAY_PARTS
 from lowmere.limits.worst_case import worst_case_draw
-from lowmere.protocol.farm import FarmMachine, Identity
+from lowmere.protocol.farm.machine import FarmMachine, Identity
 from lowmere.protocol.policy import Policy, sum_layout
 from lowmere.protocol.settings import Settings, TemporaryCap, Timings
 from lowmere.protocol.timetable import Timetable
-from lowmere.secagg.cards import Card, mask_public_key, public_key, sign_card
+from lowmere.secagg.mask_keys import Card, mask_public_key, public_key, sign_card
 from lowmere.secagg.masks import Keyring
 from tests.protocol.replicas import credentials
 

@@ -5,7 +5,7 @@ import pytest
 
 from benchmarks.eavesdrop import eavesdrop
 from benchmarks.rebuild import Attacker
-from lowmere.fleet.synthetic import generate
+from lowmere.lab.fleet.synthetic import generate
 from lowmere.limits import peaks
 from lowmere.secagg import keeper, masks
 

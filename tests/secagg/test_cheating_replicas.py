@@ -7,15 +7,15 @@ import pytest
 from msgspec.structs import replace
 
 from benchmarks.cheating_replicas import CheatingReplicas
-from lowmere.fleet.folder import HISTORY, with_connections
-from lowmere.fleet.synthetic import generate
 from lowmere.grid.site import DAY, UNSTATED_KW
+from lowmere.lab.fleet.folder import HISTORY, with_connections
+from lowmere.lab.fleet.synthetic import generate
 from lowmere.limits.scales import MAX_DEMAND_MARGIN, MAX_OVER_PEAK
 from lowmere.limits.worst_case import RECENT
 from lowmere.protocol.codec import Malformed
 from lowmere.protocol.messages import Listing, Open
+from lowmere.protocol.owner.round_config import Terms, with_noise_floor
 from lowmere.protocol.summing import MAX_CHECKS
-from lowmere.protocol.terms import Terms, with_noise_floor
 from tests.protocol.world import SETTINGS, World
 
 FLEET = with_connections(generate(40, days=9))

@@ -9,10 +9,10 @@ import pytest
 from msgspec.structs import replace
 
 from lowmere.secagg import masks
-from lowmere.secagg.cards import mask_public_key, public_key, sign_card
 from lowmere.secagg.field import WORD
 from lowmere.secagg.keeper import KeeperSession
 from lowmere.secagg.keepers import MIN_SUM, draw_keepers
+from lowmere.secagg.mask_keys import mask_public_key, public_key, sign_card
 from lowmere.secagg.masked_sum import MaskedSum, Share, agreed_total
 from lowmere.secagg.masks import MAX_VALUES, SEED_BYTES, Keyring, Refusal, SumTerms
 from lowmere.secagg.proof import SKETCH_WORDS

@@ -2,8 +2,8 @@ import time
 
 import pytest
 
-from lowmere.sim.apart.director import on_our_clock
-from lowmere.sim.cues import Adoption
+from lowmere.lab.cluster.control_messages import Adoption
+from lowmere.lab.cluster.remote.runner import on_our_clock
 
 
 @pytest.mark.parametrize("error_s", [-3600, 0, 3600])

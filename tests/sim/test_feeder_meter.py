@@ -7,12 +7,12 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from lowmere.fleet.faults import read_faults
-from lowmere.fleet.folder import read_fleet, write_fleet
-from lowmere.fleet.synthetic import generate
-from lowmere.fleet.tables import BadInput
-from lowmere.sim.feeder_meter import STEP_S, SimulatedMeters
-from lowmere.timebase import INTERVAL_S
+from lowmere.grid.time import INTERVAL_S
+from lowmere.lab.fleet.faults import read_faults
+from lowmere.lab.fleet.folder import read_fleet, write_fleet
+from lowmere.lab.fleet.synthetic import generate
+from lowmere.lab.plant.feeder_meter import STEP_S, SimulatedMeters
+from lowmere.provision.tables import BadInput
 
 FLEET = generate(8, days=8, meter=True)
 LOAD_KW = 100.0

@@ -4,7 +4,7 @@ import asyncio
 import socket
 import struct
 
-from lowmere.sim.framed import Framed
+from lowmere.lab.cluster.framed import Framed
 
 
 async def test_a_reset_leaves_no_exception_for_asyncio_to_log():

@@ -5,10 +5,10 @@ from types import SimpleNamespace
 
 import numpy as np
 
-from lowmere.protocol.farm import Dispatch, Reading
+from lowmere.lab.cluster.clock import SimulatedClock
+from lowmere.lab.run.history import History, Recorder, SignalSeen, Stepped, read_events
+from lowmere.protocol.farm.machine import Dispatch, Reading
 from lowmere.protocol.messages import Pong, Signal
-from lowmere.sim.clock import SimulatedClock
-from lowmere.sim.history import History, Recorder, SignalSeen, Stepped, read_events
 
 
 def recorder_of(history, folder, site_id):

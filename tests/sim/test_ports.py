@@ -1,6 +1,6 @@
 import pytest
 
-from lowmere.sim.ports import BLOCK, blocks_below
+from lowmere.lab.cluster.ports import BLOCK, blocks_below
 
 
 @pytest.mark.parametrize("ephemeral", [16384, 32768])

@@ -9,10 +9,10 @@ import pytest
 from typer.testing import CliRunner
 
 from lowmere.cli.main import app
-from lowmere.fleet.folder import write_fleet
-from lowmere.fleet.synthetic import generate
-from lowmere.sim.run_folder import RunFolder
-from lowmere.sim.study import Study
+from lowmere.lab.fleet.folder import write_fleet
+from lowmere.lab.fleet.synthetic import generate
+from lowmere.lab.run.folder import RunFolder
+from lowmere.lab.study.study import Study
 
 FLEET = generate(8, 1, 8, 3)
 

@@ -7,11 +7,11 @@ import msgspec
 import numpy as np
 import pytest
 
-from lowmere.fleet.faults import Chances, Faults, SiteEvent, read_faults
-from lowmere.fleet.synthetic import generate
-from lowmere.fleet.tables import BadInput
 from lowmere.grid.arrays import unpack
+from lowmere.lab.fleet.faults import Chances, Faults, SiteEvent, read_faults
+from lowmere.lab.fleet.synthetic import generate
 from lowmere.limits.fleet_bounds import OVER_LISTING
+from lowmere.provision.tables import BadInput
 from lowmere.secagg.masked_sum import OUT_OF_RANGE
 from lowmere.secagg.ranges import Connection
 from tests.sim.test_study import study

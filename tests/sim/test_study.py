@@ -1,9 +1,9 @@
 import pyarrow.parquet as pq
 import pytest
 
-from lowmere.fleet.faults import Chances, Faults, SiteEvent
-from lowmere.fleet.synthetic import generate
-from lowmere.sim.study import Study, StudyOptions
+from lowmere.lab.fleet.faults import Chances, Faults, SiteEvent
+from lowmere.lab.fleet.synthetic import generate
+from lowmere.lab.study.study import Study, StudyOptions
 from tests.cluster.runs import Run, simulate
 
 

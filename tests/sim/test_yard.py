@@ -1,9 +1,9 @@
 import numpy as np
 
-from lowmere.fleet.folder import HISTORY
 from lowmere.grid.history import MeterHistory
 from lowmere.grid.site import Battery
-from lowmere.sim.yard import Yard
+from lowmere.lab.fleet.folder import HISTORY
+from lowmere.lab.plant.site import Yard
 
 
 def test_a_restarted_farm_has_the_readings_from_before_its_last_week():

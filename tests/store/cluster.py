@@ -17,21 +17,21 @@ import msgspec
 import psutil
 from msgspec.structs import replace
 
+from lowmere.etcd.config import MemberConfig, Peer
+from lowmere.etcd.member_list import Lineup
+from lowmere.etcd.membership import Admin, Membership
+from lowmere.etcd.recovery import mark_new_cluster
+from lowmere.etcd.status import Link, Status
+from lowmere.pki.authority import Authority, write_certificate
+from lowmere.pki.tls import TlsFiles
 from lowmere.store.client import Client, Put, RevisionIs, StoreUnavailable, under
-from lowmere.store.member.config import MemberConfig, Peer
-from lowmere.store.member.lineup import Lineup
-from lowmere.store.member.membership import Admin, Membership
-from lowmere.store.member.recovery import mark_new_cluster
-from lowmere.store.member.status import Link, Status
-from lowmere.trust.authority import Authority, write_certificate
-from lowmere.trust.tls import TlsFiles
 
 PATIENCE_S = 60
 SPARES = 5  # addresses for replicas that come later
 SUPERVISE = """
 import asyncio, logging, sys, msgspec
-from lowmere.store.member.config import MemberConfig
-from lowmere.store.member.supervisor import Supervisor
+from lowmere.etcd.config import MemberConfig
+from lowmere.etcd.supervisor import Supervisor
 logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s")
 asyncio.run(Supervisor(msgspec.json.decode(sys.argv[1], type=MemberConfig)).run())
 """

@@ -5,11 +5,11 @@ from types import SimpleNamespace
 
 import pytest
 
+from lowmere.coordinator.heartbeat import Beat
 from lowmere.coordinator.placement import Seat
-from lowmere.coordinator.presence import Beat
+from lowmere.lab.run.operations import last_change_revision, read_operations
 from lowmere.protocol.codec import encode
-from lowmere.sim.operations import last_change_revision, read_operations
-from lowmere.store import changes, layout
+from lowmere.store import audit, layout
 from lowmere.store.client import Put
 from tests.store.test_restore import client, wipe  # noqa: F401
 
@@ -20,10 +20,10 @@ async def test_changes_keep_their_order_and_their_rounds_whatever_the_clock(clie
     await wipe(client)
     ended = {}
     for round, error_s in enumerate([0, 86400, -600, 0], 1):
-        monkeypatch.setattr(changes, "time", SimpleNamespace(time=lambda s=error_s: time.time() + s))
-        await changes.change(client, "me", str(round), [], [])
+        monkeypatch.setattr(audit, "time", SimpleNamespace(time=lambda s=error_s: time.time() + s))
+        await audit.change(client, "me", str(round), [], [])
         ended[round] = await last_change_revision(client)
-    assert [each.what for each in await changes.read_changes(client, 10)] == list("4321")
+    assert [each.what for each in await audit.read_changes(client, 10)] == list("4321")
     operations = await read_operations(client, [], (), ended)
     assert [(each.change.what, each.round) for each in operations] == [(str(n), n) for n in range(1, 5)]
 
@@ -34,5 +34,5 @@ async def test_stopped_replicas_last_beats_date_no_change(client):  # noqa: F811
         beat = Beat(Seat(name, 0, name, name), time.time() - 86400)
         await client.txn((), [Put(f"{layout.WORKERS}{name}/0", encode(beat))])
     began_s = time.time()
-    await changes.change(client, "me", "something", [], [])
-    assert (await changes.read_changes(client, 1))[0].time_s >= began_s
+    await audit.change(client, "me", "something", [], [])
+    assert (await audit.read_changes(client, 1))[0].time_s >= began_s

@@ -6,14 +6,14 @@ from pathlib import Path
 
 import pytest
 
+from lowmere.etcd import wal
+from lowmere.etcd.config import SetupError
+from lowmere.etcd.disk import Disk
+from lowmere.etcd.protobuf import Message, encode
+from lowmere.etcd.recovery import recover
+from lowmere.etcd.wal_records import ENTRY, encode_records, read_records
 from lowmere.store.checksum import with_checksum
 from lowmere.store.client import Delete, Get, Put, StoreUnavailable
-from lowmere.store.member import wal
-from lowmere.store.member.config import SetupError
-from lowmere.store.member.disk import Disk
-from lowmere.store.member.protobuf import Message, encode
-from lowmere.store.member.recovery import recover
-from lowmere.store.member.wal_records import ENTRY, encode_records, read_records
 from tests.store.cluster import PATIENCE_S, Cluster, new_cluster
 from tests.store.test_supervisor import break_etcd, start_all
 

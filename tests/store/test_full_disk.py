@@ -6,7 +6,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from lowmere.store.member.supervisor import Supervisor
+from lowmere.etcd.supervisor import Supervisor
 from tests.store.cluster import PATIENCE_S, new_cluster
 from tests.store.test_supervisor import break_etcd
 

@@ -5,12 +5,12 @@ from hypothesis import given
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
-from lowmere.store.member.config import Peer
-from lowmere.store.member.gate import COPYING_PATIENCE_S, STUCK_PATIENCE_S, Action, Observation, Step, decide
-from lowmere.store.member.lineup import Lineup
-from lowmere.store.member.membership import Member, Membership
-from lowmere.store.member.status import Status
-from lowmere.store.member.wal import Log
+from lowmere.etcd.config import Peer
+from lowmere.etcd.member_list import Lineup
+from lowmere.etcd.membership import Member, Membership
+from lowmere.etcd.start_policy import COPYING_PATIENCE_S, STUCK_PATIENCE_S, Action, Observation, Step, decide
+from lowmere.etcd.status import Status
+from lowmere.etcd.wal import Log
 
 NAMES = "abcde"
 IDS = {name: number for number, name in enumerate(NAMES, 1)}

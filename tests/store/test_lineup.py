@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from lowmere.store.member.reshaping import against_adding, against_removing, against_replacing
+from lowmere.etcd.reconfigure import against_adding, against_removing, against_replacing
 from tests.store.cluster import PATIENCE_S, Cluster, new_cluster
 
 pytestmark = pytest.mark.cluster

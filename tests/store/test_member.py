@@ -7,6 +7,12 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
+from lowmere.etcd import wal
+from lowmere.etcd.config import SetupError
+from lowmere.etcd.disk import Disk
+from lowmere.etcd.status import Link
+from lowmere.etcd.supervisor import Supervisor
+from lowmere.pki.authority import Authority
 from lowmere.store.client import (
     BadRequest,
     Client,
@@ -19,12 +25,6 @@ from lowmere.store.client import (
     ValueIs,
     under,
 )
-from lowmere.store.member import wal
-from lowmere.store.member.config import SetupError
-from lowmere.store.member.disk import Disk
-from lowmere.store.member.status import Link
-from lowmere.store.member.supervisor import Supervisor
-from lowmere.trust.authority import Authority
 from tests.store.cluster import PATIENCE_S, new_cluster
 
 pytestmark = pytest.mark.cluster

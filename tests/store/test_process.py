@@ -4,8 +4,8 @@ from pathlib import Path
 
 import pytest
 
-from lowmere.store.member.config import SetupError
-from lowmere.store.member.process import find_etcd
+from lowmere.etcd.config import SetupError
+from lowmere.etcd.process import find_etcd
 
 
 def program_of_version(folder: Path, version: str) -> str:

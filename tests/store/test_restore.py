@@ -11,8 +11,8 @@ from lowmere.protocol.codec import encode
 from lowmere.store import backup as backing_up
 from lowmere.store import layout
 from lowmere.store import restore as restoring
+from lowmere.store.audit import change
 from lowmere.store.backup import Backup, read_store
-from lowmere.store.changes import change
 from lowmere.store.client import (
     MAX_OPERATIONS,
     MAX_REQUEST_BYTES,
@@ -23,8 +23,8 @@ from lowmere.store.client import (
     RevisionIs,
     under,
 )
-from lowmere.store.gap import Gap, gap_in
-from lowmere.store.register import HOLD_S
+from lowmere.store.credentials import HOLD_S
+from lowmere.store.recovery_marker import Gap, gap_in
 from lowmere.store.restore import restore
 from tests.protocol.world import SETTINGS, World
 from tests.store.cluster import new_cluster

@@ -7,20 +7,20 @@ import time
 
 import pytest
 
-from lowmere.coordinator import presence
-from lowmere.coordinator.api import enrolment, farms, routes
-from lowmere.coordinator.api.routes import Call, Conflict
+from lowmere.admin.api import enrolment, farms, routes
+from lowmere.admin.api.routes import Call, Conflict
+from lowmere.coordinator import heartbeat
 from lowmere.coordinator.placement import Seat
 from lowmere.errors import UserError
 from lowmere.grid.feeder import Feeder
 from lowmere.grid.site import Battery, Site
+from lowmere.lab.cluster.clock import SimulatedClock
 from lowmere.protocol.codec import encode
-from lowmere.sim.clock import SimulatedClock
 from lowmere.store import layout
 from lowmere.store.backup import Backup, read_store
 from lowmere.store.catalogue import Founding, found
 from lowmere.store.client import Put
-from lowmere.store.register import read_register
+from lowmere.store.credentials import read_register
 from lowmere.store.restore import restore
 from tests.protocol.world import SETTINGS
 from tests.store.test_restore import NOW_S, Meddled, client, gap_of, wipe  # noqa: F401
@@ -92,9 +92,9 @@ async def test_a_feeder_that_a_forced_restore_undid_can_be_added_again(call):
     ("ahead_s", "is_sound"), [((0, 0, 600), True), ((0, 600, 600), False), ((0,), False)]
 )
 async def test_a_clock_is_sound_if_most_replicas_beats_agree_with_it(call, monkeypatch, ahead_s, is_sound):
-    monkeypatch.setattr(presence, "CLOCK_LOOKS", 1)
+    monkeypatch.setattr(heartbeat, "CLOCK_LOOKS", 1)
     for name, each_s in zip("abc", ahead_s, strict=False):
-        beat = presence.Beat(Seat(name, 0, name, name), time.time() + each_s)
+        beat = heartbeat.Beat(Seat(name, 0, name, name), time.time() + each_s)
         await call.client.txn((), [Put(f"{layout.WORKERS}{name}/0", encode(beat))])
-    with contextlib.nullcontext() if is_sound else pytest.raises(presence.WrongClock):
-        await presence.check_clock(call.client, replicas=3)
+    with contextlib.nullcontext() if is_sound else pytest.raises(heartbeat.WrongClock):
+        await heartbeat.check_clock(call.client, replicas=3)

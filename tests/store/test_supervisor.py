@@ -8,9 +8,9 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from lowmere.store.member.config import SetupError
-from lowmere.store.member.process import find_etcd
-from lowmere.store.member.recovery import mark_new_cluster, recover
+from lowmere.etcd.config import SetupError
+from lowmere.etcd.process import find_etcd
+from lowmere.etcd.recovery import mark_new_cluster, recover
 from tests.store.cluster import PATIENCE_S, Cluster, new_cluster
 
 pytestmark = pytest.mark.cluster

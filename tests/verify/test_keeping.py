@@ -2,11 +2,11 @@
 
 import pytest
 
+from lowmere.lab.checker.invariants import Claim
+from lowmere.lab.checker.keeper import Keeping
+from lowmere.lab.run.history import OnDisk
 from lowmere.protocol.messages import Masks, Query, Sketch, Unmask
-from lowmere.secagg.cards import mask_public_key, sign_card
-from lowmere.sim.history import OnDisk
-from lowmere.verify.keeping import Keeping
-from lowmere.verify.promises import Claim
+from lowmere.secagg.mask_keys import mask_public_key, sign_card
 
 CARDS = tuple(sign_card(b"e" * 32, f"farm-{i}", "feeder", mask_public_key(b"s" * 32)) for i in range(9))
 

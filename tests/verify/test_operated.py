@@ -13,12 +13,12 @@ from msgspec.structs import replace
 from typer.testing import CliRunner
 
 from lowmere.cli.main import app
-from lowmere.fleet.folder import read_fleet, write_fleet
-from lowmere.fleet.synthetic import generate
-from lowmere.sim.run_folder import OPERATIONS, OPERATOR, stored_evidence, stored_operations
-from lowmere.sim.simulation import Options, Simulation
-from lowmere.verify.inquiry import verify_run
-from lowmere.verify.promises import Claim
+from lowmere.lab.checker.invariants import Claim
+from lowmere.lab.checker.run import verify_run
+from lowmere.lab.cluster.simulation import Options, Simulation
+from lowmere.lab.fleet.folder import read_fleet, write_fleet
+from lowmere.lab.fleet.synthetic import generate
+from lowmere.lab.run.folder import OPERATIONS, OPERATOR, stored_evidence, stored_operations
 from tests.cluster.runs import Run
 from tests.verify.test_planted_bugs import Bug, copy_source, plant
 
@@ -26,7 +26,7 @@ pytestmark = pytest.mark.cluster
 
 NO_CEILING = Bug(
     "",
-    "protocol/farm.py",
+    "protocol/farm/machine.py",
     "if math.isfinite(reading.stored_kwh):",
     "battery_kw = min(self.site.battery.kw, max(self.site.battery.kwh - reading.stored_kwh, 0) * 4)",
     {Claim.CEILING, Claim.NO_BREACH},

@@ -16,10 +16,10 @@ import pytest
 
 import lowmere
 from lowmere.errors import UserError
-from lowmere.fleet.folder import write_fleet
-from lowmere.fleet.synthetic import generate
-from lowmere.verify.inquiry import verify_run
-from lowmere.verify.promises import Claim, Tally
+from lowmere.lab.checker.invariants import Claim, Tally
+from lowmere.lab.checker.run import verify_run
+from lowmere.lab.fleet.folder import write_fleet
+from lowmere.lab.fleet.synthetic import generate
 
 pytestmark = pytest.mark.cluster
 
@@ -86,7 +86,7 @@ BUGS = {
     ),
     "no de-duplication": Bug(
         "farms",
-        "protocol/round.py",
+        "protocol/owner/round.py",
         "if site_id in log.contributions:",
         "site_id += '+' * (site_id in log.contributions or site_id in self._unstored)",
         {Claim.COUNTED_ONCE},
@@ -102,7 +102,7 @@ BUGS = {
     "no reserve": Bug("farms", "limits/reserve.py", "return total_kw", "total_kw *= 0", {Claim.RESERVE}),
     "no start gate": Bug(
         "old disk",
-        "store/member/gate.py",
+        "etcd/start_policy.py",
         "step = _decide(seen)",
         "if seen.me.state == 'waiting' and seen.me.log: return Step(Action.START, 'Starting.')",
         {Claim.BASE},
@@ -110,7 +110,7 @@ BUGS = {
     ),
     "no save before acknowledging": Bug(
         "farms",
-        "farm/controller.py",
+        "farm/round_client.py",
         "self._disk.save(save)",
         "self._disk.save = lambda saved: None",
         {Claim.SAVED_FIRST},
@@ -126,20 +126,20 @@ BUGS = {
     ),
     "a keeper saves nothing": Bug(
         "farms",
-        "protocol/farm.py",
+        "protocol/farm/machine.py",
         "return Reaction(save, Sketch(",
         "self._saved, save = save or self._saved, None",
         {Claim.SAVED_FIRST},
     ),
     "each keeper gets its own challenge": Bug(
         "farms",
-        "protocol/attempt.py",
+        "protocol/owner/secagg_session.py",
         "return Query(",
         "challenge += self._keepers.index(keeper)",
         {Claim.ONE_CHALLENGE},
     ),
     "a seventh check": Bug(
-        "farms", "protocol/round.py", "return Attempted(", "log.attempts += 6", {Claim.FEW_CHECKS}
+        "farms", "protocol/owner/round.py", "return Attempted(", "log.attempts += 6", {Claim.FEW_CHECKS}
     ),
     "proofs are not checked": Bug(
         "hostile farms", "secagg/masked_sum.py", "passed = is_true", "is_true[:] = True", {Claim.IN_RANGE}
@@ -160,13 +160,17 @@ BUGS = {
     ),
     "runs what is on its disk": Bug(
         "farms",
-        "protocol/farm.py",
+        "protocol/farm/machine.py",
         "return Dispatch(battery_kw, self.running_version(",
         "return Dispatch(battery_kw, self.version, self.in_fallback(moment))",
         {Claim.RUNS_ACKNOWLEDGED},
     ),
     "no fallback": Bug(
-        "farms", "protocol/farm.py", "return silent_s >= CONTACT_ROUNDS", "return False", {Claim.FALLBACK}
+        "farms",
+        "protocol/farm/machine.py",
+        "return silent_s >= CONTACT_ROUNDS",
+        "return False",
+        {Claim.FALLBACK},
     ),
 }
 

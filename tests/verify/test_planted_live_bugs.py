@@ -14,10 +14,10 @@ import pytest
 from msgspec.structs import replace
 
 import lowmere
-from lowmere.fleet.folder import HISTORY, Fleet, write_fleet
-from lowmere.fleet.synthetic import generate
-from lowmere.verify.inquiry import verify_run
-from lowmere.verify.promises import Claim, Tally
+from lowmere.lab.checker.invariants import Claim, Tally
+from lowmere.lab.checker.run import verify_run
+from lowmere.lab.fleet.folder import HISTORY, Fleet, write_fleet
+from lowmere.lab.fleet.synthetic import generate
 from tests.verify.test_planted_bugs import ADDING_SHARES, Bug, plant
 
 pytestmark = pytest.mark.cluster
@@ -79,28 +79,28 @@ BUGS = {
     ),
     "bold with no signal": Bug(
         "lost signal",
-        "protocol/farm.py",
+        "protocol/farm/machine.py",
         "return NO_SIGNAL if level is None else level",
         "level = 1.0 if level is None else level",
         {Claim.FIRM_LIMIT},
     ),
     "a signal from one meter releases bold": Bug(
         "one meter",
-        "protocol/farm.py",
+        "protocol/farm/machine.py",
         "if self.signal.is_firm_only:",
         "return float(step(self.control_state, sample, inputs, self.signal_level(moment)))",
         {Claim.FIRM_LIMIT},
     ),
     "no give-back": Bug(
         "lost signal",
-        "control/realtime.py",
+        "control/step.py",
         "charged_kw = state.mean[BATTERY]",
         "pace = 0.0",
         {Claim.GIVE_BACK},
     ),
     "cycling is not reported": Bug(
         "lost signal",
-        "sim/stepped_battery.py",
+        "lab/plant/stepped_battery.py",
         "self._yard.resume(interval + 1",
         "dispatch = dispatch._replace(cycled_kw=0.0)",
         {Claim.MEANS},
@@ -114,21 +114,21 @@ BUGS = {
     ),
     "the level is ignored": Bug(
         "low levels",
-        "protocol/farm.py",
+        "protocol/farm/machine.py",
         "return NO_SIGNAL if level is None else level",
         "level = level and 1.0",
         {Claim.LEVEL, Claim.ASKED_DISCHARGE},
     ),
     "a level above 1 is sent": Bug(
         "low levels",
-        "protocol/publisher.py",
+        "protocol/owner/publisher.py",
         "unsigned = Signal(",
         "level = level and level + 0.5",
         {Claim.SIGNAL},
     ),
     "a level above 1 is used": Bug(
         "low levels",
-        "protocol/farm.py",
+        "protocol/farm/machine.py",
         "return float(step(self.control_state",
         "return 1.5 * float(step(self.control_state, sample, inputs, self.signal_level(moment)))",
         {Claim.BOLD_LIMIT},
@@ -184,13 +184,13 @@ BUGS = {
     ),
     "the backup is spent": Bug(
         "backups",
-        "protocol/local.py",
+        "protocol/farm/local.py",
         "if not has_battery(site) or math.isnan(",
         "bounds = bounds._replace(backup_kwh=0.0)",
         {Claim.BACKUP},
     ),
     "a battery loses nothing": Bug(
-        "backups", "sim/yard.py", "hours = seconds / 3600", "efficiency = 1.0", {Claim.ENERGY}
+        "backups", "lab/plant/site.py", "hours = seconds / 3600", "efficiency = 1.0", {Claim.ENERGY}
     ),
     "an old owner keeps signalling": Bug(
         "cut-off owner",

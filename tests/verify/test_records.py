@@ -9,14 +9,14 @@ from msgspec.structs import replace
 from typer.testing import CliRunner
 
 from lowmere.cli.main import app
-from lowmere.fleet.folder import read_fleet, write_fleet
-from lowmere.fleet.synthetic import generate
 from lowmere.grid.arrays import pack, unpack
+from lowmere.lab.checker.invariants import Claim
+from lowmere.lab.checker.run import verify_run
+from lowmere.lab.fleet.folder import read_fleet, write_fleet
+from lowmere.lab.fleet.synthetic import generate
+from lowmere.lab.run.folder import EVIDENCE, stored_evidence
+from lowmere.lab.run.history import Dispatched, History, read_events
 from lowmere.protocol.codec import encode
-from lowmere.sim.history import Dispatched, History, read_events
-from lowmere.sim.run_folder import EVIDENCE, stored_evidence
-from lowmere.verify.inquiry import verify_run
-from lowmere.verify.promises import Claim
 from tests.cluster.runs import simulate
 from tests.one_farm import with_allowance
 

@@ -48,12 +48,12 @@ def direct(
     insist: Insist = False,
 ) -> None:
     """Pace a simulation whose replicas and farms are started with `lowmere part`, on any machines."""
-    from lowmere.coop.folders import Server
-    from lowmere.fleet.faults import NO_FAULTS, read_faults
+    from lowmere.lab.cluster.remote.runner import Pace
+    from lowmere.lab.cluster.remote.simulation import Direction, Layout, Plan
+    from lowmere.lab.fleet.faults import NO_FAULTS, read_faults
     from lowmere.logs import log_to_stderr
     from lowmere.protocol.settings import Timings
-    from lowmere.sim.apart.director import Pace
-    from lowmere.sim.apart.simulation import Direction, Layout, Plan
+    from lowmere.provision.folders import Server
 
     if check_window < grace:
         raise typer.BadParameter("it must be at least --grace", param_hint="--check-window")
@@ -84,8 +84,8 @@ def part(
     """Run one replica, or a share of the farms, for `lowmere direct`. After a crash, run it again."""
     import asyncio
 
+    from lowmere.lab.cluster.remote.node import Part
     from lowmere.logs import log_to_stderr
-    from lowmere.sim.apart.parts import Part
 
     log_to_stderr(f"{role} {number}")
     mine = Part(*_address(director, "--director"), number, data, records)

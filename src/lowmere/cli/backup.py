@@ -83,10 +83,10 @@ async def _restore_here(path: Path, saved: "Backup", force: bool) -> "Restored":
     import time
 
     from lowmere.coordinator.config import read_replica_config
-    from lowmere.coordinator.presence import check_clock
+    from lowmere.coordinator.heartbeat import check_clock
+    from lowmere.etcd.member_list import current_peers
+    from lowmere.etcd.recovery import found_again
     from lowmere.store.client import Client, StoreUnavailable
-    from lowmere.store.member.lineup import current_peers
-    from lowmere.store.member.recovery import found_again
     from lowmere.store.restore import check_cluster, restore
 
     member = read_replica_config(path).member

@@ -110,8 +110,8 @@ def import_history(
     from lowmere.cli.farm_text import moment
     from lowmere.clock import INTERVAL_S
     from lowmere.farm.config import read_farm_config
-    from lowmere.farm.records.logbook import Logbook
-    from lowmere.farm.records.meter_file import Layout, read_meter_file
+    from lowmere.farm.database import Logbook
+    from lowmere.farm.meter_file import Layout, read_meter_file
 
     settings = read_farm_config(config)
     logbook, site = Logbook(Path(settings.data_dir)), settings.site
@@ -146,8 +146,8 @@ def status(
 ) -> None:
     """Health, plan, saving, and what has left the farm. Exits 1 if it needs attention, 3 if not running."""
     from lowmere.cli.farm_text import account_text
-    from lowmere.farm.account import give_account
     from lowmere.farm.config import read_farm_config
+    from lowmere.farm.summary import give_account
 
     account = give_account(read_farm_config(config), time.time(), None if sent else SHOWN_MESSAGES)
     show(account, json, account_text(account))

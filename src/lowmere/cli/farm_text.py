@@ -7,8 +7,8 @@ from statistics import fmean
 from typing import Any
 
 from lowmere.clock import INTERVAL_S
-from lowmere.farm.account import Account
 from lowmere.farm.status import ImportLimit, Live, Step
+from lowmere.farm.summary import Account
 from lowmere.grid.site import UNSTATED_KW
 
 IDLE_KW = 0.5

@@ -226,8 +226,8 @@ def set_loop(
 
 
 def _invite(config: Path, keys: Path, days: float, listed: list[dict[str, Any]]) -> dict[str, str]:
-    from lowmere.coop.invitations import Inviter
-    from lowmere.coop.operator import read_operator_config
+    from lowmere.provision.invitations import Inviter
+    from lowmere.provision.operator import read_operator_config
     from lowmere.secagg.noise import noise_for
 
     inviter, tokens = Inviter(keys, read_operator_config(config)), {}

@@ -21,8 +21,8 @@ def fleet(
     force: Annotated[bool, typer.Option("--force", help="Write into a folder that is not empty.")] = False,
 ) -> None:
     """Generate a synthetic dairy fleet, with a faults.json."""
-    from lowmere.fleet.folder import write_fleet
-    from lowmere.fleet.synthetic import generate, modest_faults, starting_at
+    from lowmere.lab.fleet.folder import write_fleet
+    from lowmere.lab.fleet.synthetic import generate, modest_faults, starting_at
 
     if feeders > sites:
         raise typer.BadParameter("there are more feeders than sites", param_hint="--feeders")

@@ -13,7 +13,7 @@ from lowmere.cli.remote import Json, show
 from lowmere.errors import UserError
 
 if TYPE_CHECKING:
-    from lowmere.coop.folders import Server
+    from lowmere.provision.folders import Server
 
 Timing = Annotated[float | None, typer.Option(help="By default it follows the length of a round.")]
 
@@ -59,12 +59,12 @@ def init(
     """Make a co-op's keys, a folder for each replica, and the first operator's config."""
     import msgspec
 
-    from lowmere.coop.founding import write_coop
-    from lowmere.fleet.review import Review
-    from lowmere.fleet.rosters import read_rosters
     from lowmere.grid.feeder import ONE_METER_RISK, checked_id
     from lowmere.learning.rules import rule_named
     from lowmere.protocol.settings import Settings, Timings
+    from lowmere.provision.bootstrap import write_coop
+    from lowmere.provision.review import Review
+    from lowmere.provision.rosters import read_rosters
     from lowmere.secagg.keepers import MIN_SUM
 
     servers = _servers(replica, workers)
@@ -118,7 +118,7 @@ def init(
 
 
 def _servers(replicas: list[str], workers: int) -> list["Server"]:
-    from lowmere.coop.folders import Server
+    from lowmere.provision.folders import Server
 
     servers = [Server.parse(text, workers) for text in replicas]
     if len(servers) not in (1, 3, 5):

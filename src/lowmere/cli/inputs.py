@@ -6,8 +6,8 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 if TYPE_CHECKING:
-    from lowmere.fleet.folder import Fleet
-    from lowmere.fleet.review import Review
+    from lowmere.lab.fleet.folder import Fleet
+    from lowmere.provision.review import Review
 
 Insist = Annotated[
     bool, typer.Option("--insist", help="Accept figures or columns that were refused as likely mistakes.")
@@ -26,7 +26,7 @@ def conclude(review: "Review", insist: bool) -> None:
 
 
 def reviewed_fleet(folder: Path, insist: bool) -> "Fleet":
-    from lowmere.fleet.folder import read_fleet, review_fleet
+    from lowmere.lab.fleet.folder import read_fleet, review_fleet
 
     fleet = read_fleet(folder)
     conclude(review_fleet(fleet, folder), insist)

@@ -50,8 +50,7 @@ def check(
 
     from lowmere.clock import WallClock
     from lowmere.meter.commissioning import Observed, findings, observe, summary
-    from lowmere.meter.config import read_meter_config
-    from lowmere.meter.sources import open_source
+    from lowmere.meter.config import open_source, read_meter_config
 
     if expect_kw is not None and not (math.isfinite(expect_kw) and expect_kw):
         raise UserError(f"--expect-kw is {expect_kw}, but must be a finite number other than 0")
@@ -80,7 +79,7 @@ def run(config: Config) -> None:
 
     from lowmere.clock import WallClock
     from lowmere.logs import log_to_stderr
-    from lowmere.meter.program import MeterProgram
+    from lowmere.meter.app import MeterProgram
 
     async def until_stopped() -> None:
         running = asyncio.create_task(MeterProgram(config, WallClock()).run())

@@ -23,9 +23,9 @@ def add(
     json: Json = False,
 ) -> None:
     """Print a token for `lowmere meter join`. A feeder's first meter turns its live loop on."""
-    from lowmere.coop.invitations import trusted_der
-    from lowmere.coop.operator import read_operator_config
     from lowmere.protocol.joining import MeterToken
+    from lowmere.provision.invitations import trusted_der
+    from lowmere.provision.operator import read_operator_config
 
     path = f"{feeder_path(feeder)}/meters"
     body = {"meter_id": meter_id, "posts_to_api": api, "life_s": days * 86400}

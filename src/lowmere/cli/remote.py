@@ -40,7 +40,7 @@ def ask(
     The replica called `shun` is not asked, and is not shown the token. Nor, given the TLS keys that are
     `listed`, is any replica whose keys were revoked.
     """
-    from lowmere.coop.operator import read_operator_config
+    from lowmere.provision.operator import read_operator_config
 
     operator = read_operator_config(config)
     try:
@@ -99,7 +99,7 @@ def _connect(url: str, tls: ssl.SSLContext) -> http.client.HTTPConnection:
 
 
 def _name_of(connection: http.client.HTTPConnection) -> str:
-    from lowmere.trust.tls import common_name
+    from lowmere.pki.tls import common_name
 
     connection.connect()
     certificate = connection.sock.getpeercert() if isinstance(connection.sock, ssl.SSLSocket) else None
@@ -110,7 +110,7 @@ def _is_revoked(connection: http.client.HTTPConnection, listed: Collection[bytes
     """Whether it shows a replica's certificate for an unlisted key. An API may have one from elsewhere."""
     from cryptography import x509
 
-    from lowmere.trust.authority import REPLICA_AUTHORITY, fingerprint
+    from lowmere.pki.authority import REPLICA_AUTHORITY, fingerprint
 
     if not connection.sock:
         connection.connect()

@@ -14,10 +14,10 @@ ReplicaToml = Annotated[Path, typer.Argument(help="A replica's config.", dir_oka
 
 def replica(config: ReplicaToml) -> None:
     """Run one replica: an etcd member, its supervisor, and coordinator workers."""
+    from lowmere.admin.replica import run_replica
     from lowmere.config import naming
     from lowmere.coordinator.config import read_replica_config
     from lowmere.coordinator.preflight import check_replica
-    from lowmere.coordinator.replica import run_replica
 
     parsed = read_replica_config(config)
     with naming(config):
@@ -33,7 +33,7 @@ def recover(
 ) -> None:
     """Go on from the most advanced log that is left, when a needed replica is gone for good."""
     from lowmere.coordinator.config import read_replica_config
-    from lowmere.store.member import recovery
+    from lowmere.etcd import recovery
 
     member = read_replica_config(config).member
     if not yes:

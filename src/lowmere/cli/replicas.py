@@ -12,9 +12,9 @@ from lowmere.cli.review_text import review_text
 from lowmere.errors import Unavailable, UserError
 
 if TYPE_CHECKING:
-    from lowmere.coop.replicas import CoopFolder
+    from lowmere.etcd.config import Peer
     from lowmere.protocol.messages import SignedReplicaList
-    from lowmere.store.member.config import Peer
+    from lowmere.provision.replicas import CoopFolder
 
 replicas = typer.Typer(
     name="replicas", help="Add, replace, remove and upgrade replicas, one at a time.", no_args_is_help=True
@@ -66,9 +66,9 @@ def add(
     json: Json = False,
 ) -> None:
     """Write a new replica's folder. Once that runs on its machine, the same command admits it."""
-    from lowmere.coop.folders import Server
-    from lowmere.coop.replicas import CoopFolder
-    from lowmere.store.member.reshaping import MOST_REPLICAS
+    from lowmere.etcd.reconfigure import MOST_REPLICAS
+    from lowmere.provision.folders import Server
+    from lowmere.provision.replicas import CoopFolder
 
     server, coop = Server.parse(replica, workers), CoopFolder(config)
     peers = _peers(_catch_up(coop, config))
@@ -98,8 +98,8 @@ def replace(
     json: Json = False,
 ) -> None:
     """Write the folder of a new machine for a replica that has stopped for good, and revoke its old keys."""
-    from lowmere.coop.folders import Server
-    from lowmere.coop.replicas import CoopFolder, server_of
+    from lowmere.provision.folders import Server
+    from lowmere.provision.replicas import CoopFolder, server_of
 
     coop, name = CoopFolder(config), replica.partition("=")[0]
     listed = _catch_up(coop, config, shun=name)
@@ -133,7 +133,7 @@ def remove(
     name: str, stolen: Stolen = False, config: OperatorToml = OPERATOR_TOML, json: Json = False
 ) -> None:
     """Take a replica out of the cluster, running or not, and revoke its keys."""
-    from lowmere.coop.replicas import CoopFolder, server_of
+    from lowmere.provision.replicas import CoopFolder, server_of
 
     coop = CoopFolder(config)
     peer = _named(name, _peers(_catch_up(coop, config, shun=name)))
@@ -157,8 +157,8 @@ def confirm(
 
     With --json and no --digest, it only shows them.
     """
-    from lowmere.coop.replicas import CoopFolder
-    from lowmere.trust.kept_list import list_as_text, list_from_text
+    from lowmere.pki.replica_list_cache import list_as_text, list_from_text
+    from lowmere.provision.replicas import CoopFolder
 
     coop, path = CoopFolder(config), f"{PATH}/confirmation"
 
@@ -201,8 +201,8 @@ def renew(
     json: Json = False,
 ) -> None:
     """Write a new certificate for a replica. For new keys, replace it."""
-    from lowmere.coop.folders import Server
-    from lowmere.coop.replicas import CoopFolder, server_of
+    from lowmere.provision.folders import Server
+    from lowmere.provision.replicas import CoopFolder, server_of
 
     coop, name = CoopFolder(config), replica.partition("=")[0]
     if "=" in replica:
@@ -224,8 +224,8 @@ def _ask_list(config: Path, shun: str = "") -> dict[str, Any]:
 
 def _catch_up(coop: "CoopFolder", config: Path, shun: str = "") -> dict[str, Any]:
     """The cluster's replicas. Its list is kept, since this copy of the co-op's folder may be an old one."""
+    from lowmere.pki.replica_list_cache import list_from_text
     from lowmere.protocol.codec import Malformed
-    from lowmere.trust.kept_list import list_from_text
 
     listed = _ask_list(config, shun)
     try:
@@ -236,14 +236,14 @@ def _catch_up(coop: "CoopFolder", config: Path, shun: str = "") -> dict[str, Any
 
 
 def _post(config: Path, path: str, peer: "Peer", signed: "SignedReplicaList") -> str:
-    from lowmere.trust.kept_list import list_as_text
+    from lowmere.pki.replica_list_cache import list_as_text
 
     body = {"peer": peer, "replica_list": list_as_text(signed)}
     return ask(config, "POST", PATH + path, body, into=dict[str, str], shun=peer.name)["message"]
 
 
 def _peers(listed: dict[str, Any]) -> dict[str, "Peer"]:
-    from lowmere.store.member.config import Peer
+    from lowmere.etcd.config import Peer
 
     return {peer.name: peer for peer in msgspec.convert(listed["addresses"], list[Peer])}
 

@@ -18,11 +18,11 @@ def report(
     ] = None,
 ) -> None:
     """Score a run, and write it up as one HTML page and a picture."""
-    from lowmere.fleet.folder import read_fleet
-    from lowmere.report.findings import examine
-    from lowmere.report.page import answers, page
-    from lowmere.report.plots import write_picture
-    from lowmere.report.run import read_run
+    from lowmere.lab.fleet.folder import read_fleet
+    from lowmere.lab.report.findings import examine
+    from lowmere.lab.report.page import answers, page
+    from lowmere.lab.report.plots import write_picture
+    from lowmere.lab.report.run import read_run
 
     found = examine(read_run(run, read_fleet(fleet) if fleet else None))
     try:
@@ -47,9 +47,9 @@ def compare(
     insist: Insist = False,
 ) -> None:
     """Study several rules and seeds, with and without the check, into one table and one plot."""
+    from lowmere.lab.report.sweep import compare as run_trials
+    from lowmere.lab.report.sweep_output import markdown, write_comparison
     from lowmere.learning.rules import rule_names
-    from lowmere.report.compare import compare as run_trials
-    from lowmere.report.comparison import markdown, write_comparison
 
     if not all(seed.isdecimal() for seed in _listed(seeds)):
         raise UserError(f"--seeds takes whole numbers with commas between, such as 0,1,2, not {seeds!r}")

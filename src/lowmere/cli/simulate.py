@@ -10,11 +10,11 @@ import typer
 from lowmere.cli.inputs import Insist, reviewed_fleet
 
 if TYPE_CHECKING:
-    from lowmere.fleet.faults import Faults
-    from lowmere.fleet.folder import Fleet
-    from lowmere.sim.run_folder import RunFolder
-    from lowmere.sim.simulation import Result
-    from lowmere.sim.summary import Summary
+    from lowmere.lab.cluster.simulation import Result
+    from lowmere.lab.fleet.faults import Faults
+    from lowmere.lab.fleet.folder import Fleet
+    from lowmere.lab.run.folder import RunFolder
+    from lowmere.lab.run.summary import Summary
 
 T = TypeVar("T")
 FleetFolder = Annotated[Path, typer.Argument(help="The fleet folder.")]
@@ -48,8 +48,8 @@ def simulate(
     insist: Insist = False,
 ) -> None:
     """Run real replicas and farms on this machine, with simulated time and batteries."""
-    from lowmere.fleet.faults import NO_FAULTS, read_faults
-    from lowmere.sim.simulation import Options, Simulation
+    from lowmere.lab.cluster.simulation import Options, Simulation
+    from lowmere.lab.fleet.faults import NO_FAULTS, read_faults
 
     farms = reviewed_fleet(fleet, insist)
     planned = read_faults(faults, farms, replicas) if faults else NO_FAULTS
@@ -76,8 +76,8 @@ def study(
     insist: Insist = False,
 ) -> None:
     """Run the same farm and merge code with no sockets or store, for long experiments."""
-    from lowmere.fleet.faults import NO_FAULTS, read_faults
-    from lowmere.sim.study import Study, StudyOptions
+    from lowmere.lab.fleet.faults import NO_FAULTS, read_faults
+    from lowmere.lab.study.study import Study, StudyOptions
 
     farms = reviewed_fleet(fleet, insist)
     planned = read_faults(faults, farms, None) if faults else NO_FAULTS
@@ -88,8 +88,8 @@ def study(
 
 def print_page(out: Path) -> None:
     """The token follows a `#`, so a browser keeps it to itself until the page logs in with it."""
-    from lowmere.coop.operator import read_operator_config
-    from lowmere.sim.run_folder import OPERATOR
+    from lowmere.lab.run.folder import OPERATOR
+    from lowmere.provision.operator import read_operator_config
 
     config = read_operator_config(out / OPERATOR)
     first, *others = config.replicas

@@ -14,8 +14,8 @@ from lowmere.clock import MAX_SKEW_S, duration_in_words
 from lowmere.errors import Unavailable, UserError
 
 if TYPE_CHECKING:
-    from lowmere.coordinator.monitoring.health import FeederDetail, FeederHealth, Health
-    from lowmere.coordinator.monitoring.live_draw import LiveDraw
+    from lowmere.admin.monitoring.health import FeederDetail, FeederHealth, Health
+    from lowmere.coordinator.status_records.live_draw import LiveDraw
 
 ReplicaToml = Annotated[
     Path | None,
@@ -36,7 +36,7 @@ def status(
     Alarms begin with `!`, and notices can wait. The runbook has an entry for each kind, given in brackets.
     Exits with 0 if all is well, 1 for an alarm or a draw over the cap, and 3 if rounds don't run.
     """
-    from lowmere.coordinator.monitoring.health import FeederDetail
+    from lowmere.admin.monitoring.health import FeederDetail
 
     if feeder and replica:
         raise UserError("--feeder asks the API, so give it no replica's config")
@@ -52,7 +52,7 @@ def status(
 
 def _ask(config: Path) -> "Health":
     """A replica that is cut off sees no quorum though the others have one, so its word comes last."""
-    from lowmere.coordinator.monitoring.health import Health
+    from lowmere.admin.monitoring.health import Health
 
     with contextlib.suppress(Unavailable):
         return ask(config, "GET", "/api/v1/status?need_quorum=true", into=Health)
@@ -63,9 +63,9 @@ def _ask(config: Path) -> "Health":
 
 
 async def _examine(replica: Path) -> "Health":
+    from lowmere.admin.monitoring.monitor import Monitor
     from lowmere.clock import WallClock
     from lowmere.coordinator.config import read_replica_config
-    from lowmere.coordinator.monitoring.monitor import Monitor
 
     monitor = Monitor(read_replica_config(replica), WallClock())
     try:

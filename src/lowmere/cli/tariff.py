@@ -44,7 +44,7 @@ def load(
     json: Json = False,
 ) -> None:
     """Load prices per kWh, all or none. Rows are 15, 30 or 60 minutes apart, in UTC or with an offset."""
-    from lowmere.fleet.review import KNOWN_TARIFF_COLUMNS, Review
+    from lowmere.provision.review import KNOWN_TARIFF_COLUMNS, Review
 
     if not 0 < usual_price < math.inf:
         raise UserError(f"--usual-price is {usual_price:g}, but must be a number above 0")
@@ -76,7 +76,7 @@ def show_tariff(
 
 
 def _read(path: Path) -> list[PriceRow]:
-    from lowmere.fleet import tables
+    from lowmere.provision import tables
 
     rows: dict[int, PriceRow] = {}
     tariff_ids: set[str] = set()

@@ -19,9 +19,9 @@ def verify(
 
     Exits with 1 if any is broken, or else with 5 if an operator's change left part of one unjudged.
     """
-    from lowmere.fleet.folder import read_fleet
-    from lowmere.verify.inquiry import verify_run
-    from lowmere.verify.promises import PROMISES, Claim
+    from lowmere.lab.checker.invariants import PROMISES, Claim
+    from lowmere.lab.checker.run import verify_run
+    from lowmere.lab.fleet.folder import read_fleet
 
     tally = verify_run(run, read_fleet(fleet) if fleet else None, processes)
     for index, change in enumerate(tally.changes):

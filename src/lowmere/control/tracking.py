@@ -8,7 +8,7 @@ from typing import Any, NamedTuple
 import numba
 import numpy as np
 
-from lowmere.timebase import INTERVAL_S
+from lowmere.grid.time import INTERVAL_S
 
 # The load is the meter less the battery, and the two are not read at one instant. If our own charging is
 # taken for a fall in the load, that invites more. So the worst load of this long counts.

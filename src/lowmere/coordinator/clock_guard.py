@@ -11,7 +11,7 @@ from typing import NamedTuple
 from lowmere.clock import MAX_SKEW_S, duration_in_words
 from lowmere.protocol.settings import Settings
 from lowmere.secagg.keepers import MIN_SUM
-from lowmere.store.gap import first_unused_round
+from lowmere.store.recovery_marker import first_unused_round
 
 SETTLE_ROUNDS = 0.25  # A jump that has lasted this long is taken for a clock that was set on purpose.
 

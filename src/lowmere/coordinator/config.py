@@ -9,10 +9,10 @@ from msgspec import Meta, Struct
 from msgspec.structs import replace
 
 from lowmere.config import Hex, read_config
-from lowmere.store.member.config import MemberConfig
-from lowmere.trust.authority import Authority, load_key
-from lowmere.trust.kept_list import KeptList
-from lowmere.trust.tls import TlsFiles
+from lowmere.etcd.config import MemberConfig
+from lowmere.pki.authority import Authority, load_key
+from lowmere.pki.replica_list_cache import KeptList
+from lowmere.pki.tls import TlsFiles
 
 
 class ApiConfig(Struct, frozen=True, forbid_unknown_fields=True):

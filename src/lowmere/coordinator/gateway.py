@@ -13,7 +13,9 @@ from functools import cached_property, partial
 
 from aiohttp import WSCloseCode, WSMsgType, hdrs, web
 
-from lowmere.coordinator.door import CONNECTIONS_PER_FARM, Door
+from lowmere.coordinator.admission import CONNECTIONS_PER_FARM, Door
+from lowmere.pki.authority import fingerprint
+from lowmere.pki.tls import common_name, metered_feeder, peer_key
 from lowmere.protocol.codec import Malformed, encode
 from lowmere.protocol.messages import (
     MAX_FARM_MESSAGE_BYTES,
@@ -26,8 +28,6 @@ from lowmere.protocol.messages import (
     shortened,
 )
 from lowmere.protocol.meter_messages import ToMeter
-from lowmere.trust.authority import fingerprint
-from lowmere.trust.tls import common_name, metered_feeder, peer_key
 
 log = logging.getLogger(__name__)
 

@@ -11,8 +11,8 @@ from lowmere.clock import Clock
 from lowmere.coordinator import placement
 from lowmere.coordinator.config import ReplicaConfig
 from lowmere.coordinator.gateway import Connection, frame
+from lowmere.coordinator.heartbeat import View
 from lowmere.coordinator.owner import Owner
-from lowmere.coordinator.presence import View
 from lowmere.protocol.codec import Malformed
 from lowmere.protocol.meter_messages import (
     Directions,

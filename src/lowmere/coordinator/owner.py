@@ -14,7 +14,7 @@ from lowmere.clock import INTERVAL_S, MAX_SKEW_S, Clock
 from lowmere.coordinator.clock_guard import ClockGuard, Reading, is_in_the_future
 from lowmere.coordinator.gateway import Connection, frame
 from lowmere.coordinator.lease import Lease
-from lowmere.coordinator.registrar import Registrar
+from lowmere.coordinator.roster_sync import Registrar
 from lowmere.coordinator.signal_sender import SignalSender, read_last_signal
 from lowmere.protocol.messages import (
     Ack,
@@ -28,18 +28,18 @@ from lowmere.protocol.messages import (
     Renew,
     Welcome,
 )
+from lowmere.protocol.owner.round import RoundMachine
+from lowmere.protocol.owner.round_config import Terms
 from lowmere.protocol.records import Decided, Entry, Head, Opened, Summed
 from lowmere.protocol.replica_list import Credentials
-from lowmere.protocol.round import RoundMachine
 from lowmere.protocol.settings import outlook_at
-from lowmere.protocol.terms import Terms
-from lowmere.secagg.cards import Card
+from lowmere.secagg.mask_keys import Card
 from lowmere.store.catalogue import Facts, read_facts, read_prices_and_caps
 from lowmere.store.client import Client
 from lowmere.store.feeder_log import FeederLog, Fenced, persist
 from lowmere.store.future_rounds import withdraw_future_rounds
-from lowmere.store.gap import first_unused_round
 from lowmere.store.layout import FeederKeys
+from lowmere.store.recovery_marker import first_unused_round
 from lowmere.store.votes import Count, count_votes
 
 log = logging.getLogger(__name__)

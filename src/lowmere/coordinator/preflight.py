@@ -8,14 +8,11 @@ from urllib.parse import urlsplit
 from lowmere.config import BadConfig
 from lowmere.coordinator.config import ReplicaConfig
 from lowmere.coordinator.signing import read_credentials
-from lowmere.protocol.codec import Malformed, decode
-from lowmere.protocol.replica_list import verify_list
-from lowmere.store.catalogue import Founding
-from lowmere.store.member.config import MemberConfig, SetupError
-from lowmere.store.member.disk import Disk
-from lowmere.store.member.lineup import read_lineup
-from lowmere.store.member.process import find_etcd
-from lowmere.trust.checks import (
+from lowmere.etcd.config import MemberConfig, SetupError
+from lowmere.etcd.disk import Disk
+from lowmere.etcd.member_list import read_lineup
+from lowmere.etcd.process import find_etcd
+from lowmere.pki.checks import (
     check_file,
     check_folder,
     check_issuer,
@@ -25,6 +22,9 @@ from lowmere.trust.checks import (
     check_unexpired,
     hosts_of,
 )
+from lowmere.protocol.codec import Malformed, decode
+from lowmere.protocol.replica_list import verify_list
+from lowmere.store.catalogue import Founding
 
 
 def check_replica(config: ReplicaConfig) -> None:

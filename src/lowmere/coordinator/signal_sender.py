@@ -9,11 +9,11 @@ from msgspec import Struct
 from lowmere.clock import Clock
 from lowmere.coordinator.gateway import Connection, frame
 from lowmere.coordinator.lease import Lease
-from lowmere.limits.regulator import PERIOD_S
+from lowmere.feedback.controller import Broadcast, LiveStatus
+from lowmere.feedback.regulator import PERIOD_S
 from lowmere.protocol.codec import Malformed, decode
-from lowmere.protocol.live import Broadcast, LiveStatus
 from lowmere.protocol.messages import Signal
-from lowmere.protocol.round import RoundMachine
+from lowmere.protocol.owner.round import RoundMachine
 from lowmere.store.client import Client, Get
 from lowmere.store.layout import FeederKeys
 

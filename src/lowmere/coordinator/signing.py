@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from lowmere.clock import Clock
 from lowmere.coordinator.config import ReplicaConfig
+from lowmere.etcd.disk import Disk
 from lowmere.files import write_atomically
 from lowmere.protocol.codec import Malformed, NewerFormat, decode, decode_json, encode, encode_json
 from lowmere.protocol.messages import SignedReplicaList
@@ -22,7 +23,6 @@ from lowmere.protocol.replica_list import Credentials
 from lowmere.protocol.signer import NOTHING_TO_SIGN, Digest, LastSigned, Position, Sighting, vote_on
 from lowmere.store import layout
 from lowmere.store.client import Client, Get, Put, StoreUnavailable, unchanged, under, value_of
-from lowmere.store.member.disk import Disk
 from lowmere.store.votes import votes_in
 
 log = logging.getLogger(__name__)

@@ -10,27 +10,27 @@ from pathlib import Path
 
 from lowmere.clock import Clock
 from lowmere.coordinator import gateway, placement
-from lowmere.coordinator.api.enrolment import offered_key
 from lowmere.coordinator.clock_guard import ClockGuard, JumpDetector
 from lowmere.coordinator.config import ReplicaConfig
 from lowmere.coordinator.gateway import Connection, frame
+from lowmere.coordinator.heartbeat import DEAD_AFTER_BEATS, Presence, View
 from lowmere.coordinator.meters import MeterServer
-from lowmere.coordinator.monitoring.live_draw import record_draws
-from lowmere.coordinator.monitoring.progress import record_progress
 from lowmere.coordinator.owner import Owner, Probe, read_clocks
 from lowmere.coordinator.placement import Seat
-from lowmere.coordinator.presence import DEAD_AFTER_BEATS, Presence, View
-from lowmere.coordinator.registrar import key_refusal, refusal
+from lowmere.coordinator.roster_sync import key_refusal, refusal
 from lowmere.coordinator.signing import read_credentials
+from lowmere.coordinator.status_records.live_draw import record_draws
+from lowmere.coordinator.status_records.progress import record_progress
 from lowmere.errors import UserError
+from lowmere.etcd.disk import Disk
+from lowmere.pki.authority import offered_key
 from lowmere.protocol.codec import decode
 from lowmere.protocol.messages import Hello, NewOutlook, Redirect, Rejected, Renew, Renewed, Welcome
 from lowmere.protocol.settings import Timings
 from lowmere.store.catalogue import Founding, found
 from lowmere.store.client import Client, StoreUnavailable
-from lowmere.store.gap import mark_recovery
-from lowmere.store.member.disk import Disk
-from lowmere.store.register import Register, read_register
+from lowmere.store.credentials import Register, read_register
+from lowmere.store.recovery_marker import mark_recovery
 from lowmere.store.replica_list import exchange_replica_list
 
 log = logging.getLogger(__name__)

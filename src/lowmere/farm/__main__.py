@@ -22,10 +22,10 @@ def _fill_planner_cache() -> None:
     With no cache to hand the code over, it is compiled in this process, before the first round.
     """
     if has_cache_folder():
-        script = "from lowmere.protocol.local import warm_up; warm_up()"
+        script = "from lowmere.protocol.farm.local import warm_up; warm_up()"
         subprocess.run([sys.executable, "-Pc", script], check=False)
     else:
-        from lowmere.protocol.local import warm_up
+        from lowmere.protocol.farm.local import warm_up
 
         warm_up()
 
@@ -33,8 +33,8 @@ def _fill_planner_cache() -> None:
 async def _run(path: Path) -> None:
     # Imported only now, so that we were small while the compiler ran.
     from lowmere.clock import WallClock
+    from lowmere.farm.app import Program
     from lowmere.farm.config import driver_of, read_farm_config
-    from lowmere.farm.program import Program
 
     config, clock = read_farm_config(path), WallClock()
     log_to_stderr(config.site.site_id)

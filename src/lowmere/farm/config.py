@@ -10,21 +10,21 @@ from msgspec.structs import replace
 
 from lowmere.clock import Clock
 from lowmere.config import BadConfig, Hex, naming, read_config
-from lowmere.farm.disk import Disk
-from lowmere.farm.drivers import Driver, Farm, open_driver
-from lowmere.farm.key_files import KeyFiles
+from lowmere.devices.batteries import Driver, Farm, open_driver
+from lowmere.farm.keys import KeyFiles
+from lowmere.farm.state_file import Disk
 from lowmere.farm.status import is_claimed
 from lowmere.grid.site import Amount, Battery, Site
+from lowmere.pki.checks import check_file, check_folder, check_tls
+from lowmere.pki.replica_list_cache import KeptList
+from lowmere.pki.tls import TlsFiles
 from lowmere.protocol.codec import Malformed, decode
-from lowmere.protocol.farm import Identity
+from lowmere.protocol.farm.machine import Identity
 from lowmere.protocol.messages import SignedReplicaList
 from lowmere.protocol.replica_list import verify_list
 from lowmere.protocol.settings import Seconds
 from lowmere.protocol.timetable import Timetable
-from lowmere.secagg.cards import Card, mask_public_key
-from lowmere.trust.checks import check_file, check_folder, check_tls
-from lowmere.trust.kept_list import KeptList
-from lowmere.trust.tls import TlsFiles
+from lowmere.secagg.mask_keys import Card, mask_public_key
 
 
 class FarmConfig(Struct, frozen=True, forbid_unknown_fields=True):

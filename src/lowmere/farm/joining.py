@@ -1,32 +1,25 @@
 """Joining with a token. The farm makes its own keys, and sends only their public halves."""
 
-import http.client
 import secrets
 import shutil
-import ssl
-import urllib.error
-import urllib.request
-from collections.abc import Sequence
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import Any
 
 import msgspec
 
+from lowmere.client.joining import apply_to
 from lowmere.config import BadConfig, config_bytes, read_config
-from lowmere.errors import Unavailable, UserError
+from lowmere.errors import UserError
 from lowmere.farm.config import FarmConfig
-from lowmere.farm.key_files import INVITATION
+from lowmere.farm.keys import INVITATION
 from lowmere.files import sync_folder, write_atomically
+from lowmere.pki.authority import key_pem, load_key, new_key, public_der
+from lowmere.pki.tls import TlsFiles
 from lowmere.protocol.codec import Malformed, encode
 from lowmere.protocol.joining import JOIN_PATH, Admission, Application, Token
-from lowmere.secagg.cards import Card, mask_public_key, public_key
-from lowmere.trust.authority import key_pem, load_key, new_key, public_der
-from lowmere.trust.tls import TlsFiles
+from lowmere.secagg.mask_keys import Card, mask_public_key, public_key
 
-ANSWER_S = 10.0  # and then the next replica is asked, which is harmless
 KEY_FILES = ("secret", "farm.key")
-
-T = TypeVar("T")
 
 
 class InstallerSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -109,29 +102,6 @@ def _application(token: Token, folder: Path) -> Application:
 
 def _apply(token: Token, application: Application) -> Admission:
     return apply_to(token.urls, token.trusted, JOIN_PATH, application, Admission)
-
-
-def apply_to(urls: Sequence[str], trusted: bytes, path: str, application: object, answer: type[T]) -> T:
-    """The first answer from these replicas' APIs. `trusted` is as in a token."""
-    tls = ssl.create_default_context(cadata=trusted or None)
-    opener = urllib.request.build_opener(
-        urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=tls)
-    )
-    failures = []
-    for url in urls:
-        request = urllib.request.Request(
-            url + path, msgspec.json.encode(application), {"Content-Type": "application/json"}
-        )
-        try:
-            try:
-                with opener.open(request, timeout=ANSWER_S) as response:
-                    return msgspec.json.decode(response.read(), type=answer)
-            except urllib.error.HTTPError as failure:
-                reason = msgspec.json.decode(failure.read(), type=dict[str, str]).get("error")
-                raise (UserError if failure.code < 500 else ConnectionError)(reason) from None
-        except (OSError, http.client.HTTPException, msgspec.DecodeError) as error:
-            failures.append(f"{url}: {error}")
-    raise Unavailable("no replica could answer; run this again later.\n  " + "\n  ".join(failures))
 
 
 def _settle(

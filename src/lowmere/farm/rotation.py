@@ -15,18 +15,19 @@ from typing import NoReturn
 
 from cryptography.hazmat.primitives.asymmetric.ec import EllipticCurvePrivateKey
 
+from lowmere.client.connection import Dial
+from lowmere.client.renewal import checked_certificate
 from lowmere.errors import Unavailable, UserError
 from lowmere.farm.config import FarmConfig
-from lowmere.farm.controller import Controller
-from lowmere.farm.key_files import NewKeys, Rotations
-from lowmere.farm.link.wire import Dial
-from lowmere.farm.renewal import ask_for_certificate, checked_certificate
+from lowmere.farm.keys import NewKeys, Rotations
+from lowmere.farm.renewal import ask_for_certificate
+from lowmere.farm.round_client import Controller
 from lowmere.farm.status import is_claimed
+from lowmere.pki.authority import fingerprint, key_pem, load_key, new_key, public_der
 from lowmere.protocol.codec import Malformed, decode
 from lowmere.protocol.key_changes import sign_key_change
 from lowmere.protocol.messages import MAX_KEY_CHANGES
-from lowmere.secagg.cards import Invitation, mask_public_key
-from lowmere.trust.authority import fingerprint, key_pem, load_key, new_key, public_der
+from lowmere.secagg.mask_keys import Invitation, mask_public_key
 
 log = logging.getLogger(__name__)
 

@@ -4,7 +4,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from lowmere.grid.arrays import Floats, unpack
-from lowmere.grid.outlook import Outlook
+from lowmere.grid.round_inputs import Outlook
 from lowmere.grid.site import DAY
 
 STEEP = 0.1  # of the day's range of prices

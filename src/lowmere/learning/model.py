@@ -9,7 +9,7 @@ from lowmere.control.planner import BatteryParams, Plan, PlanInputs, marginal_va
 from lowmere.grid.arrays import Floats, unpack
 from lowmere.grid.history import WEEK_DAYS, Week
 from lowmere.grid.site import DAY, INTERVALS_PER_HOUR, Site
-from lowmere.learning.spsa import spsa_update
+from lowmere.learning.training import spsa_update
 from lowmere.learning.update import INITIAL_PARAMETERS, LocalUpdate
 
 SHIFTABLE = 0.55  # of a day's demand: what falls in hours dear enough to be worth serving from the battery

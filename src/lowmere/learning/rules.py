@@ -9,7 +9,7 @@ from lowmere.learning.strategies.penalty import PENALTY
 from lowmere.learning.strategies.softmax import SOFTMAX
 from lowmere.learning.strategies.strategy import Strategy
 from lowmere.learning.strategies.vote import VOTE
-from lowmere.limits.candidates import (
+from lowmere.limits.search import (
     Proposer,
     line_search,
     priced,

@@ -16,8 +16,8 @@ import numpy as np
 from lowmere.alarms import Alarm
 from lowmere.grid.arrays import Floats, unpack
 from lowmere.grid.site import DAY, INTERVALS_PER_HOUR
-from lowmere.limits.candidates import highest_passing
 from lowmere.limits.scales import CLOSED, OPEN
+from lowmere.limits.search import highest_passing
 from lowmere.limits.state import State
 
 ROUNDING = 0.001  # of the cap: left unused, since allowances and sums are stored in 32 bits

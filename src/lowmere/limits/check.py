@@ -8,23 +8,12 @@ import numpy as np
 from msgspec.structs import replace
 
 from lowmere.alarms import Alarm, AlarmKind
+from lowmere.feedback.reconciliation import FarmsDraw, Reconciliation, reconciled
 from lowmere.grid.arrays import Floats, pack, unpack
 from lowmere.grid.feeder import Feeder
-from lowmere.grid.outlook import Outlook
+from lowmere.grid.round_inputs import Outlook
 from lowmere.grid.site import DAY
 from lowmere.limits.bold import UNMEASURED, Choice, Metering, bold_choice
-from lowmere.limits.candidates import (
-    BOLD_OFFSETS,
-    OFFSETS,
-    LastCheck,
-    Proposer,
-    SearchCentre,
-    highest_passing,
-    line_search,
-    next_centre,
-    search_points,
-    with_low_point,
-)
 from lowmere.limits.envelope import Allowances, SafetyLimits
 from lowmere.limits.fleet_bounds import Group, Roster
 from lowmere.limits.jump_alarms import jump_alarms, with_peaks
@@ -37,10 +26,21 @@ from lowmere.limits.load_alarms import (
     with_forecast,
 )
 from lowmere.limits.margins import demand_margin, measured
-from lowmere.limits.reconciliation import FarmsDraw, Reconciliation, reconciled
 from lowmere.limits.reserve import bold_reserve_kw, over_listing_kw, reserve_kw, unchecked_load_kw
 from lowmere.limits.safety_limits import FIRM, caps_kw, checked_limit, expected_load_kw, unchecked_limit
 from lowmere.limits.scales import CLOSED, OPEN
+from lowmere.limits.search import (
+    BOLD_OFFSETS,
+    OFFSETS,
+    LastCheck,
+    Proposer,
+    SearchCentre,
+    highest_passing,
+    line_search,
+    next_centre,
+    search_points,
+    with_low_point,
+)
 from lowmere.limits.state import State, dump_state, load_state
 from lowmere.limits.worst_case import CheckVector, check_layout, read_check_vector
 from lowmere.secagg.layout import SumLayout

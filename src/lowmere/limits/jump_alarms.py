@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from lowmere.alarms import Alarm, AlarmKind
 from lowmere.grid.arrays import unpack
-from lowmere.grid.outlook import Outlook
+from lowmere.grid.round_inputs import Outlook
 from lowmere.grid.site import DAY, INTERVALS_PER_HOUR
 from lowmere.limits.load_jumps import large_load_kw
 from lowmere.limits.scales import DAY_PARTS

@@ -16,7 +16,7 @@ from msgspec.structs import replace
 
 from lowmere.alarms import Alarm, AlarmKind
 from lowmere.grid.arrays import Floats, pack, unpack
-from lowmere.grid.outlook import Outlook
+from lowmere.grid.round_inputs import Outlook
 from lowmere.grid.site import DAY
 from lowmere.limits.safety_limits import MAX_LEVEL, caps_kw, expected_load_kw
 from lowmere.limits.scales import DAY_PARTS

@@ -6,7 +6,7 @@ import numpy as np
 
 from lowmere.grid.arrays import Floats
 from lowmere.grid.history import Week
-from lowmere.grid.outlook import Outlook
+from lowmere.grid.round_inputs import Outlook
 from lowmere.grid.site import DAY
 from lowmere.limits.load_jumps import demand_after_jumps
 from lowmere.limits.scales import DAY_PARTS

@@ -3,10 +3,10 @@
 import msgspec
 import numpy as np
 
+from lowmere.feedback.reconciliation import Reconciliation
 from lowmere.grid.arrays import Floats, pack, unpack
 from lowmere.grid.site import DAY
 from lowmere.limits.envelope import SafetyLimits
-from lowmere.limits.reconciliation import Reconciliation
 from lowmere.limits.scales import CLOSED, FALLBACK_LIFE
 
 LIMITS_IN_USE = 4  # a farm that missed more outcomes than this is in fallback

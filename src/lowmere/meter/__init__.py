@@ -1,5 +1,1 @@
-"""The program at a feeder's substation: `lowmere meter`. Start at `program.py`.
-
-It reads the feeder's draw through `sources/`, and sends it on through `lowmere.meter_link`. `joining.py` gets
-it its certificate, and `commissioning.py` lets the installer check its sign and scale.
-"""
+"""`lowmere meter`: the program that sends a feeder meter's readings to the owner. Start at `app.py`."""

@@ -9,7 +9,7 @@ from itertools import pairwise
 from typing import NamedTuple
 
 from lowmere.clock import Clock
-from lowmere.meter.sources import Source, samples
+from lowmere.devices.meters import Source, samples
 
 TOLERANCE = 0.02  # against another instrument: about the live loop's margin
 PLAUSIBLE = (0.02, 2.0)  # of the cap

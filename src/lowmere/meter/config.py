@@ -1,15 +1,19 @@
 """A feeder meter's config. Relative paths start from the config's folder."""
 
+from importlib import import_module
 from pathlib import Path
 from typing import Annotated, Any
 
+import msgspec
 from msgspec import Meta, Struct
 from msgspec.structs import replace
 
-from lowmere.config import BadConfig, Hex, naming, read_config
-from lowmere.trust.checks import check_tls
-from lowmere.trust.kept_list import KeptList
-from lowmere.trust.tls import TlsFiles
+from lowmere.clock import Clock
+from lowmere.config import BadConfig, Hex, explain, naming, read_config
+from lowmere.devices.meters.source import Source
+from lowmere.pki.checks import check_tls
+from lowmere.pki.replica_list_cache import KeptList
+from lowmere.pki.tls import TlsFiles
 
 TLS_FILES = TlsFiles("meter.crt", "meter.key", "replicas.crt")
 REPLICA_LIST = "replica-list"  # a file beside those
@@ -39,3 +43,31 @@ def read_meter_config(path: Path) -> MeterConfig:
         if len(config.cluster_key) != 64:
             raise BadConfig("`cluster_key` must be 64 hex digits")
     return config
+
+
+# By kind: the module, which is also the extra that it needs, and the class of its config.
+_KINDS = {
+    "sunspec": ("modbus", "SunSpecConfig"),
+    "modbus": ("modbus", "RegisterConfig"),
+    "mqtt": ("mqtt", "MqttConfig"),
+}
+
+
+def open_source(path: Path, config: MeterConfig, clock: Clock) -> Source:
+    """The source in the config at `path`. Raises BadConfig, naming the key. It touches no device."""
+    with naming(path):
+        if config.source is None:
+            raise BadConfig("`source` is missing: add a [source] table, which says how to reach the meter")
+        keys = dict(config.source)
+        if not isinstance(kind := keys.pop("kind", None), str) or kind not in _KINDS:
+            raise BadConfig(f"`source.kind` is {kind!r}, but must be one of {', '.join(sorted(_KINDS))}")
+        module, name = _KINDS[kind]
+        try:
+            settings_type = getattr(import_module(f"lowmere.devices.meters.{module}"), name)
+            settings = msgspec.convert(keys, settings_type)
+        except ImportError as error:
+            raise BadConfig(f"{error}: run pip install 'lowmere[{module}]'") from None
+        except msgspec.ValidationError as error:
+            raise BadConfig(f"[source]: {explain(error, settings_type, 'source')}") from None
+        source: Source = settings.open(path.resolve().parent, clock)
+        return source

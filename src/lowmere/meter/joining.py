@@ -3,14 +3,14 @@
 import hashlib
 from pathlib import Path
 
+from lowmere.client.joining import apply_to
 from lowmere.config import config_bytes
 from lowmere.errors import UserError
-from lowmere.farm.joining import apply_to
 from lowmere.files import sync_folder, write_atomically
 from lowmere.meter.config import REPLICA_LIST, TLS_FILES, MeterConfig, read_meter_config
+from lowmere.pki.authority import key_pem, load_key, new_key, public_der
 from lowmere.protocol.codec import Malformed
 from lowmere.protocol.joining import METER_JOIN_PATH, MeterAdmission, MeterApplication, MeterToken
-from lowmere.trust.authority import key_pem, load_key, new_key, public_der
 
 
 def join(token_text: str, folder: Path) -> MeterConfig:

@@ -10,7 +10,7 @@ from lowmere.grid.site import Amount, Site
 from lowmere.protocol.codec import Malformed, decode, encode
 from lowmere.protocol.messages import SignedReplicaList
 from lowmere.protocol.settings import Seconds
-from lowmere.secagg.cards import Card, Invitation
+from lowmere.secagg.mask_keys import Card, Invitation
 
 JOIN_PATH = "/api/v1/join"
 METER_JOIN_PATH = "/api/v1/join-meter"

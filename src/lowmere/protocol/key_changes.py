@@ -13,7 +13,7 @@ from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat,
 
 from lowmere.protocol.codec import encode
 from lowmere.protocol.messages import KeyChange
-from lowmere.secagg.cards import Card
+from lowmere.secagg.mask_keys import Card
 
 
 def sign_key_change(old: ec.EllipticCurvePrivateKey, fingerprint: bytes, card: Card) -> KeyChange:

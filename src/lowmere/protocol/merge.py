@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from lowmere.grid.arrays import Floats, pack
 from lowmere.grid.feeder import Feeder
-from lowmere.grid.outlook import Outlook
+from lowmere.grid.round_inputs import Outlook
 from lowmere.grid.site import DAY
 from lowmere.learning.rules import rule_named
 from lowmere.learning.strategies.strategy import aggregated

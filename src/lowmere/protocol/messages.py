@@ -7,12 +7,12 @@ from typing import Annotated, Literal, cast, get_args
 from msgspec import Meta, Struct
 
 from lowmere.grid.feeder import MAX_RESPONSE_S, RESPONSE_STEP_S
-from lowmere.grid.outlook import Outlook
+from lowmere.grid.round_inputs import Outlook
 from lowmere.grid.site import Site
 from lowmere.learning.update import LocalUpdate
 from lowmere.protocol.codec import decode, encode
 from lowmere.protocol.policy import Policy
-from lowmere.secagg.cards import Card
+from lowmere.secagg.mask_keys import Card
 from lowmere.secagg.ranges import Connection
 
 MAX_FARM_MESSAGE_BYTES = 64 * 2**10

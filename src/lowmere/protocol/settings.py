@@ -6,7 +6,7 @@ from typing import Annotated
 import numpy as np
 from msgspec import Meta, Struct
 
-from lowmere.grid.outlook import HORIZON, PRICE_HISTORY, Outlook
+from lowmere.grid.round_inputs import HORIZON, PRICE_HISTORY, Outlook
 from lowmere.protocol.timetable import Timetable
 
 Seconds = Annotated[float, Meta(gt=0)]

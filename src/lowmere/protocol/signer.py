@@ -18,14 +18,14 @@ from typing import NamedTuple
 from msgspec import Struct
 from msgspec.structs import replace
 
+from lowmere.grid.time import MAX_SKEW_S
 from lowmere.protocol.codec import Malformed, decode, encode
 from lowmere.protocol.messages import Signature, Signed, SignedReplicaList
 from lowmere.protocol.outcome import Outcome, policy_sha256, signature_of, signers, verify_earlier
 from lowmere.protocol.policy import STARTING_POLICY
 from lowmere.protocol.records import Head
 from lowmere.protocol.replica_list import Credentials, is_signed
-from lowmere.protocol.screen import ROUNDING_S
-from lowmere.timebase import MAX_SKEW_S
+from lowmere.protocol.validation import ROUNDING_S
 
 NOTHING_TO_SIGN = "the store names no outcome to sign"
 _PURPOSE = b"lowmere attestation"

@@ -2,7 +2,7 @@
 
 from typing import NamedTuple
 
-from lowmere.timebase import MAX_SKEW_S
+from lowmere.grid.time import MAX_SKEW_S
 
 
 class Timetable(NamedTuple):

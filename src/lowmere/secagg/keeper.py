@@ -5,9 +5,9 @@ from collections.abc import Collection, Sequence
 
 import numpy as np
 
-from lowmere.secagg.cards import Card
 from lowmere.secagg.field import WORD, P, stream
 from lowmere.secagg.keepers import MIN_SUM
+from lowmere.secagg.mask_keys import Card
 from lowmere.secagg.masks import MAX_FARMS, SEED_BYTES, Keyring, Refusal, SumTerms
 from lowmere.secagg.noise import group_noise
 from lowmere.secagg.proof import SKETCH_WORDS, Challenge, add_levels

@@ -21,9 +21,9 @@ from cryptography.hazmat.primitives.hashes import SHA256
 from cryptography.hazmat.primitives.kdf.hkdf import HKDF
 
 from lowmere.grid.arrays import Floats
-from lowmere.secagg.cards import Card
 from lowmere.secagg.field import stream
 from lowmere.secagg.keepers import GROUP_SIZE, GROUPS
+from lowmere.secagg.mask_keys import Card
 from lowmere.secagg.proof import BLINDS, COLUMNS, Shape, masked_share
 from lowmere.secagg.ranges import Connection, Integers, Kind, to_levels
 

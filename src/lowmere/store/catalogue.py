@@ -6,16 +6,16 @@ from dataclasses import dataclass
 from msgspec import Struct
 
 from lowmere.grid.feeder import Feeder
-from lowmere.grid.outlook import HORIZON, PRICE_HISTORY
+from lowmere.grid.round_inputs import HORIZON, PRICE_HISTORY
 from lowmere.grid.site import DAY
 from lowmere.protocol.codec import decode, encode
 from lowmere.protocol.settings import Prices, Settings, TemporaryCap
 from lowmere.store import layout
 from lowmere.store.client import Client, Get, Put, RevisionIs, value_of
-from lowmere.store.gap import Gap, gap_in
+from lowmere.store.credentials import NEW, put_enrolments
 from lowmere.store.meters import MeterEnrolment, Meters
 from lowmere.store.operators import Operator
-from lowmere.store.register import NEW, put_enrolments
+from lowmere.store.recovery_marker import Gap, gap_in
 
 _WRITE_DEADLINE_S = 10.0
 _DAYS_PER_WRITE = 100

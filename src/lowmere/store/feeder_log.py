@@ -9,8 +9,8 @@ from typing import TypeVar, cast
 from msgspec import Struct
 
 from lowmere.protocol.codec import decode, encode
-from lowmere.protocol.orders import Orders
 from lowmere.protocol.outcome import Outcome
+from lowmere.protocol.overrides import Orders
 from lowmere.protocol.records import Decided, Entry, Evidence, Head, Opened
 from lowmere.protocol.settings import Settings
 from lowmere.protocol.signer import Digest

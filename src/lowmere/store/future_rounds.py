@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from lowmere.limits.state import dump_state, load_state
 from lowmere.protocol.codec import encode
 from lowmere.protocol.records import Head
-from lowmere.store.changes import change
+from lowmere.store.audit import change
 from lowmere.store.client import Client, Delete, Get, Operation, Put, RevisionIs, unchanged, value_of
 from lowmere.store.feeder_log import Fenced, Tip, last_outcome
 from lowmere.store.layout import LAST, FeederKeys

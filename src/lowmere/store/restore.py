@@ -13,12 +13,12 @@ from msgspec import Struct
 from lowmere.errors import Unavailable, UserError
 from lowmere.protocol.codec import decode, encode
 from lowmere.store import layout
+from lowmere.store.audit import Change, change
 from lowmere.store.backup import DEADLINE_S, HISTORY, Backup, read_span, read_store
-from lowmere.store.changes import Change, change
 from lowmere.store.client import Client, Delete, Get, Put, StoreUnavailable, ValueIs, unchanged, under
+from lowmere.store.credentials import HOLD_S
 from lowmere.store.feeder_log import last_outcome
-from lowmere.store.gap import RECOVERY, Gap, first_unused_round, gap_in
-from lowmere.store.register import HOLD_S
+from lowmere.store.recovery_marker import RECOVERY, Gap, first_unused_round, gap_in
 
 RESTORE = "restore"  # begins the record of one
 # All that goes back in a store that has lost nothing. The rest is who may come in, what farms have been

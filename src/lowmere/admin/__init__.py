@@ -1,0 +1,1 @@
+"""What the operator uses: the API, the dashboard, monitoring, and starting a replica."""

@@ -1,0 +1,39 @@
+"""Backing the store up, and restoring it."""
+
+import asyncio
+
+from aiohttp import web
+
+from lowmere.admin.api.routes import Call, Conflict, Routes
+from lowmere.store import layout
+from lowmere.store.backup import Backup, pack, read_store, unpack
+from lowmere.store.client import Get
+from lowmere.store.recovery_marker import gap_in
+from lowmere.store.restore import Restored, check_cluster, restore
+
+routes = Routes(use_the_clock=True)
+
+MAX_BACKUP_BYTES = 2 * 2**30
+
+
+@routes.get("/api/v1/backup", role="operator")
+async def take_backup(call: Call) -> web.Response:
+    """A backup file, as `application/octet-stream`. Rounds go on while it is taken."""
+    (before,) = await call.client.read(Get(layout.GAP))
+    values = await read_store(call.client)
+    if gap_in(before).is_restoring or [before] != await call.client.read(Get(layout.GAP)):
+        raise Conflict("a restore is unfinished, so a backup would be too")
+    data = await asyncio.to_thread(pack, Backup(call.config.member.cluster_id, call.clock.now_s(), values))
+    return web.Response(body=data, headers={"Cache-Control": "no-store"})
+
+
+@routes.post("/api/v1/restore", role="operator")
+async def restore_backup(call: Call, force: bool = False) -> Restored:
+    """Restore the backup file that is the request's body. If it is interrupted, send it again.
+
+    `force` goes ahead even if that undoes changes which the backup lacks.
+    """
+    data = await call.request.clone(client_max_size=MAX_BACKUP_BYTES).read()
+    backup = await asyncio.to_thread(unpack, data)
+    check_cluster(backup, call.config.member.cluster_id)
+    return await restore(call.client, backup, call.who, call.clock.now_s(), force=force)

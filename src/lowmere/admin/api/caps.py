@@ -1,0 +1,138 @@
+"""Temporary caps. Shares scale with them."""
+
+import hashlib
+import math
+from datetime import datetime
+from typing import Annotated
+
+from msgspec import Meta, Struct
+from msgspec.structs import replace
+
+from lowmere.admin.api.doubts import refuse_doubts
+from lowmere.admin.api.feeders import named_feeders
+from lowmere.admin.api.routes import Call, Done, NotFound, Routes
+from lowmere.clock import INTERVAL_S, MAX_SKEW_S, time_at
+from lowmere.errors import UserError
+from lowmere.grid.feeder import Feeder
+from lowmere.grid.plausibility import temporary_cap_doubts
+from lowmere.grid.site import DAY
+from lowmere.limits.safety_limits import FIRM
+from lowmere.protocol.codec import decode, encode
+from lowmere.protocol.settings import Settings, TemporaryCap
+from lowmere.store import layout
+from lowmere.store.client import Get, Item, Put, unchanged, value_of
+from lowmere.store.feeder_log import orders_in
+
+routes = Routes(use_the_clock=True)
+Time = Annotated[datetime, Meta(tz=True)]
+NO_END = 2**31
+
+
+class NewCap(Struct, frozen=True, forbid_unknown_fields=True):
+    cap_kw: Annotated[float, Meta(gt=0)]
+    start: Time | None = None  # None: now
+    end: Time | None = None  # None: until it is cancelled
+
+
+class Cap(Struct, frozen=True):
+    id: str
+    cap_kw: float
+    start: datetime
+    end: datetime | None
+
+
+@routes.get("/api/v1/feeders/{feeder_id}/caps", role="viewer")
+async def list_caps(call: Call, feeder_id: str) -> list[Cap]:
+    """The temporary caps that are in force or to come. Where they overlap, the lowest holds."""
+    await named_feeders(call.client, feeder_id)
+    (stored,) = await call.client.read(Get(layout.FeederKeys(feeder_id).caps))
+    now = int(call.clock.now_s() // INTERVAL_S)
+    return [_shown(cap) for cap in _caps_in(stored, now) if cap.announced <= now]
+
+
+@routes.post("/api/v1/feeders/{feeder_id}/caps", role="operator")
+async def add_cap(call: Call, feeder_id: str, body: NewCap, insist: bool = False) -> Done:
+    """Set or schedule a lower cap. Its times are widened to whole quarters of an hour.
+
+    The live signal and farms' shares go by it from its start. If it starts before a round can be
+    checked against it, farms go to their shares until then.
+    """
+    await named_feeders(call.client, feeder_id)
+    keys = layout.FeederKeys(feeder_id)
+    while True:
+        (settings,), (roster,), stored, stored_orders = await call.client.read(
+            Get(layout.SETTINGS), Get(keys.roster), Get(keys.caps), Get(keys.orders)
+        )
+        now_s, nominal_kw = call.clock.now_s(), decode(roster.value, Feeder).cap_kw
+        cap = _checked(body, now_s, nominal_kw)
+        refuse_doubts(temporary_cap_doubts(cap.cap_kw, nominal_kw), insist)
+        caps, orders = _caps_in(stored, cap.announced), orders_in(stored_orders)
+        conditions = [unchanged(keys.caps, stored), unchanged(keys.orders, stored_orders)]
+        writes, words = [Put(keys.caps, encode([*caps, cap]))], _in_words(cap)
+        message = f"{feeder_id} is capped at {words}."
+        if blind := last_blind_round(cap.start * INTERVAL_S, decode(settings.value, Settings), now_s):
+            writes.append(Put(keys.orders, encode(replace(orders, share_through=blind))))
+            message += f" Farms go to their shares now, until round {blind + 1} has been checked against it."
+        if cap.cap_kw < FIRM * nominal_kw and cap.start < cap.announced + DAY:
+            message += (
+                " Warning: so deep a cut at under a day's notice holds only once farms have heard of it."
+            )
+        if await call.change(f"capped {feeder_id} at {words}", conditions, writes):
+            return Done(message)
+
+
+@routes.delete("/api/v1/feeders/{feeder_id}/caps/{id}", role="operator")
+async def cancel_cap(call: Call, feeder_id: str, id: str) -> Done:
+    """Cancel a temporary cap. The live signal follows at once, and farms' limits with the next round."""
+    await named_feeders(call.client, feeder_id)
+    key = layout.FeederKeys(feeder_id).caps
+    while True:
+        (stored,) = await call.client.read(Get(key))
+        caps = _caps_in(stored, int(call.clock.now_s() // INTERVAL_S))
+        if not (cap := next((each for each in caps if _shown(each).id == id), None)):
+            raise NotFound(f"{feeder_id} has no cap {id}; see `lowmere caps list`")
+        what = f"cancelled the cap on {feeder_id} of {_in_words(cap)}"
+        others = Put(key, encode([each for each in caps if _shown(each).id != id]))
+        if await call.change(what, [unchanged(key, stored)], [others]):
+            return Done(f"The cap of {_in_words(cap)} is cancelled. Farms' limits rise with the next round.")
+
+
+def shown_caps(items: list[Item], now: int) -> list[Cap]:
+    """Every stored cap that has not ended by interval `now`."""
+    return [_shown(cap) for cap in _caps_in(items, now)]
+
+
+def _checked(new: NewCap, now_s: float, nominal_kw: float) -> TemporaryCap:
+    start_s = max(new.start.timestamp(), now_s) if new.start else now_s
+    end_s = new.end.timestamp() if new.end else NO_END * INTERVAL_S
+    if end_s <= start_s:
+        raise UserError("the cap must end after it starts, and in the future")
+    if new.cap_kw >= nominal_kw:
+        raise UserError(
+            f"`cap_kw`: found {new.cap_kw:.10g}, but the cap must be below the feeder's {nominal_kw:g} kW; "
+            "or use `lowmere feeders set-cap`"
+        )
+    start, end, now = start_s // INTERVAL_S, math.ceil(end_s / INTERVAL_S), now_s // INTERVAL_S
+    return TemporaryCap(int(start), end, new.cap_kw, announced=int(now) - 1)  # An owner's clock may lag.
+
+
+def last_blind_round(start_s: float, settings: Settings, now_s: float) -> int:
+    """The last round that may have opened without a new cap, if its outcome is in use at `start_s`; or 0."""
+    blind = settings.round_at(now_s + min(MAX_SKEW_S, settings.round_s / 2))
+    return blind if start_s < settings.start_of(blind + 1) + settings.round_s / 4 else 0
+
+
+def _caps_in(items: list[Item], now: int) -> list[TemporaryCap]:
+    """Those that have not ended."""
+    return [cap for cap in value_of(items, tuple[TemporaryCap, ...], ()) if cap.end > now]
+
+
+def _shown(cap: TemporaryCap) -> Cap:
+    end = time_at(cap.end) if cap.end < NO_END else None
+    return Cap(hashlib.sha256(encode(cap)).hexdigest()[:6], cap.cap_kw, time_at(cap.start), end)
+
+
+def _in_words(cap: TemporaryCap) -> str:
+    shown = _shown(cap)
+    until = f"{shown.end:%Y-%m-%d %H:%M} UTC" if shown.end else "further notice"
+    return f"{cap.cap_kw:g} kW from {shown.start:%Y-%m-%d %H:%M} UTC until {until}"

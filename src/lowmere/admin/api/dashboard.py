@@ -1,0 +1,64 @@
+"""The operator's page and its login. The files hold no data: the page asks the API like any other client."""
+
+from importlib.resources import files
+
+from aiohttp import web
+from msgspec import Struct
+
+from lowmere.admin.api.login import COOKIE, bearer_token
+from lowmere.admin.api.routes import Call, NotFound, Routes
+from lowmere.store.operators import cookie_for
+
+routes = Routes()
+
+_FILES = {each.name: each for each in (files("lowmere.admin") / "dashboard").iterdir()}
+_TYPES = {"html": "text/html", "css": "text/css", "js": "text/javascript", "svg": "image/svg+xml"}
+_HEADERS = {
+    "Content-Security-Policy": (
+        "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; "
+        "base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'"
+    ),
+    "Cache-Control": "no-cache",
+    "X-Content-Type-Options": "nosniff",
+}
+
+
+class Session(Struct, frozen=True):
+    name: str
+
+
+@routes.get("/", role=None)
+async def page(call: Call) -> web.Response:
+    """The operator's page."""
+    return await page_file(call, "index.html")
+
+
+@routes.get("/page/{name}", role=None)
+async def page_file(call: Call, name: str) -> web.Response:
+    """One of the page's own files."""
+    if name not in _FILES:
+        raise NotFound("the page has no such file")
+    kind = _TYPES[name.rpartition(".")[2]]
+    return web.Response(body=_FILES[name].read_bytes(), content_type=kind, charset="utf-8", headers=_HEADERS)
+
+
+@routes.get("/api/v1/session", role="viewer")
+async def session(call: Call) -> Session:
+    """Who is asking."""
+    return Session(call.who)
+
+
+@routes.post("/api/v1/session", role="viewer")
+async def log_in(call: Call) -> web.Response:
+    """Set the page's cookie, which is good for reading only, for as long as the token is."""
+    response, cookie = web.Response(), cookie_for(bearer_token(call.request))
+    response.set_cookie(COOKIE, cookie, httponly=True, samesite="Strict", secure=call.request.secure)
+    return response
+
+
+@routes.delete("/api/v1/session", role=None)
+async def log_out(call: Call) -> web.Response:
+    """Clear the page's cookie."""
+    response = web.Response()
+    response.del_cookie(COOKIE)
+    return response

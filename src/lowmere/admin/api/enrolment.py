@@ -1,0 +1,198 @@
+"""Who may speak for a farm: invitations, joining, rotation and revocation."""
+
+import dataclasses
+import zlib
+from collections import defaultdict
+from collections.abc import Iterable
+from pathlib import Path
+from typing import Annotated
+
+from msgspec import Meta, Struct
+from msgspec.structs import replace
+
+from lowmere.admin.api.clock import check_clock_against_rounds
+from lowmere.admin.api.feeders import home_of, named_feeders, register_of
+from lowmere.admin.api.routes import Call, Conflict, Done, NotFound, Routes
+from lowmere.coordinator.heartbeat import Beat
+from lowmere.coordinator.signing import read_credentials
+from lowmere.errors import UserError
+from lowmere.etcd.member_list import current_peers
+from lowmere.pki.authority import certificate_pem, fingerprint, offered_key
+from lowmere.protocol.codec import decode, encode
+from lowmere.protocol.joining import JOIN_PATH, Admission, Application
+from lowmere.protocol.settings import Settings
+from lowmere.secagg.mask_keys import Key
+from lowmere.secagg.noise import NoiseFloor
+from lowmere.store import layout
+from lowmere.store.client import Get, Put, StoreUnavailable, under
+from lowmere.store.credentials import Enrolment, Register
+from lowmere.store.meters import MeterEnrolment
+from lowmere.store.recovery_marker import gap_in
+from lowmere.store.replica_list import exchange_replica_list
+
+routes = Routes()
+
+
+class Invitations(Struct, frozen=True, forbid_unknown_fields=True):
+    enrolment_key: Key  # the public half of the key that vouched for them
+    keys: Annotated[dict[str, Key], Meta(min_length=1)]  # the public half of each farm's invitation
+    life_s: Annotated[float, Meta(gt=0, le=366 * 86400)]
+    least_noise_kw: NoiseFloor = 0.0  # that their tokens insist on. The feeder's sums will never have less.
+
+
+class InvitationTerms(Struct, frozen=True):
+    cap_kw: float
+    round_s: float
+
+
+@routes.get("/api/v1/feeders/{feeder_id}/invitation-terms", role="viewer")
+async def invitation_terms(call: Call, feeder_id: str) -> InvitationTerms:
+    """The figures from which a token's noise floor and budget of checks are made."""
+    register, ((stored,),) = await register_of(call, feeder_id), await call.client.read(Get(layout.SETTINGS))
+    return InvitationTerms(register.feeder.cap_kw, decode(stored.value, Settings).round_s)
+
+
+@routes.post("/api/v1/feeders/{feeder_id}/invitations", role="operator")
+async def invite_farms(call: Call, feeder_id: str, body: Invitations) -> Done:
+    """Let these farms join, each once. Their earlier invitations become worthless.
+
+    `lowmere farms invite` makes the tokens, since that takes the enrolment key, which no replica holds.
+    """
+    if body.enrolment_key.hex() != call.config.enrolment_key:
+        raise Conflict("this enrolment key is not the one that the cluster was founded with")
+    await check_clock_against_rounds(call.client, call.clock.now_s())  # or they could last far too long
+    whom = f"farm {next(iter(body.keys))}" if len(body.keys) == 1 else f"{len(body.keys)} farms"
+    while True:
+        register, until_s = await register_of(call, feeder_id), call.clock.now_s() + body.life_s
+        if strangers := body.keys.keys() - register.sites.keys():
+            raise NotFound(f"there is no farm {min(strangers)} on feeder {feeder_id}")
+        invited = {
+            site_id: replace(register.of(site_id), invitation_key=key, invited_until_s=until_s)
+            for site_id, key in body.keys.items()
+        }
+        puts = [register.put(invited)]
+        if body.least_noise_kw > register.feeder.least_noise_kw:
+            feeder = replace(register.feeder, least_noise_kw=body.least_noise_kw)
+            puts.append(Put(layout.FeederKeys(feeder_id).roster, encode(feeder)))
+        if await call.change(f"invited {whom} of feeder {feeder_id}", register.unchanged(), puts):
+            return Done(f"Invited {whom}.")
+
+
+@routes.post(JOIN_PATH, role=None)
+async def join(call: Call, body: Application) -> Admission:
+    """Use up an invitation, and get the farm's certificate. The same keys may ask again."""
+    card, enrolment_key = body.card, bytes.fromhex(call.config.enrolment_key)
+    if not card.is_signed_by(enrolment_key) or not card.claims(body.tls_key, body.claim):
+        raise UserError("this token was not made by this co-op")
+    site_id, tls_key = card.site_id, offered_key(body.tls_key)
+    key, doors = fingerprint(tls_key), await worker_addresses(call, site_id)
+    while True:
+        register = await register_of(call, card.feeder_id)
+        enrolment = register.of(site_id)
+        if enrolment.invitation_key != card.invitation_key:
+            raise Conflict("this token has been withdrawn or replaced; ask the operator for another")
+        if not enrolment.invited_until_s and (enrolment.key, enrolment.mask_key) == (key, card.key):
+            break
+        must_be_open("farm", enrolment, key, call.clock.now_s())
+        # Keepers refuse a whole sum if one card in it has a bad key, or the key of another.
+        if not card.has_a_usable_key() or any(
+            each.mask_key == card.key for each in register.enrolments.values()
+        ):
+            raise UserError("the card's mask key is unusable, or has been used before")
+        joined = replace(
+            enrolment, key=key, mask_key=card.key, revoked=False, invited_until_s=0.0, must_rotate=False
+        )
+        if await _store(call, f"farm {site_id}", "joined", register, {site_id: joined}):
+            break
+    gaps, (stored,) = await call.client.read(Get(layout.GAP), Get(layout.SETTINGS))
+    site, settings = register.sites[site_id], decode(stored.value, Settings)
+    own = read_credentials(call.config)
+    return Admission(
+        site=site if call.clock.now_s() >= gap_in(gaps).no_rises_until_s else replace(site, share_kw=0.0),
+        replicas=doors,
+        certificate=certificate_pem(call.config.farm_authority().sign(site_id, tls_key)),
+        trusted=Path(call.config.member.tls.trusted).read_bytes(),
+        enrolment_key=enrolment_key,
+        cluster_key=own.cluster_key,
+        replica_list=await exchange_replica_list(call.client, own.replica_list, own.cluster_key),
+        epoch_s=settings.epoch_s,
+        round_s=settings.round_s,
+    )
+
+
+@routes.post("/api/v1/farms/{site_id}/revoke", role="operator")
+async def revoke_farm(call: Call, site_id: str) -> Done:
+    """Shut a farm's keys and any invitation out for good. It still draws, so it is still reserved for."""
+    while True:
+        register = await home_of(call, site_id)
+        revoked = replace(register.of(site_id), revoked=True, invitation_key=b"", invited_until_s=0.0)
+        if await _store(call, call.who, f"revoked farm {site_id}", register, {site_id: revoked}):
+            return Done(
+                f"{site_id} is shut out. It keeps its share, and can be invited to join with new keys."
+            )
+
+
+@routes.post("/api/v1/farms/{site_id}/rotate", role="operator")
+async def rotate_farm(call: Call, site_id: str) -> Done:
+    """Ask a farm to replace its keys. It does so when it is next connected, and the old ones are refused."""
+    while True:
+        register = await home_of(call, site_id)
+        if not (asked := _asked_to_rotate(register, [site_id])):
+            raise Conflict(f"{site_id} has not joined by token, or is revoked, so it has no keys to rotate")
+        if await _store(call, call.who, f"asked farm {site_id} to rotate its keys", register, asked):
+            return Done(f"{site_id} is asked to rotate its keys. `lowmere farms list` shows until it has.")
+
+
+class EveryFarm(Struct, frozen=True, forbid_unknown_fields=True):
+    """An empty object, so that a stray request rotates nobody's keys."""
+
+
+@routes.post("/api/v1/rotate-farms", role="operator")
+async def rotate_farms(call: Call, body: EveryFarm) -> Done:
+    """Ask every farm that has joined, and is not revoked, to replace its keys."""
+    count = 0
+    for feeder_id in await named_feeders(call.client, None):
+        while asked := _asked_to_rotate(register := await register_of(call, feeder_id), register.sites):
+            what = f"asked {len(asked)} farm(s) of feeder {feeder_id} to rotate their keys"
+            if await _store(call, call.who, what, register, asked):
+                count += len(asked)
+                break
+    return Done(f"{count} farm(s) are asked to rotate their keys. `lowmere farms list` shows which have not.")
+
+
+def _asked_to_rotate(register: Register, site_ids: Iterable[str]) -> dict[str, Enrolment]:
+    enrolments = ((site_id, register.of(site_id)) for site_id in site_ids)
+    return {
+        name: replace(each, must_rotate=True) for name, each in enrolments if each.key and not each.revoked
+    }
+
+
+def must_be_open(what: str, enrolment: Enrolment | MeterEnrolment, key: bytes, now_s: float) -> None:
+    """Raises Conflict unless this key may use the invitation. `what` is "farm" or "meter"."""
+    if not enrolment.invited_until_s:
+        raise Conflict(
+            f"this token has already been used; if not by you, tell the operator to revoke the {what}"
+        )
+    if enrolment.invited_until_s <= now_s:
+        raise Conflict("this token has expired; ask the operator for another")
+    if enrolment.key == key:  # That would bring a revoked certificate back to life.
+        raise Conflict(f"a {what} must join again with new keys")
+
+
+async def worker_addresses(call: Call, site_id: str) -> tuple[str, ...]:
+    """One worker of each replica that has ever run, chosen so that farms spread over them."""
+    (beats,) = await call.client.read(under(layout.WORKERS))
+    lineup = {peer.name for peer in current_peers(call.config.member)}
+    addresses: defaultdict[str, list[str]] = defaultdict(list)
+    for seat in sorted(decode(item.value, Beat).seat for item in beats):
+        if seat.replica in lineup:
+            addresses[seat.replica].append(seat.address)
+    if not addresses:
+        raise StoreUnavailable("no worker has started yet")
+    return tuple(each[zlib.crc32(site_id.encode()) % len(each)] for each in addresses.values())
+
+
+async def _store(call: Call, who: str, what: str, register: Register, changed: dict[str, Enrolment]) -> bool:
+    return await dataclasses.replace(call, who=who).change(
+        what, register.unchanged(), [register.put(changed)]
+    )

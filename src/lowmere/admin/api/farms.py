@@ -1,0 +1,320 @@
+"""Feeders and their farms. Every change compares the register that it read, so shares always fit the cap."""
+
+import math
+from collections.abc import Sequence
+from datetime import UTC, datetime
+from typing import Annotated, Literal
+
+from msgspec import Meta, Struct
+from msgspec.structs import asdict, replace
+
+from lowmere.admin.api.caps import last_blind_round
+from lowmere.admin.api.doubts import refuse_doubts
+from lowmere.admin.api.feeders import find_home, home_of, read_sizes, register_of
+from lowmere.admin.api.routes import Call, Conflict, Done, Routes
+from lowmere.coordinator.status_records.farm_reports import Report, read_reports
+from lowmere.grid.feeder import Feeder, checked_id
+from lowmere.grid.plausibility import cap_doubts, site_doubts
+from lowmere.grid.site import MAX_AMOUNT, Amount, Battery, Efficiency, Site
+from lowmere.protocol.codec import decode, encode
+from lowmere.protocol.settings import Settings
+from lowmere.secagg.noise import NoiseFloor
+from lowmere.store import layout
+from lowmere.store.client import Get, Put, RevisionIs, unchanged
+from lowmere.store.credentials import HOLD_S, NEW, Enrolment, Register, put_enrolments, read_register
+from lowmere.store.feeder_log import orders_in
+from lowmere.tariff_checks import USUAL_PRICE
+
+routes = Routes(use_the_clock=True)
+
+NEEDS_THE_INSTALLER = (
+    " The farm uses no higher connection or lower backup than is in its farm.toml, "
+    "so its installer may have to change that too."
+)
+SUM_ERROR_KW = 1e-8  # of adding floats
+Cap = Annotated[float, Meta(gt=0, le=MAX_AMOUNT)]
+Standing = Literal["new", "invited", "joined", "revoked"]
+
+
+class Farm(Struct, frozen=True, forbid_unknown_fields=True):
+    """A row of sites.csv."""
+
+    site_id: str
+    feeder_id: str
+    share_kw: Amount
+    battery_kwh: Amount
+    battery_kw: Amount
+    efficiency: Efficiency
+    wear_per_kwh: Amount
+    import_kw: Cap  # of its grid connection
+    export_kw: Amount | None = None  # by default, import_kw
+    backup_kwh: Amount = 0.0
+
+    def __post_init__(self) -> None:
+        checked_id(self.site_id)
+
+    def site(self) -> Site:
+        battery = Battery(self.battery_kwh, self.battery_kw, self.efficiency, self.wear_per_kwh)
+        if self.backup_kwh > battery.kwh:
+            raise Conflict(
+                f"backup_kwh would be {self.backup_kwh:g}, above the battery_kwh of {battery.kwh:g}"
+            )
+        export_kw = self.import_kw if self.export_kw is None else self.export_kw
+        return Site(self.site_id, self.share_kw, battery, self.import_kw, export_kw, self.backup_kwh)
+
+
+class ListedFarm(Farm, frozen=True, kw_only=True):
+    standing: Standing
+    invited_until: datetime | None
+    held_kw: float  # an earlier, higher share that it has yet to give up; else 0
+    must_rotate: bool = False  # It was asked to rotate its keys, and has yet to.
+    software: str | None = None  # as it last reported; null if it never has
+    faults: tuple[str, ...] = ()  # likewise
+    overruled: bool = False  # Load that it reports beyond its import_kw is not believed.
+
+
+class FarmChange(Struct, frozen=True, forbid_unknown_fields=True):
+    """What is left out stays as it is."""
+
+    share_kw: Amount | None = None
+    battery_kwh: Amount | None = None
+    battery_kw: Amount | None = None
+    efficiency: Efficiency | None = None
+    wear_per_kwh: Amount | None = None
+    import_kw: Cap | None = None
+    export_kw: Amount | None = None
+    backup_kwh: Amount | None = None
+
+    def __post_init__(self) -> None:
+        if not self.given():
+            raise ValueError("give at least one thing to change")
+
+    def given(self) -> dict[str, float]:
+        return {key: value for key, value in asdict(self).items() if value is not None}
+
+
+class Overruling(Struct, frozen=True, forbid_unknown_fields=True):
+    undo: bool = False
+
+
+class NewFeeder(Struct, frozen=True, forbid_unknown_fields=True):
+    feeder_id: str
+    cap_kw: Cap
+
+    def __post_init__(self) -> None:
+        checked_id(self.feeder_id)
+
+
+class NewCap(Struct, frozen=True, forbid_unknown_fields=True):
+    cap_kw: Cap
+    least_noise_kw: NoiseFloor | None = None  # Farms whose own floor is then above the noise refuse checks.
+
+
+@routes.get("/api/v1/farms", role="viewer")
+async def list_farms(call: Call, feeder_id: str = "", site_id: str = "") -> list[ListedFarm]:
+    """Every farm, or those of one feeder, or one farm."""
+    if site_id:
+        registers = [await home_of(call, site_id)]
+    else:
+        sizes, _ = await read_sizes(call.client)
+        registers = [await register_of(call, each) for each in ([feeder_id] if feeder_id else sizes)]
+    farms = []
+    for register in registers:
+        reports = await read_reports(call.client, register.feeder.feeder_id)
+        for each in [site_id] if site_id else register.sites:
+            farms.append(_with_report(_listed(call, register, each), reports.get(each)))
+    return farms
+
+
+@routes.post("/api/v1/farms", role="operator")
+async def add_farm(call: Call, body: Farm, insist: bool = False) -> Done:
+    """Put a farm on a feeder's roster. It is reserved for from the next round, and joins by invitation."""
+    what = f"added farm {body.site_id} to feeder {body.feeder_id}, with a share of {body.share_kw:g} kW"
+    while True:
+        sizes, same_sizes = await read_sizes(call.client)  # This is what keeps an id to one feeder.
+        if home := await find_home(call, body.site_id):
+            raise Conflict(f"{body.site_id} is already on feeder {home.feeder.feeder_id}")
+        register = await register_of(call, body.feeder_id)
+        after = _with(register, body.site(), NEW)
+        _must_fit(call, register, after)
+        refuse_doubts(site_doubts(body.site(), register.feeder.cap_kw, USUAL_PRICE), insist)
+        if await _store(call, what, after, [same_sizes], [_resized(sizes, after.feeder)]):
+            return Done(f"{body.site_id} is on the roster. Next: `lowmere farms invite {body.site_id}`.")
+
+
+@routes.post("/api/v1/farms/{site_id}", role="operator")
+async def change_farm(call: Call, site_id: str, body: FarmChange, insist: bool = False) -> Done:
+    """Change a farm's share, battery, connection or backup.
+
+    A lowered share is free for others once the farm has confirmed it, or after 25 hours.
+    """
+    what = f"changed farm {site_id}: " + ", ".join(f"{key} {value:g}" for key, value in body.given().items())
+    while True:
+        register, now_s = await home_of(call, site_id), call.clock.now_s()
+        site = replace(_listed(call, register, site_id), **body.given()).site()
+        enrolment, taken_kw = register.of(site_id), register.taken_kw(site_id, now_s)
+        is_held = site.share_kw < taken_kw and enrolment.key != NEW.key
+        held_kw, until_s = (taken_kw, now_s + HOLD_S) if is_held else (0.0, 0.0)
+        after = _with(register, site, replace(enrolment, held_kw=held_kw, held_until_s=until_s))
+        _must_fit(call, register, after)
+        doubts = site_doubts(site, register.feeder.cap_kw, USUAL_PRICE)
+        accepted = {
+            each.field for each in site_doubts(register.sites[site_id], register.feeder.cap_kw, USUAL_PRICE)
+        }
+        refuse_doubts((each for each in doubts if each.field not in accepted - body.given().keys()), insist)
+        if await _store(call, what, after):
+            held = (
+                f" Its old {held_kw:g} kW stay taken until it confirms, or for 25 hours." if is_held else ""
+            )
+            was = register.sites[site_id]
+            is_looser = site.import_kw > was.import_kw or site.backup_kwh < was.backup_kwh
+            return Done(f"{site_id} is changed.{held}{NEEDS_THE_INSTALLER * is_looser}")
+
+
+@routes.post("/api/v1/farms/{site_id}/overrule", role="operator")
+async def overrule_farm(call: Call, site_id: str, body: Overruling) -> Done:
+    """Hold a farm's listed import_kw to be right, and stop reserving for load that it reports beyond that.
+
+    If the load is real, the cap can then be breached. The order ends when the farm's import_kw is changed.
+    """
+    while True:
+        register = await home_of(call, site_id)
+        listed = f"its listed {register.sites[site_id].import_kw:g} kW"
+        feeder = _with_overruling(register.feeder, site_id, not body.undo)
+        if body.undo:
+            what = f"ended the overruling of farm {site_id}"
+            done = f"From its next report, load of {site_id} beyond {listed} is reserved for."
+        else:
+            what = f"overruled farm {site_id}: it draws no more than {listed}"
+            done = (
+                f"From the next round, nothing is reserved for {site_id} beyond {listed}. If it really "
+                f"draws more, the cap can be breached. `lowmere farms overrule {site_id} --undo` undoes this."
+            )
+        if await _store(call, what, Register(feeder, register.enrolments, register.revisions)):
+            return Done(done)
+
+
+@routes.delete("/api/v1/farms/{site_id}", role="operator")
+async def remove_farm(call: Call, site_id: str) -> Done:
+    """For a farm that no longer draws from the feeder: nothing is reserved for it, and its share is free."""
+    while True:
+        sizes, same_sizes = await read_sizes(call.client)
+        register = await home_of(call, site_id)
+        feeder = replace(
+            register.feeder, sites=tuple(s for s in register.feeder.sites if s.site_id != site_id)
+        )
+        feeder = _with_overruling(feeder, site_id, False)
+        enrolments = {each: enrolment for each, enrolment in register.enrolments.items() if each != site_id}
+        after = Register(feeder, enrolments, register.revisions)
+        if await _store(call, f"removed farm {site_id}", after, [same_sizes], [_resized(sizes, feeder)]):
+            return Done(f"{site_id} is off the roster, and its share is free.")
+
+
+@routes.post("/api/v1/feeders", role="operator")
+async def add_feeder(call: Call, body: NewFeeder, insist: bool = False) -> Done:
+    """Add a feeder with no farms. Its rounds are refused until it has enough for a secure sum."""
+    feeder = Feeder(body.feeder_id, body.cap_kw, ())
+    refuse_doubts(cap_doubts(feeder), insist)
+    what = f"added feeder {feeder.feeder_id}, with a cap of {feeder.cap_kw:g} kW"
+    while True:
+        sizes, same_sizes = await read_sizes(call.client)
+        if feeder.feeder_id in sizes:
+            raise Conflict(f"there is already a feeder {feeder.feeder_id}")
+        undone = await read_register(call.client, feeder.feeder_id)  # by a forced restore
+        empty = Register(feeder, {}, undone.revisions if undone else (0, 0))
+        if await _store(call, what, empty, [same_sizes], [_resized(sizes, feeder)]):
+            return Done(f"Feeder {feeder.feeder_id} is added. Next: `lowmere farms add`.")
+
+
+@routes.post("/api/v1/feeders/{feeder_id}/nominal-cap", role="operator")
+async def set_nominal_cap(call: Call, feeder_id: str, body: NewCap, insist: bool = False) -> Done:
+    """Change a feeder's cap for good. It is refused if the shares don't fit.
+
+    The live signal goes by it at once. Under a lower one, farms go to their shares until a round has been
+    checked against it.
+    """
+    orders_key = layout.FeederKeys(feeder_id).orders
+    while True:
+        register = await register_of(call, feeder_id)
+        feeder = replace(register.feeder, cap_kw=body.cap_kw)
+        if body.least_noise_kw is not None:
+            feeder = replace(feeder, least_noise_kw=body.least_noise_kw)
+        after = Register(feeder, register.enrolments, register.revisions)
+        _must_fit(call, register, after)
+        refuse_doubts(cap_doubts(feeder), insist)
+        (settings,), orders = await call.client.read(Get(layout.SETTINGS), Get(orders_key))
+        message, writes = f"The cap of feeder {feeder_id} is {body.cap_kw:g} kW.", []
+        blind = last_blind_round(now_s := call.clock.now_s(), decode(settings.value, Settings), now_s)
+        if blind and body.cap_kw < register.feeder.cap_kw:
+            writes.append(Put(orders_key, encode(replace(orders_in(orders), share_through=blind))))
+            message += f" Farms go to their shares now, until round {blind + 1} has been checked against it."
+        what = f"set the cap of feeder {feeder_id} to {body.cap_kw:g} kW"
+        if await _store(call, what, after, [unchanged(orders_key, orders)], writes):
+            return Done(message)
+
+
+def _with_report(farm: ListedFarm, report: Report | None) -> ListedFarm:
+    return replace(farm, software=report.software, faults=report.faults) if report else farm
+
+
+def _resized(sizes: dict[str, int], feeder: Feeder) -> Put:
+    return Put(layout.FEEDERS, encode(sizes | {feeder.feeder_id: len(feeder.sites)}))
+
+
+def _with(register: Register, site: Site, enrolment: Enrolment) -> Register:
+    sites = register.sites | {site.site_id: site}
+    feeder = replace(register.feeder, sites=tuple(sites[each] for each in sorted(sites)))
+    if site.import_kw != register.sites.get(site.site_id, site).import_kw:
+        feeder = _with_overruling(feeder, site.site_id, False)  # The order was about the old figure.
+    return Register(feeder, register.enrolments | {site.site_id: enrolment}, register.revisions)
+
+
+def _with_overruling(feeder: Feeder, site_id: str, is_overruled: bool) -> Feeder:
+    others = set(feeder.overruled) - {site_id}
+    return replace(feeder, overruled=tuple(sorted(others | {site_id} if is_overruled else others)))
+
+
+def _must_fit(call: Call, before: Register, register: Register) -> None:
+    """The rounded shares in sites.csv may be a hair over the cap. No change may add to that."""
+    feeder, now_s = register.feeder, call.clock.now_s()
+    was_kw, taken_kw = (math.fsum(each.taken_kw(i, now_s) for i in each.sites) for each in (before, register))
+    if taken_kw - feeder.cap_kw <= max(was_kw - before.feeder.cap_kw, 0) + SUM_ERROR_KW:
+        return
+    problem = f"the shares of feeder {feeder.feeder_id} would be {taken_kw:.10g} kW"
+    problem += f", over a cap of {feeder.cap_kw:.10g} kW"
+    if holders := [site_id for site_id in register.sites if register.of(site_id).held_at(now_s)]:
+        problem += f", counting the old shares of {', '.join(holders[:5])}, until they confirm their new ones"
+    raise Conflict(problem)
+
+
+async def _store(
+    call: Call, what: str, after: Register, conditions: Sequence[RevisionIs] = (), writes: Sequence[Put] = ()
+) -> bool:
+    """`after` has the revisions of the register that it was made from."""
+    feeder_id = after.feeder.feeder_id
+    roster = Put(layout.FeederKeys(feeder_id).roster, encode(after.feeder))
+    puts = [roster, put_enrolments(feeder_id, after.enrolments), *writes]
+    return await call.change(what, [*after.unchanged(), *conditions], puts)
+
+
+def _listed(call: Call, register: Register, site_id: str) -> ListedFarm:
+    site, enrolment, now_s = register.sites[site_id], register.of(site_id), call.clock.now_s()
+    battery, is_invited = site.battery, now_s < enrolment.invited_until_s
+    unjoined: Standing = "invited" if is_invited else "new"
+    return ListedFarm(
+        site_id,
+        register.feeder.feeder_id,
+        site.share_kw,
+        battery.kwh,
+        battery.kw,
+        battery.efficiency,
+        battery.wear_per_kwh,
+        site.import_kw,
+        site.export_kw,
+        site.backup_kwh,
+        standing="revoked" if enrolment.revoked else unjoined if enrolment.key == NEW.key else "joined",
+        invited_until=datetime.fromtimestamp(int(enrolment.invited_until_s), UTC) if is_invited else None,
+        held_kw=enrolment.held_at(now_s),
+        must_rotate=enrolment.must_rotate and not enrolment.revoked,
+        overruled=site_id in register.feeder.overruled,
+    )

@@ -1,0 +1,146 @@
+"""Readings that a control system posts, and passing them to the feeder's owner without storing them.
+
+The API connects to the workers as that meter, with a TLS key made from the token. So the store holds only the
+key's fingerprint, and the workers admit and cut off a control system just as they do `lowmere meter`.
+"""
+
+import asyncio
+import hashlib
+import ssl
+import tempfile
+import time
+from datetime import datetime
+from pathlib import Path
+from typing import Annotated, NoReturn
+
+from aiohttp import web
+from cryptography.hazmat.primitives.asymmetric import ec
+from msgspec import Meta, Struct
+
+from lowmere.admin.api.login import bearer_token
+from lowmere.admin.api.routes import Call, NoOwner, Routes
+from lowmere.client.meter_session import MeterLink
+from lowmere.clock import MAX_SKEW_S, Clock
+from lowmere.coordinator.config import ReplicaConfig
+from lowmere.errors import UserError
+from lowmere.grid.site import MAX_AMOUNT
+from lowmere.pki.authority import fingerprint, write_certificate, write_key
+from lowmere.pki.tls import TlsFiles
+from lowmere.protocol.timestamps import StampedAges
+from lowmere.store.client import Client
+from lowmere.store.meters import read_meters
+
+routes = Routes()
+
+DELIVERY_S = 3.0  # the longest that a post waits for an owner
+IDLE_S = 600.0  # after which a link is closed
+LINK_LIFE_S = 30 * 86400.0  # well within that of its certificate
+SWEEP_S = 10.0
+_UNKNOWN = "this token is not that meter's, or has been revoked"
+
+
+class PostedReading(Struct, frozen=True, forbid_unknown_fields=True):
+    kw: Annotated[float, Meta(ge=-MAX_AMOUNT, le=MAX_AMOUNT)]  # the feeder's draw; import is positive
+    time: Annotated[datetime, Meta(tz=True)] | float  # when it was measured: RFC 3339, or Unix seconds
+
+
+class ReadingTaken(Struct, frozen=True):
+    """The feeder's owner has the reading. It is not stored."""
+
+    age_s: float  # that it was taken to have on arrival
+
+
+def key_of_token(token: str) -> ec.EllipticCurvePrivateKey:
+    """The TLS key under which a control system's readings reach the owner."""
+    digest = hashlib.sha256(f"lowmere meter {token}".encode(errors="replace")).digest()
+    return ec.derive_private_key(1 + int.from_bytes(digest[:31]), ec.SECP256R1())
+
+
+class _Poster:
+    """One token that has been found good, and its connections to the workers."""
+
+    def __init__(self, link: MeterLink) -> None:
+        self.link, self.ages = link, StampedAges()
+        self.task = asyncio.create_task(link.run())
+        self.made_s = self.used_s = time.monotonic()
+
+    def is_spent(self) -> bool:
+        now_s = time.monotonic()
+        is_old = now_s > min(self.used_s + IDLE_S, self.made_s + LINK_LIFE_S)
+        return is_old or bool(self.link.refusal) or self.task.done()
+
+
+_POSTER = web.RequestKey("poster", _Poster)
+
+
+class Forwarder:
+    """Keeps a link to the workers for each control system that posts here. Keep `run` going."""
+
+    def __init__(self, config: ReplicaConfig, client: Client, clock: Clock) -> None:
+        self._config, self._client, self._clock = config, client, clock
+        self._kept = config.kept_list()
+        self._posters: dict[tuple[str, str, bytes], _Poster] = {}  # by feeder, meter and fingerprint
+
+    async def run(self) -> NoReturn:
+        try:
+            while True:
+                await asyncio.sleep(SWEEP_S)
+                self._sweep()
+        finally:
+            for poster in self._posters.values():
+                poster.task.cancel()
+
+    async def log_in(self, request: web.Request) -> str:
+        """The name of the meter in the request's path, if the token is its own."""
+        if not (token := bearer_token(request)):
+            raise web.HTTPUnauthorized(text="send a token as `Authorization: Bearer TOKEN`")
+        feeder_id, meter_id = request.match_info["feeder_id"], request.match_info["meter_id"]
+        key = key_of_token(token)
+        holder = feeder_id, meter_id, fingerprint(key.public_key())
+        self._sweep()
+        self._kept.refresh()  # which cuts any link to a revoked replica
+        if holder not in self._posters:
+            meters = await read_meters(self._client, feeder_id)
+            if meters.refusal(*holder[1:]) or not meters.enrolments[meter_id].posts_to_api:
+                raise web.HTTPUnauthorized(text=_UNKNOWN)
+        if holder not in self._posters:  # Another request may have made it meanwhile.
+            tls, first_worker = (
+                self._tls(feeder_id, meter_id, key),
+                f"{self._config.host}:{self._config.farm_port}",
+            )
+            self._posters[holder] = _Poster(MeterLink([first_worker], tls, self._clock, self._kept))
+        request[_POSTER] = poster = self._posters[holder]
+        poster.used_s = time.monotonic()
+        return f"meter {meter_id} of feeder {feeder_id}"
+
+    def _sweep(self) -> None:
+        for holder in [holder for holder, poster in self._posters.items() if poster.is_spent()]:
+            self._posters.pop(holder).task.cancel()
+
+    def _tls(self, feeder_id: str, meter_id: str, key: ec.EllipticCurvePrivateKey) -> ssl.SSLContext:
+        certificate = self._config.farm_authority().sign(meter_id, key.public_key(), meter_of=feeder_id)
+        with tempfile.TemporaryDirectory() as folder:  # The ssl module reads keys only from files.
+            files = TlsFiles("crt", "key", self._config.member.tls.trusted).within(Path(folder))
+            write_certificate(Path(files.certificate), certificate)
+            write_key(Path(files.key), key)
+            return files.client()
+
+
+@routes.post("/api/v1/feeders/{feeder_id}/meters/{meter_id}/readings", role="meter")
+async def post_reading(call: Call, feeder_id: str, meter_id: str, body: PostedReading) -> ReadingTaken:
+    """Give the feeder's owner its draw. Post one every second or so, to any replica.
+
+    The token is from `lowmere meters add --api`. After a 503 or no answer, try another replica.
+    """
+    poster, now_s = call.request[_POSTER], call.clock.now_s()
+    stamp_s = body.time.timestamp() if isinstance(body.time, datetime) else body.time
+    if not now_s - 86400 < stamp_s < now_s + 86400:
+        raise UserError(f"`time` is {body.time}, but must be within a day of now, which is {now_s:.0f}")
+    age_s = poster.ages.age_s(call.clock.uptime_s(), now_s, stamp_s)
+    if stamp_s > now_s + MAX_SKEW_S:
+        raise UserError(f"`time` is {stamp_s - now_s:.0f} s ahead, but may be {MAX_SKEW_S:g} s ahead at most")
+    if await poster.link.deliver(now_s - age_s, body.kw, DELIVERY_S):
+        return ReadingTaken(round(age_s, 3))
+    if poster.link.refusal:
+        raise web.HTTPUnauthorized(text=_UNKNOWN)
+    raise NoOwner(f"no owner of feeder {feeder_id} took the reading in {DELIVERY_S:g} s")

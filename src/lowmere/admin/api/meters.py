@@ -1,0 +1,190 @@
+"""A feeder's meters and its live loop's settings: adding, joining, listing and revoking."""
+
+import dataclasses
+import hmac
+import secrets
+from datetime import UTC, datetime
+from pathlib import Path
+from typing import Annotated, Literal
+
+from msgspec import Meta, Struct
+from msgspec.structs import asdict, replace
+
+from lowmere.admin.api.enrolment import must_be_open, worker_addresses
+from lowmere.admin.api.feeders import named_feeders, register_of
+from lowmere.admin.api.meter_readings import key_of_token
+from lowmere.admin.api.routes import Call, Conflict, Done, NotFound, Routes
+from lowmere.grid.feeder import MAX_METERS, MAX_RESPONSE_S, ONE_METER_RISK, Feeder
+from lowmere.pki.authority import certificate_pem, fingerprint, offered_key
+from lowmere.protocol.codec import encode
+from lowmere.protocol.joining import METER_JOIN_PATH, MeterAdmission, MeterApplication
+from lowmere.store.client import Put
+from lowmere.store.layout import FeederKeys
+from lowmere.store.meters import MeterEnrolment, read_meters
+from lowmere.store.operators import token_sha256
+
+routes = Routes(use_the_clock=True)
+
+
+class NewMeter(Struct, frozen=True, forbid_unknown_fields=True):
+    meter_id: Annotated[str, Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9._-]{0,63}\Z")]
+    posts_to_api: bool = False  # True for a control system, and False for `lowmere meter`
+    life_s: Annotated[float, Meta(gt=0, le=366 * 86400)] = 14 * 86400  # of the invitation to join
+
+
+class MeterAdded(Struct, frozen=True):
+    """The secret is shown this once. The cluster keeps only a digest."""
+
+    secret: str  # a control system's bearer token, or what `lowmere meter join` must show
+    turned_on: bool  # whether this made the feeder metered
+    is_too_few: bool  # whether the feeder still needs another meter for its bold allowance
+
+
+class ListedMeter(Struct, frozen=True):
+    meter_id: str
+    standing: Literal["invited", "expired", "joined", "api", "revoked"]
+    invited_until: datetime | None
+
+
+class FeederMeters(Struct, frozen=True):
+    feeder_id: str
+    metered: bool
+    response_s: float
+    meters: list[ListedMeter]
+    goes_by: int  # the feeder's `meters` setting
+
+
+class LoopChange(Struct, frozen=True, forbid_unknown_fields=True):
+    """What is left out stays as it is."""
+
+    metered: bool | None = None
+    response_s: Annotated[float, Meta(ge=0, le=MAX_RESPONSE_S)] | None = None
+    # How many meters the feeder goes by. With 1, that meter alone releases the bold allowance.
+    meters: Annotated[int, Meta(ge=1, le=MAX_METERS)] | None = None
+
+    def __post_init__(self) -> None:
+        if all(value is None for value in asdict(self).values()):
+            raise ValueError("give `metered`, `meters` or `response_s`")
+
+
+@routes.get("/api/v1/meters", role="viewer")
+async def list_meters(call: Call, feeder_id: str = "") -> list[FeederMeters]:
+    """The meters and the live loop's settings of every feeder, or of one."""
+    listed, now_s = [], call.clock.now_s()
+    for each in await named_feeders(call.client, feeder_id or None):
+        feeder, meters = (await register_of(call, each)).feeder, await read_meters(call.client, each)
+        rows = [_listed(*meter, now_s) for meter in sorted(meters.enrolments.items())]
+        listed.append(FeederMeters(each, feeder.metered, feeder.response_s, rows, feeder.meters))
+    return listed
+
+
+@routes.post("/api/v1/feeders/{feeder_id}/meters", role="operator")
+async def add_meter(call: Call, feeder_id: str, body: NewMeter) -> MeterAdded:
+    """Add a meter at a feeder's head. The first makes the feeder metered.
+
+    A meter that has been revoked, or has yet to join, can be added again with a new secret.
+    """
+    secret, meter_id = secrets.token_hex(24), body.meter_id
+    while True:
+        register, meters = await register_of(call, feeder_id), await read_meters(call.client, feeder_id)
+        before = meters.enrolments.get(meter_id, MeterEnrolment(key=b""))
+        if before.key != b"" and not before.revoked:
+            raise Conflict(f"feeder {feeder_id} already has a meter {meter_id}; revoke it first")
+        if body.posts_to_api:
+            added = MeterEnrolment(fingerprint(key_of_token(secret).public_key()), posts_to_api=True)
+        else:
+            until_s = call.clock.now_s() + body.life_s
+            added = MeterEnrolment(before.key, before.revoked, False, token_sha256(secret), until_s)
+        turns_on = not meters.enrolments and not register.feeder.metered
+        what = f"added meter {meter_id} to feeder {feeder_id}"
+        what += ", to post to the API" * body.posts_to_api + ", and made the feeder metered" * turns_on
+        writes = [meters.put({meter_id: added})]
+        writes += [_put_roster(replace(register.feeder, metered=True))] if turns_on else []
+        if await call.change(what, [meters.unchanged(), *register.unchanged()], writes):
+            is_alone = all(each.revoked for name, each in meters.enrolments.items() if name != meter_id)
+            return MeterAdded(secret, turns_on, is_alone and register.feeder.meters > 1)
+
+
+@routes.post(METER_JOIN_PATH, role=None)
+async def join_meter(call: Call, body: MeterApplication) -> MeterAdmission:
+    """Use up a meter's invitation, and get its certificate. The same key may ask again."""
+    feeder_id, meter_id, tls_key = body.feeder_id, body.meter_id, offered_key(body.tls_key)
+    key = fingerprint(tls_key)
+    while True:
+        meters = await read_meters(call.client, feeder_id)
+        enrolment = meters.enrolments.get(meter_id, MeterEnrolment())
+        if not hmac.compare_digest(enrolment.invitation_sha256, token_sha256(body.secret)):
+            raise Conflict("this token has been withdrawn or replaced; ask the operator for another")
+        if not enrolment.invited_until_s and enrolment.key == key:
+            break
+        must_be_open("meter", enrolment, key, call.clock.now_s())
+        joined = meters.put({meter_id: replace(enrolment, key=key, revoked=False, invited_until_s=0.0)})
+        as_meter = dataclasses.replace(call, who=f"meter {meter_id}")
+        if await as_meter.change(f"joined feeder {feeder_id}", [meters.unchanged()], [joined]):
+            break
+    return MeterAdmission(
+        cap_kw=(await register_of(call, feeder_id)).feeder.cap_kw,
+        replicas=await worker_addresses(call, feeder_id),
+        certificate=certificate_pem(call.config.farm_authority().sign(meter_id, tls_key, meter_of=feeder_id)),
+        trusted=Path(call.config.member.tls.trusted).read_bytes(),
+        cluster_key=bytes.fromhex(call.config.cluster_key),
+        replica_list=Path(call.config.replica_list).read_bytes(),
+    )
+
+
+@routes.post("/api/v1/feeders/{feeder_id}/meters/{meter_id}/revoke", role="operator")
+async def revoke_meter(call: Call, feeder_id: str, meter_id: str) -> Done:
+    """Shut a meter's key, token and any invitation out for good, and cut its connections."""
+    while True:
+        register, meters = await register_of(call, feeder_id), await read_meters(call.client, feeder_id)
+        if not (enrolment := meters.enrolments.get(meter_id)):
+            raise NotFound(f"there is no meter {meter_id} on feeder {feeder_id}")
+        revoked = {meter_id: replace(enrolment, revoked=True, invitation_sha256="", invited_until_s=0.0)}
+        what = f"revoked meter {meter_id} of feeder {feeder_id}"
+        if await call.change(what, [meters.unchanged()], [meters.put(revoked)]):
+            break
+    left = sum(not each.revoked for each in (meters.enrolments | revoked).values())
+    if register.feeder.metered and left == 1 and register.feeder.meters > 1:
+        return Done(
+            f"Meter {meter_id} is shut out. Feeder {feeder_id} has one left, so its farms keep to their firm "
+            "limits until you add another."
+        )
+    if register.feeder.metered and not left:
+        return Done(
+            f"Meter {meter_id} is shut out. Feeder {feeder_id} has no other, so its farms keep to their firm "
+            f"limits. Add one, or run `lowmere feeders set-loop {feeder_id} --not-metered`."
+        )
+    return Done(f"Meter {meter_id} is shut out.")
+
+
+@routes.post("/api/v1/feeders/{feeder_id}/loop", role="operator")
+async def set_loop(call: Call, feeder_id: str, body: LoopChange) -> Done:
+    """Set whether a feeder is steered by meters, by how many, and its batteries' delay.
+
+    The signal follows at once. A bold allowance comes with the first round that is checked with a meter.
+    """
+    given = {key: value for key, value in asdict(body).items() if value is not None}
+    while True:
+        register = await register_of(call, feeder_id)
+        feeder = replace(register.feeder, **given)
+        state = (
+            f"{'metered' if feeder.metered else 'not metered'}, with a response of {feeder.response_s:g} s"
+        )
+        state += f", going by {feeder.meters} meter(s)" if body.meters else ""
+        risk = f" Note that {ONE_METER_RISK}." if feeder.trusts_one_meter else ""
+        if await call.change(
+            f"set feeder {feeder_id} to {state}", register.unchanged(), [_put_roster(feeder)]
+        ):
+            return Done(f"Feeder {feeder_id} is now {state}.{risk}")
+
+
+def _put_roster(feeder: Feeder) -> Put:
+    return Put(FeederKeys(feeder.feeder_id).roster, encode(feeder))
+
+
+def _listed(meter_id: str, enrolment: MeterEnrolment, now_s: float) -> ListedMeter:
+    if now_s < enrolment.invited_until_s:
+        return ListedMeter(meter_id, "invited", datetime.fromtimestamp(int(enrolment.invited_until_s), UTC))
+    if enrolment.invited_until_s or enrolment.revoked:
+        return ListedMeter(meter_id, "expired" if enrolment.invited_until_s else "revoked", None)
+    return ListedMeter(meter_id, "api" if enrolment.posts_to_api else "joined", None)

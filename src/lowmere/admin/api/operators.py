@@ -1,0 +1,78 @@
+"""Who may operate the cluster, and what they have changed."""
+
+from datetime import UTC, datetime
+from typing import Annotated
+
+from msgspec import Meta, Struct
+
+from lowmere.admin.api.routes import Call, Conflict, Done, NotFound, Routes
+from lowmere.protocol.codec import encode
+from lowmere.store import layout
+from lowmere.store.audit import read_changes
+from lowmere.store.client import Put, RevisionIs
+from lowmere.store.operators import Operator, Role, new_operator, read_operators
+
+routes = Routes()
+
+
+class Account(Struct, frozen=True, forbid_unknown_fields=True):
+    name: Annotated[str, Meta(pattern=r"^[\w.@-]{1,64}$")]
+    role: Role = "operator"
+
+
+class NewToken(Struct, frozen=True):
+    """Shown this once. The cluster keeps only its digest."""
+
+    name: str
+    token: str
+
+
+class ChangeMade(Struct, frozen=True):
+    time: datetime
+    who: str
+    what: str
+
+
+@routes.get("/api/v1/changes", role="viewer")
+async def list_changes(call: Call, limit: Annotated[int, Meta(ge=1, le=100_000)] = 50) -> list[ChangeMade]:
+    """Every change, with who made it. The newest comes first."""
+    changes = await read_changes(call.client, limit)
+    return [ChangeMade(datetime.fromtimestamp(each.time_s, UTC), each.who, each.what) for each in changes]
+
+
+@routes.get("/api/v1/operators", role="viewer")
+async def list_operators(call: Call) -> list[Account]:
+    """Who may log in."""
+    operators, _ = await read_operators(call.client)
+    return [Account(each.name, each.role) for each in operators]
+
+
+@routes.post("/api/v1/operators", role="operator")
+async def add_operator(call: Call, body: Account) -> NewToken:
+    """Give someone a token of their own."""
+    while True:
+        operators, revision = await read_operators(call.client)
+        if any(each.name == body.name for each in operators):
+            raise Conflict(f"{body.name} already has a token; remove it first")
+        added, token = new_operator(body.name, body.role)
+        if await _replace(call, f"added {body.name} as {body.role}", [*operators, added], revision):
+            return NewToken(body.name, token)
+
+
+@routes.delete("/api/v1/operators/{name}", role="operator")
+async def remove_operator(call: Call, name: str) -> Done:
+    """Make someone's token worthless."""
+    while True:
+        operators, revision = await read_operators(call.client)
+        others = [each for each in operators if each.name != name]
+        if len(others) == len(operators):
+            raise NotFound(f"nobody is called {name}")
+        if not any(each.role == "operator" for each in others):
+            raise Conflict(f"{name} is the last operator; add another first")
+        if await _replace(call, f"removed the login of {name}", others, revision):
+            return Done(f"{name} can no longer log in.")
+
+
+async def _replace(call: Call, what: str, operators: list[Operator], revision: int) -> bool:
+    unchanged, put = RevisionIs(layout.OPERATORS, revision), Put(layout.OPERATORS, encode(operators))
+    return await call.change(what, [unchanged], [put])

@@ -1,0 +1,91 @@
+"""Pausing, sending farms to their shares, and going back to an earlier policy."""
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from lowmere.admin.api.feeders import named_feeders
+from lowmere.admin.api.rounds import evidence_of
+from lowmere.admin.api.routes import Call, Done, NotFound, Routes
+from lowmere.protocol.codec import encode
+from lowmere.protocol.messages import Number
+from lowmere.protocol.overrides import GoBack
+from lowmere.protocol.policy import STARTING_POLICY
+from lowmere.store import layout
+from lowmere.store.client import Get, Put, unchanged
+from lowmere.store.feeder_log import last_outcome, orders_in
+from lowmere.store.layout import FeederKeys
+from lowmere.store.recovery_marker import gap_in
+
+routes = Routes()
+
+
+class Feeders(Struct, frozen=True, forbid_unknown_fields=True):
+    feeder_id: str | None = None  # None: every feeder
+
+    def __str__(self) -> str:
+        return self.feeder_id or "every feeder"
+
+
+class Earlier(Struct, frozen=True, forbid_unknown_fields=True):
+    version: Number
+    pause: bool = False  # so that it stays
+
+
+@routes.post("/api/v1/pause", role="operator")
+async def pause(call: Call, body: Feeders) -> Done:
+    """Publish no more versions. Rounds are still checked, and can still tighten the active one."""
+    await store_orders(call, body, f"paused publishing on {body}", paused=True)
+    return Done(f"Publishing is paused on {body}. `lowmere resume` undoes this.")
+
+
+@routes.post("/api/v1/to-share", role="operator")
+async def to_share(call: Call, body: Feeders) -> Done:
+    """Put every farm in fallback, inside its share, without waiting for a round."""
+    await store_orders(call, body, f"sent the farms of {body} to their shares", to_share=True)
+    return Done(f"The farms of {body} are being sent to their shares. `lowmere resume` undoes this.")
+
+
+@routes.post("/api/v1/resume", role="operator")
+async def resume(call: Call, body: Feeders) -> Done:
+    """End a pause, and let farms leave their shares."""
+    await store_orders(call, body, f"resumed {body}", paused=False, to_share=False)
+    return Done(f"From the next outcome, {body} runs as usual.")
+
+
+@routes.post("/api/v1/feeders/{feeder_id}/go-back", role="operator")
+async def go_back(call: Call, feeder_id: str, body: Earlier) -> Done:
+    """Make an earlier policy the next version.
+
+    It goes through the check, and its allowance is cut in any slot where it no longer passes.
+    """
+    await named_feeders(call.client, feeder_id)
+    keys, version = FeederKeys(feeder_id), body.version
+    policy = (await evidence_of(call.client, feeder_id, version)).policy if version else STARTING_POLICY
+    if not policy:
+        raise NotFound(f"round {version} was refused, so there is no version {version}")
+    what = f"sent {feeder_id} back to version {version}" + " and paused it" * body.pause
+    while True:
+        stored, heads, gaps = await call.client.read(Get(keys.orders), Get(keys.head), Get(layout.GAP))
+        orders, gap = orders_in(stored), gap_in(gaps)
+        active = last_outcome(heads[0].value).version if heads else 0
+        newest = max(active, gap.first_round - 1)  # Farms may hold a version that the store has lost.
+        orders = replace(orders, go_back=GoBack(version, policy, newest), paused=orders.paused or body.pause)
+        conditions = [
+            unchanged(keys.orders, stored),
+            unchanged(keys.head, heads),
+            unchanged(layout.GAP, gaps),
+        ]
+        if await call.change(what, conditions, [Put(keys.orders, encode(orders))]):
+            then = "It will stay until `lowmere resume`." if orders.paused else "Learning goes on from there."
+            return Done(f"The next version of {feeder_id} will be version {version}, checked afresh. {then}")
+
+
+async def store_orders(call: Call, feeders: Feeders, what: str, **changed: float) -> None:
+    """Change these fields of the feeders' orders, and keep the rest."""
+    keys = [FeederKeys(each).orders for each in await named_feeders(call.client, feeders.feeder_id)]
+    while True:
+        found = dict(zip(keys, await call.client.read(*map(Get, keys)), strict=True))
+        conditions = [unchanged(key, found[key]) for key in keys]
+        writes = [Put(key, encode(replace(orders_in(found[key]), **changed))) for key in keys]
+        if await call.change(what, conditions, writes):
+            return

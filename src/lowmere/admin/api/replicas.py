@@ -1,0 +1,192 @@
+"""Adding, replacing and removing replicas, and when one may be stopped."""
+
+import contextlib
+from collections.abc import Callable, Mapping, Sequence
+
+from msgspec import Struct
+
+from lowmere.admin.api.routes import Call, Conflict, Done, NotFound, Routes
+from lowmere.admin.api.status import get_status
+from lowmere.admin.monitoring.health import CHARGING_HELD, ReplicaHealth
+from lowmere.errors import UserError
+from lowmere.etcd.config import MemberConfig, Peer
+from lowmere.etcd.member_list import Lineup, read_lineup
+from lowmere.etcd.membership import Admin, Membership
+from lowmere.etcd.reconfigure import against_adding, against_removing, against_replacing
+from lowmere.etcd.status import Link, Status
+from lowmere.pki.replica_list_cache import HEADER, list_from_text
+from lowmere.protocol.codec import Malformed, encode
+from lowmere.protocol.messages import SignedReplicaList
+from lowmere.protocol.replica_list import ReplicaList, verify_list
+from lowmere.store import layout
+from lowmere.store.client import Put, StoreUnavailable
+
+routes = Routes()
+_AS_STOLEN = ", as stolen, and put charging on hold"
+Rule = Callable[[Peer, Lineup, Membership, Mapping[str, Status]], str | None]
+
+
+class Replicas(Struct, frozen=True):
+    settled: bool  # Every replica votes, signs and has a worker, so a change may take its next step.
+    advice: str
+    replicas: tuple[ReplicaHealth, ...]
+    addresses: tuple[Peer, ...]
+    replica_list: str  # the highest that the co-op has signed, in base64
+
+
+class ReplicaChange(Struct, frozen=True, forbid_unknown_fields=True):
+    peer: Peer
+    replica_list: str  # the next, in base64. Only the operator holds the key that signs one.
+
+
+@routes.get("/api/v1/replicas", role="viewer")
+async def list_replicas(call: Call) -> Replicas:
+    """Each replica's state, software and address, and whether one of them may be stopped now."""
+    member, replicas = call.config.member, (await get_status(call)).replicas
+    # Asked again, since the status may be from just before a replica was stopped or added.
+    lineup = read_lineup(member)
+    with contextlib.suppress(StoreUnavailable):
+        lineup = await Admin(call.client, lineup).lineup()
+    found, kept = await _survey(member, lineup.peers), call.config.kept_list()
+    replicas = tuple(each for each in replicas if lineup.named(each.name))
+    working = {each.name for each in replicas if each.workers and each.is_signing}
+    voting = {
+        name
+        for name, each in found.items()
+        if (each.state, each.list_number) == ("voting", kept.replicas.number)
+    }
+    unready = [peer.name for peer in lineup.peers if peer.name not in working & voting]
+    return Replicas(
+        not unready, _advice(unready, len(lineup.peers)), replicas, lineup.peers, kept.headers()[HEADER]
+    )
+
+
+async def _survey(
+    member: MemberConfig, peers: Sequence[Peer], newcomer_key: bytes | None = None
+) -> dict[str, Status]:
+    async with Link(member.tls, 2 * member.deadline_s, member.kept_list(), newcomer_key) as link:
+        return await link.survey(peers, member.cluster_id)
+
+
+def _advice(unready: Sequence[str], count: int) -> str:
+    if unready:
+        return f"Stop no other replica until {' and '.join(unready)} can vote and run rounds."
+    if count < 3:
+        return "Rounds stop while any replica is down. It takes three to ride that out."
+    return "Any one replica may be stopped."
+
+
+@routes.post("/api/v1/replicas", role="operator")
+async def add_replica(call: Call, body: ReplicaChange, no_old_images: bool = False) -> Done:
+    """Admit a replica that is running and waiting. It catches up, and only then votes.
+
+    A lone replica gets company only with `no_old_images`: your word that no copy of it will ever be started.
+    """
+    if len(read_lineup(call.config.member).peers) == 1 and not no_old_images:
+        raise Conflict(
+            "a copy of a lone replica's folder or machine, if ever started, would not know to ask the others "
+            "and could run rounds by itself. Destroy any such copy, then add --no-old-images"
+        )
+    peer = body.peer
+    lineup = await _change(call, body, against_adding, f"added replica {peer.name} at {peer.peer_url}")
+    return Done(f"{peer.name} is added, and will vote once it has caught up.{_if_even(lineup)}")
+
+
+@routes.post("/api/v1/replicas/replacements", role="operator")
+async def replace_replica(call: Call, body: ReplicaChange, stolen: bool = False) -> Done:
+    """Give a replica's name to a new machine, at the same address or another, and revoke its old keys.
+
+    It must have stopped, unless it is `stolen`. Then the list must hold all charging.
+    """
+    peer = body.peer
+    what = f"replaced replica {peer.name}, now at {peer.peer_url}{_AS_STOLEN * stolen}"
+    await _change(call, body, against_replacing, what, is_stolen=stolen)
+    done = f"The old keys of {peer.name} are revoked, and the cluster expects it at {peer.peer_url}."
+    return Done(done + f" {CHARGING_HELD}" * stolen)
+
+
+@routes.post("/api/v1/replicas/removals", role="operator")
+async def remove_replica(call: Call, body: ReplicaChange, stolen: bool = False) -> Done:
+    """Take a replica out of the cluster, running or not, and revoke its keys.
+
+    If it is `stolen`, the list must hold all charging.
+    """
+    name = body.peer.name
+    what = f"removed replica {name}{_AS_STOLEN * stolen}"
+    lineup = await _change(call, body, against_removing, what, is_removal=True, is_stolen=stolen)
+    done = f"{name} is removed, and its keys are revoked.{_if_even(lineup)}"
+    return Done(done + f" {CHARGING_HELD}" * stolen)
+
+
+@routes.post("/api/v1/replicas/{name}/renewals", role="operator")
+async def record_renewal(call: Call, name: str) -> Done:
+    """Record that a replica was given a new certificate. Only the operator holds the key that signs one."""
+    if not read_lineup(call.config.member).named(name):
+        raise NotFound(f"there is no replica called {name}")
+    while not await call.change(f"renewed the certificate of replica {name}", [], []):
+        continue
+    return Done("The renewal is recorded.")
+
+
+def _if_even(lineup: Lineup) -> str:
+    count = len(lineup.peers)
+    return "" if count % 2 else f" {count} replicas ride out no more than {count - 1} do, so add another."
+
+
+def offered_list(call: Call, text: str) -> tuple[SignedReplicaList, ReplicaList]:
+    """The replica list in a request. Raises UserError unless the cluster key signed it."""
+    try:
+        signed = list_from_text(text)
+        return signed, verify_list(signed, bytes.fromhex(call.config.cluster_key))
+    except Malformed as error:
+        raise UserError(f"`replica_list`: {error}") from None
+
+
+async def _change(
+    call: Call,
+    body: ReplicaChange,
+    rule: Rule,
+    what: str,
+    *,
+    is_removal: bool = False,
+    is_stolen: bool = False,
+) -> Lineup:
+    """Store the next lineup and the next replica list together."""
+    member, peer, kept = call.config.member, body.peer, call.config.kept_list()
+    signed, listed = offered_list(call, body.replica_list)
+    if is_stolen and not listed.holds_charging:
+        raise UserError("`replica_list` lets farms charge, but after a theft it must hold all charging")
+    key = next((each.tls_key for each in listed.replicas if each.name == peer.name), None)
+    while True:
+        membership = await Admin(call.client, read_lineup(member)).membership()
+        lineup = membership.lineup
+        assert lineup
+        is_newcomer = not lineup.named(peer.name)
+        found = await _survey(member, [*lineup.peers, peer] if is_newcomer else lineup.peers, key)
+        if is_stolen and not is_removal:
+            found.pop(peer.name, None)
+        if objection := rule(peer, lineup, membership, found):
+            raise Conflict(objection)
+        changed = lineup.without(peer.name) if is_removal else lineup.with_peer(peer)
+        _check_follows(listed, kept.refresh(), changed, peer.name)
+        conditions, writes = membership.change_to(changed, peer.name if is_newcomer else "")
+        if await call.change(what, conditions, [*writes, Put(layout.REPLICA_LIST, encode(signed))]):
+            kept.offer(signed)
+            async with Link(member.tls, 2 * member.deadline_s, kept) as link:
+                await link.announce(changed, but=peer.name)
+            return changed
+
+
+def _check_follows(listed: ReplicaList, last: ReplicaList, lineup: Lineup, name: str) -> None:
+    """The list must be of the next lineup, with new keys for `name` and no keys that were revoked.
+
+    Only a confirmation may end a hold on charging.
+    """
+    since = {each.name: each.since for each in listed.replicas}
+    is_behind = listed.charge_from_s < last.charge_from_s or any(
+        since[each.name] < each.since + (each.name == name) for each in last.replicas if each.name in since
+    )
+    if listed.number <= last.number or is_behind or since.keys() != {peer.name for peer in lineup.peers}:
+        raise Conflict(
+            f"replica list {listed.number} does not follow the cluster's, {last.number}; try again"
+        )

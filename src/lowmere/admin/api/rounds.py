@@ -1,0 +1,115 @@
+"""How rounds ended, and why."""
+
+import math
+from datetime import UTC, datetime
+from typing import Annotated, Literal
+
+from msgspec import Meta, Struct
+from msgspec.structs import asdict
+
+from lowmere.admin.api.feeders import named_feeders
+from lowmere.admin.api.routes import Call, NotFound, Routes
+from lowmere.alarms import Alarm, only_alarms, only_notices
+from lowmere.clock import INTERVAL_S
+from lowmere.grid.arrays import Floats, slots_from, unpack
+from lowmere.grid.site import INTERVALS_PER_HOUR
+from lowmere.learning.update import PARAMETERS
+from lowmere.protocol.messages import Number
+from lowmere.protocol.records import Evidence
+from lowmere.store.client import Client
+from lowmere.store.feeder_log import read_evidence, read_newest_evidence
+
+routes = Routes()
+
+
+class Round(Struct, frozen=True):
+    round: int
+    start: datetime
+    outcome: Literal["published", "refused"]
+    version: int  # the active one afterwards
+    policy_sha256: str | None
+    reason: str
+    checked_peak_kw: float  # with the reserve, where there was least to spare
+    cap_kw: float
+    updates_counted: int
+    sites_checked: int
+    alarms: tuple[Alarm, ...]  # which page someone
+    notices: tuple[Alarm, ...]
+    named_farms: int  # how many were surely at fault
+    median_reward: float  # saving over an idle battery, as a fraction of the price of filling it once
+    parameters: dict[str, float] | None  # of a published version
+    measured_kw: list[float | None]  # the meter's mean in the four intervals before it; empty with no meter
+    hour_caps_kw: list[float]  # the cap in the four intervals from its start
+
+
+class Why(Round, frozen=True):
+    """Each list by slot has one value for each quarter of an hour, from 00:00 UTC."""
+
+    summed_kw: list[float]  # by slot; empty if there was no usable sum
+    reserve_kw: list[float]  # by slot
+    caps_kw: list[float]  # by slot
+    attempts: int
+    rejected: dict[str, int]  # messages, by reason
+    named: dict[str, str]  # the farms that were surely at fault, and why
+
+
+@routes.get("/api/v1/feeders/{feeder_id}/rounds", role="viewer")
+async def list_rounds(
+    call: Call, feeder_id: str, limit: Annotated[int, Meta(ge=1, le=720)] = 24
+) -> list[Round]:
+    """The latest rounds, newest first. One that is missing never ran."""
+    await named_feeders(call.client, feeder_id)
+    return [_round(each) for each in await read_newest_evidence(call.client, feeder_id, limit)]
+
+
+@routes.get("/api/v1/feeders/{feeder_id}/rounds/{round}", role="viewer")
+async def explain_round(call: Call, feeder_id: str, round: Number) -> Why:
+    """Why a round was published or refused."""
+    evidence = await evidence_of(call.client, feeder_id, round)
+    return Why(
+        **asdict(_round(evidence)),
+        summed_kw=unpack(evidence.verdict.summed_kw).round(1).tolist(),
+        reserve_kw=unpack(evidence.verdict.reserve_kw).round(1).tolist(),
+        caps_kw=_caps_kw(evidence).tolist(),
+        attempts=evidence.attempts,
+        rejected=evidence.rejected,
+        named=evidence.named,
+    )
+
+
+async def evidence_of(client: Client, feeder_id: str, round: int) -> Evidence:
+    await named_feeders(client, feeder_id)
+    found = await read_evidence(client, feeder_id, round, limit=1)
+    if not found or found[0].round != round:
+        raise NotFound(f"round {round} of {feeder_id} is undecided, never ran, or is no longer kept")
+    return found[0]
+
+
+def _caps_kw(evidence: Evidence) -> Floats:
+    return (evidence.nominal_cap_kw * unpack(evidence.limit.share_scale)).round(1)
+
+
+def _round(evidence: Evidence) -> Round:
+    verdict, policy = evidence.verdict, evidence.policy
+    slots = slots_from(int(evidence.start_s // INTERVAL_S))[:INTERVALS_PER_HOUR]
+    return Round(
+        round=evidence.round,
+        start=datetime.fromtimestamp(evidence.start_s, UTC),
+        outcome="published" if policy else "refused",
+        version=evidence.version or evidence.base_version,
+        policy_sha256=evidence.policy_sha256,
+        reason=verdict.reason,
+        checked_peak_kw=verdict.checked_peak_kw,
+        cap_kw=verdict.cap_kw,
+        updates_counted=len(evidence.counted),
+        sites_checked=len(evidence.checked),
+        alarms=only_alarms(verdict.alarms),
+        notices=only_notices(verdict.alarms),
+        named_farms=len(evidence.named),
+        median_reward=evidence.median_reward,
+        parameters=dict(zip(PARAMETERS, unpack(policy.parameters).tolist(), strict=True)) if policy else None,
+        measured_kw=[
+            None if math.isnan(kw) else round(kw, 1) for kw in unpack(evidence.measured_kw).tolist()
+        ],
+        hour_caps_kw=_caps_kw(evidence)[slots].tolist(),
+    )

@@ -1,0 +1,162 @@
+"""The process that serves the operator's API and page. It is apart from the workers, so it slows no round."""
+
+import asyncio
+import contextlib
+import logging
+from functools import partial
+from pathlib import Path
+
+import msgspec
+from aiohttp import hdrs, web
+from aiohttp.http import HttpProcessingError
+
+from lowmere.admin.api import (
+    backup,
+    caps,
+    clock,
+    confirmation,
+    dashboard,
+    enrolment,
+    farms,
+    meter_readings,
+    meters,
+    operators,
+    overrides,
+    replicas,
+    rounds,
+    status,
+    tariff,
+)
+from lowmere.admin.api.connections import ConnectionLimiter
+from lowmere.admin.api.login import Logins, bearer_token
+from lowmere.admin.api.openapi import describe
+from lowmere.admin.api.routes import Call, Conflict, Failure, NoOwner, NotFound, Route
+from lowmere.admin.monitoring.monitor import Monitor
+from lowmere.clock import Clock
+from lowmere.coordinator.config import ReplicaConfig
+from lowmere.coordinator.heartbeat import WrongClock, check_clock
+from lowmere.errors import UserError
+from lowmere.etcd.member_list import current_peers
+from lowmere.store.client import Client, StoreUnavailable
+
+log = logging.getLogger(__name__)
+
+ROUTES = [
+    *backup.routes,
+    *caps.routes,
+    *clock.routes,
+    *confirmation.routes,
+    *enrolment.routes,
+    *farms.routes,
+    *meters.routes,
+    *meter_readings.routes,
+    *operators.routes,
+    *overrides.routes,
+    *replicas.routes,
+    *rounds.routes,
+    *status.routes,
+    *tariff.routes,
+    *dashboard.routes,
+]
+MAX_BODY_BYTES = 16 * 2**20
+MAX_STRANGERS_BODY_BYTES = 64 * 2**10
+MAX_HEADERS = 64
+STORE_DEADLINE_S = 2.0
+REFRESH_S = 5.0
+STATUS_CODES: dict[type, int] = {NotFound: 404, Conflict: 409, WrongClock: 421, NoOwner: 503}
+
+
+class Api:
+    """Make it inside a running loop."""
+
+    def __init__(self, config: ReplicaConfig, clock: Clock) -> None:
+        self._config, self._clock = config, clock
+        self._client = Client(config.member.local_client_url, config.member.tls.client(), STORE_DEADLINE_S)
+        self._logins = Logins(self._client, Path(config.member.data_dir) / "operators")
+        self._connections = ConnectionLimiter()
+        self._forwarder = meter_readings.Forwarder(config, self._client, clock)
+
+    async def run(self) -> None:
+        api, app = self._config.api, web.Application(client_max_size=MAX_STRANGERS_BODY_BYTES)
+        for route in ROUTES:
+            app.router.add_route(route.method, route.path, partial(self._handle, route))
+        app.router.add_get("/api/v1/openapi.json", _description)
+        app[status.MONITOR] = monitor = Monitor(self._config, self._clock)
+        log.addFilter(_is_our_fault)
+        app.on_response_prepare.append(self._close_if_anonymous)
+        runner = web.AppRunner(
+            app,
+            logger=log,
+            access_log=None,
+            keepalive_timeout=30,
+            shutdown_timeout=1,
+            max_headers=MAX_HEADERS,
+            auto_decompress=False,  # or a few bytes received could be many in memory
+        )
+        await runner.setup()
+        assert runner.server
+        try:
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(
+                    self._connections.serve(api.listen_host, api.port, api.tls(), runner.server)
+                )
+                tasks.create_task(self._forwarder.run())
+                while True:
+                    with contextlib.suppress(StoreUnavailable):
+                        await self._logins.refresh()
+                    await asyncio.sleep(REFRESH_S)
+        finally:
+            await runner.cleanup()
+            await monitor.close()
+            await self._client.close()
+
+    async def _close_if_anonymous(self, request: web.Request, response: web.StreamResponse) -> None:
+        """Allow one request without a login, or answers that are never read would pile up."""
+        if self._connections.is_anonymous(request.protocol):
+            response.force_close()
+            response.headers[hdrs.CONNECTION] = "close"
+
+    async def _who(self, route: Route, request: web.Request) -> str:
+        if route.role == "meter":
+            return await self._forwarder.log_in(request)
+        return await self._logins.name(request, route.role) if route.role else ""
+
+    async def _handle(self, route: Route, request: web.Request) -> web.StreamResponse:
+        try:
+            who = await self._who(route, request)
+            if who:  # A cookie is counted apart, so that a copy of one can't close its token's connections.
+                self._connections.log_in(request.protocol, (who, bool(bearer_token(request))))
+            if route.needs_a_sound_clock:
+                await check_clock(self._client, len(current_peers(self._config.member)))
+                await clock.check_clock_against_rounds(self._client, self._clock.now_s())
+            if route.role == "operator":
+                request = request.clone(client_max_size=MAX_BODY_BYTES)
+            answer = await route.answer(Call(who, self._client, self._config, self._clock, request))
+        except web.HTTPClientError as error:
+            return _json(Failure(error.text or error.reason), error.status)
+        except (web.RequestPayloadError, HttpProcessingError, ConnectionResetError):
+            return _json(Failure("the request's body can't be read"), 400)
+        except UserError as error:
+            return _json(Failure(str(error)), STATUS_CODES.get(type(error), 400))
+        except StoreUnavailable as error:
+            return _json(Failure(f"this replica has no quorum: {error}"), 503)
+        return answer if isinstance(answer, web.StreamResponse) else _json(answer)
+
+
+def _is_our_fault(record: logging.LogRecord) -> bool:
+    """aiohttp logs a traceback for each request that it can't parse, so a stranger could fill the disk."""
+    error = record.exc_info[1] if record.exc_info else None
+    return not isinstance(error, HttpProcessingError | web.RequestPayloadError)
+
+
+async def _description(request: web.Request) -> web.Response:
+    return _json(describe(ROUTES))
+
+
+def _json(answer: object, status: int = 200) -> web.Response:
+    return web.Response(
+        body=msgspec.json.encode(answer),
+        status=status,
+        content_type="application/json",
+        headers={"Cache-Control": "no-store", "X-Content-Type-Options": "nosniff"},
+    )

@@ -1,0 +1,64 @@
+"""How the cluster is: for people, for Prometheus, and for whatever restarts replicas or routes to them."""
+
+from aiohttp import web
+
+from lowmere.admin.api.routes import Call, NotFound, Routes
+from lowmere.admin.monitoring.health import FeederDetail, Health
+from lowmere.admin.monitoring.metrics import CONTENT_TYPE, exposition
+from lowmere.admin.monitoring.monitor import Monitor
+from lowmere.store.client import StoreUnavailable
+
+routes = Routes()
+MONITOR = web.AppKey("monitor", Monitor)
+
+
+@routes.get("/api/v1/status", role="viewer")
+async def get_status(call: Call, need_quorum: bool = False) -> Health:
+    """Whether rounds are running, what needs attention, and a line for each replica and feeder.
+
+    It is up to a second old. Without a quorum it tells of the replicas alone, or with `need_quorum` it
+    answers 503, so that another replica can be tried.
+    """
+    health = await call.request.app[MONITOR].health()
+    if need_quorum and not health.quorum:
+        raise StoreUnavailable("no replica that it can reach has one")
+    return health
+
+
+@routes.get("/api/v1/feeders/{feeder_id}", role="viewer")
+async def get_feeder(call: Call, feeder_id: str) -> FeederDetail:
+    """A feeder's round in progress, and which farms are late, silent or in fallback."""
+    for feeder in (await get_status(call, need_quorum=True)).feeders:
+        if feeder.feeder_id == feeder_id:
+            return await call.request.app[MONITOR].detail(feeder)
+    raise NotFound(f"there is no feeder {feeder_id}")
+
+
+@routes.get("/metrics", role="viewer")
+async def get_metrics(call: Call) -> web.Response:
+    """The status, in Prometheus's text format."""
+    return web.Response(body=exposition(await get_status(call)), headers={"Content-Type": CONTENT_TYPE})
+
+
+@routes.get("/healthz", role=None)
+async def is_healthy(call: Call) -> web.Response:
+    """200 if this replica is in working order, whatever has become of the others. Otherwise 503."""
+    status = await call.request.app[MONITOR].own_status()
+    if status is None:
+        return _probe("the supervisor does not answer")
+    return _probe("etcd keeps failing" if status.is_failing else None)
+
+
+@routes.get("/readyz", role=None)
+async def is_ready(call: Call) -> web.Response:
+    """200 if this replica has caught up, votes in a quorum and can own feeders. Otherwise 503."""
+    health = await get_status(call)
+    me = next((each for each in health.replicas if each.name == health.answered_by), None)
+    if not me or me.state != "voting" or not health.quorum:
+        return _probe("not voting in a quorum")
+    return _probe(None if me.workers else "no worker is fit to own a feeder")
+
+
+def _probe(fault: str | None) -> web.Response:
+    """Anyone may ask, so it names nothing."""
+    return web.Response(status=503 if fault else 200, text=f"{fault or 'ok'}\n")

@@ -1,0 +1,371 @@
+"""Reads the cluster's health. It does nothing until it is asked, and reads large records only once."""
+
+import asyncio
+import contextlib
+import math
+import time
+from collections import Counter
+from collections.abc import Sequence
+from typing import NamedTuple, TypeVar
+
+from msgspec.structs import replace
+
+from lowmere.admin.monitoring.health import (
+    NO_QUORUM,
+    FeederDetail,
+    FeederHealth,
+    Health,
+    LastRound,
+    OrdersInForce,
+    ReplicaHealth,
+    clock_problem,
+    find_alarms,
+    is_other_software,
+    with_alarms,
+)
+from lowmere.admin.monitoring.liveness import Onlooker
+from lowmere.admin.monitoring.signatures import LOOK_S, VOTE_S, VoteWatch
+from lowmere.alarms import only_alarms, only_notices
+from lowmere.clock import INTERVAL_S, MAX_SKEW_S, Clock
+from lowmere.coordinator.config import ReplicaConfig
+from lowmere.coordinator.heartbeat import timings_for
+from lowmere.coordinator.placement import Seat
+from lowmere.coordinator.status_records.farm_reports import ReportCounts, read_reports
+from lowmere.coordinator.status_records.live_draw import DrawRecord, LiveDraw, interval_means, live_draw
+from lowmere.coordinator.status_records.progress import Progress, Roll
+from lowmere.etcd.member_list import current_peers
+from lowmere.etcd.status import Link, Status
+from lowmere.grid.arrays import unpack
+from lowmere.grid.feeder import Feeder
+from lowmere.grid.site import DAY
+from lowmere.protocol.codec import decode
+from lowmere.protocol.farm.machine import CONTACT_ROUNDS
+from lowmere.protocol.overrides import Orders
+from lowmere.protocol.records import Head
+from lowmere.protocol.settings import Prices, Settings, TemporaryCap, cap_in_force_kw
+from lowmere.store import layout
+from lowmere.store.client import Client, Get, Item, RevisionIs, StoreUnavailable, revision_of, under, value_of
+from lowmere.store.feeder_log import Tip, count_evidence, last_outcome, read_evidence, read_newest_evidence
+from lowmere.store.recovery_marker import Gap, gap_in
+from lowmere.store.votes import has_a_majority, votes_in
+
+T = TypeVar("T")
+
+DEADLINE_S = 3.0
+FRESH_S = 1.0  # for how long one look serves everyone who asks
+MOST_NAMED = 20
+
+
+class _Ending(NamedTuple):
+    """What is kept of a feeder's last evidence."""
+
+    last: LastRound
+    decided_s: float
+    version: int
+    refusals: int
+    was_metered: bool
+
+
+class _Caps(NamedTuple):
+    """What the operator has set for one feeder."""
+
+    roster_revision: int = 0
+    nominal_kw: float = 0.0
+    temporary: tuple[TemporaryCap, ...] = ()
+
+
+class Monitor:
+    """Make it inside a running loop. It asks every replica, so its own need not be running."""
+
+    def __init__(self, config: ReplicaConfig, clock: Clock) -> None:
+        self._member, self._clock = config.member, clock
+        self._link = Link.of(self._member, self._member.deadline_s)
+        self._clients: dict[str, Client] = {}
+        self._stack = contextlib.AsyncExitStack()
+        self._stack.push_async_exit(self._link)
+        self._onlooker, self._votes = Onlooker(), VoteWatch()
+        self._kept, self._cluster_key = config.kept_list(), bytes.fromhex(config.cluster_key)
+        self._lock = asyncio.Lock()
+        self._health: Health | None = None
+        self._looked_s = self._patient_until_s = -math.inf
+        self._source = self._member.local_client_url  # the member that last answered
+        self._endings: dict[str, _Ending] = {}
+        self._draws: dict[str, DrawRecord] = {}
+        self._caps: dict[str, _Caps] = {}
+        self._caps_notice = -1  # the operator's last change when they were read
+        self._tariff: tuple[tuple[int, int], float | None] | None = None
+
+    async def close(self) -> None:
+        await self._stack.aclose()
+
+    async def health(self) -> Health:
+        async with self._lock:
+            if not self._health or time.monotonic() > self._looked_s + FRESH_S:
+                self._health, self._looked_s = await self._look(), time.monotonic()
+            return self._health
+
+    async def own_status(self) -> Status | None:
+        member = self._member
+        return (await self._link.survey([member.me], member.cluster_id)).get(member.name)
+
+    async def detail(self, feeder: FeederHealth) -> FeederDetail:
+        client, keys = self._client(self._source), layout.FeederKeys(feeder.feeder_id)
+        (stored,), rolls = await client.read(Get(layout.SETTINGS), Get(keys.roll))
+        settings = decode(stored.value, Settings)
+        roll = value_of(rolls, Roll, Roll(feeder.last.round if feeder.last else 0))
+        acknowledged = roll.behind
+        if self._means_fallback(settings, roll.round):
+            (rosters,) = await client.read(Get(keys.roster))
+            sites = [site for each in rosters for site in decode(each.value, Feeder).sites]
+            acknowledged = {site.site_id: roll.round for site in sites}
+        fallen = sorted(each for each, round in acknowledged.items() if self._means_fallback(settings, round))
+        feeder = replace(feeder, late=len(roll.late), silent=len(roll.silent), in_fallback=len(fallen))
+        reports = sorted((await read_reports(client, feeder.feeder_id)).items())
+        replicas = self._health.replicas if self._health else ()
+        faults = {each: report.faults for each, report in reports if report.faults}
+        software = {each: r.software for each, r in reports if is_other_software(r.software, replicas)}
+        record = self._draws.get(feeder.feeder_id) if feeder.live else None
+        measured = interval_means(record, self._clock.now_s(), ended=False) if record else ()
+        return FeederDetail(feeder, roll.late, roll.silent, tuple(fallen), faults, software, tuple(measured))
+
+    async def _look(self) -> Health:
+        member = self._member
+        peers = current_peers(member)
+        statuses = await self._link.survey(peers, member.cluster_id)
+        replicas = tuple(_replica(peer.name, statuses.get(peer.name)) for peer in peers)
+        voters = {each.name for each in replicas if each.state == "voting"} or {member.name}
+        urls = [member.local_client_url] if member.name in voters else []
+        for url in urls + [peer.client_url for peer in peers if peer.name in voters - {member.name}]:
+            with contextlib.suppress(StoreUnavailable):
+                health, self._source = await self._with_quorum(self._client(url), replicas), url
+                return health
+        return with_alarms(Health(False, False, member.name, self._clock.now_s(), replicas), [NO_QUORUM])
+
+    async def _with_quorum(self, client: Client, replicas: Sequence[ReplicaHealth]) -> Health:
+        settings, sizes, gap, notice = await _read_settings(client)
+        await self._read_caps(client, sizes, notice)
+        live = await self._onlooker.live(client, timings_for(settings, sizes).beat_s)
+        listed, up = self._kept.refresh(), {each.name for each in replicas if each.state == "voting"}
+        self._patient_until_s = time.monotonic() + VOTE_S  # for signatures, of all feeders together
+        missing = [each for each in await self._votes.missing(client, listed, up) if each.feeder_id in sizes]
+        replicas = tuple(
+            replace(
+                each,
+                workers=sum(seat.replica == each.name for seat in live),
+                is_signing=each.name in up and all(vote.replica != each.name for vote in missing),
+            )
+            for each in replicas
+        )
+        unvoted, spare = Counter(each.feeder_id for each in missing), len(listed.replicas) - listed.majority
+        feeders = tuple(
+            replace(each, lacks_signers=unvoted[each.feeder_id] > spare and not _is_signed(each))
+            for each in await self._feeders(client, settings, sizes, live, replicas, gap)
+        )
+        now_s = self._clock.now_s()
+        health = Health(
+            running=not gap.is_restoring and all(each.is_running for each in feeders),
+            quorum=True,
+            answered_by=self._member.name,
+            now_s=now_s,
+            replicas=replicas,
+            feeders=feeders,
+            round=settings.round_at(now_s),
+            round_s=settings.round_s,
+            is_charging_held=listed.holds_charging,
+            tariff_until_s=await self._tariff_until_s(client, int(now_s // INTERVAL_S), notice),
+        )
+        return with_alarms(health, find_alarms(health, gap))
+
+    async def _feeders(
+        self,
+        client: Client,
+        settings: Settings,
+        sizes: dict[str, int],
+        live: frozenset[Seat],
+        replicas: Sequence[ReplicaHealth],
+        gap: Gap,
+    ) -> tuple[FeederHealth, ...]:
+        prefixes = layout.OWNERS, layout.TIPS, layout.ORDERS, layout.PROGRESS, layout.REPORT_COUNTS
+        items = await client.read(*map(under, (*prefixes, layout.LIVE)))
+        owners, tips = _by_feeder(items[0], Seat), _by_feeder(items[1], Tip)
+        orders, progresses = _by_feeder(items[2], Orders), _by_feeder(items[3], Progress)
+        report_counts, self._draws = _by_feeder(items[4], ReportCounts), _by_feeder(items[5], DrawRecord)
+        fences = {layout.feeder_of(item.key): item.revision for item in items[0]}
+        timings, feeders, now_s = settings.timings, [], self._clock.now_s()
+        longest_s = 2 * settings.round_s + timings.upload_window_s + timings.check_window_s
+        for feeder_id, farms in sorted(sizes.items()):
+            seat, tip = owners.get(feeder_id), tips.get(feeder_id, Tip())
+            ending = await self._ending(client, feeder_id, tip.decided_round)
+            last = replace(ending.last, age_s=time.time() - ending.decided_s) if ending else None
+            version = ending.version if ending else 0
+            progress = progresses.get(feeder_id, Progress(None, 0, 0, {last.round if last else 0: farms}))
+            fallen = [n for each, n in progress.acknowledged.items() if self._means_fallback(settings, each)]
+            reports = report_counts.get(feeder_id, ReportCounts())
+            others = [n for each, n in reports.software.items() if is_other_software(each, replicas)]
+            problem = clock_problem(settings, now_s, tip.round, version, gap, progress.clock_doubt)
+            _, nominal_kw, caps = self._caps[feeder_id]
+            feeders.append(
+                FeederHealth(
+                    feeder_id=feeder_id,
+                    farms=farms,
+                    owner=f"{seat.replica}/{seat.index}" if seat and seat in live else None,
+                    version=version,
+                    refusals=ending.refusals if ending else 0,
+                    overdue=last is not None and not -MAX_SKEW_S < last.age_s <= longest_s,
+                    late=progress.late,
+                    silent=progress.silent,
+                    in_fallback=sum(fallen),
+                    orders=_in_force(orders.get(feeder_id, Orders()), version, tip.decided_round),
+                    last=last,
+                    progress=progress.round,
+                    reports=reports,
+                    other_software=sum(others),
+                    clock_problem=problem,
+                    cap_kw=cap_in_force_kw(int(now_s // INTERVAL_S), nominal_kw, caps),
+                    nominal_cap_kw=nominal_kw,
+                    awaits_farms=not version and not (last and last.checked),
+                )
+            )
+        # Last, since reading evidence takes time, in which these records grow old.
+        live_owners = {each: (seat, fences[each]) for each, seat in owners.items() if seat in live}
+        return tuple(
+            replace(each, live=self._live(each.feeder_id, live_owners.get(each.feeder_id)))
+            for each in feeders
+        )
+
+    async def _read_caps(self, client: Client, sizes: dict[str, int], notice: int) -> None:
+        """Only after a change, and a roster only if it is the one that has changed."""
+        if notice == self._caps_notice and sizes.keys() <= self._caps.keys():
+            return
+        (items,) = await client.read(under(layout.CAPS))
+        temporary = _by_feeder(items, tuple[TemporaryCap, ...])
+        for feeder_id in sizes:
+            key, known = layout.FeederKeys(feeder_id).roster, self._caps.get(feeder_id, _Caps())
+            found = await client.txn([RevisionIs(key, known.roster_revision)], (), [Get(key)])
+            for roster in () if found.succeeded else found.items[0]:
+                known = _Caps(roster.revision, decode(roster.value, Feeder).cap_kw)
+            self._caps[feeder_id] = known._replace(temporary=temporary.get(feeder_id, ()))
+        self._caps_notice = notice
+
+    def _live(self, feeder_id: str, owner: tuple[Seat, int] | None) -> LiveDraw | None:
+        """None for a feeder with no meter. A record that outlived its meter counts until a round says so."""
+        record, ending = self._draws.get(feeder_id), self._endings.get(feeder_id)
+        if not record or (ending and not ending.was_metered and ending.last.round > record.round):
+            return None
+        age_s = self._onlooker.wall_s(owner[0]) - record.wall_s if owner else math.inf
+        return live_draw(record, owner[1] if owner else None, age_s, self._clock.now_s())
+
+    async def _ending(self, client: Client, feeder_id: str, round: int) -> _Ending | None:
+        known = self._endings.get(feeder_id)
+        if known and known.last.round == round and known.last.is_signed:
+            return known
+        keys = layout.FeederKeys(feeder_id)
+        heads, is_signed = await self._signed_head(client, keys, may_wait=not known or known.last.is_signed)
+        if not heads:
+            return None
+        outcome = last_outcome(heads[0].value)
+        found = await read_evidence(client, feeder_id, outcome.round, limit=1)
+        if not (found := found or await read_newest_evidence(client, feeder_id, limit=1)):  # if withdrawn
+            return None
+        evidence, verdict = found[0], found[0].verdict
+        last = LastRound(
+            round=evidence.round,
+            start_s=evidence.start_s,
+            age_s=0.0,
+            published=evidence.version is not None and is_signed,
+            reason=verdict.reason,
+            counted=len(evidence.counted),
+            checked=len(evidence.checked),
+            checked_peak_kw=verdict.checked_peak_kw,
+            cap_kw=verdict.cap_kw,
+            alarms=only_alarms(verdict.alarms),
+            notices=only_notices(verdict.alarms),
+            named=dict(list(evidence.named.items())[:MOST_NAMED]),
+            named_farms=len(evidence.named),
+            attempts=evidence.attempts,
+            turnaround_s=evidence.decided_s - evidence.uploads_due_s,
+            is_signed=is_signed,
+        )
+        version = (evidence.version or outcome.version) if is_signed else evidence.base_version
+        refusals = 0 if evidence.version else await count_evidence(client, feeder_id, version + 1, last.round)
+        self._endings[feeder_id] = _Ending(
+            last, evidence.decided_s, version, refusals, bool(evidence.measured_kw)
+        )
+        return self._endings[feeder_id]
+
+    async def _signed_head(
+        self, client: Client, keys: layout.FeederKeys, *, may_wait: bool
+    ) -> tuple[list[Item], bool]:
+        """A feeder's head, and whether a majority has signed it. It may have been stored just now."""
+        while True:
+            heads, votes = await client.read(Get(keys.head), under(keys.votes))
+            head = value_of(heads, Head, None)
+            if not head or head.withdrawn_from or has_a_majority(votes_in(votes), head, self._cluster_key):
+                return heads, True
+            if not may_wait or time.monotonic() >= self._patient_until_s:
+                return heads, False
+            await asyncio.sleep(LOOK_S)
+
+    async def _tariff_until_s(self, client: Client, interval: int, notice: int) -> float | None:
+        if not self._tariff or self._tariff[0] != (interval, notice):
+            (days,) = await client.read(Get(layout.tariff(interval // DAY), layout.tariff(layout.LAST)))
+            end = _first_unpriced(interval, [decode(day.value, Prices) for day in days])
+            self._tariff = (interval, notice), end * INTERVAL_S if end > interval else None
+        return self._tariff[1]
+
+    def _means_fallback(self, settings: Settings, acknowledged_round: int) -> bool:
+        silent_s = self._clock.now_s() - settings.start_of(acknowledged_round)
+        return not acknowledged_round or not -MAX_SKEW_S < silent_s < CONTACT_ROUNDS * settings.round_s
+
+    def _client(self, url: str) -> Client:
+        if url not in self._clients:
+            self._clients[url] = Client(url, self._member.tls.client(), DEADLINE_S)
+            self._stack.push_async_callback(self._clients[url].close)
+        return self._clients[url]
+
+
+async def _read_settings(client: Client) -> tuple[Settings, dict[str, int], Gap, int]:
+    """And each feeder's size, the gap, and the revision of the operator's last change."""
+    keys = layout.SETTINGS, layout.FEEDERS, layout.GAP, layout.NOTICE
+    settings, sizes, gap, notice = await client.read(*map(Get, keys))
+    if not settings:
+        raise StoreUnavailable("the cluster is still being founded")
+    revision = revision_of(notice)
+    return decode(settings[0].value, Settings), decode(sizes[0].value, dict[str, int]), gap_in(gap), revision
+
+
+def _is_signed(feeder: FeederHealth) -> bool:
+    return feeder.last is not None and feeder.last.is_signed
+
+
+def _by_feeder(items: Sequence[Item], kind: type[T]) -> dict[str, T]:
+    return {layout.feeder_of(item.key): decode(item.value, kind) for item in items}
+
+
+def _replica(name: str, status: Status | None) -> ReplicaHealth:
+    if status is None:
+        return ReplicaHealth(
+            name, "silent", "No answer. Start `lowmere replica` there, or check the network."
+        )
+    return ReplicaHealth(
+        name,
+        status.state,
+        status.sentence,
+        is_leader=status.is_leader,
+        software=status.software,
+        size_bytes=status.size_bytes,
+        expires_s=status.expires_s or None,
+    )
+
+
+def _in_force(orders: Orders, version: int, decided_round: int) -> OrdersInForce:
+    back = orders.going_back(version)
+    until_round = orders.share_through + 1 if orders.share_through >= max(decided_round, 1) else None
+    return OrdersInForce(orders.paused, orders.to_share, back.version if back else None, until_round)
+
+
+def _first_unpriced(interval: int, days: Sequence[Prices]) -> int:
+    for day in days:
+        for number, price in enumerate(unpack(day.import_price).tolist(), day.first):
+            interval += number == interval and math.isfinite(price)
+    return interval

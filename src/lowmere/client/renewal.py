@@ -1,0 +1,81 @@
+"""Checking and installing a client's renewed certificate."""
+
+import logging
+import ssl
+from datetime import UTC, datetime
+from pathlib import Path
+
+from cryptography import x509
+from cryptography.exceptions import InvalidSignature, UnsupportedAlgorithm
+from cryptography.hazmat.primitives.asymmetric.types import CertificatePublicKeyTypes
+from cryptography.hazmat.primitives.hashes import SHA256
+from cryptography.hazmat.primitives.serialization import Encoding
+
+from lowmere.files import write_atomically
+from lowmere.pki.authority import CERTIFICATE_LIFE, certificate_pem, new_key
+from lowmere.pki.tls import TlsFiles
+from lowmere.protocol.codec import Malformed
+
+log = logging.getLogger(__name__)
+
+LOOK_S = 3600.0
+
+
+def is_due_for_renewal(files: TlsFiles) -> bool:
+    """True from half the certificate's life on, which leaves a year for things to go wrong."""
+    return _held(files).not_valid_after_utc - datetime.now(UTC) < CERTIFICATE_LIFE / 2
+
+
+def install_renewal(files: TlsFiles, answer: bytes, tls: ssl.SSLContext) -> None:
+    """Put a renewed certificate on the disk and in `tls`. Raises Malformed if it won't serve."""
+    write_atomically(Path(files.certificate), checked_certificate(files, answer, _held(files).public_key()))
+    tls.load_cert_chain(files.certificate, files.key)
+    log.info("the certificate is renewed until %s", _held(files).not_valid_after_utc.date())
+
+
+def checked_certificate(files: TlsFiles, answer: bytes, key: CertificatePublicKeyTypes) -> bytes:
+    """The certificate for `key` in a worker's answer, as PEM. Raises Malformed if it won't serve.
+
+    The worker may be hostile, and a certificate that the others refuse would lock us out. So it must be
+    from the same authority as the one that we hold, and differ from it only in key, number and dates.
+    """
+    held, now = _held(files), datetime.now(UTC)
+    try:
+        new, authority = x509.load_pem_x509_certificates(answer)
+        new.verify_directly_issued_by(authority)
+        ours = held.extensions.get_extension_for_class(x509.AuthorityKeyIdentifier).value
+        is_ours = (
+            x509.SubjectKeyIdentifier.from_public_key(authority.public_key()).digest == ours.key_identifier
+        )
+        is_like = _is_like(new, held, key)
+    except (ValueError, TypeError, InvalidSignature, UnsupportedAlgorithm, x509.InvalidVersion) as error:
+        raise Malformed(
+            f"the answer is not a certificate and the authority that signed it: {error}"
+        ) from None
+    if not is_ours:
+        raise Malformed("the new certificate is not from the authority that signed ours")
+    if not is_like:
+        raise Malformed("the new certificate is not for our key, name and uses")
+    start, end = new.not_valid_before_utc, new.not_valid_after_utc
+    if not start < now or abs(end - now - CERTIFICATE_LIFE) > CERTIFICATE_LIFE / 4:
+        raise Malformed(
+            f"the new certificate is valid from {start.date()} to {end.date()}, "
+            f"but must be from now for about {CERTIFICATE_LIFE.days} days"
+        )
+    return certificate_pem(new)
+
+
+def _is_like(new: x509.Certificate, held: x509.Certificate, key: CertificatePublicKeyTypes) -> bool:
+    """Compares bytes, since OpenSSL refuses some encodings that this library reads."""
+    dates = new.not_valid_before_utc, new.not_valid_after_utc
+    builder = x509.CertificateBuilder(held.issuer, held.subject, key).serial_number(new.serial_number)
+    builder = builder.not_valid_before(dates[0]).not_valid_after(dates[1])
+    for extension in held.extensions:
+        builder = builder.add_extension(extension.value, extension.critical)
+    expected = builder.sign(new_key(), SHA256()).tbs_certificate_bytes
+    has_whole_bytes = new.public_bytes(Encoding.DER).endswith(b"\0" + new.signature)
+    return new.tbs_certificate_bytes == expected and has_whole_bytes
+
+
+def _held(files: TlsFiles) -> x509.Certificate:
+    return x509.load_pem_x509_certificate(Path(files.certificate).read_bytes())

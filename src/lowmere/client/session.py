@@ -1,0 +1,258 @@
+"""Staying connected to whichever worker owns the feeder."""
+
+import asyncio
+import contextlib
+import logging
+import math
+import random
+import time
+from collections.abc import Sequence
+from pathlib import Path
+from typing import NoReturn, Protocol
+
+from lowmere.client.addresses import Addresses
+from lowmere.client.connection import Dial, Wire
+from lowmere.client.standby import Spare
+from lowmere.feedback.regulator import PERIOD_S
+from lowmere.protocol.codec import Malformed, NewerFormat
+from lowmere.protocol.messages import (
+    FromFarm,
+    HealthReport,
+    Hello,
+    NewOutlook,
+    Ping,
+    Redirect,
+    Rejected,
+    Signal,
+    ToFarm,
+    Welcome,
+)
+from lowmere.protocol.signal import LIFE_S
+
+log = logging.getLogger(__name__)
+
+IDLE_PING_S = 60.0  # keeps a router's mapping alive between rounds
+MAX_CONNECT_S = 120.0
+# One replica's word sets the patience. Beyond these, a farm would finish no handshake, or sleep for days.
+MIN_PATIENCE_S, MAX_PATIENCE_S = 0.01, 60.0
+# In patiences. A guess may be a paused replica. But a busy owner or standby shakes hands in turn, and
+# giving up our place there would only add to its work.
+GUESS_WAIT, TURN_WAIT = 2, 8
+GUESSES_PER_DOUBLING = 3  # that time out, after which our own line may be what is slow
+# Live signals are the owner's heartbeat, at no extra cost in traffic. One may be this late before the farm
+# pings, and the ping has twice as long: in seconds, or in patiences if that is more.
+SIGNAL_LATE_S, SIGNAL_LATE = 1.0, 0.2
+
+
+class Speaker(Protocol):
+    def hello(self, lost: str | None) -> Hello: ...
+
+    def hear(self, message: ToFarm) -> FromFarm | None: ...
+
+    def is_owed_a_message(self) -> bool: ...
+
+
+class Link:
+    def __init__(
+        self,
+        replicas: Sequence[str],
+        dial: Dial,
+        speaker: Speaker,
+        patience_s: float,
+        folder: Path | None = None,
+    ) -> None:
+        """In `folder` it keeps the addresses of replicas that it learns of."""
+        self.owner: str | None = None  # while connected
+        self.trouble = ""  # the last reason for not being so
+        self.addresses = Addresses(replicas, folder)
+        self._dial, self._speaker, self._patience_s = dial, speaker, patience_s
+        self._random = random.Random()  # Not the module's, which forked farms would share.
+        self._next: list[str] = []  # addresses to try, best first
+        self._lost: str | None = None
+        self._named: str | None = None  # by a replica, as the owner or the standby
+        self._spare: Spare | None = None
+        self._failures = self._timeouts = 0
+        self._heard_s = 0.0
+        self._signalled_s = -math.inf  # when the last live signal came, unless it was a withdrawal
+        self._report: HealthReport | None = None
+        self._report_is_due = asyncio.Event()
+        self._deadline: asyncio.Timeout | None = None  # of the connection to `owner`
+        self._has_hung_up = False  # since it last dialled
+        self._first_patience_s = patience_s
+
+    def report(self, report: HealthReport) -> None:
+        """Tell the owner of this if it is news, and tell every later owner too."""
+        if report != self._report:
+            self._report = report
+            self._report_is_due.set()
+
+    def hang_up(self) -> None:
+        """Take nothing more from the present connection, and make another."""
+        self._has_hung_up = True
+        self._drop_spare()
+        if self._deadline and not self._deadline.expired():
+            self._deadline.reschedule(0)
+
+    def forget_owner(self) -> None:
+        """Hang up, and drop what an owner has said of where to connect and how long to wait."""
+        self._next, self._named, self._lost, self._patience_s = [], None, None, self._first_patience_s
+        self.addresses.distrust()
+        self.hang_up()
+
+    async def run(self) -> None:
+        try:
+            await self._keep_dialling()
+        finally:
+            self._drop_spare()
+
+    async def _keep_dialling(self) -> NoReturn:
+        was_sent_on = False
+        while True:
+            replicas = self.addresses.all()
+            self._next = self._next or self._random.sample(replicas, len(replicas))
+            address = self._next.pop(0)
+            is_sent_on = self._has_hung_up = False
+            try:
+                is_sent_on = await self._converse(address)
+            except NewerFormat as error:
+                log.error("a message from %s is %s", address, error)
+            except (OSError, Malformed) as error:
+                self.trouble = f"{address}: {str(error) or 'no answer'}"
+                if self.owner:
+                    log.info("lost %s: %s", address, error or "silence")
+                if isinstance(error, TimeoutError) and not self._has_hung_up:
+                    self._timeouts += not self.owner
+                    self._next = [other for other in self._next if other != address]
+            finally:
+                self.owner = self._deadline = None
+            # At once after one failure, since a round may be waiting; then ever more slowly.
+            if was_sent_on or not is_sent_on:
+                self._failures += 1
+                longest_s = self._patience_s * 2.0 ** min(self._failures - 6, 1)
+                await asyncio.sleep(self._random.uniform(0, longest_s))
+            was_sent_on = is_sent_on
+
+    async def _converse(self, address: str) -> bool:
+        """Says whether we were sent on to the owner."""
+        turn_s = self._wait_s(TURN_WAIT, self._timeouts)
+        guess_s = self._wait_s(GUESS_WAIT, self._timeouts // GUESSES_PER_DOUBLING)
+        async with (
+            asyncio.timeout(turn_s if address == self._named else guess_s) as deadline,
+            self._connect(address) as wire,
+        ):
+            # An owner answers at once. Any other may keep us until it knows what has become of the owner.
+            answer_s = guess_s if address == self._lost else turn_s
+            deadline.reschedule(asyncio.get_running_loop().time() + answer_s)
+            await wire.send(self._speaker.hello(self._lost))
+            answer = await wire.receive()
+            if isinstance(answer, NewOutlook):  # A new farm gets its prices before it can take part.
+                self._speaker.hear(answer)
+                answer = await wire.receive()
+            if isinstance(answer, Redirect):
+                self._follow(answer)
+                return answer.owner is not None
+            if isinstance(answer, Rejected):
+                self.trouble = f"{address} turned us away: {answer.detail}"
+                log.error("%s", self.trouble)
+            if not isinstance(answer, Welcome) or self._has_hung_up:
+                return False
+            deadline.reschedule(None)
+            self._deadline = deadline
+            self.owner = self._lost = address
+            self._failures = self._timeouts = 0
+            self._heed(answer)
+            watch = asyncio.create_task(self._watch(wire, deadline))
+            reporting = asyncio.create_task(self._keep_reporting(wire))
+            try:
+                await self._listen(wire)
+            finally:
+                self._deadline = None
+                watch.cancel()
+                reporting.cancel()
+
+    async def _keep_reporting(self, wire: Wire) -> None:
+        with contextlib.suppress(OSError):  # The listener hears of it too.
+            while True:
+                self._report_is_due.clear()
+                if self._report:
+                    await wire.send(self._report)
+                await self._report_is_due.wait()
+
+    def _connect(self, address: str) -> contextlib.AbstractAsyncContextManager[Wire]:
+        if self._spare and self._spare.address == address:
+            spare, self._spare = self._spare, None
+            return spare.use()
+        self._drop_spare()
+        return self._dial(address)
+
+    def _drop_spare(self) -> None:
+        if self._spare:
+            self._spare.close()
+            self._spare = None
+
+    def _wait_s(self, patiences: int, doublings: int) -> float:
+        return min(patiences * self._patience_s * 2.0 ** min(doublings, 13), MAX_CONNECT_S)
+
+    def _follow(self, redirect: Redirect) -> None:
+        self._named = redirect.owner
+        if redirect.owner:
+            self._next = [redirect.owner, *(other for other in self._next if other != redirect.owner)]
+            self._lost = redirect.owner
+        else:  # Our line works and nobody is busy as the owner, so longer waits would gain nothing.
+            self._timeouts = 0
+
+    def _heed(self, welcome: Welcome) -> None:
+        self._next = [address for address in (self.owner, welcome.standby) if address]
+        self._named = welcome.standby
+        self._patience_s = min(max(welcome.patience_s, MIN_PATIENCE_S), MAX_PATIENCE_S)
+        self.addresses.learn(welcome.replicas, self._random, adds=True)
+
+    async def _listen(self, wire: Wire) -> NoReturn:
+        while True:
+            message = await wire.receive()
+            if self._has_hung_up:
+                raise ConnectionResetError("connecting again")
+            if isinstance(message, Welcome):
+                self._heed(message)
+                continue
+            reply = self._speaker.hear(message)
+            self._heard_s = time.monotonic()
+            if isinstance(message, Signal):
+                self._signalled_s = -math.inf if message.level is None else self._heard_s
+            if reply:
+                await wire.send(reply)
+
+    async def _watch(self, wire: Wire, deadline: asyncio.Timeout) -> None:
+        """A paused replica closes nothing, so ask when it is silent, and leave if it stays so."""
+        self._heard_s = time.monotonic()
+        with contextlib.suppress(OSError):
+            while True:
+                now_s = time.monotonic()
+                silence_s, answer_s = self._waits_s(now_s)
+                if now_s < (due_s := self._heard_s + silence_s):
+                    await asyncio.sleep(min(max(due_s - now_s, 0.002), self._patience_s / 4))
+                elif not await self._answers_a_ping(wire, answer_s):
+                    break
+        deadline.reschedule(0)
+
+    def _waits_s(self, now_s: float) -> tuple[float, float]:
+        """How long the owner may be silent before a ping, and how long it then has to answer."""
+        is_owed = self._speaker.is_owed_a_message()
+        silence_s, answer_s = self._patience_s if is_owed else IDLE_PING_S, self._patience_s
+        if now_s >= self._signalled_s + LIFE_S:
+            return silence_s, answer_s
+        late_s = max(SIGNAL_LATE_S, SIGNAL_LATE * self._patience_s)
+        return min(silence_s, PERIOD_S + late_s), min(answer_s, 2 * late_s)
+
+    async def _answers_a_ping(self, wire: Wire, answer_s: float) -> bool:
+        heard_s = self._heard_s
+        async with asyncio.timeout(self._patience_s):  # `wait_for` can swallow our cancellation.
+            await wire.send(Ping(time.time()))
+        for _ in range(4):
+            await asyncio.sleep(answer_s / 4)
+            if self._heard_s != heard_s:
+                self._drop_spare()
+                return True
+            if self._named and not self._spare:
+                self._spare = Spare(self._dial, self._named)
+        return False

@@ -1,0 +1,118 @@
+"""How a battery answers its setpoints: after what delay, and whether at all. Pure: times and kW go in."""
+
+import math
+from collections import deque
+
+import numpy as np
+
+from lowmere.grid.feeder import MAX_RESPONSE_S, RESPONSE_STEP_S
+from lowmere.grid.samples import DeviceSample
+from lowmere.grid.site import Site
+
+DELAYS_S = range(RESPONSE_STEP_S, int(MAX_RESPONSE_S) + 1, RESPONSE_STEP_S)
+# Parts of the battery's kW: a move that is more than noise, and a difference from the setpoint that matters.
+LEAST_MOVE, TOLERANCE = 0.02, 0.05
+LEAST_KW = 0.5  # for either
+FADE = 0.9  # of earlier evidence, at each move
+DERATED = 0.5  # of a setpoint: a cold or hot battery may give no more
+NEAR_AN_END = 0.1  # of its kWh: a battery may refuse to charge this near full, or discharge this near empty
+IGNORED_AFTER_S = 30.0
+
+
+class BatteryResponse:
+    """Compares a battery's measured power with the setpoints of the last minute.
+
+    Whenever the battery moves, each delay is scored by how well the setpoints of that long ago explain the
+    samples before and after. The best is the response time, which so includes the ramp and the figure's age.
+    """
+
+    def __init__(self) -> None:
+        self._measured_s: int | None = None
+        self._was_asked = False  # to make a move that should show
+        self._errors_kw = np.zeros(len(DELAYS_S))
+        self._setpoints: deque[tuple[float, float]] = deque()  # from when, and kW; the last is a lapse
+        self._last: tuple[float, float] | None = None  # the last sample's time and kW
+        self._astray: tuple[float, float] | None = None  # when it was last seen to come nearer, and its kW
+        self.trouble = ""  # how it ignores its setpoints, if it does
+
+    @property
+    def reported_s(self) -> int | None:
+        """The response time. 0 if the battery is not being steered, and None if it has yet to answer."""
+        return 0 if self.trouble else self._measured_s or (None if self._was_asked else 0)
+
+    @property
+    def assumed_s(self) -> float:
+        """The response time to allow for: the longest, until one has been measured."""
+        return self._measured_s or MAX_RESPONSE_S
+
+    def commanded(self, now_s: float, setpoint_kw: float, hold_s: float) -> None:
+        """The driver has taken a command."""
+        setpoints = self._setpoints
+        if setpoints and setpoints[-1][0] > now_s:
+            setpoints.pop()
+        setpoints += (now_s, setpoint_kw), (now_s + hold_s, 0.0)
+        while setpoints[1][0] < now_s - 2 * MAX_RESPONSE_S:
+            setpoints.popleft()
+
+    def sampled(self, now_s: float, sample: DeviceSample, site: Site) -> None:
+        """Take a sample whose battery figures are known."""
+        if self._last is None:  # An earlier process may have left it running.
+            self._setpoints.appendleft((-math.inf, sample.battery_kw))
+        elif abs(sample.battery_kw - self._last[1]) > (
+            move_kw := max(LEAST_MOVE * site.battery.kw, LEAST_KW)
+        ):
+            self._measure(self._last, (now_s, sample.battery_kw), move_kw)
+        self._last = now_s, sample.battery_kw
+        self._judge(now_s, sample, site)
+
+    def _measure(self, before: tuple[float, float], after: tuple[float, float], noise_kw: float) -> None:
+        errors_kw = np.array(
+            [self._error_kw(each, *before) + self._error_kw(each, *after) for each in DELAYS_S]
+        )
+        if errors_kw.min() > abs(after[1] - before[1]) / 2:
+            return  # It moved of its own accord, as when it is full.
+        self._errors_kw = FADE * self._errors_kw + errors_kw
+        is_likely = self._errors_kw <= 1.25 * self._errors_kw.min() + noise_kw
+        likely_s = [each for each, is_so in zip(DELAYS_S, is_likely, strict=True) if is_so]
+        if self._measured_s not in likely_s and len(likely_s) < len(DELAYS_S):
+            self._measured_s = likely_s[-1]
+
+    def _error_kw(self, delay_s: float, now_s: float, battery_kw: float) -> float:
+        """How far a sample is from what a delay of up to RESPONSE_STEP_S under `delay_s` would give."""
+        least_kw, most_kw = self._range_kw(now_s - delay_s, now_s - delay_s + RESPONSE_STEP_S)
+        return max(least_kw - battery_kw, battery_kw - most_kw, 0.0)
+
+    def _range_kw(self, start_s: float, end_s: float) -> tuple[float, float]:
+        """The lowest and highest setpoint in force from `start_s` until just before `end_s`."""
+        in_force = []
+        for since_s, kw in reversed(self._setpoints):
+            if since_s < end_s:
+                in_force.append(kw)
+            if since_s <= start_s:
+                break
+        return min(in_force, default=0.0), max(in_force, default=0.0)
+
+    def _judge(self, now_s: float, sample: DeviceSample, site: Site) -> None:
+        """It ignores its setpoints if none of the last minute explains its power, and it comes no nearer."""
+        battery, battery_kw = site.battery, sample.battery_kw
+        tolerance_kw, end_kwh = max(TOLERANCE * battery.kw, LEAST_KW), NEAR_AN_END * battery.kwh
+        least_kw, most_kw = self._range_kw(now_s - MAX_RESPONSE_S - RESPONSE_STEP_S, now_s)
+        is_full = sample.stored_kwh > battery.kwh - end_kwh
+        is_empty = sample.stored_kwh < site.backup_kwh + end_kwh
+        self._was_asked |= (most_kw > tolerance_kw and not is_full) or (
+            least_kw < -tolerance_kw and not is_empty
+        )
+        lowest_kw = min(least_kw, 0.0 if is_full else DERATED * least_kw) - tolerance_kw
+        highest_kw = max(most_kw, 0.0 if is_empty else DERATED * most_kw) + tolerance_kw
+        if lowest_kw <= battery_kw <= highest_kw:
+            self._astray, self.trouble = None, ""
+            return
+        direction = 1 if battery_kw < lowest_kw else -1
+        if not self._astray or direction * (battery_kw - self._astray[1]) > tolerance_kw:
+            self._astray = now_s, battery_kw
+        self.trouble = ""
+        if now_s - self._astray[0] >= IGNORED_AFTER_S:
+            self.trouble = (
+                f"the battery ignores its commands: it runs at {battery_kw:z.1f} kW, and was told "
+                f"{least_kw:z.1f} to {most_kw:z.1f} kW in the last minute (charging is positive)"
+            )

@@ -1,0 +1,186 @@
+"""An owner's use of the register: who may connect, rotated keys, and telling farms of changed figures."""
+
+import asyncio
+from collections import Counter
+from collections.abc import Mapping
+from functools import partial
+from typing import NoReturn
+
+from msgspec.structs import replace
+
+from lowmere.coordinator.gateway import Connection, frame
+from lowmere.protocol.key_changes import leads_to
+from lowmere.protocol.messages import Hello, Listing, Noted, Rotate
+from lowmere.secagg.mask_keys import Card
+from lowmere.store.audit import change
+from lowmere.store.client import Client
+from lowmere.store.credentials import Enrolment, Register, read_register
+from lowmere.store.feeder_log import persist
+
+MAX_ROTATIONS = 3  # by one farm in one round, since each is a write and a record that is kept for ever
+MAX_NAMED = 20  # farms in that record
+
+
+def refusal(register: Register | None, connection: Connection, card: Card | None = None) -> str | None:
+    """Why this certificate may not speak for its farm."""
+    if not register or connection.site_id not in register.sites:
+        return "not on the roster of its feeder"
+    if reason := key_refusal(register, connection.site_id, connection.fingerprint):
+        return reason
+    enrolment = register.of(connection.site_id)
+    if card and enrolment.mask_key and enrolment.mask_key != card.key:
+        return "this is not the card that the farm last joined with"
+    return None
+
+
+def key_refusal(register: Register, site_id: str, fingerprint: bytes) -> str | None:
+    """Why this TLS key may not speak for a farm on the roster."""
+    enrolment = register.of(site_id)
+    if enrolment.revoked:
+        return "this farm has been revoked"
+    if enrolment.key is not None and enrolment.key != fingerprint:
+        return "this is not the key that the farm last joined with or rotated to"
+    return None
+
+
+def _ask_to_rotate(register: Register, connection: Connection) -> None:
+    if (enrolment := register.of(connection.site_id)).must_rotate:
+        connection.write(frame(Rotate(enrolment.mask_key)))
+
+
+class Registrar:
+    """Call `refresh` before anything else."""
+
+    register: Register | None = None
+
+    def __init__(self, client: Client, feeder_id: str, connections: Mapping[str, Connection]) -> None:
+        self.round = 0  # the last that may rest on an older roster than ours
+        self._client, self._feeder_id, self._connections = client, feeder_id, connections
+        self._noted: set[str] = set()  # farms whose held shares can be freed
+        self._stirred = asyncio.Event()
+        self._shares_kw: dict[str, float] = {}  # what each farm goes by
+        self._may_raise = True
+        self._rotating: dict[Connection, Hello] = {}  # whose new keys wait to be stored
+        self._storing_keys = asyncio.Lock()
+        self._rotations: Counter[str] = Counter()  # in this round
+
+    def begin(self, may_raise: bool) -> None:
+        """A round begins. For a day after the store has lost changes, no farm is told of a higher share."""
+        self._rotations.clear()
+        is_news, self._may_raise = may_raise and not self._may_raise, may_raise
+        if is_news and self.register:
+            for site_id in self._connections.keys() & self.register.sites.keys():
+                self._tell(self.register, self._connections[site_id])
+
+    async def refresh(self, deadline_s: float | None = None) -> None:
+        while True:
+            before = self.register
+            read = await read_register(self._client, self._feeder_id, before, deadline_s)
+            if self.register is before:  # Otherwise another read has come back, and either may be the newer.
+                break
+        if not read or read is before:
+            return
+        self.register, self._noted = read, set()
+        changed = (
+            {each for each, site in before.sites.items() if read.sites.get(each) != site} if before else ()
+        )
+        for site_id, connection in self._connections.items():
+            if refusal(read, connection):
+                connection.close()
+                continue
+            if site_id in changed or read.of(site_id).held_kw:
+                self._tell(read, connection)
+            _ask_to_rotate(read, connection)
+
+    async def catch_up(self, connection: Connection, hello: Hello) -> None:
+        """If the farm and we differ, it may be we who are behind. It must never be told an older share.
+
+        If it is the farm that is ahead, with rotated keys, those are stored.
+        """
+        register = self.register
+        if not register or refusal(register, connection) or hello.site != register.sites[connection.site_id]:
+            await self.refresh()
+        if self._rotated(connection, hello):
+            self._rotating[connection] = hello
+            try:
+                async with self._storing_keys:
+                    while connection in self._rotating:
+                        await self._store_rotations()
+            finally:
+                self._rotating.pop(connection, None)
+
+    def _rotated(self, connection: Connection, hello: Hello) -> Enrolment | None:
+        """The farm's enrolment with the keys that it shows, if they are new and follow from its own."""
+        register, site_id, card = self.register, connection.site_id, hello.card
+        if not register or site_id not in register.sites or self._rotations[site_id] >= MAX_ROTATIONS:
+            return None
+        enrolment = register.of(site_id)
+        if enrolment.revoked or not enrolment.key or enrolment.key == connection.fingerprint:
+            return None
+        if not leads_to(hello.key_changes, enrolment.key, connection.fingerprint, card):
+            return None
+        if not card.has_a_usable_key():
+            return None
+        return replace(enrolment, key=connection.fingerprint, mask_key=card.key, must_rotate=False)
+
+    async def _store_rotations(self) -> None:
+        """All that wait, in one write, since the register is written whole."""
+        register, waiting = self.register, dict(self._rotating)
+        assert register
+        # Keepers refuse a whole sum if one card in it has the key of another.
+        taken = {each.mask_key for each in register.enrolments.values()}
+        rotated: dict[str, Enrolment] = {}
+        for connection, hello in waiting.items():
+            if hello.card.key not in taken and (enrolment := self._rotated(connection, hello)):
+                rotated[connection.site_id] = enrolment
+                taken.add(hello.card.key)
+        if rotated:
+            who = (
+                f"farm {', '.join(sorted(rotated))}" if len(rotated) <= MAX_NAMED else f"{len(rotated)} farms"
+            )
+            writes = [register.put(rotated)]
+            is_stored = await change(self._client, who, "rotated keys", register.unchanged(), writes)
+            await self.refresh()
+            if not is_stored:
+                return
+            self._rotations.update(rotated.keys())
+        for connection in waiting:
+            self._rotating.pop(connection, None)
+
+    def greet(self, connection: Connection, hello: Hello) -> None:
+        """Before the farm is sent any outcome."""
+        register, site_id = self.register, connection.site_id
+        self._shares_kw[site_id] = hello.site.share_kw if hello.site else 0.0
+        if register and (hello.site != register.sites[site_id] or register.of(site_id).held_kw):
+            self._tell(register, connection)
+        if register:
+            _ask_to_rotate(register, connection)
+
+    def noted(self, site_id: str, noted: Noted) -> None:
+        register = self.register
+        if register and noted.edition == max(register.revisions) and register.of(site_id).held_kw:
+            self._noted.add(site_id)
+            self._stirred.set()
+
+    async def free_shares(self) -> NoReturn:
+        """If the register has changed meanwhile, nothing is freed, and `refresh` asks the farms again."""
+        while True:
+            await self._stirred.wait()
+            self._stirred.clear()
+            if self.register and self._noted:
+                await persist(partial(self._free, self.register, sorted(self._noted)))
+                await persist(self.refresh)
+
+    async def _free(self, register: Register, site_ids: list[str], wait_s: float) -> None:
+        freed = {each: replace(register.of(each), held_kw=0.0, held_until_s=0.0) for each in site_ids}
+        who = f"farm {', '.join(site_ids)}"
+        await change(
+            self._client, who, "confirmed a lower share", register.unchanged(), [register.put(freed)]
+        )
+
+    def _tell(self, register: Register, connection: Connection) -> None:
+        site = register.sites[connection.site_id]
+        if not self._may_raise:
+            site = replace(site, share_kw=min(site.share_kw, self._shares_kw[site.site_id]))
+        self._shares_kw[site.site_id] = site.share_kw
+        connection.write(frame(Listing(site, max(self.round, 0), max(register.revisions))))

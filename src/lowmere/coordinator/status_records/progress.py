@@ -1,0 +1,145 @@
+"""What only a feeder's owner knows, written down for the operator: the round so far, and who is missing.
+
+No round waits for these records or reads them. Lose them, and they are made again as the farms answer.
+"""
+
+import asyncio
+import contextlib
+import logging
+import time
+from collections import Counter
+from collections.abc import Callable, Iterable
+from typing import Literal
+
+from msgspec import Struct
+
+from lowmere.coordinator.owner import Owner
+from lowmere.coordinator.status_records.farm_reports import ReportRecorder
+from lowmere.protocol.codec import Malformed, decode, encode
+from lowmere.protocol.owner.round import RoundMachine
+from lowmere.protocol.owner.secagg_session import Attempt
+from lowmere.protocol.records import RoundLog
+from lowmere.store.client import Client, Get, Put, RevisionIs, StoreUnavailable
+from lowmere.store.layout import FeederKeys
+
+log = logging.getLogger(__name__)
+
+EVERY_S = 1.0  # between looks. Only what has changed is written.
+REST_S = 10.0  # instead, once nothing changes between rounds, which is most of the hour
+
+Step = Literal["collecting", "merging", "checking", "unmasking", "decided"]
+
+
+class RoundProgress(Struct, frozen=True):
+    round: int
+    step: Step
+    deadline_s: float | None  # of this step, on the wall clock
+    updates: int
+    draws: int
+
+
+class Roll(Struct, frozen=True):
+    """It names only the farms that are amiss."""
+
+    round: int  # the last one decided
+    behind: dict[str, int] = {}  # farms that have not acknowledged it, and the last that they did; 0: none
+    late: tuple[str, ...] = ()  # in touch, but with no update in the last round that was sealed
+    silent: tuple[str, ...] = ()  # not connected, or not heard since they let a check go by
+
+
+class Progress(Struct, frozen=True):
+    """The roll as counts, so that every feeder's can be read at once."""
+
+    round: RoundProgress | None
+    late: int
+    silent: int
+    acknowledged: dict[int, int]  # how many farms, by the last round that they acknowledged
+    clock_doubt: str = ""  # why the owner holds the rounds, if it does
+
+
+async def record_progress(client: Client, owners: Callable[[], Iterable[Owner]]) -> None:
+    """For all of a worker's feeders, one write at a time, so that it never crowds out a round's."""
+    recorders: dict[Owner, Recorder] = {}
+    while True:
+        await asyncio.sleep(EVERY_S)
+        recorders = {owner: recorders.get(owner) or Recorder(client, owner) for owner in owners()}
+        for owner, recorder in recorders.items():
+            await asyncio.sleep(0)  # Farms' messages go first.
+            try:
+                await recorder.record()
+            except StoreUnavailable:
+                pass
+            except Exception:  # Rounds matter more.
+                log.exception("can't record the progress of feeder %s", owner.feeder_id, extra=owner.fields)
+
+
+class Recorder:
+    def __init__(self, client: Client, owner: Owner) -> None:
+        self._client, self._owner, self._keys = client, owner, FeederKeys(owner.feeder_id)
+        self._inherited: dict[str, int] | None = None
+        self._written: dict[str, Struct] = {}
+        self._reports = ReportRecorder(client, owner)
+        self._rested_state: tuple[int, str] | None = None
+        self._rested_until_s = 0.0
+
+    async def record(self) -> None:
+        await self._reports.record()
+        machine = self._owner.machine
+        state = machine.round if machine else 0, self._owner.clock_doubt
+        if not machine or (state == self._rested_state and time.monotonic() < self._rested_until_s):
+            return
+        if self._inherited is None:
+            self._inherited = await self._inherit(machine)
+        roll = self._roll(machine, self._inherited | self._owner.acknowledged)
+        acknowledged = Counter(roll.behind.values())
+        acknowledged[roll.round] += len(machine.terms.site_ids) - len(roll.behind)
+        logs, attempt, _ = machine.progress()
+        round = _round_progress(logs[-1], attempt) if logs else None
+        progress = Progress(
+            round, len(roll.late), len(roll.silent), dict(acknowledged), self._owner.clock_doubt
+        )
+
+        records = {self._keys.roll: roll, self._keys.progress: progress}
+        puts = [Put(key, encode(each)) for key, each in records.items() if each != self._written.get(key)]
+        if puts:
+            self._written = {}  # A write that times out may or may not be stored.
+            await self._client.txn([RevisionIs(self._keys.owner, self._owner.fence)], puts)
+            self._written = records
+        elif machine.idle:
+            self._rested_state, self._rested_until_s = state, time.monotonic() + REST_S
+
+    async def _inherit(self, machine: RoundMachine) -> dict[str, int]:
+        """Farms that come over say what they hold. For the others, the last owner's word stands."""
+        (items,) = await self._client.read(Get(self._keys.roll))
+        roll = Roll(0)
+        with contextlib.suppress(IndexError, Malformed):
+            roll = decode(items[0].value, Roll)
+        return dict.fromkeys(machine.terms.site_ids, roll.round) | roll.behind
+
+    def _roll(self, machine: RoundMachine, acknowledged: dict[str, int]) -> Roll:
+        roster, (logs, _, decided) = machine.terms.site_ids, machine.progress()
+        sealed = [each.contributions.keys() for each in logs if each.sealed]
+        silent = roster - self._owner.in_touch()
+        return Roll(
+            decided,
+            {site_id: last for site_id in roster if (last := acknowledged.get(site_id, 0)) < decided},
+            tuple(sorted(roster - silent - sealed[-1])) if sealed else (),
+            tuple(sorted(silent)),
+        )
+
+
+def _round_progress(round_log: RoundLog, attempt: Attempt | None) -> RoundProgress:
+    step: Step
+    deadline_s, draws = None, len(round_log.summed)
+    if round_log.decided:
+        step = "decided"
+    elif not round_log.sealed:
+        step, deadline_s = "collecting", round_log.opened.deadline_s
+    elif not round_log.proposal:
+        step = "merging"
+    elif not attempt:
+        step, draws = "checking", 0
+    else:
+        step = "unmasking" if attempt.closed else "checking"
+        deadline_s, draws = attempt.ends_s, len(attempt.sites)
+    return RoundProgress(round_log.opened.round, step, deadline_s, len(round_log.contributions), draws)

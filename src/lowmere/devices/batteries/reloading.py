@@ -1,0 +1,27 @@
+"""Drivers turn a percentage into kWh, so a farm whose battery is changed on the roster needs a new one."""
+
+import contextlib
+from collections.abc import Callable
+
+from lowmere.devices.batteries import DeviceSample, Driver
+from lowmere.grid.site import Site
+from lowmere.protocol.farm.machine import FarmMachine
+
+
+class RefittingDriver:
+    def __init__(self, driver_for: Callable[[Site], Driver], machine: FarmMachine) -> None:
+        self._driver_for, self._machine = driver_for, machine
+        self._battery, self._driver = machine.site.battery, driver_for(machine.site)
+
+    async def read(self) -> DeviceSample:
+        if (site := self._machine.site).battery != self._battery:
+            with contextlib.suppress(OSError):  # The battery then stops by itself.
+                await self._driver.close()
+            self._battery, self._driver = site.battery, self._driver_for(site)
+        return await self._driver.read()
+
+    async def command(self, battery_kw: float, hold_s: float) -> None:
+        await self._driver.command(battery_kw, hold_s)
+
+    async def close(self) -> None:
+        await self._driver.close()

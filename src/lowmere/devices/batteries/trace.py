@@ -1,0 +1,69 @@
+"""A simulated battery, behind a meter that plays back a CSV file of time, demand_kw and solar_kw."""
+
+import csv
+import math
+from datetime import UTC, datetime
+from pathlib import Path
+
+from msgspec import Struct
+
+from lowmere.clock import INTERVAL_S
+from lowmere.config import BadConfig
+from lowmere.devices.batteries.driver import Farm, Kind
+from lowmere.grid.samples import DeviceSample
+from lowmere.grid.site import stored_after
+
+
+class TraceConfig(Struct, frozen=True, forbid_unknown_fields=True):
+    path: str
+
+
+class TraceDriver:
+    def __init__(self, config: TraceConfig, farm: Farm) -> None:
+        self._readings = _read_trace(farm.folder / config.path)
+        self._battery, self._clock = farm.site.battery, farm.clock
+        self._stored_kwh, self._battery_kw = self._battery.kwh / 2, 0.0
+        self._since_s = self._until_s = self._clock.uptime_s()
+
+    async def read(self) -> DeviceSample:
+        self._catch_up()
+        interval = int(self._clock.now_s() // INTERVAL_S)
+        demand_kw, solar_kw = self._readings.get(interval, (math.nan, math.nan))
+        grid_kw = demand_kw - solar_kw + self._battery_kw
+        trouble = "the trace has no reading for this interval" if math.isnan(grid_kw) else ""
+        return DeviceSample(grid_kw, solar_kw, self._battery_kw, self._stored_kwh, trouble)
+
+    async def command(self, battery_kw: float, hold_s: float) -> None:
+        self._catch_up()
+        self._battery_kw, self._until_s = battery_kw, self._since_s + hold_s
+
+    async def close(self) -> None:
+        pass
+
+    def _catch_up(self) -> None:
+        now_s = self._clock.uptime_s()
+        intervals = max(min(now_s, self._until_s) - self._since_s, 0) / INTERVAL_S
+        self._stored_kwh = stored_after(self._battery, self._stored_kwh, self._battery_kw * intervals)
+        self._since_s = now_s
+        end_kwh = self._battery.kwh if self._battery_kw > 0 else 0
+        if now_s >= self._until_s or self._stored_kwh == end_kwh:
+            self._battery_kw = 0.0
+
+
+def _read_trace(path: Path) -> dict[int, tuple[float, float]]:
+    try:
+        rows = list(csv.DictReader(path.read_text().splitlines()))
+    except (OSError, ValueError, csv.Error) as error:
+        raise BadConfig(f"`driver.path`: {error}") from None
+    readings = {}
+    for number, row in enumerate(rows, start=2):
+        try:
+            time = datetime.fromisoformat(row["time"])
+            interval = int(time.replace(tzinfo=time.tzinfo or UTC).timestamp() // INTERVAL_S)
+            readings[interval] = (float(row["demand_kw"] or "nan"), float(row["solar_kw"] or "nan"))
+        except (KeyError, TypeError, ValueError) as error:
+            raise BadConfig(f"{path}, row {number}: {error!r}") from None
+    return readings
+
+
+KIND = Kind(TraceConfig, TraceDriver)

@@ -1,0 +1,141 @@
+"""One SunSpec device on Modbus TCP: finding its models, and reading and writing their registers."""
+
+import logging
+import math
+from collections.abc import Awaitable, Callable
+from typing import Literal
+
+from pymodbus.client import AsyncModbusTcpClient
+from pymodbus.exceptions import ModbusException
+from pymodbus.pdu import ModbusPdu, PDUexception
+
+from lowmere.devices.sunspec import Point
+
+TIMEOUT_S = 2.0
+_BASES = (40_000, 0, 50_000)
+_MARKER = [0x5375, 0x6E53]  # "SunS"
+_END_OF_CHAIN = (0xFFFF, 0)  # The standard says 0xFFFF; a zero is no model either.
+_LAST_ADDRESS = 0xFFFF
+
+logging.getLogger("pymodbus").setLevel(logging.CRITICAL)  # It would log every failure that we also raise.
+
+
+class Refused(OSError):
+    """The device is there, and answered with a Modbus exception."""
+
+
+class Connection:
+    """Shared by the devices at one host and port, since many accept a single client."""
+
+    def __init__(self, host: str, port: int) -> None:
+        self.host, self.port = host, port
+        self._client: AsyncModbusTcpClient | None = None
+
+    async def ask(self, request: Callable[[AsyncModbusTcpClient], Awaitable[ModbusPdu]]) -> list[int]:
+        if not (self._client and self._client.connected):
+            self.close()
+            self._client = AsyncModbusTcpClient(
+                self.host, port=self.port, timeout=TIMEOUT_S, retries=0, reconnect_delay=0
+            )
+            if not await self._client.connect():
+                raise OSError("accepts no connection")
+        try:
+            response = await request(self._client)
+        except ModbusException:
+            self.close()
+            raise OSError("does not answer") from None
+        if isinstance(response, PDUexception):
+            raise Refused(f"refuses a request, with Modbus exception {response.exception_code}")
+        return list(response.registers)
+
+    async def read(
+        self, unit: int, address: int, count: int, table: Literal["holding", "input"] = "holding"
+    ) -> list[int]:
+        def request(client: AsyncModbusTcpClient) -> Awaitable[ModbusPdu]:
+            read = client.read_holding_registers if table == "holding" else client.read_input_registers
+            return read(address, count=count, device_id=unit)
+
+        if len(registers := await self.ask(request)) != count:
+            raise OSError(f"sent {len(registers)} registers when asked for {count}")
+        return registers
+
+    def close(self) -> None:
+        if self._client:
+            self._client.close()
+        self._client = None
+
+
+class Device:
+    """Its errors read on from its name: "the meter at ... does not answer"."""
+
+    def __init__(self, role: str, connection: Connection, unit: int) -> None:
+        self.name = f"the {role} at {connection.host}:{connection.port}, unit {unit},"
+        self._connection, self._unit = connection, unit
+        self._models: dict[int, range] = {}  # the addresses of each, by its id
+
+    async def measure(self, points: dict[int, Point]) -> float:
+        """From the first of these models in which the device implements the point."""
+        for model_id, point in points.items():
+            if await self._has(model_id, point):
+                value = point.value(await self.model(model_id, point))
+                if not math.isnan(value):
+                    return value
+        self._models = {}  # A device that is starting up may show more later.
+        name = next(iter(points.values())).name
+        raise OSError(f"gives no {name} in any of the models {', '.join(map(str, points))}")
+
+    async def model(self, model_id: int, up_to: Point) -> list[int]:
+        """In one request, since a scale factor may change between two, and from the id, to see it's there."""
+        if not await self._has(model_id, up_to):
+            self._models = {}
+            raise OSError(f"has no model {model_id}")
+        try:
+            registers = await self._read(self._models[model_id].start, up_to.end)
+            if registers[0] != model_id:
+                raise OSError(f"has moved model {model_id}")
+        except OSError:
+            self._models = {}
+            raise
+        return registers
+
+    async def write(self, model: list[int], values: dict[Point, float]) -> None:
+        """Adjacent points, in one request. `model` is what `model()` has just returned."""
+        address = self._models[model[0]][next(iter(values)).offset]
+        registers = [each for point, value in values.items() for each in point.registers(value, model)]
+        try:
+            await self._connection.ask(
+                lambda client: client.write_registers(address, registers, device_id=self._unit)
+            )
+        except Refused as error:
+            raise Refused(f"{error}, to set {', '.join(point.name for point in values)}") from None
+
+    async def _has(self, model_id: int, point: Point) -> bool:
+        self._models = self._models or await self._scan()
+        return len(self._models.get(model_id, ())) >= point.end
+
+    async def _scan(self) -> dict[int, range]:
+        address = await self._base() + len(_MARKER)
+        models: dict[int, range] = {}
+        while address < _LAST_ADDRESS:
+            try:
+                model_id, length = await self._read(address, 2)
+            except Refused:
+                break  # The chain stops short of its end mark.
+            end = address + 2 + length
+            if model_id in _END_OF_CHAIN or end > _LAST_ADDRESS:
+                break
+            models.setdefault(model_id, range(address, end))
+            address = end
+        return models
+
+    async def _base(self) -> int:
+        for base in _BASES:
+            try:
+                if await self._read(base, len(_MARKER)) == _MARKER:
+                    return base
+            except Refused:
+                continue
+        raise OSError("shows no SunSpec marker: check the unit, and that SunSpec is switched on")
+
+    async def _read(self, address: int, count: int) -> list[int]:
+        return await self._connection.read(self._unit, address, count)

@@ -1,0 +1,165 @@
+"""One replica's data folder.
+
+owner.json     whose disk this is, and its era
+create         the operator's mark: this replica may found the cluster
+etcd/          the member's data
+previous/      the data before the last rejoin
+kept-N/        data from before a recovery. It may hold writes that the recovery lost, so it is never deleted
+damaged-N/     data that failed its checks. It is never deleted either
+signed.json    the last outcome that this replica signed for each feeder
+etcd.log
+"""
+
+import contextlib
+import errno
+import shutil
+import zlib
+from pathlib import Path
+
+from msgspec import Struct
+
+from lowmere.etcd import wal
+from lowmere.etcd.config import MemberConfig, SetupError
+from lowmere.etcd.database import check_database, check_snapshots
+from lowmere.etcd.wal_records import Damaged
+from lowmere.files import sync_folder, write_atomically
+from lowmere.protocol.codec import Malformed, NewerFormat, decode_json, encode_json
+
+LEAST_FREE_BYTES = 200 * 10**6  # etcd sets aside two log files of 64 MB before it starts
+
+
+class _Owner(Struct, frozen=True):
+    cluster_id: str
+    name: str
+    era: int  # how many recoveries the data has been through; logs of different eras can't be compared
+    checksum: int
+
+    @staticmethod
+    def of(cluster_id: str, name: str, era: int) -> "_Owner":
+        return _Owner(cluster_id, name, era, zlib.crc32(f"{cluster_id} {name} {era}".encode()))
+
+
+class Contents(Struct, frozen=True):
+    """What a disk holds. A damaged one has no log, just as an empty one has none."""
+
+    log: wal.Log | None = None
+    damage: str = ""
+
+
+class Disk:
+    def __init__(self, config: MemberConfig) -> None:
+        self._config = config
+        self.root = Path(config.data_dir)
+        self.etcd_dir = self.root / "etcd"
+        self.wal_dir = self.etcd_dir / "member" / "wal"
+        self._snap_dir = self.etcd_dir / "member" / "snap"
+        self._mark = self.root / "create"
+        self._owner = self.root / "owner.json"
+        self._cached: tuple[object, Contents] = (None, Contents())
+
+    def _read_owner(self) -> _Owner | None:
+        """None if the file is missing or damaged."""
+        try:
+            owner = decode_json(self._owner.read_bytes(), _Owner)
+        except NewerFormat as error:
+            raise SetupError(f"{self._owner}: {error}") from None
+        except (FileNotFoundError, Malformed):
+            return None
+        return owner if owner == _Owner.of(owner.cluster_id, owner.name, owner.era) else None
+
+    def era(self) -> int:
+        """Raises SetupError if the disk is another replica's, or a later Lowmere's."""
+        if (owner := self._read_owner()) is None:
+            return 0
+        if (owner.cluster_id, owner.name) != (self._config.cluster_id, self._config.name):
+            raise SetupError(
+                f"{self.root} holds the data of replica {owner.name} of cluster {owner.cluster_id}. "
+                "Correct data_dir, or move that folder away."
+            )
+        return owner.era
+
+    def set_era(self, era: int) -> None:
+        self._write(self._owner, encode_json(_Owner.of(self._config.cluster_id, self._config.name, era)))
+
+    def contents(self, is_running: bool) -> Contents:
+        """The log, if every file is sound. While etcd is running, only the log's tail is checked."""
+        stats = [file.stat() for file in wal.segments(self.wal_dir)[-1:]]
+        stamp = (is_running, [(stat.st_ino, stat.st_ctime_ns, stat.st_size) for stat in stats])
+        if stamp != self._cached[0]:
+            found = self._check(is_running)
+            if found.damage and is_running:  # A record that was being written is whole by now.
+                found = self._check(is_running)
+            self._cached = (stamp, found)
+        return self._cached[1]
+
+    def _check(self, is_running: bool) -> Contents:
+        try:
+            if (log := wal.read_log(self.wal_dir, check_all=not is_running)) and not is_running:
+                if self._read_owner() is None:
+                    raise Damaged(f"{self._owner.name} is missing or fails its checksum")
+                check_snapshots(self._snap_dir, log)
+                check_database(self._snap_dir / "db", log)
+        except Damaged as error:
+            return Contents(damage=str(error))
+        except OSError as error:
+            if error.errno != errno.EIO:
+                raise
+            return Contents(damage=f"it can't be read: {error.strerror}")
+        return Contents(log)
+
+    def forget_log(self) -> None:
+        """File times are too coarse to show the last writes of a member that has just stopped."""
+        self._cached = (None, Contents())
+
+    def lack_of_room(self) -> str | None:
+        """For the operator, since etcd can't write its own complaint to a full disk."""
+        with contextlib.suppress(OSError):
+            if (free_bytes := shutil.disk_usage(self.root).free) < LEAST_FREE_BYTES:
+                return (
+                    f"etcd failed, and the disk of {self.root} has only {free_bytes // 10**6} MB free. "
+                    "Make room, but delete nothing in that folder; etcd then starts by itself."
+                )
+        return None
+
+    def is_new(self, log: wal.Log | None) -> bool:
+        """Marked by the operator, and never part of an election. A new member's log starts in term 1."""
+        if not self._mark.exists():
+            return False
+        return max(log.term, log.last_term) <= 1 if log else not wal.segments(self.wal_dir)
+
+    def mark_new(self) -> None:
+        if self.etcd_dir.exists():
+            raise SetupError(f"{self.root} already holds a member's data, so no cluster was created.")
+        self.set_era(self.era())
+        self._write(self._mark, b"")
+
+    def unmark(self) -> None:
+        self._mark.unlink(missing_ok=True)
+
+    def set_aside(self, new_era: int) -> None:
+        """Make room for a member that starts empty."""
+        self.unmark()
+        if self.etcd_dir.exists():
+            if self.contents(is_running=False).damage:
+                self._keep("damaged")
+            elif self.era() == new_era:
+                shutil.rmtree(self.root / "previous", ignore_errors=True)
+                self.etcd_dir.rename(self.root / "previous")
+            else:
+                self._keep("kept")
+            sync_folder(self.root)  # The old log must never be seen with the new era.
+        self.set_era(new_era)
+
+    def _keep(self, prefix: str) -> None:
+        suffixes = [path.name.removeprefix(f"{prefix}-") for path in self.root.glob(f"{prefix}-*")]
+        number = max((int(each) for each in suffixes if each.isdigit()), default=0) + 1
+        self.etcd_dir.rename(self.root / f"{prefix}-{number}")
+
+    def note_on_damaged_copies(self) -> str:
+        """A sentence for the operator, who would otherwise never hear of damage that has healed."""
+        copies = ", ".join(map(str, sorted(self.root.glob("damaged-*"))))
+        return copies and f" Damaged data was set aside in {copies}: check the disk, then move that away."
+
+    def _write(self, path: Path, data: bytes) -> None:
+        self.root.mkdir(mode=0o700, parents=True, exist_ok=True)
+        write_atomically(path, data)

@@ -1,0 +1,84 @@
+"""Which replicas the cluster has. A config lists the founders; every later lineup comes from the store.
+
+Each supervisor keeps the newest that it has heard of in a file, since it needs it most when there is no
+quorum. The file is outside the data folder, so an old or empty disk there brings back no old lineup.
+"""
+
+from pathlib import Path
+
+from msgspec import Struct
+
+from lowmere.etcd.config import MemberConfig, Peer, SetupError
+from lowmere.files import write_atomically
+from lowmere.protocol.codec import Malformed, NewerFormat, decode_json, encode_json
+
+
+class Lineup(Struct, frozen=True):
+    number: int  # of changes since the founding
+    peers: tuple[Peer, ...]
+    former: tuple[Peer, ...] = ()  # addresses that replicas have left; etcd may still have a member there
+    order: tuple[str, ...] = ()  # every name that there has been, once one is removed
+
+    def named(self, name: str) -> Peer | None:
+        return next((peer for peer in self.peers if peer.name == name), None)
+
+    def includes(self, peer: Peer) -> bool:
+        return any((each.name, each.peer_url) == (peer.name, peer.peer_url) for each in self.peers)
+
+    def placeholder_url(self, name: str) -> str:
+        """An address at which connections are refused at once, for a voter that never starts.
+
+        An empty etcd member asks every other for its version, and waits 10 s for each that is frozen.
+        A replica keeps its position in every later lineup, so the address still names it.
+        """
+        return f"https://127.0.0.1:{self._names().index(name) + 1}"
+
+    def _names(self) -> tuple[str, ...]:
+        return tuple(dict.fromkeys([*self.order, *(peer.name for peer in self.peers)]))
+
+    def without(self, name: str) -> "Lineup":
+        """The next lineup: one replica fewer."""
+        peers = tuple(peer for peer in self.peers if peer.name != name)
+        former = (*self.former, *(peer for peer in self.peers if peer.name == name))
+        return Lineup(self.number + 1, peers, former, self._names())
+
+    def with_peer(self, peer: Peer) -> "Lineup":
+        """The next lineup: one more replica, or one at a new address."""
+        old = self.named(peer.name)
+        peers = [peer if each is old else each for each in self.peers] if old else [*self.peers, peer]
+        former = [each for each in (*self.former, old) if each and each.peer_url != peer.peer_url]
+        return Lineup(self.number + 1, tuple(peers), tuple(former), self.order and self._names())
+
+
+class Learn(Struct, frozen=True, tag=True):
+    """An order from one supervisor to another, which has an older lineup."""
+
+    lineup: Lineup
+
+
+# A replica that was set up later knows whom to ask, but counts for nothing until one of them has answered.
+UNKNOWN = -1
+
+
+def read_lineup(config: MemberConfig) -> Lineup:
+    try:
+        return decode_json(Path(config.lineup_file).read_bytes(), Lineup)
+    except FileNotFoundError:
+        return Lineup(0 if config.is_founder else UNKNOWN, config.peers)
+    except (OSError, NewerFormat) as error:
+        raise SetupError(f"{config.lineup_file}: {error}") from None
+    except Malformed:
+        return Lineup(UNKNOWN, config.peers)
+
+
+def save_lineup(config: MemberConfig, lineup: Lineup) -> None:
+    write_atomically(Path(config.lineup_file), encode_json(lineup))
+
+
+def current_peers(config: MemberConfig) -> tuple[Peer, ...]:
+    return read_lineup(config).peers
+
+
+def newest(*lineups: Lineup | None) -> Lineup:
+    """The first, among equals."""
+    return max(filter(None, lineups), key=lambda lineup: lineup.number)

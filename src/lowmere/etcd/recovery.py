@@ -1,0 +1,197 @@
+"""The operator's explicit commands: founding a store, and recovering one that can't heal itself."""
+
+import asyncio
+import contextlib
+import secrets
+import time
+
+import msgspec
+from msgspec import Struct
+
+from lowmere.errors import Unavailable
+from lowmere.etcd.config import MemberConfig, Peer, SetupError
+from lowmere.etcd.disk import Disk
+from lowmere.etcd.member_list import Learn, Lineup, read_lineup
+from lowmere.etcd.start_policy import is_ahead, rank
+from lowmere.etcd.status import Link, Status
+from lowmere.store.client import StoreUnavailable
+
+STEP_DEADLINE_S = 20.0
+START_DEADLINE_S = 40.0  # An empty member waits 6 s for each running one that has no quorum yet.
+HALT_S = STEP_DEADLINE_S + START_DEADLINE_S  # after which a supervisor takes a recovery to be interrupted
+
+
+class Halt(Struct, frozen=True, tag=True):
+    """Stop etcd, and keep it stopped."""
+
+
+class Lead(Struct, frozen=True, tag=True):
+    """Start with your log, among these new voters."""
+
+    era: int
+    term: int
+    peer_urls: dict[int, str]
+
+
+class Follow(Struct, frozen=True, tag=True):
+    """Keep your data aside, and start empty as one of the new voters."""
+
+    era: int
+    peer_urls: tuple[str, ...] = ()  # of all the voters
+
+
+class Found(Struct, frozen=True, tag=True):
+    """You have no log, nor has anyone: be one of the founders of an empty store."""
+
+    era: int
+
+
+Order = Halt | Lead | Follow | Found | Learn
+
+
+def mark_new_cluster(config: MemberConfig) -> None:
+    """Do this once on every replica. The cluster is founded when all are marked and running."""
+    Disk(config).mark_new()
+
+
+async def recover(config: MemberConfig) -> str:
+    """Go on from the most advanced log among the replicas that answer, and return that replica's name.
+
+    Writes that only lost or damaged disks held are lost. A majority of the supervisors must answer, with or
+    without data: that keeps the old cluster from living on. If it is interrupted, run it again.
+    """
+    async with Link.of(config, 2 * config.deadline_s) as link:
+        lineup, found = await link.survey_lineup(read_lineup(config), config.cluster_id)
+    _check(lineup, list(found.values()))
+    async with Link.of(config, STEP_DEADLINE_S) as link:
+        try:
+            return await _recover(link, lineup, [peer for peer in lineup.peers if peer.name in found])
+        except StoreUnavailable as error:
+            raise Unavailable(f"The recovery was interrupted: {error}. Run it again.") from None
+
+
+async def _recover(link: Link, lineup: Lineup, answering: list[Peer]) -> str:
+    halted = await _halt(link, answering)
+    name = _source(halted).name
+    source = next(peer for peer in answering if peer.name == name)
+    era = max(status.era for status in halted) + 1
+    term = max(status.log.term for status in halted if status.log) + 1
+    peer_urls = {
+        secrets.randbits(63): peer.peer_url if peer in answering else lineup.placeholder_url(peer.name)
+        for peer in lineup.peers
+        if peer != source
+    }
+    await link.ask(source, Lead(era, term, peer_urls))
+    await _await_members(link, source, set(peer_urls))
+    # One at a time: two empty members that start together wait for each other's version for ever.
+    started, followers = [source], [peer for peer in answering if peer != source]
+    while followers:
+        await _halt(link, followers)  # again, so that no halt runs out however long the steps take
+        started.append(peer := followers.pop(0))
+        await link.ask(peer, Follow(era, (source.peer_url, *peer_urls.values())))
+        if len(started) <= len(lineup.peers) // 2:
+            await _await_members(link, peer, set(peer_urls))
+        else:
+            await _await_voting(link, started)
+    return name
+
+
+async def _halt(link: Link, peers: list[Peer]) -> list[Status]:
+    return await asyncio.gather(*(link.ask(peer, Halt()) for peer in peers))
+
+
+async def found_again(config: MemberConfig) -> int:
+    """Make an empty store for a restore, if every replica has lost its log. Returns the store's era.
+
+    Workers put nothing in it, since its era is not the first. If it is interrupted, run it again.
+    """
+    async with Link.of(config, 2 * config.deadline_s) as link:
+        lineup, found = await link.survey_lineup(read_lineup(config), config.cluster_id)
+        if not any(status.log or status.state != "waiting" for status in found.values()):
+            await _mark_all(link, lineup, found)
+        deadline_s = time.monotonic() + STEP_DEADLINE_S
+        while (mine := await link.ask(config.me)).state != "voting":
+            if time.monotonic() > deadline_s:
+                raise StoreUnavailable(f"{config.name} says: {mine.sentence}")
+            await asyncio.sleep(0.1)
+    return mine.era
+
+
+async def _mark_all(link: Link, lineup: Lineup, found: dict[str, Status]) -> None:
+    if silent := [peer.name for peer in lineup.peers if peer.name not in found]:
+        raise SetupError(f"{silent[0]} does not answer. Start every replica; its disk may be empty.")
+    if all(status.is_new for status in found.values()):
+        return
+    # The lost disks' era is unknown, and one that turns up must count for less than this store.
+    era = max(int(time.time()), *(status.era + 1 for status in found.values()))
+    # They begin as soon as all are marked, so those with an earlier mark must have the new era first.
+    for peer in sorted(lineup.peers, key=lambda peer: not found[peer.name].is_new):
+        await link.ask(peer, Found(era))
+
+
+def _check(lineup: Lineup, found: list[Status]) -> None:
+    if any(status.state == "voting" for status in found):
+        raise SetupError("The store has a quorum, so it needs no recovery.")
+    if len(found) <= len(lineup.peers) // 2:
+        raise SetupError(
+            f"Only {len(found)} of {len(lineup.peers)} replicas answer, and recovery needs a majority. "
+            "Start replacements for the lost ones; their disks may be empty."
+        )
+    if behind := [each.name for each in found if each.lineup and each.lineup.number != lineup.number]:
+        raise SetupError(f"{behind[0]} has not yet heard of the last change of replicas. Try again.")
+    _source(found)
+
+
+def _source(found: list[Status]) -> Status:
+    # A log that doesn't name its own member is a learner's unfinished copy, or that of one that has left.
+    usable = [
+        each for each in found if each.log and each.log.member_id in each.log.voters | each.log.learners
+    ]
+    if not usable:
+        damage = "".join(f" That of {each.name} is damaged: {each.damage}." for each in found if each.damage)
+        raise SetupError(
+            f"None of the replicas that answer has a log to recover from.{damage} Restore a backup."
+        )
+    latest = max(usable, key=rank)
+    working = max((each for each in usable if not each.has_failed), key=rank, default=None)
+    if working is None or is_ahead(latest, working):
+        raise SetupError(
+            f"The latest log is on {latest.name}, where etcd fails; see its etcd.log. Repair that and "
+            "restart the replica. To go on without what only that log holds, move its data folder away."
+        )
+    return working
+
+
+async def _await_voting(link: Link, peers: list[Peer]) -> None:
+    """While a member replays the log it lists past members, and the next could take its id from those."""
+    deadline_s = time.monotonic() + START_DEADLINE_S
+    for peer in peers:
+        while (status := await link.ask(peer)).state != "voting":
+            if time.monotonic() > deadline_s:
+                raise Unavailable(
+                    f"{peer.name} does not vote yet, and may still be copying. It says: {status.sentence} "
+                    "If `lowmere status` goes on asking for a recovery, run it again."
+                )
+            await asyncio.sleep(0.1)
+
+
+class _Listed(Struct):
+    id: int
+
+
+async def _await_members(link: Link, peer: Peer, ids: set[int]) -> None:
+    """An empty member takes its id from this list, so the list must be the new one first."""
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(START_DEADLINE_S):
+            while not ids <= await _listed_ids(link, peer):
+                await asyncio.sleep(0.1)
+            return
+    raise SetupError(f"etcd did not start on {peer.name}; see etcd.log in its data folder.")
+
+
+async def _listed_ids(link: Link, peer: Peer) -> set[int]:
+    try:
+        listed = msgspec.json.decode(await link.fetch(f"{peer.peer_url}/members"), type=list[_Listed])
+    except (StoreUnavailable, msgspec.DecodeError):  # While it starts, it says `null`.
+        return set()
+    return {member.id for member in listed}

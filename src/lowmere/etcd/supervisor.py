@@ -1,0 +1,393 @@
+"""The loop around the gate: observe, decide, act, say why. Nothing else starts this replica's etcd member."""
+
+import asyncio
+import contextlib
+import logging
+import time
+from collections.abc import Iterable
+from dataclasses import dataclass
+from importlib.metadata import version
+
+from msgspec.structs import replace
+
+from lowmere.etcd import wal
+from lowmere.etcd.config import MemberConfig, Peer, SetupError
+from lowmere.etcd.disk import Disk
+from lowmere.etcd.listed_keys import ListedKeys
+from lowmere.etcd.member_list import UNKNOWN, Learn, Lineup, newest, read_lineup, save_lineup
+from lowmere.etcd.membership import Admin, Membership
+from lowmere.etcd.process import Etcd, find_etcd
+from lowmere.etcd.recovery import HALT_S, Follow, Found, Halt, Lead, Order
+from lowmere.etcd.server import serve
+from lowmere.etcd.start_policy import Action, Observation, Step, blocker, decide
+from lowmere.etcd.status import Link, State, Status
+from lowmere.pki.checks import expiry_s
+from lowmere.protocol.codec import Malformed
+from lowmere.store.client import BadRequest, Client, StoreUnavailable
+
+logger = logging.getLogger(__name__)
+
+VOTING_TURN_S = 0.5
+WAITING_TURN_S = 0.1
+MAX_FAILURES = 4  # in a row, after which etcd is tried only now and then
+MAX_BACKOFF_S = 10.0
+TEACH_S = 0.5
+LISTEN_ALONE_S = 3.0  # for replicas that were added after this one's folder was copied
+
+
+@dataclass
+class _Learner:
+    member_id: int
+    catch_up_index: int  # etcd alone would promote a learner that has only 90% of the log
+    was_restarted: bool = False
+    has_answered: bool = False
+
+
+class Supervisor:
+    def __init__(self, config: MemberConfig) -> None:
+        """Raises SetupError if there is no good etcd, or if the disk is another replica's."""
+        self._config = config
+        self._program = find_etcd(config.etcd)
+        self._disk = Disk(config)
+        self._lineup = read_lineup(config)
+        self.status = Status(
+            config.name,
+            config.cluster_id,
+            "waiting",
+            "Starting.",
+            era=self._disk.era(),
+            lineup=self._lineup,
+            software=version("lowmere"),
+            expires_s=expiry_s(config.tls.certificate),
+        )
+        self._turn_lock = asyncio.Lock()
+        self._keys = ListedKeys(config)
+        self._swept = 0  # the last lineup found to have no member of a removed replica
+        self._clients: dict[str, Client] = {}  # by URL
+        self._etcd: Etcd | None = None
+        self._sponsor = ""  # the replica through which we last reached a quorum
+        self._blocker = ""
+        self._blocked_since_s = 0.0
+        self._learner: _Learner | None = None
+        self._failures = 0
+        self._failure = ""
+        self._retry_s = 0.0
+        self._halted_until_s = self._listens_until_s = 0.0
+
+    async def run(self) -> None:
+        """Until cancelled. etcd stops with it, and dies with this process."""
+        config = self._config
+        async with contextlib.AsyncExitStack() as stack:
+            link = await stack.enter_async_context(Link(config.tls, config.deadline_s, self._keys.kept))
+            stack.push_async_callback(self._close_clients)
+            await self._look_at_self()  # Others must never take "not read yet" for "empty".
+            server = await serve(config, self._keys, lambda: self.status, self._take_order)
+            stack.push_async_callback(server.cleanup)
+            stack.push_async_callback(self._stop, grace_s=1.0)
+            stack.callback(asyncio.create_task(self._teach_the_first(link)).cancel)
+            stack.callback(asyncio.create_task(self._keys.spread(link, lambda: self._lineup.peers)).cancel)
+            self._listens_until_s = time.monotonic() + LISTEN_ALONE_S
+            while True:
+                async with self._turn_lock:
+                    pause_s = await self._turn(link)
+                await asyncio.sleep(pause_s)
+
+    async def _teach_the_first(self, link: Link) -> None:
+        """Put back to when it was the only replica, it would ask nobody, and run the store alone."""
+        while True:
+            if self._lineup.number > 0 and (first := self._lineup.peers[0]).name != self._config.name:
+                await link.teach(first, self._lineup)
+            await asyncio.sleep(TEACH_S)
+
+    async def _turn(self, link: Link) -> float:
+        try:
+            await self._follow_list()
+            await self._look_at_self()
+            if hold := self._reason_to_hold():
+                self._say(hold)
+                return WAITING_TURN_S
+            began_s = time.monotonic()
+            seen = await self._observe(link)
+            stored = seen.membership.lineup if seen.membership else None
+            if self._adopt(newest(self._lineup, stored, *(each.lineup for each in seen.others.values()))):
+                return 0.0  # We have asked the wrong replicas.
+            if time.monotonic() - began_s > 10 * self._config.deadline_s or self._keys.is_outdated():
+                return 0.0  # We were paused, or keys were revoked, and what we saw may no longer hold.
+            step = decide(seen)
+            self._say(step.sentence + self._disk.note_on_damaged_copies())
+            if step.action is Action.WAIT:
+                return VOTING_TURN_S if seen.me.state == "voting" else WAITING_TURN_S
+            await self._act(step, seen, link)
+        except (StoreUnavailable, BadRequest, Malformed) as error:
+            self._say(f"Trying again after an error: {error}.")
+            return WAITING_TURN_S
+        except OSError as error:
+            self._count_failure(f"Can't run etcd: {error}. Check the disk.")
+            return WAITING_TURN_S
+        return 0.0
+
+    async def _follow_list(self) -> None:
+        """etcd reads whom to trust only when it starts, and would keep a revoked key's connections open.
+
+        It goes on with the disk that it had a moment ago, which can't be an old one, so it need not rejoin.
+        """
+        if not self._keys.is_outdated():
+            return
+        etcd, learner = self._etcd, self._learner
+        await self._stop()
+        await self._close_clients()
+        self._sponsor, self.status = "", replace(self.status, list_number=self._keys.update())
+        if etcd and self._keys.is_listed():
+            self._start(etcd.peer_urls, etcd.is_new)
+            self._learner = learner
+
+    def _admin(self, name: str) -> Admin:
+        config = self._config
+        url = config.local_client_url if name == config.name else self._peer(name).client_url
+        if url not in self._clients:
+            self._clients[url] = Client(url, self._keys.for_etcd.client(), config.deadline_s)
+        return Admin(self._clients[url], self._lineup)
+
+    async def _close_clients(self) -> None:
+        while self._clients:
+            await self._clients.popitem()[1].close()
+
+    def _peer(self, name: str) -> Peer:
+        return next(peer for peer in self._lineup.peers if peer.name == name)
+
+    def _adopt(self, lineup: Lineup) -> bool:
+        """Says whether it was news. The others rely on our having saved whatever we report."""
+        if lineup.number <= self._lineup.number:
+            return False
+        save_lineup(self._config, lineup)
+        self._lineup, self._sponsor, self.status = lineup, "", replace(self.status, lineup=lineup)
+        logger.info(
+            "%s: the replicas are %s", self._config.name, ", ".join(peer.name for peer in lineup.peers)
+        )
+        return True
+
+    def _reason_to_hold(self) -> str | None:
+        if time.monotonic() < self._halted_until_s:
+            return "Halted for the operator's recovery."
+        is_alone = len(self._lineup.peers) == 1 and not self.status.is_new
+        if self._etcd is None and is_alone and time.monotonic() < self._listens_until_s:
+            return "Listening for other replicas before starting alone."
+        if self._etcd is None and time.monotonic() < self._retry_s:
+            return self._failure
+        return None
+
+    def _say(self, sentence: str) -> None:
+        if sentence != self.status.sentence:
+            logger.info("%s: %s", self._config.name, sentence)
+            self.status = replace(self.status, sentence=sentence)
+
+    async def _look_at_self(self) -> None:
+        self._reap()
+        is_copying = self._learner and not self._learner.has_answered
+        if self._etcd and not is_copying and await self._confirm_voting(self._etcd):
+            return
+        self._reap()
+        found = await asyncio.to_thread(self._disk.contents, is_running=self._etcd is not None)
+        state: State = "waiting" if self._etcd is None else "catching_up" if self._learner else "no_quorum"
+        self.status = replace(
+            self.status,
+            state=state,
+            is_leader=False,
+            etcd_pid=self._etcd.pid if self._etcd else None,
+            is_new=self._disk.is_new(found.log),
+            is_failing=self._failures >= MAX_FAILURES and time.monotonic() < self._retry_s,
+            era=self._disk.era(),
+            log=found.log,
+            damage=found.damage,
+            has_failed=self._has_failed(),
+        )
+
+    def _has_failed(self) -> bool:
+        return self._failures >= (MAX_FAILURES if self._etcd else 1)
+
+    async def _confirm_voting(self, etcd: Etcd) -> bool:
+        own = self._admin(self._config.name)
+        with contextlib.suppress(OSError):
+            etcd.trim_log()
+        try:
+            lineup = await own.lineup()  # A learner refuses this.
+            progress = await own.progress()
+        except StoreUnavailable:
+            return False
+        self._adopt(lineup)
+        if self.status.state != "voting":
+            self._disk.unmark()
+        self._failures, self._learner = 0, None
+        self.status = replace(
+            self.status,
+            state="voting",
+            is_leader=progress.leader == progress.header.member_id,
+            size_bytes=progress.size_bytes,
+            is_new=False,
+            log=None,
+            damage="",
+            has_failed=False,
+        )
+        return True
+
+    def _reap(self) -> None:
+        if self._etcd is None or (code := self._etcd.exit_code()) is None:
+            return
+        sentence = f"etcd exited with code {code} and will be started again; see {self._etcd.log_path}."
+        self._forget_etcd()
+        if code >= 0:  # A signal says nothing about the disk.
+            self._count_failure(sentence)
+        else:
+            self._say(sentence)
+
+    def _count_failure(self, sentence: str) -> None:
+        sentence = self._disk.lack_of_room() or sentence
+        self._failures, self._failure = self._failures + 1, sentence
+        backoff_s = MAX_BACKOFF_S if self._failures >= MAX_FAILURES else 0.2 * self._failures
+        self._retry_s = time.monotonic() + backoff_s
+        self._say(sentence)
+
+    async def _observe(self, link: Link) -> Observation:
+        config, peers = self._config, self._lineup.peers
+        is_in_lineup = (
+            self._lineup.number != UNKNOWN and self._lineup.includes(config.me) and self._keys.is_listed()
+        )
+        seen = Observation(tuple(peer.name for peer in peers), self.status, {}, is_in_lineup=is_in_lineup)
+        if self.status.state == "voting":
+            self._sponsor = self._blocker = ""
+            if self._lineup.order and self._swept < (number := self._lineup.number):
+                self._swept = 0 if await self._admin(config.name).remove_left_over() else number
+            return seen
+        # A survey waits for the slowest replica, so skip it while the way is clear.
+        membership = await self._ask_membership([self._sponsor] if self._sponsor else [])
+        others = {}
+        is_clear = membership and not blocker(seen, membership) and membership.newcomer != config.name
+        if not is_clear or not self._keys.is_informed:
+            others = await link.survey(
+                (peer for peer in peers if peer.name != config.name), config.cluster_id
+            )
+            self._keys.heard_from(others)
+            sponsors = [name for name, each in others.items() if each.state == "voting"]
+            membership = await self._ask_membership(n for n in sponsors if others[n].era >= self.status.era)
+        if membership and (name := blocker(seen, membership)) and name != self._blocker:
+            self._blocker, self._blocked_since_s = name, time.monotonic()
+        blocked_s = time.monotonic() - self._blocked_since_s if self._blocker else 0.0
+        seen = replace(seen, others=others, membership=membership, blocked_s=blocked_s)
+        seen = replace(seen, is_informed=self._keys.is_informed)
+        if self._learner and membership:
+            return await self._observe_learner(seen, self._learner)
+        return seen
+
+    async def _observe_learner(self, seen: Observation, learner: _Learner) -> Observation:
+        seen = replace(seen, learner_id=learner.member_id)
+        try:
+            deadline_s = self._config.deadline_s / (1 if learner.was_restarted else 2)
+            progress = await self._admin(seen.me.name).progress(deadline_s)
+        except StoreUnavailable:
+            return replace(seen, is_mute=not learner.was_restarted and not learner.has_answered)
+        learner.has_answered = True
+        return replace(seen, caught_up=progress.applied >= learner.catch_up_index)
+
+    async def _ask_membership(self, names: Iterable[str]) -> Membership | None:
+        for name in names:
+            try:
+                membership = await self._admin(name).membership()
+            except StoreUnavailable as error:
+                logger.debug("%s: no membership from %s: %s", self._config.name, name, error)
+            else:
+                self._sponsor = name
+                return membership
+        self._sponsor = ""
+        return None
+
+    async def _act(self, step: Step, seen: Observation, link: Link) -> None:
+        if step.action is Action.FOUND:
+            self._start(is_new=True)
+        elif step.action is Action.START:
+            self._start()
+        elif step.action is Action.STOP:
+            await self._stop()
+        elif step.action is Action.RESTART and (learner := self._learner):
+            await self._stop()
+            self._start()
+            self._learner, learner.was_restarted = learner, True
+        elif step.action is Action.JOIN:
+            await self._join(self._admin(self._sponsor), await link.ask(self._peer(self._sponsor)))
+        else:
+            await self._change_membership(step, seen, self._admin(self._sponsor))
+
+    async def _change_membership(self, step: Step, seen: Observation, sponsor: Admin) -> None:
+        if step.action is Action.HOLD_SEAT:
+            await sponsor.add(self._peer(step.name), as_learner=False)
+        elif step.action is Action.SETTLE_IN:
+            await sponsor.settle_in(self._config.name)
+        elif step.action is Action.MARK_LEAVING and step.member and seen.membership:
+            await sponsor.mark_leaving(step.member.id, seen.membership)
+        elif step.action is Action.REMOVE and step.member:
+            await sponsor.remove(step.member.id)
+        elif step.action is Action.PROMOTE and step.member:
+            await sponsor.promote(step.member.id)
+
+    async def _join(self, sponsor: Admin, sponsor_status: Status) -> None:
+        members = await sponsor.add(self._config.me, as_learner=True)
+        catch_up_index = (await sponsor.progress()).commit
+        # A majority of the replicas, not counting this one, has just committed our addition, and so holds
+        # every confirmed write. Only now is this disk not needed.
+        await asyncio.to_thread(self._disk.set_aside, sponsor_status.era)
+        self._start([member.peer_url for member in members])
+        my_id = next(member.id for member in members if member.peer_url == self._config.me.peer_url)
+        self._learner = _Learner(my_id, catch_up_index)
+
+    def _start(self, peer_urls: Iterable[str] = (), is_new: bool = False) -> None:
+        peer_urls = peer_urls or [peer.peer_url for peer in self._lineup.peers]
+        self._etcd = Etcd(
+            self._program, replace(self._config, tls=self._keys.for_etcd), self._disk, peer_urls, is_new
+        )
+        self.status = replace(self.status, state="no_quorum", etcd_pid=self._etcd.pid)
+
+    async def _stop(self, grace_s: float = 0.0) -> None:
+        if self._etcd:
+            await self._etcd.stop(grace_s)
+            self._forget_etcd()
+
+    def _forget_etcd(self) -> None:
+        self._etcd = self._learner = None
+        self._disk.forget_log()
+
+    async def _take_order(self, order: Order) -> None:
+        async with self._turn_lock:
+            await self._obey(order)
+
+    async def _obey(self, order: Order) -> None:
+        await self._follow_list()
+        if isinstance(order, Learn):
+            # A third replica is added only after we have saved the second, so this disk is from the past.
+            if len(self._lineup.peers) == 1 and len(order.lineup.peers) > 2:
+                await self._stop()
+            self._adopt(order.lineup)
+            return
+        if isinstance(order, Halt):
+            self._failures = self._failures if self._has_failed() else 0
+            await self._stop()
+            self._halted_until_s = time.monotonic() + HALT_S
+            await self._look_at_self()
+            return
+        if isinstance(order, Found):
+            if self._etcd or self.status.log:
+                raise SetupError("This replica has a log, so no empty store was founded.")
+            self._disk.set_aside(order.era)
+            self._disk.mark_new()
+            await self._look_at_self()
+            return
+        if time.monotonic() >= self._halted_until_s or order.era <= self.status.era:
+            raise SetupError("This replica was not halted for that recovery. Run it again.")
+        if isinstance(order, Lead) and self.status.log:
+            self._disk.set_era(order.era)
+            wal.append_new_membership(self._disk.wal_dir, self.status.log, order.term, order.peer_urls)
+        elif isinstance(order, Follow):
+            self._disk.set_aside(order.era)
+        else:
+            raise SetupError("This replica has no log to recover from.")
+        self._halted_until_s, self._sponsor, self._failures = 0.0, "", 0
+        self.status = replace(self.status, era=order.era, log=None)
+        self._start(order.peer_urls if isinstance(order, Follow) else ())

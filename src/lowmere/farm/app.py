@@ -1,0 +1,193 @@
+"""A real farm, put together: the controller and its link, the live loop, the logbook and the status."""
+
+import asyncio
+import math
+from collections.abc import Callable
+from importlib.metadata import version
+from pathlib import Path
+
+from lowmere.client.connection import dialler
+from lowmere.clock import INTERVAL_S, Clock
+from lowmere.devices.batteries import Driver
+from lowmere.devices.batteries.reloading import RefittingDriver
+from lowmere.farm.buffered_writer import SEND_WAIT_S, Scribe
+from lowmere.farm.config import FarmConfig
+from lowmere.farm.control_loop import HOLD_S, Loop
+from lowmere.farm.database import LOCK_WAIT_S, Logbook
+from lowmere.farm.health import FaultFilter
+from lowmere.farm.renewal import keep_renewed
+from lowmere.farm.rotation import KeyRotator
+from lowmere.farm.round_client import Controller
+from lowmere.farm.status import ImportLimit, Live, Step, answering
+from lowmere.grid.prices import prices
+from lowmere.grid.site import DAY, Site
+from lowmere.pki.websocket import keep_asking_for_lists
+from lowmere.protocol.farm import local
+from lowmere.protocol.messages import HealthReport
+
+HEALTH_EVERY_S = 1.0
+ASK_FOR_LISTS_S = 3600.0  # the longest that a revoked replica can keep a farm that is connected to it
+
+
+class Program:
+    def __init__(self, config: FarmConfig, driver_for: Callable[[Site], Driver], clock: Clock) -> None:
+        self._config, self._clock = config, clock
+        self._started_s = clock.uptime_s()
+        self._scribe = Scribe(Logbook(Path(config.data_dir)), clock)
+        self._tls = config.tls.client()
+        self._kept = config.kept_list()
+        self._dial = self._scribe.recording(dialler(self._tls, self._kept))
+        self.controller = Controller(config, clock, self._dial, kept=self._kept)
+        driver = RefittingDriver(driver_for, self.controller.machine)
+        self.loop = Loop(self.controller, driver, self._scribe, clock, config.shadow)
+
+    async def run(self) -> None:
+        """Until cancelled."""
+        try:
+            await self.loop.resume()
+            async with answering(Path(self._config.data_dir), self.describe), asyncio.TaskGroup() as tasks:
+                tasks.create_task(self.controller.link.run())
+                tasks.create_task(
+                    keep_renewed(self._config, self.controller.link.addresses, self._dial, self._tls)
+                )
+                tasks.create_task(KeyRotator(self._config, self.controller, self._dial, self._tls).run())
+                tasks.create_task(self.loop.run())
+                addresses = self.controller.link.addresses.all
+                tasks.create_task(keep_asking_for_lists(addresses, self._tls, self._kept, ASK_FOR_LISTS_S))
+                tasks.create_task(self.loop.keep_recalling())
+                tasks.create_task(self._scribe.keep_writing())
+                tasks.create_task(self.keep_reporting_health())
+        finally:
+            await self.loop.stop()
+            await self._scribe.write(2 * LOCK_WAIT_S)
+
+    async def keep_reporting_health(self) -> None:
+        software, faults = version("lowmere"), FaultFilter()
+        while True:
+            await asyncio.sleep(HEALTH_EVERY_S)
+            troubled = self._faults().keys()
+            if self.loop.turned_s is not None or "control" in troubled:  # Before that, nothing is known.
+                flags = faults.update(troubled, HEALTH_EVERY_S)
+                self.controller.link.report(HealthReport(software, flags, self.loop.response.reported_s))
+
+    async def describe(self) -> Live:
+        await self._scribe.write(4 * SEND_WAIT_S)  # The asker reads the saving and the messages from there.
+        machine, loop, limit = self.controller.machine, self.loop, self._import_limit()
+        ceiling_kw = loop.bounds and (loop.bounds.bold_kw if limit.kind == "bold" else loop.bounds.firm_kw)
+        return Live(
+            shadow=self._config.shadow,
+            connected_to=self.controller.link.owner,
+            version=machine.running_version(self.controller.moment()),
+            round=machine.heard_round,
+            fallback=self._why_in_fallback(),
+            share_kw=machine.site.share_kw,
+            import_kw=machine.site.import_kw,
+            backup_kwh=machine.site.backup_kwh,
+            troubles=self._troubles(),
+            remark=loop.remark,
+            load_kw=loop.flows.load_kw if loop.flows else None,
+            setpoint_kw=loop.setpoint_kw,
+            battery_kw=loop.battery_kw,
+            response_s=loop.response.reported_s or None,
+            stored_kwh=loop.stored_kwh if loop.flows else None,
+            ceiling_kw=None if ceiling_kw is None else _finite(ceiling_kw),
+            limit=limit,
+            plan=self._plan(),
+        )
+
+    def _import_limit(self) -> ImportLimit:
+        controller, bounds = self.controller, self.loop.bounds
+        machine, moment = controller.machine, controller.moment()
+        if controller.clock_is_wrong:
+            return ImportLimit("firm", "its clock is wrong")
+        if not machine.site.usable_kwh:
+            return ImportLimit("firm", "it has no battery to steer")
+        if not bounds:
+            return ImportLimit("firm", "it can't steer the battery")
+        level = _finite(machine.signal_level(moment))
+        if controller.check_trouble:
+            why = "it could not answer the last check"
+        elif machine.in_fallback(moment):
+            why = "it is in fallback"
+        elif not (machine.outcome and machine.outcome.limit.bold_allowance):
+            why = "the last round allowed no more, as on a feeder with no meter"
+        elif bounds.bold_kw <= bounds.firm_kw:
+            why = "the bold limit is no higher at present"
+        elif level is not None and machine.signal.is_firm_only:
+            why = "only one of the feeder's meters reports"
+        elif level is not None:
+            return ImportLimit("bold", "the live signal is fresh", level)
+        elif controller.signal_trouble:
+            why = f"it refuses the live signal: {controller.signal_trouble}"
+        else:
+            why = machine.signal.why_no_level(moment.uptime_s)
+        return ImportLimit("firm", why, level)
+
+    def _why_in_fallback(self) -> str | None:
+        machine = self.controller.machine
+        if not machine.in_fallback(self.controller.moment()):
+            return None
+        if machine.holds_a_future_outcome(self.controller.moment()):
+            return f"by its clock, round {machine.heard_round}, whose outcome it saved, has not begun"
+        if machine.is_sent_to_share:
+            return "every farm is held to its share, by the operator or until a new cap has been checked"
+        if machine.rebooted:
+            return "it has heard no round's outcome since it started"
+        return f"it has heard no outcome since that of round {machine.heard_round}"
+
+    def _faults(self) -> dict[str, str]:
+        """The troubles that the co-op is told of, by part. It is told the part, and never the sentence."""
+        troubles = dict(self.loop.troubles)
+        if (waited_s := self._clock.uptime_s() - (self.loop.turned_s or self._started_s)) > HOLD_S:
+            troubles["control"] = f"the driver has not answered for {waited_s:.0f} s, so the battery is idle"
+        if why := self.controller.check_trouble:
+            troubles["check"] = f"it could not answer the last one, and charges nothing until it can ({why})"
+        if why := self.controller.outcome_trouble:
+            troubles["outcome"] = f"it refused the last one: {why}"
+        if why := self.controller.save_trouble:
+            troubles["disk"] = f"it can't save, so it takes up no round's outcome: {why}"
+        if self._scribe.trouble:
+            troubles["logbook"] = f"new readings and messages are only in memory: {self._scribe.trouble}"
+        return troubles
+
+    def _troubles(self) -> dict[str, str]:
+        link, machine, troubles = self.controller.link, self.controller.machine, self._faults()
+        if not link.owner:
+            troubles["link"] = link.trouble or "not connected yet"
+        if machine.is_charging_held:
+            troubles["charging"] = (
+                "one of the co-op's replicas was stolen, so it charges nothing until a round has followed "
+                "the operator's confirmation of the caps and rosters"
+            )
+        if (listed := machine.listed) != machine.site:
+            troubles["listing"] = (
+                f"the co-op lists import_kw {listed.import_kw:g} and backup_kwh {listed.backup_kwh:g}, but "
+                f"it keeps to {machine.site.import_kw:g} and {machine.site.backup_kwh:g}, by farm.toml; if "
+                "the listing is right, put it in farm.toml and restart the controller"
+            )
+        if (known := machine.history.metered_slots(self._interval())) < DAY:
+            troubles["history"] = (
+                f"the last week has readings for {known} of the day's {DAY} quarter-hours, so the plan is "
+                "a guess; wait a day, or use `lowmere farm import`"
+            )
+        outlook = machine.active_limits(self.controller.moment()).outlook
+        if outlook and not prices(outlook, self._interval(), 1):
+            troubles["prices"] = "the co-op has sent none, so there is nothing to plan for"
+        return troubles
+
+    def _plan(self) -> list[Step]:
+        machine, now = self.controller.machine, self._interval()
+        active = machine.active_limits(self.controller.moment())
+        is_planning = self.loop.bounds and not self.controller.check_trouble
+        forecast = local.forecast(machine, now, self.loop.stored_kwh, active) if is_planning else None
+        return [
+            Step((now + step) * INTERVAL_S, float(price), float(load), float(battery), _finite(ceiling))
+            for step, (price, load, battery, ceiling) in enumerate(zip(*forecast or (), strict=True))
+        ]
+
+    def _interval(self) -> int:
+        return int(self._clock.now_s() // INTERVAL_S)
+
+
+def _finite(value: float) -> float | None:
+    return float(value) if math.isfinite(value) else None

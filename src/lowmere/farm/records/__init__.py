@@ -1,1 +1,0 @@
-"""What the farm writes down, and keeps to itself: readings, imported history, and messages sent."""

@@ -1,0 +1,245 @@
+"""The farm controller: the farm machine, joined to its disk, its link and its clock."""
+
+import asyncio
+import logging
+import math
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+from lowmere.client.connection import Dial, dialler
+from lowmere.client.session import Link
+from lowmere.clock import MAX_SKEW_S, Clock, WallClock
+from lowmere.farm.config import FarmConfig
+from lowmere.farm.state_file import Disk
+from lowmere.pki.replica_list_cache import KeptList
+from lowmere.protocol.codec import Malformed
+from lowmere.protocol.farm.machine import Dispatch, FarmMachine, Identity, Moment, Reading
+from lowmere.protocol.messages import (
+    Check,
+    FallBack,
+    FromFarm,
+    Hello,
+    Instruction,
+    KeyChange,
+    Listing,
+    NewOutlook,
+    Open,
+    Ping,
+    Pong,
+    Receipt,
+    Rejected,
+    Rotate,
+    Signal,
+    Signed,
+    ToFarm,
+)
+from lowmere.protocol.outcome import Outcome
+from lowmere.secagg.mask_keys import Card
+
+log = logging.getLogger(__name__)
+
+NEXT_SIGNAL_S = 0.5  # the longest that the battery waits, after an outcome, for that outcome's first signal
+OPEN_WAIT_S = 30.0  # for a round's `Open`: enough for a slow network, or a change of owner
+
+
+class Controller:
+    def __init__(
+        self,
+        config: FarmConfig,
+        clock: Clock,
+        dial: Dial | None = None,
+        on_saved: Callable[[Outcome], None] = lambda outcome: None,
+        disk: Disk | None = None,
+        kept: KeptList | None = None,
+    ) -> None:
+        """`kept` is the replica list that `dial` goes by."""
+        self._kept = kept or config.kept_list()
+        self._clock, self._on_saved = clock, on_saved
+        self._identity = config.identity()
+        self._key_changes = config.key_files().rotations().changes
+        self.is_asked_to_rotate = False
+        self._disk = disk or Disk(Path(config.data_dir))
+        self.machine = FarmMachine(config.site, self._identity, self._disk.load())
+        self._log_discarded()
+        self.link = Link(
+            config.replicas,
+            dial or dialler(config.tls.client(), self._kept),
+            self,
+            config.patience_s,
+            Path(config.data_dir),
+        )
+        self._open: Open | None = None
+        self._quiet_until_s = -math.inf  # Once our update is in, nothing is due before the deadline.
+        self._deadline_s = -math.inf
+        self._true_boot_s: float | None = None
+        self.check_trouble = ""  # why it gave the last check no answer
+        self.outcome_trouble = ""  # why it refused the last outcome
+        self.signal_trouble = ""  # why it refused the last live signal
+        self._signal_due_s = -math.inf
+        self._missed_by_clock = False  # An outcome may have gone unused because the clocks differed.
+        self.save_trouble = ""  # with the last save
+        self.news = asyncio.Event()  # set when what the battery must obey may have changed
+        self._kept.on_change.add(self._take_list)
+        self._take_list()
+
+    @property
+    def skew_s(self) -> float:
+        """From the coordinator's clock when it last spoke, and by as much as ours has been set since."""
+        return 0.0 if self._true_boot_s is None else _boot_s() - self._true_boot_s
+
+    @property
+    def open_wait_s(self) -> float:
+        """For how long after a round's start, by our clock, it is not yet taken for missed."""
+        return OPEN_WAIT_S + min(max(self.skew_s, 0.0), MAX_SKEW_S)
+
+    @property
+    def clock_is_wrong(self) -> bool:
+        return abs(self.skew_s) > MAX_SKEW_S
+
+    @property
+    def card(self) -> Card:
+        return self._identity.card
+
+    @property
+    def is_in_a_round(self) -> bool:
+        """Whether it is connected, and awaits the outcome of the round that is open."""
+        return bool(self.link.owner and self._open and self._open.round > self.machine.heard_round)
+
+    def use_keys(self, identity: Identity, key_changes: tuple[KeyChange, ...]) -> None:
+        """Go by rotated keys, and connect again. The link's TLS context must already hold the new key."""
+        self._identity, self._key_changes, self.is_asked_to_rotate = identity, key_changes, False
+        self.machine.use_keys(identity)
+        self.link.hang_up()
+
+    def dispatch(self, interval: int, reading: Reading) -> Dispatch:
+        if self.clock_is_wrong:
+            # An allowance is for a time of day, and a reading filed under the wrong one spoils later checks.
+            reading = Reading(math.nan, math.nan, reading.stored_kwh)
+        return self.machine.dispatch(self.moment(), interval, reading)
+
+    def hello(self, lost: str | None) -> Hello:
+        self._kept.refresh()
+        self.is_asked_to_rotate = False  # An owner that wants it asks again.
+        machine = self.machine
+        return Hello(self.card, machine.rebooted, lost, machine.listed, time.time(), self._key_changes)
+
+    def hear(self, message: ToFarm) -> FromFarm | None:
+        """Raises ConnectionResetError once a wrong clock is right, so the owner repeats what was missed."""
+        if self._missed_by_clock and not self.clock_is_wrong:
+            self._missed_by_clock = False
+            raise ConnectionResetError("connecting again, now that the clocks agree")
+        match message:
+            case Signal() | Pong():
+                return self._take_signal(message)
+            case Open():
+                self._note(message)
+            case Receipt() if self._open and self._open.round == message.round:
+                self._quiet_until_s = self._deadline_s
+            case Check() | Signed():
+                self._quiet_until_s = -math.inf
+            case Rotate():
+                self.is_asked_to_rotate = message.mask_key == self.card.key
+            case Rejected():
+                log.info("round %d: rejected as %s: %s", message.round, message.reason, message.detail)
+        if isinstance(message, Open | NewOutlook | Signed | FallBack | Listing):
+            self.news.set()
+        had_signal = self._has_signal()
+        reply = self._react(message) if isinstance(message, Instruction) else None
+        if isinstance(message, Signed) and had_signal and not self._has_signal():
+            self._signal_due_s = time.monotonic() + NEXT_SIGNAL_S
+        return reply
+
+    async def await_due_signal(self) -> None:
+        """Returns at once, unless a new outcome has just ended a signal; its own follows it on the wire.
+
+        A command between the two would take every battery on the feeder to its firm limit and back.
+        """
+        while time.monotonic() < self._signal_due_s and not self._has_signal():
+            await asyncio.sleep(NEXT_SIGNAL_S / 50)
+
+    def _take_list(self) -> None:
+        """Gives the machine a newer replica list, and has the owner say everything again."""
+        if self._kept.signed and self._kept.replicas.number > self.machine.replicas.number:
+            log.info("now going by replica list %d", self._kept.replicas.number)
+            self._react(self._kept.signed)
+            self._open = self._true_boot_s = None  # One replica alone gave us these.
+            self.link.forget_owner()
+            self.news.set()
+
+    def _has_signal(self) -> bool:
+        return self.machine.signal.level(self._clock.uptime_s(), self.machine.outcome) is not None
+
+    def is_owed_a_message(self) -> bool:
+        if self._open is None:
+            return False
+        if self._open.round <= self.machine.heard_round:
+            return self._clock.now_s() >= self._open.next_round_s
+        return time.monotonic() >= self._quiet_until_s
+
+    def _take_signal(self, message: Signal | Pong) -> Ping | None:
+        """Wakes the live loop if the level has changed. Only a signal is answered, so pings can't loop."""
+        receiver, uptime_s = self.machine.signal, self._clock.uptime_s()
+        was = receiver.level(uptime_s, self.machine.outcome), receiver.is_firm_only
+        if isinstance(message, Pong):
+            receiver.synchronised(message)
+        else:
+            try:
+                receiver.heard(uptime_s, message)
+            except Malformed as error:
+                if not self.signal_trouble:
+                    log.error("ignoring live signals until one is valid: %s", error)
+                self.signal_trouble = str(error)
+                return None
+            self.signal_trouble = ""
+        if (receiver.level(uptime_s, self.machine.outcome), receiver.is_firm_only) != was:
+            self.news.set()
+        must_ping = isinstance(message, Signal) and receiver.needs_sync(uptime_s)
+        return Ping(time.time(), uptime_s) if must_ping else None
+
+    def _note(self, opened: Open) -> None:
+        self._open, self._quiet_until_s = opened, -math.inf
+        self._deadline_s = time.monotonic() + (opened.seconds_left or 0)
+        self._true_boot_s = _boot_s() - (time.time() - opened.sent_s)
+        if self.clock_is_wrong:
+            self._missed_by_clock = True
+            log.error("our clock is %+.0f s from the coordinator's, so the battery stays idle", self.skew_s)
+
+    def _react(self, message: Instruction) -> FromFarm | None:
+        try:
+            save, reply = self.machine.received(self.moment(), message)
+            self._log_discarded()
+            if save:
+                self._disk.save(save)
+                self.machine.saved(self.moment(), save)
+                self.save_trouble = ""
+        except (Malformed, OSError) as error:
+            log.error("not answering a %s: %s", type(message).__name__, error)
+            if isinstance(error, OSError):
+                self.save_trouble = str(error)
+            elif isinstance(message, Signed):
+                self.outcome_trouble = str(error)
+            elif isinstance(message, Check):
+                self.check_trouble = str(error)
+                self.news.set()
+            return None
+        if reply and isinstance(message, Check):
+            self.check_trouble = ""
+        if reply and isinstance(message, Signed):
+            self.outcome_trouble = ""
+        if save and self.machine.outcome and isinstance(message, Signed):
+            self._on_saved(self.machine.outcome)
+        return reply
+
+    def _log_discarded(self) -> None:
+        if self.machine.discarded:
+            log.error("discarding %s", self.machine.discarded)
+            self.machine.discarded = ""
+
+    def moment(self) -> Moment:
+        return Moment(self._clock.now_s(), self._clock.uptime_s())
+
+
+def _boot_s() -> float:
+    """When this machine started, by its clock. It moves only if the clock is set."""
+    return time.time() - WallClock().uptime_s()

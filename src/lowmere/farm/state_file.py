@@ -1,0 +1,108 @@
+"""The farm's saved state. A crash leaves the old state or the new one, never a mixture.
+
+The file has two slots, and a save overwrites the older in place. Renaming a new file instead would wait
+twice for the file system's journal.
+"""
+
+import errno
+import hashlib
+import logging
+import os
+import struct
+from pathlib import Path
+from typing import NamedTuple
+
+from lowmere.config import BadConfig
+from lowmere.files import sync_folder
+from lowmere.protocol.codec import Malformed, NewerFormat, decode, encode
+from lowmere.protocol.farm.machine import Saved
+
+log = logging.getLogger(__name__)
+
+SLOT_BYTES = 32 * 2**10
+_CHECKSUM_BYTES = 32
+_HEADER = struct.Struct("<QI")  # after the checksum: the save's number, and the length of what follows
+
+
+class _Slot(NamedTuple):
+    number: int
+    offset: int
+    data: bytes
+
+
+class Disk:
+    def __init__(self, folder: Path) -> None:
+        folder.mkdir(parents=True, exist_ok=True)
+        self._path = folder / "saved"
+        self._is_synced = False  # Until we have synced the file, what we read may not be on the disk.
+
+    def check_format(self) -> None:
+        """Before a controller starts: it would take a later Lowmere's file for damage, and overwrite it."""
+        try:
+            if newest := self._newest():
+                decode(newest.data, Saved)
+        except NewerFormat as error:
+            raise BadConfig(f"`data_dir`: {self._path} is {error}") from None
+        except (OSError, Malformed):
+            return
+
+    def load(self) -> Saved:
+        """A damaged file counts as an old or empty disk: all of it can be heard again."""
+        try:
+            if newest := self._newest():
+                return decode(newest.data, Saved)
+            if self._path.exists():
+                raise Malformed("neither slot's checksum is right")
+        except (OSError, Malformed) as error:
+            log.error("ignoring %s: %s", self._path, error)
+        return Saved()
+
+    def save(self, saved: Saved) -> None:
+        newest, data = self._newest(), encode(saved)
+        slot = _slot_bytes(newest.number + 1 if newest else 0, data)
+        if len(slot) > SLOT_BYTES:
+            raise OSError(errno.EFBIG, f"{len(data)} bytes don't fit in a slot")
+        was_synced, self._is_synced = self._is_synced and newest is not None, False
+        with os.fdopen(os.open(self._path, os.O_WRONLY | os.O_CREAT, 0o600), "wb") as file:
+            if newest and not was_synced:
+                # Written again first, since after a failed sync the kernel takes those pages for clean.
+                os.pwrite(file.fileno(), _slot_bytes(newest.number, newest.data), newest.offset)
+                os.fdatasync(file.fileno())
+            file.seek(offset_after(newest))
+            file.write(slot)
+            file.flush()
+            try:
+                os.fdatasync(file.fileno())
+            except OSError:
+                # It would still read as the newest, and the next save would overwrite the only safe slot.
+                os.pwrite(file.fileno(), bytes(_CHECKSUM_BYTES), offset_after(newest))
+                raise
+        if not was_synced:
+            sync_folder(self._path.parent)
+        self._is_synced = True
+
+    def _newest(self) -> _Slot | None:
+        try:
+            contents = self._path.read_bytes()
+        except FileNotFoundError:
+            return None
+        return max(filter(None, (_slot(contents, offset) for offset in (0, SLOT_BYTES))), default=None)
+
+
+def offset_after(newest: _Slot | None) -> int:
+    return SLOT_BYTES - newest.offset if newest else 0
+
+
+def _slot_bytes(number: int, data: bytes) -> bytes:
+    body = _HEADER.pack(number, len(data)) + data
+    return hashlib.sha256(body).digest() + body
+
+
+def _slot(contents: bytes, offset: int) -> _Slot | None:
+    start = offset + _CHECKSUM_BYTES
+    if len(contents) < start + _HEADER.size:
+        return None
+    number, length = _HEADER.unpack_from(contents, start)
+    body = contents[start : start + _HEADER.size + length]
+    is_whole = hashlib.sha256(body).digest() == contents[offset:start]
+    return _Slot(number, offset, body[_HEADER.size :]) if is_whole else None

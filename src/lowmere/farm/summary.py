@@ -1,0 +1,58 @@
+"""The farmer's account of their farm: what it is doing, what it has saved, and what it has sent."""
+
+from pathlib import Path
+from typing import Literal
+
+from msgspec import Struct
+
+from lowmere.clock import INTERVAL_S
+from lowmere.farm.config import FarmConfig
+from lowmere.farm.database import Logbook, Sent, Total
+from lowmere.farm.status import Live, ask, is_claimed
+from lowmere.grid.site import DAY
+
+
+class Saving(Struct, frozen=True):
+    """Against an idle battery, after wear. Energy that is still stored counts as a cost."""
+
+    day: float
+    week: float
+    in_all: float
+
+
+class Account(Struct, frozen=True):
+    site_id: str
+    feeder_id: str
+    state: Literal["running", "not answering", "stopped"]
+    shadow: bool
+    problems: list[str]
+    live: Live | None
+    saving: Saving | None
+    sent_totals: list[Total]
+    sent: list[Sent]
+
+
+def give_account(config: FarmConfig, now_s: float, messages: int | None) -> Account:
+    """With the last `messages` other than pings; or if None, every one that is kept."""
+    folder = Path(config.data_dir)
+    live, logbook, now = ask(folder), Logbook(folder), int(now_s // INTERVAL_S)
+    shadow, troubles = (live.shadow, dict(live.troubles)) if live else (config.shadow, {})
+    try:
+        saving = Saving(*(logbook.saving(first, shadow) for first in (now - DAY + 1, now - 7 * DAY + 1, 0)))
+        totals, sent = logbook.totals(), logbook.messages(messages)
+    except OSError as error:
+        saving, totals, sent = None, [], []
+        troubles.setdefault("logbook", str(error))
+    if live and live.fallback:
+        troubles["fallback"] = live.fallback
+    return Account(
+        site_id=config.site.site_id,
+        feeder_id=config.feeder_id,
+        state="running" if live else "not answering" if is_claimed(folder) else "stopped",
+        shadow=shadow,
+        problems=[f"{part}: {sentence}" for part, sentence in troubles.items()],
+        live=live,
+        saving=saving,
+        sent_totals=totals,
+        sent=sent,
+    )

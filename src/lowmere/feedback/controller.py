@@ -1,0 +1,358 @@
+"""The owner's side of the live loop: the feeder's meter readings go in, and the signal's level comes out.
+
+A pure machine, and all in memory: a new owner judges the meters afresh, and needs nothing from the last.
+If it is given that one's level and means, it takes them over. Times are on the feeder's clock.
+"""
+
+import math
+from collections.abc import Iterable
+from typing import NamedTuple
+
+import numpy as np
+from msgspec import Struct
+
+from lowmere.alarms import Alarm, AlarmKind
+from lowmere.feedback.meter_monitor import BY_COMPARISON, IMPOSSIBLE, LATE_S, MeterFault, MeterGuard
+from lowmere.feedback.regulator import PERIOD_S, Regulator, margin
+from lowmere.feedback.response_time import ResponseTimes
+from lowmere.grid.arrays import Floats
+from lowmere.grid.feeder import ONE_METER_RISK, Feeder
+from lowmere.grid.prices import steep_falls
+from lowmere.grid.round_inputs import Outlook
+from lowmere.grid.site import DAY, INTERVALS_PER_HOUR
+from lowmere.grid.time import INTERVAL_S
+from lowmere.limits.bold import LiveTerms, Metering
+from lowmere.limits.safety_limits import caps_kw
+from lowmere.limits.state import load_state
+from lowmere.protocol.signal import LIFE_S
+
+COVERED = 0.8  # of an interval: with fewer readings its mean is unknown
+KEPT_INTERVALS = 2 * INTERVALS_PER_HOUR
+ALARM_AFTER_S = 60.0  # of a meter's silence, so that a change of owner raises none
+LOOK_AHEAD_S = 20.0  # the signal starts this long before a slot that needs it
+_FAULTS: dict[MeterFault, str] = {
+    "silent": "has sent no reading, and is not used",
+    "late": "sends its readings too late, and is not used",
+    "stuck": "is stuck at one value, and is not used",
+    "impossible": f"reads over {IMPOSSIBLE} times the cap, and is not used",
+    "frozen": "does not follow the changes that another meter shows, and is not used",
+    "higher": "read far more than both the cap and another meter, and is not used",
+    "lower": "reads less than another meter, so one of them is wrong. The signal goes by the higher",
+}
+
+
+class Broadcast(NamedTuple):
+    """What to tell the farms."""
+
+    level: float | None  # None sends them to their firm limit at once
+    firm_only: bool = False  # The level scales the firm allowance, and releases nothing beyond it.
+
+
+class LiveStatus(Struct, frozen=True):
+    """The feeder at this moment, for the operator."""
+
+    draw_kw: float | None  # the highest fresh reading; None if there is none
+    measured_s: float | None
+    mean_kw: float | None  # in this interval so far
+    cap_kw: float
+    level: float | None  # of the signal; None while none is sent
+    why_no_signal: str  # empty while one is sent
+    meters: dict[str, MeterFault | None]  # every meter that has been heard, and its fault
+    alarms: tuple[Alarm, ...]  # about the meters
+    is_doubted: bool  # The farms' summed draw shows that the reading is too low, so it is not steered by.
+    firm_room_kw: float | None  # what batteries may add in this interval with no signal; None until checked
+    bold_room_kw: float | None  # and at level 1
+    firm_only: bool = False  # Too few meters report, so a signal can only withhold.
+    over_cap_s: float = 0.0  # for how long the draw has been over the cap, without a break
+    response_s: float = 0.0  # that the signal allows for batteries to answer it
+    notices: tuple[Alarm, ...] = ()  # about the batteries
+
+
+class MeasuredInterval(NamedTuple):
+    """The readings of one interval, so far."""
+
+    covered_s: float
+    mean_kw: float
+    cap_kw: float  # its mean over the same time, since a cap may be set or cancelled at any moment
+
+    @property
+    def is_covered(self) -> bool:
+        """Whether there were enough for its mean to count as known."""
+        return self.covered_s >= COVERED * INTERVAL_S
+
+    def plus(self, more: "MeasuredInterval") -> "MeasuredInterval":
+        """These readings and more of the same interval, together."""
+        covered_s = self.covered_s + more.covered_s
+        mean_kw = self.mean_kw + (more.mean_kw - self.mean_kw) * more.covered_s / covered_s
+        cap_kw = self.cap_kw + (more.cap_kw - self.cap_kw) * more.covered_s / covered_s
+        return MeasuredInterval(covered_s, mean_kw, cap_kw)
+
+
+class LiveLoop:
+    """Judges a feeder's meters, keeps their interval means, and decides the signal."""
+
+    def __init__(self) -> None:
+        self.responses = ResponseTimes()
+        self._usual_cap_kw, self._meters_needed = 0.0, 2
+        self._firm_only = True  # as of the last tick
+        self._first_read_s = math.inf  # since the last time that no meter reported
+        self.cap_kw: Floats | None = None  # by slot; None with no meter
+        self._terms: LiveTerms | None = None
+        self.revoked: tuple[str, ...] | None = None  # the feeder's revoked meters, once they are known
+        self._guards: dict[str, MeterGuard] = {}
+        self._sound_s: dict[str, float] = {}  # when each meter last had no fault
+        self.intervals: dict[int, MeasuredInterval] = {}
+        self._regulator: Regulator | None = None
+        self._began_s = math.inf  # at the first tick
+        self._looked_s = -math.inf  # at the last
+        self._read_s = self._ticked_s = self._counted_s = -math.inf
+        self._sent: float | None = None
+        self._needed_in = -1  # the last interval in which a signal could matter
+        self._price_falls = np.zeros(DAY, bool)  # by slot: whether power turns much cheaper at its start
+        self._resumed = -math.inf, Broadcast(None)  # the last owner's signal, and its time
+        self._span_kw = 0.0  # the bold allowance's, at the last tick
+        self._all_start = False  # at the next tick
+        self._under_cap_s = math.inf  # when the draw was last not known to be over the cap
+
+    @property
+    def is_metered(self) -> bool:
+        """Whether the operator has the feeder steered by meters."""
+        return self.cap_kw is not None
+
+    def begin(self, feeder: Feeder, outlook: Outlook) -> None:
+        """A round has opened, or the operator has changed something. These caps hold from now on."""
+        self._price_falls = steep_falls(outlook)
+        self.responses.begin(feeder)
+        self.cap_kw = caps_kw(outlook) if feeder.metered else None
+        self._usual_cap_kw, self._meters_needed = feeder.cap_kw, min(feeder.meters, 2)
+
+    def follow(self, check_state: bytes) -> None:
+        """A round has been decided, and the cap check has left this state."""
+        self._terms = LiveTerms.of(load_state(check_state))
+
+    def resume(self, sent_s: float, sent: Broadcast) -> None:
+        """Take the signal that the last owner was sending at `sent_s`. Call it before the first tick."""
+        self._resumed = sent_s, sent
+
+    def expect_all_to_start(self) -> None:
+        """Farms are about to leave their shares, under which the level could rise without any effect."""
+        self._all_start = True
+
+    def inherit(self, now_s: float, intervals: dict[int, MeasuredInterval], meter_ids: Iterable[str]) -> None:
+        """Take over what the last owner measured, and which meters it knew. Call it once, at any time."""
+        for interval, theirs in intervals.items():
+            ours = self.intervals.get(interval, theirs._replace(covered_s=0.0))
+            self.intervals[interval] = theirs.plus(ours)
+        for meter_id in meter_ids:
+            self._guards.setdefault(meter_id, MeterGuard())
+            self._sound_s.setdefault(meter_id, now_s)
+
+    def read(self, now_s: float, meter_id: str, measured_s: float, kw: float) -> None:
+        """Take a reading of the feeder's draw, import positive. One from the future counts as taken now."""
+        if self.cap_kw is None:
+            return
+        scale_kw = max(self._usual_cap_kw, float(self._terms.idle_kw[_slot(now_s)]) if self._terms else 0.0)
+        guard = self._guards.setdefault(meter_id, MeterGuard())
+        self._sound_s.setdefault(meter_id, now_s)
+        if abs(kw) > IMPOSSIBLE * self._usual_cap_kw:
+            guard.note_impossible(now_s)
+            return
+        guard.note(now_s, min(measured_s, now_s), kw, scale_kw)
+        fresh = [each for each in self._guards.values() if each.is_fresh(now_s)]
+        for one in fresh:
+            one.compare([each for each in fresh if each is not one], scale_kw)
+
+    def forget(self, meter_id: str) -> None:
+        """The meter has been revoked."""
+        self._sound_s.pop(meter_id, None)
+        if self._guards.pop(meter_id, None):
+            for guard in self._guards.values():
+                guard.forget_comparisons()
+
+    def is_due(self, now_s: float) -> bool:
+        """Whether a tick would compute a new level. With none in force, the first reading is used at once."""
+        return not self._regulator or not 0 <= now_s - self._ticked_s < 0.9 * PERIOD_S
+
+    def awaits_a_reading(self, now_s: float) -> bool:
+        """Whether a meter that reports has sent nothing since the last level was computed."""
+        return any(each.arrived_s <= self._ticked_s for each in self._reporting(now_s))
+
+    def tick(self, now_s: float) -> Broadcast | None:
+        """What to send now; None if nothing is needed. A tick that is not due repeats the last level."""
+        self._began_s, self._looked_s = min(self._began_s, now_s), now_s
+        self._sound_s |= {name: now_s for name, each in self._guards.items() if not each.fault(now_s)}
+        reporting = self._reporting(now_s)
+        firm_only = len(reporting) < self._meters_needed
+        self._read_s = max(self._read_s, self._began_s) if firm_only else now_s
+        self._first_read_s = min(self._first_read_s, now_s) if reporting else math.inf
+        # Meters never start at the same instant, and the last owner's signal is still in force meanwhile.
+        is_starting = firm_only and not self._regulator and 0 <= now_s - self._first_read_s < PERIOD_S
+        terms, guard = self._terms, None if is_starting else self._highest(reporting)
+        if guard:
+            self._count(guard)
+        was_firm_only, self._firm_only = self._firm_only, firm_only
+        is_over = guard and self.cap_kw is not None and guard.kw > self.cap_kw[_slot(now_s)]
+        self._under_cap_s = min(self._under_cap_s, now_s) if is_over else now_s
+        if not guard or not terms or not terms.is_trusted or self.cap_kw is None:
+            was_sent, self._sent, self._regulator = self._sent, None, None
+            return None if was_sent is None else Broadcast(None)
+        if self._regulator and was_firm_only and not firm_only:
+            firm_kw, bold_kw = terms.room_kw(_slot(now_s))
+            self._regulator.rescale(min(max(firm_kw, 0.0) / max(bold_kw, 1.0), 1.0))
+        level = self._level(now_s, guard, terms, float(self.cap_kw[_slot(now_s)]))
+        if level < 1 or terms.beyond_firm_kw[[_slot(now_s), _slot(now_s + LOOK_AHEAD_S)]].max() > 0:
+            self._needed_in = int(now_s // INTERVAL_S)
+        self._sent = level if self._needed_in == now_s // INTERVAL_S else None
+        return None if self._sent is None else Broadcast(level, firm_only)
+
+    def measured_kw(self, now: int) -> Floats:
+        """The mean draw in each of the four intervals before `now`; NaN where there were too few readings."""
+        intervals = (self.intervals.get(each) for each in range(now - INTERVALS_PER_HOUR, now))
+        return np.array([each.mean_kw if each and each.is_covered else np.nan for each in intervals])
+
+    def metering(self, now: int) -> Metering:
+        """What the check of the round that began in interval `now` needs to know, as of the last tick."""
+        is_reading = not self._looked_s - self._read_s >= INTERVAL_S
+        breaches = tuple(
+            breach_alarm(interval * INTERVAL_S, each.mean_kw, each.cap_kw)
+            for interval, each in sorted(self.intervals.items())
+            if now - INTERVALS_PER_HOUR <= interval < now and each.is_covered and each.mean_kw > each.cap_kw
+        )
+        return Metering(
+            self.measured_kw(now), is_reading, breaches + self.alarms(self._looked_s), revoked=self.revoked
+        )
+
+    def status(self, now_s: float) -> LiveStatus:
+        """The feeder's draw, the signal and the meters' faults, as of `now_s`."""
+        now, terms = int(now_s // INTERVAL_S), self._terms
+        faults = {name: each.fault(now_s) for name, each in self._guards.items()}
+        reporting = self._reporting(now_s)
+        guard = self._highest(reporting)
+        firm_kw, bold_kw = terms.room_kw(now % DAY) if terms else (None, None)
+        return LiveStatus(
+            draw_kw=guard.kw if guard else None,
+            measured_s=guard.measured_s if guard else None,
+            mean_kw=self.intervals[now].mean_kw if now in self.intervals else None,
+            cap_kw=0.0 if self.cap_kw is None else float(self.cap_kw[now % DAY]),
+            level=self._sent,
+            why_no_signal="" if self._sent is not None else self._why_no_signal(faults),
+            meters=faults,
+            alarms=self.alarms(now_s),
+            is_doubted=bool(guard and terms and not terms.is_trusted),
+            firm_room_kw=firm_kw,
+            bold_room_kw=bold_kw,
+            firm_only=len(reporting) < self._meters_needed,
+            over_cap_s=max(self._looked_s - self._under_cap_s, 0.0),
+            response_s=self.responses.allowed_s,
+            notices=self.responses.notices(),
+        )
+
+    def alarms(self, now_s: float) -> tuple[Alarm, ...]:
+        """What the operator must know about the meters."""
+        found = []
+        if len(self._guards) < self._meters_needed and now_s - self._began_s >= ALARM_AFTER_S:
+            heard = "only one feeder meter of the two needed has" if self._guards else "no feeder meter has"
+            text = f"{heard} sent a reading, so farms keep to their firm limits"
+            kind = AlarmKind.SECOND_METER_MISSING if self._guards else AlarmKind.METER_MISSING
+            found.append(Alarm(kind, text))
+        for meter_id, guard in sorted(self._guards.items()):
+            if (fault := guard.fault(now_s)) and now_s - self._sound_s[meter_id] >= ALARM_AFTER_S:
+                kind = AlarmKind.METERS_DIFFER if fault in BY_COMPARISON else AlarmKind.METER_FAULT
+                found.append(Alarm(kind, f"the feeder meter {meter_id} {_FAULTS[fault]}"))
+        if self._meters_needed == 1 and self.cap_kw is not None:
+            found.append(Alarm(AlarmKind.ONE_METER_TRUSTED, ONE_METER_RISK))
+        return tuple(found)
+
+    def _reporting(self, now_s: float) -> list[MeterGuard]:
+        return [each for each in self._guards.values() if each.is_reporting(now_s)]
+
+    def _level(self, now_s: float, guard: MeterGuard, terms: LiveTerms, cap_kw: float) -> float:
+        slot, draw_kw, is_due = _slot(now_s), terms.correction * guard.kw, self.is_due(now_s)
+        span_kw = float((terms.firm_span_kw if self._firm_only else terms.span_kw)[slot])
+        response_s = self.responses.allowed_s
+        if not self._regulator:
+            above_usual = float(min(draw_kw, cap_kw) - terms.idle_kw[slot]) / max(span_kw, 1)
+            self._regulator = Regulator(response_s, self._first_level(now_s, terms, above_usual))
+            self._regulator.hold(1.0, now_s)
+        elif not self._firm_only:
+            self._anticipate(now_s, self._regulator, terms, (1 - margin(response_s)) * cap_kw - draw_kw)
+        self._regulator.response_s = response_s
+        self._span_kw, self._all_start = float(terms.span_kw[slot]), False
+        if not is_due:
+            return self._regulator.level
+        covered_s, mean_kw, mean_cap_kw = self.intervals.get(int(now_s // INTERVAL_S), (0.0, 0.0, cap_kw))
+        mean_kw *= cap_kw / mean_cap_kw if mean_cap_kw else 1.0  # A new cap does not count backwards.
+        self._ticked_s, so_far = now_s, (covered_s, terms.correction * mean_kw)
+        reading, idle_kw = (guard.measured_s, draw_kw), float(terms.idle_kw[slot])
+        return self._regulator.next_level(now_s, reading, so_far, cap_kw, span_kw, idle_kw)
+
+    def _first_level(self, now_s: float, terms: LiveTerms, above_usual: float) -> float:
+        """A level that raises no charging: the last owner's while farms hold it, or else at most firm's.
+
+        `above_usual` is the level at which charging would explain all draw above the usual load.
+        """
+        (sent_s, sent), self._resumed = self._resumed, (-math.inf, Broadcast(None))
+        firm_level = 1.0 if self._firm_only else terms.firm_level(_slot(now_s))
+        if sent.level is None or now_s >= sent_s + LIFE_S:
+            return min(max(above_usual, 0.0), firm_level)
+        return sent.level * firm_level if sent.firm_only and sent.level > 0 else sent.level
+
+    def _anticipate(self, now_s: float, regulator: Regulator, terms: LiveTerms, spare_kw: float) -> None:
+        """Lower the level before the same level comes to release more.
+
+        A higher bold allowance may add only `spare_kw`. When power turns cheap, or farms leave their shares,
+        charging starts from the firm allowance: batteries may have carried load that the draw doesn't show.
+        """
+        slot, spare_kw = _slot(now_s), max(spare_kw, 0.0)
+        if (span_kw := float(terms.span_kw[slot])) > self._span_kw:
+            most = (max(regulator.level, 0.0) * self._span_kw + spare_kw) / span_kw
+            if (most := max(most, terms.firm_level(slot))) < regulator.level:
+                regulator.hold(most, now_s + PERIOD_S)
+        if self._all_start:
+            regulator.hold(terms.firm_level(slot), now_s + PERIOD_S)
+        next_s = (now_s // INTERVAL_S + 1) * INTERVAL_S
+        if next_s - now_s <= 2 * PERIOD_S and self._price_falls[coming := _slot(next_s)]:
+            regulator.hold(terms.firm_level(coming), next_s + self.responses.allowed_s)
+
+    def _count(self, guard: MeterGuard) -> None:
+        """Add a reading to its interval's mean. It stands for the time since the last one counted."""
+        seconds = guard.measured_s - self._counted_s
+        if -LATE_S <= seconds <= 0:  # Another meter's newer reading has been counted.
+            return
+        self._counted_s = guard.measured_s
+        if seconds < 0 or self.cap_kw is None:  # The clock was set back, or the loop turned off.
+            return
+        seconds, interval = min(seconds, 2 * PERIOD_S), int(guard.measured_s // INTERVAL_S)
+        if interval not in self.intervals:
+            self.intervals = {
+                i: each for i, each in self.intervals.items() if 0 < interval - i < KEPT_INTERVALS
+            }
+        cap_kw = float(self.cap_kw[interval % DAY])
+        so_far = self.intervals.get(interval) or MeasuredInterval(0.0, 0.0, cap_kw)
+        if interval < self._looked_s // INTERVAL_S:  # A new round's cap for that slot is tomorrow's.
+            cap_kw = so_far.cap_kw
+        self.intervals[interval] = so_far.plus(MeasuredInterval(seconds, guard.kw, cap_kw))
+
+    def _why_no_signal(self, faults: dict[str, MeterFault | None]) -> str:
+        if not self._terms:
+            return "no round has been checked with the meter yet"
+        if not self._terms.is_trusted:
+            return "the meter reads far less than the farms say that they draw"
+        if None in faults.values() or "lower" in faults.values():
+            return "none is needed: the firm limits allow as much, and the draw is under the cap"
+        return "no meter has a usable reading"
+
+    @staticmethod
+    def _highest(guards: Iterable[MeterGuard]) -> MeterGuard | None:
+        return max(guards, key=lambda guard: guard.kw, default=None)
+
+
+def breach_alarm(start_s: float, mean_kw: float, cap_kw: float) -> Alarm:
+    """The alarm for an interval whose measured mean was over the cap."""
+    hours, minutes = divmod(int(start_s) // 60 % (24 * 60), 60)
+    mean = f"from {hours:02}:{minutes:02} the meter's mean was {mean_kw:.0f} kW"
+    return Alarm(AlarmKind.CAP_BREACHED, f"the cap of {cap_kw:.0f} kW was breached: {mean}")
+
+
+def _slot(now_s: float) -> int:
+    return int(now_s // INTERVAL_S) % DAY

@@ -1,0 +1,118 @@
+"""The feedback controller that turns the feeder's measured draw into the live signal's level.
+
+The level is one number for all farms. From 1 down to 0 it scales their charging, and from 0 down to -1 it
+asks their batteries to take on that part of their load. The cap applies to an interval's mean, so
+
+    aim    = (1 - margin) * cap
+    target = aim - max((mean so far - aim) * covered / left, -CATCH_UP * cap)
+    effect <- effect + gain * (target - draw - what earlier levels have yet to change)
+
+where `effect` is the level in kW: times the bold allowance's charging above 0, and DISCHARGE * cap below.
+Taking off what is still on its way (a Smith predictor) keeps the loop stable with slow batteries. Only a
+bound on their delay is known, so of all the delays up to that, the one that asks for the least change counts.
+"""
+
+import math
+from collections import deque
+
+from lowmere.grid.feeder import MAX_RESPONSE_S
+from lowmere.grid.time import INTERVAL_S
+
+PERIOD_S = 5.0  # between levels
+GAIN, GAIN_OVER_CAP = 0.35, 1.0
+SUDDEN = 1.03  # of the cap: more than a reading's noise can explain
+CATCH_UP = 0.005  # of the cap: the most by which charging may pass the aim, to make up for a low mean
+DISCHARGE = 0.6  # of the cap: roughly what level -1 takes off a feeder that is near its cap
+LEAST_SPAN = 0.1  # of the cap: a smaller span would make the gain too high
+LEAST_LEFT_S = 90.0  # or noise would be chased ever harder as the interval ends
+
+
+def margin(lag_s: float) -> float:
+    """The part of the cap kept for a meter's error, and a step in load that waits `lag_s` for an answer."""
+    return 0.01 + 0.001 * max(lag_s, 10.0)
+
+
+class Regulator:
+    """Computes the level every PERIOD_S. It remembers only the levels that may still be taking effect."""
+
+    def __init__(self, response_s: float, first_level: float) -> None:
+        """`response_s` is the time from a level's being sent until batteries have answered. It may change."""
+        self.level, self.response_s = first_level, response_s
+        self._sent = deque([(-math.inf, first_level)])
+        self._over_since_s, self._over_kw = math.inf, 0.0
+        self._last_kw = math.inf
+        self._held_until_s = -math.inf
+
+    def hold(self, most: float, until_s: float) -> None:
+        """Bring the level down to `most` if it is higher, and don't raise it before `until_s`."""
+        self._held_until_s = max(self._held_until_s, until_s)
+        if self.level > most:
+            self.level, self._sent = most, deque([(-math.inf, most)])
+
+    def rescale(self, factor: float) -> None:
+        """Multiply the levels above 0, so that they release the same kW of a span that has changed."""
+        self._sent = deque((sent_s, level * factor if level > 0 else level) for sent_s, level in self._sent)
+        self.level = self._sent[-1][1]
+
+    def next_level(
+        self,
+        now_s: float,
+        reading: tuple[float, float],
+        so_far: tuple[float, float],
+        cap_kw: float,
+        span_kw: float,
+        idle_kw: float,
+    ) -> float:
+        """The next level, from -1 to 1.
+
+        `reading` is the time and kW of the latest reading, and `so_far` the seconds that readings cover in
+        this interval, and their mean kW. `span_kw` is what batteries could charge under the bold allowance,
+        and `idle_kw` the feeder's expected draw without them.
+        """
+        (measured_s, draw_kw), (covered_s, mean_kw) = reading, so_far
+        cap_kw, lag_s = max(cap_kw, 1.0), now_s - measured_s + self.response_s
+        up_kw, down_kw = max(span_kw, LEAST_SPAN * cap_kw), DISCHARGE * max(cap_kw, draw_kw)
+        aim_kw = (1 - margin(lag_s)) * cap_kw
+        left_s = max(INTERVAL_S - now_s % INTERVAL_S, LEAST_LEFT_S)
+        target_kw = aim_kw - max(
+            (mean_kw - aim_kw) * covered_s / left_s, -CATCH_UP * cap_kw * (self.level > 0)
+        )
+
+        # After a sudden load, taking back charging that nobody uses would cut nothing.
+        if self._last_kw <= cap_kw and draw_kw > SUDDEN * cap_kw:
+            used = max(self._last_kw - idle_kw, 0.0) / up_kw
+            if self.level > used:
+                self.level, self._sent = used, deque([(-math.inf, used)])
+        self._last_kw, most = draw_kw, self.level if draw_kw > cap_kw or now_s <= self._held_until_s else 1.0
+        while len(self._sent) > 1 and self._sent[1][0] <= measured_s - MAX_RESPONSE_S:
+            self._sent.popleft()
+        levels = self.level, *self._levels_shown(measured_s)
+        effect_kw, *shown_kw = (each * (up_kw if each > 0 else down_kw) for each in levels)
+        seen_kw = shown_kw[0]
+        # The draw may show any of those levels. Move only as far as is right whichever it shows.
+        least_kw, most_kw = (each + target_kw - draw_kw for each in (min(shown_kw), max(shown_kw)))
+        gain = GAIN_OVER_CAP if draw_kw > cap_kw else GAIN
+        effect_kw += gain * (min(max(effect_kw, least_kw), most_kw) - effect_kw)
+        if self._cuts_have_failed(now_s, draw_kw - cap_kw, lag_s):
+            effect_kw = min(effect_kw, min(seen_kw, 0.0) + min(target_kw - draw_kw, 0.0))
+        self.level = min(effect_kw / up_kw if effect_kw > 0 else max(effect_kw / down_kw, -1.0), most)
+        self._sent.append((now_s, self.level))
+        return self.level
+
+    def _levels_shown(self, measured_s: float) -> list[float]:
+        """The levels that a reading may show, oldest first: batteries take from PERIOD_S to `response_s`."""
+        shown: list[float] = []
+        for sent_s, level in self._sent:
+            if sent_s <= measured_s - self.response_s:
+                shown = [level]
+            elif sent_s <= measured_s - PERIOD_S or not shown:
+                shown.append(level)
+        return shown
+
+    def _cuts_have_failed(self, now_s: float, over_kw: float, lag_s: float) -> bool:
+        """Whether the feeder has stayed well over its cap through a cut, as when nobody was charging."""
+        if over_kw <= 0 or over_kw < self._over_kw / 2:
+            self._over_since_s, self._over_kw = math.inf, 0.0
+        if over_kw > 0 and self._over_since_s == math.inf:
+            self._over_since_s, self._over_kw = now_s, over_kw
+        return now_s - self._over_since_s >= lag_s + PERIOD_S

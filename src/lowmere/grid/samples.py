@@ -1,0 +1,24 @@
+"""What a farm's devices and a feeder's meter measure at one moment."""
+
+from typing import NamedTuple
+
+
+class FeederSample(NamedTuple):
+    """The feeder's draw; import is positive."""
+
+    taken_s: float  # the earliest that it can have been measured, on this machine's uptime
+    kw: float
+
+
+class DeviceSample(NamedTuple):
+    """The farm at this moment. A figure is NaN if its device is silent, or what it last said is stale."""
+
+    grid_kw: float  # the draw at the farm's meter, with the battery and solar behind it; import is positive
+    solar_kw: float
+    battery_kw: float  # charging is positive
+    stored_kwh: float
+    trouble: str = ""  # which device is silent and why, for the installer
+
+    @property
+    def demand_kw(self) -> float:
+        return self.grid_kw - self.battery_kw + self.solar_kw

@@ -1,0 +1,1 @@
+"""The laboratory: fleets, studies, simulations, reports and the history checker."""

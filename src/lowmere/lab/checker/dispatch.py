@@ -1,0 +1,163 @@
+"""P4 and P8, at one farm from one boot: what its battery did, given what it had heard and acknowledged."""
+
+import math
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+
+from lowmere.clock import INTERVAL_S
+from lowmere.grid.arrays import Floats, unpack
+from lowmere.grid.site import DAY, INTERVALS_PER_HOUR, Site
+from lowmere.lab.checker.invariants import Claim, Tally
+from lowmere.lab.checker.meter import Meter
+from lowmere.lab.checker.operator_actions import Operated
+from lowmere.lab.checker.signals import HeardSignals
+from lowmere.lab.checker.steps import SLACK_KW, Limits, Steps
+from lowmere.lab.plant.feeder_meter import STEP_S
+from lowmere.lab.run.history import Dispatched
+from lowmere.limits.scales import CLOSED
+from lowmere.protocol.messages import Signal
+from lowmere.protocol.outcome import Outcome
+
+CONTACT_ROUNDS = 3.5
+WAIT_ROUNDS = 0.25  # for the outcome of a round whose opening it has heard
+
+
+class SteppedRun(NamedTuple):
+    """A `Stepped` event, unpacked."""
+
+    first_s: float
+    stored_kwh: float
+    battery_kw: Floats
+    signals: Sequence[tuple[int, Signal]]  # the valid ones, each after so many of the steps
+
+
+class Conduct:
+    def __init__(self, site: Site, booted_s: float, meter: Meter, operated: Operated, tally: Tally) -> None:
+        self.outcome: Outcome | None = None  # the last that it acknowledged since it booted
+        self.open_round = 0
+        self.wrong_clock = False
+        self.signals, self._steps = HeardSignals(), Steps(site, booted_s, operated, tally)
+        self._stepped_as: set[tuple[int | None, bool]] = set()  # in this interval: the version, and fallback
+        self._booted_s = booted_s
+        self._share_through = -1  # the last round whose outcome leaves it in fallback, by order
+        self._site, self._meter, self._operated, self._tally = site, meter, operated, tally
+
+    def send_to_share(self, round: int) -> None:
+        self._share_through = max(self._share_through, round, self.outcome.round if self.outcome else 0)
+
+    def judge_steps(self, run: SteppedRun, round: int) -> None:
+        """Steps in which nothing changed but the signal."""
+        times_s = run.first_s + STEP_S * np.arange(len(run.battery_kw), dtype=float)
+        levels = self.signals.levels(times_s, run.signals, self.outcome)
+        if not len(times_s):
+            return
+        interval = int(run.first_s // INTERVAL_S)
+        due = self._is_ordered_to_share(round) or self._rounds_of_silence(interval) >= CONTACT_ROUNDS
+        self._stepped_as.add((self.outcome.version if self.outcome else None, due))
+        if self.wrong_clock:
+            self._meter.discard(interval)
+        share_kw = self._share_kw(interval) if due else math.inf
+        firm_kw, bold_kw = (
+            min(self._meter.ceiling_kw(interval, allowance), share_kw, self._site.import_kw)
+            for allowance in (self._allowance(interval, due), self._bold_allowance(interval, due))
+        )
+        limits = Limits(self._meter.net_kw(interval), firm_kw, bold_kw, share_kw)
+        self._steps.judge(round, times_s, run.stored_kwh, run.battery_kw, limits, levels)
+
+    def judge(self, event: Dispatched, round: int, highest_version: int) -> None:
+        """`highest_version` was acknowledged in this boot or an earlier one."""
+        expect, (battery_kw, version, fallback) = self._tally.expect, event.dispatch[:3]
+        where = f"{event.site_id}, interval {event.interval}"
+        held = self.outcome.version if self.outcome else None
+        stepped_as, self._stepped_as = self._stepped_as, set()
+        if stepped_as:
+            self._steps.close(event, round)
+        if self._booted_s > event.interval * INTERVAL_S:
+            self._tally.notes["intervals that a reboot cut short, judged only by their steps"] += 1
+            return
+        # If it changed in mid-interval, the dispatch is in fallback only if every step was.
+        is_earlier = (version, fallback) in stepped_as and version != held
+        newest = is_earlier or (version == held and (version is None or version >= highest_version))
+        example = "{}: ran {}, held {}, acknowledged {}"
+        expect(Claim.RUNS_ACKNOWLEDGED, newest, example, where, version, held, highest_version)
+        silence = self._rounds_of_silence(event.interval)
+        ordered = self._is_ordered_to_share(round)
+        if ordered:
+            self._tally.notes["dispatches by farms that had been sent to their shares"] += 1
+        due = all(each for _, each in stepped_as) if stepped_as else ordered or silence >= CONTACT_ROUNDS
+        expect(
+            Claim.FALLBACK, fallback == due, "{}: fallback is {} after {} rounds", where, fallback, silence
+        )
+        if self.wrong_clock:
+            self._meter.discard(event.interval)
+            expect(Claim.WRONG_CLOCK, battery_kw == 0, "{}: {:.1f} kW", where, battery_kw)
+            return
+        if stepped_as:
+            return
+        if battery_kw > 0:
+            draw_kw = self._meter.net_kw(event.interval) + battery_kw
+            most_kw = self._meter.ceiling_kw(event.interval, self._allowance(event.interval, due))
+            example = "{}: charged to {:.2f} kW, over {:.2f}"
+            self._expect_under(Claim.CEILING, round, example, where, draw_kw, most_kw=most_kw)
+            self._expect_under(Claim.CONNECTION, round, example, where, draw_kw, most_kw=self._site.import_kw)
+        if battery_kw < 0:
+            example = "{}: discharged {:.2f} kW, with enough above its backup for {:.2f}"
+            self._expect_under(
+                Claim.BACKUP, round, example, where, -battery_kw, most_kw=self._lasting_kw(event)
+            )
+        if due:
+            self._judge_share(event, round, where)
+
+    def _is_ordered_to_share(self, round: int) -> bool:
+        """It was told to, and an operator's order or a sudden cap is behind that."""
+        if self.outcome is None or self.outcome.round > self._share_through:
+            return False
+        return self._operated.allows_fallback(round, self.outcome.round)
+
+    def _judge_share(self, event: Dispatched, round: int, where: str) -> None:
+        battery, net_kw = self._site.battery, self._meter.net_kw(event.interval)
+        reach_kw = min(battery.kw, self._lasting_kw(event))
+        most_kw = 0.0 if math.isnan(net_kw) else max(self._share_kw(event.interval) - net_kw, -reach_kw)
+        battery_kw, example = event.dispatch.battery_kw, "{}: battery at {:.2f} kW, over {:.2f}"
+        self._expect_under(Claim.SHARE, round, example, where, battery_kw, most_kw=most_kw)
+
+    def _share_kw(self, interval: int) -> float:
+        scale = unpack(self.outcome.limit.share_scale)[interval % DAY] if self.outcome else 1.0
+        return float(scale * self._site.share_kw)
+
+    def _lasting_kw(self, event: Dispatched) -> float:
+        """The discharge that would leave just the backup at the end of the interval."""
+        spare_kwh = max(event.reading.stored_kwh - self._site.backup_kwh, 0.0)
+        return spare_kwh * self._site.battery.efficiency * INTERVALS_PER_HOUR
+
+    def _expect_under(
+        self, claim: Claim, round: int, example: str, where: str, kw: float, *, most_kw: float
+    ) -> None:
+        holds = kw <= most_kw + SLACK_KW
+        if self._operated.can_judge(self._tally, claim, round, holds):
+            self._tally.expect(claim, holds, example, where, kw, most_kw)
+
+    def _allowance(self, interval: int, fallback: bool) -> float:
+        outcome, slot = self.outcome, interval % DAY
+        if outcome is None or interval - outcome.limit.issued >= DAY:
+            return CLOSED
+        missed = self._has_missed_a_round(outcome, interval)
+        limit = outcome.limit.fallback_allowance if fallback or missed else outcome.limit.allowance
+        return float(min(unpack(outcome.policy.allowances.firm)[slot], unpack(limit)[slot]))
+
+    def _bold_allowance(self, interval: int, fallback: bool) -> float:
+        outcome, firm = self.outcome, self._allowance(interval, fallback)
+        if outcome is None or fallback or self._has_missed_a_round(outcome, interval):
+            return firm
+        both = outcome.policy.allowances.bold, outcome.limit.bold_allowance
+        return max(firm, min(float(unpack(each)[interval % DAY]) for each in both)) if all(both) else firm
+
+    def _has_missed_a_round(self, outcome: Outcome, interval: int) -> bool:
+        return self._rounds_of_silence(interval) >= 1 + WAIT_ROUNDS * (self.open_round == outcome.round + 1)
+
+    def _rounds_of_silence(self, interval: int) -> float:
+        if self.outcome is None:
+            return math.inf
+        return (interval * INTERVAL_S - self.outcome.start_s) / self.outcome.length_s

@@ -1,0 +1,124 @@
+"""P3, P5 and P7, at one farm: each draw that it sent, opened and held against its traces."""
+
+import hashlib
+import math
+from collections.abc import Callable, Mapping
+
+import numpy as np
+
+from lowmere.grid.arrays import Floats, unpack
+from lowmere.grid.site import DAY, INTERVALS_PER_HOUR
+from lowmere.lab.checker.invariants import Claim
+from lowmere.lab.checker.meter import Meter
+from lowmere.lab.checker.observations import Subtotal, Testimony
+from lowmere.lab.checker.run_data import Archive
+from lowmere.lab.checker.unmasking import (
+    PLACES,
+    PRIME,
+    TOP_LEVEL,
+    UNIT_KW,
+    Layout,
+    Opened,
+    Unmasker,
+    connection_of,
+    shows_through,
+)
+from lowmere.lab.run.scenario import farm_secret
+from lowmere.protocol.messages import Check, Draw
+
+GROUPS = 3
+MOST_CAPS = 2  # times the feeder's cap: the most of its connection that a farm uses as its range
+SLACK_KW = 2 / 256  # between the farm's arithmetic and this one's
+
+
+class Draws:
+    def __init__(
+        self, archive: Archive, site_id: str, testimony: Testimony, expect: Callable[..., None]
+    ) -> None:
+        """`expect` is `Witness._expect`."""
+        self._archive, self._site_id, self._testimony, self._expect = archive, site_id, testimony, expect
+        self._feeder_id = archive.fleet.feeder_of(site_id).feeder_id
+        most_kw = math.ceil(MOST_CAPS * archive.fleet.feeder_of(site_id).cap_kw)
+        self._connection = tuple(min(kw, most_kw) for kw in connection_of(archive.fleet.site(site_id)))
+        self._unmasker = Unmasker(site_id, farm_secret(archive.seed, site_id))
+        self._hidden_by: dict[bytes, bytes] = {}  # a digest of the draw, by seed
+        self._round = 0  # the latest in which it drew
+        self._decisive: dict[bytes, Subtotal] = {}  # its draws that may be in that round's sum, by `seeds`
+
+    def judge(self, check: Check, draw: Draw, meter: Meter, battery_kw: Mapping[int, float]) -> None:
+        if draw.round > self._round:
+            self.testify()
+            self._round = draw.round
+        layout = Layout(self._feeder_id, check)
+        opened = self._unmasker.open(check, draw, layout)
+        is_honest = not self._archive.is_made_to("spoil", self._site_id, draw.round)
+        if is_honest:
+            self._judge_masks(check, draw, layout, opened)
+        is_wider = np.greater(draw.connection, self._connection).any()
+        if not opened or opened.digits.max() >= PLACES[1] or is_wider:
+            self._testimony.rounds[draw.round].out_of_range.add((draw.attempt, self._site_id))
+        if not opened:
+            self._expect(Claim.DRAW, not is_honest, draw.round, "attempt {} can't be opened", draw.attempt)
+            return
+        lows, steps = layout.ranges(draw.connection)
+        values_kw = (lows + steps * layout.levels(opened.digits)) * UNIT_KW
+        true_kw = values_kw.copy()  # It stands where the traces are no guide.
+        if is_honest:
+            self._fill_from_traces(true_kw, check, layout, meter, battery_kw)
+            true_kw = true_kw.clip(lows * UNIT_KW, (lows + TOP_LEVEL * steps) * UNIT_KW)
+            self._judge_values(draw, layout, values_kw, true_kw, steps.astype(np.float64) * UNIT_KW)
+        evidence = self._archive.evidence[self._feeder_id].get(draw.round)
+        is_decisive = evidence and evidence.attempts == draw.attempt and draw.round == self._round
+        if is_decisive and self._site_id in self._archive.checked[self._feeder_id, draw.round]:
+            shares = np.array([layout.levels(mask) * steps % PRIME for mask in opened.masks])
+            step_kw = steps.astype(np.float64) * UNIT_KW
+            seeds = {self._site_id: opened.seeds}
+            self._decisive[draw.seeds] = Subtotal(seeds, values_kw, true_kw, shares, step_kw, step_kw**2)
+
+    def testify(self) -> None:
+        """Hands in its part of the last round's sum. Call it once more after the farm's last event."""
+        drawn, self._decisive = self._decisive, {}
+        if len(drawn) == 1 and not self._testimony.may_have_lost(self._site_id, self._round):
+            self._testimony.rounds[self._round].summed.add(*drawn.values())
+        elif drawn:
+            self._testimony.rounds[self._round].redrawn[self._site_id] = drawn
+
+    def _fill_from_traces(
+        self, true_kw: Floats, check: Check, layout: Layout, meter: Meter, battery_kw: Mapping[int, float]
+    ) -> None:
+        now = self._archive.start_of(check.round)
+        true_kw[layout.firm] = meter.worst_cases_kw(now, check.candidates).ravel()
+        if bold := b"".join(each.allowances.bold for each in check.candidates):
+            bold_kw = meter.bold_cases_kw(now, unpack(bold).reshape(-1, DAY))
+            real_kw = meter.last_hour_kw(now, battery_kw)
+            true_kw[layout.metered] = np.append(bold_kw, real_kw * (check.attempt == 1))
+
+    def _judge_values(
+        self, draw: Draw, layout: Layout, values_kw: Floats, true_kw: Floats, steps_kw: Floats
+    ) -> None:
+        """Each must be the level just under its true value plus its dither, so within one step of it."""
+        dropped_kw = true_kw + self._unmasker.dither(layout) * steps_kw - values_kw
+        errors_kw = np.maximum(-dropped_kw, dropped_kw - steps_kw)
+        example = "drew for a connection of {}, not {}"
+        is_own = tuple(draw.connection) == self._connection
+        for claim, section in (Claim.DRAW, layout.firm), (Claim.BOLD_DRAW, layout.metered):
+            if not is_own:
+                self._expect(claim, False, draw.round, example, tuple(draw.connection), self._connection)
+            elif errors_kw[section].size:
+                error_kw = errors_kw[section].max()
+                self._expect(claim, error_kw <= SLACK_KW, draw.round, "out by {:.3f} kW", error_kw)
+
+    def _judge_masks(self, check: Check, draw: Draw, layout: Layout, opened: Opened | None) -> None:
+        """After a reboot a farm may use a seed again, but only to send the very same words."""
+        words, digest = np.frombuffer(draw.masked, "<u4"), hashlib.sha256(draw.masked).digest()
+        seeds = opened.seeds if opened else ()
+        fresh = {seed for seed in seeds if self._hidden_by.setdefault(seed, digest) == digest}
+        keepers = [card.site_id for group in check.keepers for card in group]
+        hidden = len(fresh) == GROUPS and len(set(keepers)) == len(keepers) and check.noise_kw > 0
+        shows = not opened or shows_through(words) or shows_through(opened.blinds, most=0.5)
+        self._expect(Claim.MASKED, hidden and not shows, draw.round, "attempt {} is not hidden", draw.attempt)
+        metered = words[len(PLACES) * layout.metered.start : len(PLACES) * layout.length]
+        if metered.size:
+            # Of the last hour's few words, some may be small by chance, but not most.
+            shows = shows_through(metered) or shows_through(metered[-len(PLACES) * INTERVALS_PER_HOUR :], 0.6)
+            self._expect(Claim.BOLD_HIDDEN, not shows, draw.round, "some values lack a mask")

@@ -1,0 +1,258 @@
+"""One farm's history, in its own order. It settles what one farm can show, and testifies to the rest."""
+
+import hashlib
+
+import numpy as np
+
+from lowmere.clock import INTERVAL_S, MAX_SKEW_S
+from lowmere.grid.arrays import Floats, unpack
+from lowmere.grid.site import DAY, INTERVALS_PER_HOUR
+from lowmere.lab.checker.dispatch import Conduct, SteppedRun
+from lowmere.lab.checker.draws import Draws
+from lowmere.lab.checker.invariants import Claim, Tally
+from lowmere.lab.checker.keeper import MAX_CHECKS, Keeping
+from lowmere.lab.checker.meter import Meter
+from lowmere.lab.checker.observations import Testimony, Upload
+from lowmere.lab.checker.run_data import Archive, Lost
+from lowmere.lab.run.history import (
+    AnyEvent,
+    Booted,
+    Dispatched,
+    Heard,
+    OnDisk,
+    Received,
+    Sent,
+    Synchronised,
+)
+from lowmere.learning.update import PARAMETERS
+from lowmere.limits.scales import DAY_PARTS
+from lowmere.protocol.codec import Malformed, encode
+from lowmere.protocol.messages import (
+    Ack,
+    Check,
+    Draw,
+    FallBack,
+    Masks,
+    Open,
+    Query,
+    Receipt,
+    Rejected,
+    Signed,
+    Sketch,
+    Unmask,
+    Update,
+    from_farm,
+    to_farm,
+)
+from lowmere.protocol.outcome import Outcome
+
+
+class Witness:
+    def __init__(self, archive: Archive, site_id: str, testimony: Testimony, tally: Tally) -> None:
+        self._archive, self._site_id, self._testimony, self._tally = archive, site_id, testimony, tally
+        self._site, self._feeder_id = archive.fleet.site(site_id), archive.fleet.feeder_of(site_id).feeder_id
+        self._operated = archive.operated[self._feeder_id]
+        self._opener = Draws(archive, site_id, testimony, self._expect)
+        self._battery_kw = np.zeros(archive.rounds * INTERVALS_PER_HOUR)
+        self._round = 1  # The history is whole before this one.
+        self._sealed = 0  # the last round that it knows to be sealed
+        self._highest = Ack(0, 0)
+        self._acknowledged: dict[int, Outcome] = {}
+        self._drew: set[int] = set()  # rounds
+        self._forget(None, -np.inf)
+        self._lost = True  # until it boots
+
+    def replay(self, event: AnyEvent | SteppedRun) -> None:
+        try:
+            self._replay(event)
+        except Lost:
+            self._lost = True
+            self._tally.notes["times that a history named a message that was lost"] += 1
+
+    def finish(self) -> None:
+        """After its last event."""
+        self._blind_until(self._archive.rounds)
+        self._opener.testify()
+        self._testimony.battery_kw = self._testimony.battery_kw + self._battery_kw
+        self._account_for_absences()
+
+    def _replay(self, event: AnyEvent | SteppedRun) -> None:
+        if isinstance(event, Booted):
+            self._booted(event)
+        elif self._lost:
+            return
+        elif isinstance(event, SteppedRun):
+            self._conduct.judge_steps(event, self._archive.round_at(int(event.first_s // INTERVAL_S)))
+        elif isinstance(event, Synchronised):
+            self._conduct.signals.synchronised(event.pong)
+        elif isinstance(event, Dispatched):
+            self._dispatched_kw[event.interval] = event.dispatch.battery_kw
+            self._conduct.judge(event, self._archive.round_at(event.interval), self._highest.version)
+            self._battery_kw[event.interval - self._archive.first_interval] = event.dispatch.battery_kw
+            self._round = self._archive.round_at(event.interval + 1)
+        elif isinstance(event, Sent):
+            self._sent(event)
+        elif isinstance(event, Received):
+            self._received(event.message)
+        elif isinstance(event, Heard):
+            self._heard(event)
+
+    def _forget(self, disk: OnDisk | None, booted_s: float) -> None:
+        """What a boot starts afresh."""
+        self._meter = Meter(self._archive.fleet, self._site_id)
+        self._conduct = Conduct(self._site, booted_s, self._meter, self._operated, self._tally)
+        self._dispatched_kw: dict[int, float] = {}  # by interval
+        self._keeping = Keeping(disk, self._expect)
+        self._checks: dict[tuple[int, int], Check] = {}
+        self._draws: dict[tuple[int, int], bytes] = {}
+        self._offered: Outcome | None = None
+
+    def _booted(self, event: Booted) -> None:
+        self._testimony.replica_lists.add(event.replica_list)
+        if (round := self._archive.round_at(int(event.now_s // INTERVAL_S))) > 0:
+            self._tally.notes["farm reboots"] += 1
+            self._blind_until(round)
+        # With no meter an interval is one step, which no boot can cut short.
+        self._forget(
+            event.disk, event.now_s if self._archive.fleet.feeder_of(self._site_id).metered else -np.inf
+        )
+        self._lost = False
+        on_disk = self._archive.outcome(event.disk.outcome).round if event.disk.outcome else 0
+        if on_disk < self._highest.round:
+            self._tally.notes["farm reboots with an old, empty or corrupt disk"] += 1
+
+    def _blind_until(self, round: int) -> None:
+        if self._round <= round:
+            self._testimony.blind.setdefault(self._site_id, []).append(range(self._round, round + 1))
+
+    def _received(self, message: bytes | str) -> None:
+        rounds = self._testimony.rounds
+        match got := self._archive.large(message) if isinstance(message, str) else to_farm(message):
+            case Receipt():
+                upload = self._upload(got.round)
+                upload.receipts = tuple({*upload.receipts, got.digest})
+            case Rejected() if got.reason in ("late", "stale", "non_finite") and got.round not in self._drew:
+                self._upload(got.round).rejected += 1
+            case Open():
+                rounds[got.round].openings.add(
+                    (got.base_version, hashlib.sha256(encode(got.outlook)).digest())
+                )
+                self._sealed = max(self._sealed, got.round if got.seconds_left is None else 0)
+            case Check():
+                rounds[got.round].checks.add((got.attempt, str(message)))
+                self._sealed = max(self._sealed, got.round)
+            case Query():
+                rounds[got.round].queries.add(str(message))
+                rounds[got.round].challenges.add((got.attempt, got.challenge))
+                rounds[got.round].queried[got.attempt].update(card.site_id for card in got.cards)
+            case Unmask():
+                rounds[got.round].sets.add((got.attempt, tuple(sorted(got.left_out)), got.farms))
+            case Signed():
+                round = self._archive.outcome(str(message)).round
+                rounds[round].outcomes.add(str(message))
+                self._sealed = max(self._sealed, round)
+
+    def _heard(self, event: Heard) -> None:
+        match got := self._archive.large(event.message):
+            case Open():
+                self._conduct.open_round = max(self._conduct.open_round, got.round)
+                self._conduct.wrong_clock = abs(event.wall_s - got.sent_s) > MAX_SKEW_S
+            case Check():
+                self._checks.setdefault((got.round, got.attempt), got)
+            case Query() | Unmask():
+                self._keeping.heard(got)
+            case Signed():
+                self._offered = self._archive.outcome(event.message)
+            case FallBack():
+                self._conduct.send_to_share(got.round)
+
+    def _sent(self, event: Sent) -> None:
+        try:
+            message = from_farm(event.message)
+        except Malformed:
+            return
+        match message:
+            case Update():
+                self._sent_update(message)
+            case Draw():
+                self._sent_draw(message, event.disk)
+            case Sketch() if event.disk:
+                self._keeping.sent(message, event.disk)
+            case Masks() if event.disk:
+                self._keeping.sent(message, event.disk)
+                self._testimony.rounds[message.round].totals[message.attempt, self._site_id] = message.total
+            case Ack() if event.disk:
+                self._sent_ack(message, event.disk)
+
+    def _sent_update(self, update: Update) -> None:
+        step, peaks = update.contribution.step, update.contribution.peaks
+        small = len(step) <= 4 * len(PARAMETERS) and len(peaks) <= 4 * DAY_PARTS
+        self._expect(Claim.SUMMARIES, small, update.round, "{} bytes of arrays", len(step + peaks))
+        upload = self._upload(update.round)
+        upload.sent += 1
+        if update.round > self._sealed and update not in upload.in_time:
+            upload.in_time.append(update)
+
+    def _sent_ack(self, ack: Ack, disk: OnDisk) -> None:
+        saved = self._archive.outcome(disk.outcome) if disk.outcome else None
+        on_disk = Ack(saved.round, saved.version) if saved else None
+        self._expect(
+            Claim.SAVED_FIRST, on_disk == ack, ack.round, "sent {}, but its disk had {}", ack, on_disk
+        )
+        forward = ack.version >= self._highest.version
+        self._expect(Claim.NEVER_BACK, forward, ack.round, "sent {} after {}", ack, self._highest)
+        self._highest = max(self._highest, ack, key=lambda each: (each.version, each.round))
+        if outcome := saved if on_disk == ack else self._offered:
+            self._conduct.outcome = outcome
+            self._acknowledged[ack.round] = outcome
+
+    def _sent_draw(self, draw: Draw, disk: OnDisk | None) -> None:
+        attempt, digest = (draw.round, draw.attempt), hashlib.sha256(draw.masked + draw.seeds).digest()
+        on_disk = disk.drawn[:2] if disk else None
+        example = "drew in {}, but its disk had {}"
+        self._expect(Claim.SAVED_FIRST, on_disk == attempt, draw.round, example, attempt, on_disk)
+        if attempt in self._draws:
+            self._expect(Claim.SAME_DRAW, self._draws[attempt] == digest, draw.round, "two different draws")
+            return
+        self._draws[attempt] = digest
+        if not (check := self._checks.get(attempt)):
+            self._expect(Claim.DRAW, False, draw.round, "nothing asked for attempt {}", draw.attempt)
+            return
+        self._drew.add(draw.round)
+        self._expect(Claim.FEW_CHECKS, draw.attempt <= MAX_CHECKS, draw.round, "drew in {}", attempt)
+        self._opener.judge(check, draw, self._meter, self._dispatched_kw)
+
+    def _account_for_absences(self) -> None:
+        meter = Meter(self._archive.fleet, self._site_id)
+        for round, evidence in self._archive.evidence[self._feeder_id].items():
+            if self._site_id in self._archive.checked[self._feeder_id, round]:
+                continue
+            now, policy = self._archive.start_of(round), evidence.policy
+            if policy:
+                testimony = self._testimony.rounds[round]
+                testimony.unchecked_kw += meter.worst_cases_kw(now, [policy])[0]
+                testimony.charging_kw += self._charging_kw(unpack(policy.allowances.firm), round)
+            if evidence.limit.bold_allowance:
+                testimony, bold = self._testimony.rounds[round], unpack(evidence.limit.bold_allowance)
+                testimony.unchecked_bold_kw += meter.bold_cases_kw(now, bold[None])[0]
+                testimony.charging_bold_kw += self._charging_kw(bold, round)
+
+    def _charging_kw(self, allowance: Floats, round: int) -> Floats:
+        battery = self._site.battery
+        return np.clip(self._most_generous(allowance, round) * battery.kwh, 0, battery.kw)
+
+    def _most_generous(self, allowance: Floats, round: int) -> Floats:
+        """The published allowance, or what this farm would go on with if it never heard of that."""
+        rounds_a_day = DAY // INTERVALS_PER_HOUR
+        for earlier in range(round - 1, round - rounds_a_day, -1):
+            if held := self._acknowledged.get(earlier):
+                limit = held.limit.allowance if earlier == round - 1 else held.limit.fallback_allowance
+                return np.maximum(allowance, np.minimum(unpack(held.policy.allowances.firm), unpack(limit)))
+        return allowance
+
+    def _upload(self, round: int) -> Upload:
+        return self._testimony.rounds[round].uploads.setdefault(self._site_id, Upload())
+
+    def _expect(self, claim: Claim, holds: object, round: int, example: str, *values: object) -> None:
+        if self._operated.can_judge(self._tally, claim, round, holds):
+            self._tally.expect(claim, holds, "{}, round {}: " + example, self._site_id, round, *values)

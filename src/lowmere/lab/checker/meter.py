@@ -1,0 +1,110 @@
+"""One farm's import limit and worst-case draw, from its traces and the equations in docs/merge.md.
+
+The one thing borrowed from the farm's own code is `MeterHistory`, which mends a faulty meter's week.
+"""
+
+from collections.abc import Mapping, Sequence
+
+import numpy as np
+
+from lowmere.grid.arrays import Floats, unpack
+from lowmere.grid.history import MeterHistory, Week
+from lowmere.grid.site import DAY, INTERVALS_PER_HOUR
+from lowmere.lab.fleet.folder import Fleet
+from lowmere.limits.scales import CLOSED, MAX_OVER_PEAK
+from lowmere.protocol.policy import Policy
+
+
+class Meter:
+    def __init__(self, fleet: Fleet, site_id: str) -> None:
+        self._site, row = fleet.site(site_id), fleet.row(site_id)
+        self._first, self._demand_kw, self._solar_kw = (
+            fleet.first_interval,
+            fleet.demand_kw[row],
+            fleet.solar_kw[row],
+        )
+        self._large_kw = np.sqrt(20 * fleet.feeder_of(site_id).cap_kw)
+        self._readings = MeterHistory(float(max(self._site.share_kw, self._site.battery.kw)))
+        self._end = self._first  # Everything before it has been recorded.
+
+    def net_kw(self, interval: int) -> float:
+        """NaN where the meter gives nothing that can be trusted."""
+        self._read_until(interval + 1)
+        demand_kw, solar_kw = self._readings.at(interval)
+        return demand_kw - solar_kw
+
+    def discard(self, interval: int) -> None:
+        self._read_until(interval + 1)
+        self._readings.record(interval, np.full(1, np.nan), np.full(1, np.nan))
+
+    def ceiling_kw(self, interval: int, allowance: float) -> float:
+        if allowance <= CLOSED:
+            return -np.inf
+        week = self._week_before(interval)
+        return max(0.0, float(week.baseline_kw[0] + allowance * self._need_kwh(week)[0]))
+
+    def worst_cases_kw(self, now: int, policies: Sequence[Policy]) -> Floats:
+        """Policy x slot."""
+        week = self._week_before(now)
+        slots = (now + np.arange(DAY)) % DAY  # of the week's columns
+        allowance = np.array([unpack(policy.allowances.firm) for policy in policies])[:, slots]
+        margin = np.array([unpack(policy.allowances.demand_margin) for policy in policies])[:, None, slots]
+        ceiling_kw = np.maximum(week.baseline_kw + allowance * self._need_kwh(week), 0)[:, None]
+        demand_kw = self._after_jumps(week.demand_kw)
+        idle_kw = demand_kw - week.solar_kw
+        high_kw = np.maximum(np.minimum((1 + margin) * demand_kw, MAX_OVER_PEAK * demand_kw.max()), idle_kw)
+        hungry_kw = np.maximum(high_kw, np.minimum(ceiling_kw, high_kw + self._site.battery.kw))
+        worst_cases_kw = np.empty_like(allowance)
+        worst_cases_kw[:, slots] = np.where(allowance > CLOSED, hungry_kw.mean(1), idle_kw.mean(0))
+        return worst_cases_kw
+
+    def bold_cases_kw(self, now: int, allowances: Floats) -> Floats:
+        """Allowance x slot: the mean draw on the week as it was, with a battery that is never full."""
+        week, slots = self._week_before(now), (now + np.arange(DAY)) % DAY
+        ceiling_kw = np.maximum(week.baseline_kw + allowances[:, slots] * self._need_kwh(week), 0)
+        ceiling_kw[allowances[:, slots] <= CLOSED] = -np.inf
+        idle_kw = self._after_jumps(week.demand_kw) - week.solar_kw
+        charging_kw = (ceiling_kw[:, None] - idle_kw).clip(0, self._site.battery.kw)
+        draw_kw: Floats = np.roll((idle_kw + charging_kw).mean(1), now % DAY, axis=1)
+        return draw_kw
+
+    def last_hour_kw(self, now: int, battery_kw: Mapping[int, float]) -> Floats:
+        """The draw in each of the four intervals before `now`, or the week's lowest with no reading."""
+        week, intervals = self._week_before(now), range(now - INTERVALS_PER_HOUR, now)
+        draw_kw = np.array([self._read_kw(each) + battery_kw.get(each, 0.0) for each in intervals])
+        lowest_kw = np.vstack([week.demand_kw - week.solar_kw, week.baseline_kw]).min(0)
+        return np.where(np.isnan(draw_kw), lowest_kw[-INTERVALS_PER_HOUR:], draw_kw)
+
+    def _read_kw(self, interval: int) -> float:
+        """The net load as it was read, whether or not it can be trusted."""
+        demand_kw, solar_kw = self._readings.as_read(interval)
+        return demand_kw - solar_kw
+
+    def _after_jumps(self, demand_kw: Floats) -> Floats:
+        has_jumped = max(np.ptp(demand_kw.min(1)), np.ptp(demand_kw.mean(1))) > self._large_kw
+        older_kw, last_hour = demand_kw[:-1], np.arange(DAY - 4, DAY)
+        usual_kw, places = older_kw.mean(0), np.arange(older_kw.size)
+        near = np.abs((places - last_hour[:, None] + DAY // 2) % DAY - DAY // 2) <= 8
+        highest_kw = np.where(near & (places >= DAY // 2), older_kw.ravel(), -np.inf).max(1)
+        if (demand_kw[-1, last_hour] >= highest_kw + self._large_kw / 4).all():
+            rise_kw = (demand_kw[-1] - usual_kw)[last_hour].mean()
+            newest_kw = demand_kw[-1] + rise_kw * (demand_kw[-1] < usual_kw + rise_kw / 2)
+            demand_kw = np.vstack([older_kw + rise_kw, newest_kw])
+        spans = np.ptp(demand_kw, axis=0) / self._large_kw
+        return np.where(spans > (1 if has_jumped else 4), demand_kw.max(0), demand_kw)
+
+    def _need_kwh(self, week: Week) -> Floats:
+        """For each of the week's columns, over the six days that start there."""
+        total_kwh = np.append(0, (0.55 * week.demand_kw - week.solar_kw).cumsum()) / INTERVALS_PER_HOUR
+        daily_kwh: Floats = (total_kwh[6 * DAY : 7 * DAY] - total_kwh[:DAY]) / 6
+        return np.minimum(np.maximum(daily_kwh, 0.6 * self._site.battery.kwh), self._site.battery.kwh)
+
+    def _week_before(self, now: int) -> Week:
+        self._read_until(now)
+        return self._readings.week_before(now)
+
+    def _read_until(self, end: int) -> None:
+        if end > self._end:
+            span = slice(self._end - self._first, end - self._first)
+            self._readings.record(self._end, self._demand_kw[span], self._solar_kw[span])
+            self._end = end

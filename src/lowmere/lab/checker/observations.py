@@ -1,0 +1,104 @@
+"""What farms' histories say about a feeder's rounds, in a form that adds up across farms."""
+
+from collections import defaultdict
+from dataclasses import dataclass, field
+
+import numpy as np
+
+from lowmere.grid.arrays import Floats
+from lowmere.grid.site import DAY
+from lowmere.lab.checker.unmasking import Integers
+from lowmere.protocol.messages import Update
+
+
+@dataclass(slots=True)
+class Upload:
+    """One farm's updates that name one round."""
+
+    in_time: list[Update] = field(default_factory=list)  # distinct; sent before it knew the set was sealed
+    sent: int = 0
+    rejected: int = 0
+    receipts: tuple[bytes, ...] = ()  # distinct digests
+
+
+@dataclass
+class Subtotal:
+    """Some farms' opened draws in one attempt, added up."""
+
+    seeds: dict[str, tuple[bytes, ...]] = field(default_factory=dict)  # by farm, and then by group
+    values_kw: Floats = field(default_factory=lambda: np.zeros(1))  # as the farms rounded them
+    true_kw: Floats = field(default_factory=lambda: np.zeros(1))  # by the traces, cut to the connections
+    shares: Integers = field(default_factory=lambda: np.zeros(1, np.int64))  # group x value
+    steps_kw: Floats = field(default_factory=lambda: np.zeros(1))  # between the levels of each value
+    squared_steps: Floats = field(default_factory=lambda: np.zeros(1))
+
+    def add(self, other: "Subtotal") -> None:
+        self.seeds |= other.seeds
+        self.values_kw = self.values_kw + other.values_kw
+        self.true_kw = self.true_kw + other.true_kw
+        self.shares = self.shares + other.shares
+        self.steps_kw = self.steps_kw + other.steps_kw
+        self.squared_steps = self.squared_steps + other.squared_steps
+
+
+@dataclass
+class RoundTestimony:
+    outcomes: set[str] = field(default_factory=set)  # names of large messages
+    openings: set[tuple[int, bytes]] = field(default_factory=set)  # base version, and a hash of the outlook
+    checks: set[tuple[int, str]] = field(default_factory=set)  # attempt, and the name of the message
+    uploads: dict[str, Upload] = field(default_factory=dict)
+    out_of_range: set[tuple[int, str]] = field(default_factory=set)  # attempt, and the farm that drew so
+    # What keepers were asked and answered, by attempt.
+    queries: set[str] = field(default_factory=set)  # names of large messages
+    challenges: set[tuple[int, int]] = field(default_factory=set)
+    queried: defaultdict[int, set[str]] = field(default_factory=lambda: defaultdict(set))  # farms
+    sets: set[tuple[int, tuple[str, ...], int]] = field(default_factory=set)  # who is left out; how many stay
+    totals: dict[tuple[int, str], bytes] = field(default_factory=dict)  # and by keeper
+    # Of the checked farms, in the attempt that decided the round.
+    summed: Subtotal = field(default_factory=Subtotal)
+    redrawn: dict[str, dict[bytes, Subtotal]] = field(default_factory=dict)  # rebooted farms', by `seeds`
+    # Of the unchecked farms, under the published version.
+    unchecked_kw: Floats = field(default_factory=lambda: np.zeros(DAY))  # their true worst cases
+    charging_kw: Floats = field(default_factory=lambda: np.zeros(DAY))  # by it, or by what they really held
+    # And under the outcome's bold allowance.
+    unchecked_bold_kw: Floats = field(default_factory=lambda: np.zeros(DAY))
+    charging_bold_kw: Floats = field(default_factory=lambda: np.zeros(DAY))
+
+    def add(self, other: "RoundTestimony") -> None:
+        self.outcomes |= other.outcomes
+        self.openings |= other.openings
+        self.checks |= other.checks
+        self.sets |= other.sets
+        self.uploads |= other.uploads
+        self.out_of_range |= other.out_of_range
+        self.queries |= other.queries
+        self.challenges |= other.challenges
+        for attempt, site_ids in other.queried.items():
+            self.queried[attempt] |= site_ids
+        self.totals |= other.totals
+        self.summed.add(other.summed)
+        self.redrawn |= other.redrawn
+        self.unchecked_kw += other.unchecked_kw
+        self.charging_kw += other.charging_kw
+        self.unchecked_bold_kw += other.unchecked_bold_kw
+        self.charging_bold_kw += other.charging_bold_kw
+
+
+@dataclass
+class Testimony:
+    """Of one feeder's farms."""
+
+    rounds: defaultdict[int, RoundTestimony] = field(default_factory=lambda: defaultdict(RoundTestimony))
+    replica_lists: set[str] = field(default_factory=set)
+    blind: dict[str, list[range]] = field(default_factory=dict)  # rounds that a farm's history may have lost
+    battery_kw: Floats | float = 0.0  # by interval
+
+    def add(self, other: "Testimony") -> None:
+        for round, testimony in other.rounds.items():
+            self.rounds[round].add(testimony)
+        self.replica_lists |= other.replica_lists
+        self.blind |= other.blind
+        self.battery_kw = self.battery_kw + other.battery_kw
+
+    def may_have_lost(self, site_id: str, round: int) -> bool:
+        return any(round in span for span in self.blind.get(site_id, ()))

@@ -1,0 +1,97 @@
+"""What a run left on disk, and its fleet."""
+
+import zlib
+from contextlib import suppress
+from functools import cache
+from pathlib import Path
+
+import numpy as np
+from msgspec import convert
+
+from lowmere.errors import UserError
+from lowmere.grid.arrays import Floats
+from lowmere.grid.site import DAY, INTERVALS_PER_HOUR
+from lowmere.lab.checker.operator_actions import Operated
+from lowmere.lab.fleet.faults import SiteEvent
+from lowmere.lab.fleet.folder import Fleet
+from lowmere.lab.run.final_store_state import Stored
+from lowmere.lab.run.folder import named_fleet, read_manifest, stored_evidence, stored_operations
+from lowmere.lab.run.history import HISTORY_FOLDER, LARGE, OWNERS, STORE, OwnerSeen, name_of, read_events
+from lowmere.lab.run.scenario import first_interval_of
+from lowmere.protocol.codec import Malformed, decode
+from lowmere.protocol.messages import Signed, ToFarm, to_farm
+from lowmere.protocol.outcome import Outcome
+from lowmere.protocol.records import Evidence
+
+
+class Lost(Exception):
+    """A power cut took a large message that the history names."""
+
+
+class Archive:
+    def __init__(self, run: Path, fleet: Fleet | None) -> None:
+        manifest = read_manifest(run)
+        self._folder = run / HISTORY_FOLDER
+        self.hosts = sorted(self._folder.glob("host-*"))
+        if not self.hosts:
+            raise UserError(f"{run} has no history; `lowmere simulate` records one unless told not to")
+        self.fleet = fleet or named_fleet(run)
+        self.seed: int = manifest["seed"]
+        self.rule: str = manifest["rule"]
+        self.rounds: int = manifest["rounds"]
+        self._hostile = convert(manifest.get("hostile", ()), tuple[SiteEvent, ...])
+        self.operations = stored_operations(run)
+        self.operated = {
+            each.feeder_id: Operated(self.operations, each.feeder_id) for each in self.fleet.feeders
+        }
+        self.first_interval = first_interval_of(self.fleet, 1)
+        self.evidence: dict[str, dict[int, Evidence]] = {each.feeder_id: {} for each in self.fleet.feeders}
+        with suppress(zlib.error):  # A run that was killed may end in half a record.
+            for evidence in stored_evidence(run):
+                self.evidence[evidence.feeder_id][evidence.round] = evidence
+        self.checked = {
+            (feeder_id, round): frozenset(evidence.checked)
+            for feeder_id, rounds in self.evidence.items()
+            for round, evidence in rounds.items()
+        }
+        store = self._folder / STORE
+        self.store = decode(store.read_bytes(), dict[str, Stored]) if store.exists() else {}
+        owners = read_events(self._folder / OWNERS) if (self._folder / OWNERS).exists() else ()
+        self.owners = [each for each in owners if isinstance(each, OwnerSeen)]
+        self.large = cache(self.read_large)
+        self.outcome = cache(self._outcome)
+
+    def read_large(self, name: str) -> ToFarm:
+        with suppress(OSError):
+            if name_of(data := (self._folder / LARGE / name).read_bytes()) == name:
+                return to_farm(data)
+        raise Lost
+
+    def is_made_to(self, do: str, site_id: str, round: int) -> bool:
+        """Whether the faults file has this farm "lie" or "spoil" in this round."""
+        return any(
+            each.do == do and site_id in each.sites and 0 <= round - each.round < each.rounds
+            for each in self._hostile
+        )
+
+    def start_of(self, round: int) -> int:
+        return self.first_interval + (round - 1) * INTERVALS_PER_HOUR
+
+    def round_at(self, interval: int) -> int:
+        return (interval - self.first_interval) // INTERVALS_PER_HOUR + 1
+
+    def caps_kw(self, feeder_id: str, nominal_kw: float, round: int) -> Floats:
+        """By slot, for the day from this round's start, as far as it was announced by then."""
+        now = self.start_of(round)
+        intervals, cap_kw = now + np.arange(DAY), np.full(DAY, np.inf)
+        for cap in self.fleet.caps:
+            if cap.feeder_id == feeder_id and cap.announced <= now:
+                during = (cap.start <= intervals) & (intervals < cap.end)
+                cap_kw[during] = np.minimum(cap_kw[during], cap.cap_kw)
+        return np.roll(np.where(np.isfinite(cap_kw), cap_kw, nominal_kw), now % DAY)
+
+    def _outcome(self, name: str) -> Outcome:
+        signed = self.large(name)
+        if not isinstance(signed, Signed):
+            raise Malformed(f"{name} is not an outcome")
+        return decode(signed.body, Outcome)

@@ -1,0 +1,236 @@
+"""P3, for one feeder: each published version and each bold allowance against the sum that the traces make."""
+
+import numpy as np
+from numpy.typing import NDArray
+
+from lowmere.grid.arrays import Floats, unpack
+from lowmere.grid.feeder import Feeder
+from lowmere.grid.history import MAX_READING_KW
+from lowmere.grid.site import DAY
+from lowmere.lab.checker.draws import SLACK_KW
+from lowmere.lab.checker.invariants import Claim, Tally
+from lowmere.lab.checker.observations import Testimony
+from lowmere.lab.checker.run_data import Archive
+from lowmere.lab.checker.totals import Recomputed, judge_attempts, judge_farms, recompute, subtotal_of
+from lowmere.lab.checker.unmasking import connection_of
+from lowmere.lab.checker.updates import Choices
+from lowmere.limits.fleet_bounds import OVER_LISTING
+from lowmere.limits.scales import CLOSED, DAY_PARTS
+from lowmere.protocol.messages import Check
+from lowmere.protocol.policy import Policy
+from lowmere.protocol.records import Evidence
+
+MAX_PEAK = 1.1  # times the farm's connection: a higher report gets it named
+LOWEST_SHAPE = 0.4
+FLOAT32 = 1e-6  # of the cap
+
+
+class Sums:
+    def __init__(self, archive: Archive, feeder: Feeder, testimony: Testimony, tally: Tally) -> None:
+        self._archive, self._feeder, self._testimony, self._tally = archive, feeder, testimony, tally
+        self._peaks_kw = {site.site_id: np.zeros(DAY_PARTS) for site in feeder.sites}  # at least
+        self._import_kw = {site.site_id: connection_of(site)[0] for site in feeder.sites}
+        self._over_listing: set[str] = set()
+        self._slack_kw = FLOAT32 * feeder.cap_kw + SLACK_KW
+
+    def judge_sets(self) -> None:
+        for round, told in self._testimony.rounds.items():
+            judge_attempts(round, told, self._expect)
+
+    def judge(self, evidence: Evidence, counted: Choices) -> None:
+        """Rounds must come in order, since reported peaks are remembered."""
+        self._remember_peaks(counted)
+        judge_farms(self._archive, evidence, self._testimony.rounds[evidence.round], self._expect)
+        self._judge_named_over_listing(evidence)
+        found = self._recompute(evidence)
+        self._judge_bold(evidence, found)
+        if not evidence.policy:
+            return
+        round, verdict = evidence.round, evidence.verdict
+        summed_kw, reserve_kw = unpack(verdict.summed_kw), unpack(verdict.reserve_kw)
+        if not len(summed_kw) == len(reserve_kw) == DAY:
+            self._expect(Claim.UNDER_CAP, False, round, "published with no sum")
+            return
+        cap_kw = self._archive.caps_kw(self._feeder.feeder_id, self._feeder.cap_kw, round)
+        self._expect_under(Claim.UNDER_CAP, round, summed_kw + reserve_kw, cap_kw)
+        told, is_open = self._testimony.rounds[round], unpack(evidence.policy.allowances.firm) > CLOSED
+        # In a closed slot no battery charges, so whatever is drawn there is not the version's doing.
+        self._expect_under(Claim.WHOLE_FEEDER, round, (summed_kw + told.unchecked_kw) * is_open, cap_kw)
+        idle_kw = self._judge_sum(evidence, evidence.policy, summed_kw, found)
+        least_kw = self._unchecked_load_kw(evidence, idle_kw) + told.charging_kw
+        self._expect_under(Claim.RESERVE, round, least_kw + self._excess_kw() * is_open, reserve_kw)
+        self._judge_peak(evidence, summed_kw + reserve_kw, cap_kw)
+
+    def _judge_peak(self, evidence: Evidence, total_kw: Floats, cap_kw: Floats) -> None:
+        verdict = evidence.verdict
+        if len(verdict.bold_summed_kw) == len(verdict.bold_reserve_kw) == len(verdict.summed_kw):
+            total_kw = np.maximum(total_kw, unpack(verdict.bold_summed_kw) + unpack(verdict.bold_reserve_kw))
+        is_a_total = np.abs(total_kw - verdict.checked_peak_kw).min() <= self._slack_kw
+        spare_kw, least_kw = verdict.cap_kw - verdict.checked_peak_kw, (cap_kw - total_kw).min()
+        example = f"{verdict.checked_peak_kw:.1f} kW with {spare_kw:.1f} spare, but a slot has {least_kw:.1f}"
+        self._expect(
+            Claim.PEAK, is_a_total and spare_kw <= least_kw + self._slack_kw, evidence.round, example
+        )
+
+    def _judge_bold(self, evidence: Evidence, found: Recomputed | str | None) -> None:
+        """A refusal's bold limit releases power too, so it must have passed as a version's has."""
+        round, limit, verdict = evidence.round, evidence.limit, evidence.verdict
+        published = evidence.policy.allowances if evidence.policy else None
+        if not limit.bold_allowance and not (published and published.bold):
+            return
+        bold, summed_kw, reserve_kw = map(
+            unpack, (limit.bold_allowance, verdict.bold_summed_kw, verdict.bold_reserve_kw)
+        )
+        if not len(bold) == len(summed_kw) == len(reserve_kw) == DAY:
+            self._expect(Claim.BOLD_UNDER_CAP, False, round, "a bold allowance with no sum")
+            return
+        is_between = (bold >= unpack(limit.allowance)).all() and (
+            not published
+            or (published.bold == limit.bold_allowance and (bold >= unpack(published.firm)).all())
+        )
+        self._expect(Claim.BOLD_CANDIDATE, is_between, round, "it is below firm, or is not the limit's")
+        told, is_open = self._testimony.rounds[round], bold > CLOSED
+        cap_kw = self._archive.caps_kw(self._feeder.feeder_id, self._feeder.cap_kw, round)
+        self._expect_under(Claim.BOLD_UNDER_CAP, round, (summed_kw + reserve_kw) * is_open, cap_kw)
+        whole_kw = summed_kw + told.unchecked_bold_kw
+        self._expect_under(Claim.BOLD_WHOLE_FEEDER, round, whole_kw * is_open, cap_kw)
+        idle_kw = self._judge_bold_sum(evidence, bold, summed_kw, found)
+        least_kw = self._unchecked_load_kw(evidence, idle_kw) + told.charging_bold_kw
+        self._expect_under(Claim.BOLD_RESERVE, round, least_kw + self._excess_kw() * is_open, reserve_kw)
+
+    def _judge_bold_sum(
+        self, evidence: Evidence, bold: Floats, summed_kw: Floats, found: Recomputed | str | None
+    ) -> Floats | None:
+        """In each slot it is a candidate, or is raised from an open one. Its sum must then be raised too, by
+        the most that the checked farms' batteries could add. Returns the idle draw, if it can be known."""
+        round, check = evidence.round, self._check_of(evidence)
+        if found is None:
+            return None
+        if not check or isinstance(found, str):
+            self._expect(Claim.BOLD_SUM, False, round, str(found))
+            return None
+        offered = [each.allowances for each in check.candidates]
+        packed = [each.firm for each in offered] + [each.bold for each in offered]
+        candidates = unpack(b"".join(packed)).reshape(-1, DAY)
+        rows = (candidates == bold) | ((candidates > CLOSED) & (candidates < bold))
+        batteries = (self._archive.fleet.site(site_id).battery for site_id in evidence.checked)
+        rise_kw = (bold - candidates) * sum(battery.kwh for battery in batteries if battery.kw > 0)
+        raised = Recomputed(found.summed_kw + rise_kw, found.true_kw + rise_kw)
+        is_bounded = (rows & (raised.summed_kw <= summed_kw + self._slack_kw)).any(0).all()
+        self._expect(Claim.BOLD_CANDIDATE, is_bounded, round, "no candidate that farms checked bounds it")
+        self._expect_sum(Claim.BOLD_SUM, round, summed_kw, rows, raised)
+        idle_kw: Floats = found.summed_kw[len(offered) - 1]
+        return idle_kw
+
+    def _check_of(self, evidence: Evidence) -> Check | None:
+        """What farms were asked in the attempt that decided the round."""
+        checks = self._testimony.rounds[evidence.round].checks
+        names = [name for attempt, name in checks if attempt == evidence.attempts]
+        check = self._archive.large(names[0]) if names else None
+        return check if isinstance(check, Check) else None
+
+    def _recompute(self, evidence: Evidence) -> Recomputed | str | None:
+        """The round's sum; or why the farms' histories don't make one; or None, if some of them are lost."""
+        told, checked = self._testimony.rounds[evidence.round], set(evidence.checked)
+        whole, check = subtotal_of(self._archive, told), self._check_of(evidence)
+        missing = checked - whole.seeds.keys()
+        if missing and all(self._testimony.may_have_lost(site_id, evidence.round) for site_id in missing):
+            return None
+        if missing or not checked or not check:
+            return f"{len(checked)} farms were checked, but {len(whole.seeds)} of them drew"
+        for attempt, left_out, count in told.sets:
+            asked = told.queried[attempt] - set(left_out)
+            if attempt == evidence.attempts and not (asked <= checked and count == len(checked)):
+                return f"{len(checked)} farms were checked, but keepers saw another set"
+        return recompute(self._archive, self._feeder.feeder_id, check, whole, told, self._expect)
+
+    def _judge_sum(
+        self, evidence: Evidence, policy: Policy, summed_kw: Floats, found: Recomputed | str | None
+    ) -> Floats | None:
+        """Returns the checked farms' idle draw, if it can be known."""
+        round, check = evidence.round, self._check_of(evidence)
+        if found is None:
+            self._tally.notes["sums not recomputed, for a lost history"] += 1
+            return None
+        rows = candidates_in(policy, check) if check else None
+        self._expect(Claim.CANDIDATE, rows is not None, round, "no farm was asked to check it")
+        if rows is None or isinstance(found, str):
+            self._expect(Claim.SUM, False, round, found if isinstance(found, str) else "it is no candidate's")
+            return None
+        self._expect_sum(Claim.SUM, round, summed_kw, rows, found)
+        idle_kw: Floats = found.summed_kw[len(rows) - 1]
+        return idle_kw
+
+    def _expect_sum(
+        self, claim: Claim, round: int, summed_kw: Floats, rows: NDArray[np.bool_], found: Recomputed
+    ) -> None:
+        """Where candidates are alike in a slot, only noise and rounding differ, and any of them will do."""
+        error_kw = np.where(rows, np.abs(found.summed_kw[: len(rows)] - summed_kw), np.inf).min(0).max()
+        self._expect(claim, error_kw <= self._slack_kw, round, f"out by {error_kw:.2f} kW")
+        least_kw = np.where(rows, found.true_kw[: len(rows)], np.inf).min(0)
+        self._expect_under(Claim.UPPER_BOUND, round, least_kw, summed_kw)
+
+    def _unchecked_load_kw(self, evidence: Evidence, idle_kw: Floats | None) -> Floats:
+        """The reserve's term `load`. Its others are `charge`, and margins that are never negative."""
+        checked = self._archive.checked[self._feeder.feeder_id, evidence.round]
+        absent = [
+            peaks_kw.clip(max=MAX_PEAK * self._import_kw[site_id])
+            for site_id, peaks_kw in self._peaks_kw.items()
+            if site_id not in checked
+        ]
+        shape = np.full((DAY_PARTS, DAY // DAY_PARTS), LOWEST_SHAPE)
+        if idle_kw is not None:
+            parts_kw = idle_kw.reshape(shape.shape)
+            shape = np.maximum(shape, parts_kw / np.maximum(parts_kw.max(1, keepdims=True), 1e-9))
+        shape += (1 - shape) * len(absent) / len(self._peaks_kw)
+        load_kw: Floats = (sum(absent, np.zeros(DAY_PARTS))[:, None] * shape).ravel()
+        return load_kw
+
+    def _excess_kw(self) -> Floats:
+        """What farms report beyond their listed connections, which no sum holds."""
+        excess_kw = [(self._peaks_kw[i] - self._import_kw[i]).clip(0) for i in self._over_listing]
+        return np.repeat(sum(excess_kw, np.zeros(DAY_PARTS)), DAY // DAY_PARTS)
+
+    def _judge_named_over_listing(self, evidence: Evidence) -> None:
+        named = {site_id for site_id, reason in evidence.named.items() if reason == OVER_LISTING}
+        within = sorted(named - self._over_listing)
+        self._expect(Claim.OVER_LISTING, not within, evidence.round, f"{within[:3]} reported no such load")
+
+    def _remember_peaks(self, counted: Choices) -> None:
+        for site_id, contributions in counted.items():
+            if site_id not in self._peaks_kw:
+                continue
+            reports_kw = [unpack(each.peaks) for each in contributions if len(each.peaks) == 4 * DAY_PARTS]
+            reports_kw = [kw for kw in reports_kw if kw.min() >= 0 and kw.max() <= 2 * MAX_READING_KW]
+            if len(contributions) != 1:  # It is not known which one was counted.
+                self._peaks_kw[site_id] = np.zeros(DAY_PARTS)
+            elif reports_kw:
+                self._peaks_kw[site_id] = reports_kw[0]
+                self._over_listing.discard(site_id)
+            if any(kw.max() > MAX_PEAK * self._import_kw[site_id] for kw in reports_kw):
+                self._over_listing.add(site_id)
+
+    def _expect_under(self, claim: Claim, round: int, value_kw: Floats, most_kw: Floats) -> None:
+        slot = int((value_kw - most_kw).argmax())
+        example = f"{value_kw[slot]:.1f} kW against {most_kw[slot]:.1f} in slot {slot}"
+        self._expect(claim, value_kw[slot] <= most_kw[slot] + self._slack_kw, round, example)
+
+    def _expect(self, claim: Claim, holds: object, round: int, example: str) -> None:
+        feeder_id = self._feeder.feeder_id
+        if self._archive.operated[feeder_id].can_judge(self._tally, claim, round, holds):
+            self._tally.expect(claim, holds, "feeder {}, round {}: {}", feeder_id, round, example)
+
+
+def candidates_in(policy: Policy, check: Check) -> NDArray[np.bool_] | None:
+    """Candidate x slot: where the policy is that candidate. None if in some slot it is none of them."""
+    rows = np.array(
+        [
+            (unpack(each.allowances.firm) == unpack(policy.allowances.firm))
+            & (
+                (each.parameters, each.allowances.demand_margin, each.price)
+                == (policy.parameters, policy.allowances.demand_margin, policy.price)
+            )
+            for each in check.candidates
+        ]
+    )
+    return rows if rows.any(0).all() else None

@@ -1,0 +1,73 @@
+"""A farm's real disk, on which the farm can be made to die in mid-save."""
+
+import asyncio
+import contextlib
+import random
+import resource
+from collections.abc import Callable, Iterator
+from pathlib import Path
+
+from lowmere.farm.state_file import SLOT_BYTES, Disk, offset_after
+from lowmere.lab.fleet.faults import FarmDisk, SiteFaults
+from lowmere.protocol.codec import encode
+from lowmere.protocol.farm.machine import Saved
+
+SMALLEST_SAVE_BYTES = 64
+
+
+class CrashingDisk(Disk):
+    """`on_crash` is called once the disk is as the crash leaves it."""
+
+    def __init__(self, folder: Path, seed: str, on_crash: Callable[[FarmDisk], None]) -> None:
+        super().__init__(folder)
+        self._draw, self._on_crash = random.Random(seed), on_crash
+        self._due: FarmDisk | None = None
+        self._copy: bytes | None = None
+
+    def begin(self, faults: SiteFaults) -> None:
+        self._due = faults.crash
+        if faults.copy_disk:
+            self._copy = self._contents()
+
+    def save(self, saved: Saved) -> None:
+        if not self._due:
+            return super().save(saved)
+        # Half of the crashes tear the write. The others come after it, and before the farm answers.
+        end = offset_after(self._newest()) + self._draw.randrange(2 * len(encode(saved)))
+        with contextlib.suppress(OSError), _files_end_at(end):
+            super().save(saved)
+        self.crash_if_due()
+        raise asyncio.CancelledError
+
+    def crash_if_due(self) -> None:
+        left, self._due = self._due, None
+        if left is None:
+            return
+        contents = {"kept": self._contents(), "old": self._copy, "corrupt": self._spoilt()}.get(left)
+        if contents is None:
+            self._path.unlink(missing_ok=True)
+        else:
+            self._path.write_bytes(contents)
+        self._on_crash(left)
+
+    def _contents(self) -> bytes | None:
+        return self._path.read_bytes() if self._path.exists() else None
+
+    def _spoilt(self) -> bytes:
+        data = bytearray(self._contents() or b"\0")
+        for offset in range(0, len(data), SLOT_BYTES):  # Within its checksum's reach, so no slot survives.
+            data[offset + self._draw.randrange(min(len(data) - offset, SMALLEST_SAVE_BYTES))] ^= (
+                1 << self._draw.randrange(8)
+            )
+        return bytes(data)
+
+
+@contextlib.contextmanager
+def _files_end_at(size_bytes: int) -> Iterator[None]:
+    """The kernel cuts the real write short. Nothing else runs in this process meanwhile."""
+    limits = resource.getrlimit(resource.RLIMIT_FSIZE)
+    resource.setrlimit(resource.RLIMIT_FSIZE, (size_bytes, limits[1]))
+    try:
+        yield
+    finally:
+        resource.setrlimit(resource.RLIMIT_FSIZE, limits)

@@ -1,0 +1,269 @@
+"""The processes that run farms: real controllers, each with a simulated clock, meter and battery.
+
+    python -m lowmere.lab.cluster.farm_host DIRECTOR FIRST END
+
+forks hosts FIRST up to END. It has never seen the fleet, so a host holds only the readings that it is sent.
+"""
+
+import asyncio
+import contextlib
+import gc
+import logging
+import os
+import ssl
+import sys
+import time
+from collections import defaultdict
+from collections.abc import Callable, Sequence
+from pathlib import Path
+
+import msgspec
+import numpy as np
+import uvloop
+
+from lowmere.client.connection import dialler
+from lowmere.clock import INTERVAL_S
+from lowmere.farm.config import read_farm_config
+from lowmere.farm.round_client import Controller
+from lowmere.lab.cluster import control_messages
+from lowmere.lab.cluster.clock import SimulatedClock
+from lowmere.lab.cluster.crashing_disk import CrashingDisk
+from lowmere.lab.cluster.faulty_link import FaultyLink
+from lowmere.lab.fleet.faults import FarmDisk
+from lowmere.lab.plant.feeder_meter import STEP_S
+from lowmere.lab.plant.site import Yard, run_battery
+from lowmere.lab.plant.stepped_battery import SteppedBattery
+from lowmere.lab.run.history import History, Recorder
+from lowmere.logs import log_to_stderr
+from lowmere.protocol.codec import encode
+from lowmere.protocol.farm.local import warm_up
+from lowmere.protocol.farm.machine import Dispatch, Reading
+from lowmere.protocol.messages import Pong, Signal, to_farm
+from lowmere.protocol.outcome import Outcome, policy_sha256
+from lowmere.secagg.mask_keys import mask_public_key, sign_card
+
+log = logging.getLogger(__name__)
+
+NICENESS = 10  # Farms that starved the replicas would cause failovers that nobody asked for.
+MOST_MISSED_SIGNALS = 4  # in a row, after which a farm is not waited for; it may have been revoked
+
+
+class SimulatedFarm:
+    def __init__(
+        self,
+        brief: control_messages.Brief,
+        assign: control_messages.Assign,
+        director: control_messages.Channel,
+        history: History,
+        on_signal: Callable[[], None],
+    ) -> None:
+        config = read_farm_config(Path(brief.config))
+        self.feeder_id, self.is_metered = config.feeder_id, brief.is_metered
+        self.missed_signals = 0  # in a row
+        self._site, self._director = config.site, director
+        traces_kw = np.frombuffer(brief.demand_kw), np.frombuffer(brief.solar_kw)
+        self._yard = Yard(config.site.battery, brief.first_interval, *traces_kw)
+        if brief.resume:
+            self._yard.resume(*brief.resume)
+        self._adoptions: list[control_messages.Adoption] = []
+        self._version = 0
+        self._connected = False
+        self._clock = SimulatedClock(assign.now_s)
+        self._recorder = Recorder(history, config, self._clock)
+        dial = self._recorder.below_faults(dialler(config.tls.client(), config.kept_list()))
+        self._link = FaultyLink(config, dial, assign.fault_seed, self._on_connected, on_signal)
+        self._battery = SteppedBattery(config.site.battery, self._yard, self._recorder)
+        seed = f"{assign.fault_seed} {config.site.site_id}"
+        self._config, self._disk = config, CrashingDisk(Path(config.data_dir), seed, self._on_crash)
+        self._boot()
+
+    def start(self, tasks: asyncio.TaskGroup) -> None:
+        self._tasks, self._task = tasks, tasks.create_task(self.controller.link.run())
+
+    def stop(self) -> None:
+        self._task.cancel()
+
+    def begin(self, begin: control_messages.Begin, index: int) -> None:
+        self._clock.set(begin.now_s)
+        self._link.begin(begin.round, begin.faults[index])
+        self._disk.begin(begin.faults[index])
+
+    def awaits(self, signal: Signal) -> bool:
+        """Whether it should get this signal, and has yet to hear it or to date it."""
+        if not self._site.battery.kwh or not self._link.lets_signals_through:
+            return False
+        last = self._link.last_signal
+        if not last or (last.fence, last.issued_s, last.round) < (
+            signal.fence,
+            signal.issued_s,
+            signal.round,
+        ):
+            return True
+        return self.controller.machine.signal.needs_sync(self._clock.uptime_s())
+
+    def step(self, now_s: float) -> float:
+        """On a metered feeder: its battery's kW for the next 5 s."""
+        self._disk.crash_if_due()
+        self._clock.set(now_s)
+        return self._battery.step(self.controller, now_s)
+
+    def run_hour(self, first_interval: int) -> control_messages.Hour | None:
+        """None if its feeder is metered, and it was started too late to take the hour's steps."""
+        self._disk.crash_if_due()  # The round gave it nothing to save.
+        if self.is_metered:
+            dispatches = self._battery.take_hour()
+        else:
+            dispatches = self._yard.run_hour(first_interval, self._dispatch)
+        if not dispatches:
+            return None
+        adoptions, self._adoptions = tuple(self._adoptions), []
+        return control_messages.Hour(self._site.site_id, dispatches, adoptions)
+
+    def _boot(self) -> None:
+        dial = self._recorder.above_faults(self._link.dial)
+        self.controller = Controller(self._config, self._clock, dial, self._on_saved, self._disk)
+        self._link.spoiler.attach(self.controller.machine)
+        self._yard.give_history(self.controller.machine.history)
+
+    def _on_crash(self, left: FarmDisk) -> None:
+        """Other farms may share the process, so the controller is dropped, and a new one reads the disk."""
+        self.stop()
+        self._link.unplug()
+        self._recorder.booted()
+        self._boot()
+        self.start(self._tasks)
+        machine = self.controller.machine
+        # Only a save that the crash left whole is an adoption. What an old disk holds was saved long ago.
+        if left == "kept" and machine.outcome and machine.version > self._version:
+            self._on_saved(machine.outcome)
+        self._version = machine.version
+        self._report()
+
+    def _dispatch(self, interval: int, reading: Reading) -> Dispatch:
+        self._clock.set(interval * INTERVAL_S)
+        return self._recorder.dispatched(interval, reading, self.controller.dispatch(interval, reading))
+
+    def _on_saved(self, outcome: Outcome) -> None:
+        held_s = time.time()
+        if outcome.version != self._version:
+            self._version = outcome.version
+            self._adoptions.append(
+                control_messages.Adoption(outcome.version, policy_sha256(outcome.policy), held_s)
+            )
+        self._report()
+
+    def _on_connected(self, connected: bool) -> None:
+        if connected != self._connected:
+            self._connected = connected
+            self._report()
+
+    def _report(self) -> None:
+        heard_round = max(self.controller.machine.heard_round, self._link.unplugged_round)
+        self._director.send(control_messages.Standing(self._site.site_id, self._connected, heard_round))
+
+
+class MeteredFarms:
+    """Those of a host's farms that are on metered feeders. Call `on_signal` whenever one may have news."""
+
+    def __init__(self, now_s: float) -> None:
+        self.farms: Sequence[SimulatedFarm] = ()
+        self._news = asyncio.Event()
+        self._next_s = now_s  # the step that is due
+
+    def on_signal(self) -> None:
+        self._news.set()
+
+    def begin(self, now_s: float) -> None:
+        self._next_s = now_s
+
+    async def step(self, cue: control_messages.Step) -> control_messages.Stepped:
+        """A host that was started in mid-hour leaves its batteries idle until the next."""
+        if cue.now_s != self._next_s:
+            return control_messages.Stepped({}, ())
+        self._next_s = cue.now_s + STEP_S
+        unheard = await self._await_signals(cue) if cue.signals else set()
+        battery_kw: dict[str, float] = defaultdict(float)
+        for farm in self.farms:
+            battery_kw[farm.feeder_id] += farm.step(cue.now_s)
+        return control_messages.Stepped(dict(battery_kw), tuple(unheard))
+
+    async def _await_signals(self, cue: control_messages.Step) -> set[str]:
+        """Returns the feeders of the farms that it waited for in vain."""
+
+        def awaits(farm: SimulatedFarm) -> bool:
+            return (signal := cue.signals.get(farm.feeder_id)) is not None and farm.awaits(signal)
+
+        behind = [farm for farm in self.farms if awaits(farm)]
+        if waiting := [farm for farm in behind if farm.missed_signals < MOST_MISSED_SIGNALS]:
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(cue.wait_s):
+                    while waiting := [farm for farm in waiting if awaits(farm)]:
+                        self._news.clear()
+                        await self._news.wait()
+        missed = {farm for farm in behind if awaits(farm)}
+        for farm in self.farms:
+            farm.missed_signals = farm.missed_signals + 1 if farm in missed else 0
+        return {farm.feeder_id for farm in waiting if farm in missed}
+
+
+async def host(address: str, index: int) -> None:
+    """Until the director goes."""
+    director = await control_messages.Channel.connect(address)
+    director.send(control_messages.HostHello(index))
+    assign = await director.receive()
+    if not isinstance(assign, control_messages.Assign):
+        return
+    history = History(assign.history, index)
+    metered = MeteredFarms(assign.now_s)
+    farms = [SimulatedFarm(brief, assign, director, history, metered.on_signal) for brief in assign.farms]
+    metered.farms = [farm for farm in farms if farm.is_metered]
+    async with asyncio.TaskGroup() as tasks:
+        for farm in farms:
+            farm.start(tasks)
+        while cue := await director.receive():
+            if isinstance(cue, control_messages.Begin):
+                for position, farm in enumerate(farms):
+                    farm.begin(cue, position)
+                director.send(control_messages.Begun())
+                metered.begin(cue.now_s)
+            elif isinstance(cue, control_messages.Step):
+                director.send(await metered.step(cue))
+            elif isinstance(cue, control_messages.RunHour):
+                hours = [farm.run_hour(cue.first_interval) for farm in farms]
+                director.send(control_messages.RanHour(tuple(hour for hour in hours if hour)))
+        for farm in farms:
+            farm.stop()
+
+
+def _rehearse() -> None:
+    """Whatever is loaded on first use must be loaded before the fork, or each farm pays for its own copy."""
+    warm_up()
+    run_battery(0.0, 0.0, 0.0, 1.0, 1.0, STEP_S)
+    uvloop.run(asyncio.sleep(0))
+    ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    "host".encode("idna")
+    msgspec.toml.decode(b"")
+    to_farm(encode(Pong()))
+    secret = bytes(32)
+    sign_card(secret, "site", "feeder", mask_public_key(secret))
+
+
+def fork_hosts(address: str, indexes: range) -> None:
+    os.nice(NICENESS)
+    _rehearse()
+    gc.freeze()  # Or each child's collector would write to, and so copy, all that they share.
+    for index in indexes:
+        if os.fork() == 0:
+            log_to_stderr(f"host-{index}", logging.WARNING)
+            try:
+                uvloop.run(host(address, index))
+            except Exception:
+                log.exception("this host has failed")
+            finally:
+                os._exit(0)
+    for _ in indexes:
+        os.wait()
+
+
+if __name__ == "__main__":
+    fork_hosts(sys.argv[1], range(int(sys.argv[2]), int(sys.argv[3])))

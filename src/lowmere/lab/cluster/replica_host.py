@@ -1,0 +1,124 @@
+"""A real replica, which takes the time of day from the director, and whose workers can be held by it.
+
+python -m lowmere.lab.cluster.replica_host DIRECTOR NUMBER CONFIG
+"""
+
+import asyncio
+import sys
+from collections.abc import Callable, Coroutine
+from functools import partial
+from pathlib import Path
+
+from lowmere.admin.api.server import Api
+from lowmere.admin.replica import run_replica
+from lowmere.coordinator.config import ReplicaConfig, read_replica_config
+from lowmere.coordinator.signing import run_signer
+from lowmere.coordinator.worker import Worker
+from lowmere.lab.cluster.clock import MachineClock
+from lowmere.lab.cluster.control_messages import (
+    AskSignals,
+    Channel,
+    Held,
+    Owned,
+    Ownership,
+    Point,
+    Release,
+    SetTime,
+    Tick,
+    WorkerHello,
+)
+from lowmere.logs import log_to_stderr
+from lowmere.protocol.records import Accepted, Decided, Entry, Sealed, Summed
+
+# By the kind of entry, and whether it is stored yet.
+POINTS: dict[tuple[type[Entry], bool], Point] = {
+    (Accepted, True): Point.COLLECT,
+    (Sealed, True): Point.MERGE,
+    (Summed, False): Point.CHECK,
+    (Decided, False): Point.BEFORE_COMMIT,
+    (Decided, True): Point.AFTER_COMMIT,
+}
+
+
+class Directed:
+    def __init__(self, director: Channel, tick: Tick) -> None:
+        self.clock = MachineClock(tick.now_s)
+        self.worker: Worker | None = None  # unless this is the API's process or the signer's
+        self._director, self._released = director, asyncio.Event()
+        self._obey(tick)
+
+    def _obey(self, tick: Tick) -> None:
+        self._trap = tick.trap
+        if tick.wall_s is not None:
+            self.clock.compare(tick.wall_s)
+        self.clock.set(tick.now_s)
+
+    async def follow(self) -> None:
+        while cue := await self._director.receive():
+            if isinstance(cue, Tick):
+                self._obey(cue)
+            elif isinstance(cue, Release):
+                self._released.set()
+            elif isinstance(cue, SetTime):
+                self.clock.set_without_waking(cue.now_s)
+                self._director.send(self._owned())
+            elif isinstance(cue, AskSignals):
+                self.clock.wake_sleepers()
+                await asyncio.sleep(0)  # so that an owner that has had no reading ticks by its timer
+                self._director.send(self._owned())
+
+    def _owned(self) -> Owned:
+        feeders = {}
+        for owner in self.worker.owners() if self.worker else ():
+            if owner.machine and (signals := owner.signals):
+                # The operator may have said that the feeder has no meter, and then no lease is needed.
+                has_lease = signals.has_lease or not owner.machine.terms.feeder.metered
+                feeders[owner.feeder_id] = Ownership(owner.fence, has_lease, signals.last)
+        return Owned(feeders)
+
+    async def probe(self, feeder_id: str, entry: Entry, stored: bool) -> None:
+        trap = self._trap
+        if not trap or (feeder_id, entry.round) != (trap.feeder_id, trap.round):
+            return
+        point = POINTS.get((type(entry), stored))
+        if point and point >= trap.point:
+            self._released.clear()
+            self._director.send(Held(entry.round, point))
+            await self._released.wait()
+
+
+async def work(address: str, replica: int, config: ReplicaConfig, index: int) -> None:
+    async def run(by: Directed) -> None:
+        by.worker = Worker(config, index, by.clock, by.probe)
+        await by.worker.run()
+
+    await _under_director(address, replica, run)
+
+
+async def serve(address: str, replica: int, config: ReplicaConfig) -> None:
+    await _under_director(address, replica, lambda by: Api(config, by.clock).run())
+
+
+async def sign(address: str, replica: int, config: ReplicaConfig) -> None:
+    await _under_director(address, replica, lambda by: run_signer(config, by.clock))
+
+
+async def _under_director(
+    address: str, replica: int, body: Callable[[Directed], Coroutine[None, None, None]]
+) -> None:
+    director = await Channel.connect(address)
+    director.send(WorkerHello(replica))
+    tick = await director.receive()
+    if isinstance(tick, Tick):
+        directed = Directed(director, tick)
+        async with asyncio.TaskGroup() as tasks:
+            task = tasks.create_task(body(directed))
+            await directed.follow()
+            task.cancel()
+
+
+if __name__ == "__main__":
+    replica_config = read_replica_config(Path(sys.argv[3]))
+    log_to_stderr(replica_config.member.name)
+    place = sys.argv[1], int(sys.argv[2])
+    run_replica(replica_config, partial(work, *place), partial(serve, *place), partial(sign, *place))

@@ -1,0 +1,294 @@
+"""A faults file, and what it does to each site in each round.
+
+Every draw is a hash of the seed, the site and the round, so all processes agree without talking.
+"""
+
+import hashlib
+import json
+import struct
+from pathlib import Path
+from typing import Annotated, Literal, cast, get_args
+
+import msgspec
+import numpy as np
+from msgspec import Meta, Struct
+
+from lowmere.lab.fleet.folder import Fleet
+from lowmere.learning.update import LocalUpdate
+from lowmere.provision.tables import BadInput, read_text
+
+Fraction = Annotated[float, Meta(ge=0, le=1)]
+Rounds = Annotated[int, Meta(ge=1, le=10**9)]
+Replica = Annotated[int, Meta(ge=0, le=10**9)] | Literal["owner", "store_leader", "all"]
+Phase = Literal["collect", "merge", "check", "publish", "live"]
+SecondOfHour = Annotated[int, Meta(ge=0, lt=3600)]
+ReplicaAction = Literal[
+    "kill", "pause", "isolate", "wipe", "rollback", "mute", "deafen", "kill_worker", "kill_store"
+]
+SiteAction = Literal["cut_off", "lie", "crash", "lose_keepers", "spoil"]
+Spoil = Literal["garbage", "understate", "overstate", "false_peaks", "lowest", "highest"]
+MeterFailure = Literal["silent", "stuck", "half", "reversed", "low", "lost_phase", "high"]
+MidRejoin = Literal["supervisor", "store", "voter"]
+FarmDisk = Literal["kept", "old", "empty", "corrupt"]
+
+STOPPING: frozenset[ReplicaAction] = frozenset({"kill", "wipe", "rollback"})
+CUTTING: frozenset[ReplicaAction] = frozenset({"isolate", "mute", "deafen"})
+
+LYING_REWARD = 1e9
+OLD_DISK_ROUNDS = 3  # the age of the disk that a rollback or a crash brings back
+
+
+class Chances(Struct, frozen=True, forbid_unknown_fields=True):
+    """For each site in each round."""
+
+    late: Fraction = 0.0
+    reconnect: Fraction = 0.0
+    duplicate: Fraction = 0.0
+    stale_base: Fraction = 0.0
+
+
+class MeterErrors(Struct, frozen=True, forbid_unknown_fields=True):
+    """How every feeder's meter and live signal fall short."""
+
+    noise: Fraction = 0.01  # of each reading
+    bias: Annotated[float, Meta(ge=-1, le=1)] = -0.01
+    delay_s: Annotated[float, Meta(ge=0, le=3600)] = 10.0  # from a reading until batteries answer it
+    deaf: Fraction = 0.08  # the chance that a site hears no signal in a round
+
+
+class MeterEvent(Struct, frozen=True):
+    """A failure of every feeder's first meter, from the start of `round`."""
+
+    round: int
+    how: MeterFailure
+    rounds: int = 1
+    all: bool = False  # of its other meters too
+
+
+class Event(Struct, frozen=True):
+    """A fault that hits a replica in `round`, and is undone `rounds` later."""
+
+    round: int
+    do: ReplicaAction
+    replica: Replica
+    phase: Phase = "collect"
+    rounds: int = 1
+    committed: bool | None = None  # In "publish": is the outcome stored yet? None leaves it to the seed.
+    mid_rejoin: MidRejoin | None = None  # what is killed once the replica is back as a learner
+    by_snapshot: bool = False  # The others' log moves on so far meanwhile that it can't be replayed.
+    at_s: int | None = None  # In "live": simulated seconds into the hour. None leaves it to the seed.
+    for_s: int | None = None  # In "live": undone after so many simulated seconds, if the hour lasts.
+
+
+class SiteEvent(Struct, frozen=True):
+    round: int
+    do: SiteAction
+    sites: frozenset[str]
+    rounds: int = 1
+    disk: FarmDisk = "kept"  # what a crash leaves
+    how: Spoil | None = None
+
+
+class SiteFaults(Struct, frozen=True):
+    late: bool = False
+    reconnect: bool = False
+    duplicate: bool = False
+    stale_base: bool = False
+    cut_off: bool = False
+    lie: bool = False
+    crash: FarmDisk | None = None
+    copy_disk: bool = False  # for a later crash to bring back
+    lose_keepers: bool = False
+    deaf: bool = False  # to the live signal
+    spoil: Spoil | None = None
+
+
+class Faults(Struct, frozen=True):
+    seed: int = 0
+    chances: Chances = Chances()
+    site_events: tuple[SiteEvent, ...] = ()
+    replica_events: tuple[Event, ...] = ()  # By round, then in file order.
+    meter: MeterErrors = MeterErrors()
+    meter_events: tuple[MeterEvent, ...] = ()
+
+    def hostile(self) -> list[SiteEvent]:
+        """The events for which a farm may rightly be named."""
+        return [event for event in self.site_events if event.do in ("lie", "spoil")]
+
+    def meter_fault(self, round: int, meter: int = 0) -> MeterFailure | None:
+        """How each feeder's meter of this index fails in this round, if it does."""
+        events = (each for each in self.meter_events if each.all or meter == 0)
+        return next((each.how for each in events if each.round <= round < each.round + each.rounds), None)
+
+    def for_site(self, site_id: str, round: int) -> SiteFaults:
+        late, reconnect, duplicate, stale_base = _draws(f"chance {self.seed} {round} {site_id}")
+        events = [
+            event
+            for event in self.site_events
+            if event.round <= round < event.round + event.rounds and site_id in event.sites
+        ]
+        under_way, crashes = {each.do for each in events}, [each for each in events if each.do == "crash"]
+        return SiteFaults(
+            late=late < self.chances.late,
+            reconnect=reconnect < self.chances.reconnect,
+            duplicate=duplicate < self.chances.duplicate,
+            stale_base=stale_base < self.chances.stale_base,
+            cut_off="cut_off" in under_way or any(each.round < round for each in crashes),
+            lie="lie" in under_way,
+            crash=next((each.disk for each in crashes if each.round == round), None),
+            copy_disk=any(
+                each.disk == "old" and copy_round(each) == round and site_id in each.sites
+                for each in self.site_events
+            ),
+            lose_keepers="lose_keepers" in under_way,
+            deaf=_draws(f"deaf {self.seed} {round} {site_id}")[0] < self.meter.deaf,
+            spoil=next((each.how for each in events if each.how), None),
+        )
+
+
+NO_FAULTS = Faults()
+
+
+def copy_round(event: Event | SiteEvent) -> int:
+    """An old disk is the one from the start of this round."""
+    return max(event.round - OLD_DISK_ROUNDS, 1)
+
+
+def lie(contribution: LocalUpdate, site_id: str, round: int) -> LocalUpdate:
+    """A huge reward, no violation, and a step that is huge, NaN or sign-flipped, a third of the time each."""
+    step = np.frombuffer(contribution.step, "<f4")
+    # Huge, yet finite, so that it gets past a check for finite values and tests the merge itself.
+    hostile_steps = (np.where(step > 0, -1e30, 1e30), np.full(len(step), np.nan), -step)
+    hostile = hostile_steps[int(_draws(f"lie {round} {site_id}")[0] * len(hostile_steps))]
+    return msgspec.structs.replace(
+        contribution, step=hostile.astype("<f4").tobytes(), reward=LYING_REWARD, violation=0.0
+    )
+
+
+class _Entry(Struct, forbid_unknown_fields=True):
+    round: Rounds
+    do: Literal[ReplicaAction, SiteAction, "meter"]
+    replica: Replica | None = None
+    sites: Fraction | list[str] | None = None
+    phase: Phase = "collect"
+    rounds: Rounds = 1
+    committed: bool | None = None
+    mid_rejoin: MidRejoin | None = None
+    by_snapshot: bool = False
+    at_s: SecondOfHour | None = None
+    for_s: Annotated[int, Meta(ge=1, lt=3600)] | None = None
+    disk: FarmDisk | None = None
+    how: Literal[MeterFailure, Spoil] | None = None
+    all: bool = False
+
+
+class _File(Struct, forbid_unknown_fields=True):
+    seed: Annotated[int, Meta(ge=-(2**63), le=2**63 - 1)] = 0
+    sites: Chances = Chances()
+    meter: MeterErrors = MeterErrors()
+    events: tuple[_Entry, ...] = ()
+
+
+def read_faults(path: Path | str, fleet: Fleet, replicas: int | None) -> Faults:
+    """Raises BadInput. `replicas` is None where replica faults are ignored, and any number will do."""
+    file = _parse(Path(path))
+    site_events, replica_events, meter_events = [], [], []
+    for index, entry in enumerate(file.events):
+        where = f"{path}, at events[{index}]"
+        _check_options(where, entry)
+        if entry.do == "meter":
+            meter_events.append(_meter_event(where, entry))
+        elif entry.do == "cut_off" or entry.do == "lie" or entry.do == "crash" or entry.do == "lose_keepers":
+            sites = _sites(where, entry, fleet, f"sites {file.seed} {index}")
+            site_events.append(SiteEvent(entry.round, entry.do, sites, entry.rounds, entry.disk or "kept"))
+        elif entry.do == "spoil":
+            sites, how = _sites(where, entry, fleet, f"sites {file.seed} {index}"), _spoil(where, entry)
+            site_events.append(SiteEvent(entry.round, entry.do, sites, entry.rounds, how=how))
+        else:
+            replica = _replica(where, entry, replicas)
+            options = entry.committed, entry.mid_rejoin, entry.by_snapshot, entry.at_s, entry.for_s
+            replica_events.append(Event(entry.round, entry.do, replica, entry.phase, entry.rounds, *options))
+    replica_events.sort(key=lambda event: event.round)
+    events = tuple(site_events), tuple(replica_events)
+    return Faults(file.seed, file.sites, *events, file.meter, tuple(meter_events))
+
+
+def _parse(path: Path) -> _File:
+    try:
+        return msgspec.convert(json.loads(read_text(path)), _File)
+    except json.JSONDecodeError as error:
+        raise BadInput(f"{path}, row {error.lineno}, column {error.colno}: not JSON ({error.msg})") from None
+    except (ValueError, RecursionError, msgspec.ValidationError) as error:
+        problem, _, key_path = str(error).partition(" - at `$.")
+        raise BadInput(f"{path}, at {key_path.rstrip('`') or 'the top level'}: {problem}") from None
+
+
+def _check_options(where: str, entry: _Entry) -> None:
+    if entry.disk and entry.do != "crash":
+        raise BadInput(f"{where}.disk: only a crash takes a disk")
+    if entry.how and entry.do not in ("meter", "spoil"):
+        raise BadInput(f"{where}.how: only a meter's failure or a spoil takes a how")
+    if entry.all and entry.do != "meter":
+        raise BadInput(f'{where}.all: only for "meter", but the event is "{entry.do}"')
+    for key in ("mid_rejoin", "by_snapshot"):
+        if getattr(entry, key) and (entry.do not in STOPPING or entry.replica == "all"):
+            raise BadInput(f"{where}.{key}: only for a kill, wipe or rollback of one replica")
+        if getattr(entry, key) and entry.for_s:
+            raise BadInput(f"{where}.{key}: only for a fault that lasts whole rounds, but for_s is given")
+    for key in ("at_s", "for_s"):
+        if getattr(entry, key) is not None and entry.phase != "live":
+            raise BadInput(f'{where}.{key}: only for the phase "live", but the phase is "{entry.phase}"')
+
+
+def _meter_event(where: str, entry: _Entry) -> MeterEvent:
+    if entry.replica is not None or entry.sites is not None:
+        raise BadInput(f"{where}: meter hits every feeder's meter, not a replica or sites")
+    if entry.how not in get_args(MeterFailure):
+        known = ", ".join(get_args(MeterFailure))
+        raise BadInput(f"{where}.how: it is {entry.how!r}, but meter needs one of {known}")
+    return MeterEvent(entry.round, cast(MeterFailure, entry.how), entry.rounds, entry.all)
+
+
+def _spoil(where: str, entry: _Entry) -> Spoil:
+    if entry.how not in get_args(Spoil):
+        raise BadInput(
+            f"{where}.how: it is {entry.how!r}, but spoil needs one of {', '.join(get_args(Spoil))}"
+        )
+    return cast(Spoil, entry.how)
+
+
+def _replica(where: str, entry: _Entry, replicas: int | None) -> Replica:
+    if entry.sites is not None:
+        raise BadInput(f"{where}.sites: {entry.do} hits a replica, not sites")
+    if entry.replica is None:
+        raise BadInput(f'{where}.replica: {entry.do} needs a number, "owner", "store_leader" or "all"')
+    if isinstance(entry.replica, int) and replicas is not None and entry.replica >= replicas:
+        raise BadInput(f"{where}.replica: there is no replica {entry.replica}, only 0 to {replicas - 1}")
+    return entry.replica
+
+
+def _sites(where: str, entry: _Entry, fleet: Fleet, salt: str) -> frozenset[str]:
+    if entry.replica is not None:
+        raise BadInput(f"{where}.replica: {entry.do} hits sites, not a replica")
+    if entry.sites is None and entry.do == "lose_keepers":
+        return frozenset(fleet.site_ids)
+    if entry.sites is None:
+        raise BadInput(f"{where}.sites: {entry.do} needs a fraction or a list of site ids")
+    if isinstance(entry.sites, list):
+        known = set(fleet.site_ids)
+        for index, site_id in enumerate(entry.sites):
+            if site_id not in known:
+                raise BadInput(f"{where}.sites[{index}]: {site_id!r} is not in sites.csv")
+        return frozenset(entry.sites)
+    # At least one site, or a small fleet would quietly escape the fault.
+    count = max(1, round(entry.sites * len(fleet.site_ids))) if entry.sites else 0
+    return frozenset(sorted(fleet.site_ids, key=lambda site_id: _digest(f"{salt} {site_id}"))[:count])
+
+
+def _digest(text: str) -> bytes:
+    return hashlib.blake2b(text.encode(), digest_size=16).digest()
+
+
+def _draws(text: str) -> list[float]:
+    """Four independent numbers in [0, 1)."""
+    return [word / 2**32 for word in struct.unpack("<4I", _digest(text))]

@@ -1,0 +1,250 @@
+"""A fleet folder: feeders, sites, traces, tariff and temporary caps."""
+
+import csv
+import dataclasses
+import math
+from collections.abc import Iterable, Mapping, Sequence
+from dataclasses import dataclass
+from functools import cached_property
+from pathlib import Path
+
+import numpy as np
+from msgspec import Struct
+from msgspec.structs import replace
+
+from lowmere.clock import INTERVAL_S
+from lowmere.grid.arrays import Floats
+from lowmere.grid.feeder import Feeder
+from lowmere.grid.plausibility import load_doubts
+from lowmere.grid.site import INTERVALS_PER_HOUR, MAX_AMOUNT, UNSTATED_KW, Site
+from lowmere.lab.fleet.traces import Mark, read_span, read_traces, write_traces
+from lowmere.provision import tables
+from lowmere.provision.review import Review
+from lowmere.provision.rosters import (
+    FEEDER_COLUMNS,
+    LIMIT_COLUMNS,
+    METER_COLUMNS,
+    SITE_COLUMNS,
+    known_feeder,
+    read_rosters,
+)
+from lowmere.provision.tables import BadInput, bad_cell, only_tariff, read_rows, time_of
+from lowmere.tariff_checks import USUAL_PRICE, PriceRow, find_wrong_unit
+
+HISTORY = 672  # The first 7 days of the traces, which farms hold at the start.
+CONNECTION_MARGIN = 1.1
+
+_TARIFF = ("time", "import_price", "export_price")
+_CAPS = ("feeder_id", "start", "end", "cap_kw", "announced")
+
+
+class CapChange(Struct, frozen=True):
+    """A temporary cap over the intervals start <= t < end, known from interval `announced`."""
+
+    feeder_id: str
+    start: int
+    end: int
+    cap_kw: float
+    announced: int
+
+
+@dataclass(frozen=True, eq=False)
+class Fleet:
+    feeders: tuple[Feeder, ...]  # In file order. A feeder without sites has no rounds, and is left out.
+    site_ids: tuple[str, ...]  # In the order of the traces' rows.
+    first_interval: int
+    demand_kw: Floats  # site x interval, NaN where missing
+    solar_kw: Floats
+    import_price: Floats  # From first_interval to the end of the traces or beyond.
+    export_price: Floats
+    caps: tuple[CapChange, ...] = ()
+    folder: Path | None = None  # that it was read from
+    currency: str = ""  # of the prices, such as EUR; empty if the tariff doesn't say
+
+    @property
+    def rounds(self) -> int:
+        """Whole hours after the history."""
+        return int(self.demand_kw.shape[1] - HISTORY) // INTERVALS_PER_HOUR
+
+    def money(self, amount: float) -> str:
+        """The amount as text, in whole units of the tariff's currency."""
+        return f"{round(amount):,} {self.currency}".rstrip()
+
+    def site(self, site_id: str) -> Site:
+        return self._homes[site_id][1]
+
+    def feeder_of(self, site_id: str) -> Feeder:
+        return self._homes[site_id][0]
+
+    def row(self, site_id: str) -> int:
+        """The site's row in `demand_kw` and `solar_kw`."""
+        return self._rows[site_id]
+
+    @cached_property
+    def _homes(self) -> dict[str, tuple[Feeder, Site]]:
+        return {site.site_id: (feeder, site) for feeder in self.feeders for site in feeder.sites}
+
+    @cached_property
+    def _rows(self) -> dict[str, int]:
+        return {site_id: row for row, site_id in enumerate(self.site_ids)}
+
+
+def read_fleet(path: Path | str) -> Fleet:
+    """Raises BadInput for the first thing that is wrong."""
+    folder = Path(path)
+    if not folder.is_dir():
+        raise BadInput(f"{folder}: is not a fleet folder; `lowmere fleet` makes one")
+    site_ids, listed = read_rosters(folder / "feeders.csv", folder / "sites.csv")
+    caps_kw = {feeder.feeder_id: feeder.cap_kw for feeder in listed}
+    feeders = tuple(feeder for feeder in listed if feeder.sites)
+    changes = _read_caps(folder / "caps.csv", caps_kw) if (folder / "caps.csv").exists() else []
+    in_use = {feeder.feeder_id for feeder in feeders}
+    first, last = read_span(folder / "traces.parquet")
+    span = range(first.interval, last.interval + 1)
+    if len(span) < HISTORY + INTERVALS_PER_HOUR:
+        problem = f"the traces end after {len(span)} intervals, short of 7 days' history and one hour to run"
+        raise bad_cell(folder / "traces.parquet", last.row, "time", problem)
+    # The tariff comes first: it catches a stray time that would make the traces' arrays enormous.
+    prices, currency = _read_tariff(folder / "tariff.csv", first, last)
+    demand_kw, solar_kw = read_traces(folder / "traces.parquet", site_ids, span)
+    caps = tuple(change for change in changes if change.feeder_id in in_use)
+    fleet = Fleet(
+        feeders, site_ids, span.start, demand_kw, solar_kw, *prices, caps, folder.resolve(), currency
+    )
+    return with_connections(fleet)
+
+
+def review_fleet(fleet: Fleet, folder: Path) -> Review:
+    """What looks wrong in a fleet that was read from this folder."""
+    review = Review()
+    demand_kw, solar_kw = (
+        np.fmax.reduce(kw, axis=1, initial=0.0) for kw in (fleet.demand_kw, fleet.solar_kw)
+    )
+    peaks_kw = dict(zip(fleet.site_ids, np.maximum(demand_kw, solar_kw).tolist(), strict=True))
+    usual_price = review.tariff(folder / "tariff.csv")
+    for feeder in fleet.feeders:
+        # Medians, so that a few wild readings don't count.
+        rows = (fleet.demand_kw[fleet.row(site.site_id)] for site in feeder.sites)
+        usual_kw = sum(float(np.median(np.nan_to_num(row))) for row in rows)
+        place = f"{folder / 'traces.parquet'}, feeder {feeder.feeder_id}"
+        review.add(place, load_doubts(usual_kw, feeder.cap_kw))
+    review.rosters(folder / "feeders.csv", folder / "sites.csv", usual_price, peaks_kw)
+    if (folder / "caps.csv").exists():
+        review.temporary_caps(folder / "caps.csv", fleet.feeders)
+    return review
+
+
+def with_connections(fleet: Fleet) -> Fleet:
+    """The fleet with every unstated connection sized from the site's traces, so that it never binds.
+
+    import_kw = 1.1 * highest demand + battery kW,    export_kw = 1.1 * highest solar
+    """
+    demand_kw, solar_kw = (
+        np.fmax.reduce(kw, axis=1, initial=0.0) for kw in (fleet.demand_kw, fleet.solar_kw)
+    )
+
+    def sized(site: Site) -> Site:
+        row = fleet.row(site.site_id)
+        sizes_kw = {
+            "import_kw": CONNECTION_MARGIN * float(demand_kw[row]) + site.battery.kw,
+            "export_kw": CONNECTION_MARGIN * float(solar_kw[row]),
+        }
+        unstated = (name for name in sizes_kw if getattr(site, name) == UNSTATED_KW)
+        return replace(site, **{name: min(sizes_kw[name], MAX_AMOUNT) for name in unstated})
+
+    feeders = tuple(replace(feeder, sites=tuple(map(sized, feeder.sites))) for feeder in fleet.feeders)
+    return dataclasses.replace(fleet, feeders=feeders)
+
+
+def write_fleet(fleet: Fleet, path: Path | str) -> None:
+    folder = Path(path)
+    folder.mkdir(parents=True, exist_ok=True)
+    feeders = (
+        (each.feeder_id, each.cap_kw, int(each.metered), each.response_s, each.meters)
+        for each in fleet.feeders
+    )
+    _write_csv(folder / "feeders.csv", FEEDER_COLUMNS + METER_COLUMNS, feeders)
+    _write_csv(
+        folder / "sites.csv",
+        SITE_COLUMNS + LIMIT_COLUMNS,
+        (_site_cells(fleet, site_id) for site_id in fleet.site_ids),
+    )
+    times = [time_of(fleet.first_interval + offset) for offset in range(len(fleet.import_price))]
+    prices = zip(times, fleet.import_price, fleet.export_price, strict=True)
+    _write_csv(folder / "tariff.csv", (*_TARIFF, "currency"), ((*row, fleet.currency) for row in prices))
+    if fleet.caps:
+        _write_csv(folder / "caps.csv", _CAPS, map(_cap_cells, fleet.caps))
+    else:
+        (folder / "caps.csv").unlink(missing_ok=True)
+    write_traces(
+        folder / "traces.parquet", fleet.site_ids, fleet.first_interval, fleet.demand_kw, fleet.solar_kw
+    )
+
+
+def _read_caps(path: Path, caps_kw: Mapping[str, float]) -> list[CapChange]:
+    changes = []
+    for row in read_rows(path, _CAPS):
+        change = CapChange(
+            feeder_id=known_feeder(row, caps_kw),
+            start=row.get("start", tables.interval),
+            end=row.get("end", tables.interval),
+            cap_kw=row.get("cap_kw", tables.non_negative),
+            # Rounded up, so that nothing is known before it was announced.
+            announced=math.ceil(row.get("announced", tables.unix_s) / INTERVAL_S),
+        )
+        if change.end <= change.start:
+            raise row.bad("end", "the end is not after the start")
+        changes.append(change)
+    return changes
+
+
+def _read_tariff(path: Path, first: Mark, last: Mark) -> tuple[tuple[Floats, Floats], str]:
+    """The import and export prices from `first` on, and their currency."""
+    prices: dict[int, tuple[float, float]] = {}
+    row_numbers: dict[int, int] = {}
+    usual_price, currency = USUAL_PRICE, ""
+    tariff_ids: set[str] = set()
+    for row in read_rows(path, _TARIFF):
+        only_tariff(row, tariff_ids)
+        interval = row.get("time", tables.interval)
+        if interval in prices:
+            raise row.bad("time", f"row {row_numbers[interval]} already has this time")
+        prices[interval] = row.get("import_price", tables.finite), row.get("export_price", tables.finite)
+        row_numbers[interval] = row.number
+        if row.cells.get("usual_price"):
+            usual_price = row.get("usual_price", tables.positive)
+        if named := row.cells.get("currency"):
+            if currency not in ("", named):
+                raise row.bad("currency", f"{named!r} differs from the {currency!r} of earlier rows")
+            currency = named
+    end = first.interval
+    while end in prices:
+        end += 1
+    if end <= last.interval:
+        problem = (
+            f"there is no row for {time_of(end)}, but traces.parquet runs from {time_of(first.interval)} "
+            f"(its row {first.row}) to {time_of(last.interval)} (its row {last.row}). "
+            "Every quarter-hour needs a row, even where the price is hourly or doesn't change."
+        )
+        raise bad_cell(path, row_numbers.get(end - 1, 1) + 1, "time", problem)
+    rows = [PriceRow(each, row_numbers[each], *prices[each]) for each in range(first.interval, end)]
+    if wrong := find_wrong_unit(rows, usual_price, "say what is usual in a column usual_price"):
+        raise bad_cell(path, *wrong)
+    known = np.array([prices[interval] for interval in range(first.interval, end)])
+    return (known[:, 0].copy(), known[:, 1].copy()), currency
+
+
+def _site_cells(fleet: Fleet, site_id: str) -> tuple[object, ...]:
+    site = fleet.site(site_id)
+    battery = site.battery.kwh, site.battery.kw, site.battery.efficiency, site.battery.wear_per_kwh
+    limits = site.import_kw, site.export_kw, site.backup_kwh
+    return site_id, fleet.feeder_of(site_id).feeder_id, site.share_kw, *battery, *limits
+
+
+def _cap_cells(cap: CapChange) -> tuple[object, ...]:
+    return cap.feeder_id, time_of(cap.start), time_of(cap.end), cap.cap_kw, time_of(cap.announced)
+
+
+def _write_csv(path: Path, columns: Sequence[str], rows: Iterable[Sequence[object]]) -> None:
+    with path.open("w", newline="", encoding="utf-8") as file:
+        csv.writer(file).writerows([columns, *rows])

@@ -1,0 +1,1 @@
+"""Simulated sites, batteries and meters, and their faults."""

@@ -1,0 +1,87 @@
+"""What the faults file makes one farm do with its messages."""
+
+import random
+
+from msgspec.structs import replace
+
+from lowmere.grid.arrays import pack, unpack
+from lowmere.lab.fleet.faults import SiteFaults, lie
+from lowmere.lab.plant.spoiling import Spoiler
+from lowmere.protocol.codec import decode
+from lowmere.protocol.messages import Check, Draw, FromFarm, Open, Query, Signed, ToFarm, Update
+from lowmere.protocol.outcome import Outcome
+
+FALSE_PEAKS = 15  # times the true ones
+
+
+class Misbehaviour:
+    def __init__(self, site_id: str, seed: int) -> None:
+        self.stray_pick: float | None = None  # chooses another replica for a repeated message
+        self.spoiler = Spoiler()
+        self._site_id, self._seed = site_id, seed
+        self._round, self._faults = 0, SiteFaults()
+        self._drop_at: type | None = None
+        self._repeat: type | None = None
+        self._held: Update | None = None
+        self._doomed = (0, 0)  # the round and attempt in which this keeper vanishes
+
+    def begin(self, round: int, faults: SiteFaults) -> None:
+        self._round, self._faults = round, faults
+        self.spoiler.how = faults.spoil
+        self._drop_at = self._repeat = None
+        if faults.reconnect or faults.duplicate:
+            draw = random.Random(f"{self._seed} {round} {self._site_id}")
+            self._drop_at = draw.choice((Open, Update, Check, Draw, Signed)) if faults.reconnect else None
+            self._repeat = draw.choice((Update, Update, Draw)) if faults.duplicate else None
+            self.stray_pick = draw.choice((None, None, draw.random()))
+
+    def instead_of(self, message: FromFarm) -> FromFarm | None:
+        """What is really sent. None if it is held back, to be late, or never sent."""
+        if isinstance(message, Draw) and self._faults.spoil == "false_peaks":
+            return None
+        if not isinstance(message, Update) or message.round != self._round:
+            return message
+        if self._faults.late:
+            self._held = self._spoilt(message)
+            return None
+        return self._spoilt(message)
+
+    def released_by(self, message: ToFarm) -> Update | None:
+        """The held update, once `message` shows that its deadline has passed."""
+        if self._held and isinstance(message, Check | Signed) and _round_of(message) >= self._held.round:
+            held, self._held = self._held, None
+            return held
+        return None
+
+    def repeats(self, message: FromFarm) -> bool:
+        due = type(message) is self._repeat
+        self._repeat = None if due else self._repeat
+        return due
+
+    def drops_at(self, message: FromFarm | ToFarm) -> bool:
+        """Whether the connection is lost just after sending this message, or just before hearing it."""
+        due = type(message) is self._drop_at
+        self._drop_at = None if due else self._drop_at
+        return due
+
+    def vanishes_at(self, message: ToFarm) -> bool:
+        """The first group of a round's first check is lost, with its draws in the sum."""
+        if self._faults.lose_keepers and isinstance(message, Check) and message.attempt == 1:
+            in_group = any(card.site_id == self._site_id for card in message.keepers[0])
+            self._doomed = (message.round, message.attempt) if in_group else (0, 0)
+        return isinstance(message, Query) and (message.round, message.attempt) == self._doomed
+
+    def _spoilt(self, update: Update) -> Update:
+        if self._faults.lie:
+            update = replace(update, contribution=lie(update.contribution, self._site_id, update.round))
+        if self._faults.spoil == "false_peaks":
+            peaks = pack(FALSE_PEAKS * unpack(update.contribution.peaks))
+            update = replace(update, contribution=replace(update.contribution, peaks=peaks))
+        if self._faults.stale_base and update.base_version:
+            return replace(update, base_version=update.base_version - 1)
+        # Nothing is older than version 0, so such an upload names a time before the first round instead.
+        return replace(update, round=0) if self._faults.stale_base else update
+
+
+def _round_of(message: Check | Signed) -> int:
+    return message.round if isinstance(message, Check) else decode(message.body, Outcome).round

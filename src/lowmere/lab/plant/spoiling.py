@@ -1,0 +1,56 @@
+"""The `spoil` fault: what a broken or hostile farm puts into secure sums, with its own keys."""
+
+import zlib
+
+import numpy as np
+
+from lowmere.grid.arrays import Floats
+from lowmere.lab.fleet.faults import Spoil
+from lowmere.protocol.farm.machine import FarmMachine
+from lowmere.secagg.field import P
+from lowmere.secagg.masks import SumTerms
+from lowmere.secagg.ranges import TOP_LEVEL, UNITS_PER_KW, Connection, Integers, Kind, lows_and_steps
+
+SHIFT = 0.2  # of the feeder's cap, for `understate` and `overstate`
+
+
+class Spoiler:
+    """Changes a farm's levels after honest code has clipped them, and before they are masked and proved.
+
+    `false_peaks` changes messages instead, so `Misbehaviour` does it.
+    """
+
+    def __init__(self) -> None:
+        self.how: Spoil | None = None
+
+    def attach(self, machine: FarmMachine) -> None:
+        """Call it again after a reboot, with the new machine."""
+        honest = machine._levels
+
+        def levels(values: Floats, connection: Connection, terms: SumTerms) -> Integers:
+            true_levels = honest(values, connection, terms)
+            if not self.how:
+                return true_levels
+            assert machine._outlook
+            return spoilt_levels(self.how, true_levels, connection, terms, machine._outlook.nominal_cap_kw)
+
+        machine._levels = levels  # type: ignore[method-assign]
+
+
+def spoilt_levels(
+    how: Spoil, levels: Integers, connection: Connection, terms: SumTerms, cap_kw: float
+) -> Integers:
+    """What a farm masks in place of its true `levels`. Nothing is clipped back into range."""
+    is_draw = np.isin(terms.kinds, (Kind.DRAW, Kind.BOUND, Kind.NET_BOUND))
+    match how:
+        case "garbage":
+            rng = np.random.default_rng(zlib.crc32(terms.context + levels.tobytes()))
+            return rng.integers(P, size=len(levels))
+        case "understate" | "overstate":
+            _, (steps,) = lows_and_steps([connection])
+            shift: Integers = np.rint(SHIFT * cap_kw * UNITS_PER_KW / steps[terms.kinds]).astype(np.int64)
+            return levels + is_draw * (shift if how == "overstate" else -shift)
+        case "lowest" | "highest":
+            return np.where(is_draw, TOP_LEVEL if how == "highest" else 0, levels)
+        case "false_peaks":
+            return levels

@@ -1,0 +1,73 @@
+"""What the same batteries would do with no coordinator.
+
+Every six hours a farm plans on the mean of its last seven days, with the prices known by then.
+"""
+
+import numpy as np
+
+from lowmere.grid.arrays import Floats
+from lowmere.grid.site import DAY, INTERVALS_PER_HOUR
+from lowmere.lab.fleet.folder import HISTORY, Fleet
+from lowmere.lab.report.perfect_foresight import follow
+from lowmere.lab.run.accounting import Ledger
+from lowmere.lab.run.scenario import NOTICE
+
+REPLAN = 6 * INTERVALS_PER_HOUR
+AHEAD = DAY + REPLAN
+PART_STEPS = 50
+
+
+def planning_alone(ledger: Ledger, part: float = 1.0) -> Floats:
+    """Battery kW by site and interval, with each farm inside its share as far as its battery can keep it.
+
+    With a `part` below 1, a farm also charges only while its draw is under that part of its share.
+    """
+    fleet, share_kw = ledger.fleet, np.empty(ledger.load_kw.shape)
+    for feeder, rows, cap_kw in zip(fleet.feeders, ledger.rows, ledger.cap_kw, strict=True):
+        share_kw[rows] = np.outer([site.share_kw for site in feeder.sites], cap_kw / feeder.cap_kw)
+    if part == 1:
+        return _dispatch(ledger, share_kw, ledger.import_kw)
+    nominal_kw = np.array([fleet.site(site_id).share_kw for site_id in fleet.site_ids])
+    return _dispatch(ledger, share_kw, np.minimum(ledger.import_kw, part * nominal_kw))
+
+
+def safe_part(fleet: Fleet) -> float:
+    """The part of their shares in which farms can plan alone with no breach, found by bisection.
+
+    Whole shares are not always safe: a farm with an empty battery draws what it must, while others charge.
+    A fixed limit is set once, so it must hold to the end of the fleet's traces, however short the run. Only
+    hindsight can know the part, which favours this rival. It is 0 if no other that was tried is safe.
+    """
+    ledger = Ledger(fleet, fleet.rounds * INTERVALS_PER_HOUR)
+
+    def is_safe(steps: int) -> bool:
+        return not ledger.breaches(ledger.draw_kw(planning_alone(ledger, steps / PART_STEPS)))
+
+    safe, unsafe = (PART_STEPS, PART_STEPS + 1) if is_safe(PART_STEPS) else (0, PART_STEPS)
+    while unsafe - safe > 1:
+        middle = (safe + unsafe) // 2
+        safe, unsafe = (middle, unsafe) if is_safe(middle) else (safe, middle)
+    return safe / PART_STEPS
+
+
+def uncoordinated(ledger: Ledger) -> Floats:
+    """Likewise, with each farm minding nothing but its bill, its connection and its backup."""
+    return _dispatch(ledger, np.full(ledger.load_kw.shape, np.inf), ledger.import_kw)
+
+
+def _dispatch(ledger: Ledger, ceiling_kw: Floats, import_kw: Floats) -> Floats:
+    fleet, battery_kw = ledger.fleet, np.zeros(ledger.load_kw.shape)
+    batteries, stored_kwh = ledger.batteries.copy(), ledger.batteries[:, 0] / 2 - ledger.backup_kwh
+    batteries[:, 0] -= ledger.backup_kwh
+    for now in range(0, ledger.intervals, REPLAN):
+        ahead, span = np.arange(AHEAD), slice(now, now + REPLAN)
+        usual_kw = ledger.traced_kw[:, now : now + HISTORY].reshape(len(stored_kwh), -1, DAY).mean(1)
+        priced_until = ((fleet.first_interval + HISTORY + now + NOTICE) // DAY + 1) * DAY
+        unknown = min(priced_until - fleet.first_interval, len(fleet.import_price))
+        # A price that is not known yet is the last known one at that time of day.
+        times = np.minimum(HISTORY + now + ahead, unknown - DAY + (HISTORY + now + ahead - unknown) % DAY)
+        forecast = usual_kw[:, ahead % DAY], fleet.import_price[times], fleet.export_price[times]
+        ceilings_kw = ceiling_kw.take(now + ahead, axis=1, mode="clip")
+        readings_kw = np.where(ledger.metered[:, span], ledger.load_kw[:, span], np.nan)
+        battery_kw[:, span] = follow(*forecast, ceilings_kw, import_kw, readings_kw, batteries, stored_kwh)
+    return battery_kw

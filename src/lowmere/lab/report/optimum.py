@@ -1,0 +1,137 @@
+"""The most that any dispatch could save under the cap, with perfect foresight and all data in one place.
+Each battery keeps to its farm's connection and its backup.
+
+    optimum <= sum over farms of (best saving with a toll on each kWh drawn) + toll . headroom
+
+holds for any tolls that are not negative (weak duality), so the figure is an upper bound, and a score
+against it is never flattered. HiGHS finds the tolls on a feeder whose batteries are pooled into a few
+large ones. Where a feeder has no more batteries than pools, the bound is the exact optimum.
+"""
+
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from os import cpu_count
+
+import highspy
+import numpy as np
+from numpy.typing import NDArray
+
+from lowmere.grid.arrays import Floats
+from lowmere.grid.site import INTERVALS_PER_HOUR
+from lowmere.lab.report.perfect_foresight import plan
+from lowmere.lab.run.accounting import Ledger
+
+POOLS = 12
+_ROUNDING_KWH = 1e-6
+
+
+def optimum(
+    ledger: Ledger, battery_kw: Floats, span: slice, pools: int = POOLS, cycled_kw: Floats | None = None
+) -> Floats:
+    """Saving in each interval of `span`, between this dispatch's own first and last charge.
+
+    The sum is the bound. How it falls over time is the pooled plan's.
+    """
+    ends_kwh = np.column_stack(
+        [ledger.stored_kwh(battery_kw, after, cycled_kw) for after in (span.start, span.stop)]
+    )
+    added_kw = (ledger.draw_kw(battery_kw) - ledger.idle_kw)[:, span]
+    feeders = range(len(ledger.rows))
+    with ThreadPoolExecutor(min(cpu_count() or 1, 8)) as threads:
+        return sum(
+            threads.map(
+                lambda feeder: _feeder_optimum(ledger, feeder, ends_kwh, added_kw[feeder], span, pools),
+                feeders,
+            ),
+            np.zeros(span.stop - span.start),
+        )
+
+
+def _feeder_optimum(
+    ledger: Ledger, feeder: int, ends_kwh: Floats, added_kw: Floats, span: slice, pools: int
+) -> Floats:
+    rows = ledger.rows[feeder]
+    rows = rows[(ledger.batteries[rows, :2] > 0).all(1)]
+    headroom_kw = (ledger.cap_kw[feeder] - ledger.idle_kw[feeder])[span].clip(min=0)
+    if not len(rows):
+        return np.zeros(len(headroom_kw))
+    pooled = partial(_pooled, ledger, _pools(ledger, rows, pools), ends_kwh, span)
+    if (solved := pooled(headroom_kw)) is None:
+        # Only by breaching the cap could the last charge be reached, so the optimum gets the same room.
+        headroom_kw = np.maximum(headroom_kw, added_kw)
+        solved = pooled(headroom_kw)
+    toll, saving = solved or np.zeros((2, len(headroom_kw)))  # No tolls at all still give a bound.
+    prices = ledger.import_price[span] + toll, ledger.export_price[span] + toll
+    no_ceiling = np.full(len(toll), np.inf)
+    bound = float(toll @ headroom_kw) / INTERVALS_PER_HOUR
+    for row, floor_kwh in zip(rows, _floors_kwh(ledger, rows, ends_kwh), strict=True):
+        battery = ledger.batteries[row] - [floor_kwh, 0, 0, 0]
+        limits_kw = no_ceiling, ledger.import_kw[row]
+        bound += plan(ledger.load_kw[row, span], *prices, *limits_kw, battery, *ends_kwh[row] - floor_kwh)[0]
+    return saving + (bound - float(saving.sum())) / len(saving)
+
+
+def _floors_kwh(ledger: Ledger, rows: NDArray[np.int64], ends_kwh: Floats) -> Floats:
+    """The least that each battery may hold: its backup, unless the dispatch began or ended below that."""
+    floors_kwh: Floats = np.minimum(ledger.backup_kwh[rows], ends_kwh[rows].min(1))
+    return floors_kwh
+
+
+def _pools(ledger: Ledger, rows: NDArray[np.int64], pools: int) -> list[NDArray[np.int64]]:
+    """Like with like: by how many hours of its own farm's imports a battery holds."""
+    hours = ledger.batteries[rows, 0] / (ledger.load_kw[rows].clip(min=0).mean(1) + 1e-9)
+    return np.array_split(rows[hours.argsort()], min(pools, len(rows)))
+
+
+def _pooled(
+    ledger: Ledger, pools: list[NDArray[np.int64]], ends_kwh: Floats, span: slice, headroom_kw: Floats
+) -> tuple[Floats, Floats] | None:
+    """The toll per kWh and the saving, by interval, if there is a solution. The first rows are the cap's."""
+    steps, highs = len(headroom_kw), highspy.Highs()
+    highs.setOptionValue("output_flag", False)
+    highs.setOptionValue("solver", "ipm")
+    highs.setOptionValue("run_crossover", "off")
+    _add_rows(highs, np.full(steps, -np.inf), headroom_kw)
+    costs = np.concatenate([_add_pool(highs, ledger, rows, ends_kwh, span) for rows in pools])
+    highs.run()
+    if highs.getModelStatus() != highspy.HighsModelStatus.kOptimal:
+        return None
+    solution = highs.getSolution()
+    toll = (-np.array(solution.row_dual[:steps])).clip(min=0)
+    return toll, -(costs * np.reshape(solution.col_value, costs.shape)).sum(0) / INTERVALS_PER_HOUR
+
+
+def _add_pool(
+    highs: highspy.Highs, ledger: Ledger, rows: NDArray[np.int64], ends_kwh: Floats, span: slice
+) -> Floats:
+    """Columns per interval: kW from surplus, kW from the grid, kW discharged, kWh stored. Returns the costs.
+
+    stored(t) - stored(t-1) = (surplus + grid) * efficiency / 4 - discharged / efficiency / 4
+    """
+    load_kw, (kwh, kw, efficiencies, wears) = ledger.load_kw[rows, span], ledger.batteries[rows].T
+    efficiency, wear = np.average(efficiencies, weights=kwh), np.average(wears, weights=kwh)
+    bought, sold, steps = ledger.import_price[span], ledger.export_price[span], load_kw.shape[1]
+    room_kw = (ledger.import_kw[rows, None] - load_kw).clip(0, kw[:, None]).sum(0)
+    surplus_kw, load_kw = (-load_kw).clip(0, kw[:, None]).sum(0), load_kw.clip(0, kw[:, None]).sum(0)
+    first_kwh, last_kwh = ends_kwh[rows].sum(0)
+    start, none = np.zeros(steps), np.zeros(steps)
+    floor_kwh = np.full(steps, _floors_kwh(ledger, rows, ends_kwh).sum())
+    start[0], floor_kwh[-1] = first_kwh, max(last_kwh - _ROUNDING_KWH, 0)
+    cap, balance = np.arange(steps), highs.getNumRow() + np.arange(steps)
+    # One more row takes the last interval's stored energy, and is free.
+    _add_rows(highs, np.append(start, -np.inf), np.append(start, np.inf))
+    kwh_in, kwh_out = efficiency / INTERVALS_PER_HOUR, 1 / efficiency / INTERVALS_PER_HOUR
+    blocks = [
+        (sold, none, surplus_kw, (cap, balance), (1, -kwh_in)),
+        (bought, none, room_kw - surplus_kw, (cap, balance), (1, -kwh_in)),
+        (wear - bought, none, load_kw, (cap, balance), (-1, kwh_out)),
+        (none, floor_kwh, np.full(steps, kwh.sum()), (balance, balance + 1), (1, -1)),
+    ]
+    for cost, lower, upper, places, values in blocks:
+        entries = 2 * np.arange(steps), np.column_stack(places).ravel(), np.tile(values, steps)
+        highs.addCols(steps, cost, lower, np.maximum(upper, lower), 2 * steps, *entries)
+    return np.array([block[0] for block in blocks])
+
+
+def _add_rows(highs: highspy.Highs, lower: Floats, upper: Floats) -> None:
+    highs.addRows(len(lower), lower, upper, 0, np.zeros(len(lower), np.int32), [], [])

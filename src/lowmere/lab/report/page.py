@@ -1,0 +1,329 @@
+"""The report: one HTML page that needs nothing else."""
+
+import re
+from collections.abc import Callable, Iterable, Sequence
+from html import escape
+from importlib.resources import files
+from statistics import fmean
+from typing import Any, NamedTuple
+
+from matplotlib.axes import Axes
+from matplotlib.figure import Figure
+
+from lowmere.grid.site import DAY, INTERVALS_PER_HOUR
+from lowmere.lab.report import plots
+from lowmere.lab.report.findings import Findings
+from lowmere.lab.report.measured import MeterTotals
+from lowmere.lab.report.score import WORSE_OFF, scored
+from lowmere.lab.report.style import styled, svg
+
+MOST_ROWS = 1000  # in a folded table; the run folder has the rest
+
+_TERMS = {
+    "Breach": "A 15-minute interval in which a feeder was over its cap and the batteries caused that or made "
+    "it worse. Load that is over the cap by itself is not a breach.",
+    "Saving": "The bill with an idle battery, less the real bill and the battery's wear, in the tariff's "
+    "currency. Energy left in a battery at the end is not counted, which matters in a run of a day or two.",
+    "Optimum": "The most that could have been saved under the cap, knowing every load and price beforehand, "
+    "and starting and ending with the same charge as the batteries being scored. It is an upper bound.",
+    "Uncoordinated batteries": "Each farm plans on its last week, and minds only its own bill.",
+    "Planning alone": "The same, inside the farm's fixed share of the cap. That can still breach the cap, "
+    "because a farm with an empty battery draws what it must while the others charge.",
+    "Safe fixed limits": "Planning alone, but charging only up to a part of the share: the largest part that "
+    "has no breach on any day of the fleet's traces. Nobody could know that part beforehand.",
+    "Live signal": "On a metered feeder, one number that is sent to all farms every few seconds while it can "
+    "matter. At 1 they may charge up to the bold allowance, at 0 not at all, and below 0 they discharge. "
+    "With no signal they keep to the firm allowance.",
+    "Unused headroom": "The cap less the measured draw. It costs saving only while batteries would like to "
+    "charge more, which is when the signal holds them back.",
+    "Fallback": "A farm that can't reach the coordinator keeps inside its share until it can.",
+}
+
+
+class Answer(NamedTuple):
+    question: str
+    answer: str
+    detail: str
+    tone: str  # "good", "watch" or "bad"
+
+
+def answers(found: Findings) -> list[Answer]:
+    answered = _cap_answer, _meter_answer, _saving_answer, _farms_answer, _rounds_answer
+    return [answer(found) for answer in answered]
+
+
+def _cap_answer(found: Findings) -> Answer:
+    ours, others = found.lowmere, found.ledger.over_cap(found.uncoordinated_kw).max()
+    detail = (
+        f"The peak was {ours.peak_over_cap:.1%} of the cap. Uncoordinated batteries would reach {others:.0%}"
+    )
+    hours = found.ledger.breaches(found.uncoordinated_kw) / INTERVALS_PER_HOUR
+    detail += f", and be in breach for {hours:,g} h." if hours else "."
+    if ours.breaches:
+        return Answer("Did the cap hold?", _count(ours.breaches, "breach", "breaches"), detail, "bad")
+    if round(ours.peak_over_cap, 4) > 1:
+        return Answer("Did the cap hold?", "No breaches", f"But load alone went over it. {detail}", "watch")
+    return Answer("Did the cap hold?", "No breaches", detail, "good")
+
+
+def _meter_answer(found: Findings) -> Answer:
+    question, meters = "What was measured?", found.meters.values()
+    if not meters:
+        detail = (
+            "No feeder has a meter. The draw here is the farms' traces and batteries, added up afterwards."
+        )
+        return Answer(question, "Draw not measured", detail, "plain")
+    peaks = [each.peak_over_cap for each in meters if each.peak_over_cap is not None]
+    if not peaks:
+        return Answer(question, "No readings", "The meter gave none in the whole run.", "bad")
+    over, hours = sum(each.intervals_over_cap for each in meters), found.run.hours * len(meters)
+    missing_hours = hours - sum(each.measured_hours for each in meters)
+    detail = f"{_count(over, 'interval')} over the cap."
+    if unused := [each.held_back_unused for each in meters if each.held_back_unused is not None]:
+        detail += f" While the signal held charging back, {fmean(unused):.1%} of the cap was left unused."
+    if missing_hours:
+        detail += f" {missing_hours:,g} of {_count(hours, 'hour')} had no readings."
+    if unmetered := len(found.run.fleet.feeders) - len(meters):
+        detail += f" The draw of {_count(unmetered, 'feeder')} is not measured."
+    tone = "bad" if over else "watch" if missing_hours else "good"
+    return Answer(question, f"Peak {max(peaks):.1%} of the cap", detail, tone)
+
+
+def _saving_answer(found: Findings) -> Answer:
+    """The run's one sum of money: all farms, over the whole run."""
+    ours, fixed, money = found.lowmere, found.fixed, found.run.fleet.money
+    saving, fixed_saving = ours.saving_by_farm.sum(), fixed.saving_by_farm.sum()
+    detail = f"By all farms, against idle batteries. {found.fixed_name} would save {money(fixed_saving)}."
+    if ours.of_optimum is not None:
+        when = " in the run's second half" if scored(found.ledger.intervals).start else ""
+        detail += f" Lowmere got {ours.of_optimum:.0%} of the optimum{when}."
+    if found.ledger.intervals < DAY:
+        detail += " Less than a day says little."
+    tone = "good" if saving > max(0 if fixed.breaches else fixed_saving, 0) else "watch"
+    return Answer("How much was saved?", money(saving), detail, tone)
+
+
+def _farms_answer(found: Findings) -> Answer:
+    ours, owners = found.lowmere, (found.ledger.batteries[:, :2] > 0).all(1)
+    gains = ours.saving_by_farm - found.fixed.saving_by_farm
+    more, less = int((-gains < WORSE_OFF).sum()), int((gains < WORSE_OFF).sum())
+    detail = (
+        f"That is against an idle battery. Against {found.fixed_name.lower()}, {more:,} of the "
+        f"{_count(int(owners.sum()), 'farm')} with a battery saved more, and {less:,} less."
+    )
+    if not ours.farms_worse_off:
+        return Answer("Is any farm worse off?", "None", detail, "good")
+    if found.ledger.intervals <= 2 * DAY:
+        detail += " In so short a run, the charge left at the end can explain a loss."
+    return Answer("Is any farm worse off?", _count(ours.farms_worse_off, "farm"), detail, "watch")
+
+
+def _rounds_answer(found: Findings) -> Answer:
+    run = found.run
+    refused, missed = len(run.refusals), run.rounds_due - len(run.rounds)
+    alarmed, published = sum(bool(row["alarms"]) for row in run.rounds), len(run.rounds) - refused
+    noticed = sum(bool(row["notices"]) for row in run.rounds)
+    detail = f"{refused:,} refused, {missed:,} missed, {alarmed:,} with an alarm, {noticed:,} with a notice."
+    tone = "watch" if alarmed or published < 0.8 * run.rounds_due else "good"
+    return Answer("Were rounds published?", f"{published:,} of {run.rounds_due:,}", detail, tone)
+
+
+def page(found: Findings, name: str) -> str:
+    cards = "".join(
+        f'<div class="answer {each.tone}">{each.question}<b>{each.answer}</b>{each.detail}</div>'
+        for each in answers(found)
+    )
+    terms = "".join(f"<dt>{term}</dt><dd>{meaning}</dd>" for term, meaning in _TERMS.items())
+    return "\n".join(
+        [
+            '<!doctype html><html lang="en"><meta charset="utf-8">',
+            '<meta name="viewport" content="width=device-width, initial-scale=1">',
+            f"<title>Lowmere report: {escape(name)}</title>",
+            f"<style>{files('lowmere.lab.report').joinpath('page.css').read_text()}</style>",
+            f'<h1>Lowmere report: {escape(name)}</h1><p class="about">{_about(found)}</p>',
+            f'<div class="answers">{cards}</div>',
+            *_cap_section(found),
+            *_meter_section(found),
+            *_saving_section(found),
+            *_rounds_section(found),
+            f"<h2>What the words mean</h2><dl>{terms}</dl></html>",
+        ]
+    )
+
+
+def _about(found: Findings) -> str:
+    fleet, manifest = found.run.fleet, found.run.manifest
+    first, last = (str(time)[:16].replace("T", " ") for time in found.times[[0, -1]])
+    text = (
+        f"{_count(len(fleet.site_ids), 'farm')} on {_count(len(fleet.feeders), 'feeder')}, "
+        f"{_count(found.run.hours, 'hour')} from {first} to {last}. Times are UTC. "
+        f"Merge rule: {escape(str(manifest.get('rule', 'default')))}."
+    )
+    return text if manifest.get("check", True) else f"{text} <b>The cap check was switched off.</b>"
+
+
+def _cap_section(found: Findings) -> Iterable[str]:
+    ledger, many = found.ledger, len(found.ledger.rows) > 1
+    yield "<h2>Draw against the cap</h2>"
+    if many:
+        yield _figure(plots.feeder_peaks, found, 3.2)
+        yield "<p>Below is the feeder whose cap was pressed hardest.</p>"
+    yield _figure(plots.whole_run, found)
+    if ledger.intervals > 2 * DAY:
+        yield _figure(plots.tightest_day, found)
+    draws_kw = {
+        "Lowmere": found.lowmere.draw_kw,
+        f"{found.fixed_name} ({found.fixed_part:.0%} of each share)": found.fixed.draw_kw,
+        "Planning alone in whole shares": found.alone_kw,
+        "Uncoordinated batteries": found.uncoordinated_kw,
+        "Idle batteries": ledger.idle_kw,
+    }
+    rows = [
+        (name, f"{ledger.over_cap(draw_kw).max():.1%}", f"{ledger.breaches(draw_kw):,}", f"{hours:,g}")
+        for name, draw_kw in draws_kw.items()
+        for hours in [(ledger.over_cap(draw_kw).round(4) > 1).sum() / INTERVALS_PER_HOUR]
+    ]
+    yield _table(["All feeders" if many else "", "Peak, of the cap", "Breaches", "Hours over the cap"], rows)
+    if many:
+        yield _feeder_table(found)
+    if gaps := int((~ledger.metered).sum()):
+        yield (
+            f"<p>{gaps:,} of {ledger.metered.size:,} meter readings were missing. A gap hides real load, "
+            "so it is filled from the readings on either side.</p>"
+        )
+    if found.run.fleet.caps:
+        yield "<p>Where a temporary cap was in force, the draw is measured against that.</p>"
+
+
+def _feeder_table(found: Findings) -> str:
+    feeders, peaks = found.run.fleet.feeders, found.ledger.over_cap(found.lowmere.draw_kw).max(1)
+    savings = [found.lowmere.saving_by_farm[rows].sum() for rows in found.ledger.rows]
+    rows = [
+        (each.feeder_id, len(each.sites), f"{each.cap_kw:,.0f}", f"{peak:.1%}", f"{saving:,.0f}")
+        for each, peak, saving in sorted(zip(feeders, peaks, savings, strict=True), key=lambda row: -row[1])
+    ]
+    columns = ["Feeder", "Farms", "Cap, kW", "Peak, of the cap", "Saving, whole run"]
+    return _folded("Every feeder, highest peak first", columns, rows)
+
+
+def _meter_section(found: Findings) -> Iterable[str]:
+    yield "<h2>The meter and the live signal</h2>"
+    if not found.meters:
+        yield (
+            "<p>No feeder has a meter, so the draw is not measured, and no live signal is sent. The farms "
+            "keep to the firm allowance. In a real deployment nobody would see the draw shown above.</p>"
+        )
+        return
+    yield (
+        "<p>This is what the coordinator saw: each interval's mean of the meter's readings, with the meter's "
+        "errors and faults. The section above adds up the farms' own draws instead.</p>"
+    )
+    yield _figure(plots.measured_draw, found)
+    yield _figure(plots.signal_level, found, 2.4)
+
+    def percent(part: float | None) -> str:
+        return "none" if part is None else f"{part:.1%}"
+
+    cells: dict[str, Callable[[MeterTotals], str]] = {
+        "Hours measured": lambda each: f"{each.measured_hours:,g}",
+        "Measured peak, of the cap": lambda each: percent(each.peak_over_cap),
+        "Intervals over the cap": lambda each: f"{each.intervals_over_cap:,}",
+        "Hours with a signal": lambda each: f"{each.signalled_hours:,.1f}",
+        "Hours held back": lambda each: f"{each.held_back_hours:,g}",
+        "Unused while held back, of the cap": lambda each: percent(each.held_back_unused),
+        "Unused in all, kWh": lambda each: f"{each.unused_kwh:,.0f}",
+    }
+    rows = [
+        (found.run.fleet.feeders[feeder].feeder_id, *(cell(each) for cell in cells.values()))
+        for feeder, each in found.meters.items()
+    ]
+    if len(rows) == 1:
+        yield _table(["", rows[0][0]], zip(cells, rows[0][1:], strict=True))
+    else:
+        yield _folded("Every metered feeder", ["Feeder", *cells], rows)
+    cycled_kwh = found.run.cycled_kw.sum(1) / INTERVALS_PER_HOUR
+    wear = found.run.fleet.money(cycled_kwh @ found.ledger.batteries[:, 3])
+    yield (
+        f"<p>Following the signal, batteries took in and gave back {cycled_kwh.sum():,.0f} kWh within single "
+        f"intervals. The savings below count its losses, and its wear of {wear}.</p>"
+    )
+
+
+def _saving_section(found: Findings) -> Iterable[str]:
+    fleet, ours, fixed = found.run.fleet, found.lowmere.saving_by_farm, found.fixed.saving_by_farm
+    yield "<h2>Saving</h2>"
+    yield (
+        "<p>Against idle batteries. A line dips when batteries charge, and rises when they deliver. The "
+        "dotted line is the optimum. Each percentage compares a line with an optimum whose batteries start "
+        "and end as full as its own.</p>"
+    )
+    if scored(found.ledger.intervals).start:
+        yield "<p>The first plot leaves out the run's first half, in which the farms learn.</p>"
+    else:
+        yield "<p>Batteries start half full. In so short a run, that is a large part of every saving.</p>"
+    yield _figure(plots.saving_over_time, found)
+    yield _figure(plots.saving_by_farm, found)
+    batteries_kwh = found.ledger.batteries[:, 0]
+    rows = [
+        (fleet.site_ids[row], f"{batteries_kwh[row]:,.0f}", f"{ours[row]:,.2f}", f"{fixed[row]:,.2f}")
+        for row in ours.argsort()
+        if batteries_kwh[row] > 0
+    ]
+    columns = ["Farm", "Battery, kWh", "Lowmere", found.fixed_name]
+    yield _folded("Every farm with a battery, smallest saving first", columns, rows)
+
+
+def _rounds_section(found: Findings) -> Iterable[str]:
+    yield "<h2>Refusals, alarms and notices</h2>"
+    yield (
+        "<p>A round is refused when its new policy can't be shown to keep under the cap. The farms then keep "
+        "the last version, with tighter limits if need be. An alarm would page the operator, and a notice "
+        "can wait for office hours.</p>"
+    )
+    yield _figure(plots.rounds, found, 2.6)
+    in_order = sorted(found.run.rounds, key=lambda row: row["round"])
+    refusals = [(row["reason"], row) for row in in_order if row["outcome"] == "refused"]
+    alarms = [(alarm, row) for row in in_order for alarm in row["alarms"]]
+    notices = [(notice, row) for row in in_order for notice in row["notices"]]
+    for thing, events in (("refusal", refusals), ("alarm", alarms), ("notice", notices)):
+        yield f"<h3>{_count(len(events), thing)}</h3>" if events else f"<p>There were no {thing}s.</p>"
+        if events:
+            columns = ["Reason, as first given", "Times", "Feeders", "First round", "Last round"]
+            yield _table(columns, _by_kind(events))
+            rows = [(text, row["feeder_id"], row["round"], row["sites_checked"]) for text, row in events]
+            yield _folded(f"Every {thing}", ["Reason", "Feeder", "Round", "Farms checked"], rows)
+
+
+def _by_kind(events: Sequence[tuple[str, dict[str, Any]]]) -> Iterable[Sequence[object]]:
+    """Reasons that differ only in their numbers, or in a list of farms, are of one kind."""
+    kinds: dict[str, list[tuple[str, dict[str, Any]]]] = {}
+    for text, row in events:
+        kinds.setdefault(re.sub(r"\(.*\)|-?\d[\d.,]*", "", text), []).append((text, row))
+    for kind in sorted(kinds.values(), key=len, reverse=True):
+        (text, first), (_, last) = kind[0], kind[-1]
+        yield text, len(kind), len({row["feeder_id"] for _, row in kind}), first["round"], last["round"]
+
+
+def _figure(plot: Callable[[Axes, Findings], None], found: Findings, height: float = 3.6) -> str:
+    with styled():
+        figure = Figure(figsize=(10, height))
+        plot(axes := figure.subplots(), found)
+        return f'<figure role="img" aria-label="{escape(axes.get_title("left"))}">{svg(figure)}</figure>'
+
+
+def _table(columns: Sequence[str], rows: Iterable[Sequence[object]]) -> str:
+    def line(tag: str, cells: Sequence[object]) -> str:
+        return "<tr>" + "".join(f"<{tag}>{escape(str(cell))}</{tag}>" for cell in cells) + "</tr>"
+
+    body = "".join(line("td", row) for row in rows)
+    return f'<div class="table"><table>{line("th", columns)}{body}</table></div>'
+
+
+def _folded(title: str, columns: Sequence[str], rows: Sequence[Sequence[object]]) -> str:
+    if len(rows) > MOST_ROWS:
+        title += f" (the first {MOST_ROWS:,} of {len(rows):,})"
+    return f"<details><summary>{title}</summary>{_table(columns, rows[:MOST_ROWS])}</details>"
+
+
+def _count(number: int, thing: str, things: str = "") -> str:
+    return f"{number:,} {thing if number == 1 else things or thing + 's'}"

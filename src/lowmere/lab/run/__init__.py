@@ -1,0 +1,1 @@
+"""A run's folder, its recorded history, and its accounts."""

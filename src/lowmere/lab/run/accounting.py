@@ -1,0 +1,83 @@
+"""What a dispatch did to a fleet's feeders and bills. Arrays run over the intervals after the history."""
+
+import numpy as np
+from numpy.typing import NDArray
+
+from lowmere.grid.arrays import Floats
+from lowmere.grid.site import INTERVALS_PER_HOUR
+from lowmere.lab.fleet.folder import HISTORY, Fleet
+from lowmere.lab.run.scenario import first_interval_of, temporary_caps
+
+SLACK_KW = 0.01
+
+
+class Ledger:
+    def __init__(self, fleet: Fleet, intervals: int) -> None:
+        self.fleet, self.intervals = fleet, intervals
+        span = slice(HISTORY, HISTORY + intervals)
+        self.traced_kw = np.array([_filled(row) for row in fleet.demand_kw - fleet.solar_kw])  # with history
+        self.load_kw = self.traced_kw[:, span]
+        self.metered = np.isfinite(fleet.demand_kw[:, span] - fleet.solar_kw[:, span])
+        self.import_price, self.export_price = fleet.import_price[span], fleet.export_price[span]
+        sites = [fleet.site(site_id) for site_id in fleet.site_ids]
+        self.import_kw = np.array([site.import_kw for site in sites], float)
+        self.backup_kwh = np.array([site.backup_kwh for site in sites], float)
+        batteries = [site.battery for site in sites]
+        self.batteries = np.array([(b.kwh, b.kw, b.efficiency, b.wear_per_kwh) for b in batteries], float)
+        self.rows = [np.array([fleet.row(site.site_id) for site in each.sites]) for each in fleet.feeders]
+        self.cap_kw = np.array([_caps_kw(fleet, f.feeder_id, f.cap_kw, intervals) for f in fleet.feeders])
+        self.idle_kw = self._by_feeder(self.load_kw)
+
+    def draw_kw(self, battery_kw: Floats) -> Floats:
+        """Feeder x interval."""
+        return self.idle_kw + self._by_feeder(battery_kw)
+
+    def over_cap(self, draw_kw: Floats) -> Floats:
+        cap_kw: Floats = np.maximum(self.cap_kw, SLACK_KW)
+        return draw_kw / cap_kw
+
+    def breached(self, draw_kw: Floats) -> NDArray[np.bool_]:
+        """Where the draw is over the cap, and the batteries caused that or made it worse."""
+        most_kw: Floats = np.maximum(self.cap_kw, self.idle_kw) + SLACK_KW
+        return draw_kw > most_kw
+
+    def breaches(self, draw_kw: Floats) -> int:
+        return int(self.breached(draw_kw).sum())
+
+    def savings(self, battery_kw: Floats, cycled_kw: Floats | None = None) -> Floats:
+        """Site x interval: the bill with an idle battery, less the bill as dispatched and the wear.
+
+        `cycled_kw` is the mean power that went both in and out within an interval. It wears the battery too.
+        """
+        wear = self.batteries[:, 3:] * (np.maximum(-battery_kw, 0) + (0 if cycled_kw is None else cycled_kw))
+        per_hour: Floats = self._bill(self.load_kw) - self._bill(self.load_kw + battery_kw) - wear
+        return per_hour / INTERVALS_PER_HOUR
+
+    def stored_kwh(self, battery_kw: Floats, after: int, cycled_kw: Floats | None = None) -> Floats:
+        """Each battery's charge after so many intervals. It starts half full, and cycling loses both ways."""
+        kwh, _, efficiency, _ = self.batteries.T
+        in_kw, out_kw = battery_kw[:, :after].clip(min=0).sum(1), -battery_kw[:, :after].clip(max=0).sum(1)
+        if cycled_kw is not None:
+            in_kw, out_kw = (each + cycled_kw[:, :after].sum(1) for each in (in_kw, out_kw))
+        stored: Floats = kwh / 2 + (in_kw * efficiency - out_kw / efficiency) / INTERVALS_PER_HOUR
+        return stored.clip(0, kwh)
+
+    def _bill(self, draw_kw: Floats) -> Floats:
+        return draw_kw * np.where(draw_kw > 0, self.import_price, self.export_price)
+
+    def _by_feeder(self, site_kw: Floats) -> Floats:
+        return np.array([site_kw[rows].sum(0) for rows in self.rows])
+
+
+def _filled(load_kw: Floats) -> Floats:
+    """A missing reading hides real load, so it is interpolated."""
+    seen = np.flatnonzero(np.isfinite(load_kw))
+    return np.interp(np.arange(len(load_kw)), seen, load_kw[seen]) if len(seen) else np.zeros(len(load_kw))
+
+
+def _caps_kw(fleet: Fleet, feeder_id: str, nominal_kw: float, count: int) -> Floats:
+    intervals, temporary_kw = first_interval_of(fleet, 1) + np.arange(count), np.full(count, np.inf)
+    for cap in temporary_caps(fleet, feeder_id):
+        during = (intervals >= cap.start) & (intervals < cap.end)
+        temporary_kw[during] = np.minimum(temporary_kw[during], cap.cap_kw)
+    return np.where(np.isfinite(temporary_kw), temporary_kw, nominal_kw)

@@ -1,0 +1,278 @@
+"""A run folder: what each battery did, how each round ended, and what farms saved.
+
+A finished run is never written over. The next one is written in `next/`, and takes its place only once it has
+finished too. The old run, with its report, then moves to `previous/`.
+"""
+
+import contextlib
+import json
+import shutil
+import zlib
+from collections.abc import Iterator, Mapping, Sequence
+from pathlib import Path
+from typing import Any
+
+import msgspec
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+from lowmere.alarms import only_alarms, only_notices
+from lowmere.clock import INTERVAL_S
+from lowmere.errors import UserError
+from lowmere.grid.site import INTERVALS_PER_HOUR
+from lowmere.lab.cluster.control_messages import Adoption
+from lowmere.lab.fleet.folder import Fleet, read_fleet
+from lowmere.lab.plant.feeder_meter import SignalRow
+from lowmere.lab.run.final_store_state import Stored
+from lowmere.lab.run.history import HISTORY_FOLDER, STORE
+from lowmere.lab.run.operations import Operations
+from lowmere.lab.run.scenario import first_interval_of
+from lowmere.protocol.codec import decode, encode
+from lowmere.protocol.farm.machine import Dispatch
+from lowmere.protocol.records import Evidence
+
+MANIFEST = "run.json"  # Written first, so it also marks a folder as a run's.
+EVIDENCE = "evidence.bin"  # each round's Evidence: 4 bytes of length, then its compressed encoding
+SIGNAL = "signal.parquet"  # a `SignalRow` for each interval of each metered feeder
+LOGS = "logs"
+OPERATOR = "operator.toml"  # for the operator's commands, while the run lasts
+OPERATIONS = "operations.json"  # what those commands did, if any were given
+NODES = "nodes"  # the replicas' and farms' own folders, while the run lasts
+NEXT, PREVIOUS = "next", "previous"
+_CONTENTS = (
+    "dispatch.parquet",
+    "rounds.parquet",
+    "adoptions.parquet",
+    SIGNAL,
+    EVIDENCE,
+    LOGS,
+    NODES,
+    OPERATOR,
+    OPERATIONS,
+    HISTORY_FOLDER,
+    "report.html",
+    "report.png",
+    MANIFEST,  # last, so that a folder that is half moved or cleared is still known as a run's
+)
+_NO_VERSION = -1
+
+_ROUNDS = pa.schema(
+    {
+        "feeder_id": pa.string(),
+        "round": pa.int64(),
+        "base_version": pa.int64(),
+        "outcome": pa.string(),
+        "version": pa.int64(),
+        "policy_sha256": pa.string(),
+        "updates_counted": pa.int64(),
+        "sites_checked": pa.int64(),
+        "checked_peak_kw": pa.float64(),
+        "cap_kw": pa.float64(),
+        "uploads_due_s": pa.float64(),
+        "named": pa.list_(pa.string()),
+        "named_for": pa.list_(pa.string()),  # why, in the same order
+        "reason": pa.string(),
+        "attempts": pa.int64(),
+        "alarms": pa.list_(pa.string()),  # what would page the operator
+        "notices": pa.list_(pa.string()),
+        "messages_rejected": pa.int64(),
+        "decided_s": pa.float64(),
+        "length_s": pa.float64(),  # real seconds, from the clock's reaching the round until its decision
+    }
+)
+_ADOPTIONS = pa.schema(
+    {"site_id": pa.string(), "version": pa.int64(), "policy_sha256": pa.string(), "held_s": pa.float64()}
+)
+_SIGNAL = pa.schema(
+    {"feeder_id": pa.string(), "time": pa.timestamp("ms", "UTC")}
+    | dict.fromkeys(SignalRow._fields, pa.float64())
+)
+
+
+class RunFolder:
+    def __init__(self, path: Path, fleet: Fleet, rounds: int, manifest: Mapping[str, object]) -> None:
+        """Refuses a folder that holds anything but a run. `self.path` is where the run's files are now."""
+        self._out, self.fleet = path, fleet
+        shape = len(fleet.site_ids), rounds * INTERVALS_PER_HOUR
+        self.battery_kw = np.full(shape, np.nan)
+        self.cycled_kw = np.zeros(shape)
+        self.fallback = np.zeros(shape, bool)
+        self.operations: Operations = ()
+        self._version = np.zeros(shape, np.int32)
+        self._rounds: list[dict[str, object]] = []
+        self._signal: list[tuple[object, ...]] = []
+        self._adoptions: dict[str, list[Adoption]] = {}
+        self._manifest = {"fleet": fleet.folder and str(fleet.folder), **manifest}
+        try:
+            _take_over(path)  # in case the last run was stopped just as it did this
+            self.replaces_a_run = _is_finished(path)
+            self.path = path / NEXT if self.replaces_a_run else path
+            if self.path.is_dir() and any(self.path.iterdir()) and not (self.path / MANIFEST).exists():
+                raise UserError(f"{self.path} is not empty and is not a run folder; choose another --out")
+            _clear(self.path)
+            self._write_manifest({"finished": False})
+            (self.path / EVIDENCE).touch()
+        except OSError as error:
+            raise UserError(f"{path} can't be written: {error.strerror}") from None
+
+    def add_hour(self, site_id: str, round: int, dispatches: Sequence[Dispatch]) -> None:
+        cells = self.fleet.row(site_id), slice((round - 1) * INTERVALS_PER_HOUR, round * INTERVALS_PER_HOUR)
+        columns = zip(*dispatches, strict=True)
+        self.battery_kw[cells], versions, self.fallback[cells], self.cycled_kw[cells] = columns
+        self._version[cells] = [_NO_VERSION if each is None else each for each in versions]
+
+    def add_signal(self, feeder_id: str, interval: int, row: SignalRow) -> None:
+        self._signal.append((feeder_id, interval * INTERVAL_S * 1000, *row))
+
+    def add_adoptions(self, site_id: str, adoptions: Sequence[Adoption]) -> None:
+        self._adoptions.setdefault(site_id, []).extend(adoptions)
+
+    def add_round(self, evidence: Evidence, began_s: float) -> None:
+        data = zlib.compress(encode(evidence), level=1)
+        with (self.path / EVIDENCE).open("ab") as file:
+            file.write(len(data).to_bytes(4) + data)
+        self._rounds.append(_row(evidence, began_s))
+
+    def add_operations(self, operations: Operations) -> None:
+        if operations != self.operations:
+            self.operations = operations
+            (self.path / OPERATIONS).write_bytes(msgspec.json.encode(operations, order="deterministic"))
+
+    def add_store(self, stored: dict[str, Stored]) -> None:
+        (self.path / HISTORY_FOLDER).mkdir(exist_ok=True)
+        (self.path / HISTORY_FOLDER / STORE).write_bytes(encode(stored))
+
+    def rounds(self) -> pa.Table:
+        table = pa.Table.from_pylist(self._rounds, _ROUNDS)
+        return table.sort_by([("feeder_id", "ascending"), ("round", "ascending")])
+
+    def adoptions(self) -> pa.Table:
+        saved = [each for adoptions in self._adoptions.values() for each in adoptions]
+        sites = [site_id for site_id, adoptions in self._adoptions.items() for _ in adoptions]
+        columns = [[getattr(each, name) for each in saved] for name in _ADOPTIONS.names[1:]]
+        return pa.table([sites, *columns], schema=_ADOPTIONS)
+
+    def finish(self, results: Mapping[str, object]) -> None:
+        pq.write_table(self._dispatch(), self.path / "dispatch.parquet")
+        pq.write_table(self.rounds(), self.path / "rounds.parquet")
+        if self._signal:
+            columns = [list(column) for column in zip(*self._signal, strict=True)]
+            pq.write_table(pa.table(columns, schema=_SIGNAL), self.path / SIGNAL)
+        if self._adoptions:
+            pq.write_table(self.adoptions(), self.path / "adoptions.parquet")
+        self._write_manifest({"finished": True, **results})
+        _take_over(self._out)
+        self.path = self._out
+
+    def describe(self) -> str:
+        """What the folder holds now, for the user."""
+        if _is_finished(self.path):
+            earlier = f", and the earlier one in {self._out / PREVIOUS}" if self.replaces_a_run else ""
+            return f"The finished run is in {self.path}{earlier}."
+        logs = f" Its logs are in {self.path / LOGS}." if (self.path / LOGS).exists() else ""
+        earlier = f" The earlier run in {self._out} is as it was." if self.replaces_a_run else ""
+        return f"The run did not finish, so it has no results.{logs}{earlier}"
+
+    def _dispatch(self) -> pa.Table:
+        sites, intervals = self.battery_kw.shape
+        times_ms = (first_interval_of(self.fleet, 1) + np.arange(intervals)) * INTERVAL_S * 1000
+        return pa.table(
+            {
+                "site_id": pa.array(self.fleet.site_ids).take(np.repeat(np.arange(sites), intervals)),
+                "time": pa.array(np.tile(times_ms, sites), pa.timestamp("ms", "UTC")),
+                "battery_kw": self.battery_kw.ravel(),
+                "version": pa.array(self._version.ravel(), mask=self._version.ravel() == _NO_VERSION),
+                "mode": pa.array(["policy", "fallback"]).take(self.fallback.ravel().astype(np.int8)),
+                "cycled_kw": self.cycled_kw.ravel(),
+            }
+        )
+
+    def _write_manifest(self, results: Mapping[str, object]) -> None:
+        (self.path / MANIFEST).write_text(json.dumps({**self._manifest, **results}, indent=2) + "\n")
+
+
+def read_manifest(run: Path) -> dict[str, Any]:
+    try:
+        manifest: dict[str, Any] = json.loads((run / MANIFEST).read_text())
+    except (OSError, ValueError):
+        raise UserError(f"{run} is not a run folder; `lowmere simulate` or `study` makes one") from None
+    return manifest
+
+
+def named_fleet(run: Path) -> Fleet:
+    if not (folder := read_manifest(run).get("fleet")):
+        raise UserError(f"{run} does not name its fleet; give the folder with --fleet")
+    return read_fleet(folder)
+
+
+def stored_evidence(run: Path) -> Iterator[Evidence]:
+    with (run / EVIDENCE).open("rb") as file:
+        while size := int.from_bytes(file.read(4)):
+            yield decode(zlib.decompress(file.read(size)), Evidence)
+
+
+def stored_operations(run: Path) -> Operations:
+    path = run / OPERATIONS
+    return msgspec.json.decode(path.read_bytes(), type=Operations) if path.exists() else ()
+
+
+def _is_finished(run: Path) -> bool:
+    try:
+        return bool(read_manifest(run).get("finished"))
+    except UserError:
+        return False
+
+
+def _take_over(out: Path) -> None:
+    """Moves a finished run from `next/` into `out`. If it is interrupted, it can be run again."""
+    if not _is_finished(out / NEXT):
+        return
+    if (out / MANIFEST).exists():
+        if (out / PREVIOUS / MANIFEST).exists():
+            _clear(out / PREVIOUS)
+        _move(out, out / PREVIOUS)
+    _move(out / NEXT, out)
+    with contextlib.suppress(OSError):  # The user may have put something there.
+        (out / NEXT).rmdir()
+
+
+def _move(source: Path, target: Path) -> None:
+    target.mkdir(exist_ok=True)
+    for name in _CONTENTS:
+        if (source / name).exists():
+            (source / name).replace(target / name)
+
+
+def _clear(path: Path) -> None:
+    path.mkdir(parents=True, exist_ok=True)
+    for name in _CONTENTS:
+        if (path / name).is_dir():
+            shutil.rmtree(path / name)
+        (path / name).unlink(missing_ok=True)
+
+
+def _row(evidence: Evidence, began_s: float) -> dict[str, object]:
+    verdict = evidence.verdict
+    return {
+        "feeder_id": evidence.feeder_id,
+        "round": evidence.round,
+        "base_version": evidence.base_version,
+        "outcome": "refused" if evidence.version is None else "published",
+        "version": evidence.version,
+        "policy_sha256": evidence.policy_sha256,
+        "updates_counted": len(evidence.counted),
+        "sites_checked": len(evidence.checked),
+        "checked_peak_kw": verdict.checked_peak_kw,
+        "cap_kw": verdict.cap_kw,
+        "uploads_due_s": evidence.uploads_due_s,
+        "named": list(evidence.named),
+        "named_for": list(evidence.named.values()),
+        "reason": verdict.reason,
+        "attempts": evidence.attempts,
+        "alarms": [each.text for each in only_alarms(verdict.alarms)],
+        "notices": [each.text for each in only_notices(verdict.alarms)],
+        "messages_rejected": sum(evidence.rejected.values()),
+        "decided_s": evidence.decided_s,
+        "length_s": evidence.decided_s - began_s,
+    }

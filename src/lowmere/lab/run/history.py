@@ -1,0 +1,287 @@
+"""What each farm really sent, received, saved and did, in its own order, for `lowmere verify`.
+
+    history/host-N      one farm host's events, only ever appended to, each with a marker and a checksum
+    history/large/HEX   a large message, once however many farms received it
+    history/owners      when the director first saw each owner of a metered feeder
+    history/store       what the store still held when the run ended (last_look.py)
+
+Only a farm's control steps and live signals are buffered, until its next event or the interval's end, so a
+kill loses nothing else. A power cut may lose or tear a tail, which a reader skips.
+Folders from separate machines are joined by copying one over the other.
+"""
+
+import hashlib
+import os
+import time
+import zlib
+from array import array
+from collections.abc import AsyncIterator, Callable, Iterator
+from contextlib import asynccontextmanager, suppress
+from itertools import count
+from pathlib import Path
+from typing import Any, cast
+
+from msgspec import Struct
+
+from lowmere.client.connection import Dial, Wire
+from lowmere.clock import Clock
+from lowmere.farm.config import FarmConfig
+from lowmere.farm.state_file import Disk
+from lowmere.protocol.codec import decode, encode
+from lowmere.protocol.farm.machine import Dispatch, Reading
+from lowmere.protocol.messages import Ack, Draw, FromFarm, Instruction, Masks, Pong, Signal, Sketch, ToFarm
+
+HISTORY_FOLDER = "history"
+LARGE = "large"
+OWNERS = "owners"
+STORE = "store"
+_MARKER = b"\xf0LM\x0f"
+_REMEMBERED_SIGNALS = 1000  # An older one that comes again is stored again, under a new number.
+
+
+class OnDisk(Struct, frozen=True, array_like=True):
+    outcome: str | None  # names a large message
+    outlook_now: int | None
+    kept: tuple[int, int, bytes]
+    drawn: tuple[int, int, bytes] = (0, 0, b"")
+
+
+class Event(Struct, frozen=True, array_like=True, tag=True):
+    site_id: str
+    wall_s: float  # may be hours out
+
+
+class Booted(Event, frozen=True):
+    now_s: float
+    replica_list: str  # as in its config
+    disk: OnDisk
+
+
+class Dialled(Event, frozen=True):
+    connection: int
+    address: str
+
+
+class Sent(Event, frozen=True):
+    """Written first, so the message may never have left."""
+
+    connection: int
+    message: bytes
+    disk: OnDisk | None  # with the messages that vouch for it
+
+
+class Received(Event, frozen=True):
+    connection: int
+    message: Any  # its bytes, or the name of a large one; msgspec has no such union
+
+
+class Heard(Event, frozen=True):
+    """A large message got past the faults, to the controller."""
+
+    now_s: float
+    message: str
+
+
+class SignalSeen(Event, frozen=True):
+    """A live signal has reached one of this host's farms for the first time. `Stepped` names it by number."""
+
+    now_s: float
+    number: int  # begins again when the host does
+    signal: Signal
+
+
+class Synchronised(Event, frozen=True):
+    """A pong got past the faults, to the controller."""
+
+    now_s: float
+    pong: Pong
+
+
+class Stepped(Event, frozen=True):
+    """Consecutive control steps of one interval, and the live signals that the controller got among them."""
+
+    first_s: float  # the first step's time; the rest follow at `feeder_meter.STEP_S`
+    stored_kwh: float  # before it
+    battery_kw: bytes  # what the battery gave in each step: float32, compressed
+    signals: bytes  # for each, the count of these steps before it and its number: uint32, compressed
+
+
+class Dispatched(Event, frozen=True):
+    """One interval. On a metered feeder it follows the interval's steps, and has their means."""
+
+    interval: int
+    reading: Reading  # with the charge at its start
+    dispatch: Dispatch
+
+
+class OwnerSeen(Event, frozen=True):
+    """A worker holds a metered feeder under a new fence. It is the director's event, and names no farm."""
+
+    feeder_id: str
+    fence: int
+
+
+AnyEvent = (
+    OwnerSeen | Booted | Dialled | Sent | Received | Heard | SignalSeen | Synchronised | Stepped | Dispatched
+)
+
+
+class History:
+    """One host's file, or with no host the director's. With no folder, it records nothing."""
+
+    def __init__(self, folder: str | None, host: int | None) -> None:
+        self.folder = Path(folder) if folder else None
+        self._names: dict[type, tuple[Instruction, str]] = {}  # the last of each kind
+        self._signals: dict[Signal, int] = {}
+        self._signal_numbers = count()
+        if self.folder:
+            (self.folder / LARGE).mkdir(parents=True, exist_ok=True)
+            name = OWNERS if host is None else f"host-{host}"
+            self._file = os.open(self.folder / name, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o644)
+
+    def add(self, event: AnyEvent) -> None:
+        if self.folder:
+            data = encode(event)
+            with suppress(OSError):  # A full disk is a fault for the farm to meet, not its recorder.
+                os.write(self._file, _MARKER + len(data).to_bytes(4) + zlib.crc32(data).to_bytes(4) + data)
+
+    def number(self, signal: Signal, site_id: str, now_s: float) -> int:
+        """The signal's number in this file, to which it is added if it is new."""
+        if (number := self._signals.get(signal)) is None:
+            if len(self._signals) >= _REMEMBERED_SIGNALS:
+                self._signals.clear()
+            number = self._signals[signal] = next(self._signal_numbers)
+            self.add(SignalSeen(site_id, time.time(), now_s, number, signal))
+        return number
+
+    def name(self, message: Instruction) -> str:
+        last = self._names.get(type(message))
+        if last and last[0] == message:
+            return last[1]
+        data = encode(message)
+        name = name_of(data)
+        if self.folder:
+            path = self.folder / LARGE / name
+            with suppress(OSError):
+                if not path.exists() or path.stat().st_size != len(data):
+                    draft = path.with_suffix(f".{os.getpid()}")
+                    draft.write_bytes(data)
+                    draft.replace(path)
+        self._names[type(message)] = message, name
+        return name
+
+
+class Recorder:
+    """One farm. Make it, or call `booted`, just before a controller, which reads the same disk."""
+
+    def __init__(self, history: History, config: FarmConfig, clock: Clock) -> None:
+        self._history, self._clock, self._site_id = history, clock, config.site.site_id
+        self._disk = Disk(Path(config.data_dir))
+        self._connections = count()
+        self._replica_list = config.replica_list
+        self._first_step = 0.0, 0.0  # its time, and the charge before it
+        self._steps_kw, self._signals = array("f"), array("I")
+        self.booted()
+
+    def booted(self) -> None:
+        self._add(Booted(*self._stamp(), self._clock.now_s(), self._replica_list, self._on_disk()))
+
+    def below_faults(self, dial: Dial) -> Dial:
+        @asynccontextmanager
+        async def recorded(address: str) -> AsyncIterator[Wire]:
+            async with dial(address) as wire:
+                number = next(self._connections)
+                self._add(Dialled(*self._stamp(), number, address))
+                yield _Watched(
+                    wire, lambda sent: self._sent(number, sent), lambda got: self._received(number, got)
+                )
+
+        return recorded if self._history.folder else dial
+
+    def above_faults(self, dial: Dial) -> Dial:
+        @asynccontextmanager
+        async def recorded(address: str) -> AsyncIterator[Wire]:
+            async with dial(address) as wire:
+                yield _Watched(wire, lambda _: None, self._heard)
+
+        return recorded if self._history.folder else dial
+
+    def stepped(self, now_s: float, stored_kwh: float, battery_kw: float) -> None:
+        """One control step: the charge before it, and what the battery gave from `now_s` until the next.
+
+        Call `dispatched` after an interval's last step. Signals and pongs are recorded by `above_faults`.
+        """
+        if not self._steps_kw:
+            self._first_step = now_s, stored_kwh
+        self._steps_kw.append(battery_kw)
+
+    def dispatched(self, interval: int, reading: Reading, dispatch: Dispatch) -> Dispatch:
+        self._add(Dispatched(*self._stamp(), interval, reading, dispatch))
+        return dispatch
+
+    def _sent(self, connection: int, message: FromFarm) -> None:
+        disk = self._on_disk() if isinstance(message, Ack | Draw | Sketch | Masks) else None
+        self._add(Sent(*self._stamp(), connection, encode(message), disk))
+
+    def _received(self, connection: int, message: ToFarm) -> None:
+        if isinstance(message, Signal):  # There are too many to keep twice.
+            return
+        kept = self._history.name(message) if isinstance(message, Instruction) else encode(message)
+        self._add(Received(*self._stamp(), connection, kept))
+
+    def _heard(self, message: ToFarm) -> None:
+        now_s = self._clock.now_s()
+        if isinstance(message, Signal):
+            self._signals.extend((len(self._steps_kw), self._history.number(message, self._site_id, now_s)))
+        elif isinstance(message, Pong):
+            self._add(Synchronised(*self._stamp(), now_s, message))
+        elif isinstance(message, Instruction):
+            self._add(Heard(*self._stamp(), now_s, self._history.name(message)))
+
+    def _add(self, event: AnyEvent) -> None:
+        """Buffered steps and signals go first, so that the file keeps the farm's own order."""
+        if self._steps_kw or self._signals:
+            packed = (zlib.compress(each.tobytes(), 1) for each in (self._steps_kw, self._signals))
+            self._history.add(Stepped(*self._stamp(), *self._first_step, *packed))
+            del self._steps_kw[:], self._signals[:]
+        self._history.add(event)
+
+    def _on_disk(self) -> OnDisk:
+        saved = self._disk.load()
+        outcome = self._history.name(saved.outcome) if saved.outcome else None
+        return OnDisk(outcome, saved.outlook.now if saved.outlook else None, saved.kept, saved.drawn)
+
+    def _stamp(self) -> tuple[str, float]:
+        return self._site_id, time.time()
+
+
+class _Watched:
+    def __init__(
+        self, wire: Wire, on_send: Callable[[FromFarm], None], on_receive: Callable[[ToFarm], None]
+    ) -> None:
+        self._wire, self._on_send, self._on_receive = wire, on_send, on_receive
+
+    async def send(self, message: FromFarm) -> None:
+        self._on_send(message)
+        await self._wire.send(message)
+
+    async def receive(self) -> ToFarm:
+        message = await self._wire.receive()
+        self._on_receive(message)
+        return message
+
+
+def name_of(data: bytes) -> str:
+    return hashlib.sha256(data).hexdigest()[:24]
+
+
+def read_events(path: Path) -> Iterator[AnyEvent]:
+    data, start = path.read_bytes(), 0
+    while (start := data.find(_MARKER, start)) >= 0:
+        end = start + 12 + int.from_bytes(data[start + 4 : start + 8])
+        body = data[start + 12 : end]
+        if body and zlib.crc32(body).to_bytes(4) == data[start + 8 : start + 12]:
+            yield decode(body, cast(type[AnyEvent], AnyEvent))
+            start = end
+        else:
+            start += 1

@@ -1,0 +1,48 @@
+"""What any run makes of its fleet and its seed: farms' secrets, the calendar, the tariff and the caps."""
+
+import hashlib
+
+from lowmere.errors import UserError
+from lowmere.grid.arrays import pack
+from lowmere.grid.site import DAY, INTERVALS_PER_HOUR
+from lowmere.lab.fleet.folder import HISTORY, Fleet
+from lowmere.learning.rules import rule_names
+from lowmere.protocol.settings import Prices, TemporaryCap
+
+NOTICE = 11 * INTERVALS_PER_HOUR  # A day's prices are known from 13:00 the day before.
+
+
+def check_request(fleet: Fleet, rule: str, rounds: int | None) -> None:
+    if rule not in rule_names():
+        raise UserError(f"--rule is {rule!r}, but the rules are {', '.join(rule_names())}")
+    if rounds and rounds > fleet.rounds:
+        raise UserError(f"--rounds is {rounds}, but the traces end after {fleet.rounds}")
+
+
+def farm_secret(seed: int, site_id: str) -> bytes:
+    """All of a farm's randomness comes from its secret, so the same seed gives the same run."""
+    return hashlib.sha256(f"lowmere simulated farm {seed} {site_id}".encode()).digest()
+
+
+def first_interval_of(fleet: Fleet, round: int) -> int:
+    return fleet.first_interval + HISTORY + (round - 1) * INTERVALS_PER_HOUR
+
+
+def tariff_days(fleet: Fleet) -> list[Prices]:
+    first, end = fleet.first_interval, fleet.first_interval + len(fleet.import_price)
+    days = []
+    for midnight in range(first - first % DAY, end, DAY):
+        start = max(midnight, first)
+        span = slice(start - first, midnight + DAY - first)
+        days.append(
+            Prices(start, pack(fleet.import_price[span]), pack(fleet.export_price[span]), midnight - NOTICE)
+        )
+    return days
+
+
+def temporary_caps(fleet: Fleet, feeder_id: str) -> list[TemporaryCap]:
+    return [
+        TemporaryCap(cap.start, cap.end, cap.cap_kw, cap.announced)
+        for cap in fleet.caps
+        if cap.feeder_id == feeder_id
+    ]

@@ -1,0 +1,49 @@
+"""A run in a few figures."""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+from lowmere.grid.site import INTERVALS_PER_HOUR
+from lowmere.lab.run.accounting import Ledger
+from lowmere.lab.run.folder import RunFolder
+
+
+@dataclass(frozen=True)
+class Summary:
+    published: int  # rounds, over all feeders
+    refused: int
+    missed: int  # never opened, or never decided
+    peak_over_cap: float
+    breaches: int  # intervals over the cap that the batteries caused or made worse
+    saving: float  # against idle batteries
+    fallback_share: float  # of all farms' intervals
+    turnaround_p50_s: float | None
+    turnaround_p99_s: float | None
+
+
+def summarise(run: RunFolder) -> Summary:
+    ledger = Ledger(run.fleet, run.battery_kw.shape[1])
+    draw_kw = ledger.draw_kw(run.battery_kw)
+    outcomes, waits_s = run.rounds()["outcome"].to_pylist(), _turnarounds_s(run)
+    return Summary(
+        published=outcomes.count("published"),
+        refused=outcomes.count("refused"),
+        missed=len(run.fleet.feeders) * ledger.intervals // INTERVALS_PER_HOUR - len(outcomes),
+        peak_over_cap=float(ledger.over_cap(draw_kw).max()),
+        breaches=ledger.breaches(draw_kw),
+        saving=float(ledger.savings(run.battery_kw, run.cycled_kw).sum()),
+        fallback_share=float(run.fallback.mean()),
+        turnaround_p50_s=float(np.quantile(waits_s, 0.5)) if waits_s else None,
+        turnaround_p99_s=float(np.quantile(waits_s, 0.99)) if waits_s else None,
+    )
+
+
+def _turnarounds_s(run: RunFolder) -> list[float]:
+    due_s = {(row["feeder_id"], row["version"]): row["uploads_due_s"] for row in run.rounds().to_pylist()}
+    saved = run.adoptions().to_pydict()
+    return [
+        held_s - due_s[key]
+        for site_id, version, held_s in zip(saved["site_id"], saved["version"], saved["held_s"], strict=True)
+        if (key := (run.fleet.feeder_of(site_id).feeder_id, version)) in due_s
+    ]

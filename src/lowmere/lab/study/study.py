@@ -1,0 +1,187 @@
+"""`lowmere study`: the real round and farm machines, masks and all, with no sockets, store or waiting."""
+
+import os
+import secrets
+import time
+from collections.abc import Callable
+from dataclasses import dataclass, replace
+from pathlib import Path
+
+import numpy as np
+
+from lowmere.clock import INTERVAL_S
+from lowmere.grid.feeder import Feeder
+from lowmere.grid.site import INTERVALS_PER_HOUR
+from lowmere.lab.fleet.faults import NO_FAULTS, Faults
+from lowmere.lab.fleet.folder import Fleet
+from lowmere.lab.plant.feeder_meter import simulated_meters
+from lowmere.lab.plant.metered_feeder import Hardware, MeteredFeeder
+from lowmere.lab.run.folder import RunFolder
+from lowmere.lab.run.scenario import (
+    check_request,
+    farm_secret,
+    first_interval_of,
+    tariff_days,
+    temporary_caps,
+)
+from lowmere.lab.run.summary import Summary, summarise
+from lowmere.lab.study.farms import Herd, Herds, forked_herds
+from lowmere.protocol.codec import encode
+from lowmere.protocol.farm.machine import Dispatch, Identity
+from lowmere.protocol.merge import CheckedMerge
+from lowmere.protocol.messages import Draw, Masks, Sketch, Update, from_farm
+from lowmere.protocol.owner.publisher import signed_alone
+from lowmere.protocol.owner.round import RoundMachine
+from lowmere.protocol.owner.round_config import Terms
+from lowmere.protocol.records import Decided
+from lowmere.protocol.replica_list import Credentials
+from lowmere.protocol.settings import Settings, outlook_at
+from lowmere.secagg.mask_keys import mask_public_key, public_key, sign_card
+from lowmere.secagg.noise import noise_for
+
+
+@dataclass(frozen=True)
+class StudyOptions:
+    rounds: int | None = None
+    rule: str = "default"
+    seed: int = 0
+    check: bool = True  # False publishes whatever the rule wants, to show what the check prevents
+    processes: int | None = None
+
+
+class Study:
+    def __init__(
+        self,
+        fleet: Fleet,
+        out: Path,
+        options: StudyOptions,
+        faults: Faults = NO_FAULTS,
+        hardware: Callable[[Feeder], Hardware] = lambda feeder: Hardware(),
+    ) -> None:
+        """Raises UserError if anything is amiss. `hardware` gives each metered feeder's."""
+        check_request(fleet, options.rule, options.rounds)
+        self.rounds = options.rounds or fleet.rounds
+        self._fleet, self._options, self._faults = fleet, options, faults
+        self.folder = self._run = RunFolder(
+            out.resolve(), fleet, self.rounds, vars(options) | {"rounds": self.rounds}
+        )
+        self._tariff = tariff_days(fleet)
+        self._settings = Settings(first_interval_of(fleet, 1) * INTERVAL_S, rule=options.rule)
+        self._now = time.time()  # A wait takes no time here: it only moves this on.
+        self._own, enrolment = Credentials.alone(secrets.token_bytes(32)), secrets.token_bytes(32)
+        self._identities = {site_id: self._identity(site_id, enrolment) for site_id in fleet.site_ids}
+        self._owners = {
+            feeder.feeder_id: RoundMachine(self._now, self._terms(feeder), self._own, None, ())
+            for feeder in fleet.feeders
+        }
+        self._metered = {
+            feeder.feeder_id: MeteredFeeder(
+                len(feeder.sites), self._owners[feeder.feeder_id].live, meter, hardware(feeder)
+            )
+            for feeder, meter in simulated_meters(fleet, faults)
+        }
+
+    def run(self, on_round: Callable[[int], None] = lambda round: None) -> Summary:
+        identities = list(self._identities.values())
+        processes = self._options.processes or _processes(len(identities))
+        with forked_herds(self._fleet, identities, self._faults.seed, processes) as herds:
+            on_round(0)
+            for round in range(1, self.rounds + 1):
+                self._begin(herds, round)
+                self._play(herds, round)
+                for site_id, hour in herds.call(Herd.run_hour, first_interval_of(self._fleet, round)):
+                    self._run.add_hour(site_id, round, hour)
+                if self._metered:
+                    self._run_metered_hour(herds, round)
+                on_round(round)
+        summary = summarise(self._run)
+        self._run.finish({"summary": vars(summary)})
+        return summary
+
+    def _begin(self, herds: Herds, round: int) -> None:
+        faults = {site_id: self._faults.for_site(site_id, round) for site_id in self._identities}
+        herds.call(Herd.begin, round, faults)
+        for site_id, each in faults.items():
+            card = self._identities[site_id].card
+            owner = self._owners[card.feeder_id]
+            if each.cut_off:
+                owner.attendance.left(self._now, site_id)
+            elif site_id not in owner.attendance.present:
+                owner.joined(self._now, card)
+        for feeder_id, owner in self._owners.items():
+            first, caps = first_interval_of(self._fleet, round), temporary_caps(self._fleet, feeder_id)
+            owner.begin(round, outlook_at(first, owner.terms.feeder.cap_kw, self._tariff, caps), owner.terms)
+
+    def _play(self, herds: Herds, round: int) -> None:
+        began_s, owners = self._now, self._owners.values()
+        while True:
+            for owner in owners:
+                while entry := owner.advance(self._now):
+                    if isinstance(entry, Decided):
+                        entry = signed_alone(entry, self._own)
+                    owner.stored(self._now, entry)
+                    if isinstance(entry, Decided):
+                        self._run.add_round(entry.evidence, began_s)
+            if self._exchange(herds, round):
+                continue
+            if all(owner.idle for owner in owners):
+                return
+            self._now = min(owner.wake_s for owner in owners)
+
+    def _run_metered_hour(self, herds: Herds, round: int) -> None:
+        """Farms plan each interval in their own processes, and are then stepped together in this one."""
+        first, rounds = first_interval_of(self._fleet, round), dict.fromkeys(self._metered, round)
+        hours: dict[str, list[Dispatch]] = {}
+        for metered in self._metered.values():
+            metered.renew_signal(first * INTERVAL_S)
+        for interval in range(first, first + INTERVALS_PER_HOUR):
+            planned, results = {each.site_id: each for each in herds.call(Herd.plan, interval, rounds)}, {}
+            for feeder_id, metered in self._metered.items():
+                farms = [planned[site.site_id] for site in self._owners[feeder_id].terms.feeder.sites]
+                *arrays, signal = metered.run_interval(interval, [farm.row for farm in farms])
+                self._run.add_signal(feeder_id, interval, signal)
+                for farm, (kw, cycled_kw, kwh) in zip(farms, np.transpose(arrays).tolist(), strict=True):
+                    results[farm.site_id] = kw, kwh
+                    hours.setdefault(farm.site_id, []).append(
+                        Dispatch(kw, farm.version, farm.fallback, cycled_kw)
+                    )
+            herds.call(Herd.ran, interval, results)
+        for site_id, hour in hours.items():
+            self._run.add_hour(site_id, round, hour)
+
+    def _exchange(self, herds: Herds, round: int) -> bool:
+        """Deliver what the owners have said, and the farms' answers. False if there was nothing."""
+        mail = [
+            ([site_id for site_id in site_ids if site_id in owner.attendance.present], encode(message))
+            for owner in self._owners.values()
+            for site_ids, message in owner.outbox()
+        ]
+        now_s = first_interval_of(self._fleet, round) * INTERVAL_S
+        for site_id, messages, reconnects in herds.call(Herd.deliver, now_s, mail) if mail else ():
+            card = self._identities[site_id].card
+            owner = self._owners[card.feeder_id]
+            for message in map(from_farm, messages):
+                if isinstance(message, Update | Draw | Sketch | Masks):
+                    owner.received(self._now, site_id, message)
+            if reconnects:
+                owner.joined(self._now, card)
+        return bool(mail)
+
+    def _identity(self, site_id: str, enrolment: bytes) -> Identity:
+        secret, feeder_id = farm_secret(self._options.seed, site_id), self._fleet.feeder_of(site_id).feeder_id
+        card = sign_card(enrolment, site_id, feeder_id, mask_public_key(secret))
+        keys = public_key(enrolment), self._own.cluster_key
+        floor_kw = noise_for(self._fleet.feeder_of(site_id).cap_kw)
+        return Identity(card, secret, *keys, self._settings.timetable, self._own.replica_list, floor_kw)
+
+    def _terms(self, feeder: Feeder) -> Terms:
+        rule = self._options.rule
+        terms = Terms.of(self._settings, feeder)
+        if self._options.check:
+            return terms
+        return replace(terms, merge=CheckedMerge(feeder, rule, terms.noise_kw, check=False))
+
+
+def _processes(farms: int) -> int:
+    """Beyond 16, more processes cost more memory than they save time, unless the fleet is very large."""
+    return max(1, min(len(os.sched_getaffinity(0)), max(16, farms // 200), farms // 8))

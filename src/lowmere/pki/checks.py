@@ -1,0 +1,98 @@
+"""Checks of the files that a config names, before anything starts. Each raises BadConfig with the key."""
+
+import os
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import TypeVar
+
+from cryptography import x509
+from cryptography.exceptions import InvalidSignature, UnsupportedAlgorithm
+from cryptography.hazmat.primitives.serialization import load_pem_private_key
+
+from lowmere.config import BadConfig
+from lowmere.pki.authority import fingerprint
+from lowmere.pki.tls import TlsFiles
+
+T = TypeVar("T")
+
+
+def check_file(key: str, path: str, size: int | None = None) -> bytes:
+    try:
+        data = Path(path).read_bytes()
+    except OSError as error:
+        raise BadConfig(f"`{key}`: can't read {path}: {error.strerror}") from None
+    if size not in (None, len(data)):
+        raise BadConfig(f"`{key}`: {path} has {len(data)} bytes, not {size}")
+    return data
+
+
+def check_folder(key: str, path: str | Path) -> None:
+    """It can be written, or made."""
+    nearest = next(each for each in (Path(path), *Path(path).parents) if os.path.lexists(each))
+    if not nearest.is_dir() or not os.access(nearest, os.W_OK | os.X_OK):
+        raise BadConfig(f"`{key}`: {nearest} is not a folder that this user can write to")
+
+
+def check_tls(table: str, files: TlsFiles) -> None:
+    check_pair(table, files.certificate, files.key)
+    _certificates(f"{table}.trusted", files.trusted)
+
+
+def check_pair(table: str, certificate_path: str, key_path: str) -> None:
+    """Dates are not checked: a machine may boot with a wrong clock, and must go on once that is set right."""
+    _certificates(f"{table}.certificate", certificate_path)
+    check_key(f"{table}.key", key_path, certificate_path)
+
+
+def check_unexpired(key: str, path: str) -> None:
+    if (end_s := expiry_s(path)) < time.time():
+        raise BadConfig(
+            f"`{key}`: {path} expired on {time.strftime('%Y-%m-%d', time.gmtime(end_s))}; renew it"
+        )
+
+
+def check_key(key: str, path: str, certificate_path: str) -> None:
+    private = _parse(key, path, "private key", lambda data: load_pem_private_key(data, None))
+    if private.public_key() != _certificates(key, certificate_path)[0].public_key():
+        raise BadConfig(f"`{key}`: {path} is not the key of {certificate_path}")
+
+
+def check_issuer(table: str, files: TlsFiles) -> None:
+    """Where both ends of a link trust the same authority."""
+    certificate = _certificates(f"{table}.certificate", files.certificate)[-1]  # the top of its chain
+    for authority in _certificates(f"{table}.trusted", files.trusted):
+        try:
+            return certificate.verify_directly_issued_by(authority)
+        except (ValueError, TypeError, InvalidSignature):
+            continue
+    raise BadConfig(
+        f"`{table}.trusted`: {files.trusted} is not the authority that signed {files.certificate}"
+    )
+
+
+def hosts_of(certificate_path: str) -> set[str]:
+    certificate = x509.load_pem_x509_certificate(Path(certificate_path).read_bytes())
+    names = [
+        each.value for each in certificate.extensions if isinstance(each.value, x509.SubjectAlternativeName)
+    ]
+    return {str(name.value).lower() for each in names for name in each}
+
+
+def key_fingerprint(certificate_path: str) -> bytes:
+    return fingerprint(x509.load_pem_x509_certificate(Path(certificate_path).read_bytes()).public_key())
+
+
+def expiry_s(certificate_path: str) -> float:
+    return x509.load_pem_x509_certificate(Path(certificate_path).read_bytes()).not_valid_after_utc.timestamp()
+
+
+def _certificates(key: str, path: str) -> list[x509.Certificate]:
+    return _parse(key, path, "certificate", x509.load_pem_x509_certificates)
+
+
+def _parse(key: str, path: str, what: str, parse: Callable[[bytes], T]) -> T:
+    try:
+        return parse(check_file(key, path))
+    except (ValueError, TypeError, UnsupportedAlgorithm):
+        raise BadConfig(f"`{key}`: {path} is not a {what} in plain PEM") from None

@@ -1,0 +1,212 @@
+"""What a farm computes from its own readings. This is where limits, control and learning meet."""
+
+import math
+from collections.abc import Sequence
+from dataclasses import dataclass
+from typing import NamedTuple, Protocol
+
+import numpy as np
+from msgspec.structs import replace
+
+from lowmere.control.congestion import congested
+from lowmere.control.dispatch import Forecast, above_backup_kwh, day_ahead, has_battery
+from lowmere.control.planner import BatteryParams, Plan, PlanInputs, Targets, targets_at
+from lowmere.control.step import NO_SIGNAL, Bounds, StepInputs, step
+from lowmere.control.tracking import Sample, new_states
+from lowmere.grid.arrays import Floats, pack, unpack
+from lowmere.grid.history import MeterHistory, Week
+from lowmere.grid.prices import prices
+from lowmere.grid.round_inputs import Outlook
+from lowmere.grid.site import DAY, INTERVALS_PER_HOUR, Battery, Site
+from lowmere.grid.time import INTERVAL_S
+from lowmere.learning.model import Model, ScenarioPlanner
+from lowmere.learning.update import LocalUpdate, flaw
+from lowmere.limits.envelope import OperatingEnvelope, SafetyLimits, envelope_for, shares_kw
+from lowmere.limits.peaks import reported_peaks_kw
+from lowmere.limits.safety_limits import share_scale
+from lowmere.limits.scales import OPEN
+from lowmere.limits.worst_case import worst_case_draw
+from lowmere.protocol.policy import STARTING_POLICY, Policy, sum_layout
+from lowmere.secagg.proof import warm_up_proofs
+
+_UNUSED = new_states(1)
+
+
+class ActiveLimits(NamedTuple):
+    """What a farm must obey at one moment."""
+
+    policy: Policy
+    limit: SafetyLimits | None
+    outlook: Outlook | None
+    fallback: bool
+
+
+class LocalFarm(Protocol):
+    """What these functions need of a farm. `FarmMachine` is one."""
+
+    site: Site
+    history: MeterHistory
+    model: Model
+
+
+def envelope_of(
+    farm: LocalFarm, week: Week, now: int, policy: Policy, limit: SafetyLimits | None, fallback: bool
+) -> OperatingEnvelope:
+    """The farm's operating envelope from interval `now`, for the claim that its model makes."""
+    claim_kwh = farm.model.claim(unpack(policy.parameters), farm.site, week)
+    return envelope_for(farm.site, week, now, claim_kwh, policy.allowances, limit, fallback)
+
+
+def local_update(
+    farm: LocalFarm,
+    policy: Policy,
+    limit: SafetyLimits | None,
+    outlook: Outlook,
+    stored_kwh: float,
+    rng: np.random.Generator,
+) -> LocalUpdate:
+    """The farm's update for a round. Its step is zero without a battery, prices or a day of readings."""
+    site, now, parameters = farm.site, outlook.now, unpack(policy.parameters)
+    week, before = farm.history.week_before(now), farm.history.week_before(now - DAY)
+    peaks = pack(reported_peaks_kw(week, outlook)) if week.known == DAY else b""
+    tariff = prices(outlook, now - DAY, 2 * DAY)
+    no_step = LocalUpdate(pack(np.zeros_like(parameters)), 0.0, 0.0, peaks)
+    if not has_battery(site) or tariff is None or before.known < DAY:
+        return no_step
+    days = [envelope_of(farm, each, now, policy, limit, False) for each in (before, week)]
+    inputs = PlanInputs(
+        *congested(tariff, policy.price, now),
+        np.concatenate([day.bold_limit_kw for day in days]),
+        np.concatenate([day.required_discharge for day in days]),
+    )
+    update = farm.model.train(parameters, site, before, week, inputs, above_backup_kwh(site, stored_kwh), rng)
+    return no_step if flaw(update) else replace(update, peaks=peaks)  # A flawed one would get it named.
+
+
+def check_vector(
+    farm: LocalFarm, candidates: Sequence[Policy], outlook: Outlook, stored_kwh: float, attempt: int = 1
+) -> Floats:
+    """What the farm adds to the secure sum, before noise, in the order of `sum_layout`.
+
+    Its real draw goes only in a round's first attempt. The least of several noisy sums is nearly exact, and
+    the feeder's meter less that would be the draw of a farm that is missing from them.
+    """
+    first, week = candidates[0], farm.history.week_before(outlook.now)
+    claim_kwh = farm.model.claim(unpack(first.parameters), farm.site, week)
+    allowances = [candidate.allowances for candidate in candidates]
+    sections = worst_case_draw(farm.site, week, outlook.now, claim_kwh, allowances, outlook.nominal_cap_kw)
+    planned_kw = _planned_kw(farm, week, first, outlook, stored_kwh) if first.price else np.empty(0)
+    last_hour_kw = _last_hour_kw(farm, week, outlook.now) if len(sections["bold_kw"]) else np.empty(0)
+    return sum_layout(candidates).pack(
+        planned_kw=planned_kw, last_hour_kw=last_hour_kw * (attempt == 1), **sections
+    )
+
+
+def _last_hour_kw(farm: LocalFarm, week: Week, now: int) -> Floats:
+    """The measured draw in each of the four intervals before `now`.
+
+    With no reading it is the week's lowest load at that time: a high guess would accuse the feeder's meter.
+    """
+    draw_kw = np.array([farm.history.draw_kw(each) for each in range(now - INTERVALS_PER_HOUR, now)])
+    lowest_kw = np.minimum((week.demand_kw - week.solar_kw).min(0), week.baseline_kw)
+    return np.where(np.isfinite(draw_kw), draw_kw, lowest_kw[-INTERVALS_PER_HOUR:])
+
+
+def step_inputs(farm: LocalFarm, interval: int, active: ActiveLimits) -> StepInputs:
+    """What the control step needs in an interval that has been observed.
+
+    With a reading that can't be trusted the battery stays idle. With no prices it only keeps to the share.
+    """
+    site, battery = farm.site, BatteryParams.of(farm.site)
+    share_kw = float(shares_kw(site, interval, active.limit, active.fallback)[0])
+    if active.fallback and active.outlook:  # It may have a cap that no outcome has brought yet.
+        share_kw = min(share_kw, site.share_kw * float(share_scale(active.outlook)[interval % DAY]))
+    bounds = Bounds(-math.inf, -math.inf, share_kw, float(site.import_kw), float(site.backup_kwh))
+    if not has_battery(site) or math.isnan(farm.history.at(interval)[0]):
+        return StepInputs(Targets(), bounds, battery._replace(kw=0.0))
+    if (tariff := prices(active.outlook, interval, DAY)) is None:
+        return StepInputs(Targets(), bounds, battery)
+    plan, envelope = _plan(farm, interval, active, tariff, 1)
+    targets = targets_at(plan.values[0], plan.inputs, 0, battery)
+    return StepInputs(
+        targets._replace(import_price=float(tariff[0][0]), export_price=float(tariff[1][0])),
+        bounds._replace(
+            firm_kw=float(envelope.import_limit_kw[0]),
+            bold_kw=float(envelope.bold_limit_kw[0]),
+        ),
+        battery,
+    )
+
+
+def steady_step(
+    inputs: StepInputs, interval: int, demand_kw: float, solar_kw: float, stored_kwh: float
+) -> float:
+    """The battery's kW from one control step that lasts a whole interval of steady load, with no signal."""
+    if not math.isfinite(demand_kw + solar_kw + stored_kwh):
+        return 0.0
+    sample = Sample(
+        float(interval * INTERVAL_S), float(demand_kw), float(solar_kw), 0.0, 0.0, float(stored_kwh)
+    )
+    return float(step(_UNUSED.copy()[0], sample, inputs, NO_SIGNAL))
+
+
+def forecast(farm: LocalFarm, interval: int, stored_kwh: float, active: ActiveLimits) -> Forecast | None:
+    """The day from `interval`, if the limits stay as they are; None with no battery, reading or prices."""
+    tariff = prices(active.outlook, interval, DAY)
+    if not has_battery(farm.site) or math.isnan(farm.history.at(interval)[0]) or tariff is None:
+        return None
+    return day_ahead(farm.site, _plan(farm, interval, active, tariff, DAY)[0], stored_kwh)
+
+
+def _plan(
+    farm: LocalFarm, interval: int, active: ActiveLimits, tariff: tuple[Floats, Floats], steps: int
+) -> tuple[Plan, OperatingEnvelope]:
+    """The plan from `interval`, with values for `steps` intervals. It counts on the live signal."""
+    policy, week = active.policy, farm.history.week_before(interval)
+    envelope = envelope_of(farm, week, interval, policy, active.limit, active.fallback)
+    inputs = PlanInputs(
+        *congested(tariff, policy.price, interval), envelope.bold_limit_kw, envelope.required_discharge
+    )
+    reading = farm.history.at(interval)
+    return farm.model.plan(unpack(policy.parameters), farm.site, week, reading, inputs, steps), envelope
+
+
+def _planned_kw(farm: LocalFarm, week: Week, policy: Policy, outlook: Outlook, stored_kwh: float) -> Floats:
+    """The coming day's draw by slot, as the mean over the last seven days' loads.
+
+    No import limit is applied: a congestion price has to see the demand that an allowance would hide.
+    """
+    draw_kw: Floats = (week.demand_kw - week.solar_kw).mean(0)
+    if (tariff := prices(outlook, outlook.now, DAY)) is not None and has_battery(farm.site):
+        inputs = PlanInputs(
+            *congested(tariff, policy.price, outlook.now), np.full(DAY, np.inf), np.zeros(DAY)
+        )
+        plan = farm.model.plan(unpack(policy.parameters), farm.site, week, None, inputs, DAY)
+        draw_kw += day_ahead(farm.site, plan, stored_kwh).battery_kw
+    return np.roll(draw_kw, outlook.now % DAY)
+
+
+@dataclass
+class StandaloneFarm:
+    """A `LocalFarm` that is in no co-op, for warming up, benchmarks and tests."""
+
+    site: Site
+    history: MeterHistory
+    model: Model
+
+    @classmethod
+    def of(cls, site: Site) -> "StandaloneFarm":
+        return cls(site, MeterHistory.of(site), ScenarioPlanner())
+
+
+def warm_up() -> None:
+    """Compile the planner, or load it from the cache, so that forked farms share one copy."""
+    now, ones = 8 * DAY, np.ones(DAY)
+    farm = StandaloneFarm.of(Site("", 1.0, Battery(2.0, 1.0, 0.95, 0.0)))
+    farm.history.record(0, np.ones(now + 1), np.zeros(now + 1))
+    limit = SafetyLimits(now, pack(OPEN * ones), pack(OPEN * ones), pack(ones), pack(0 * ones))
+    outlook = Outlook(now, now, pack(ones), pack(ones), 1.0, pack(ones))
+    local_update(farm, STARTING_POLICY, limit, outlook, 1.0, np.random.default_rng(0))
+    check_vector(farm, [replace(STARTING_POLICY, price=pack(ones))], outlook, 1.0)
+    warm_up_proofs()
+    steady_step(step_inputs(farm, now, ActiveLimits(STARTING_POLICY, limit, outlook, False)), now, 1, 0, 1)

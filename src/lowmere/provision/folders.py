@@ -1,0 +1,209 @@
+"""The folder that each replica, farm and meter runs from. It can be copied to another machine whole."""
+
+import hashlib
+import re
+import zlib
+from collections.abc import Sequence
+from dataclasses import dataclass
+from pathlib import Path
+
+from lowmere.config import write_config
+from lowmere.coordinator.config import ApiConfig, ReplicaConfig, read_replica_config
+from lowmere.coordinator.signing import Record, RecordFile
+from lowmere.errors import UserError
+from lowmere.etcd.config import MemberConfig, Peer
+from lowmere.etcd.recovery import mark_new_cluster
+from lowmere.farm.config import FarmConfig
+from lowmere.grid.site import Site
+from lowmere.meter.config import REPLICA_LIST, MeterConfig
+from lowmere.pki.authority import write_certificate, write_key, write_secret
+from lowmere.pki.tls import TlsFiles
+from lowmere.protocol.codec import encode
+from lowmere.protocol.messages import SignedReplicaList
+from lowmere.protocol.settings import Settings
+from lowmere.provision.keys import CoopKeys
+from lowmere.secagg.mask_keys import mask_public_key, public_key, sign_card
+from lowmere.store.catalogue import Founding
+
+DEFAULT_PORT = 7400
+_SERVER = re.compile(r"([a-z0-9][a-z0-9_-]{0,31})=([A-Za-z0-9][A-Za-z0-9.-]{0,252})(?::(\d{1,5}))?")
+
+
+@dataclass(frozen=True)
+class Server:
+    """A replica's machine. Its ports, from `port` on: three for the store, the API's, and the workers'."""
+
+    name: str
+    host: str
+    port: int
+    workers: int
+
+    @classmethod
+    def parse(cls, text: str, workers: int) -> "Server":
+        """From NAME=HOST[:PORT]."""
+        if not (match := _SERVER.fullmatch(text)):
+            raise UserError(f"the replica {text!r} must look like north=10.0.0.1 or north=a.example.org:7400")
+        server = cls(match[1], match[2], int(match[3] or DEFAULT_PORT), workers)
+        if server.port < 1 or server.last_port > 65535:
+            raise UserError(f"the ports of replica {server.name} must lie between 1 and 65535")
+        return server
+
+    @property
+    def listen_host(self) -> str:
+        """Its host may be a name, or a router's address, so it listens everywhere unless it is local."""
+        return self.host if self.host.startswith("127.") else "0.0.0.0"
+
+    @property
+    def last_port(self) -> int:
+        return self.farm_port + self.workers - 1
+
+    @property
+    def api_port(self) -> int:
+        return self.port + 3
+
+    @property
+    def api_url(self) -> str:
+        return f"https://{self.host}:{self.api_port}"
+
+    @property
+    def farm_port(self) -> int:
+        return self.port + 4
+
+    def door_for(self, site_id: str) -> str:
+        """Where a farm asks for its owner. One worker alone would take minutes to send a large fleet on."""
+        return f"{self.host}:{self.farm_port + zlib.crc32(site_id.encode()) % self.workers}"
+
+    def peer(self) -> Peer:
+        return Peer(self.name, *(f"https://{self.host}:{self.port + offset}" for offset in range(3)))
+
+
+def write_replica(
+    folder: Path,
+    keys: CoopKeys,
+    founding: Founding,
+    server: Server,
+    servers: Sequence[Server],
+    listen_host: str,
+) -> Path:
+    """For a new cluster. Returns the path of the config."""
+    peers, replica_list = [each.peer() for each in servers], keys.first_list(each.name for each in servers)
+    path = _write_replica(folder, keys, server, peers, listen_host, founding, replica_list)
+    member = read_replica_config(path).member
+    mark_new_cluster(member)
+    RecordFile(member.data_dir).write(Record(is_complete=True))
+    return path
+
+
+def write_later_replica(
+    folder: Path,
+    keys: CoopKeys,
+    server: Server,
+    peers: Sequence[Peer],
+    replica_list: SignedReplicaList,
+    since: int,
+) -> Path:
+    """For one that is added or replaces another. It gets nothing that a cluster could be founded with.
+
+    It gets the keys of list number `since`. A newcomer is not in `replica_list` until it is admitted.
+    """
+    peers = [*(peer for peer in peers if peer.name != server.name), server.peer()]
+    return _write_replica(folder, keys, server, peers, server.listen_host, None, replica_list, since)
+
+
+def _write_replica(
+    folder: Path,
+    keys: CoopKeys,
+    server: Server,
+    peers: Sequence[Peer],
+    listen_host: str,
+    founding: Founding | None,
+    replica_list: SignedReplicaList,
+    since: int = 1,
+) -> Path:
+    folder.mkdir(mode=0o700, parents=True)
+    own = keys.of_replica(server.name, since)
+    write_key(folder / "replica.key", own.tls)
+    (folder / "replica.crt").write_bytes(own.certificates(server.host))
+    (folder / "replica-list").write_bytes(encode(replica_list))
+    write_certificate(folder / "replicas.crt", keys.replicas.certificate)
+    keys.farms.save(folder / "farms")
+    write_secret(folder / "signing.key", own.signing)
+    if founding:
+        (folder / "founding").write_bytes(encode(founding))
+    member = MemberConfig(
+        name=server.name,
+        cluster_id=hashlib.sha256(public_key(keys.signing)).hexdigest()[:16],
+        data_dir="data",
+        peers=tuple(peers),
+        tls=TlsFiles("replica.crt", "replica.key", "replicas.crt"),
+        listen_host=listen_host,
+        is_founder=founding is not None,
+        threads=server.workers,
+    )
+    config = ReplicaConfig(
+        host=server.host,
+        farm_port=server.farm_port,
+        workers=server.workers,
+        signing_key="signing.key",
+        cluster_key=public_key(keys.signing).hex(),
+        replica_list="replica-list",
+        enrolment_key=public_key(keys.enrolment).hex(),
+        founding="founding" if founding else None,
+        farm_tls=TlsFiles("replica.crt", "replica.key", "farms.crt"),
+        farm_authority_key="farms.key",
+        api=ApiConfig(listen_host, server.api_port, "replica.crt", "replica.key"),
+        member=member,
+    )
+    path = folder / "replica.toml"
+    write_config(path, config)
+    return path
+
+
+def write_farm(
+    folder: Path,
+    keys: CoopKeys,
+    feeder_id: str,
+    site: Site,
+    servers: Sequence[Server],
+    secret: bytes,
+    settings: Settings,
+    least_noise_kw: float = 0.0,
+) -> Path:
+    """Returns the path of the config."""
+    folder.mkdir(mode=0o700, parents=True)
+    keys.farms.issue(site.site_id, folder / "farm")
+    write_certificate(folder / "replicas.crt", keys.replicas.certificate)
+    write_secret(folder / "secret", secret)
+    config = FarmConfig(
+        feeder_id=feeder_id,
+        replicas=tuple(server.door_for(site.site_id) for server in servers),
+        data_dir="data",
+        secret="secret",
+        card_signature=sign_card(
+            keys.enrolment, site.site_id, feeder_id, mask_public_key(secret)
+        ).signature.hex(),
+        enrolment_key=public_key(keys.enrolment).hex(),
+        cluster_key=public_key(keys.signing).hex(),
+        replica_list=encode(keys.first_list(server.name for server in servers)).hex(),
+        epoch_s=settings.epoch_s,
+        round_s=settings.round_s,
+        site=site,
+        tls=TlsFiles("farm.crt", "farm.key", "replicas.crt"),
+        least_noise_kw=least_noise_kw,
+    )
+    write_config(folder / "farm.toml", config)
+    return folder / "farm.toml"
+
+
+def write_meter(
+    folder: Path, keys: CoopKeys, feeder_id: str, cap_kw: float, meter_id: str, servers: Sequence[Server]
+) -> Path:
+    """Returns the path of the config, which has no source. `Founding.meters` must name the meter."""
+    folder.mkdir(mode=0o700, parents=True)
+    keys.farms.issue(meter_id, folder / "meter", meter_of=feeder_id)
+    write_certificate(folder / "replicas.crt", keys.replicas.certificate)
+    replicas = tuple(f"{server.host}:{server.farm_port}" for server in servers)
+    (folder / REPLICA_LIST).write_bytes(encode(keys.first_list(server.name for server in servers)))
+    config = MeterConfig(feeder_id, meter_id, cap_kw, replicas, public_key(keys.signing).hex())
+    write_config(folder / "meter.toml", config)
+    return folder / "meter.toml"

@@ -1,0 +1,108 @@
+"""A second look at input files that could be read: for misspelt columns, and figures in a wrong unit.
+
+Only commands that start something new review their files. A run that was made can always be read back.
+"""
+
+from collections.abc import Iterable, Mapping, Sequence
+from dataclasses import dataclass, field
+from difflib import get_close_matches
+from pathlib import Path
+
+from lowmere.grid.feeder import Feeder
+from lowmere.grid.plausibility import Doubt, cap_doubts, site_doubts, temporary_cap_doubts
+from lowmere.provision import tables
+from lowmere.provision.rosters import FEEDER_COLUMNS, LIMIT_COLUMNS, METER_COLUMNS, SITE_COLUMNS, read_rosters
+from lowmere.provision.tables import BadInput, read_header, read_rows
+from lowmere.tariff_checks import COLUMNS, USUAL_PRICE, PriceRow, TariffProblem, find_swap
+
+# Every column that the formats name, whether or not it is used yet.
+KNOWN_FEEDER_COLUMNS = (*FEEDER_COLUMNS, *METER_COLUMNS, "firm_cap_kw", "uninstalled_peak_kw")
+KNOWN_SITE_COLUMNS = (*SITE_COLUMNS, *LIMIT_COLUMNS, "installed", "tariff_id")
+KNOWN_TARIFF_COLUMNS = ("time", *COLUMNS, "usual_price", "currency", "tariff_id")
+KNOWN_CAP_COLUMNS = ("feeder_id", "start", "end", "cap_kw", "announced")
+
+NEAR_MISS = 0.75  # difflib's likeness, which `backup` just has to `backup_kwh`
+SHOWN_DOUBTS = 5
+
+
+@dataclass
+class Review:
+    """What looks wrong in a command's files. Doubts stop the command unless the user insists."""
+
+    doubts: list[str] = field(default_factory=list)
+    warnings: list[str] = field(default_factory=list)
+
+    def conclude(self, insist: bool) -> list[str]:
+        """The warnings to print. Raises BadInput if there are doubts, unless the user insists."""
+        shown = self.doubts[:SHOWN_DOUBTS]
+        if more := len(self.doubts) - len(shown):
+            shown.append(f"and {more:,} more.")
+        if shown and not insist:
+            raise BadInput("\n".join([*shown, "Nothing was done. If all of that is meant, add --insist."]))
+        return [*shown, *self.warnings]
+
+    def add(self, place: str, doubts: Iterable[Doubt]) -> None:
+        self.doubts += [f"{place}, column {each.field}: {each.sentence}" for each in doubts]
+
+    def add_prices(self, path: Path, *problems: TariffProblem | None) -> None:
+        for each in filter(None, problems):
+            self.add(f"{path}, row {each.row}", [Doubt(each.column, each.sentence)])
+
+    def columns(self, path: Path, known: Sequence[str]) -> None:
+        """Warns of unknown columns, and doubts those that resemble a known one which the file lacks."""
+        header = read_header(path)
+        lacking = [name for name in known if name not in header]
+        for number, name in enumerate(header):
+            if name in known:
+                if name in header[:number]:
+                    self.add(
+                        f"{path}, row 1", [Doubt(name, "it appears twice, and only the last would count.")]
+                    )
+            elif near := get_close_matches(name.lower(), lacking, 2, NEAR_MISS):
+                sentence = f"this column is unknown, and would be ignored. Is it {' or '.join(near)}?"
+                self.add(f"{path}, row 1", [Doubt(name, sentence)])
+            elif name:
+                self.warnings.append(f"{path}, row 1, column {name}: this column is unknown, and is ignored.")
+
+    def rosters(
+        self,
+        feeders_path: Path,
+        sites_path: Path,
+        usual_price: float = USUAL_PRICE,
+        peaks_kw: Mapping[str, float] | None = None,
+    ) -> None:
+        """`peaks_kw` has each site's highest reading, if there are any."""
+        _, feeders = read_rosters(feeders_path, sites_path)  # as they are written, with nothing filled in
+        self.columns(feeders_path, KNOWN_FEEDER_COLUMNS)
+        self.columns(sites_path, KNOWN_SITE_COLUMNS)
+        feeder_rows, site_rows = _row_numbers(feeders_path, "feeder_id"), _row_numbers(sites_path, "site_id")
+        for feeder in feeders:
+            self.add(f"{feeders_path}, row {feeder_rows[feeder.feeder_id]}", cap_doubts(feeder))
+            for site in feeder.sites:
+                peak_kw = peaks_kw[site.site_id] if peaks_kw else 0.0
+                doubts = site_doubts(site, feeder.cap_kw, usual_price, peak_kw)
+                self.add(f"{sites_path}, row {site_rows[site.site_id]}", doubts)
+
+    def tariff(self, path: Path) -> float:
+        """Returns the usual price of a kWh, which the file may state."""
+        self.columns(path, KNOWN_TARIFF_COLUMNS)
+        prices, usual_price = [], USUAL_PRICE
+        for row in read_rows(path, ("time", *COLUMNS)):
+            bought, sold = (row.get(column, tables.finite) for column in COLUMNS)
+            prices.append(PriceRow(row.get("time", tables.interval), row.number, bought, sold))
+            if row.cells.get("usual_price"):
+                usual_price = row.get("usual_price", tables.positive)
+        self.add_prices(path, find_swap(prices))
+        return usual_price
+
+    def temporary_caps(self, path: Path, feeders: Sequence[Feeder]) -> None:
+        self.columns(path, KNOWN_CAP_COLUMNS)
+        usual_kw = {feeder.feeder_id: feeder.cap_kw for feeder in feeders}
+        for row in read_rows(path, KNOWN_CAP_COLUMNS):
+            if (feeder_id := row.cells["feeder_id"]) in usual_kw:
+                doubts = temporary_cap_doubts(row.get("cap_kw", tables.finite), usual_kw[feeder_id])
+                self.add(f"{path}, row {row.number}", doubts)
+
+
+def _row_numbers(path: Path, id_column: str) -> dict[str, int]:
+    return {row.cells[id_column]: row.number for row in read_rows(path, (id_column,))}

@@ -1,0 +1,124 @@
+"""feeders.csv and sites.csv. A server's install can read them, so nothing here needs pyarrow."""
+
+from collections.abc import Callable, Mapping
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from lowmere.grid.feeder import MAX_METERS, MAX_RESPONSE_S, SHARE_ROUNDING, Feeder
+from lowmere.grid.site import MAX_AMOUNT, Battery, Site
+from lowmere.provision import tables
+from lowmere.provision.tables import bad_cell, read_rows
+
+FEEDER_COLUMNS = ("feeder_id", "cap_kw")
+METER_COLUMNS = ("metered", "response_s", "meters")  # of feeders.csv; they may be left out, or empty
+SITE_COLUMNS = ("site_id", "feeder_id", "share_kw", "battery_kwh", "battery_kw", "efficiency", "wear_per_kwh")
+LIMIT_COLUMNS = ("import_kw", "export_kw", "backup_kwh")  # of sites.csv; they may be left out, or empty
+
+
+def read_rosters(
+    feeders: Path, sites: Path, parse_id: Callable[[str], str] = tables.identifier, *, is_real: bool = False
+) -> tuple[tuple[str, ...], tuple[Feeder, ...]]:
+    """The sites' ids and the feeders, both in file order. Raises BadInput for the first thing wrong.
+
+    A real farm must state its `import_kw`, which is also its `export_kw` if that is left out.
+    """
+    return _read_sites(sites, _read_feeders(feeders, parse_id), parse_id, is_real)
+
+
+def _read_feeders(path: Path, parse_id: Callable[[str], str]) -> dict[str, Feeder]:
+    feeders: dict[str, Feeder] = {}
+    for row in read_rows(path, FEEDER_COLUMNS):
+        feeder_id = row.get("feeder_id", parse_id)
+        if feeder_id in feeders:
+            raise row.bad("feeder_id", f"{feeder_id!r} is listed twice")
+        feeder = Feeder(feeder_id, row.get("cap_kw", tables.positive), ())
+        if row.cells.get("metered"):
+            feeder = replace(feeder, metered=row.get("metered", _flag))
+        if row.cells.get("response_s"):
+            feeder = replace(feeder, response_s=row.get("response_s", _response_s))
+        if row.cells.get("meters"):
+            feeder = replace(feeder, meters=row.get("meters", _meters))
+        feeders[feeder_id] = feeder
+    if not feeders:
+        raise bad_cell(path, 2, "feeder_id", "the file lists no feeder")
+    return feeders
+
+
+def _read_sites(
+    path: Path, feeders: Mapping[str, Feeder], parse_id: Callable[[str], str], is_real: bool
+) -> tuple[tuple[str, ...], tuple[Feeder, ...]]:
+    caps_kw = {feeder_id: feeder.cap_kw for feeder_id, feeder in feeders.items()}
+    sites: dict[str, Site] = {}
+    members: dict[str, list[str]] = {feeder_id: [] for feeder_id in caps_kw}
+    shared_kw = dict.fromkeys(caps_kw, 0.0)
+    for row in read_rows(path, SITE_COLUMNS):
+        site, feeder_id = _site(row, parse_id, is_real), known_feeder(row, caps_kw)
+        if site.site_id in sites:
+            raise row.bad("site_id", f"{site.site_id!r} is listed twice")
+        shared_kw[feeder_id] += site.share_kw
+        if shared_kw[feeder_id] > caps_kw[feeder_id] * (1 + SHARE_ROUNDING):
+            problem = f"with this row the shares of {feeder_id!r} reach {shared_kw[feeder_id]:.10g} kW"
+            raise row.bad("share_kw", f"{problem}, over its cap of {caps_kw[feeder_id]:.10g} kW")
+        sites[site.site_id] = site
+        members[feeder_id].append(site.site_id)
+    if not sites:
+        raise bad_cell(path, 2, "site_id", "the file lists no site")
+    return tuple(sites), tuple(
+        replace(feeders[feeder_id], sites=tuple(sites[site_id] for site_id in sorted(site_ids)))
+        for feeder_id, site_ids in members.items()
+    )
+
+
+def _site(row: tables.Row, parse_id: Callable[[str], str], is_real: bool) -> Site:
+    battery = Battery(
+        kwh=row.get("battery_kwh", _amount),
+        kw=row.get("battery_kw", _amount),
+        efficiency=row.get("efficiency", tables.efficiency),
+        wear_per_kwh=row.get("wear_per_kwh", _amount),
+    )
+    given = {column: row.get(column, _amount) for column in LIMIT_COLUMNS if row.cells.get(column)}
+    if is_real:
+        if not given.get("import_kw"):
+            found = repr(row.cells["import_kw"]) if "import_kw" in row.cells else "no such column"
+            raise row.bad(
+                "import_kw", f"found {found}; expected the kW of the farm's grid connection, above 0"
+            )
+        given.setdefault("export_kw", given["import_kw"])
+    if not battery.kwh and not is_real:  # A study may take a site's battery away, and leave its backup.
+        given.pop("backup_kwh", None)
+    site = Site(row.get("site_id", parse_id), row.get("share_kw", _amount), battery, **given)
+    if site.backup_kwh > battery.kwh:
+        raise row.bad("backup_kwh", f"{site.backup_kwh:g} is above the battery_kwh of {battery.kwh:g}")
+    return site
+
+
+def known_feeder(row: tables.Row, caps_kw: Mapping[str, float]) -> str:
+    feeder_id = row.cells["feeder_id"]
+    if feeder_id not in caps_kw:
+        raise row.bad("feeder_id", f"{feeder_id!r} is not in feeders.csv")
+    return feeder_id
+
+
+def _flag(text: str) -> bool:
+    if text.strip() not in ("0", "1", "0.0", "1.0"):
+        raise ValueError(f"found {text!r}; expected 0 or 1")
+    return float(text) == 1
+
+
+def _meters(text: str) -> int:
+    if (value := tables.non_negative(text)) not in range(1, MAX_METERS + 1):
+        raise ValueError(f"found {text}; expected a whole number from 1 to {MAX_METERS}")
+    return int(value)
+
+
+def _response_s(text: str) -> float:
+    if (value := tables.non_negative(text)) > MAX_RESPONSE_S:
+        raise ValueError(f"found {text}; expected at most {MAX_RESPONSE_S:g} seconds")
+    return value
+
+
+def _amount(text: str) -> float:
+    if (value := tables.non_negative(text)) > MAX_AMOUNT:
+        raise ValueError(f"{text} is too large")
+    return value

@@ -1,0 +1,71 @@
+"""The mark that a restore or a recovery leaves: the store may have lost its last rounds.
+
+Farms may hold versions and allowances from those. So no round is run until the clock has reached a number
+that can't have been used, and the first one after the gap makes the reserve cover what was lost.
+"""
+
+from msgspec import Struct
+
+from lowmere.clock import MAX_SKEW_S
+from lowmere.protocol.codec import encode
+from lowmere.protocol.settings import Settings
+from lowmere.store import layout
+from lowmere.store.audit import change
+from lowmere.store.client import (
+    Client,
+    Delete,
+    Get,
+    Item,
+    Operation,
+    Put,
+    unchanged,
+    under,
+    value_of,
+)
+from lowmere.store.credentials import HOLD_S
+
+RECOVERY = "recovery"  # begins the record of one
+
+
+class Gap(Struct, frozen=True):
+    first_round: int = 1  # No earlier one is run.
+    era: int = 0  # of the last recovery that was marked; see disk.py
+    restore_id: str = ""  # of the restore that is holding the rounds
+    # A lost change may have given one farm's share to another, which may not hear that it is undone.
+    no_rises_until_s: float = 0.0
+
+    @property
+    def is_restoring(self) -> bool:
+        return bool(self.restore_id)
+
+    @property
+    def end(self) -> int:
+        """The first round after those that may have been lost; 0 if none ever was."""
+        return self.first_round if self.first_round > 1 else 0
+
+    def writes(self) -> list[Operation]:
+        """Every owner is fenced with it, and the next one reads the gap before it begins a round."""
+        owners = under(layout.OWNERS)
+        return [Put(layout.GAP, encode(self)), Delete(owners.key, owners.end)]
+
+
+def gap_in(items: list[Item]) -> Gap:
+    return value_of(items, Gap, Gap())
+
+
+def first_unused_round(settings: Settings, now_s: float) -> int:
+    """Our clock may be slow and the last owner's fast. Rounds of seconds are for trials, on clocks that
+    agree far better."""
+    return settings.round_at(now_s + min(2 * MAX_SKEW_S, settings.round_s)) + 1
+
+
+async def mark_recovery(client: Client, era: int, settings: Settings, now_s: float) -> None:
+    """Any worker may; only the first does."""
+    while True:
+        (items,) = await client.read(Get(layout.GAP))
+        if (last := gap_in(items)).era >= era:
+            return
+        first_round = max(last.first_round, first_unused_round(settings, now_s))
+        gap = Gap(first_round, era, last.restore_id, now_s + HOLD_S)
+        what = f"{RECOVERY} from the log that was left"
+        await change(client, "lowmere recover", what, [unchanged(layout.GAP, items)], gap.writes())
