@@ -21,8 +21,8 @@ from lowmere.lab.fleet.synthetic import HISTORY_DAYS, generate
 from lowmere.limits.envelope import Allowances
 from lowmere.limits.scales import CLOSED, MAX_OVER_PEAK
 from lowmere.limits.worst_case import RECENT
-from lowmere.protocol.farm.machine import FarmMachine, Identity, Moment, Saved
-from lowmere.protocol.messages import Check, Listing, Open, Query, Unmask
+from lowmere.protocol.farm.machine import Clocks, FarmMachine, Identity, Saved
+from lowmere.protocol.messages import Check, Open, Query, SiteConfig, Unmask
 from lowmere.protocol.policy import STARTING_POLICY, sum_layout
 from lowmere.protocol.replica_list import Credentials
 from lowmere.protocol.settings import outlook_at
@@ -62,7 +62,7 @@ class CheatingReplicas:
         for site_id in self.target, *self.keepers:
             self.boot(site_id)
         for site_id in self.keepers:
-            self.tell(site_id, Listing(replace(fleet.site(site_id), import_kw=0, export_kw=0), 0, 1))
+            self.tell(site_id, SiteConfig(replace(fleet.site(site_id), import_kw=0, export_kw=0), 0, 1))
 
     def boot(self, site_id: str) -> None:
         secret, row = hashlib.sha256(site_id.encode()).digest(), self.fleet.row(site_id)
@@ -74,7 +74,7 @@ class CheatingReplicas:
         self.farms[site_id] = farm
 
     def tell(self, site_id: str, message):
-        moment = Moment(self.timetable.start_of(self.round) + 600, 0.0)
+        moment = Clocks(self.timetable.start_of(self.round) + 600, 0.0)
         save, reply = self.farms[site_id].received(moment, message)
         if save:
             self.disks[site_id] = save

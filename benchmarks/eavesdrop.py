@@ -16,7 +16,7 @@ from lowmere.lab.fleet.faults import Faults, SiteEvent
 from lowmere.lab.fleet.folder import Fleet
 from lowmere.lab.study.study import Study, StudyOptions
 from lowmere.protocol.merge import CheckedMerge
-from lowmere.protocol.messages import Check, Draw, Masks, Sketch, Update
+from lowmere.protocol.messages import Check, MaskedShare, MaskTotal, Sketch, Update
 from lowmere.protocol.policy import sum_layout
 from lowmere.protocol.summing import sum_terms
 from lowmere.secagg.field import WORD
@@ -62,25 +62,25 @@ class Tap:
                 self._choose_missing(message)
         return sends
 
-    def received(self, now: float, site_id: str, message: Update | Draw | Sketch | Masks) -> None:
+    def received(self, now: float, site_id: str, message: Update | MaskedShare | Sketch | MaskTotal) -> None:
         row = self._fleet.row(site_id)
         if isinstance(message, Update):
             told = message.contribution
             values = [*unpack(told.step), told.reward, told.violation, *unpack(told.peaks)]
             self._seen.updates[row, message.round - 1, : len(values)] = values
-        elif isinstance(message, Draw):
+        elif isinstance(message, MaskedShare):
             if row in self._seen.targets.values():
                 self._seen.draws_kw[row, message.round - 1] = self._as_if_unmasked_kw(message)
             if self._missing[row]:
                 return
             self._sum.add(site_id, Share(message.masked, message.seeds, message.connection))
-        elif isinstance(message, Masks):
+        elif isinstance(message, MaskTotal):
             self._open(site_id, message)
             if message.attempt == 1 and message.round % RETRY_EVERY == 0:
                 return
         self._owner.received(now, site_id, message)
 
-    def _as_if_unmasked_kw(self, draw: Draw) -> np.ndarray:
+    def _as_if_unmasked_kw(self, draw: MaskedShare) -> np.ndarray:
         kinds, connections = sum_layout(self._check.candidates).kinds, [draw.connection]
         total = np.zeros(len(kinds), np.int64)
         add_levels(total, np.frombuffer(draw.masked, WORD), kinds, lows_and_steps(connections)[1][0])
@@ -96,7 +96,7 @@ class Tap:
             self._missing[:] = False
             self._missing[targets] = self._rng.random(2) < TARGET_MISSED
 
-    def _open(self, site_id: str, masks: Masks) -> None:
+    def _open(self, site_id: str, masks: MaskTotal) -> None:
         """Every farm is honest, so all are in the sum, and any member speaks for its group."""
         self._totals[site_id], seen, groups = masks.total, self._seen, self._check.keepers
         if len(self._totals) == sum(map(len, groups)):

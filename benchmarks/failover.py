@@ -7,8 +7,8 @@ from pathlib import Path
 
 import pyarrow.parquet as pq
 
-from lowmere.lab.cluster.simulation import Options, Simulation
-from lowmere.lab.fleet.faults import NO_FAULTS, Chances, Event, Faults
+from lowmere.lab.cluster.simulation import Simulation, SimulationOptions
+from lowmere.lab.fleet.faults import NO_FAULTS, Chances, Faults, ReplicaEvent
 from lowmere.lab.fleet.synthetic import generate
 from lowmere.lab.run.folder import stored_evidence
 
@@ -56,13 +56,15 @@ def report(run: Path, site_ids: list[str], faults: Faults) -> None:
 def main() -> None:
     given = parse()
     cases = itertools.product(given.phase, given.replica, given.do)
-    events = tuple(Event(i, do, who, phase) for i, (phase, who, do) in enumerate(cases, FIRST_ROUND))
+    events = tuple(ReplicaEvent(i, do, who, phase) for i, (phase, who, do) in enumerate(cases, FIRST_ROUND))
     faults = Faults(given.seed, Chances(late=0.05, reconnect=0.05), replica_events=events)
     rounds = events[-1].round
     fleet = generate(given.farms, 1, days=8 + rounds // 24, seed=given.seed)
     with tempfile.TemporaryDirectory() as folder:
         out = given.out or Path(folder)
-        simulation = Simulation(fleet, out, Options(rounds, given.replicas, seed=given.seed), faults)
+        simulation = Simulation(
+            fleet, out, SimulationOptions(rounds, given.replicas, seed=given.seed), faults
+        )
         result = simulation.run()
         report(out, list(fleet.site_ids), faults)
     print(f"upload window {simulation.timings.upload_window_s:g} s; {result.summary.breaches} breaches")

@@ -21,9 +21,9 @@ from msgspec.structs import replace
 from lowmere.clock import INTERVAL_S, WallClock
 from lowmere.config import write_config
 from lowmere.coordinator.config import read_replica_config
-from lowmere.farm.app import Program
+from lowmere.farm.app import FarmApp
 from lowmere.farm.config import driver_of, read_farm_config
-from lowmere.farm.database import Logbook
+from lowmere.farm.database import FarmDatabase
 from lowmere.grid.site import DAY
 from lowmere.lab.cluster.ports import LOOPBACK, claim_ports
 from lowmere.lab.fleet.folder import Fleet
@@ -35,7 +35,7 @@ from lowmere.provision.folders import Server, write_farm, write_replica
 from lowmere.provision.keys import CoopKeys
 from lowmere.provision.tables import time_of
 from lowmere.secagg.keepers import draw_keepers
-from lowmere.store.catalogue import Founding, put_tariff
+from lowmere.store.catalogue import Bootstrap, put_tariff
 from lowmere.store.client import Client
 from lowmere.store.feeder_log import persist, read_evidence
 
@@ -112,7 +112,7 @@ def run_crowd(paths: list[Path]) -> None:
 
     async def run(path: Path) -> None:
         config = read_farm_config(path)
-        await Program(config, lambda site: driver_of(path, config, WallClock(), site), WallClock()).run()
+        await FarmApp(config, lambda site: driver_of(path, config, WallClock(), site), WallClock()).run()
 
     async def run_all() -> None:
         await asyncio.gather(*map(run, paths))
@@ -132,7 +132,7 @@ def write_farms(
         )
         config.write_text(config.read_text() + '[driver]\nkind = "trace"\npath = "meter.csv"\n')
         history_kw = zip(fleet.demand_kw[row].tolist(), fleet.solar_kw[row].tolist(), strict=True)
-        Logbook(config.with_name("data")).add_history(
+        FarmDatabase(config.with_name("data")).add_history(
             dict(enumerate(history_kw, fleet.first_interval)), False
         )
         readings = map("{},{},{}".format, times, fleet.demand_kw[row].tolist(), fleet.solar_kw[row].tolist())
@@ -165,7 +165,7 @@ async def measure(folder: Path, stack: contextlib.AsyncExitStack, given: argpars
     configs = write_farms(folder, fleet, keys, server, settings)
     watched = choose(fleet, configs, folder / "cache")
     replica = write_replica(
-        folder / "only", keys, Founding(settings, fleet.feeders), server, [server], LOOPBACK
+        folder / "only", keys, Bootstrap(settings, fleet.feeders), server, [server], LOOPBACK
     )
     start(stack, "replica", replica, {})
     for index in range(CROWD_PROCESSES):

@@ -34,7 +34,7 @@ from lowmere.lab.fleet.folder import HISTORY, Fleet, with_connections
 from lowmere.lab.fleet.synthetic import HISTORY_DAYS, generate
 from lowmere.lab.plant.feeder_meter import STEP_S, STEPS, SimulatedMeters
 from lowmere.lab.plant.metered_feeder import Hardware
-from lowmere.lab.run.accounting import Ledger
+from lowmere.lab.run.accounting import Accounting
 from lowmere.lab.study.study import Study, StudyOptions
 
 CHANCES = Chances(late=0.04, reconnect=0.04, duplicate=0.05, stale_base=0.02)
@@ -145,7 +145,7 @@ def study(given: argparse.Namespace, case: tuple[str, str, str, int]) -> Result:
         summary = Study(fleet, Path(out), options, Faults(seed, CHANCES), lambda _: hardware).run()
         signalled = pq.read_table(Path(out) / "signal.parquet")["signalled"].to_numpy()
     added_kw = np.reshape(hardware.powers_kw, (-1, STEPS)).mean(1)
-    draw_kw = Ledger(fleet, len(added_kw)).idle_kw[0] + added_kw
+    draw_kw = Accounting(fleet, len(added_kw)).idle_kw[0] + added_kw
     is_cheap = np.arange(len(signalled)) % DAY >= CHEAP_HOUR * INTERVALS_PER_HOUR
     peak, cheap = draw_kw[added_kw > 0].max() / feeder.cap_kw, signalled[is_cheap]
     is_over = (np.array(draws_kw) > feeder.cap_kw) & (np.array(hardware.powers_kw) > 0)

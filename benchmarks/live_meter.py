@@ -68,7 +68,9 @@ def run_farm(fleet: Fleet, given: argparse.Namespace, way: str, row: int) -> np.
             meter_kw.append(loads_kw[max(step - 1, 0)] + power_kw)
             figures_kw.append(power_kw)
             flows_kw = meter_kw[0] - figures_kw[0] + solar_kw, solar_kw, figures_kw[0], power_kw
-            sample = tracking.Sample(*map(float, (interval * 900 + step * SAMPLE_S, *flows_kw, stored_kwh)))
+            sample = tracking.ControlSample(
+                *map(float, (interval * 900 + step * SAMPLE_S, *flows_kw, stored_kwh))
+            )
             farm.history.observe(interval, *tracking.with_sample(state, sample)[0][:2])
             if way == "back off only":
                 state["mean"][tracking.BATTERY] = 0.0

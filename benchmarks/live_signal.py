@@ -25,11 +25,11 @@ import psutil
 from msgspec.structs import replace
 from signal_farms import Counts, run_farms
 
-from lowmere.client.meter_session import MeterLink
+from lowmere.client.meter_session import MeterSession
 from lowmere.clock import INTERVAL_S, WallClock
 from lowmere.coordinator.config import read_replica_config
-from lowmere.coordinator.placement import Seat
-from lowmere.etcd.status import Link
+from lowmere.coordinator.placement import WorkerId
+from lowmere.etcd.status import SupervisorClient
 from lowmere.feedback.regulator import PERIOD_S
 from lowmere.grid.site import DAY
 from lowmere.lab.cluster.ports import LOOPBACK, claim_ports
@@ -42,7 +42,7 @@ from lowmere.protocol.settings import Settings, Timings
 from lowmere.protocol.signal import RESYNC_S
 from lowmere.provision.folders import Server, write_farm, write_meter, write_replica
 from lowmere.provision.keys import CoopKeys
-from lowmere.store.catalogue import Founding, put_tariff
+from lowmere.store.catalogue import Bootstrap, put_tariff
 from lowmere.store.client import Client, Get, StoreUnavailable
 from lowmere.store.feeder_log import persist, read_evidence
 from lowmere.store.layout import FeederKeys
@@ -98,7 +98,7 @@ class Coop:
         servers = [Server(name, LOOPBACK, stack.enter_context(claim_ports()), 1) for name in "abc"]
         epoch_s = time.time() + START_S + START_S_PER_FARM * self.farms
         self.settings = Settings(epoch_s, ROUND_S, timings=Timings(upload_window_s=BUSY_S / 2))
-        founding = Founding(self.settings, (self.feeder,), meters={feeder_id: ("head",)})
+        founding = Bootstrap(self.settings, (self.feeder,), meters={feeder_id: ("head",)})
         self.replicas = {
             each.name: Replica(
                 write_replica(folder / each.name, keys, founding, each, servers, LOOPBACK), stack
@@ -106,7 +106,7 @@ class Coop:
             for each in servers
         }
         meter = read_meter_config(write_meter(folder / "meter", keys, feeder_id, 1.0, "head", servers))
-        self.meter = MeterLink(meter.replicas, meter.tls.client(), WallClock())
+        self.meter = MeterSession(meter.replicas, meter.tls.client(), WallClock())
         histories = {}
         for row, site in enumerate(map(fleet.site, fleet.site_ids)):
             secret = secrets.token_bytes(32)
@@ -137,7 +137,7 @@ class Coop:
     async def leader(self) -> str:
         """Waits until every replica votes, and returns the name of the store's leader."""
         member = self.replicas["a"].member
-        async with Link(member.tls, 2.0) as link:
+        async with SupervisorClient(member.tls, 2.0) as link:
             while True:
                 found = (await link.survey(member.peers, member.cluster_id)).values()
                 leaders = [each.name for each in found if each.is_leader]
@@ -153,11 +153,11 @@ class Coop:
                 await self.replicas[leader].store.call("maintenance/transfer-leadership", request, dict)
             await asyncio.sleep(1.0)
 
-    async def owner(self) -> tuple[Seat, int]:
+    async def owner(self) -> tuple[WorkerId, int]:
         """The owner, and its fence."""
         get = Get(FeederKeys(self.feeder.feeder_id).owner)
         ((item,),) = await persist(lambda _: self.replicas["a"].store.read(get))
-        return decode(item.value, Seat), item.revision
+        return decode(item.value, WorkerId), item.revision
 
     async def resumed_s(self, least_fence: int) -> np.ndarray:
         """When each battery first had a signal of such an owner; infinite if not within GIVE_UP_S."""

@@ -16,7 +16,7 @@ from round import MIB, family, workers_and_apis
 
 from lowmere.coordinator.config import read_replica_config
 from lowmere.etcd.config import MemberConfig
-from lowmere.lab.cluster.simulation import Options, Simulation
+from lowmere.lab.cluster.simulation import Simulation, SimulationOptions
 from lowmere.lab.fleet.faults import Chances, Faults
 from lowmere.lab.fleet.synthetic import generate
 from lowmere.lab.run.folder import NODES
@@ -118,7 +118,9 @@ def main() -> None:
     faults = Faults(0, Chances(reconnect=given.reconnecting))
     with tempfile.TemporaryDirectory() as folder:
         gauge = Gauge(Path(folder), given.rounds, given.samples)
-        options = Options(given.rounds, upload_window_s=30, history=False)  # Rounds close when all are in.
+        options = SimulationOptions(
+            given.rounds, upload_window_s=30, history=False
+        )  # Rounds close when all are in.
         summary = Simulation(fleet, Path(folder), options, faults).run(gauge.on_round).summary
         print_keys(gauge.items)
         forgotten = forgotten_versions(Path(folder), gauge.items)

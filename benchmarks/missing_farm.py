@@ -13,7 +13,7 @@ from lowmere.grid.arrays import Floats
 from lowmere.grid.site import DAY, INTERVALS_PER_HOUR
 from lowmere.lab.fleet.synthetic import HISTORY_DAYS, generate
 from lowmere.lab.report.baselines import planning_alone
-from lowmere.lab.run.accounting import Ledger
+from lowmere.lab.run.accounting import Accounting
 from lowmere.secagg.noise import noise_for
 
 METER_GAIN = 0.99
@@ -73,7 +73,7 @@ def main() -> None:
     print("Variance of a missing farm's draw recovered, of what the total leaves: in all, and day to day")
     for farms in options.farms:
         fleet = generate(farms, days=HISTORY_DAYS + options.days, seed=options.seed)
-        ledger, cap_kw = Ledger(fleet, options.days * DAY), fleet.feeders[0].cap_kw
+        ledger, cap_kw = Accounting(fleet, options.days * DAY), fleet.feeders[0].cap_kw
         draw_kw, rng = ledger.load_kw + planning_alone(ledger), np.random.default_rng(options.seed)
         by_size = draw_kw.std(1).argsort()
         print(f"\n{farms} farms, noise of {noise_for(cap_kw):.1f} kW")

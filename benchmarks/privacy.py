@@ -12,7 +12,7 @@ from lowmere.grid.site import INTERVALS_PER_HOUR
 from lowmere.lab.fleet.folder import Fleet
 from lowmere.lab.fleet.synthetic import HISTORY_DAYS, generate
 from lowmere.lab.report.baselines import planning_alone
-from lowmere.lab.run.accounting import Ledger
+from lowmere.lab.run.accounting import Accounting
 from lowmere.lab.study.study import Study, StudyOptions
 
 ATTACKS = ("draws", "sums", "retries", "scalars", "peaks")
@@ -45,7 +45,7 @@ def print_attacks(fleet: Fleet, seen: Seen) -> None:
 
 def print_cost(fleet: Fleet, noise_kw: float, processes: int | None) -> None:
     """With no checks missed, so that the noise is the only difference."""
-    ledger = Ledger(fleet, fleet.rounds * INTERVALS_PER_HOUR)
+    ledger = Accounting(fleet, fleet.rounds * INTERVALS_PER_HOUR)
     cells = [f"planning alone {ledger.savings(planning_alone(ledger)).sum():.0f}"]
     for each_kw in (0.0, noise_kw):
         with tempfile.TemporaryDirectory() as folder:

@@ -11,7 +11,7 @@ import numpy as np
 import psutil
 import pyarrow.parquet as pq
 
-from lowmere.lab.cluster.simulation import Options, Simulation
+from lowmere.lab.cluster.simulation import Simulation, SimulationOptions
 from lowmere.lab.fleet.faults import Chances, Faults
 from lowmere.lab.fleet.synthetic import generate
 from lowmere.lab.run.folder import OPERATOR
@@ -100,7 +100,7 @@ class Measured:
 def measure(given: argparse.Namespace) -> Measured:
     fleet = generate(given.farms, given.feeders, days=8 + given.rounds // 24, seed=given.seed)
     faults = Faults(given.seed, Chances(late=given.unreliable, reconnect=given.unreliable))
-    options = Options(
+    options = SimulationOptions(
         given.rounds, given.replicas, "default", given.seed, given.upload_window, given.farms_per_process
     )
     with tempfile.TemporaryDirectory() as folder:

@@ -15,7 +15,7 @@ import uvloop
 
 from lowmere.clock import WallClock
 from lowmere.farm.config import read_farm_config
-from lowmere.farm.round_client import Controller
+from lowmere.farm.round_client import RoundClient
 from lowmere.protocol.farm.local import warm_up
 from lowmere.protocol.messages import FromFarm, Pong, Signal, ToFarm
 
@@ -34,7 +34,7 @@ class Counts(NamedTuple):
     tcp: list[tuple[int, int]]  # each connection's bytes and segments, both ways
 
 
-class TimedFarm(Controller):
+class TimedFarm(RoundClient):
     """Notes when it first holds a fresh signal from each owner."""
 
     resumed, signals, _fence = (0, math.nan), 0, 0

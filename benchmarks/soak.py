@@ -10,7 +10,7 @@ from pathlib import Path
 
 import pyarrow.parquet as pq
 
-from lowmere.lab.cluster.simulation import Options, Simulation
+from lowmere.lab.cluster.simulation import Simulation, SimulationOptions
 from lowmere.lab.fleet.faults import read_faults
 from lowmere.lab.fleet.folder import read_fleet, write_fleet
 from lowmere.lab.fleet.random_faults import random_faults
@@ -48,7 +48,7 @@ def simulate(given: argparse.Namespace) -> None:
     )
     (out / "faults.json").write_text(json.dumps(planned, indent=2) + "\n")
     fleet, began_s = read_fleet(out / "fleet"), time.monotonic()
-    options = Options(
+    options = SimulationOptions(
         given.rounds, given.replicas, "default", given.seed, given.upload_window, given.farms_per_process
     )
     Simulation(fleet, out / "run", options, read_faults(out / "faults.json", fleet, given.replicas)).run(

@@ -66,7 +66,7 @@ class Run:
             tasks.create_task(self._workload.run(stop))
             tasks.create_task(self._faults.strike_farms(self._farms, struck, stop))
             backup = tasks.create_task(self._back_up(after_s=0.6 * for_s))
-            if coop.era:
+            if coop.recovery_epoch:
                 await self._faults.grow()
             await self._faults.strike_replicas(for_s)
             stop.set()

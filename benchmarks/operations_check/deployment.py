@@ -32,7 +32,7 @@ class Deployment:
         self.record = Recorder(folder / "operators.jsonl")
         self.tokens: dict[str, str] = {}
         self.running: dict[str, ProcessGroup] = {}
-        self.era = 0  # how often every disk has been lost
+        self.recovery_epoch = 0  # how often every disk has been lost
         self._random = random.Random(0)
         stack.callback(lambda: [self.kill(name) for name in list(self.running)])
 
@@ -112,7 +112,14 @@ class Deployment:
 
     def note(self, who: str, op: str, start: float, status: int, answer: Any, **facts: Any) -> Event:
         return self.record(
-            "call", era=self.era, who=who, op=op, start=start, status=status, answer=answer, **facts
+            "call",
+            recovery_epoch=self.recovery_epoch,
+            who=who,
+            op=op,
+            start=start,
+            status=status,
+            answer=answer,
+            **facts,
         )
 
     async def settle(self) -> None:

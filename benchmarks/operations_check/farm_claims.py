@@ -13,7 +13,9 @@ PROMPT_S = 5.0  # for "a second or so" and "a few seconds", on a busy machine
 
 
 def _rounds(record: Record) -> dict[tuple[int, int], dict]:
-    return {(read.era, row["round"]): row for read in record.confirmed("rounds") for row in read.answer}
+    return {
+        (read.recovery_epoch, row["round"]): row for read in record.confirmed("rounds") for row in read.answer
+    }
 
 
 def _first(events: list[Event], field: str) -> dict[int, Event]:

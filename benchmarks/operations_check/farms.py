@@ -16,12 +16,12 @@ import numpy as np
 import uvloop
 
 from benchmarks.operations_check.record import Recorder
-from lowmere.client.connection import Wire, dialler
+from lowmere.client.connection import Connection, dialler
 from lowmere.clock import INTERVAL_S, WallClock
 from lowmere.farm.config import read_farm_config
-from lowmere.farm.round_client import Controller
+from lowmere.farm.round_client import RoundClient
 from lowmere.grid.arrays import unpack
-from lowmere.grid.round_inputs import Outlook
+from lowmere.grid.round_inputs import RoundInputs
 from lowmere.grid.site import DAY
 from lowmere.protocol import messages
 from lowmere.protocol.codec import decode, encode
@@ -80,7 +80,7 @@ class _Farm:
             {"farm": folder.name, "site": config.site.site_id},
         )
         self._real_dial, self.cut_until_s, self._opened = dialler(config.tls.client()), 0.0, 0
-        self.controller = Controller(config, WallClock(), self._dial)
+        self.controller = RoundClient(config, WallClock(), self._dial)
         first, rng = (
             int(time.time() // INTERVAL_S) - 8 * DAY,
             np.random.default_rng(list(folder.name.encode())),
@@ -123,7 +123,7 @@ class _Farm:
             )
 
     @contextlib.asynccontextmanager
-    async def _dial(self, address: str) -> AsyncIterator[Wire]:
+    async def _dial(self, address: str) -> AsyncIterator[Connection]:
         self.fail_if_cut_off()
         async with self._real_dial(address) as wire:
             yield _Tap(wire, self)
@@ -141,28 +141,28 @@ class _Farm:
                 )
             case messages.Receipt():
                 self.note("receipt", round=message.round, digest=message.digest.hex())
-            case messages.Masks():
+            case messages.MaskTotal():
                 self.note("masks", round=message.round)
-            case messages.Signed():
+            case messages.SignedOutcome():
                 outcome = decode(message.body, Outcome)
                 digest, parameters = hashlib.sha256(encode(outcome.policy)), outcome.policy.parameters
                 policy = {"sha256": digest.hexdigest(), "parameters": parameters.hex()}
                 self.note("outcome", round=outcome.round, version=outcome.version, **policy)
             case messages.Ack():
                 self.note("ack", round=message.round, version=message.version)
-            case messages.Listing():
+            case messages.SiteConfig():
                 self.note("share", kw=message.site.share_kw)
             case messages.Rejected():
                 self.note("rejected", round=message.round, reason=message.reason, detail=message.detail)
 
-    def _terms(self, outlook: Outlook) -> dict[str, float | None]:
+    def _terms(self, outlook: RoundInputs) -> dict[str, float | None]:
         prices, at = unpack(outlook.import_price), self._marked - outlook.first
         price = round(float(prices[at]), 5) if at < len(prices) else None
         return {"price": price, "cap_kw": outlook.nominal_cap_kw, "lowest_kw": unpack(outlook.cap_kw).min()}
 
 
 class _Tap:
-    def __init__(self, wire: Wire, farm: _Farm) -> None:
+    def __init__(self, wire: Connection, farm: _Farm) -> None:
         self._wire, self._farm = wire, farm
 
     async def send(self, message: messages.FromFarm) -> None:

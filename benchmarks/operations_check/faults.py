@@ -93,7 +93,7 @@ class Faults:
         for name in names:
             coop.kill(name)
             shutil.rmtree(self._data_of(name))
-        coop.era += 1
+        coop.recovery_epoch += 1
         coop.record("loss", taken=[backup.start, backup.t])
         (file := coop.folder / "backup").write_bytes(backup.raw)
         for name in names:

@@ -84,7 +84,11 @@ def _changes_by_who(read: Event) -> dict[str, list[dict[str, str]]]:
 
 def _kept_until(record: Record, read: Event, call: Event) -> tuple[float, float]:
     """What was confirmed before the first time is in this read, and nothing sent after the second."""
-    return tuple(record["loss"][call.era].taken) if call.era < read.era else (read.start, read.t)
+    return (
+        tuple(record["loss"][call.recovery_epoch].taken)
+        if call.recovery_epoch < read.recovery_epoch
+        else (read.start, read.t)
+    )
 
 
 def changes_are_recorded(record: Record, values: Values) -> Cases:

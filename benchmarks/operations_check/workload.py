@@ -80,7 +80,7 @@ class Workload:
 
     async def run(self, stop: asyncio.Event) -> None:
         async def work(who: str) -> None:
-            rng = random.Random(f"{self._seed} {self._coop.era} {who}")
+            rng = random.Random(f"{self._seed} {self._coop.recovery_epoch} {who}")
             while not stop.is_set():
                 await self._turns[who](who, rng)
 

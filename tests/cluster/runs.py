@@ -9,7 +9,7 @@ import numpy as np
 import pyarrow.parquet as pq
 
 from lowmere.grid.site import INTERVALS_PER_HOUR
-from lowmere.lab.cluster.simulation import Options, Simulation
+from lowmere.lab.cluster.simulation import Simulation, SimulationOptions
 from lowmere.lab.fleet.faults import Faults, read_faults
 from lowmere.lab.fleet.folder import HISTORY, Fleet
 from lowmere.lab.fleet.synthetic import generate
@@ -83,5 +83,5 @@ def simulate(fleet: Fleet, folder: Path, faults: dict | Faults, **options) -> Ru
     if isinstance(faults, dict):
         (folder / "faults.json").write_text(json.dumps(faults))
         faults = read_faults(folder / "faults.json", fleet, None)
-    Simulation(fleet, folder / "run", Options(**options), faults).run()
+    Simulation(fleet, folder / "run", SimulationOptions(**options), faults).run()
     return Run(fleet, folder / "run")

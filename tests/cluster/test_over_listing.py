@@ -7,9 +7,9 @@ import pytest
 from msgspec.structs import replace
 
 from lowmere.grid.arrays import unpack
-from lowmere.lab.checker.invariants import Claim
+from lowmere.lab.checker.invariants import Invariant
 from lowmere.lab.checker.run import verify_run
-from lowmere.lab.cluster.simulation import Options, Simulation
+from lowmere.lab.cluster.simulation import Simulation, SimulationOptions
 from lowmere.lab.fleet.folder import read_fleet, with_connections, write_fleet
 from lowmere.lab.fleet.synthetic import generate
 from lowmere.lab.run.folder import OPERATOR
@@ -51,9 +51,9 @@ def test_it_is_named_and_reserved_for_unless_the_operator_overrules_it(tmp_path)
             case 5:
                 lowmere("farms", "change", farm, f"--import-kw={listed_kw + 1}")
 
-    Simulation(run.fleet, run.path, Options(6, replicas=1, farms_per_process=4, upload_window_s=30)).run(
-        on_round
-    )
+    Simulation(
+        run.fleet, run.path, SimulationOptions(6, replicas=1, farms_per_process=4, upload_window_s=30)
+    ).run(on_round)
 
     is_believed = [True, True, False, True, False, True]
     assert run.published_rounds() == [1, 2, 3, 4, 5, 6]
@@ -61,4 +61,4 @@ def test_it_is_named_and_reserved_for_unless_the_operator_overrules_it(tmp_path)
     assert [f"{farm} reports a peak" in " ".join(row["alarms"]) for row in run.rows("rounds")] == is_believed
     assert [(unpack(each.limit.allowance) == CLOSED).all() for each in run.evidence] == is_believed
     tally = verify_run(run.path, processes=1)
-    assert not tally.broken and tally.checked[Claim.OVER_LISTING]
+    assert not tally.broken and tally.checked[Invariant.OVER_LISTING]

@@ -12,7 +12,7 @@ from pathlib import Path
 import pytest
 
 from lowmere.cli.farm import import_history
-from lowmere.farm.state_file import Disk
+from lowmere.farm.state_file import StateFile
 from lowmere.grid.feeder import Feeder
 from lowmere.grid.site import Battery, Site
 from lowmere.lab.cluster.ports import LOOPBACK, claim_ports
@@ -22,7 +22,7 @@ from lowmere.protocol.settings import Settings, Timings
 from lowmere.provision.folders import Server, write_farm, write_replica
 from lowmere.provision.keys import CoopKeys
 from lowmere.provision.tables import time_of
-from lowmere.store.catalogue import Founding
+from lowmere.store.catalogue import Bootstrap
 
 pytestmark = pytest.mark.cluster
 
@@ -42,7 +42,7 @@ def status(config: Path) -> tuple[int, dict]:
 
 
 def saved_version(config: Path) -> int:
-    saved = Disk(config.parent / "data").load()
+    saved = StateFile(config.parent / "data").load()
     return decode(saved.outcome.body, Outcome).version if saved.outcome else 0
 
 
@@ -54,7 +54,7 @@ def test_one_replica_and_eight_farms_publish_and_save_a_version(tmp_path):
     (tmp_path / "meter.csv").write_text("\n".join(["time,demand_kw,solar_kw", *rows]))
     with contextlib.ExitStack() as stack:
         server = Server("only", LOOPBACK, stack.enter_context(claim_ports()), workers=1)
-        founding = Founding(settings, (Feeder("feeder", 400, sites),))
+        founding = Bootstrap(settings, (Feeder("feeder", 400, sites),))
         replica = write_replica(tmp_path / "only", keys, founding, server, [server], LOOPBACK)
         code, health = status(replica)
         assert (code, health["replicas"][0]["state"]) == (3, "silent")

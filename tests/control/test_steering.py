@@ -9,8 +9,8 @@ from pytest import approx
 
 from lowmere.control.planner import BatteryParams
 from lowmere.control.step import METER_NOISE, NO_SIGNAL, Bounds, bounded_kw
-from lowmere.control.tracking import STEADY_S, Sample, interval_means, new_states, track
-from lowmere.farm.control_loop import HOLD_S
+from lowmere.control.tracking import STEADY_S, ControlSample, interval_means, new_states, track
+from lowmere.farm.control_loop import COMMAND_TIMEOUT_S
 from lowmere.grid.site import Battery, stored_after
 
 BATTERY = Battery(400.0, 50.0, 0.9, 0.0)
@@ -48,7 +48,7 @@ def play(loads_kw, aim: Aim, stored_kwh: float = 200.0, lag: int = 0):
     for step, load_kw in enumerate(loads_kw):
         grid_kw, figure_kw = meter_kw[np.clip(step - lag, 0, step)], powers_kw[np.clip(step + lag, 0, step)]
         flows_kw = grid_kw - figure_kw, 0.0, figure_kw, powers_kw[-1]
-        sample = Sample(*map(float, (START_S + step * STEP_S, *flows_kw, stored_kwh)))
+        sample = ControlSample(*map(float, (START_S + step * STEP_S, *flows_kw, stored_kwh)))
         track(state, sample, 0.0)
         powers_kw.append(bounded_kw(state, sample, float(aim.battery_kw), bounds, battery, NO_SIGNAL))
         meter_kw.append(load_kw + powers_kw[-1])
@@ -176,7 +176,7 @@ def test_after_backing_off_from_the_connection_it_settles_there(lag):
 @given(minutes(0, 200), aims, between(0, 120))
 def test_no_command_would_spend_the_backup_even_if_it_were_the_last(loads_kw, aim, kwh):
     for power_kw in play(loads_kw, aim._replace(backup_kwh=100), kwh):
-        assert power_kw >= 0 or stored_after(BATTERY, kwh, power_kw * HOLD_S / 900) >= 100 - 1e-9
+        assert power_kw >= 0 or stored_after(BATTERY, kwh, power_kw * COMMAND_TIMEOUT_S / 900) >= 100 - 1e-9
         kwh = stored_after(BATTERY, kwh, power_kw * STEP_S / 900)
 
 
@@ -188,7 +188,7 @@ def test_a_sample_is_split_at_the_end_of_an_interval_and_a_long_gap_counts_for_n
         (-2, 10.0, 0.0),
         (3, 40.0, 3600.0),
     ):
-        track(state, Sample(START_S + into_s, demand_kw, 0.0, 0.0, 0.0, 0.0), saving_per_h)
+        track(state, ControlSample(START_S + into_s, demand_kw, 0.0, 0.0, 0.0, 0.0), saving_per_h)
     ended, begun = interval_means(state)
     assert (ended.covered_s, ended.mean.demand_kw, ended.saving) == approx((12, 15, 2))
     assert (begun.covered_s, begun.mean.demand_kw, begun.saving) == approx((3, 40, 3))

@@ -1,6 +1,6 @@
 import pytest
 
-from lowmere.coordinator.heartbeat import View
+from lowmere.coordinator.heartbeat import ClusterView
 from lowmere.protocol.settings import Settings, Timings
 
 
@@ -8,5 +8,6 @@ from lowmere.protocol.settings import Settings, Timings
 def test_the_owner_of_a_very_large_feeder_is_given_longer(largest, beat_s):
     settings = Settings(0, timings=Timings(beat_s=0.25))
     assert (
-        View(settings, {"small": 10, "large": largest}, frozenset(), {}, {}, {}, {}).timings.beat_s == beat_s
+        ClusterView(settings, {"small": 10, "large": largest}, frozenset(), {}, {}, {}, {}).timings.beat_s
+        == beat_s
     )

@@ -10,13 +10,13 @@ from lowmere.coordinator.status_records.live_draw import DrawRecorder
 from lowmere.grid.arrays import pack, unpack
 from lowmere.grid.site import DAY
 from lowmere.protocol.codec import encode
-from lowmere.protocol.farm.machine import Reading
-from lowmere.protocol.messages import NewOutlook
-from lowmere.protocol.overrides import Orders
+from lowmere.protocol.farm.machine import SiteReading
+from lowmere.protocol.messages import NewRoundInputs
+from lowmere.protocol.overrides import Overrides
 from lowmere.protocol.settings import Prices, TemporaryCap
 from lowmere.store import layout
 from lowmere.store.catalogue import put_caps, put_tariff
-from lowmere.store.recovery_marker import Gap
+from lowmere.store.recovery_marker import RecoveryMarker
 from tests.coordinator.test_signal_sender import CAP_KW, ONE, OWNER_KEY, in_virtual_time, scene  # noqa: F401
 from tests.protocol.world import FIRST, REPLICA, of_type
 
@@ -25,7 +25,7 @@ KEYS = layout.FeederKeys("feeder")
 
 async def set_caps(scene, *caps):  # noqa: F811
     await put_caps(scene, "feeder", caps)
-    scene.put(KEYS.orders, encode(Orders(share_through=1)))
+    scene.put(KEYS.orders, encode(Overrides(share_through=1)))
     scene.owner.notice()
     await asyncio.sleep(0.1)
 
@@ -43,7 +43,7 @@ async def change_owner(scene):  # noqa: F811
 
 def share_kw(scene):  # noqa: F811
     farm = scene.world.farms[ONE]
-    farm.observe(FIRST, Reading(20.0, 0.0, 50.0))
+    farm.observe(FIRST, SiteReading(20.0, 0.0, 50.0))
     return farm.step_inputs(scene.world.moment, FIRST).bounds.share_kw
 
 
@@ -89,7 +89,7 @@ async def test_a_new_owner_does_not_raise_the_level(scene):  # noqa: F811
 
 @in_virtual_time
 async def test_the_meter_is_read_while_a_restore_holds_the_rounds(scene):  # noqa: F811
-    scene.put(layout.GAP, encode(Gap(first_round=3)))
+    scene.put(layout.GAP, encode(RecoveryMarker(first_round=3)))
     await change_owner(scene)
     await scene.meter(10)
     assert shown(scene).cap_kw == CAP_KW and shown(scene).draw_kw == pytest.approx(0.9 * CAP_KW, abs=1)
@@ -108,7 +108,7 @@ async def test_a_new_meter_is_read_at_once(scene, metered):  # noqa: F811
 async def test_new_prices_reach_farms_at_once_and_other_changes_send_nothing(scene):  # noqa: F811
     scene.owner.notice()
     await asyncio.sleep(0.1)
-    assert not of_type(scene.farms[ONE].heard, NewOutlook)
+    assert not of_type(scene.farms[ONE].heard, NewRoundInputs)
     await put_tariff(scene, [Prices(FIRST, pack([0.5] * DAY), pack([0.0] * DAY), 0)])
     scene.owner.notice()
     await asyncio.sleep(0.1)

@@ -4,15 +4,15 @@ import math
 
 import pytest
 
-from lowmere.coordinator.clock_guard import ClockGuard, JumpDetector, Reading
+from lowmere.coordinator.clock_guard import ClockGuard, ClockReading, JumpDetector
 from lowmere.protocol.settings import Settings
 
 SETTINGS, ROSTER, MONTH_S = Settings(epoch_s=1e9), {f"farm-{n}" for n in range(100)}, 30 * 86400
 NEXT_S = SETTINGS.start_of(11)
 
 
-def reading(error_s: float, later_s: float = 0) -> Reading:
-    return Reading(NEXT_S + error_s + later_s, NEXT_S + error_s + later_s, later_s)
+def reading(error_s: float, later_s: float = 0) -> ClockReading:
+    return ClockReading(NEXT_S + error_s + later_s, NEXT_S + error_s + later_s, later_s)
 
 
 def guard_started_with(error_s: float, farms_errors_s=()) -> ClockGuard:

@@ -10,20 +10,20 @@ import pytest
 from msgspec.structs import replace
 
 from lowmere.coordinator.config import read_replica_config
-from lowmere.coordinator.heartbeat import Beat
-from lowmere.coordinator.placement import Seat
+from lowmere.coordinator.heartbeat import Heartbeat
+from lowmere.coordinator.placement import WorkerId
 from lowmere.coordinator.signing import run_signer
 from lowmere.coordinator.worker import Worker
 from lowmere.lab.cluster.clock import SimulatedClock
 from lowmere.lab.cluster.ports import LOOPBACK, claim_ports
 from lowmere.protocol.codec import encode
-from lowmere.protocol.overrides import Orders
+from lowmere.protocol.overrides import Overrides
 from lowmere.protocol.records import Opened
 from lowmere.protocol.settings import Timings
 from lowmere.provision.folders import Server, write_replica
 from lowmere.provision.keys import CoopKeys
 from lowmere.store import layout
-from lowmere.store.catalogue import Founding
+from lowmere.store.catalogue import Bootstrap
 from tests.schedules import workload
 from tests.schedules.etcd import Etcd
 
@@ -42,7 +42,7 @@ class Store(Etcd):
         if then and then[0].key.startswith(layout.WORKERS) and OWNER_KEY in self.items:
             self.beats += 1
             for name in ("y", "z") if self.beats % 3 == 0 else ():
-                beat = Beat(Seat(name, 0, f"{name}:1", name), time.time() + self.error_s)
+                beat = Heartbeat(WorkerId(name, 0, f"{name}:1", name), time.time() + self.error_s)
                 self.put(f"{layout.WORKERS}{name}/0", encode(beat))
         return self.apply(conditions, then, otherwise)
 
@@ -71,7 +71,7 @@ def test_a_round_opens_after_a_jump_only_if_other_clocks_agree_and_the_time_is_v
     monkeypatch.setattr("lowmere.coordinator.worker.Client", lambda *_: store)
     monkeypatch.setattr("lowmere.coordinator.signing.Client", lambda *_: store)
 
-    orders = Orders(clock_confirmed_s=SETTINGS.epoch_s + hours * 3600 if is_confirmed else None)
+    orders = Overrides(clock_confirmed_s=SETTINGS.epoch_s + hours * 3600 if is_confirmed else None)
     store.put(layout.FeederKeys(workload.FEEDER_ID).orders, encode(orders))
 
     async def probe(feeder_id, entry, stored):
@@ -91,7 +91,7 @@ def test_a_round_opens_after_a_jump_only_if_other_clocks_agree_and_the_time_is_v
 
     with claim_ports() as port:
         server = Server("a", LOOPBACK, port, 1)
-        founding = Founding(SETTINGS, (workload.roster(random.Random(0)),))
+        founding = Bootstrap(SETTINGS, (workload.roster(random.Random(0)),))
         path = write_replica(tmp_path / "a", CoopKeys.create(), founding, server, [server], LOOPBACK)
         asyncio.run(asyncio.wait_for(jump(read_replica_config(path)), 60))
     assert opened == ([1, 1 + hours] if others_jump_too and is_confirmed else [1])

@@ -12,7 +12,7 @@ from lowmere.protocol.records import Decided
 from lowmere.protocol.settings import Timings
 from lowmere.provision.folders import Server, write_replica
 from lowmere.provision.keys import CoopKeys
-from lowmere.store.catalogue import Founding
+from lowmere.store.catalogue import Bootstrap
 from tests.coordinator.test_clock_jump import SETTINGS, Store
 from tests.schedules import workload
 
@@ -23,7 +23,7 @@ async def test_an_error_in_one_feeder_does_not_stop_the_workers_other_feeders(mo
     monkeypatch.setattr("lowmere.coordinator.signing.Client", lambda *_: store)
     roster = workload.roster(random.Random(0))
     settings = replace(SETTINGS, timings=Timings(upload_window_s=0.2, grace_s=0.1, beat_s=0.01))
-    founding = Founding(settings, (replace(roster, feeder_id="bad"), replace(roster, feeder_id="good")))
+    founding = Bootstrap(settings, (replace(roster, feeder_id="bad"), replace(roster, feeder_id="good")))
 
     async def probe(feeder_id, entry, stored):
         if feeder_id == "bad":

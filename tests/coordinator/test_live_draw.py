@@ -14,7 +14,7 @@ from lowmere.cli.status import _feeder_lines
 from lowmere.coordinator.status_records.live_draw import DrawRecorder
 from lowmere.grid.arrays import pack
 from lowmere.grid.site import DAY
-from lowmere.limits.state import State, dump_state
+from lowmere.limits.state import CheckState, dump_state
 from lowmere.protocol.codec import encode
 from lowmere.store import layout
 from lowmere.store.client import Delete
@@ -186,7 +186,7 @@ async def test_a_meter_that_was_revoked_between_owners_is_not_expected(station):
 
 async def test_the_signal_and_its_room_are_shown_and_so_is_a_reading_that_is_halved(station):
     rows_kw = np.repeat([300, 400, 250, 150], DAY)  # idle, bold, beyond firm, firm
-    station.scene.owner.machine.live.follow(dump_state(State(live_rows=pack(rows_kw))))
+    station.scene.owner.machine.live.follow(dump_state(CheckState(live_rows=pack(rows_kw))))
     await station.run(60, one=0.95, other=0.95)
     gauges = await station.gauges()
     assert (gauges["firm_room_watts"], gauges["bold_room_watts"]) == (150_000, 400_000)

@@ -9,16 +9,16 @@ import pytest
 from msgspec.structs import replace
 
 from lowmere.admin.monitoring.health import find_alarms
-from lowmere.admin.monitoring.liveness import Onlooker
+from lowmere.admin.monitoring.liveness import LivenessReader
 from lowmere.admin.monitoring.monitor import Monitor
 from lowmere.clock import INTERVAL_S
 from lowmere.coordinator.config import read_replica_config
-from lowmere.coordinator.heartbeat import Beat
+from lowmere.coordinator.heartbeat import Heartbeat
 from lowmere.coordinator.owner import Owner
-from lowmere.coordinator.placement import Seat
+from lowmere.coordinator.placement import WorkerId
 from lowmere.coordinator.signing import Signer, read_credentials
-from lowmere.coordinator.status_records.progress import Recorder
-from lowmere.etcd.status import Link, Status
+from lowmere.coordinator.status_records.progress import ProgressRecorder
+from lowmere.etcd.status import Status, SupervisorClient
 from lowmere.grid.arrays import pack
 from lowmere.grid.site import DAY
 from lowmere.lab.cluster.clock import SimulatedClock
@@ -28,9 +28,9 @@ from lowmere.protocol.settings import Prices, Timings
 from lowmere.provision.folders import Server, write_replica
 from lowmere.provision.keys import CoopKeys
 from lowmere.store import layout
-from lowmere.store.catalogue import Founding, found
+from lowmere.store.catalogue import Bootstrap, found
 from lowmere.store.client import Get, Put
-from lowmere.store.recovery_marker import Gap
+from lowmere.store.recovery_marker import RecoveryMarker
 from tests.coordinator.test_clock_jump import OWNER_KEY, SETTINGS
 from tests.schedules import workload
 from tests.schedules.etcd import Etcd
@@ -39,7 +39,7 @@ from tests.schedules.nodes import Disk
 ROSTER = workload.roster(random.Random(0))
 FARMS = tuple(sorted(site.site_id for site in ROSTER.sites))
 QUICK = replace(SETTINGS, timings=Timings(upload_window_s=0.01, grace_s=0.01, beat_s=60), evidence_rounds=50)
-SEATS = [Seat(name, 0, f"{name}:1", name) for name in "abc"]
+SEATS = [WorkerId(name, 0, f"{name}:1", name) for name in "abc"]
 
 
 class Store(Etcd):
@@ -61,7 +61,7 @@ class Store(Etcd):
         pass
 
     def beat(self, seat, error_s=0.0):
-        self.put(f"{layout.WORKERS}{seat.replica}/0", encode(Beat(seat, time.time() + error_s)))
+        self.put(f"{layout.WORKERS}{seat.replica}/0", encode(Heartbeat(seat, time.time() + error_s)))
 
 
 class Scene:
@@ -76,7 +76,7 @@ class Scene:
     async def take_over(self):
         fence = self.store.put(OWNER_KEY, encode(SEATS[0]))
         self.owner = Owner(ROSTER.feeder_id, fence, self.store, self.own, self.clock, None)
-        self.recorder = Recorder(self.store, self.owner)
+        self.recorder = ProgressRecorder(self.store, self.owner)
         self.tasks.append(asyncio.create_task(self.owner.run()))
         await self.owner.loaded.wait()
 
@@ -102,13 +102,13 @@ def roster():
 
 @pytest.fixture
 async def scene(monkeypatch, tmp_path, roster):
-    store, server, founding = Store(), Server("a", LOOPBACK, 1, 1), Founding(QUICK, (roster,))
+    store, server, founding = Store(), Server("a", LOOPBACK, 1, 1), Bootstrap(QUICK, (roster,))
     path = write_replica(tmp_path / "a", CoopKeys.create(), founding, server, [server], LOOPBACK)
 
     async def survey(*_):
         return {"a": Status("a", "", "voting")}
 
-    monkeypatch.setattr(Link, "survey", survey)
+    monkeypatch.setattr(SupervisorClient, "survey", survey)
     monkeypatch.setattr("lowmere.admin.monitoring.monitor.Client", lambda *_: store)
     monkeypatch.setattr("lowmere.admin.monitoring.monitor.FRESH_S", -1)
     await found(store, founding)
@@ -128,7 +128,9 @@ async def test_rounds_that_were_never_run_are_not_refusals(scene):
     health = await scene.monitor.health()
     assert (health.feeders[0].refusals, health.feeders[0].last.round) == (3, 9)
     started = replace(health, feeders=(replace(health.feeders[0], awaits_farms=False),))
-    assert any("3 rounds in a row were refused" in each.text for each in find_alarms(started, Gap()))
+    assert any(
+        "3 rounds in a row were refused" in each.text for each in find_alarms(started, RecoveryMarker())
+    )
 
 
 async def test_a_feeder_that_no_farm_has_joined_yet_raises_nothing(scene):
@@ -230,7 +232,7 @@ async def test_an_onlooker_tells_a_slow_clock_from_a_wrong_one_and_from_death(
     monkeypatch.setattr("lowmere.admin.monitoring.liveness.asyncio", SimpleNamespace(sleep=sleep))
     for seat in SEATS:
         store.beat(seat, error_s * (seat == doubtful))
-    onlooker = Onlooker()
+    onlooker = LivenessReader()
     assert await onlooker.live(store, 5) == {*(SEATS if is_live else others)}
     assert len(waits) == (0 if not error_s else 1 if beats else 5)
     waited = len(waits)

@@ -1,21 +1,21 @@
 from collections import Counter
 
-from lowmere.coordinator.placement import Seat, handover, place, standbys
+from lowmere.coordinator.placement import WorkerId, handover, place, standbys
 
 SEATS = [
-    Seat(f"r{replica}", index, f"r{replica}:{index}", "run") for replica in range(3) for index in range(2)
+    WorkerId(f"r{replica}", index, f"r{replica}:{index}", "run") for replica in range(3) for index in range(2)
 ]
 SIZES = {f"f{rank}": 1000 // rank for rank in range(3, 40)}
 
 
-def loads(owners: dict[str, Seat]) -> Counter[Seat]:
-    load: Counter[Seat] = Counter()
+def loads(owners: dict[str, WorkerId]) -> Counter[WorkerId]:
+    load: Counter[WorkerId] = Counter()
     for feeder, seat in owners.items():
         load[seat] += SIZES[feeder]
     return load
 
 
-def settle(owners: dict[str, Seat]) -> int:
+def settle(owners: dict[str, WorkerId]) -> int:
     for moves in range(100):
         wanted = [move for seat in SEATS if (move := handover(SIZES, owners, SEATS, seat))]
         if not wanted:

@@ -17,7 +17,7 @@ from lowmere.pki.authority import load_key, new_key, write_certificate, write_ke
 from lowmere.protocol.settings import Settings
 from lowmere.provision.folders import Server, write_replica
 from lowmere.provision.keys import CoopKeys
-from lowmere.store.catalogue import Founding
+from lowmere.store.catalogue import Bootstrap
 
 KEYS = CoopKeys.create()
 Spoil = Callable[[Path], object]
@@ -27,7 +27,7 @@ Spoil = Callable[[Path], object]
 def config(tmp_path: Path) -> Iterator[Path]:
     with claim_ports() as port:
         server = Server("north", LOOPBACK, port, workers=2)
-        path = write_replica(tmp_path / "north", KEYS, Founding(Settings(0), ()), server, [server], LOOPBACK)
+        path = write_replica(tmp_path / "north", KEYS, Bootstrap(Settings(0), ()), server, [server], LOOPBACK)
         check_replica(read_replica_config(path))
         yield path
 

@@ -2,7 +2,7 @@ from types import SimpleNamespace
 
 from msgspec.structs import replace
 
-from lowmere.coordinator.roster_sync import Registrar
+from lowmere.coordinator.roster_sync import RosterSync
 from lowmere.protocol.messages import Hello, to_farm
 from lowmere.store.credentials import Register
 from tests.protocol.world import World
@@ -12,7 +12,7 @@ def test_a_share_that_was_withheld_after_a_restore_is_given_once_the_day_is_over
     world, written = World(), []
     site, card = world.sites["farm-00"], world.identities["farm-00"].card
     connection = SimpleNamespace(site_id=site.site_id, write=written.append)
-    registrar = Registrar(None, "feeder", {site.site_id: connection})
+    registrar = RosterSync(None, "feeder", {site.site_id: connection})
     registrar.register = Register(world.terms.feeder, {}, (1, 1))
     registrar.begin(may_raise=False)
     registrar.greet(connection, Hello(card, False, None, replace(site, share_kw=10)))

@@ -11,8 +11,8 @@ from lowmere.coordinator.lease import LEASE_S, RENEW_S
 from lowmere.coordinator.owner import Owner
 from lowmere.coordinator.signing import Signer
 from lowmere.grid.site import Battery
-from lowmere.protocol.messages import Ping, Pong, Signal, Signed, to_farm
-from lowmere.store.catalogue import Founding, found, put_tariff
+from lowmere.protocol.messages import Ping, Pong, Signal, SignedOutcome, to_farm
+from lowmere.store.catalogue import Bootstrap, found, put_tariff
 from lowmere.store.client import Put, StoreUnavailable
 from lowmere.store.feeder_log import read_evidence
 from lowmere.store.layout import FeederKeys
@@ -94,7 +94,7 @@ class Scene(Etcd):
             NO_BATTERY: replace(self.world.sites[NO_BATTERY], battery=Battery(0, 0, 0.95, 0))
         }
         feeder = replace(self.world.terms.feeder, cap_kw=CAP_KW, sites=tuple(sites.values()), metered=metered)
-        await found(self, Founding(SETTINGS, (feeder,)))
+        await found(self, Bootstrap(SETTINGS, (feeder,)))
         await put_tariff(self, TARIFF)
         self.tasks.append(asyncio.create_task(Signer(self, self, Disk(), lambda: REPLICA, int).run()))
         self.owner = Owner("feeder", self.put(OWNER_KEY, b""), self, REPLICA, self, None)
@@ -172,7 +172,7 @@ async def test_a_farm_that_joins_gets_the_last_signal_after_the_outcome_and_a_po
     scene.farms[ONE].inbox.put_nowait(Ping(None, 77.0))
     await asyncio.sleep(0.01)
     *before, signal, pong = scene.farms[ONE].heard
-    assert any(isinstance(each, Signed) for each in before) and signal == last
+    assert any(isinstance(each, SignedOutcome) for each in before) and signal == last
     assert pong == Pong(77.0, scene.owner.fence, pytest.approx(scene.uptime_s(), abs=0.02))
 
 
@@ -186,7 +186,7 @@ async def test_signals_flow_while_a_round_waits_for_the_store_and_one_follows_it
     scene.takes_writes = True
     await scene.meter(30)
     heard = scene.farms[ONE].heard
-    after = heard[max(at for at, each in enumerate(heard) if isinstance(each, Signed)) + 1]
+    after = heard[max(at for at, each in enumerate(heard) if isinstance(each, SignedOutcome)) + 1]
     decided_s = (await read_evidence(scene, "feeder", 2))[0].decided_s - SETTINGS.epoch_s
     assert (after.round, after.issued_s) == (2, pytest.approx(decided_s, abs=0.01))
 

@@ -4,14 +4,14 @@ import asyncio
 import random
 
 from lowmere.coordinator.config import read_replica_config
-from lowmere.coordinator.placement import Seat
+from lowmere.coordinator.placement import WorkerId
 from lowmere.coordinator.worker import Worker
 from lowmere.lab.cluster.clock import SimulatedClock
 from lowmere.lab.cluster.ports import LOOPBACK, claim_ports
 from lowmere.protocol.codec import decode
 from lowmere.provision.folders import Server, write_replica
 from lowmere.provision.keys import CoopKeys
-from lowmere.store.catalogue import Founding
+from lowmere.store.catalogue import Bootstrap
 from lowmere.store.client import StoreUnavailable
 from tests.coordinator.test_clock_jump import OWNER_KEY, SETTINGS
 from tests.schedules import workload
@@ -44,16 +44,17 @@ class Member:
 
 async def test_an_owner_that_hears_no_answers_is_replaced_and_later_takes_its_turn(monkeypatch, tmp_path):
     etcd, keys = Etcd(), CoopKeys.create()
-    founding = Founding(SETTINGS, (workload.roster(random.Random(0)),))
+    founding = Bootstrap(SETTINGS, (workload.roster(random.Random(0)),))
     members = {name: Member(etcd) for name in "abc"}
 
     async def owner_among(names) -> str:
         async with asyncio.timeout(20):
             while (
-                OWNER_KEY not in etcd.items or decode(etcd.items[OWNER_KEY].value, Seat).replica not in names
+                OWNER_KEY not in etcd.items
+                or decode(etcd.items[OWNER_KEY].value, WorkerId).replica not in names
             ):
                 await asyncio.sleep(0.01)
-        return decode(etcd.items[OWNER_KEY].value, Seat).replica
+        return decode(etcd.items[OWNER_KEY].value, WorkerId).replica
 
     with claim_ports() as port:
         servers = [Server(name, LOOPBACK, port + 5 * number, 1) for number, name in enumerate(members)]

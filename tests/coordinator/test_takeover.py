@@ -8,8 +8,8 @@ import pytest
 from msgspec.structs import replace
 
 from lowmere.coordinator.config import read_replica_config
-from lowmere.coordinator.heartbeat import DEAD_AFTER_BEATS, Beat
-from lowmere.coordinator.placement import Seat
+from lowmere.coordinator.heartbeat import DEAD_AFTER_BEATS, Heartbeat
+from lowmere.coordinator.placement import WorkerId
 from lowmere.coordinator.worker import DESERTED_AFTER_BEATS, Worker
 from lowmere.lab.cluster.clock import SimulatedClock
 from lowmere.lab.cluster.ports import LOOPBACK
@@ -20,13 +20,13 @@ from lowmere.provision.folders import Server, write_replica
 from lowmere.provision.keys import CoopKeys
 from lowmere.secagg.mask_keys import public_key
 from lowmere.store import layout
-from lowmere.store.catalogue import Founding, found
+from lowmere.store.catalogue import Bootstrap, found
 from tests.coordinator.test_clock_jump import OWNER_KEY, SETTINGS
 from tests.schedules import workload
 from tests.schedules.etcd import Etcd
 
 ROSTER = workload.roster(random.Random(0))
-OWNER, THIRD = Seat("y", 0, "y:1", "y"), Seat("z", 0, "z:1", "z")
+OWNER, THIRD = WorkerId("y", 0, "y:1", "y"), WorkerId("z", 0, "z:1", "z")
 
 
 class Farm:
@@ -72,11 +72,11 @@ class Scene(Etcd):
             for seat in others:
                 standbys = {workload.FEEDER_ID: standby} if standby and seat == OWNER else {}
                 self.put(
-                    f"{layout.WORKERS}{seat.replica}/0", encode(Beat(seat, time.time(), False, standbys))
+                    f"{layout.WORKERS}{seat.replica}/0", encode(Heartbeat(seat, time.time(), False, standbys))
                 )
             await self.worker._turn(self)
             await settle()
-        return decode(self.items[OWNER_KEY].value, Seat).replica
+        return decode(self.items[OWNER_KEY].value, WorkerId).replica
 
 
 async def settle():
@@ -87,7 +87,7 @@ async def settle():
 @pytest.fixture
 async def scene(monkeypatch, tmp_path):
     scene, server = Scene(), Server("a", LOOPBACK, 1, 1)
-    founding = Founding(replace(SETTINGS, timings=Timings(beat_s=60)), (ROSTER,))
+    founding = Bootstrap(replace(SETTINGS, timings=Timings(beat_s=60)), (ROSTER,))
     config = read_replica_config(
         write_replica(tmp_path / "a", CoopKeys.create(), founding, server, [server], LOOPBACK)
     )

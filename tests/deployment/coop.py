@@ -17,7 +17,7 @@ from lowmere.protocol.settings import Settings, Timings
 from lowmere.provision.folders import Server, write_replica
 from lowmere.provision.keys import CoopKeys
 from lowmere.provision.operator import write_operator
-from lowmere.store.catalogue import Founding
+from lowmere.store.catalogue import Bootstrap
 from lowmere.store.operators import new_operator
 
 LOWMERE = Path(sys.executable).parent / "lowmere"
@@ -47,7 +47,7 @@ class Coop:
         self.settings = Settings(time.time(), round_s=round_s, timings=timings)
         operator, self.token = new_operator("engineer", "operator")
         meters = {feeder.feeder_id: (METER_ID,) for feeder in feeders if feeder.metered}
-        founding = Founding(self.settings, tuple(feeders), (operator,), meters=meters)
+        founding = Bootstrap(self.settings, tuple(feeders), (operator,), meters=meters)
         self.configs = [
             write_replica(folder / each.name, self.keys, founding, each, self.servers, LOOPBACK)
             for each in self.servers

@@ -11,20 +11,20 @@ import numpy as np
 
 from lowmere.clock import INTERVAL_S, WallClock
 from lowmere.farm.config import read_farm_config
-from lowmere.farm.round_client import Controller
+from lowmere.farm.round_client import RoundClient
 from lowmere.grid.site import DAY
 from lowmere.lab.fleet.faults import Spoil
 from lowmere.lab.plant.spoiling import Spoiler
-from lowmere.protocol.farm.machine import Moment
+from lowmere.protocol.farm.machine import Clocks
 from lowmere.provision.folders import write_farm
 from tests.deployment.coop import FEEDER, Coop
 
 
-def in_fallback(farms: list[Controller]) -> set[bool]:
-    return {farm.machine.in_fallback(Moment(time.time(), WallClock().uptime_s())) for farm in farms}
+def in_fallback(farms: list[RoundClient]) -> set[bool]:
+    return {farm.machine.in_fallback(Clocks(time.time(), WallClock().uptime_s())) for farm in farms}
 
 
-def spoiling(farm: Controller, how: Spoil) -> Spoiler:
+def spoiling(farm: RoundClient, how: Spoil) -> Spoiler:
     spoiler = Spoiler()
     spoiler.how = how
     spoiler.attach(farm.machine)
@@ -32,13 +32,13 @@ def spoiling(farm: Controller, how: Spoil) -> Spoiler:
 
 
 @contextlib.contextmanager
-def running_farms(coop: Coop, sites=FEEDER.sites, reports=None) -> Iterator[list[Controller]]:
+def running_farms(coop: Coop, sites=FEEDER.sites, reports=None) -> Iterator[list[RoundClient]]:
     farms, stop = [], threading.Event()
     for site in sites:
         folder, secret = coop.folder / site.site_id, secrets.token_bytes(32)
         if not (path := folder / "farm.toml").exists():  # Otherwise it starts again, from its disk.
             write_farm(folder, coop.keys, FEEDER.feeder_id, site, coop.servers, secret, coop.settings)
-        farms.append(Controller(read_farm_config(path), WallClock()))
+        farms.append(RoundClient(read_farm_config(path), WallClock()))
         if reports and site.site_id in reports:
             farms[-1].link.report(reports[site.site_id])
         first, demand_kw = int(time.time() // INTERVAL_S) - 8 * DAY, np.full(8 * DAY + 8, 20.0)

@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from lowmere.clock import INTERVAL_S
-from lowmere.protocol.farm.machine import Reading
+from lowmere.protocol.farm.machine import SiteReading
 from tests.deployment.control_system import posting_readings
 from tests.deployment.coop import FEEDER, QUICK, eventually, running_coop
 from tests.deployment.farms import in_fallback, running_farms
@@ -19,7 +19,7 @@ PATIENT = replace(QUICK, upload_window_s=60, grace_s=60)  # so that the one roun
 def shares_kw(farms) -> set[float]:
     now = int(time.time() // INTERVAL_S)
     for farm in farms:
-        farm.machine.observe(now, Reading(20.0, 0.0, 50.0))
+        farm.machine.observe(now, SiteReading(20.0, 0.0, 50.0))
     return {farm.machine.step_inputs(farm.moment(), now).bounds.share_kw for farm in farms}
 
 

@@ -14,7 +14,7 @@ from lowmere.admin.api.server import ROUTES
 from lowmere.coordinator.config import read_replica_config
 from lowmere.grid.arrays import unpack
 from lowmere.protocol.codec import encode
-from lowmere.protocol.overrides import Orders
+from lowmere.protocol.overrides import Overrides
 from lowmere.protocol.records import Decided
 from lowmere.store.client import Client, Put
 from lowmere.store.feeder_log import FeederLog, Fenced
@@ -94,7 +94,7 @@ def test_an_owner_that_has_not_heard_of_an_order_can_store_no_outcome(coop):
         log = FeederLog(client, "raced", fence=0)
         decided = World().run(1, until=Decided)
         await log.orders()
-        await client.txn((), [Put(keys.orders, encode(Orders(paused=True)))])
+        await client.txn((), [Put(keys.orders, encode(Overrides(paused=True)))])
         with pytest.raises(Fenced):
             await log.append(decided, SETTINGS)
         assert (await log.orders()).paused

@@ -10,7 +10,7 @@ import pytest
 
 from lowmere.clock import WallClock
 from lowmere.farm.config import read_farm_config
-from lowmere.farm.round_client import Controller
+from lowmere.farm.round_client import RoundClient
 from lowmere.lab.cluster.ports import LOOPBACK, claim_ports
 from lowmere.pki.checks import expiry_s
 from tests.deployment.coop import SITES, Coop, eventually, running_coop
@@ -51,13 +51,13 @@ def add(coop: Coop, name: str, port: int) -> subprocess.Popen:
     return process
 
 
-def await_a_version(farms: list[Controller]) -> None:
+def await_a_version(farms: list[RoundClient]) -> None:
     newest = max(farm.machine.version for farm in farms)
     eventually(lambda: all(farm.machine.version > newest for farm in farms))
 
 
 async def owner_found_after_a_restart(config: Path) -> str | None:
-    link = Controller(read_farm_config(config), WallClock()).link
+    link = RoundClient(read_farm_config(config), WallClock()).link
     running = asyncio.create_task(link.run())
     async with asyncio.timeout(120):
         while not link.owner:

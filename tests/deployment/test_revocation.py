@@ -11,13 +11,13 @@ import pytest
 from aiohttp import web
 from msgspec.structs import replace
 
-from lowmere.client.meter_session import MeterLink
+from lowmere.client.meter_session import MeterSession
 from lowmere.clock import WallClock
 from lowmere.coordinator.config import ReplicaConfig, read_replica_config
 from lowmere.etcd.config import Peer
-from lowmere.etcd.status import Link
+from lowmere.etcd.status import SupervisorClient
 from lowmere.farm.config import read_farm_config
-from lowmere.farm.round_client import Controller
+from lowmere.farm.round_client import RoundClient
 from lowmere.lab.cluster.ports import LOOPBACK, claim_ports
 from lowmere.meter.config import read_meter_config
 from lowmere.pki.websocket import keep_asking_for_lists, open_websocket
@@ -49,7 +49,7 @@ def steal(coop: Coop, number: int) -> ReplicaConfig:
 async def probing(stolen: ReplicaConfig, peer: Peer) -> AsyncIterator:
     """A function that says which of a replica's ports answer. It keeps its connections open."""
     client = Client(peer.client_url, stolen.member.tls.client(), 10)
-    async with Link(stolen.member.tls, 10) as link, contextlib.AsyncExitStack() as stack:
+    async with SupervisorClient(stolen.member.tls, 10) as link, contextlib.AsyncExitStack() as stack:
         stack.push_async_callback(client.close)
 
         async def open_ports() -> set[str]:
@@ -120,7 +120,7 @@ async def test_a_running_replica_is_removed_and_its_open_connections_are_worth_n
         assert "no majority" in refused(three, "remove", "replica-1")
 
         member = read_replica_config(three.configs[0]).member
-        async with Link(member.tls, 10) as link:
+        async with SupervisorClient(member.tls, 10) as link:
             while "replaced or removed" not in (await link.ask(member.me)).sentence:
                 await asyncio.sleep(0.1)
 
@@ -169,12 +169,12 @@ async def test_a_thief_at_a_replaced_replicas_address_hears_from_nobody(three: C
         from_etcd.clear()
         from_farms.clear()
 
-        meter_link = MeterLink(meter.replicas, meter.tls.client(), WallClock(), meter.kept_list())
+        meter_link = MeterSession(meter.replicas, meter.tls.client(), WallClock(), meter.kept_list())
         running = asyncio.create_task(meter_link.run())
         await until(lambda: meter.kept_list().replicas.number > 1)
         running.cancel()
-        meter_link = MeterLink([door], meter.tls.client(), WallClock(), meter.kept_list())
-        farm_link = Controller(
+        meter_link = MeterSession([door], meter.tls.client(), WallClock(), meter.kept_list())
+        farm_link = RoundClient(
             replace(farm, replicas=(door,), data_dir=f"{farm.data_dir}-2"), WallClock()
         ).link
         tasks = [asyncio.create_task(each.run()) for each in (meter_link, farm_link)]

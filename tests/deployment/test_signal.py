@@ -18,19 +18,19 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
 from lowmere.client.connection import dialler
-from lowmere.client.meter_session import MeterLink
+from lowmere.client.meter_session import MeterSession
 from lowmere.clock import INTERVAL_S, WallClock
 from lowmere.coordinator.lease import LEASE_S
 from lowmere.farm.config import read_farm_config
-from lowmere.farm.database import Logbook
-from lowmere.farm.round_client import Controller
+from lowmere.farm.database import FarmDatabase
+from lowmere.farm.round_client import RoundClient
 from lowmere.feedback.regulator import PERIOD_S
 from lowmere.grid.site import DAY
 from lowmere.meter.config import read_meter_config
 from lowmere.pki.websocket import open_websocket, receive_bytes
 from lowmere.protocol.codec import encode
 from lowmere.protocol.messages import Pong, Signal
-from lowmere.protocol.meter_messages import Reading
+from lowmere.protocol.meter_messages import FeederReading
 from lowmere.protocol.settings import Timings
 from lowmere.protocol.signal import LIFE_S, sign_signal
 from lowmere.provision.folders import write_farm, write_meter
@@ -52,7 +52,7 @@ def at_the_cap():
     return FEEDER.cap_kw * random.uniform(0.99, 1.0)
 
 
-class Farm(Controller):
+class Farm(RoundClient):
     """Keeps every signal and pong that reaches it. An attacker on its line can withhold signals."""
 
     def __init__(self, config):
@@ -72,7 +72,7 @@ class Farm(Controller):
 
     def is_told(self, signal):
         """Whether it holds a level after the attacker has given it this signal."""
-        Controller.hear(self, signal)
+        RoundClient.hear(self, signal)
         return self.has_level()
 
     def has_level(self):
@@ -111,7 +111,7 @@ class Scene:
         config = folder / "farm.toml"
         config.write_text(config.read_text() + '[driver]\nkind = "trace"\npath = "meter.csv"\n')
         kw = {interval: (20 + math.sin(interval), 0.0) for interval in range(now - 8 * DAY, now + 8)}
-        Logbook(folder / "data").add_history({each: kw[each] for each in kw if each < now}, False)
+        FarmDatabase(folder / "data").add_history({each: kw[each] for each in kw if each < now}, False)
         rows = (f"{time_of(interval)},{demand_kw},0" for interval, (demand_kw, _) in kw.items())
         (folder / "meter.csv").write_text("\n".join(["time,demand_kw,solar_kw", *rows]))
         prices = (f"{time_of(interval)},0.2,0.1" for interval in range(now, now + DAY))
@@ -133,7 +133,7 @@ class Scene:
         """A meter's connection to the present owner, which keeps writing whether or not that reads."""
         async with open_websocket(self.farms[0].link.owner, self.meter.tls.client(), 2**16) as websocket:
             await receive_bytes(websocket)
-            yield lambda: websocket.send_bytes(encode(Reading(uptime_s(), at_the_cap())))
+            yield lambda: websocket.send_bytes(encode(FeederReading(uptime_s(), at_the_cap())))
 
 
 @contextlib.asynccontextmanager
@@ -144,7 +144,7 @@ async def metered(folder, replicas, beat_s=0.5, with_program=False, round_s=3600
         scene = Scene(coop)
         if with_program:
             scene.program = scene.start_program()
-        link = MeterLink(scene.meter.replicas, scene.meter.tls.client(), WallClock())
+        link = MeterSession(scene.meter.replicas, scene.meter.tls.client(), WallClock())
         bodies = [*(farm.link.run() for farm in scene.farms), link.run(), scene.keep_metering(link)]
         scene.tasks += map(asyncio.create_task, bodies)
         try:

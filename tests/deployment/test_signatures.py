@@ -11,7 +11,7 @@ from lowmere.coordinator.config import read_replica_config
 from lowmere.coordinator.signing import read_credentials
 from lowmere.grid.arrays import pack, unpack
 from lowmere.protocol.codec import Malformed, decode, encode
-from lowmere.protocol.messages import Signed
+from lowmere.protocol.messages import SignedOutcome
 from lowmere.protocol.outcome import sign, signature_of, verify
 from lowmere.protocol.records import Head
 from lowmere.protocol.replica_list import sign_list
@@ -68,7 +68,7 @@ def test_a_replica_that_missed_a_version_and_lost_its_disk_signs_no_other_in_its
 
         offered = signed_by(eventually(all_votes), body := encode(fork)).signatures
         with pytest.raises(Malformed, match="has 1 valid signatures"):
-            verify(Signed(body, (*offered, signature_of(body, thief.key))), farms[0].machine.replicas)
+            verify(SignedOutcome(body, (*offered, signature_of(body, thief.key))), farms[0].machine.replicas)
         watch.all_pass(true.version)
 
 

@@ -11,14 +11,14 @@ from pathlib import Path
 import uvloop
 
 from lowmere.clock import WallClock
-from lowmere.devices.batteries import Farm, open_driver
+from lowmere.devices.batteries import DriverContext, open_driver
 from lowmere.grid.site import Battery, Site
 
 SITE = Site("farm-7", 50.0, Battery(kwh=200.0, kw=100.0, efficiency=0.95, wear_per_kwh=0.02))
 
 
 def driver_for(table, folder=Path(), shadow=False, clock=None):
-    return open_driver(table, Farm(SITE, folder, shadow, clock or WallClock()))
+    return open_driver(table, DriverContext(SITE, folder, shadow, clock or WallClock()))
 
 
 @contextlib.asynccontextmanager

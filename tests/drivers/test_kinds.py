@@ -14,7 +14,7 @@ from pytest import approx
 
 from lowmere.config import BadConfig
 from lowmere.devices import batteries
-from lowmere.devices.mqtt_topics import Setpoint, Stored
+from lowmere.devices.mqtt_topics import Setpoint, StoredEnergy
 from tests.drivers.rig import driver_for, opened
 
 DOCS = Path(__file__).parents[2] / "docs"
@@ -97,7 +97,7 @@ async def test_another_package_adds_a_kind(installed, http_battery):
         await driver.command(6, 15)
     assert [command["kw"] for command in commands] == [5, 0]
     driver_for(SUNSPEC)
-    with pytest.raises(BadConfig, match="not a Kind"):
+    with pytest.raises(BadConfig, match="not a DriverFactory"):
         driver_for({"kind": "odd"})
 
 
@@ -139,7 +139,7 @@ async def http_battery():
     ],
 )
 def test_stored_energy_in_each_unit(unit, payload, kwh):
-    assert Stored(topic="stored", unit=unit).kwh(payload, battery_kwh=200) == approx(kwh, nan_ok=True)
+    assert StoredEnergy(topic="stored", unit=unit).kwh(payload, battery_kwh=200) == approx(kwh, nan_ok=True)
 
 
 def test_a_bare_setpoint_for_a_battery_with_its_own_watchdog():

@@ -16,9 +16,9 @@ from lowmere.coordinator.config import read_replica_config
 from lowmere.errors import UserError
 from lowmere.farm.config import FarmConfig, read_farm_config
 from lowmere.farm.joining import join
-from lowmere.farm.round_client import Controller
+from lowmere.farm.round_client import RoundClient
 from lowmere.lab.cluster.ports import LOOPBACK, claim_ports
-from lowmere.protocol.messages import Hello, NewOutlook, Redirect, Rejected, Welcome
+from lowmere.protocol.messages import Hello, NewRoundInputs, Redirect, Rejected, Welcome
 from tests.deployment.coop import LOWMERE, eventually
 
 SITES = "site_id,feeder_id,share_kw,battery_kwh,battery_kw,efficiency,wear_per_kwh,import_kw\n"
@@ -93,7 +93,7 @@ class Founded:
                 with contextlib.suppress(OSError):
                     async with dial(addresses.pop()) as wire:
                         await wire.send(first or Hello(farm.identity().card, True, None, farm.site))
-                        if isinstance(answer := await wire.receive(), NewOutlook):
+                        if isinstance(answer := await wire.receive(), NewRoundInputs):
                             answer = await wire.receive()
                         if not isinstance(answer, Redirect):
                             return answer
@@ -108,7 +108,7 @@ class Founded:
     @staticmethod
     @contextlib.asynccontextmanager
     async def running(farm: FarmConfig):
-        controller = Controller(farm, WallClock())
+        controller = RoundClient(farm, WallClock())
         link = asyncio.create_task(controller.link.run())
         try:
             await Founded.until(lambda: not controller.machine.rebooted)

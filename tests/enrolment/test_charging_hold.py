@@ -16,14 +16,14 @@ from msgspec.structs import replace
 from lowmere.clock import WallClock
 from lowmere.farm.config import read_farm_config
 from lowmere.farm.joining import join
-from lowmere.farm.round_client import Controller
+from lowmere.farm.round_client import RoundClient
 from lowmere.grid.feeder import Feeder
 from lowmere.grid.site import DAY
 from lowmere.grid.time import INTERVAL_S
 from lowmere.lab.cluster.ports import LOOPBACK, claim_ports
 from lowmere.pki.replica_list_cache import list_as_text
 from lowmere.protocol.codec import decode, encode
-from lowmere.protocol.farm.machine import Reading
+from lowmere.protocol.farm.machine import SiteReading
 from lowmere.protocol.replica_list import sign_list
 from lowmere.provision.replicas import CoopFolder
 from lowmere.store import layout
@@ -60,7 +60,7 @@ class North(Founded):
     @contextlib.asynccontextmanager
     async def booted(self):
         """Every farm's controller, from its disk."""
-        farms = [Controller(read_farm_config(self.folder / n / "farm.toml"), WallClock()) for n in FARMS]
+        farms = [RoundClient(read_farm_config(self.folder / n / "farm.toml"), WallClock()) for n in FARMS]
         demand_kw = np.full(8 * DAY + 8, LOAD_KW)
         for farm in farms:
             farm.machine.history.record(int(time.time() // INTERVAL_S) - 8 * DAY, demand_kw, 0 * demand_kw)
@@ -95,7 +95,7 @@ class North(Founded):
 
 
 def draws_kw(farms):
-    now, reading = int(time.time() // INTERVAL_S), Reading(LOAD_KW, 0.0, 35.0)
+    now, reading = int(time.time() // INTERVAL_S), SiteReading(LOAD_KW, 0.0, 35.0)
     return [LOAD_KW + farm.machine.dispatch(farm.moment(), now, reading).battery_kw for farm in farms]
 
 

@@ -8,7 +8,7 @@ from datetime import UTC, datetime
 import pytest
 
 from lowmere.clock import INTERVAL_S, WallClock
-from lowmere.farm.round_client import Controller
+from lowmere.farm.round_client import RoundClient
 from lowmere.grid.prices import prices
 from lowmere.grid.site import DAY
 from tests.deployment.coop import eventually
@@ -29,7 +29,7 @@ async def test_it_gets_prices_at_once_but_no_outcome(tmp_path):
         coop.ask("feeders", "set-cap", "north", 150)
         battery = {"battery_kwh": 100, "battery_kw": 50, "efficiency": 0.95, "wear_per_kwh": 0.03}
         assert not coop.post("farms", site_id="new", feeder_id="north", share_kw=50, import_kw=200, **battery)
-        farm = Controller(coop.join("new"), WallClock())
+        farm = RoundClient(coop.join("new"), WallClock())
         link = asyncio.create_task(farm.link.run())
         stack.callback(link.cancel)
         await coop.until(lambda: "this farm is new" in farm.link.trouble)

@@ -9,7 +9,7 @@ from lowmere.protocol.codec import decode
 from lowmere.protocol.settings import Timings
 from lowmere.provision.folders import Server
 from lowmere.provision.replicas import CoopFolder
-from lowmere.store.catalogue import Founding
+from lowmere.store.catalogue import Bootstrap
 
 HEADER = "site_id,feeder_id,share_kw,battery_kwh,battery_kw,efficiency,wear_per_kwh,import_kw\n"
 GOOD = "a,f,60,10,5,0.9,0,80\n"
@@ -27,7 +27,7 @@ def init(folder, rows, *options):
 def test_it_writes_a_coop_once(tmp_path):
     assert init(tmp_path, GOOD, *THREE).returncode == 0
     assert read_replica_config(tmp_path / "coop/replicas/b/replica.toml").host == "b.example.org"
-    founding = decode((tmp_path / "coop/replicas/b/founding").read_bytes(), Founding)
+    founding = decode((tmp_path / "coop/replicas/b/founding").read_bytes(), Bootstrap)
     assert [len(feeder.sites) for feeder in founding.feeders] == [1, 0]
     (site,) = founding.feeders[0].sites
     assert (site.import_kw, site.export_kw, site.backup_kwh) == (80, 80, 0)

@@ -26,7 +26,7 @@ from lowmere.farm.renewal import keep_renewed
 from lowmere.pki.authority import load_key, new_key, public_der, write_certificate
 from lowmere.protocol.joining import Token
 from lowmere.protocol.messages import Hello, Ping, Pong, Rejected, Renew
-from lowmere.protocol.owner.round_config import Terms
+from lowmere.protocol.owner.round_config import RoundConfig
 from lowmere.protocol.settings import Settings
 from lowmere.provision.keys import CoopKeys
 from lowmere.provision.operator import read_operator_config
@@ -226,7 +226,7 @@ def test_the_token_pins_the_noise_and_the_budget_and_a_lowered_cap_keeps_that_no
         async with contextlib.AsyncExitStack() as stack:
             store = Client(member.local_client_url, member.tls.client())
             stack.push_async_callback(store.close)
-            return Terms.of(Settings(0), (await read_register(store, "floor")).feeder).noise_kw
+            return RoundConfig.of(Settings(0), (await read_register(store, "floor")).feeder).noise_kw
 
     for arguments, expected_kw in ((100,), 15), ((2000,), 30), ((100, "--least-noise-kw", 0), 1.5):
         coop.ask("feeders", "set-cap", "floor", *arguments, "--insist")

@@ -7,16 +7,16 @@ import pytest
 from msgspec.structs import replace
 
 from lowmere.admin.api.farms import FarmChange, change_farm
-from lowmere.admin.api.routes import Call, Conflict
-from lowmere.coordinator.roster_sync import Registrar
-from lowmere.devices.batteries.reloading import RefittingDriver
+from lowmere.admin.api.routes import Conflict, RequestContext
+from lowmere.coordinator.roster_sync import RosterSync
+from lowmere.devices.batteries.reloading import ReloadingDriver
 from lowmere.grid.feeder import Feeder
 from lowmere.grid.site import Battery, Site
 from lowmere.lab.cluster.clock import SimulatedClock
-from lowmere.protocol.farm.machine import Reading
-from lowmere.protocol.messages import Hello, Listing, Noted, to_farm
+from lowmere.protocol.farm.machine import SiteReading
+from lowmere.protocol.messages import Hello, SiteConfig, SiteConfigAck, to_farm
 from lowmere.secagg.mask_keys import Invitation, mask_public_key, public_key
-from lowmere.store.catalogue import Founding, found
+from lowmere.store.catalogue import Bootstrap, found
 from lowmere.store.credentials import read_register
 from tests.protocol.world import ENROLMENT, FIRST, SETTINGS, World
 from tests.schedules.etcd import Etcd
@@ -44,7 +44,7 @@ class Scene(Etcd):
         self.heard.append(to_farm(framed[4 if framed[1] == 126 else 2 :]))  # after the frame's header
 
     async def set_share(self, site_id: str, share_kw: float) -> None:
-        await change_farm(Call("me", self, None, self.clock, None), site_id, FarmChange(share_kw))
+        await change_farm(RequestContext("me", self, None, self.clock, None), site_id, FarmChange(share_kw))
 
     async def held_kw(self) -> float:
         for _ in range(10):
@@ -54,7 +54,7 @@ class Scene(Etcd):
 
 @pytest.fixture
 async def scene():
-    await found(scene := Scene(), Founding(SETTINGS, (Feeder("f", 100, (A, B)),)))
+    await found(scene := Scene(), Bootstrap(SETTINGS, (Feeder("f", 100, (A, B)),)))
     return scene
 
 
@@ -69,7 +69,7 @@ async def test_an_unconfirmed_share_is_free_only_once_its_farm_can_no_longer_cha
 
 @pytest.mark.parametrize("owner_has_heard", [False, True])
 async def test_a_late_confirmation_of_an_earlier_cut_frees_nothing(scene, owner_has_heard):
-    registrar = Registrar(scene, "f", {"a": scene})
+    registrar = RosterSync(scene, "f", {"a": scene})
     freeing = asyncio.create_task(registrar.free_shares())
     await scene.set_share("a", 10)
     await registrar.refresh()
@@ -77,15 +77,15 @@ async def test_a_late_confirmation_of_an_earlier_cut_frees_nothing(scene, owner_
     await scene.set_share("a", 10)
     if owner_has_heard:
         await registrar.refresh()
-    registrar.noted("a", Noted(scene.heard[0].edition))
+    registrar.noted("a", SiteConfigAck(scene.heard[0].edition))
     assert await scene.held_kw() == 50
-    registrar.noted("a", Noted(scene.heard[1].edition))
+    registrar.noted("a", SiteConfigAck(scene.heard[1].edition))
     assert await scene.held_kw() == 0
     freeing.cancel()
 
 
 async def test_an_owner_that_is_behind_does_not_give_a_farm_its_old_share_back(scene):
-    registrar, hello = Registrar(scene, "f", {}), Hello(None, False, None, replace(A, share_kw=10))
+    registrar, hello = RosterSync(scene, "f", {}), Hello(None, False, None, replace(A, share_kw=10))
     await registrar.refresh()
     await scene.set_share("a", 10)
     await registrar.catch_up(scene, hello)
@@ -96,7 +96,7 @@ async def test_an_owner_that_is_behind_does_not_give_a_farm_its_old_share_back(s
 def test_a_listing_that_could_not_be_saved_is_saved_with_the_next_outcome():
     world = World()
     world.play(1)
-    world.farms[ONE].received(world.moment, Listing(replace(world.sites[ONE], share_kw=7), 1, 1))
+    world.farms[ONE].received(world.moment, SiteConfig(replace(world.sites[ONE], share_kw=7), 1, 1))
     world.play(2)
     assert (world.boot(ONE).heard_round, world.boot(ONE).site.share_kw) == (2, 7)
 
@@ -104,13 +104,13 @@ def test_a_listing_that_could_not_be_saved_is_saved_with_the_next_outcome():
 def test_a_new_battery_does_not_charge_under_a_limit_that_was_made_for_the_old():
     def charges() -> bool:
         interval = FIRST + 4 * (world.round - 1)
-        return world.farms[ONE].dispatch(world.moment, interval, Reading(20, 0, 0)).battery_kw > 0
+        return world.farms[ONE].dispatch(world.moment, interval, SiteReading(20, 0, 0)).battery_kw > 0
 
     world = World()
     world.play(1)
     world.play(2)
     assert charges()
-    world.tell(ONE, Listing(replace(world.sites[ONE], battery=Battery(200, 100, 0.95, 0.03)), 2, 1))
+    world.tell(ONE, SiteConfig(replace(world.sites[ONE], battery=Battery(200, 100, 0.95, 0.03)), 2, 1))
     assert not charges()
     world.play(3)
     assert charges()
@@ -120,8 +120,8 @@ def test_a_new_battery_does_not_charge_under_a_limit_that_was_made_for_the_old()
 def test_a_changed_connection_or_backup_waits_for_an_outcome_too(change):
     world = World()
     world.play(1)
-    world.tell(ONE, Listing(replace(world.sites[ONE], **change), 1, 1))
-    assert world.farms[ONE].dispatch(world.moment, FIRST, Reading(20, 0, 0)).battery_kw == 0
+    world.tell(ONE, SiteConfig(replace(world.sites[ONE], **change), 1, 1))
+    assert world.farms[ONE].dispatch(world.moment, FIRST, SiteReading(20, 0, 0)).battery_kw == 0
 
 
 def installed(world: World, **figures: float) -> Site:
@@ -133,14 +133,14 @@ def installed(world: World, **figures: float) -> Site:
 
 def draw_kw(world: World) -> float:
     interval = FIRST + 4 * (world.round - 1)
-    return 20 + world.farms[ONE].dispatch(world.moment, interval, Reading(20, 0, 0)).battery_kw
+    return 20 + world.farms[ONE].dispatch(world.moment, interval, SiteReading(20, 0, 0)).battery_kw
 
 
 def test_a_listing_lifts_no_fuse_limit_and_the_farm_stays_in_the_sum():
     world = World(import_kw=48, export_kw=10)
     listed = world.sites[ONE]
     installed(world, import_kw=24, backup_kwh=30)
-    world.tell(ONE, Listing(listed, 0, 1))
+    world.tell(ONE, SiteConfig(listed, 0, 1))
     for round in 1, 2, 3:
         evidence = world.play(round)
         assert ONE in evidence.checked and not evidence.named
@@ -162,7 +162,7 @@ def test_a_listing_takes_nothing_from_the_installed_backup(battery_kwh, backup_k
     world = World()
     site = installed(world, backup_kwh=30, battery=Battery(100, 50, 0.95, 0))
     battery = replace(site.battery, kwh=battery_kwh)
-    world.tell(ONE, Listing(replace(site, battery=battery, backup_kwh=backup_kwh), 0, 1))
+    world.tell(ONE, SiteConfig(replace(site, battery=battery, backup_kwh=backup_kwh), 0, 1))
     assert world.farms[ONE].site.backup_kwh == kept_kwh
 
 
@@ -178,9 +178,9 @@ async def test_a_new_battery_gets_a_new_driver():
             raise OSError("it has been unplugged")
 
     world = World()
-    driver = RefittingDriver(Half, world.farms[ONE])
+    driver = ReloadingDriver(Half, world.farms[ONE])
     assert await driver.read() == 50
-    world.tell(ONE, Listing(replace(world.sites[ONE], battery=Battery(400, 200, 0.95, 0.03)), 0, 1))
+    world.tell(ONE, SiteConfig(replace(world.sites[ONE], battery=Battery(400, 200, 0.95, 0.03)), 0, 1))
     assert await driver.read() == 200
 
 

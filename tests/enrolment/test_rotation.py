@@ -22,7 +22,7 @@ from lowmere.farm import rotation
 from lowmere.farm.config import check_farm, read_farm_config
 from lowmere.farm.joining import join
 from lowmere.farm.rotation import KeyRotator
-from lowmere.farm.round_client import Controller
+from lowmere.farm.round_client import RoundClient
 from lowmere.pki.authority import fingerprint, load_key
 from lowmere.protocol.codec import decode
 from lowmere.protocol.key_changes import sign_key_change
@@ -46,7 +46,7 @@ def copy_of(coop, site_id):
 
 def parts(farm):
     tls = farm.tls.client()
-    controller = Controller(farm, WallClock(), dialler(tls))
+    controller = RoundClient(farm, WallClock(), dialler(tls))
     return controller, KeyRotator(farm, controller, dialler(tls), tls)
 
 
@@ -246,7 +246,7 @@ async def test_farms_that_change_keys_in_the_middle_of_a_check_are_not_blamed(co
                 if controller is controllers[0]:
                     return None  # The check waits for it, and so stays open.
                 asyncio.get_running_loop().call_later(0.02, rotator._use_keys_on_disk)
-            return Controller.hear(controller, message)
+            return RoundClient.hear(controller, message)
 
         for controller, rotator in made:
             controller.hear = partial(hear, controller=controller, rotator=rotator)

@@ -4,7 +4,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from lowmere.clock import WallClock
-from lowmere.farm.round_client import Controller
+from lowmere.farm.round_client import RoundClient
 from lowmere.protocol.messages import Rejected
 
 pytestmark = pytest.mark.cluster
@@ -40,7 +40,7 @@ async def test_a_running_farm_hears_of_a_change_keeps_it_and_so_frees_its_old_sh
         coop.ask("farms", "change", "live-1", "--share-kw=20", "--battery-kwh=30")
         await coop.until(lambda: not coop.farms("live")["live-1"]["held_kw"])
         assert (controller.machine.site.share_kw, controller.machine.site.battery.kwh) == (20, 30)
-    assert Controller(farm, WallClock()).machine.site == controller.machine.site
+    assert RoundClient(farm, WallClock()).machine.site == controller.machine.site
     assert coop.post("farms/live-2", share_kw=80) is None
 
 

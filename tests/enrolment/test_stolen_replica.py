@@ -16,9 +16,9 @@ from msgspec.structs import replace
 from lowmere.clock import WallClock
 from lowmere.devices.batteries import DeviceSample
 from lowmere.farm import app
-from lowmere.farm.app import Program
+from lowmere.farm.app import FarmApp
 from lowmere.farm.config import read_farm_config
-from lowmere.grid.round_inputs import Outlook
+from lowmere.grid.round_inputs import RoundInputs
 from lowmere.grid.time import INTERVAL_S
 from lowmere.meter import joining
 from lowmere.pki.authority import load_key, write_certificate
@@ -27,8 +27,6 @@ from lowmere.protocol.messages import (
     Ack,
     FallBack,
     Hello,
-    Listing,
-    Noted,
     Open,
     Query,
     Redirect,
@@ -36,6 +34,8 @@ from lowmere.protocol.messages import (
     Renew,
     Rotate,
     Signal,
+    SiteConfig,
+    SiteConfigAck,
     Unmask,
     Welcome,
 )
@@ -69,7 +69,7 @@ class IdleBattery:
 @contextlib.asynccontextmanager
 async def running(coop, *farms):
     """Whole farm programs. Yields their controllers."""
-    programs = [Program(farm, lambda site: IdleBattery(), WallClock()) for farm in farms]
+    programs = [FarmApp(farm, lambda site: IdleBattery(), WallClock()) for farm in farms]
     tasks = [asyncio.create_task(each.run()) for each in programs]
     try:
         await coop.until(lambda: not any(each.controller.machine.rebooted for each in programs))
@@ -128,9 +128,9 @@ async def test_no_version_gets_two_policies(coop):
         true, signatures = victim.machine.outcome, victim.machine._saved.outcome.signatures
         alone = sign(forged(true, timetable, true.round + 20, 0.5), thief.own.key, thief.own.key)
         borrowed = replace(alone, signatures=signatures + alone.signatures[:1])
-        thief.script = lambda hello: [Welcome(None, 1.0), alone, borrowed, Listing(hello.site, 0, 1)]
+        thief.script = lambda hello: [Welcome(None, 1.0), alone, borrowed, SiteConfig(hello.site, 0, 1)]
         send_to(thief, victim)
-        await coop.until(lambda: Noted(1) in thief.heard)
+        await coop.until(lambda: SiteConfigAck(1) in thief.heard)
         assert "not signed" in victim.outcome_trouble
         assert not any(isinstance(each, Ack) for each in thief.heard)
         victim.link._next = []
@@ -190,7 +190,7 @@ async def test_nothing_that_it_told_a_farm_outlasts_its_revocation(coop, monkeyp
         def lies(hello):
             round = timetable.latest_round(time.time()) - 1
             now = int(timetable.start_of(round) // INTERVAL_S)
-            outlook = Outlook(now, now, flat(-9.0), flat(-9.0), 1e9, flat(1e9))
+            outlook = RoundInputs(now, now, flat(-9.0), flat(-9.0), 1e9, flat(1e9))
             battery = replace(hello.site.battery, kwh=1e6)
             site = replace(hello.site, share_kw=1e6, import_kw=1e6, backup_kwh=99.0, battery=battery)
             signal = Signal(LAST, LAST, owner.revision, 1e18, 1.0)
@@ -204,7 +204,7 @@ async def test_nothing_that_it_told_a_farm_outlasts_its_revocation(coop, monkeyp
                 Query(LAST, LAST, b"", bytes(1), 1e3, 1, 0, (), (), b""),
                 Unmask(LAST, LAST, (), 8),
                 Rotate(hello.card.key),
-                Listing(site, LAST, LAST),
+                SiteConfig(site, LAST, LAST),
             ]
 
         thief.script = lies
@@ -233,7 +233,7 @@ async def test_nothing_that_it_told_a_farm_outlasts_its_revocation(coop, monkeyp
             write_certificate(Path(asleep.tls.certificate), ageing)
             thief.script, thief.heard = lies, []
             by_the_thief = replace(asleep, replicas=(thief.address,))
-            alone = asyncio.create_task(Program(by_the_thief, lambda _: IdleBattery(), WallClock()).run())
+            alone = asyncio.create_task(FarmApp(by_the_thief, lambda _: IdleBattery(), WallClock()).run())
             await coop.until(lambda: {Hello, Renew} <= set(map(type, thief.heard)))
             await asyncio.sleep(1)
             alone.cancel()

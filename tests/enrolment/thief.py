@@ -12,14 +12,14 @@ from msgspec.structs import replace
 
 from lowmere.coordinator import gateway
 from lowmere.coordinator.config import read_replica_config
-from lowmere.coordinator.gateway import Connection, frame
+from lowmere.coordinator.gateway import PeerSocket, frame
 from lowmere.coordinator.signing import read_credentials
 from lowmere.grid.time import INTERVAL_S
 from lowmere.lab.cluster.ports import LOOPBACK, claim_ports
 from lowmere.pki.authority import certificate_pem
 from lowmere.pki.tls import TlsFiles
 from lowmere.protocol.codec import decode, encode
-from lowmere.protocol.messages import Hello, Ping, Pong, Renew, Renewed, Signed, ToFarm
+from lowmere.protocol.messages import Hello, Ping, Pong, Renew, Renewed, SignedOutcome, ToFarm
 from lowmere.protocol.outcome import Outcome, sign, signers
 from lowmere.protocol.records import Head
 from lowmere.protocol.signer import Digest, signed_by
@@ -54,13 +54,13 @@ class Thief:
                 serving.cancel()
                 await asyncio.wait([serving])
 
-    async def _converse(self, connection: Connection) -> None:
+    async def _converse(self, connection: PeerSocket) -> None:
         while message := await connection.receive():
             self.heard.append(message)
             for answer in self._answers(connection, message):
                 connection.write(frame(answer))
 
-    def _answers(self, connection: Connection, message: object) -> list[ToFarm]:
+    def _answers(self, connection: PeerSocket, message: object) -> list[ToFarm]:
         if isinstance(message, Renew):
             authority = self.config.farm_authority()
             brief = authority.sign(connection.site_id, connection.key, life=timedelta(seconds=1))
@@ -83,8 +83,8 @@ class Thief:
             yield client
 
     async def have_signed(
-        self, client: Client, outcome: Outcome, within_s: float, basis: Signed | None = None
-    ) -> Signed | None:
+        self, client: Client, outcome: Outcome, within_s: float, basis: SignedOutcome | None = None
+    ) -> SignedOutcome | None:
         """Stores the outcome as its feeder's head. Returns it with a majority's signatures, if they come."""
         keys, signed = FeederKeys(outcome.feeder_id), sign(outcome, self.own.key)
         ((stored,),) = await client.read(Get(keys.head))
@@ -95,7 +95,9 @@ class Thief:
         while time.monotonic() < until_s:
             (items,) = await client.read(under(keys.votes))
             others = [vote for vote in votes_in(items) if vote.key != self.own.public_key]
-            gathered = Signed(signed.body, signed.signatures + signed_by(others, signed.body).signatures)
+            gathered = SignedOutcome(
+                signed.body, signed.signatures + signed_by(others, signed.body).signatures
+            )
             if len(signers(gathered, self.own.replicas)) >= self.own.replicas.majority:
                 return gathered
             await asyncio.sleep(0.01)

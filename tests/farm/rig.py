@@ -9,12 +9,12 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
 from lowmere.devices.batteries import DeviceSample
-from lowmere.farm.app import Program
+from lowmere.farm.app import FarmApp
 from lowmere.farm.config import read_farm_config
 from lowmere.farm.control_loop import SAMPLE_S
-from lowmere.farm.database import Logbook
+from lowmere.farm.database import FarmDatabase
 from lowmere.grid.arrays import pack
-from lowmere.grid.round_inputs import Outlook
+from lowmere.grid.round_inputs import RoundInputs
 from lowmere.grid.site import DAY, Battery, Site, stored_after
 from lowmere.limits.envelope import SafetyLimits
 from lowmere.protocol.messages import Open
@@ -55,7 +55,7 @@ class Rig:
     def __init__(self, folder: Path, shadow: bool = False) -> None:
         self.path = farm_toml(folder)
         self.config = replace(read_farm_config(self.path), shadow=shadow)
-        self.logbook = Logbook(Path(self.config.data_dir))
+        self.logbook = FarmDatabase(Path(self.config.data_dir))
         week = range(NOW - 7 * DAY, NOW)
         self.logbook.add_history({each: (USUAL_KW + (-1) ** each / 1000, 0.0) for each in week}, False)
         self.time_s, self.load_kw, self.battery_kw, self.stored_kwh = NOW * 900.0, USUAL_KW, 0.0, 20.0
@@ -81,14 +81,14 @@ class Rig:
         self.is_closed = True
 
     async def boot(self) -> None:
-        self.program = Program(self.config, lambda site: self, self)
+        self.program = FarmApp(self.config, lambda site: self, self)
         await self.program.loop.resume()
 
     def open(self, round: int, cap_kw: float = 1000, prices=CHEAP_FIRST, skew_s: float = 0):
         """Moves the clock on to the round. `prices` are for the day from its start."""
         now, bought = NOW + 4 * (round - 1), np.tile(prices, 3)
         self.time_s = max(self.time_s, now * 900.0)
-        outlook = Outlook(now, now - DAY, pack(bought), pack(0 * bought), 1000.0, flat(cap_kw))
+        outlook = RoundInputs(now, now - DAY, pack(bought), pack(0 * bought), 1000.0, flat(cap_kw))
         opened = Open(round, round - 1, outlook, (now + 4) * 900, time.time() - skew_s, 10)
         return self.program.controller.hear(opened)
 

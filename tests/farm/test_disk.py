@@ -4,29 +4,29 @@ import os
 import pytest
 
 from lowmere.config import BadConfig
-from lowmere.farm.state_file import Disk
+from lowmere.farm.state_file import StateFile
 from lowmere.protocol.farm.machine import Saved
 
 SAVED = Saved(kept=(3, 1, b"set"))
 
 
 def test_what_was_saved_is_loaded(tmp_path):
-    Disk(tmp_path).save(SAVED)
-    assert Disk(tmp_path).load() == SAVED
+    StateFile(tmp_path).save(SAVED)
+    assert StateFile(tmp_path).load() == SAVED
 
 
 def test_any_damaged_byte_makes_an_empty_disk_not_a_wrong_one(tmp_path):
-    Disk(tmp_path).save(SAVED)
+    StateFile(tmp_path).save(SAVED)
     good = (tmp_path / "saved").read_bytes()
     for at in range(len(good)):
         for damaged in (good[:at], good[:at] + bytes([good[at] ^ 1]) + good[at + 1 :]):
             (tmp_path / "saved").write_bytes(damaged)
-            assert Disk(tmp_path).load() == Saved()
+            assert StateFile(tmp_path).load() == Saved()
 
 
 @pytest.mark.parametrize("earlier", [1, 2, 3])
 def test_a_save_torn_at_any_byte_leaves_the_one_before(tmp_path, earlier):
-    disk, path = Disk(tmp_path), tmp_path / "saved"
+    disk, path = StateFile(tmp_path), tmp_path / "saved"
     for number in range(earlier):
         disk.save(Saved(kept=(number, 0, b"before")))
     old, before = path.read_bytes(), disk.load()
@@ -35,43 +35,43 @@ def test_a_save_torn_at_any_byte_leaves_the_one_before(tmp_path, earlier):
     changed = [at for at in range(len(new)) if new[at : at + 1] != (old[at : at + 1] or b"\0")]
     for at in changed:
         path.write_bytes(new[:at] + old[at:])
-        assert Disk(tmp_path).load() == before
+        assert StateFile(tmp_path).load() == before
     path.write_bytes(new)
     assert changed
-    assert Disk(tmp_path).load() == SAVED != before
+    assert StateFile(tmp_path).load() == SAVED != before
 
 
 def test_a_save_that_could_not_be_synced_does_not_cost_the_last_safe_one(tmp_path, monkeypatch):
     def fail(_):
         raise OSError(errno.EIO, "the disk failed")
 
-    disk = Disk(tmp_path)
+    disk = StateFile(tmp_path)
     disk.save(SAVED)
     safe = (tmp_path / "saved").read_bytes()
     with monkeypatch.context() as patch, pytest.raises(OSError, match="the disk failed"):
         patch.setattr(os, "fdatasync", fail)
         disk.save(Saved(kept=(4, 1, b"unsynced")))
-    assert Disk(tmp_path).load() == SAVED
-    Disk(tmp_path).save(Saved(kept=(5, 1, b"next")))
+    assert StateFile(tmp_path).load() == SAVED
+    StateFile(tmp_path).save(Saved(kept=(5, 1, b"next")))
     assert (tmp_path / "saved").read_bytes().startswith(safe)
 
 
 def test_the_first_save_after_a_start_makes_the_newest_slot_safe_before_touching_the_other(
     tmp_path, monkeypatch
 ):
-    Disk(tmp_path).save(SAVED)
+    StateFile(tmp_path).save(SAVED)
     slot, steps = (tmp_path / "saved").read_bytes(), []
     monkeypatch.setattr(os, "pwrite", lambda _, data, offset: steps.append((data, offset)))
     monkeypatch.setattr(os, "fdatasync", lambda _: steps.append((tmp_path / "saved").stat().st_size))
-    Disk(tmp_path).save(Saved())
+    StateFile(tmp_path).save(Saved())
     assert steps[:2] == [(slot, 0), len(slot)]
 
 
 def test_a_later_lowmeres_file_is_refused_at_the_start(tmp_path, monkeypatch):
-    Disk(tmp_path).save(SAVED)
-    Disk(tmp_path).check_format()
+    StateFile(tmp_path).save(SAVED)
+    StateFile(tmp_path).check_format()
     with monkeypatch.context() as patch:
         patch.setattr("lowmere.protocol.codec.FORMAT", 2)
-        Disk(tmp_path).save(SAVED)
+        StateFile(tmp_path).save(SAVED)
     with pytest.raises(BadConfig, match=r"`data_dir`.*format 2.*upgrade"):
-        Disk(tmp_path).check_format()
+        StateFile(tmp_path).check_format()

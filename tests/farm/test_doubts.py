@@ -7,8 +7,8 @@ import pytest
 from msgspec.structs import replace
 from pytest import approx
 
-from lowmere.farm.state_file import Disk
-from lowmere.protocol.messages import Check, Draw, FallBack
+from lowmere.farm.state_file import StateFile
+from lowmere.protocol.messages import Check, FallBack, MaskedShare
 from lowmere.protocol.policy import STARTING_POLICY
 from lowmere.protocol.summing import outlook_digest
 from lowmere.secagg.keepers import GROUPS
@@ -174,9 +174,9 @@ async def test_a_farm_that_cannot_answer_a_check_says_so_and_charges_nothing_unt
     rig.open(2)
     assert await check(1, USUAL_KW, KEEPERS[:1]) is None  # One keeper could read its draw.
     assert rig.battery_kw == 0 and set(await troubles(rig)) == {"check"}
-    assert isinstance(await check(2, USUAL_KW), Draw)
+    assert isinstance(await check(2, USUAL_KW), MaskedShare)
     assert rig.battery_kw > 0 and not await troubles(rig)
-    assert isinstance(await check(3, 60_000), Draw)  # No reading keeps it out of the sum.
+    assert isinstance(await check(3, 60_000), MaskedShare)  # No reading keeps it out of the sum.
 
 
 async def test_a_save_that_fails_is_shown_until_one_works(rig, monkeypatch):
@@ -184,7 +184,7 @@ async def test_a_save_that_fails_is_shown_until_one_works(rig, monkeypatch):
         raise OSError("no space left")
 
     with monkeypatch.context() as patch:
-        patch.setattr(Disk, "save", full)
+        patch.setattr(StateFile, "save", full)
         rig.publish(2)
     assert "no space left" in (await troubles(rig))["disk"]
     rig.publish(2)

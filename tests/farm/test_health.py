@@ -6,7 +6,7 @@ import pytest
 
 from lowmere.clock import WallClock
 from lowmere.control.meter_validator import LAG_S
-from lowmere.farm.app import Program
+from lowmere.farm.app import FarmApp
 from lowmere.farm.config import read_farm_config
 from lowmere.farm.health import FaultFilter
 from lowmere.protocol.codec import Malformed, encode
@@ -72,9 +72,9 @@ async def test_a_driver_that_never_answers_is_reported_and_never_as_healthy(tmp_
         async def close(self):
             pass
 
-    monkeypatch.setattr("lowmere.farm.app.HOLD_S", 0.5)
+    monkeypatch.setattr("lowmere.farm.app.COMMAND_TIMEOUT_S", 0.5)
     monkeypatch.setattr("lowmere.farm.app.HEALTH_EVERY_S", 0.01)
-    program = Program(read_farm_config(farm_toml(tmp_path)), lambda site: Hung(), WallClock())
+    program = FarmApp(read_farm_config(farm_toml(tmp_path)), lambda site: Hung(), WallClock())
     reports = asyncio.Queue()
     program.controller.link.report = reports.put_nowait
     running = asyncio.create_task(program.run())

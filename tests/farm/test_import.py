@@ -10,7 +10,7 @@ from lowmere.cli.farm import farm
 from lowmere.control.tracking import Flows, IntervalMean
 from lowmere.errors import UserError
 from lowmere.farm import database
-from lowmere.farm.database import Entry, Logbook, Sent
+from lowmere.farm.database import FarmDatabase, OutgoingMessage, SentMessage
 from tests.farm.rig import farm_toml
 
 DUBLIN = ZoneInfo("Europe/Dublin")
@@ -21,7 +21,7 @@ FIRST = int(START.timestamp() // 900)
 class Importer:
     def __init__(self, folder) -> None:
         self._config, self._csv = farm_toml(folder), folder / "meter.csv"
-        self.logbook = Logbook(self._config.with_name("data"))
+        self.logbook = FarmDatabase(self._config.with_name("data"))
 
     def __call__(
         self, rows: str, *options: str, header: str = "time,demand_kw", encoding: str = "utf-8"
@@ -162,7 +162,7 @@ def test_a_harmless_oddity_is_accepted(load, stamp, oddity):
 
 def test_an_import_never_overwrites_what_was_measured_and_an_earlier_import_only_when_told(load):
     tallies = [IntervalMean(FIRST, 0, 900, Flows(50)), IntervalMean(FIRST + 1, 0, 60, Flows(60))]
-    load.logbook.write([Entry(tally, 0, False) for tally in tallies], [])
+    load.logbook.write([OutgoingMessage(tally, 0, False) for tally in tallies], [])
     assert load(rows([1, 2]))["already_measured"] == 1
     assert load(rows([1, 2]))["unchanged"] == 1
     with pytest.raises(UserError, match="--replace"):
@@ -175,7 +175,9 @@ def test_an_import_never_overwrites_what_was_measured_and_an_earlier_import_only
 def test_the_logbook_keeps_only_its_newest_rows(load, monkeypatch):
     monkeypatch.setattr(database, "KEPT_READINGS", 10)
     monkeypatch.setattr(database, "KEPT_MESSAGES", 3)
-    entries = [Entry(IntervalMean(FIRST - back, 0, 900, Flows(1)), 0, False) for back in range(30, -1, -1)]
-    load.logbook.write(entries, [Sent(time_s, "a:1", "Ping", 1, {}) for time_s in range(9)])
+    entries = [
+        OutgoingMessage(IntervalMean(FIRST - back, 0, 900, Flows(1)), 0, False) for back in range(30, -1, -1)
+    ]
+    load.logbook.write(entries, [SentMessage(time_s, "a:1", "Ping", 1, {}) for time_s in range(9)])
     assert list(load.demand_kw()) == list(range(-9, 1))
     assert [sent.time_s for sent in load.logbook.messages(None)] == [6, 7, 8]

@@ -9,7 +9,7 @@ from types import SimpleNamespace
 import pytest
 
 from lowmere.client import session
-from lowmere.client.session import Link
+from lowmere.client.session import Session
 from lowmere.protocol.messages import Ping, Pong, Redirect, Signal, Welcome
 from tests.schedules.loop import JumpingLoop
 
@@ -43,7 +43,7 @@ def test_a_connection_that_breaks_during_a_ping_leaves_no_watcher_behind():
             return contextlib.nullcontext(wires[-1])
 
         speaker = SimpleNamespace(hello=lambda lost: None, is_owed_a_message=lambda: True)
-        running = asyncio.create_task(Link(["replica"], dial, speaker, 1.0).run())
+        running = asyncio.create_task(Session(["replica"], dial, speaker, 1.0).run())
         while len(wires) < 5 and not running.done():
             await asyncio.sleep(0.01)
         assert running.cancel()
@@ -82,7 +82,7 @@ def dials(answer, count):
 
     async def run():
         speaker = SimpleNamespace(hello=lambda lost: None, is_owed_a_message=lambda: True)
-        running = asyncio.create_task(Link(["a", "b", "c"], dial, speaker, PATIENCE_S).run())
+        running = asyncio.create_task(Session(["a", "b", "c"], dial, speaker, PATIENCE_S).run())
         await enough.wait()
         running.cancel()
 
@@ -180,7 +180,7 @@ def between_rounds(seconds, *arguments):
         def dial(address):
             return contextlib.nullcontext(standby if address == "standby" else owner)
 
-        running = asyncio.create_task(Link(["owner"], dial, speaker, 5.0).run())
+        running = asyncio.create_task(Session(["owner"], dial, speaker, 5.0).run())
         await asyncio.sleep(seconds)
         running.cancel()
         return owner.sent_s[1:], standby.sent_s

@@ -12,7 +12,7 @@ from lowmere.cli.farm_text import _now
 from lowmere.farm import control_loop
 from lowmere.farm import database as logbook
 from lowmere.farm.summary import give_account
-from lowmere.protocol.messages import FallBack, Listing
+from lowmere.protocol.messages import FallBack, SiteConfig
 from tests.farm.rig import CEILING_KW, CHEAP_FIRST, NOW, SITE, USUAL_KW, Rig
 
 
@@ -39,11 +39,11 @@ async def test_when_milking_starts_the_battery_backs_off_and_the_mean_stays_unde
     assert rig.battery_kw < 0
     await rig.run(294)
     assert CEILING_KW - 1 < np.mean(rig.draws_kw) <= CEILING_KW + 0.01
-    assert {hold_s for _, hold_s in rig.commands} == {control_loop.HOLD_S}
+    assert {hold_s for _, hold_s in rig.commands} == {control_loop.COMMAND_TIMEOUT_S}
 
 
 def relist(rig: Rig, **limits: float) -> None:
-    rig.program.controller.hear(Listing(replace(SITE, **limits), 0, 1))
+    rig.program.controller.hear(SiteConfig(replace(SITE, **limits), 0, 1))
 
 
 async def test_a_quiet_quarter_hour_earns_no_room_over_the_connection(rig):

@@ -14,8 +14,8 @@ from typer.testing import CliRunner
 from lowmere.cli.farm import farm, import_history
 from lowmere.clock import WallClock
 from lowmere.config import BadConfig
-from lowmere.farm.buffered_writer import Scribe
-from lowmere.farm.control_loop import HOLD_S
+from lowmere.farm.buffered_writer import BufferedWriter
+from lowmere.farm.control_loop import COMMAND_TIMEOUT_S
 from lowmere.grid.arrays import unpack
 from lowmere.protocol.codec import encode
 from lowmere.protocol.messages import Ping
@@ -70,7 +70,7 @@ async def test_an_update_is_on_record_in_plain_before_it_leaves(tmp_path, monkey
         async def send(self, message):
             on_record[:] = rig.logbook.messages(None)
 
-    scribe = Scribe(rig.logbook, WallClock())
+    scribe = BufferedWriter(rig.logbook, WallClock())
     async with scribe.recording(lambda address: contextlib.nullcontext(Wire()))("host:1") as wire:
         await wire.send(Ping())
         await wire.send(update)
@@ -144,7 +144,7 @@ def test_with_no_coordinator_it_holds_a_real_inverter_to_the_share_and_zeroes_it
         process = stack.enter_context(subprocess.Popen([LOWMERE, "farm", "run", config]))
         stack.callback(process.kill)
         eventually(lambda: devices.battery_kw == pytest.approx(-15, abs=0.1), 300)
-        assert devices.reverts_in_s <= HOLD_S
+        assert devices.reverts_in_s <= COMMAND_TIMEOUT_S
         code, text = status(config)
         assert code == 1 and "! link: 127.0.0.1" in text and "! fallback: " in text
         setpoints = []

@@ -8,8 +8,8 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
 from lowmere.cli.farm_text import account_text
-from lowmere.farm.control_loop import HOLD_S
-from lowmere.farm.summary import Account
+from lowmere.farm.control_loop import COMMAND_TIMEOUT_S
+from lowmere.farm.summary import FarmSummary
 from lowmere.protocol.codec import Malformed, decode, encode
 from lowmere.protocol.messages import Ping, Pong, Signal, to_farm
 from lowmere.protocol.outcome import sign
@@ -68,7 +68,7 @@ async def test_it_charges_on_bold_under_a_signal_and_is_on_firm_within_30_s_of_t
     assert rig.battery_kw == pytest.approx(0.9 * BOLD_KW, rel=0.02)
     live = await rig.program.describe()
     assert live.ceiling_kw == pytest.approx(USUAL_KW + BOLD_KW, abs=0.1)
-    text = account_text(Account("dairy", "feeder", "running", False, [], live, None, [], []))
+    text = account_text(FarmSummary("dairy", "feeder", "running", False, [], live, None, [], []))
     assert "bold limit: the live signal is fresh; the feeder allows 90% of the planned charging" in text
     await rig.run(6)
     assert rig.battery_kw <= FIRM_KW
@@ -85,7 +85,7 @@ async def test_no_command_that_rests_on_a_signal_would_outlive_it_if_the_compute
         assert ends_s[-1] > rig.time_s, "it runs out before the next one"
     assert max(ends_s) <= issued_s + 30
     await rig.run(3)
-    assert rig.commands[-1][1] == HOLD_S
+    assert rig.commands[-1][1] == COMMAND_TIMEOUT_S
 
 
 async def test_a_withdrawal_acts_at_once_and_a_replay_does_not_undo_it(rig):

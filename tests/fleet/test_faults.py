@@ -8,7 +8,7 @@ import msgspec
 import numpy as np
 import pytest
 
-from lowmere.lab.fleet.faults import NO_FAULTS, Event, Faults, SiteFaults, lie, read_faults
+from lowmere.lab.fleet.faults import NO_FAULTS, Faults, ReplicaEvent, SiteFaults, lie, read_faults
 from lowmere.lab.fleet.random_faults import random_faults
 from lowmere.lab.fleet.synthetic import generate
 from lowmere.learning.update import LocalUpdate
@@ -40,7 +40,10 @@ def test_every_key_is_optional(read):
 def test_replica_events_get_defaults_and_come_in_order(read):
     pause = {"round": 9, "do": "pause", "replica": "owner", "phase": "publish", "rounds": 2}
     events = read({"events": [pause, CUT_OFF, KILL]}).replica_events
-    assert events == (Event(1, "kill", 0, "collect", 1), Event(9, "pause", "owner", "publish", 2))
+    assert events == (
+        ReplicaEvent(1, "kill", 0, "collect", 1),
+        ReplicaEvent(9, "pause", "owner", "publish", 2),
+    )
     assert read({"events": [KILL | {"replica": 7}]}, replicas=None).replica_events[0].replica == 7
 
 

@@ -7,7 +7,7 @@ from hypothesis import strategies as st
 
 from lowmere.grid.arrays import pack, unpack
 from lowmere.grid.history import KEPT, WEEK, MeterHistory
-from lowmere.grid.round_inputs import Outlook
+from lowmere.grid.round_inputs import RoundInputs
 from lowmere.grid.site import DAY, Battery, Site
 from lowmere.learning.update import flaw
 from lowmere.limits.envelope import SafetyLimits
@@ -22,7 +22,7 @@ SLOTS = np.arange(DAY)
 MILKING_KW = 15 + 80 * sum(np.exp(-(((SLOTS - peak) / 6) ** 2)) for peak in (28, 70))
 SUN_KW = 40 * np.sin((SLOTS - 28) / 44 * np.pi).clip(0) * (SLOTS < 72)
 PRICES = np.tile(np.where(SLOTS < 12, 0.1, 0.3), 2)
-OUTLOOK = Outlook(NOW, NOW - DAY, pack(PRICES), pack(PRICES / 4), 1000.0, pack(np.full(DAY, 1000.0)))
+OUTLOOK = RoundInputs(NOW, NOW - DAY, pack(PRICES), pack(PRICES / 4), 1000.0, pack(np.full(DAY, 1000.0)))
 
 
 def flat(value):

@@ -7,7 +7,7 @@ import pytest
 from lowmere.lab.fleet.faults import Chances, Faults
 from lowmere.lab.fleet.folder import with_connections
 from lowmere.lab.fleet.synthetic import generate
-from lowmere.lab.run.accounting import Ledger
+from lowmere.lab.run.accounting import Accounting
 from lowmere.lab.study.study import Study, StudyOptions
 from tests.hard_fleets.cases import HOSTILE, ROOMY, Case, at
 
@@ -21,7 +21,7 @@ class Result:
         summary = Study(with_connections(case.fleet), out, StudyOptions(processes=1), case.faults).run()
         dispatch = pq.read_table(out / "dispatch.parquet")
         self.battery_kw = dispatch["battery_kw"].to_numpy().reshape(len(case.everyone), -1)
-        self.ledger = Ledger(case.fleet, self.battery_kw.shape[1])
+        self.ledger = Accounting(case.fleet, self.battery_kw.shape[1])
         self.draw_kw = self.ledger.draw_kw(self.battery_kw)
         self.savings = self.ledger.savings(self.battery_kw).sum(1)
         self.published = summary.published / (summary.published + summary.refused)

@@ -18,7 +18,7 @@ import pytest
 from lowmere.clock import INTERVAL_S, WallClock
 from lowmere.coordinator.config import read_replica_config
 from lowmere.farm.config import read_farm_config
-from lowmere.farm.round_client import Controller
+from lowmere.farm.round_client import RoundClient
 from lowmere.grid.feeder import Feeder
 from lowmere.grid.site import DAY, Battery, Site
 from lowmere.lab.cluster.ports import LOOPBACK, claim_ports
@@ -26,7 +26,7 @@ from lowmere.protocol.records import Evidence
 from lowmere.protocol.settings import Settings, Timings
 from lowmere.provision.folders import Server, write_farm, write_replica
 from lowmere.provision.keys import CoopKeys
-from lowmere.store.catalogue import Founding
+from lowmere.store.catalogue import Bootstrap
 from lowmere.store.client import Client
 from lowmere.store.feeder_log import persist, read_evidence
 
@@ -43,7 +43,7 @@ class Target:
         names = (*HONEST, *(f"bad-{number}" for number in range(8)))
         sites = tuple(Site(name, 50, Battery(100, 50, 0.95, 0.03)) for name in names)
         self.settings = Settings(time.time(), 2, timings=TIMINGS)
-        founding = Founding(self.settings, (Feeder("feeder", 9000, sites),))
+        founding = Bootstrap(self.settings, (Feeder("feeder", 9000, sites),))
         path = write_replica(folder / "only", self.keys, founding, self.server, [self.server], LOOPBACK)
         self.member = read_replica_config(path).member
         log = stack.enter_context((folder / "log").open("wb"))
@@ -90,7 +90,7 @@ class Target:
                 await asyncio.sleep(0.1)
 
     async def run_honest_farms(self, stop: threading.Event) -> None:
-        controllers = [Controller(self.farms[name], WallClock()) for name in HONEST]
+        controllers = [RoundClient(self.farms[name], WallClock()) for name in HONEST]
         for controller in controllers:
             first, demand_kw = int(time.time() // INTERVAL_S) - 7 * DAY, np.full(7 * DAY + 8, 20.0)
             controller.machine.history.record(first, demand_kw, 0 * demand_kw)

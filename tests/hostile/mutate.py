@@ -13,7 +13,26 @@ from lowmere.protocol.codec import encode
 SCALE = float(os.environ.get("FUZZ_SCALE", "1"))
 INTEGERS = [0, 1, 2, -1, 95, 96, 2**16, 2**31 - 1, 2**31, 2**32, 2**63 - 1, -(2**63), 2**64 - 1]
 FLOATS = [0.0, -0.0, 1.0, -1.0, 5e-324, 1e-38, 1e6, 3e38, -3e38, 1.7e308, -1.7e308, math.inf, math.nan]
-TEXTS = ["", "farm-00", "farm-03", "Hello", "Draw", "\0", "\nforged", "%s%n", "é" * 299, "[", "a:b:c", "..:1"]
+TEXTS = [
+    "",
+    "farm-00",
+    "farm-03",
+    "Hello",
+    "MaskedShare",
+    "\0",
+    "\nforged",
+    "%s%n",
+    "é" * 299,
+    "[",
+    "a:b:c",
+    "..:1",
+]
+
+
+def seed_name(kind: type) -> str:
+    """The name that seeds draws for a type of message: its first, so that renaming it changes no test."""
+    first = {"MaskedShare": "Draw", "MaskTotal": "Masks", "KeyExchange": "Meet", "SiteConfig": "Listing"}
+    return first.get(kind.__name__, kind.__name__)
 
 
 def tries(name: str, count: int, record_property) -> Iterator[random.Random]:

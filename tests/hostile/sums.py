@@ -7,7 +7,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from lowmere.protocol.codec import Malformed
-from lowmere.protocol.messages import Draw, Masks, Sketch
+from lowmere.protocol.messages import MaskedShare, MaskTotal, Sketch
 from lowmere.protocol.records import Evidence
 from lowmere.secagg import masks
 from lowmere.secagg.field import WORD, P
@@ -107,8 +107,8 @@ class Attacked(World):
         return [changed] if changed else []
 
 
-def garbage(message: Draw | Sketch | Masks) -> Draw | Sketch | Masks:
-    field = {Draw: "masked", Sketch: "words", Masks: "total"}[type(message)]
+def garbage(message: MaskedShare | Sketch | MaskTotal) -> MaskedShare | Sketch | MaskTotal:
+    field = {MaskedShare: "masked", Sketch: "words", MaskTotal: "total"}[type(message)]
     return replace(message, **{field: np.random.default_rng(0).bytes(len(getattr(message, field)))})
 
 

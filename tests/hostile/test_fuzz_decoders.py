@@ -12,7 +12,7 @@ from lowmere.coordinator.config import read_replica_config
 from lowmere.etcd import protobuf, wal
 from lowmere.etcd.wal_records import CHECKSUM, Damaged, encode_records
 from lowmere.farm.config import read_farm_config
-from lowmere.farm.state_file import Disk
+from lowmere.farm.state_file import StateFile
 from lowmere.protocol.codec import Malformed, decode, encode
 from lowmere.protocol.farm.machine import Saved
 from lowmere.protocol.messages import (
@@ -31,7 +31,7 @@ from lowmere.protocol.outcome import Outcome
 from lowmere.protocol.records import Entry, Evidence, Head
 from lowmere.provision.folders import Server, write_farm, write_replica
 from lowmere.provision.keys import CoopKeys
-from lowmere.store.catalogue import Founding
+from lowmere.store.catalogue import Bootstrap
 from tests.hostile.mutate import bytes_mutant, encoded_mutant, tries
 from tests.protocol.world import SETTINGS, World
 
@@ -77,7 +77,7 @@ def test_a_decoder_gives_a_value_or_malformed(name, record_property):
 
 def test_a_damaged_saved_file_counts_as_an_empty_disk(tmp_path, record_property, caplog):
     caplog.set_level("CRITICAL")
-    world, disk = played(), Disk(tmp_path)
+    world, disk = played(), StateFile(tmp_path)
     saved = world.disks[ONE]
     disk.save(saved)
     intact = (tmp_path / "saved").read_bytes()
@@ -100,7 +100,7 @@ def test_a_damaged_config_is_read_or_explained(program, tmp_path, record_propert
             read_farm_config,
         )
     else:
-        founding = Founding(SETTINGS, (world.terms.feeder,))
+        founding = Bootstrap(SETTINGS, (world.terms.feeder,))
         path, read = (
             write_replica(tmp_path / "a", keys, founding, server, [server], "::"),
             read_replica_config,

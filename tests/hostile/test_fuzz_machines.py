@@ -11,16 +11,16 @@ from lowmere.grid.site import DAY
 from lowmere.learning.rules import rule_names
 from lowmere.learning.update import MAX_STEP, flaw
 from lowmere.protocol.codec import Malformed, decode, encode
-from lowmere.protocol.farm.machine import Reading
+from lowmere.protocol.farm.machine import SiteReading
 from lowmere.protocol.merge import CheckedMerge
 from lowmere.protocol.messages import (
     Check,
-    Draw,
     Instruction,
-    Masks,
+    MaskedShare,
+    MaskTotal,
     Open,
     Query,
-    Signed,
+    SignedOutcome,
     Sketch,
     Unmask,
     Update,
@@ -29,7 +29,7 @@ from lowmere.protocol.messages import (
 )
 from lowmere.protocol.outcome import Outcome, sign
 from lowmere.protocol.validation import screen_outcome
-from tests.hostile.mutate import encoded_mutant, mutant, tries
+from tests.hostile.mutate import encoded_mutant, mutant, seed_name, tries
 from tests.protocol.world import FIRST, SETTINGS, SIGNING, World, of_type
 
 BAD = "farm-03"
@@ -59,7 +59,11 @@ def test_whatever_a_farm_adds_to_its_honest_messages_changes_no_outcome(record_p
         network.is_spent = not extra
         return [
             message,
-            *(each for data in extra for each in decoded(from_farm, data, Update | Draw | Sketch | Masks)),
+            *(
+                each
+                for data in extra
+                for each in decoded(from_farm, data, Update | MaskedShare | Sketch | MaskTotal)
+            ),
         ]
 
     world.network, network.is_spent, round = network, False, 0
@@ -81,7 +85,9 @@ def test_a_farm_that_only_lies_stops_no_round_and_gets_no_honest_farm_named(reco
         def network(site, message, rng=rng):
             if site != BAD or rng.random() < 0.4:
                 return [message]
-            return decoded(from_farm, encoded_mutant(rng, message, 0), Update | Draw | Sketch | Masks)
+            return decoded(
+                from_farm, encoded_mutant(rng, message, 0), Update | MaskedShare | Sketch | MaskTotal
+            )
 
         world.network = network
         evidence = world.play(round)
@@ -126,13 +132,13 @@ def hostile_sum(rng, honest_kw, candidates):
     return summed_kw
 
 
-def is_same_signed_outcome(message, original: Signed) -> bool:
+def is_same_signed_outcome(message, original: SignedOutcome) -> bool:
     """A farm goes by its own replica list, and ignores signatures by other keys."""
-    is_same = isinstance(message, Signed) and message.body == original.body
+    is_same = isinstance(message, SignedOutcome) and message.body == original.body
     return is_same and set(original.signatures) <= set(message.signatures)
 
 
-@pytest.mark.parametrize("kind", [Open, Check, Query, Unmask, Signed, Outcome])
+@pytest.mark.parametrize("kind", [Open, Check, Query, Unmask, SignedOutcome, Outcome])
 def test_nothing_that_a_coordinator_says_crashes_a_farm_or_overdrives_its_battery(kind, record_property):
     world, key = World(), Ed25519PrivateKey.from_private_bytes(SIGNING)
     world.play(1)
@@ -140,10 +146,10 @@ def test_nothing_that_a_coordinator_says_crashes_a_farm_or_overdrives_its_batter
     ready, world.heard[keeper] = copy.copy(world.farms[keeper]), []
     world.play(2)
     heard = [each for each in world.heard[keeper] if isinstance(each, Instruction)]
-    (original,) = of_type(heard, Signed if kind is Outcome else kind)
+    (original,) = of_type(heard, SignedOutcome if kind is Outcome else kind)
     for message in heard[: heard.index(original)]:
         hear(ready, message, world)
-    for rng in tries(kind.__name__, 300, record_property):
+    for rng in tries(seed_name(kind), 300, record_property):
         farm = copy.copy(ready)
         if ready._keeping:  # A keeper totals once, so a shared one would refuse every later mutant unread.
             farm._keeping = ready._keeping[0], copy.copy(ready._keeping[1])
@@ -153,13 +159,13 @@ def test_nothing_that_a_coordinator_says_crashes_a_farm_or_overdrives_its_batter
             data = encoded_mutant(rng, original, 0.1)
         for message in decoded(to_farm, data, Instruction):
             hear(farm, message, world)
-            if kind is Signed and not is_same_signed_outcome(message, original):
+            if kind is SignedOutcome and not is_same_signed_outcome(message, original):
                 assert farm.heard_round == 1
             if kind is Open:
                 hear(farm, of_type(heard, Check)[0], world)
             if kind is Query:
                 hear(farm, of_type(heard, Unmask)[0], world)
-        battery_kw = farm.dispatch(world.moment, FIRST + 4, Reading(20, 0, rng.choice([0, 50, 100])))[0]
+        battery_kw = farm.dispatch(world.moment, FIRST + 4, SiteReading(20, 0, rng.choice([0, 50, 100])))[0]
         assert abs(battery_kw) <= 50 + 1e-6
 
 

@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from lowmere.grid.arrays import unpack
-from lowmere.protocol.messages import Draw, Masks, Sketch
+from lowmere.protocol.messages import MaskedShare, MaskTotal, Sketch
 from lowmere.protocol.records import Attempted, Summed, Verified
 from lowmere.secagg.keepers import draw_keepers
 from lowmere.secagg.mask_keys import sign_card
@@ -20,7 +20,12 @@ each_order = pytest.mark.parametrize("order", list(itertools.permutations(range(
 
 @pytest.mark.parametrize(
     ("kind", "spoil"),
-    [(Masks, garbage), (Masks, shifted_by(600 * 128)), (Masks, shifted_by(-1)), (Sketch, garbage)],
+    [
+        (MaskTotal, garbage),
+        (MaskTotal, shifted_by(600 * 128)),
+        (MaskTotal, shifted_by(-1)),
+        (Sketch, garbage),
+    ],
 )
 @each_member
 def test_a_keeper_that_lies_is_outvoted_and_changes_nothing(kind, spoil, member):
@@ -37,7 +42,7 @@ def test_a_keeper_that_accuses_every_farm_changes_nothing(member, unreadable):
     assert world.play(1) == clean
 
 
-@pytest.mark.parametrize("kind", [Sketch, Masks])
+@pytest.mark.parametrize("kind", [Sketch, MaskTotal])
 @pytest.mark.parametrize("silent", [1, 2])
 def test_a_liar_is_not_believed_when_its_fellows_are_silent(kind, silent):
     world = Attacked(20)
@@ -54,10 +59,10 @@ def test_a_liar_is_not_believed_when_its_fellows_are_silent(kind, silent):
 def test_a_plausible_lie_that_one_fellow_contradicts_never_lowers_the_sum(order):
     silent, world = Attacked(20), Attacked(20)
     liar, _, absent = (world.groups[0][member] for member in order)
-    world.change(liar, Masks, shifted_by(-128))
-    world.withhold(absent, Masks)
+    world.change(liar, MaskTotal, shifted_by(-128))
+    world.withhold(absent, MaskTotal)
     for keeper in world.groups[0]:
-        silent.withhold(keeper, Masks)
+        silent.withhold(keeper, MaskTotal)
     expected, evidence = silent.play(1), world.play(1)
     assert (evidence.version, evidence.verdict, evidence.named) == (1, expected.verdict, {})
     assert (world.sums[-1] == silent.sums[-1]).all()
@@ -70,7 +75,7 @@ def test_one_keeper_that_accuses_every_farm_while_its_fellows_are_silent_has_non
     liar = world.groups[0][member]
     world.lie_about(liar, *world.sites, unreadable=unreadable)
     for fellow in set(world.groups[0]) - {liar}:
-        world.withhold(fellow, Sketch, Masks)
+        world.withhold(fellow, Sketch, MaskTotal)
     assert world.play(1).named == {}
     world.behave()
     assert world.play(2).checked == but(world)
@@ -79,14 +84,14 @@ def test_one_keeper_that_accuses_every_farm_while_its_fellows_are_silent_has_non
 def test_a_liar_that_answers_first_is_not_believed_before_the_others_have_spoken():
     clean, world = Attacked().play(1), Attacked()
     liar, *honest = world.groups[0]
-    world.change(liar, Masks, garbage)
+    world.change(liar, MaskTotal, garbage)
     for keeper in honest:
-        world.withhold(keeper, Masks)
+        world.withhold(keeper, MaskTotal)
     world.run(1, until=Verified)
     world.deliver()
     for keeper in honest:
         assert world.owner.advance(world.now) is None
-        world.owner.received(world.now, keeper, of_type(world.said[keeper], Masks)[0])
+        world.owner.received(world.now, keeper, of_type(world.said[keeper], MaskTotal)[0])
     assert world.play() == clean
 
 
@@ -96,7 +101,7 @@ def test_a_keeper_cannot_be_passed_with_one_fellow_and_totalled_with_the_other(o
     world = Attacked(farms)
     cheat, _, misled = (world.groups[0][member] for member in order)
     world.misdeal(cheat, misled)
-    world.echo(cheat, Masks, misled)
+    world.echo(cheat, MaskTotal, misled)
     for round in 1, 2:
         evidence = world.play(round)
         assert evidence.version == round and world.has_a_true_sum(evidence)
@@ -110,7 +115,7 @@ def test_a_keeper_that_parts_its_fellows_and_keeps_silent_forces_one_retry_in_a_
     world = Attacked()
     cheat, _, misled = (world.groups[0][member] for member in order)
     world.misdeal(cheat, misled, junk=junk)
-    world.withhold(cheat, Masks)
+    world.withhold(cheat, MaskTotal)
     assert sum(world.play(round).attempts for round in (1, 2, 3)) <= 4
     assert [each.version for each in world.evidence] == [1, 2, 3] and world.has_a_true_sum(world.evidence[-1])
 
@@ -119,7 +124,7 @@ def test_a_keeper_whose_lone_total_is_all_that_its_group_can_give_is_not_believe
     world = Attacked()
     cheat, *fellows = world.groups[0]
     world.misdeal(cheat, *fellows, junk=True)
-    world.change(cheat, Masks, shifted_by(-600 * 128))
+    world.change(cheat, MaskTotal, shifted_by(-600 * 128))
     evidence = world.play(1)
     assert set(evidence.checked) >= set(but(world, cheat)) and world.has_a_true_sum(evidence)
     assert set(evidence.named) <= {cheat}
@@ -150,7 +155,7 @@ def test_a_keeper_can_have_a_fellow_left_out_of_one_round_at_most(order):
 def test_a_keeper_cannot_hide_its_own_false_proof_by_lying(member):
     world = Attacked()
     cheat = world.groups[0][member]
-    world.change(cheat, Draw, garbage)
+    world.change(cheat, MaskedShare, garbage)
     world.change(cheat, Sketch, garbage)
     evidence = world.play(1)
     assert (evidence.attempts, evidence.named, evidence.checked) == (
@@ -174,8 +179,8 @@ def test_a_keeper_that_keeps_silent_puts_off_naming_a_cheat_by_one_round(is_the_
     world = Attacked()
     keeper = world.groups[0][0]
     cheat = keeper if is_the_cheat else world.others[0]
-    world.change(cheat, Draw, garbage)
-    world.withhold(keeper, Sketch, Masks)
+    world.change(cheat, MaskedShare, garbage)
+    world.withhold(keeper, Sketch, MaskTotal)
     first, second = world.play(1), world.play(2)
     assert first.checked == second.checked == but(world, cheat) and first.attempts == second.attempts == 1
     assert (first.named, second.named) == ({}, {cheat: OUT_OF_RANGE})
@@ -191,7 +196,7 @@ def test_two_keepers_of_a_group_get_no_farm_named_or_barred(member, victims, unr
     for liar in set(world.groups[0]) - {third}:
         world.lie_about(liar, *accused, unreadable=unreadable)
     if not third_answers:
-        world.withhold(third, Sketch, Masks)
+        world.withhold(third, Sketch, MaskTotal)
     evidence = world.play(1)
     assert (evidence.version, evidence.named) == (1, {})
     world.behave()
@@ -202,7 +207,7 @@ def test_two_keepers_of_a_group_can_move_the_sum_but_name_nobody():
     """This is the limit that docs/range-proofs.md states."""
     clean, world = Attacked(), Attacked()
     for liar in world.groups[0][:2]:
-        world.change(liar, Masks, shifted_by(50 * 128))
+        world.change(liar, MaskTotal, shifted_by(50 * 128))
     clean.play(1)
     evidence = world.play(1)
     assert world.sums[0] - clean.sums[0] == pytest.approx(50)
@@ -213,7 +218,7 @@ def test_garbage_that_two_keepers_agree_on_refuses_the_round_tightens_the_limit_
     world = Attacked()
     before = world.play(1)
     for liar in world.groups[0][:2]:
-        world.change(liar, Masks, garbage)
+        world.change(liar, MaskTotal, garbage)
     evidence = world.play(2)
     assert evidence.version is None
     assert "implausible" in evidence.verdict.alarms[0].text
@@ -222,7 +227,7 @@ def test_garbage_that_two_keepers_agree_on_refuses_the_round_tightens_the_limit_
     assert all(farm.outcome.limit == evidence.limit for farm in world.farms.values())
 
 
-@pytest.mark.parametrize(("kind", "field"), [(Sketch, "words"), (Masks, "total")])
+@pytest.mark.parametrize(("kind", "field"), [(Sketch, "words"), (MaskTotal, "total")])
 @pytest.mark.parametrize("size", [0, 4])
 def test_misshapen_answers_are_refused_even_if_two_keepers_agree_on_them(kind, field, size):
     world = Attacked(20)
@@ -256,7 +261,7 @@ def test_a_small_feeder_whose_groups_have_all_differed_still_seats_others_than_t
     assert world.play(1).attempts == 2
     world.behave()
     cheat = of_type(world.entries, Attempted)[-1].keepers[0][0]
-    world.change(cheat, Masks, garbage)
+    world.change(cheat, MaskTotal, garbage)
     assert [world.play(round).version for round in (2, 3)] == [2, 3]
     assert cheat not in {
         keeper for group in of_type(world.entries, Attempted)[-1].keepers for keeper in group
@@ -296,7 +301,7 @@ def test_keepers_that_reboot_in_mid_sum_cost_at_most_a_retry(after, count, disk)
     assert world.has_a_true_sum(evidence)
 
 
-@pytest.mark.parametrize(("after", "lost"), [(Summed, Sketch), (Verified, Masks)])
+@pytest.mark.parametrize(("after", "lost"), [(Summed, Sketch), (Verified, MaskTotal)])
 def test_keepers_whose_answers_were_lost_give_them_again_when_they_reconnect(after, lost):
     clean, world = Attacked().play(1), Attacked()
     for keeper in world.keepers:

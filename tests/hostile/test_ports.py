@@ -22,9 +22,9 @@ from lowmere.pki.authority import new_key, write_certificate, write_key
 from lowmere.protocol.codec import encode
 from lowmere.protocol.messages import (
     Ack,
-    Draw,
     Hello,
-    Masks,
+    MaskedShare,
+    MaskTotal,
     Open,
     Ping,
     Pong,
@@ -166,8 +166,8 @@ async def test_fuzzed_messages_leave_the_connection_answering(target, record_pro
     async with connected(target, farm) as websocket:
         opened = await answer(websocket, Open)
         update = Update(opened.round, opened.base_version, CONTRIBUTION)
-        draw, sketch = Draw(1, 1, bytes(64), bytes(44), (100, 50)), Sketch(1, 1, 0, bytes(72))
-        messages = [hello(farm), update, draw, sketch, Masks(1, 1, bytes(64)), Ack(1, 1)]
+        draw, sketch = MaskedShare(1, 1, bytes(64), bytes(44), (100, 50)), Sketch(1, 1, 0, bytes(72))
+        messages = [hello(farm), update, draw, sketch, MaskTotal(1, 1, bytes(64)), Ack(1, 1)]
         for count, rng in enumerate(tries("socket", 300, record_property)):
             await websocket.send_bytes(encoded_mutant(rng, rng.choice(messages), 0.5))
             if count % 100 == 99:
@@ -189,7 +189,10 @@ async def test_raw_bytes_on_every_port(target, record_property):
 
 
 async def test_the_supervisor_obeys_no_damaged_order(target, record_property):
-    orders = [{"type": "Lead", "era": 1, "term": 9, "peer_urls": {"1": "a"}}, {"type": "Follow", "era": 1}]
+    orders = [
+        {"type": "Lead", "recovery_epoch": 1, "term": 9, "peer_urls": {"1": "a"}},
+        {"type": "Follow", "recovery_epoch": 1},
+    ]
     url = target.member.me.supervisor_url
     async with aiohttp.ClientSession(
         connector=aiohttp.TCPConnector(ssl=target.member.tls.client())
@@ -199,7 +202,7 @@ async def test_the_supervisor_obeys_no_damaged_order(target, record_property):
             async with session.post(f"{url}/order", data=body) as response:
                 assert response.status == 400, body[:100]
         async with session.get(f"{url}/status") as response:
-            assert (await response.json())["era"] == 0
+            assert (await response.json())["recovery_epoch"] == 0
 
 
 async def test_a_farm_survives_a_redirect_to_any_address(target):

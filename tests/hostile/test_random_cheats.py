@@ -4,7 +4,7 @@ import random
 
 import pytest
 
-from lowmere.protocol.messages import Draw, Masks, Sketch
+from lowmere.protocol.messages import MaskedShare, MaskTotal, Sketch
 from tests.hostile.mutate import tries
 from tests.hostile.sums import Attacked, but, garbage, shifted_by
 
@@ -15,14 +15,14 @@ def cheat_somehow(world: Attacked, cheat: str, rng: random.Random) -> None:
     misled = rng.choice([[], fellows[:1], fellows[1:], fellows, rng.sample(range(9), rng.randrange(10))])
     world.misdeal(cheat, *misled, junk=rng.random() < 0.4)
     if rng.random() < 0.25:
-        world.change(cheat, Draw, garbage)
-    for kind in Sketch, Masks:
+        world.change(cheat, MaskedShare, garbage)
+    for kind in Sketch, MaskTotal:
         match rng.randrange(5):
             case 0:
                 world.withhold(cheat, kind)
             case 1:
                 world.echo(cheat, kind, rng.choice(fellows))
-            case 2 if kind is Masks:
+            case 2 if kind is MaskTotal:
                 world.change(cheat, kind, shifted_by(-600 * 128))
             case 2 | 3 if kind is Sketch:
                 victims = rng.sample(rng.choice([list(group), list(world.sites)]), rng.randrange(1, 4))

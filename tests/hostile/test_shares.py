@@ -9,12 +9,12 @@ from msgspec.structs import replace
 from lowmere.alarms import AlarmKind
 from lowmere.grid.arrays import unpack
 from lowmere.protocol.codec import encode
-from lowmere.protocol.messages import MAX_FARM_MESSAGE_BYTES, Draw, Masks, Sketch, Update
+from lowmere.protocol.messages import MAX_FARM_MESSAGE_BYTES, MaskedShare, MaskTotal, Sketch, Update
 from lowmere.protocol.owner.secagg_session import FARMS_PER_QUERY
 from lowmere.protocol.records import Attempted, Summed
 from lowmere.secagg.field import P
 from lowmere.secagg.masked_sum import BAD_SEEDS, OUT_OF_RANGE
-from lowmere.secagg.ranges import TOP_LEVEL, Connection
+from lowmere.secagg.ranges import TOP_LEVEL, GridConnection
 from tests.hostile.sums import Attacked, but, garbage, shifted_by
 from tests.protocol.world import SETTINGS, of_type
 
@@ -24,7 +24,7 @@ def one_level(level: int):
 
 
 def redraw(**changes):
-    return lambda world, cheat: world.change(cheat, Draw, lambda draw: replace(draw, **changes))
+    return lambda world, cheat: world.change(cheat, MaskedShare, lambda draw: replace(draw, **changes))
 
 
 def without_alarm(evidence, kind: AlarmKind):
@@ -35,18 +35,18 @@ def without_alarm(evidence, kind: AlarmKind):
 
 
 CHEATS = {
-    "garbage": lambda world, cheat: world.change(cheat, Draw, garbage),
+    "garbage": lambda world, cheat: world.change(cheat, MaskedShare, garbage),
     "understates by 60 MW": lambda world, cheat: world.claim_levels(cheat, lambda levels: levels - 200_000),
     "watts for kW": lambda world, cheat: world.claim_levels(cheat, lambda levels: levels * 1000),
     "one level under": lambda world, cheat: world.claim_levels(cheat, one_level(-1)),
     "one level over": lambda world, cheat: world.claim_levels(cheat, one_level(TOP_LEVEL + 1)),
     "half way round": lambda world, cheat: world.claim_levels(cheat, one_level(P // 2)),
-    "another connection than it proved": redraw(connection=Connection(99, 50)),
+    "another connection than it proved": redraw(connection=GridConnection(99, 50)),
     "junk seeds": lambda world, cheat: world.misdeal(cheat, *world.sites, junk=True),
     "junk seeds for a group": lambda world, cheat: world.misdeal(cheat, *world.groups[2], junk=True),
     "a seed for each keeper": lambda world, cheat: world.misdeal(cheat, *world.sites),
     "garbage, and junk for one keeper": lambda world, cheat: (
-        world.change(cheat, Draw, garbage),
+        world.change(cheat, MaskedShare, garbage),
         world.misdeal(cheat, world.groups[2][0], junk=True),
     ),
 }
@@ -57,7 +57,7 @@ CHEATS = {
 def test_a_farm_that_fails_is_named_and_does_no_more_than_by_keeping_silent(way, is_keeper):
     silent, world = Attacked(), Attacked()
     cheat = world.keepers[0] if is_keeper else world.others[0]
-    silent.withhold(cheat, Draw)
+    silent.withhold(cheat, MaskedShare)
     CHEATS[way](world, cheat)
     expected, evidence = silent.play(1), world.play(1)
     is_unreadable = way.startswith(("junk", "another"))
@@ -87,7 +87,7 @@ def test_on_a_small_feeder_a_cheat_refuses_rounds_only_where_its_silence_would(w
 
 def test_a_farm_that_mends_its_ways_is_in_the_next_sum():
     world = Attacked()
-    world.change(world.others[0], Draw, garbage)
+    world.change(world.others[0], MaskedShare, garbage)
     assert world.play(1).named
     world.behave()
     evidence = world.play(2)
@@ -115,7 +115,7 @@ def test_a_farm_whose_true_seed_only_one_keeper_has_is_left_out_and_unseats_nobo
     assert {each.keepers for each in of_type(world.entries, Attempted)} == {world.groups}
 
 
-@pytest.mark.parametrize("connection", [Connection(101, 50), Connection(100, 60_000)])
+@pytest.mark.parametrize("connection", [GridConnection(101, 50), GridConnection(100, 60_000)])
 def test_a_farm_that_proves_against_a_larger_connection_than_the_rosters_is_left_out(connection):
     world = Attacked()
     cheat = world.farms[world.others[0]]
@@ -137,7 +137,7 @@ def test_a_lie_within_range_moves_the_sum_by_no_more_than_the_connection(level, 
 def test_a_copy_of_another_farms_draw_names_the_copier():
     world = Attacked()
     victim, cheat = world.others[:2]
-    world.echo(cheat, Draw, victim)
+    world.echo(cheat, MaskedShare, victim)
     evidence = world.play(1)
     assert (evidence.named, evidence.checked) == ({cheat: BAD_SEEDS}, but(world, cheat))
 
@@ -145,17 +145,17 @@ def test_a_copy_of_another_farms_draw_names_the_copier():
 def test_a_draw_that_comes_after_the_challenge_is_not_taken():
     world = Attacked()
     cheat = world.keepers[0]
-    world.withhold(cheat, Draw)
+    world.withhold(cheat, MaskedShare)
     world.run(1, until=Summed)
     world.deliver()
-    world.owner.received(world.now, cheat, of_type(world.said[cheat], Draw)[0])
+    world.owner.received(world.now, cheat, of_type(world.said[cheat], MaskedShare)[0])
     assert world.play().checked == but(world, cheat)
 
 
 def test_a_farm_that_is_no_keeper_has_no_say():
     clean, world = Attacked().play(1), Attacked()
     liar, cheat = world.keepers[0], world.others[0]
-    world.change(liar, Masks, lambda honest: world.owner.received(0, cheat, shifted_by(-1)(honest)))
+    world.change(liar, MaskTotal, lambda honest: world.owner.received(0, cheat, shifted_by(-1)(honest)))
     evidence = world.play(1)
     assert (without_alarm(evidence, AlarmKind.BAD_MESSAGE), list(evidence.named)) == (clean.verdict, [cheat])
 
@@ -165,7 +165,7 @@ def test_a_set_that_takes_two_queries_is_judged_as_one():
     world = Attacked(FARMS_PER_QUERY + 20)
     cheats = [max(world.others), min(world.others)]  # one in each part
     for cheat in cheats:
-        world.change(cheat, Draw, garbage)
+        world.change(cheat, MaskedShare, garbage)
     world.change(world.groups[0][0], Sketch, lambda sketch: garbage(sketch) if sketch.part else sketch)
     evidence = world.play(1)
     assert evidence.named == dict.fromkeys(cheats, OUT_OF_RANGE) and evidence.attempts == 1
@@ -176,7 +176,7 @@ def test_a_set_that_takes_two_queries_is_judged_as_one():
 
 def test_a_farm_that_chatters_and_never_draws_holds_a_check_up_only_briefly():
     world, timings = Attacked(), SETTINGS.timings
-    world.withhold("farm-03", Draw)
+    world.withhold("farm-03", MaskedShare)
     world.run(1, until=Attempted)
     world.deliver()
     began_s = world.now

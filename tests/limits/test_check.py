@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from lowmere.grid.arrays import pack, unpack
 from lowmere.grid.feeder import Feeder
-from lowmere.grid.round_inputs import Outlook
+from lowmere.grid.round_inputs import RoundInputs
 from lowmere.grid.site import DAY, Battery, Site, stored_after
 from lowmere.learning.rules import rule_names
 from lowmere.learning.update import MAX_STEP, LocalUpdate
@@ -52,7 +52,7 @@ class World:
     def outlook(self):
         first = self.now - DAY
         bought, caps_kw = PRICES[(first + np.arange(2 * DAY)) % DAY], self.caps_kw[self.now :][:DAY]
-        return Outlook(
+        return RoundInputs(
             START + self.now, START + first, pack(bought), pack(bought / 4), self.cap_kw, pack(caps_kw)
         )
 

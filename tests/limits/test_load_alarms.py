@@ -6,7 +6,7 @@ import pytest
 from lowmere.alarms import AlarmKind
 from lowmere.grid.arrays import pack
 from lowmere.grid.feeder import Feeder
-from lowmere.grid.round_inputs import Outlook
+from lowmere.grid.round_inputs import RoundInputs
 from lowmere.grid.site import DAY, Battery, Site
 from lowmere.limits.check import CapCheck
 from lowmere.protocol.policy import STARTING_POLICY
@@ -28,7 +28,7 @@ class Rounds:
         """The kinds that a round raises. It has no sum if `load_kw` is None."""
         self.now += 4
         prices = pack(np.zeros(2 * DAY))
-        outlook = Outlook(self.now, self.now - DAY, prices, prices, CAP_KW, pack(np.full(DAY, cap_kw)))
+        outlook = RoundInputs(self.now, self.now - DAY, prices, prices, CAP_KW, pack(np.full(DAY, cap_kw)))
         trial, summed_kw = self.check.propose(self.state, outlook, self.peaks), None
         if load_kw is not None:
             summed_kw = self.rng.exponential(NOISE_KW, trial.layout.length)

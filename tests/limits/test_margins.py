@@ -5,14 +5,14 @@ import pytest
 
 from lowmere.grid.site import DAY
 from lowmere.limits.margins import measured
-from lowmere.limits.state import State
+from lowmere.limits.state import CheckState
 from lowmere.limits.worst_case import CheckVector
 
 CAP_KW, USUAL_KW, NOISE_KW = 10_000.0, 4000.0, 200.0
 
 
 def errors_after(*rises_kw: float) -> list[float]:
-    state, errors, none = State(), [], np.zeros(0)
+    state, errors, none = CheckState(), [], np.zeros(0)
     for rise_kw in rises_kw:
         summed = CheckVector(
             none, none, none, np.full(DAY, USUAL_KW), USUAL_KW + rise_kw, USUAL_KW, none, none

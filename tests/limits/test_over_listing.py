@@ -5,19 +5,19 @@ import pytest
 
 from lowmere.grid.arrays import pack, unpack
 from lowmere.grid.feeder import Feeder
-from lowmere.grid.round_inputs import Outlook
+from lowmere.grid.round_inputs import RoundInputs
 from lowmere.grid.site import DAY, Battery, Site
-from lowmere.limits.check import CapCheck, Checked
+from lowmere.limits.check import CapCheck, CheckDecision
 from lowmere.limits.scales import CLOSED, DAY_PARTS
 from lowmere.protocol.policy import STARTING_POLICY
 
 CAP_KW, LOAD_KW, IMPORT_KW, KWH, FARMS = 10_000.0, 10.0, 200.0, 1000.0, 100
 SITES = tuple(Site(f"{i:03}", 100, Battery(KWH, 190, 0.95, 0), IMPORT_KW, 0) for i in range(FARMS))
 IDS = [site.site_id for site in SITES]
-OUTLOOK = Outlook(20_000 * DAY, 20_000 * DAY, b"", b"", CAP_KW, pack(np.full(DAY, CAP_KW)))
+OUTLOOK = RoundInputs(20_000 * DAY, 20_000 * DAY, b"", b"", CAP_KW, pack(np.full(DAY, CAP_KW)))
 
 
-def settled(peak_kw: float, checked: list[str], overruled: tuple[str, ...] = ()) -> Checked:
+def settled(peak_kw: float, checked: list[str], overruled: tuple[str, ...] = ()) -> CheckDecision:
     """The tenth round in which farm 000 reports this peak. In the sum, every farm's load is LOAD_KW."""
     check = CapCheck(Feeder("f", CAP_KW, SITES, metered=True, overruled=overruled), noise_kw=0)
     peaks = {i: pack(np.full(DAY_PARTS, peak_kw if i == IDS[0] else LOAD_KW)) for i in IDS}

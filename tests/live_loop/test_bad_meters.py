@@ -7,13 +7,13 @@ import pytest
 from msgspec.structs import replace
 
 from lowmere.alarms import AlarmKind
-from lowmere.feedback.controller import LiveLoop
+from lowmere.feedback.controller import FeederController
 from lowmere.feedback.reconciliation import Reconciliation
 from lowmere.grid.arrays import pack
 from lowmere.grid.feeder import Feeder
-from lowmere.grid.round_inputs import Outlook
+from lowmere.grid.round_inputs import RoundInputs
 from lowmere.grid.site import DAY
-from lowmere.limits.state import State, dump_state
+from lowmere.limits.state import CheckState, dump_state
 from lowmere.protocol.signal import LIFE_S
 
 CAP_KW, IDLE_KW, FIRM_KW, BOLD_KW = 1000.0, 500.0, 200.0, 500.0  # the last two: what batteries would charge
@@ -25,8 +25,8 @@ class Plant:
     """Load that is 30% over its usual level, so that bold charging alone would put the feeder at 115%."""
 
     def __init__(self, reconciliation=SETTLED, load_kw=1.3 * IDLE_KW, hungry=1.0, goes_by=2):
-        self.live, self.load_kw, self.hungry = LiveLoop(), load_kw, hungry
-        outlook = Outlook(FIRST, FIRST, b"", b"", CAP_KW, pack(np.full(DAY, CAP_KW)))
+        self.live, self.load_kw, self.hungry = FeederController(), load_kw, hungry
+        outlook = RoundInputs(FIRST, FIRST, b"", b"", CAP_KW, pack(np.full(DAY, CAP_KW)))
         self.live.begin(Feeder("f", CAP_KW, (), metered=True, meters=goes_by), outlook)
         self.decide(reconciliation)
         self.now_s, self.level, self.expires_s = FIRST * 900.0, None, 0.0
@@ -36,7 +36,7 @@ class Plant:
 
     def decide(self, reconciliation):
         rows = np.outer([IDLE_KW, BOLD_KW, BOLD_KW - FIRM_KW, FIRM_KW], np.ones(DAY))
-        self.live.follow(dump_state(State(live_rows=pack(rows), reconciliation=reconciliation)))
+        self.live.follow(dump_state(CheckState(live_rows=pack(rows), reconciliation=reconciliation)))
 
     def run(self, seconds):
         for _ in range(seconds // 5):

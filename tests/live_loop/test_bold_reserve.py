@@ -6,16 +6,16 @@ from msgspec.structs import replace
 
 from lowmere.grid.arrays import pack, unpack
 from lowmere.grid.feeder import Feeder
-from lowmere.grid.round_inputs import Outlook
+from lowmere.grid.round_inputs import RoundInputs
 from lowmere.grid.site import DAY, Battery, Site
-from lowmere.lab.checker.meter import Meter
+from lowmere.lab.checker.meter import SiteTraces
 from lowmere.lab.fleet.folder import HISTORY
 from lowmere.lab.fleet.synthetic import generate
 from lowmere.limits.check import CapCheck
 from lowmere.limits.peaks import reported_peaks_kw
 from lowmere.limits.scales import CLOSED, DAY_PARTS, OPEN
 from lowmere.limits.search import SearchCentre
-from lowmere.limits.state import State, dump_state
+from lowmere.limits.state import CheckState, dump_state
 from lowmere.protocol.farm.local import StandaloneFarm, check_vector
 from lowmere.protocol.policy import STARTING_POLICY, sum_layout
 
@@ -26,7 +26,7 @@ def last_check(absent, bold_noise=0.0, jump=0.0):
     """As parts of the cap, `bold_noise` is added to every bold sum, and `jump` to the last round's draws."""
     fleet = generate(24, days=8, seed=5, spiky=True, meter=True)
     (feeder,), now = fleet.feeders, fleet.first_interval + HISTORY
-    outlook = Outlook(now, now, b"", b"", feeder.cap_kw, pack(np.full(DAY, feeder.cap_kw)))
+    outlook = RoundInputs(now, now, b"", b"", feeder.cap_kw, pack(np.full(DAY, feeder.cap_kw)))
     farms = {site.site_id: StandaloneFarm.of(site) for site in feeder.sites}
     for site_id, farm in farms.items():
         row = fleet.row(site_id)
@@ -50,7 +50,7 @@ def last_check(absent, bold_noise=0.0, jump=0.0):
         )
     bold = unpack(limit.bold_allowance)
     true_kw = (
-        sum(Meter(fleet, site_id).bold_cases_kw(now, bold[None])[0] for site_id in site_ids)
+        sum(SiteTraces(fleet, site_id).bold_cases_kw(now, bold[None])[0] for site_id in site_ids)
         for site_ids in (checked, unchecked)
     )
     return bold, unpack(limit.allowance), result, *true_kw
@@ -80,10 +80,10 @@ def test_a_jump_in_load_leaves_a_bold_allowance_wherever_there_is_still_room():
 
 def test_bold_candidates_make_room_at_once_for_load_newly_reported_beyond_a_listing():
     sites = tuple(Site(str(i), 50.0, Battery(100.0, 50.0, 0.95, 0.03), import_kw=100.0) for i in range(10))
-    outlook = Outlook(0, 0, b"", b"", 1000.0, pack(np.full(DAY, 1000.0)))
+    outlook = RoundInputs(0, 0, b"", b"", 1000.0, pack(np.full(DAY, 1000.0)))
     cap_check = CapCheck(Feeder("f", 1000.0, sites, metered=True))
     centre = SearchCentre(*np.tile([[0.5], [1000], [0.5], [1000]], DAY))
-    state = dump_state(State(search_centre=pack(centre)))
+    state = dump_state(CheckState(search_centre=pack(centre)))
 
     def first_point(state, peak_kw):
         trial = cap_check.propose(state, outlook, {"0": pack(np.full(DAY_PARTS, peak_kw))})

@@ -3,12 +3,12 @@
 import numpy as np
 import pytest
 
-from lowmere.feedback.controller import Broadcast, LiveLoop
+from lowmere.feedback.controller import Broadcast, FeederController
 from lowmere.grid.arrays import pack
 from lowmere.grid.feeder import Feeder
-from lowmere.grid.round_inputs import Outlook
+from lowmere.grid.round_inputs import RoundInputs
 from lowmere.grid.site import DAY
-from lowmere.limits.state import State, dump_state
+from lowmere.limits.state import CheckState, dump_state
 
 CAP_KW, USUAL_KW, LOAD_KW, BOLD_KW = 1000.0, 500.0, 680.0, 480.0  # Level 1 would give 116%.
 FIRST = 20_000 * DAY
@@ -24,7 +24,7 @@ class Evening:
         self.change_owner()
 
     def change_owner(self, resumes=True):
-        self.live = LiveLoop()
+        self.live = FeederController()
         self.set_cap(self.cap_kw)
         self.decide(self.bold_kw)
         if resumes:
@@ -32,12 +32,12 @@ class Evening:
 
     def set_cap(self, cap_kw):
         self.cap_kw, prices = cap_kw, pack(self.prices)
-        outlook = Outlook(FIRST, FIRST, prices, prices, CAP_KW, pack(np.full(DAY, cap_kw)))
+        outlook = RoundInputs(FIRST, FIRST, prices, prices, CAP_KW, pack(np.full(DAY, cap_kw)))
         self.live.begin(Feeder("f", CAP_KW, (), metered=True), outlook)
 
     def decide(self, bold_kw):
         self.bold_kw, rows = bold_kw, np.outer([USUAL_KW, bold_kw, bold_kw, 0], np.ones(DAY))
-        self.live.follow(dump_state(State(live_rows=pack(rows))))
+        self.live.follow(dump_state(CheckState(live_rows=pack(rows))))
 
     def renew_signal(self):
         if sent := self.live.tick(self.now_s):

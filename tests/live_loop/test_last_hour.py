@@ -5,12 +5,12 @@ from msgspec.structs import replace
 from pytest import approx
 
 from lowmere.grid.arrays import pack
-from lowmere.grid.round_inputs import Outlook
+from lowmere.grid.round_inputs import RoundInputs
 from lowmere.grid.site import DAY, Battery, Site
 from tests.one_farm import Farm, flat_policy, read_sum
 
 NOW = 20_000 * DAY
-OUTLOOK = Outlook(NOW, NOW, b"", b"", 1000.0, pack(np.full(DAY, 1000.0)))
+OUTLOOK = RoundInputs(NOW, NOW, b"", b"", 1000.0, pack(np.full(DAY, 1000.0)))
 FIRM = flat_policy(0.1)
 BOLD = replace(FIRM, allowances=replace(FIRM.allowances, bold=pack(np.full(DAY, 0.3))))
 

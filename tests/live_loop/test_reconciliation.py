@@ -5,16 +5,16 @@ import pytest
 from pytest import approx
 
 from lowmere.alarms import AlarmKind
-from lowmere.feedback.controller import LiveLoop
+from lowmere.feedback.controller import FeederController
 from lowmere.feedback.reconciliation import FarmsDraw, Reconciliation, reconciled
 from lowmere.grid.arrays import pack
-from lowmere.grid.round_inputs import Outlook
+from lowmere.grid.round_inputs import RoundInputs
 from lowmere.grid.site import DAY
 from lowmere.lab.fleet.synthetic import generate
 from lowmere.limits.check import CapCheck
 from lowmere.limits.fleet_bounds import Group, OverListing
 from lowmere.limits.scales import DAY_PARTS
-from lowmere.limits.state import State, dump_state, load_state
+from lowmere.limits.state import CheckState, dump_state, load_state
 
 CAP_KW, NOISE_KW, FIRST = 10_000.0, 150.0, 20_000 * DAY
 
@@ -176,10 +176,10 @@ def test_revoking_a_meter_clears_what_was_learned_once():
 
 
 def test_the_check_forgets_the_other_load_once_the_owner_hears_of_a_revocation():
-    (feeder,), live = generate(8, days=8, meter=True).feeders, LiveLoop()
-    outlook = Outlook(FIRST, FIRST, b"", b"", feeder.cap_kw, pack(np.full(DAY, feeder.cap_kw)))
+    (feeder,), live = generate(8, days=8, meter=True).feeders, FeederController()
+    outlook = RoundInputs(FIRST, FIRST, b"", b"", feeder.cap_kw, pack(np.full(DAY, feeder.cap_kw)))
     cap_check = CapCheck(feeder)
-    state = dump_state(State(reconciliation=Reconciliation(other_kw=pack(np.full(24, feeder.cap_kw)))))
+    state = dump_state(CheckState(reconciliation=Reconciliation(other_kw=pack(np.full(24, feeder.cap_kw)))))
     trial = cap_check.propose(state, outlook, {})
 
     def other_kw():

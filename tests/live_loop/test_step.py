@@ -10,7 +10,7 @@ from pytest import approx
 
 from lowmere.control.planner import BatteryParams, Targets
 from lowmere.control.step import NO_SIGNAL, Bounds, StepInputs, step
-from lowmere.control.tracking import Sample, new_states
+from lowmere.control.tracking import ControlSample, new_states
 from lowmere.lab.plant.site import run_battery
 
 BATTERY = BatteryParams(400.0, 100.0, 0.95, 0.0)
@@ -23,7 +23,7 @@ def play(levels, targets=HUNGRY, bounds=BOUNDS, stored_kwh=50.0):
     """The battery's kW at each 5 s step from the start of an interval."""
     state, powers_kw = new_states(1)[0], [0.0]
     for index, level in enumerate(levels):
-        sample = Sample(9e8 + 5.0 * index, LOAD_KW, 0.0, powers_kw[-1], powers_kw[-1], stored_kwh)
+        sample = ControlSample(9e8 + 5.0 * index, LOAD_KW, 0.0, powers_kw[-1], powers_kw[-1], stored_kwh)
         powers_kw.append(step(state, sample, StepInputs(targets, bounds, BATTERY), float(level)))
         _, stored_kwh = run_battery(powers_kw[-1], LOAD_KW, stored_kwh, 400.0, 0.95, 5)
     return np.array(powers_kw[1:])

@@ -15,7 +15,7 @@ import psutil
 import pytest
 
 from lowmere.client.connection import dialler
-from lowmere.client.meter_session import MeterLink
+from lowmere.client.meter_session import MeterSession
 from lowmere.clock import WallClock
 from lowmere.errors import UserError
 from lowmere.meter.config import read_meter_config
@@ -26,7 +26,7 @@ from lowmere.pki.tls import TlsFiles
 from lowmere.pki.websocket import open_websocket, receive_bytes
 from lowmere.protocol.codec import encode
 from lowmere.protocol.messages import Hello, Rejected, Renew
-from lowmere.protocol.meter_messages import Directions, MeterRefused, Reading, to_meter
+from lowmere.protocol.meter_messages import Directions, FeederReading, MeterRefused, to_meter
 from lowmere.provision.keys import CoopKeys
 from lowmere.provision.operator import read_operator_config
 from lowmere.store.backup import unpack
@@ -56,7 +56,7 @@ def listed(co, feeder_id):
 
 @contextlib.asynccontextmanager
 async def linked(replicas, tls):
-    link = MeterLink(replicas, tls.client(), WallClock())
+    link = MeterSession(replicas, tls.client(), WallClock())
     task = asyncio.create_task(link.run())
     try:
         yield link
@@ -129,7 +129,7 @@ async def test_a_certificate_speaks_only_for_what_it_names(co):
     farm, meter = co.join("names-1"), joined(co, "names", "names-1")  # under the farm's own name
     address = farm.replicas[0]
     async with dialler(farm.tls.client())(address) as wire:
-        await wire.send(Reading(0.0, 80.0))
+        await wire.send(FeederReading(0.0, 80.0))
         assert isinstance(answer := await wire.receive(), Rejected) and answer.reason == "malformed"
     for message in Hello(farm.identity().card, True), Renew(farm.identity().card):
         async with open_websocket(address, meter.tls.client(), 2**16) as websocket:

@@ -14,8 +14,8 @@ def iso(seconds):
     return datetime.fromtimestamp(seconds, UTC).isoformat()
 
 
-def call(op, t, answer=None, status=200, who="ann", era=0, **facts):
-    common = {"kind": "call", "start": t - 0.1, "t": t, "url": "", "era": era}
+def call(op, t, answer=None, status=200, who="ann", recovery_epoch=0, **facts):
+    common = {"kind": "call", "start": t - 0.1, "t": t, "url": "", "recovery_epoch": recovery_epoch}
     return common | {"op": op, "who": who, "status": status, "answer": answer} | facts
 
 
@@ -99,7 +99,7 @@ def honest():
         "silent": look(76, 5, 5, fallback=True),
         "lower again": call("share", 77, sets={"share/a": 30}),
         "loss": {"kind": "loss", "t": 80, "taken": [16, 17]},
-        "restored": call("farms", 82, listing(40), era=1, restored=True),
+        "restored": call("farms", 82, listing(40), recovery_epoch=1, restored=True),
         "share after": farm("share", 83, kw=40),
         "settle": call("settle", 84),
         "going on": look(95, 10, 10),

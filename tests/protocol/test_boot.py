@@ -3,20 +3,22 @@
 import pytest
 from msgspec.structs import replace
 
-from lowmere.protocol.farm.machine import Reading, Saved
+from lowmere.protocol.farm.machine import Saved, SiteReading
 from lowmere.protocol.messages import Ack
-from lowmere.protocol.overrides import Orders
-from lowmere.protocol.owner.round_config import Terms
+from lowmere.protocol.overrides import Overrides
+from lowmere.protocol.owner.round_config import RoundConfig
 from lowmere.protocol.policy import STARTING_POLICY
 from tests.protocol.world import FIRST, SETTINGS, World
 
 ONE = "farm-03"
-EMPTY = Reading(demand_kw=20, solar_kw=0, stored_kwh=0)
+EMPTY = SiteReading(demand_kw=20, solar_kw=0, stored_kwh=0)
 
 
 def test_a_farm_with_an_old_disk_runs_no_version_and_does_not_charge_until_it_hears_an_outcome():
     world = World()
-    world.terms = Terms.of(SETTINGS, replace(world.terms.feeder, cap_kw=3000))  # so fallback could charge
+    world.terms = RoundConfig.of(
+        SETTINGS, replace(world.terms.feeder, cap_kw=3000)
+    )  # so fallback could charge
     world.take_over()
     world.play(1)
     old = world.disks[ONE]
@@ -33,7 +35,7 @@ def test_a_farm_with_an_old_disk_runs_no_version_and_does_not_charge_until_it_he
 def test_a_farm_with_no_version_still_discharges_to_keep_within_its_share():
     world = World()
     world.play(1)
-    dispatch = world.boot(ONE).dispatch(world.moment, FIRST, Reading(70, 0, 50))
+    dispatch = world.boot(ONE).dispatch(world.moment, FIRST, SiteReading(70, 0, 50))
     assert dispatch.version is None and dispatch.battery_kw <= -20
 
 
@@ -74,7 +76,7 @@ def test_a_farm_that_lost_its_disk_takes_no_older_version_from_a_restored_store(
     world.take_over(first_round=3, gap_end=3)
     world.deliver()
     assert {disk.outcome for disk in world.disks.values()} == {None}
-    world.owner.heed(Orders(paused=True))
+    world.owner.set_overrides(Overrides(paused=True))
     assert world.play(3).version is None
     assert {disk.outcome for disk in world.disks.values()} == {None}
     world.identities = everyone

@@ -3,16 +3,16 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
 from lowmere.protocol.codec import Malformed
-from lowmere.protocol.farm.machine import Moment, Reading
-from lowmere.protocol.messages import Draw, Query, Unmask
+from lowmere.protocol.farm.machine import Clocks, SiteReading
+from lowmere.protocol.messages import MaskedShare, Query, Unmask
 from lowmere.protocol.outcome import sign
 from tests.protocol.world import FIRST, SETTINGS, SIGNING, World, of_type
 
 ONE = "farm-03"
 
 
-def at(round: float) -> Moment:
-    return Moment(SETTINGS.start_of(round), SETTINGS.start_of(round))
+def at(round: float) -> Clocks:
+    return Clocks(SETTINGS.start_of(round), SETTINGS.start_of(round))
 
 
 def test_fallback_comes_after_more_than_two_missed_rounds_and_not_sooner():
@@ -26,13 +26,13 @@ def test_fallback_comes_after_more_than_two_missed_rounds_and_not_sooner():
 def test_a_clock_set_back_does_not_put_off_fallback():
     world = World()
     world.play(1)
-    assert world.farms[ONE].in_fallback(Moment(at(1).now_s, at(5).uptime_s))
+    assert world.farms[ONE].in_fallback(Clocks(at(1).now_s, at(5).uptime_s))
 
 
 def test_a_refusal_proves_contact_but_an_old_outcome_heard_again_does_not():
     world = World()
     world.play(1)
-    world.network = lambda site, m: [] if isinstance(m, Draw) else [m]
+    world.network = lambda site, m: [] if isinstance(m, MaskedShare) else [m]
     assert world.play(4).version is None
     assert not world.farms[ONE].in_fallback(at(6))
     world.round = 8
@@ -101,7 +101,7 @@ def test_a_farm_that_misses_a_round_keeps_its_version_but_charges_less():
     for world, rounds in ((heard, (1, 2, 3)), (deaf, (1, 2))):
         for round in rounds:
             world.play(round)
-    reading = Reading(demand_kw=20, solar_kw=0, stored_kwh=0)
+    reading = SiteReading(demand_kw=20, solar_kw=0, stored_kwh=0)
     full, held = (world.farms[ONE].dispatch(at(3), FIRST + 8, reading) for world in (heard, deaf))
     assert (held.version, held.fallback) == (2, False)
     assert held.battery_kw < 0.5 * full.battery_kw

@@ -12,40 +12,54 @@ import msgspec
 import pytest
 from msgspec import inspect
 
-from lowmere.coordinator.heartbeat import Beat
+from lowmere.coordinator.heartbeat import Heartbeat
 from lowmere.coordinator.status_records.farm_reports import ReportCounts, ReportGroup
-from lowmere.coordinator.status_records.progress import Progress, Roll
+from lowmere.coordinator.status_records.progress import FeederProgress, MissingFarms
 from lowmere.etcd.config import Peer
-from lowmere.etcd.recovery import Order
+from lowmere.etcd.recovery import SupervisorCommand
 from lowmere.etcd.status import Status
 from lowmere.farm.keys import NewKeys
-from lowmere.limits.state import State
+from lowmere.limits.state import CheckState
 from lowmere.protocol.codec import FORMAT, NewerFormat, decode, decode_json, encode, encode_json
 from lowmere.protocol.farm.machine import Saved
 from lowmere.protocol.joining import MeterToken, Token
 from lowmere.protocol.messages import FromFarm, ToFarm
 from lowmere.protocol.meter_messages import FromMeter, ToMeter
 from lowmere.protocol.outcome import Outcome
-from lowmere.protocol.overrides import Orders
+from lowmere.protocol.overrides import Overrides
 from lowmere.protocol.records import Entry
 from lowmere.protocol.replica_list import ReplicaList
 from lowmere.protocol.settings import Prices, TemporaryCap, Timings
 from lowmere.protocol.signer import Digest, Vote
-from lowmere.store.audit import Change
+from lowmere.store.audit import AuditEntry
 from lowmere.store.backup import Backup
-from lowmere.store.catalogue import Founding
+from lowmere.store.catalogue import Bootstrap
 from lowmere.store.credentials import Enrolment
 from lowmere.store.feeder_log import Tip
 from lowmere.store.meters import MeterEnrolment
-from lowmere.store.recovery_marker import Gap
+from lowmere.store.recovery_marker import RecoveryMarker
 
 GOLDEN = Path(__file__).with_name("formats.json")
 UNIONS = [
-    kind for union in (FromFarm, ToFarm, FromMeter, ToMeter, Entry, Order) for kind in typing.get_args(union)
+    kind
+    for union in (FromFarm, ToFarm, FromMeter, ToMeter, Entry, SupervisorCommand)
+    for kind in typing.get_args(union)
 ]
 # With all that they hold: Founding has the settings, rosters and operators, and Status has the lineup.
-RECORDS = [Backup, Beat, Change, Enrolment, Founding, Gap, Orders, Outcome, Prices, Progress, Roll]
-RECORDS += [Saved, State, Status, TemporaryCap, Tip, Token]
+RECORDS = [
+    Backup,
+    Heartbeat,
+    AuditEntry,
+    Enrolment,
+    Bootstrap,
+    RecoveryMarker,
+    Overrides,
+    Outcome,
+    Prices,
+    FeederProgress,
+    MissingFarms,
+]
+RECORDS += [Saved, CheckState, Status, TemporaryCap, Tip, Token]
 RECORDS += [ReportCounts, ReportGroup]
 RECORDS += [MeterEnrolment, MeterToken]
 RECORDS += [NewKeys]
@@ -85,6 +99,8 @@ def sample(kind: inspect.Type, field: str = "") -> object:
             return field.encode().ljust(kind.min_length or 0)
         case inspect.FloatType() if kind.le:
             return min(number + 0.5, kind.le)
+        case inspect.IntType() if kind.le:
+            return min(number, kind.le)
     plain = {
         inspect.IntType: number,
         inspect.FloatType: number + 0.5,

@@ -8,10 +8,10 @@ from msgspec.structs import replace
 from lowmere.grid.arrays import pack
 from lowmere.grid.site import DAY
 from lowmere.protocol.codec import Malformed
-from lowmere.protocol.farm.machine import Moment
-from lowmere.protocol.messages import Ack, Check, FallBack, Listing, Masks, Open, Query, Unmask
+from lowmere.protocol.farm.machine import Clocks
+from lowmere.protocol.messages import Ack, Check, FallBack, MaskTotal, Open, Query, SiteConfig, Unmask
 from lowmere.protocol.outcome import Outcome, sign
-from lowmere.protocol.owner.round_config import Terms
+from lowmere.protocol.owner.round_config import RoundConfig
 from tests.protocol.world import FIRST, SETTINGS, SIGNING, World, of_type
 
 ONE, NEXT_MONTH = "farm-03", 721
@@ -80,11 +80,11 @@ def test_the_next_rounds_outcome_is_taken_only_within_the_allowed_skew():
     farm = after_round_one().farms[ONE]
     signed, start_s = sign(dated(farm.outcome, 2), KEY), SETTINGS.start_of(2)
     with pytest.raises(Malformed, match="`round` is 2, but by the farm's clock it can be at most 1"):
-        farm.received(Moment(start_s - 121, 0), signed)
-    assert farm.received(Moment(start_s - 119, 0), signed).reply == Ack(2, 2)
+        farm.received(Clocks(start_s - 121, 0), signed)
+    assert farm.received(Clocks(start_s - 119, 0), signed).reply == Ack(2, 2)
 
 
-@pytest.mark.parametrize("kind", [Outcome, Open, Check, Query, Unmask, FallBack, Listing])
+@pytest.mark.parametrize("kind", [Outcome, Open, Check, Query, Unmask, FallBack, SiteConfig])
 def test_no_message_from_the_future_stops_the_rounds_before_it(kind):
     world = after_round_one()
     for site_id, farm in world.farms.items():
@@ -93,7 +93,7 @@ def test_no_message_from_the_future_stops_the_rounds_before_it(kind):
                 with pytest.raises(Malformed, match="by the farm's clock"):
                     world.tell(site_id, message)
             else:
-                assert not isinstance(world.tell(site_id, message), Masks)
+                assert not isinstance(world.tell(site_id, message), MaskTotal)
         assert farm.heard_round == 1
     assert [world.play(round).attempts for round in (2, 3)] == [1, 1]
     assert is_running(world, 3)
@@ -105,8 +105,8 @@ def from_next_month(world: World, site_id: str, kind: type) -> list:
         return [sign(dated(world.farms[site_id].outcome, NEXT_MONTH), KEY)]
     if kind is FallBack:
         return [FallBack(NEXT_MONTH)]
-    if kind is Listing:
-        return [Listing(replace(site, battery=replace(site.battery, kw=49)), NEXT_MONTH, 1)]
+    if kind is SiteConfig:
+        return [SiteConfig(replace(site, battery=replace(site.battery, kw=49)), NEXT_MONTH, 1)]
     heard = [replace(each, round=NEXT_MONTH) for each in of_type(world.heard[site_id], kind)]
     if kind is Open:
         return [replace(each, outlook=replace(each.outlook, now=FIRST + 30 * DAY)) for each in heard]
@@ -117,7 +117,7 @@ def from_next_month(world: World, site_id: str, kind: type) -> list:
 def test_farms_keep_a_version_that_was_published_while_every_clock_was_ahead(reboots):
     world = after_round_one()
     stored = world.head, list(world.entries), list(world.evidence)
-    world.terms = Terms.of(SETTINGS, replace(world.terms.feeder, cap_kw=3000))  # passes with no history
+    world.terms = RoundConfig.of(SETTINGS, replace(world.terms.feeder, cap_kw=3000))  # passes with no history
     assert world.play(NEXT_MONTH).version == NEXT_MONTH
     assert any(disk.kept[0] == NEXT_MONTH for disk in world.disks.values())
     world.round, (world.head, world.entries, world.evidence) = 2, stored
@@ -162,7 +162,7 @@ def test_a_keeper_that_gives_up_a_future_round_does_not_unmask_a_past_one_again(
         world.tell(keeper, of_type(world.heard[keeper], Query)[0])
     assert world.tell(keeper, replace(ask, left_out=(ONE,), farms=ask.farms - 1)) is None
     world.play(2)
-    assert of_type(world.said[keeper], Masks)[-1].round == 2
+    assert of_type(world.said[keeper], MaskTotal)[-1].round == 2
 
 
 def test_a_farm_whose_own_clock_is_set_back_keeps_its_version_and_takes_no_older_one():

@@ -6,11 +6,11 @@ import numpy as np
 from msgspec.structs import replace
 
 from lowmere.grid.arrays import pack
-from lowmere.grid.round_inputs import Outlook
+from lowmere.grid.round_inputs import RoundInputs
 from lowmere.grid.site import DAY, Battery, Site
 from lowmere.learning.update import flaw
 from lowmere.protocol.farm.local import StandaloneFarm, local_update
-from lowmere.protocol.messages import Draw, Unmask
+from lowmere.protocol.messages import MaskedShare, Unmask
 from lowmere.protocol.policy import STARTING_POLICY
 from lowmere.protocol.records import Attempted, Verified
 from tests.protocol.world import World
@@ -20,7 +20,7 @@ def test_a_farm_whose_battery_gives_no_charge_reading_still_sends_a_sound_update
     now, ones = 9 * DAY, np.ones(2 * DAY)
     farm = StandaloneFarm.of(Site("farm", 50.0, Battery(40.0, 20.0, 0.95, 0.01)))
     farm.history.record(0, np.full(now + 1, 10.0), np.zeros(now + 1))
-    outlook = Outlook(now, now - DAY, pack(ones), pack(0 * ones), 500.0, pack(np.full(DAY, 500.0)))
+    outlook = RoundInputs(now, now - DAY, pack(ones), pack(0 * ones), 500.0, pack(np.full(DAY, 500.0)))
     update = local_update(farm, STARTING_POLICY, None, outlook, math.nan, np.random.default_rng(0))
     assert flaw(update) is None
     assert update.peaks
@@ -40,7 +40,7 @@ def test_a_keeper_that_reconnects_is_not_asked_to_total_too_few_farms():
     world = World(8)
 
     def spoilt(site_id, message):
-        is_spoilt = site_id == "farm-00" and isinstance(message, Draw)
+        is_spoilt = site_id == "farm-00" and isinstance(message, MaskedShare)
         return [replace(message, masked=message.masked[::-1]) if is_spoilt else message]
 
     world.network = spoilt

@@ -5,7 +5,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from lowmere.grid.arrays import pack, unpack
-from lowmere.grid.round_inputs import Outlook
+from lowmere.grid.round_inputs import RoundInputs
 from lowmere.grid.site import DAY, Battery, Site, stored_after
 from lowmere.learning.update import MAX_STEP, LocalUpdate, flaw
 from lowmere.limits.envelope import SafetyLimits
@@ -29,7 +29,7 @@ def limit(allowance=OPEN, share_scale=1.0, required_discharge=0.0):
 
 def outlook(day=CHEAP_FIRST):
     bought = np.tile(day, 2)
-    return Outlook(NOW, NOW - DAY, pack(bought), pack(np.minimum(bought, 0.05)), 1000.0, flat(1000.0))
+    return RoundInputs(NOW, NOW - DAY, pack(bought), pack(np.minimum(bought, 0.05)), 1000.0, flat(1000.0))
 
 
 def metered(demand_kw=20.0, solar_kw=0.0, site=SITE):
@@ -179,7 +179,7 @@ def test_training_takes_a_bounded_step_and_repeats_exactly():
 
 
 @pytest.mark.parametrize("farm", [Farm.of(SITE), metered(site=Site("b", 30, Battery(0, 0, 0.95, 0.03)))])
-@pytest.mark.parametrize("ahead", [outlook(), Outlook(NOW, NOW, b"", b"", 1000.0, flat(1000))])
+@pytest.mark.parametrize("ahead", [outlook(), RoundInputs(NOW, NOW, b"", b"", 1000.0, flat(1000))])
 def test_no_history_no_battery_and_no_prices_all_work(farm, ahead):
     contribution = farm.train(STARTING_POLICY, None, ahead, 0, np.random.default_rng(0))
     assert flaw(contribution) is None

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from lowmere.grid.arrays import unpack
 from lowmere.limits.state import load_state
-from lowmere.protocol.messages import Held, Open, Update
+from lowmere.protocol.messages import NewerVersion, Open, Update
 from lowmere.protocol.outcome import sign
 from lowmere.protocol.records import Summed
 from tests.protocol.world import SIGNING, World, of_type
@@ -101,7 +101,7 @@ def test_a_farm_cannot_stop_a_round_without_proof(key, changes):
     world = World()
     world.play(1)
     claim = replace(replace(world.farms[ONE].outcome, round=2, version=2), **changes)
-    held = Held(3, sign(claim, Ed25519PrivateKey.from_private_bytes(key)))
+    held = NewerVersion(3, sign(claim, Ed25519PrivateKey.from_private_bytes(key)))
     world.network = lambda site_id, message: [message, held] if site_id == ONE else [message]
     assert world.play(3).version == 3
-    assert not of_type(world.said[ONE], Held)
+    assert not of_type(world.said[ONE], NewerVersion)

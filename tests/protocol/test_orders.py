@@ -5,8 +5,8 @@ from msgspec.structs import replace
 from lowmere.grid.arrays import pack, unpack
 from lowmere.grid.site import DAY
 from lowmere.limits.scales import OPEN
-from lowmere.protocol.messages import Draw
-from lowmere.protocol.overrides import GoBack, Orders
+from lowmere.protocol.messages import MaskedShare
+from lowmere.protocol.overrides import GoBack, Overrides
 from lowmere.protocol.records import Decided, Proposed
 from tests.one_farm import with_allowance
 from tests.protocol.world import World
@@ -20,12 +20,12 @@ def test_a_pause_stops_even_the_round_in_progress_but_farms_stay_in_contact():
     world = World()
     world.play(1)
     world.run(2, until=Proposed)
-    world.owner.heed(Orders(paused=True))
+    world.owner.set_overrides(Overrides(paused=True))
     paused = [world.play(), *(world.play(round) for round in range(3, 8))]
     assert all(each.version is None and "paused" in each.verdict.reason and each.checked for each in paused)
     assert in_fallback(world) == {False}
     assert {farm.version for farm in world.farms.values()} == {1}
-    world.owner.heed(Orders())
+    world.owner.set_overrides(Overrides())
     assert world.play(8).version == 8
 
 
@@ -33,7 +33,7 @@ def test_farms_go_to_their_shares_between_rounds_and_stay_there_through_outcomes
     world = World()
     world.play(1)
     assert in_fallback(world) == {False}
-    world.owner.heed(Orders(to_share=True))
+    world.owner.set_overrides(Overrides(to_share=True))
     world.deliver()
     assert in_fallback(world) == {True}
     world.play(2)
@@ -43,7 +43,7 @@ def test_farms_go_to_their_shares_between_rounds_and_stay_there_through_outcomes
     world.deliver()
     assert world.farms["farm-03"].heard_round == 2
     assert in_fallback(world) == {True}
-    world.owner.heed(Orders())
+    world.owner.set_overrides(Overrides())
     world.play(3)
     assert in_fallback(world) == {False}
 
@@ -55,7 +55,7 @@ def test_farms_that_are_ahead_of_a_restored_store_go_to_their_shares_too(kept):
     world.play(2)
     world.head, world.entries = heads[kept], []
     world.take_over()
-    world.owner.heed(Orders(to_share=True))
+    world.owner.set_overrides(Overrides(to_share=True))
     world.deliver()
     assert in_fallback(world) == {True}
 
@@ -63,7 +63,7 @@ def test_farms_that_are_ahead_of_a_restored_store_go_to_their_shares_too(kept):
 def test_a_sudden_cap_holds_farms_only_through_the_round_that_did_not_know_of_it():
     world = World()
     world.play(1)
-    world.owner.heed(Orders(share_through=2))
+    world.owner.set_overrides(Overrides(share_through=2))
     world.play(2)
     assert in_fallback(world) == {True}
     world.play(3)
@@ -78,7 +78,7 @@ def test_an_earlier_policy_comes_back_once_under_a_new_number_even_in_a_pause():
     )
     world.play(2)
     world.run(3, until=Proposed)
-    world.owner.heed(Orders(paused=True, go_back=GoBack(1, earlier, replaces=2)))
+    world.owner.set_overrides(Overrides(paused=True, go_back=GoBack(1, earlier, replaces=2)))
     assert world.play().version is None  # Its candidates were made before the order.
     back = world.play(4)
     assert back.version == 4
@@ -92,8 +92,8 @@ def test_an_earlier_policy_comes_back_once_under_a_new_number_even_in_a_pause():
 def test_an_earlier_policy_that_no_longer_fits_is_cut_and_one_that_cannot_be_checked_waits():
     world = World()
     reckless = with_allowance(world.play(1).policy, pack(np.full(DAY, OPEN)))
-    world.owner.heed(Orders(go_back=GoBack(1, reckless, replaces=1)))
-    world.network = lambda site, message: [] if isinstance(message, Draw) else [message]
+    world.owner.set_overrides(Overrides(go_back=GoBack(1, reckless, replaces=1)))
+    world.network = lambda site, message: [] if isinstance(message, MaskedShare) else [message]
     assert world.play(2).version is None
     world.network = lambda site, message: [message]
     world.run(3, until=Decided)
@@ -108,7 +108,7 @@ def test_the_live_loop_is_warned_of_the_outcome_that_frees_farms_from_their_shar
     world, warned_in = World(), []
     world.owner.live.expect_all_to_start = lambda: warned_in.append(world.round)
     world.play(1)
-    world.owner.heed(Orders(share_through=2))
+    world.owner.set_overrides(Overrides(share_through=2))
     for round in 2, 3, 4:
         world.play(round)
     assert warned_in == [3]

@@ -7,8 +7,8 @@ import pytest
 from msgspec.structs import replace
 
 from lowmere.protocol.codec import Malformed, decode
-from lowmere.protocol.farm.machine import Reading
-from lowmere.protocol.messages import Ack, FallBack, Held, Listing, Pong, Signal, Signed
+from lowmere.protocol.farm.machine import SiteReading
+from lowmere.protocol.messages import Ack, FallBack, NewerVersion, Pong, Signal, SignedOutcome, SiteConfig
 from lowmere.protocol.outcome import Outcome, sign
 from lowmere.protocol.owner.publisher import signed_alone
 from lowmere.protocol.records import Opened
@@ -71,14 +71,14 @@ def test_a_revoked_replicas_listing_order_and_outlook_are_dropped():
     world = signed_world()
     site = world.sites[ONE]
     world.tell(
-        ONE, Listing(replace(site, share_kw=1e4, battery=replace(site.battery, kwh=1e4)), 2**31 - 1, 1)
+        ONE, SiteConfig(replace(site, share_kw=1e4, battery=replace(site.battery, kwh=1e4)), 2**31 - 1, 1)
     )
     world.tell(ONE, FallBack(2**31 - 1))
     world.tell(ONE, NEW.replica_list)
     for farm in world.farms[ONE], world.boot(ONE):
         assert farm.site == replace(site, share_kw=0)
         assert farm.active_limits(world.moment).outlook is None
-    world.tell(ONE, Listing(site, 1, 2))
+    world.tell(ONE, SiteConfig(site, 1, 2))
     vote_with(world, A, B)
     assert ONE in world.play(2).checked
     limits = world.farms[ONE].active_limits(world.moment)
@@ -107,7 +107,7 @@ def test_a_version_that_no_majority_signed_is_never_sent_and_rounds_go_on_withou
     assert world.play(2).version == 2
     world.take_over()
     world.deliver()
-    assert len(of_type(world.heard[ONE], Signed)) == 1
+    assert len(of_type(world.heard[ONE], SignedOutcome)) == 1
     world.vote = lambda decided: signed_alone(decided, REPLICA)
     evidence = world.play(3)
     assert (evidence.base_version, evidence.version, world.farms[ONE].version) == (1, 3, 3)
@@ -127,7 +127,7 @@ def test_an_owner_takes_no_version_from_an_outcome_with_a_false_start():
     world = signed_world()
     world.run(5, until=Opened)
     false = replace(world.farms[ONE].outcome, round=4, version=4)
-    world.owner.received(world.now, ONE, Held(5, sign(false, A.key, THIEF.key)))
+    world.owner.received(world.now, ONE, NewerVersion(5, sign(false, A.key, THIEF.key)))
     evidence = world.play()
     assert (evidence.base_version, evidence.version) == (1, 5)
 
@@ -135,7 +135,7 @@ def test_an_owner_takes_no_version_from_an_outcome_with_a_false_start():
 def test_after_a_theft_a_farm_charges_only_under_a_round_that_follows_the_confirmation():
     def charges() -> bool:
         interval = FIRST + 4 * (world.round - 1)
-        return world.farms[ONE].dispatch(world.moment, interval, Reading(20, 0, 0)).battery_kw > 0
+        return world.farms[ONE].dispatch(world.moment, interval, SiteReading(20, 0, 0)).battery_kw > 0
 
     def tell_list(number: int, charge_from_s: float) -> None:
         world.tell(ONE, sign_list(replace(A.replicas, number=number, charge_from_s=charge_from_s), SIGNING))

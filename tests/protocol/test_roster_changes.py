@@ -2,7 +2,7 @@ from msgspec.structs import replace
 
 from lowmere.grid.arrays import unpack
 from lowmere.protocol.messages import Receipt, Rejected, Update
-from lowmere.protocol.owner.round_config import Terms
+from lowmere.protocol.owner.round_config import RoundConfig
 from lowmere.protocol.records import Accepted, Attempted, Proposed
 from tests.protocol.world import SETTINGS, World, of_type
 
@@ -11,7 +11,7 @@ ONE, OTHER = "farm-03", "farm-04"
 
 def take_off_the_roster(world: World, site_id: str) -> None:
     sites = tuple(site for site in world.sites.values() if site.site_id != site_id)
-    world.terms = Terms.of(SETTINGS, replace(world.terms.feeder, sites=sites))
+    world.terms = RoundConfig.of(SETTINGS, replace(world.terms.feeder, sites=sites))
 
 
 def test_a_farm_taken_off_the_roster_gets_no_receipt_and_has_no_part_in_the_check():

@@ -7,13 +7,13 @@ from msgspec.structs import replace
 from lowmere.grid.arrays import pack, unpack
 from lowmere.protocol.messages import (
     Check,
-    Draw,
-    Masks,
-    Meet,
+    KeyExchange,
+    MaskedShare,
+    MaskTotal,
     Query,
     Receipt,
     Rejected,
-    Signed,
+    SignedOutcome,
     Unmask,
     Update,
 )
@@ -83,7 +83,7 @@ def test_a_receipt_comes_only_after_storing_and_a_retry_gets_the_same_one_from_a
 
 def test_an_update_for_a_refused_round_does_not_count_in_the_next_though_the_base_is_the_same():
     world = World()
-    world.network = lambda site, m: [] if isinstance(m, Draw) or site == ONE else [m]
+    world.network = lambda site, m: [] if isinstance(m, MaskedShare) or site == ONE else [m]
     assert world.play(1).version is None
     old = of_type(world.said[ONE], Update)[0]
     world.network = lambda site, m: [old] if site == ONE and isinstance(m, Update) else [m]
@@ -98,7 +98,7 @@ def test_an_update_for_a_refused_round_does_not_count_in_the_next_though_the_bas
 def test_a_new_owner_finishes_the_round_from_any_stored_entry(last_stored):
     clean, world = World().play(1), World()
     world.run(1, until=last_stored)
-    assert not any(of_type(heard, Signed) for heard in world.heard.values())
+    assert not any(of_type(heard, SignedOutcome) for heard in world.heard.values())
     world.take_over()
     if last_stored is not Decided:
         world.run()
@@ -137,7 +137,7 @@ def test_keepers_are_asked_only_once_the_set_is_stored():
 def test_a_silent_keeper_group_costs_one_more_attempt_with_other_keepers():
     world = World(farms=20)
     group = world.run(1, until=Attempted).keepers[0]
-    world.network = lambda site, m: [] if site in group and isinstance(m, Masks) else [m]
+    world.network = lambda site, m: [] if site in group and isinstance(m, MaskTotal) else [m]
     evidence = world.play()
     assert (evidence.attempts, evidence.version) == (2, 1)
     assert not set(group) & {k for g in of_type(world.entries, Attempted)[1].keepers for k in g}
@@ -145,7 +145,7 @@ def test_a_silent_keeper_group_costs_one_more_attempt_with_other_keepers():
 
 def test_an_unchecked_farm_is_reserved_for():
     world = World()
-    world.network = lambda site, m: [] if site == ONE and isinstance(m, Draw) else [m]
+    world.network = lambda site, m: [] if site == ONE and isinstance(m, MaskedShare) else [m]
     evidence = world.play(1)
     assert ONE not in evidence.checked
     assert unpack(evidence.verdict.reserve_kw).min() >= 22  # its mean load
@@ -154,7 +154,7 @@ def test_an_unchecked_farm_is_reserved_for():
 def test_a_masked_draw_does_not_look_like_the_draw():
     world = World()
     world.play(1)
-    (draw,), (check,) = of_type(world.said[ONE], Draw), of_type(world.heard[ONE], Check)
+    (draw,), (check,) = of_type(world.said[ONE], MaskedShare), of_type(world.heard[ONE], Check)
     assert check.noise_kw > 0
     assert np.frombuffer(draw.masked, "<u4").std() > 2**29
 
@@ -162,7 +162,7 @@ def test_a_masked_draw_does_not_look_like_the_draw():
 def test_a_draw_of_the_wrong_size_names_its_sender():
     world = World()
     world.network = lambda site, m: (
-        [replace(m, masked=pack([1]))] if site == ONE and isinstance(m, Draw) else [m]
+        [replace(m, masked=pack([1]))] if site == ONE and isinstance(m, MaskedShare) else [m]
     )
     evidence = world.play(1)
     assert list(evidence.named) == [ONE]
@@ -178,7 +178,7 @@ def test_too_few_farms_are_never_summed():
 def test_a_farm_whose_seeds_are_junk_is_named_and_left_out_of_the_same_attempt():
     world = World()
     world.network = lambda site, m: (
-        [replace(m, seeds=bytes(len(m.seeds)))] if site == ONE and isinstance(m, Draw) else [m]
+        [replace(m, seeds=bytes(len(m.seeds)))] if site == ONE and isinstance(m, MaskedShare) else [m]
     )
     evidence = world.play(1)
     assert (evidence.attempts, list(evidence.named), len(evidence.checked)) == (1, [ONE], 11)
@@ -190,5 +190,5 @@ def test_new_keepers_meet_every_farm_before_the_check_and_only_once():
     keepers = {keeper for group in world.run(1, until=Attempted).keepers for keeper in group}
     world.play()
     world.play(2)
-    met = {site: [len(m.cards) for m in of_type(heard, Meet)] for site, heard in world.heard.items()}
+    met = {site: [len(m.cards) for m in of_type(heard, KeyExchange)] for site, heard in world.heard.items()}
     assert met == {site: [9, 20] if site in keepers else [9] for site in world.sites}

@@ -6,11 +6,11 @@ import random
 import pytest
 from msgspec.structs import replace
 
-from lowmere.coordinator.signing import Record, Signer
+from lowmere.coordinator.signing import Signer, SigningRecord
 from lowmere.grid.arrays import pack, unpack
 from lowmere.lab.cluster.clock import SimulatedClock
 from lowmere.protocol.codec import Malformed, encode
-from lowmere.protocol.messages import Ack, Signed
+from lowmere.protocol.messages import Ack, SignedOutcome
 from lowmere.protocol.outcome import Outcome, policy_sha256, sign, signature_of
 from lowmere.protocol.records import Head
 from lowmere.protocol.signer import Digest, signed_by
@@ -38,7 +38,7 @@ class Cluster(Etcd):
 
     def __init__(self, first: Outcome) -> None:
         super().__init__()
-        self.first, self.clock, self.era = first, SimulatedClock(SETTINGS.epoch_s), 0
+        self.first, self.clock, self.recovery_epoch = first, SimulatedClock(SETTINGS.epoch_s), 0
         self.disks = {own.public_key: Disk() for own in REPLICAS}
         self.ever = []  # every vote, as the thief saw it
 
@@ -52,14 +52,14 @@ class Cluster(Etcd):
         version = round if version is None else version
         return Outcome("feeder", round, SETTINGS.start_of(round), 3600, version, policy, limit)
 
-    def write(self, outcome: Outcome, basis: Signed | None = None) -> None:
+    def write(self, outcome: Outcome, basis: SignedOutcome | None = None) -> None:
         self.put(KEYS.head, encode(head := Head(sign(outcome), b"", basis=basis)))
         self.put(KEYS.digest, encode(Digest.of(head)))
 
     def look(self, *replicas) -> None:
         for own in replicas:
             signer = Signer(
-                self, self.clock, self.disks[own.public_key], lambda own=own: own, lambda: self.era
+                self, self.clock, self.disks[own.public_key], lambda own=own: own, lambda: self.recovery_epoch
             )
             assert asyncio.run(signer._look())
             self.ever += [each for each in self._do(under(KEYS.votes)) if each not in self.ever]
@@ -70,12 +70,12 @@ class Cluster(Etcd):
         self.look(*(replicas or REPLICAS))
         return outcome
 
-    def signed(self, outcome: Outcome, *accomplices) -> Signed:
+    def signed(self, outcome: Outcome, *accomplices) -> SignedOutcome:
         """With every valid signature that was ever stored, and these replicas'."""
         body = encode(outcome)
         valid = {signature_of(body, own.key) for own in REPLICAS}
         found = set(signed_by(votes_in(self.ever), body).signatures) & valid
-        return Signed(
+        return SignedOutcome(
             body, tuple(found | {signature_of(body, own.key) for own in accomplices}), A.replica_list
         )
 
@@ -87,7 +87,7 @@ class Cluster(Etcd):
         self.apply((), [Delete(span.key, span.end)], ())
 
     def wipe(self, own) -> None:
-        self.disks[own.public_key].records.append(Record())
+        self.disks[own.public_key].records.append(SigningRecord())
 
 
 @pytest.fixture
@@ -101,7 +101,7 @@ def keys_of(*replicas) -> set[bytes]:
     return {own.public_key for own in replicas}
 
 
-def acknowledges(cluster: Cluster, signed: Signed) -> bool:
+def acknowledges(cluster: Cluster, signed: SignedOutcome) -> bool:
     """Whether a farm that has just been switched on does."""
     world = World(1)
     world.identities["farm-00"] = world.identities["farm-00"].__class__(
@@ -129,7 +129,7 @@ def test_a_thief_cannot_have_each_honest_replica_sign_another_policy(cluster, di
     one, other = cluster.play(3, A), cluster.outcome(3, 1)
     cluster.erase(erased)
     if disk != "kept":
-        cluster.disks[B.public_key].records.append(old_disk if disk == "old" else Record())
+        cluster.disks[B.public_key].records.append(old_disk if disk == "old" else SigningRecord())
     cluster.write(other)
     cluster.look(B, A)
     assert acknowledges(cluster, cluster.signed(one, THIEF))
@@ -184,7 +184,7 @@ def test_an_outcome_that_the_digest_does_not_name_is_not_signed(cluster):
 
 
 def test_attestations_from_before_a_recovery_prove_nothing(cluster):
-    cluster.era = 1
+    cluster.recovery_epoch = 1
     assert not cluster.signers(cluster.play(2))
     assert cluster.signers(cluster.play(3)) == keys_of(*REPLICAS)
 
@@ -217,7 +217,7 @@ def test_no_order_of_rewrites_replays_and_lost_disks_forks_a_round_or_a_version(
             cluster.put((vote := rng.choice(cluster.ever)).key, vote.value)
         elif move < 0.65:
             records = cluster.disks[honest.public_key].records
-            records.append(rng.choice([Record(), *records[founded[honest.public_key] :]]))
+            records.append(rng.choice([SigningRecord(), *records[founded[honest.public_key] :]]))
         cluster.look(*rng.choice([(), (honest,), (honest, THIEF), (A, B)]))
     accepted = {each for each in written if cluster.signers(each) - keys_of(THIEF)}
     assert accepted

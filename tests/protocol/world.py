@@ -8,12 +8,12 @@ from lowmere.grid.arrays import pack
 from lowmere.grid.feeder import Feeder
 from lowmere.grid.site import DAY, Battery, Site
 from lowmere.protocol.codec import encode
-from lowmere.protocol.farm.machine import FarmMachine, Identity, Moment, Saved
+from lowmere.protocol.farm.machine import Clocks, FarmMachine, Identity, Saved
 from lowmere.protocol.messages import (
-    Draw,
-    Held,
     Instruction,
-    Masks,
+    MaskedShare,
+    MaskTotal,
+    NewerVersion,
     Sketch,
     Update,
     from_farm,
@@ -21,7 +21,7 @@ from lowmere.protocol.messages import (
 )
 from lowmere.protocol.owner.publisher import signed_alone
 from lowmere.protocol.owner.round import RoundMachine
-from lowmere.protocol.owner.round_config import Terms
+from lowmere.protocol.owner.round_config import RoundConfig
 from lowmere.protocol.records import Decided, Entry, Evidence, Head
 from lowmere.protocol.replica_list import Credentials
 from lowmere.protocol.settings import Prices, Settings, Timings, outlook_at
@@ -40,7 +40,7 @@ class World:
     def __init__(self, farms: int = 12, **connection: float) -> None:
         names, battery = [f"farm-{i:02}" for i in range(farms)], Battery(100, 50, 0.95, 0.03)
         self.sites = {name: Site(name, 50, battery, **connection) for name in names}
-        self.terms = Terms.of(SETTINGS, Feeder("feeder", 50 * farms, tuple(self.sites.values())))
+        self.terms = RoundConfig.of(SETTINGS, Feeder("feeder", 50 * farms, tuple(self.sites.values())))
         self.identities = {site_id: _identity(site_id) for site_id in self.sites}
         self.disks = dict.fromkeys(self.sites, Saved())
         self.farms = {site_id: self.boot(site_id) for site_id in self.sites}
@@ -57,8 +57,8 @@ class World:
         self.take_over()
 
     @property
-    def moment(self) -> Moment:
-        return Moment(SETTINGS.start_of(self.round), SETTINGS.start_of(self.round))
+    def moment(self) -> Clocks:
+        return Clocks(SETTINGS.start_of(self.round), SETTINGS.start_of(self.round))
 
     def boot(self, site_id: str) -> FarmMachine:
         farm = FarmMachine(self.sites[site_id], self.identities[site_id], self.disks[site_id])
@@ -114,7 +114,7 @@ class World:
                     if reply := self.tell(site_id, to_farm(encode(message))):
                         self.said[site_id].append(reply)
                         for each in self.network(site_id, reply):
-                            if isinstance(each, Update | Held | Draw | Sketch | Masks):
+                            if isinstance(each, Update | NewerVersion | MaskedShare | Sketch | MaskTotal):
                                 self.owner.received(self.now, site_id, from_farm(encode(each)))
 
     def tell(self, site_id: str, message):

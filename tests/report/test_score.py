@@ -10,17 +10,17 @@ from lowmere.lab.fleet.synthetic import FIRST_INTERVAL, generate
 from lowmere.lab.report.baselines import planning_alone, safe_part, uncoordinated
 from lowmere.lab.report.optimum import _pooled, optimum
 from lowmere.lab.report.score import score
-from lowmere.lab.run.accounting import Ledger
+from lowmere.lab.run.accounting import Accounting
 
 PRICES = [0.1] * 4 + [0.5] * 4  # a cheap hour, then a dear one
 
 
-def two_farms(cap_kw: float, caps=(), **limits) -> Ledger:
+def two_farms(cap_kw: float, caps=(), **limits) -> Accounting:
     """Each has a steady 10 kW load and a lossless 4 kWh battery."""
     sites = tuple(Site(name, cap_kw / 2, Battery(4, 10, 1.0, 0.05), **limits) for name in "ab")
     load_kw, prices = np.full((2, HISTORY + 8), 10.0), np.append(np.zeros(HISTORY), PRICES)
     feeders = (Feeder("f", cap_kw, sites),)
-    return Ledger(
+    return Accounting(
         Fleet(feeders, ("a", "b"), FIRST_INTERVAL, load_kw, 0 * load_kw, prices, 0 * prices, caps), 8
     )
 
@@ -50,7 +50,7 @@ def test_the_optimum_keeps_to_the_connections_and_the_backups(limits, cheap, mov
 
 @pytest.mark.parametrize("yardstick", [planning_alone, uncoordinated])
 def test_so_do_the_yardsticks(yardstick):
-    ledger = Ledger(generate(30, days=10, seed=1), 3 * DAY)
+    ledger = Accounting(generate(30, days=10, seed=1), 3 * DAY)
     ledger.import_kw = 0.9 * ledger.load_kw.max(1)
     ledger.backup_kwh = ledger.batteries[:, 0] * np.tile([0.2, 0.7], 15)
     power_kw = yardstick(ledger)
@@ -99,7 +99,7 @@ def test_a_farm_that_buys_dear_is_worse_off():
 def test_the_bound_is_just_above_the_whole_programmes_optimum(market):
     fleet = generate(30, days=9, seed=3, market=market)
     (feeder,) = fleet.feeders
-    ledger = Ledger(replace(fleet, feeders=(Feeder("f", 0.6 * feeder.cap_kw, feeder.sites),)), 2 * DAY)
+    ledger = Accounting(replace(fleet, feeders=(Feeder("f", 0.6 * feeder.cap_kw, feeder.sites),)), 2 * DAY)
     idle_kw, span = np.zeros((30, 2 * DAY)), slice(0, 2 * DAY)
     each_alone = [np.array([row]) for row in np.flatnonzero(ledger.batteries[:, 0])]
     headroom_kw = (ledger.cap_kw - ledger.idle_kw)[0].clip(min=0)
@@ -110,7 +110,7 @@ def test_the_bound_is_just_above_the_whole_programmes_optimum(market):
 
 
 def test_the_yardsticks_obey_physics_and_only_shares_keep_the_cap():
-    ledger = Ledger(generate(30, days=10, seed=1), 3 * DAY)
+    ledger = Accounting(generate(30, days=10, seed=1), 3 * DAY)
     ledger.metered[:, 80:84] = False
     alone_kw, free_kw = planning_alone(ledger), uncoordinated(ledger)
     kwh, kw, efficiency, _ = ledger.batteries.T[:, :, None]
@@ -128,7 +128,7 @@ def test_the_yardsticks_obey_physics_and_only_shares_keep_the_cap():
 
 def test_the_safe_part_of_the_shares_has_no_breach_where_whole_shares_have():
     fleet = generate(16, seed=1, spiky=True)
-    ledger, part = Ledger(fleet, 14 * DAY), safe_part(fleet)
+    ledger, part = Accounting(fleet, 14 * DAY), safe_part(fleet)
     breaches = [
         ledger.breaches(ledger.draw_kw(planning_alone(ledger, each))) for each in (part, part + 0.02, 1)
     ]
@@ -142,6 +142,6 @@ def test_planning_alone_uses_no_later_reading_and_no_unpublished_price():
     demand_kw[:, HISTORY + noon + 1 :] *= 2
     prices[HISTORY + 2 * DAY :] += 1
     changed = replace(fleet, demand_kw=demand_kw, import_price=prices)
-    before, after = (planning_alone(Ledger(each, 3 * DAY)) for each in (fleet, changed))
+    before, after = (planning_alone(Accounting(each, 3 * DAY)) for each in (fleet, changed))
     assert np.array_equal(before[:, : noon + 1], after[:, : noon + 1])
     assert not np.array_equal(before, after)

@@ -19,14 +19,14 @@ from lowmere.protocol.farm.machine import Saved
 from lowmere.protocol.messages import (
     Ack,
     Check,
-    Draw,
-    Masks,
-    NewOutlook,
+    MaskedShare,
+    MaskTotal,
+    NewRoundInputs,
     Open,
     Query,
     Receipt,
     Rejected,
-    Signed,
+    SignedOutcome,
     Sketch,
     Unmask,
     Update,
@@ -69,11 +69,13 @@ class Farm:
     updates: set[Update] = field(default_factory=set)
     acknowledged: Ack = field(default_factory=lambda: Ack(0, 0))
     outcomes_saved: set[int] = field(default_factory=set)
-    answers: dict[tuple[type, int, int], Draw | Sketch | Masks] = field(default_factory=dict)  # the first
+    answers: dict[tuple[type, int, int], MaskedShare | Sketch | MaskTotal] = field(
+        default_factory=dict
+    )  # the first
     # Since it booted:
     disk: Saved = field(default_factory=Saved)
     saved: Saved | None = None
-    draws: dict[tuple[int, int], Draw] = field(default_factory=dict)
+    draws: dict[tuple[int, int], MaskedShare] = field(default_factory=dict)
 
 
 @cache
@@ -82,7 +84,7 @@ def _unmasker(site_id: str) -> unmasking.Unmasker:
 
 
 @lru_cache(64)
-def _has_a_majority(signed: Signed) -> bool:
+def _has_a_majority(signed: SignedOutcome) -> bool:
     return is_majority_signed(signed, encode(workload.REPLICAS[0].replica_list).hex())
 
 
@@ -174,12 +176,12 @@ class Checker:
         passed = tuple(each for each in round.sums[entry.attempt] if each not in entry.left_out)
         round.passed[entry.attempt], check = passed, round.checks[entry.attempt]
         for site_id in self._hostile.intersection(passed):
-            opened = self._opened(site_id, check, unmasking.Layout(workload.FEEDER_ID, check))
+            opened = self._opened(site_id, check, unmasking.TableLayout(workload.FEEDER_ID, check))
             require(opened.digits.max() < 8, "P7: a draw that is out of range is in a sum")
 
-    def _opened(self, site_id: str, check: Check, layout: unmasking.Layout) -> unmasking.Opened:
+    def _opened(self, site_id: str, check: Check, layout: unmasking.TableLayout) -> unmasking.OpenedShare:
         """A farm's draw is the same after a reboot, since every week is."""
-        draw = self._farms[site_id].answers[Draw, check.round, check.attempt]
+        draw = self._farms[site_id].answers[MaskedShare, check.round, check.attempt]
         opened = _unmasker(site_id).open(check, draw, layout)
         require(opened, "P7: a draw that can't be opened is in a sum")
         return opened
@@ -225,7 +227,7 @@ class Checker:
 
     def _sums_kw(self, check: Check, site_ids: tuple[str, ...]) -> tuple[Floats, float]:
         """The sum that these farms' draws make, as candidate x slot, and its margin for rounding."""
-        layout, seeds, steps_kw = unmasking.Layout(workload.FEEDER_ID, check), [], []
+        layout, seeds, steps_kw = unmasking.TableLayout(workload.FEEDER_ID, check), [], []
         total_kw = np.zeros(layout.length)
         for site_id in site_ids:
             opened = self._opened(site_id, check, layout)
@@ -246,14 +248,14 @@ class Checker:
 
     def _owner_said(self, said: events.OwnerSaid) -> None:
         message = said.message
-        if isinstance(message, Signed):
+        if isinstance(message, SignedOutcome):
             require(message.body in self._outcomes, "P1: an outcome was sent before it was stored")
             require(_has_a_majority(message), "P1: an outcome was sent with too few signatures")
             return
         if isinstance(message, Rejected):
             self._rejected(said, message)
             return
-        if isinstance(message, NewOutlook):  # It is of no round.
+        if isinstance(message, NewRoundInputs):  # It is of no round.
             return
         round = self._rounds.get(message.round)
         require(round, "P1: a round was announced before it was stored")
@@ -302,15 +304,15 @@ class Checker:
                 behind = message.base_version < farm.acknowledged.version
                 require(not behind, "P6: a farm answered before it had caught up")
                 farm.updates.add(message)
-            case Draw():
+            case MaskedShare():
                 first = farm.draws.setdefault((message.round, message.attempt), message)
                 require(message == first, "P5: a farm gave two draws for one attempt")
                 drawn = farm.disk.drawn[:2] == (message.round, message.attempt)
                 require(drawn, "P5: a farm drew before it had saved the check's number")
-                farm.answers.setdefault((Draw, message.round, message.attempt), message)
+                farm.answers.setdefault((MaskedShare, message.round, message.attempt), message)
                 readable = np.frombuffer(message.masked, "<u4") / 2**31 < 0.01
                 require(readable.mean() < 0.2, "P5: a draw is not masked")
-            case Sketch() | Masks():
+            case Sketch() | MaskTotal():
                 kept = farm.saved and farm.saved.kept[:2] == (message.round, message.attempt)
                 require(kept, "P5: a keeper answered before it had saved the challenge")
                 first = farm.answers.setdefault((type(message), message.round, message.attempt), message)

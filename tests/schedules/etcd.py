@@ -3,7 +3,7 @@
 import asyncio
 from collections.abc import Callable, Sequence
 
-from lowmere.store.client import Condition, Delete, Get, Item, Operation, Put, Result, StoreUnavailable
+from lowmere.store.client import Condition, Delete, Get, Item, Operation, Put, StoreUnavailable, TxnResult
 from tests.schedules.faults import Faults
 
 
@@ -21,11 +21,11 @@ class Etcd:
 
     def apply(
         self, conditions: Sequence[Condition], then: Sequence[Operation], otherwise: Sequence[Operation]
-    ) -> Result:
+    ) -> TxnResult:
         succeeded = all(self.revision_of(each.key) == each.revision for each in conditions)
         operations = then if succeeded else otherwise
         self._revision += any(not isinstance(each, Get) for each in operations)
-        return Result(succeeded, [self._do(each) for each in operations], self._revision)
+        return TxnResult(succeeded, [self._do(each) for each in operations], self._revision)
 
     async def revisions(self, spans: Sequence[Get], deadline_s: float = 1.0) -> dict[str, int]:
         return {item.key: item.revision for span in spans for item in self._do(span)}
@@ -77,12 +77,12 @@ class Client:
         then: Sequence[Operation],
         otherwise: Sequence[Operation] = (),
         deadline_s: float = 1.0,
-    ) -> Result:
+    ) -> TxnResult:
         loop = asyncio.get_running_loop()
-        answer: asyncio.Future[Result] = loop.create_future()
+        answer: asyncio.Future[TxnResult] = loop.create_future()
         there_s, back_s = self._faults.transaction_delays_s()
 
-        def reply(result: Result | None) -> None:
+        def reply(result: TxnResult | None) -> None:
             if not answer.done():
                 answer.set_result(result)
 

@@ -7,7 +7,8 @@ from msgspec.structs import replace
 
 from lowmere.lab.plant.spoiling import Spoiler
 from lowmere.protocol.codec import Malformed
-from lowmere.protocol.messages import Check, FromFarm, Masks, Query, Sketch, ToFarm, Unmask
+from lowmere.protocol.messages import Check, FromFarm, MaskTotal, Query, Sketch, ToFarm, Unmask
+from tests.hostile.mutate import seed_name
 from tests.schedules import workload
 from tests.schedules.history import FarmSaid
 from tests.schedules.nodes import Connection, Farm
@@ -39,16 +40,16 @@ class ProbedFarm(Farm):
         return replace(asked, left_out=(*asked.left_out, another), farms=asked.farms - 1)
 
     def _reply(self, connection: Connection, reply: FromFarm) -> None:
-        if isinstance(reply, Sketch | Masks) and self._choice(reply, (False, True)):
+        if isinstance(reply, Sketch | MaskTotal) and self._choice(reply, (False, True)):
             field = "words" if isinstance(reply, Sketch) else "total"
             reply = replace(reply, **{field: getattr(reply, field)[::-1]})
         super()._reply(connection, reply)
 
-    def _choice(self, message: Check | Sketch | Masks, options: tuple) -> object:
+    def _choice(self, message: Check | Sketch | MaskTotal, options: tuple) -> object:
         """The first option if it is honest. It is the same after a reboot."""
         if self.site_id not in self._schedule.hostile or message.round > self._schedule.hostile_rounds:
             return options[0]
-        salt = f"{self._schedule.seed} {type(message).__name__} {message.round} {message.attempt}"
+        salt = f"{self._schedule.seed} {seed_name(type(message))} {message.round} {message.attempt}"
         return random.Random(salt).choice(options)
 
     def _boot(self) -> None:

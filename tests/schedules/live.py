@@ -12,14 +12,14 @@ from collections.abc import Callable
 from msgspec.structs import replace
 
 from lowmere.protocol.codec import Malformed, encode
-from lowmere.protocol.farm.machine import Moment
+from lowmere.protocol.farm.machine import Clocks
 from lowmere.protocol.messages import Ping, Pong, Signal, ToFarm
 from lowmere.store import layout
 from tests.schedules import workload
 from tests.schedules.faults import BLOWS, Faults
 from tests.schedules.history import Ended, Enrolled, FarmHeard, FaultsStopped, Sampled, Started
 from tests.schedules.loop import JumpingLoop
-from tests.schedules.nodes import Connection, Farm, Tenure
+from tests.schedules.nodes import Connection, Farm, Ownership
 from tests.schedules.schedule import KEYS, Clock, Schedule
 
 FIRST_ROUND_S, STORMY_S, CALM_S = 120.0, 240.0, 60.0
@@ -27,16 +27,16 @@ SPELL_SCALE_S = 30.0  # so that a spell lasts up to two minutes
 SAMPLE_S = 3.0  # between a farm's samples, as on a real one
 LIVE_BLOWS = ("owner is paused", "meter falls silent", "signals are replayed", "signal is forged")
 
-_tenure: contextvars.ContextVar["LiveTenure"] = contextvars.ContextVar("tenure")
+_ownership: contextvars.ContextVar["LiveOwnership"] = contextvars.ContextVar("ownership")
 
 
 class PausingLoop(JumpingLoop):
     """Runs no task of an owner that is paused, as SIGSTOP would."""
 
     def call_soon(self, callback: Callable, *arguments: object, context=None) -> asyncio.Handle:
-        tenure = context.get(_tenure) if context else None
-        if tenure and self.time() < tenure.paused_until_s:
-            return self.call_at(tenure.paused_until_s, callback, *arguments, context=context)
+        ownership = context.get(_ownership) if context else None
+        if ownership and self.time() < ownership.paused_until_s:
+            return self.call_at(ownership.paused_until_s, callback, *arguments, context=context)
         return super().call_soon(callback, *arguments, context=context)
 
 
@@ -51,13 +51,13 @@ class NodeClock:
         return self._clock.uptime_s() + self._ahead_s
 
 
-class LiveTenure(Tenure):
+class LiveOwnership(Ownership):
     def __init__(self, schedule: "LiveSchedule", fence: int) -> None:
         self.paused_until_s, clock = 0.0, NodeClock(schedule.clock, schedule.rng)
         schedule.record(Started(fence, clock.uptime_s()))
-        token = _tenure.set(self)
+        token = _ownership.set(self)
         super().__init__(schedule, fence, clock)
-        _tenure.reset(token)
+        _ownership.reset(token)
 
     def read_meter(self, measured_s: float, kw: float) -> None:
         """A paused owner finds the reading in its socket when it wakes."""
@@ -69,7 +69,7 @@ class LiveTenure(Tenure):
 
 
 class LiveFarm(Farm):
-    """Also does what `Controller` does with a signal and a pong."""
+    """Also does what `RoundClient` does with a signal and a pong."""
 
     def hear(self, connection: Connection, message: ToFarm) -> None:
         if not isinstance(message, Signal | Pong):
@@ -104,17 +104,17 @@ class LiveFarm(Farm):
         self._clock = NodeClock(self._schedule.clock, self._schedule.rng)
         super()._boot()
 
-    async def _be_attended(self, tenure: LiveTenure, connection: Connection) -> None:
-        _tenure.set(tenure)
+    async def _be_attended(self, ownership: LiveOwnership, connection: Connection) -> None:
+        _ownership.set(ownership)
         await asyncio.sleep(0)  # until the owner runs
-        await super()._be_attended(tenure, connection)
+        await super()._be_attended(ownership, connection)
 
-    def _moment(self) -> Moment:
-        return Moment(self._clock.now_s(), self._clock.uptime_s())
+    def _moment(self) -> Clocks:
+        return Clocks(self._clock.now_s(), self._clock.uptime_s())
 
 
 class LiveSchedule(Schedule):
-    tenure_type = LiveTenure
+    ownership_type = LiveOwnership
 
     def __init__(self, seed: int) -> None:
         super().__init__(seed)
@@ -147,8 +147,8 @@ class LiveSchedule(Schedule):
             await asyncio.sleep(self.rng.uniform(1, 5))
             kw = workload.CAP_KW * self.rng.uniform(1.0 if self.faults.stopped else 0.92, 1.04)
             if self.now_s >= self._silent_until_s:
-                for tenure in self._tenures:  # An old owner too, which is the worst case.
-                    tenure.read_meter(self.clock.now_s(), kw)
+                for ownership in self._ownerships:  # An old owner too, which is the worst case.
+                    ownership.read_meter(self.clock.now_s(), kw)
 
     async def _keep_sampling(self) -> None:
         while True:
@@ -163,14 +163,14 @@ class LiveSchedule(Schedule):
 
     def _strike(self, kind: str) -> None:
         super()._strike(kind)
-        until_s, tenure = min(self.now_s + self.rng.uniform(0, 60), STORMY_S), self._tenures[-1]
+        until_s, ownership = min(self.now_s + self.rng.uniform(0, 60), STORMY_S), self._ownerships[-1]
         heard = (each.message for _, each in self.history if isinstance(each, FarmHeard))
         signals = [each for each in heard if isinstance(each, Signal)]
         match kind:
             case "owner is paused":
-                tenure.paused_until_s = tenure.cut_off_until_s = max(tenure.paused_until_s, until_s)
-                tenure.cut_off_until_s += self.spell_s()  # It wakes before it can learn of its successor.
-                self.replace_soon(tenure)
+                ownership.paused_until_s = ownership.cut_off_until_s = max(ownership.paused_until_s, until_s)
+                ownership.cut_off_until_s += self.spell_s()  # It wakes before it can learn of its successor.
+                self.replace_soon(ownership)
                 for leaver in self.rng.sample(self._farms, self.rng.randint(0, len(self._farms))):
                     self.later(self.spell_s(), leaver.disconnect)
             case "meter falls silent":

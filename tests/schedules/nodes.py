@@ -10,9 +10,9 @@ from msgspec.structs import replace
 from lowmere.clock import Clock
 from lowmere.coordinator.gateway import frame
 from lowmere.coordinator.owner import Owner
-from lowmere.coordinator.signing import Record, Signer
+from lowmere.coordinator.signing import Signer, SigningRecord
 from lowmere.protocol.codec import Malformed, decode, encode
-from lowmere.protocol.farm.machine import FarmMachine, Moment, Reading, Saved
+from lowmere.protocol.farm.machine import Clocks, FarmMachine, Saved, SiteReading
 from lowmere.protocol.messages import (
     Check,
     FromFarm,
@@ -38,12 +38,12 @@ class Disk:
     """A signer's disk, with all that it has ever held."""
 
     def __init__(self) -> None:
-        self.records = [Record(is_complete=True)]
+        self.records = [SigningRecord(is_complete=True)]
 
-    def load(self) -> Record:
+    def load(self) -> SigningRecord:
         return self.records[-1]
 
-    async def save(self, record: Record) -> None:
+    async def save(self, record: SigningRecord) -> None:
         self.records.append(record)
 
 
@@ -65,12 +65,12 @@ class Replica:
             return False
         if crashes := schedule.faults.strikes("signer crashes"):
             self._task.cancel()
-            records.append(schedule.rng.choice([Record(), schedule.rng.choice(records), records[-1]]))
+            records.append(schedule.rng.choice([SigningRecord(), schedule.rng.choice(records), records[-1]]))
             schedule.later(schedule.spell_s(), self._start)
         return not crashes
 
 
-class Tenure:
+class Ownership:
     """One owner. It can crash before any transaction and before any message to any farm."""
 
     def __init__(self, schedule: "Schedule", fence: int, clock: Clock | None = None) -> None:
@@ -112,9 +112,9 @@ class Tenure:
 class Connection:
     """Stands in for `gateway.Connection`. It is worse than TCP: it loses, repeats and reorders."""
 
-    def __init__(self, schedule: "Schedule", tenure: Tenure, farm: "Farm") -> None:
+    def __init__(self, schedule: "Schedule", ownership: Ownership, farm: "Farm") -> None:
         self.site_id, self.fingerprint = farm.site_id, b""
-        self._schedule, self._tenure, self._farm = schedule, tenure, farm
+        self._schedule, self._ownership, self._farm = schedule, ownership, farm
         self._inbox: asyncio.Queue[FromFarm | None] = asyncio.Queue()
         self._last_heard: FromFarm | None = None
         self._closed = False
@@ -122,13 +122,13 @@ class Connection:
 
     async def receive(self) -> FromFarm | None:
         message = None if self._closed else await self._inbox.get()
-        self._last_heard = message if self._tenure.alive else None
+        self._last_heard = message if self._ownership.alive else None
         return self._last_heard
 
     def write(self, framed: bytes) -> None:
-        if not self._closed and self._tenure.survives():
+        if not self._closed and self._ownership.survives():
             message = to_farm(framed[{126: 4, 127: 10}.get(framed[1], 2) :])
-            self._schedule.record(OwnerSaid(self._tenure.fence, self.site_id, message, self._last_heard))
+            self._schedule.record(OwnerSaid(self._ownership.fence, self.site_id, message, self._last_heard))
             self._carry(self._farm.hear, self, message)
 
     def reject(self, answer: ToFarm) -> None:
@@ -152,7 +152,7 @@ class Connection:
 
 
 class Farm:
-    """Does what `Controller` does with a reaction, and can crash before the save, the reply, or after."""
+    """Does what `RoundClient` does with a reaction, and can crash before the save, the reply, or after."""
 
     def __init__(self, schedule: "Schedule", site_id: str) -> None:
         self.site_id, self.cut_off_until_s = site_id, 0.0
@@ -181,7 +181,7 @@ class Farm:
 
     def dispatch(self) -> None:
         moment = self._moment()
-        dispatch = self._machine.dispatch(moment, int(moment.now_s // 900), Reading(20.0, 0.0, 50.0))
+        dispatch = self._machine.dispatch(moment, int(moment.now_s // 900), SiteReading(20.0, 0.0, 50.0))
         self._schedule.record(Dispatched(self.site_id, moment.now_s, dispatch))
 
     def hear(self, connection: Connection, message: ToFarm) -> None:
@@ -247,19 +247,19 @@ class Farm:
     def _dial(self) -> None:
         schedule = self._schedule
         reachable = self._faults.stopped or schedule.now_s >= self.cut_off_until_s
-        if not reachable or not (tenure := schedule.admit(self.site_id, self._machine.rebooted)):
+        if not reachable or not (ownership := schedule.admit(self.site_id, self._machine.rebooted)):
             self._redial()
             return
-        self._connection = Connection(schedule, tenure, self)
-        schedule.spawn(self._be_attended(tenure, self._connection))
+        self._connection = Connection(schedule, ownership, self)
+        schedule.spawn(self._be_attended(ownership, self._connection))
         if self._faults.strikes("farm retries its updates"):
             for update in [each for each in self._said if isinstance(each, Update)][-3:]:
                 self._connection.send(update)
 
-    async def _be_attended(self, tenure: Tenure, connection: Connection) -> None:
-        if tenure.alive and (machine := tenure.owner.machine):
-            await tenure.owner.attend(machine, connection, workload.card(self.site_id))
+    async def _be_attended(self, ownership: Ownership, connection: Connection) -> None:
+        if ownership.alive and (machine := ownership.owner.machine):
+            await ownership.owner.attend(machine, connection, workload.card(self.site_id))
         connection.close()
 
-    def _moment(self) -> Moment:
-        return Moment(self._schedule.clock.now_s(), self._schedule.clock.uptime_s())
+    def _moment(self) -> Clocks:
+        return Clocks(self._schedule.clock.now_s(), self._schedule.clock.uptime_s())

@@ -11,8 +11,8 @@ from lowmere.coordinator.lease import Lease
 from lowmere.limits import check
 from lowmere.protocol import signal
 from lowmere.protocol.farm import machine as farm
-from lowmere.protocol.farm.machine import FarmMachine, Moment, Reaction
-from lowmere.protocol.messages import Masks, Query, Signed, Sketch
+from lowmere.protocol.farm.machine import Clocks, FarmMachine, Reaction
+from lowmere.protocol.messages import MaskTotal, Query, SignedOutcome, Sketch
 from lowmere.protocol.owner.round import RoundMachine
 from lowmere.protocol.records import Attempted, Decided, Opened, RoundLog
 from lowmere.protocol.replica_list import ReplicaList
@@ -124,9 +124,9 @@ def the_sum_is_a_little_low(reveal, *arguments):
 @around(FarmMachine, "received", "P4: acknowledged before it was saved")
 def no_save_before_acknowledging(received, machine, moment, message):
     reaction = received(machine, moment, message)
-    if not (reaction.save and isinstance(message, Signed)):
+    if not (reaction.save and isinstance(message, SignedOutcome)):
         return reaction
-    machine.saved(Moment(0, 0), reaction.save)
+    machine.saved(Clocks(0, 0), reaction.save)
     return Reaction(reply=reaction.reply)
 
 
@@ -229,7 +229,7 @@ def attempts_run_out_for_good(stored, machine, now, entry):
 
 @around(RoundMachine, "_take_answer", "raised")
 def a_draw_is_assumed_to_have_a_check(take, machine, site_id, answer):
-    assert machine._attempt or isinstance(answer, Sketch | Masks)
+    assert machine._attempt or isinstance(answer, Sketch | MaskTotal)
     return take(machine, site_id, answer)
 
 

@@ -15,7 +15,7 @@ from tests.schedules.etcd import Etcd
 from tests.schedules.faults import Faults
 from tests.schedules.history import Ended, Enrolled, FaultsStopped, History, Raised, TookOver
 from tests.schedules.loop import JumpingLoop, Spinning
-from tests.schedules.nodes import Farm, Replica, Tenure
+from tests.schedules.nodes import Farm, Ownership, Replica
 
 # One to mend connections, one for every farm to hear an outcome, and one that must publish.
 CALM_ROUNDS = 3
@@ -44,7 +44,7 @@ class Clock:
 
 
 class Schedule:
-    tenure_type, farm_type = Tenure, Farm
+    ownership_type, farm_type = Ownership, Farm
     hostile: tuple[str, ...] = ()  # farms
 
     def __init__(self, seed: int) -> None:
@@ -56,7 +56,7 @@ class Schedule:
         self._calm_s = self._stormy_rounds * self._round_s
         self.clock = Clock(self._loop, self.settings, self._round_s)
         self.faults = Faults(rng, self._round_s)
-        self._tenures: list[Tenure] = []
+        self._ownerships: list[Ownership] = []
         self._farms: list[Farm] = []
         self._tasks: list[asyncio.Task] = []
 
@@ -96,28 +96,28 @@ class Schedule:
 
     # What the workers do.
 
-    def replace_soon(self, tenure: Tenure) -> None:
-        self.later(self.spell_s(), lambda: tenure is self._tenures[-1] and self._take_over())
+    def replace_soon(self, ownership: Ownership) -> None:
+        self.later(self.spell_s(), lambda: ownership is self._ownerships[-1] and self._take_over())
 
-    def admit(self, site_id: str, rebooted: bool) -> Tenure | None:
+    def admit(self, site_id: str, rebooted: bool) -> Ownership | None:
         """Any owner that is still running will do, unless the farm has rebooted."""
-        running = [each for each in self._tenures if each.alive and each.owner.machine]
-        tenure = self.rng.choice(running) if running else None
-        if not tenure or site_id not in tenure.owner.machine.terms.site_ids:
+        running = [each for each in self._ownerships if each.alive and each.owner.machine]
+        ownership = self.rng.choice(running) if running else None
+        if not ownership or site_id not in ownership.owner.machine.terms.site_ids:
             return None
-        return tenure if tenure is self._tenures[-1] or not rebooted else None
+        return ownership if ownership is self._ownerships[-1] or not rebooted else None
 
     def _take_over(self) -> None:
         """The last owner runs on until it is fenced, or its worker notices."""
-        if self._tenures:
-            last = self._tenures[-1]
+        if self._ownerships:
+            last = self._ownerships[-1]
             self.later(max(self.spell_s(), last.cut_off_until_s - self.now_s), last.stop)
         else:
             self._replicas = [Replica(self, own) for own in workload.REPLICAS]
         fence = self.etcd.put(KEYS.owner, b"")
         self.record(TookOver(fence))
         self.clock.wall_less_monotonic_s = 1000 + self.rng.uniform(-2, 2)
-        self._tenures.append(self.tenure_type(self, fence))
+        self._ownerships.append(self.ownership_type(self, fence))
 
     # The run.
 
@@ -147,11 +147,11 @@ class Schedule:
 
     def _strike(self, kind: str) -> None:
         self.faults.struck[kind] += 1
-        farm, tenure = self.rng.choice(self._farms), self._tenures[-1]
+        farm, ownership = self.rng.choice(self._farms), self._ownerships[-1]
         match kind:
             case "owner is cut off":
-                tenure.cut_off_until_s = self.rng.uniform(self.now_s, self._calm_s)
-                self.replace_soon(tenure)
+                ownership.cut_off_until_s = self.rng.uniform(self.now_s, self._calm_s)
+                self.replace_soon(ownership)
                 for leaver in self.rng.sample(self._farms, self.rng.randint(0, len(self._farms))):
                     self.later(self.spell_s(), leaver.disconnect)
             case "farm is cut off":

@@ -11,7 +11,7 @@ from msgspec import Struct
 
 from lowmere.protocol.messages import Signal
 from lowmere.protocol.records import Decided
-from lowmere.secagg.mask_keys import Card
+from lowmere.secagg.mask_keys import SignedMaskKey
 from tests.schedules.checker import Breach, Checker, check
 from tests.schedules.history import Committed, History, OwnerSaid, Sampled, TookOver
 from tests.schedules.hostile import HostileSchedule
@@ -55,7 +55,7 @@ def describe(value: object) -> str:
     """Without bytes, which are long, and among which are masks that no seed decides."""
     if isinstance(value, bytes):
         return "..."
-    if isinstance(value, Card):
+    if isinstance(value, SignedMaskKey):
         return value.site_id
     if isinstance(value, Struct):
         return _fields(value, value.__struct_fields__)

@@ -85,7 +85,7 @@ def test_a_seed_gives_the_same_events_in_any_process():
 
 
 def test_farms_are_told_the_wall_clock_as_it_is_now_and_not_as_it_was_at_the_takeover():
-    """Or after a suspend, every farm would think its own clock wrong, and idle for the whole tenure."""
+    """Or after a suspend, every farm would think its own clock wrong, and idle for the whole ownership."""
     schedule = Schedule(0)
     schedule.faults.stopped = True
     schedule.faults.blows = lambda until_s: []

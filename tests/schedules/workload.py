@@ -19,7 +19,7 @@ from lowmere.protocol.farm.machine import FarmMachine, Identity
 from lowmere.protocol.policy import Policy, sum_layout
 from lowmere.protocol.settings import Settings, TemporaryCap, Timings
 from lowmere.protocol.timetable import Timetable
-from lowmere.secagg.mask_keys import Card, mask_public_key, public_key, sign_card
+from lowmere.secagg.mask_keys import SignedMaskKey, mask_public_key, public_key, sign_card
 from lowmere.secagg.masks import Keyring
 from tests.protocol.replicas import credentials
 
@@ -51,7 +51,7 @@ def caps(rng: random.Random, first: int, end: int) -> tuple[TemporaryCap, ...]:
 
 
 @cache
-def card(site_id: str) -> Card:
+def card(site_id: str) -> SignedMaskKey:
     return sign_card(ENROLMENT, site_id, FEEDER_ID, mask_public_key(secret(site_id)))
 
 

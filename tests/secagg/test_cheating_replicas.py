@@ -13,8 +13,8 @@ from lowmere.lab.fleet.synthetic import generate
 from lowmere.limits.scales import MAX_DEMAND_MARGIN, MAX_OVER_PEAK
 from lowmere.limits.worst_case import RECENT
 from lowmere.protocol.codec import Malformed
-from lowmere.protocol.messages import Listing, Open
-from lowmere.protocol.owner.round_config import Terms, with_noise_floor
+from lowmere.protocol.messages import Open, SiteConfig
+from lowmere.protocol.owner.round_config import RoundConfig, with_noise_floor
 from lowmere.protocol.summing import MAX_CHECKS
 from tests.protocol.world import SETTINGS, World
 
@@ -91,9 +91,9 @@ def test_a_far_larger_listing_gets_no_draw_until_the_installer_confirms_it(field
     world, farm = World(), "farm-00"
     site = world.sites[farm] = replace(world.sites[farm], import_kw=100, export_kw=100)
     world.farms[farm] = world.boot(farm)
-    world.tell(farm, Listing(listed(site, 2), 0, 1))
+    world.tell(farm, SiteConfig(listed(site, 2), 0, 1))
     assert farm in world.play(1).checked
-    world.tell(farm, Listing(listed(site, 4), 1, 2))  # Doubling again does not creep past the limit.
+    world.tell(farm, SiteConfig(listed(site, 4), 1, 2))  # Doubling again does not creep past the limit.
     world.farms[farm] = world.boot(farm)
     with pytest.raises(Malformed, match=f"{field}` is listed as .* put it in farm.toml"):
         world.play(2)
@@ -110,5 +110,5 @@ def test_rounds_go_on_when_the_cap_changes_after_the_floor_was_pinned(times):
     for site_id, identity in world.identities.items():
         world.identities[site_id] = dataclasses.replace(identity, least_noise_kw=feeder.least_noise_kw)
         world.farms[site_id] = world.boot(site_id)
-    world.terms = Terms.of(SETTINGS, replace(feeder, cap_kw=times * feeder.cap_kw))
+    world.terms = RoundConfig.of(SETTINGS, replace(feeder, cap_kw=times * feeder.cap_kw))
     assert len(world.play(1).checked) == len(world.farms)

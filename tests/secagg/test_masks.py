@@ -14,18 +14,18 @@ from lowmere.secagg.keeper import KeeperSession
 from lowmere.secagg.keepers import MIN_SUM, draw_keepers
 from lowmere.secagg.mask_keys import mask_public_key, public_key, sign_card
 from lowmere.secagg.masked_sum import MaskedSum, Share, agreed_total
-from lowmere.secagg.masks import MAX_VALUES, SEED_BYTES, Keyring, Refusal, SumTerms
+from lowmere.secagg.masks import MAX_VALUES, SEED_BYTES, Keyring, Refusal, SumContext
 from lowmere.secagg.proof import SKETCH_WORDS
-from lowmere.secagg.ranges import MAX_CONNECTION_KW, TOP_LEVEL, Connection, Kind
+from lowmere.secagg.ranges import MAX_CONNECTION_KW, TOP_LEVEL, GridConnection, ValueKind
 
 ENROLMENT = os.urandom(32)
 LENGTH, CHALLENGE = 500, 123_456_789
-CONNECTION = Connection(511, 511)  # so that a step is 2 kW
+CONNECTION = GridConnection(511, 511)  # so that a step is 2 kW
 STEP_KW = 2
 
 
-def terms_of(kind=Kind.NET_BOUND, name=b"round 1, attempt 1", subject=b"", noise_kw=0.0) -> SumTerms:
-    return SumTerms(name, subject, bytes([kind] * LENGTH), noise_kw)
+def terms_of(kind=ValueKind.NET_BOUND, name=b"round 1, attempt 1", subject=b"", noise_kw=0.0) -> SumContext:
+    return SumContext(name, subject, bytes([kind] * LENGTH), noise_kw)
 
 
 class Farms:
@@ -90,23 +90,23 @@ def test_a_groups_members_agree_and_open_a_tight_upper_bound(enrolled, summed):
 
 
 def test_rounding_is_unbiased():
-    farms = Farms(100, kind=Kind.DRAW)
+    farms = Farms(100, kind=ValueKind.DRAW)
     error_kw = farms.reveal(farms.collect(np.full((100, LENGTH), 1.3))) - 130
     assert abs(error_kw.mean()) < 1 and error_kw.std() < STEP_KW / 2 * 100**0.5
 
 
-@pytest.mark.parametrize("kind", Kind)
+@pytest.mark.parametrize("kind", ValueKind)
 @pytest.mark.parametrize("value", [1e12, -1e12])
 def test_sixteen_of_the_largest_connections_do_not_wrap_round(kind, value):
-    farms = Farms(16, Connection(MAX_CONNECTION_KW, MAX_CONNECTION_KW), kind=kind)
-    ranges = {Kind.BOUND: (0, 2e5), Kind.DEMAND: (0, 4e5), Kind.VARIANCE: (0, 1e6)}
+    farms = Farms(16, GridConnection(MAX_CONNECTION_KW, MAX_CONNECTION_KW), kind=kind)
+    ranges = {ValueKind.BOUND: (0, 2e5), ValueKind.DEMAND: (0, 4e5), ValueKind.VARIANCE: (0, 1e6)}
     expected = 16 * ranges.get(kind, (-2e5, 2e5))[value > 0]
     assert farms.reveal(farms.collect(np.full((16, LENGTH), value))) == pytest.approx(expected, abs=10_000)
 
 
 @pytest.mark.parametrize("total_kw", [8e6, -8e6])
 def test_four_times_a_two_gigawatt_cap_does_not_wrap_round(total_kw):
-    farms = Farms(40, Connection(MAX_CONNECTION_KW, MAX_CONNECTION_KW), kind=Kind.DRAW)
+    farms = Farms(40, GridConnection(MAX_CONNECTION_KW, MAX_CONNECTION_KW), kind=ValueKind.DRAW)
     summed_kw = farms.reveal(farms.collect(np.full((40, LENGTH), np.sign(total_kw) * 1e12)))
     top_kw = TOP_LEVEL * math.ceil(2 * MAX_CONNECTION_KW * 128 / TOP_LEVEL) / 128  # in whole steps
     assert (summed_kw == -8e6 + 40 * top_kw * (total_kw > 0)).all()
@@ -145,7 +145,7 @@ def test_asking_a_farm_twice_in_one_context_shows_nothing(farms):
 
 
 def test_every_group_is_needed():
-    farms = Farms(kind=Kind.DEMAND)
+    farms = Farms(kind=ValueKind.DEMAND)
     total = farms.collect(np.zeros((10, LENGTH)))
     answers = [farms.answer(total, group[0]) for group in farms.groups]
     assert not total.reveal(total.sites, answers).any()
@@ -163,10 +163,10 @@ def test_seeds_open_only_for_their_keeper_terms_farm_and_connection(farms):
     seed = total.seed_for(keeper, "farm-0")
     right = {"card": farms.cards["farm-0"], "connection": CONNECTION, "wrapped": seed, "terms": farms.terms}
     assert farms.rings[keeper].unwrap(**right) and not farms.rings[neighbour].unwrap(**right)
-    others = [{"name": b"round 1, attempt 2"}, {"subject": b"x"}, {"kind": Kind.DRAW}, {"noise_kw": 1}]
+    others = [{"name": b"round 1, attempt 2"}, {"subject": b"x"}, {"kind": ValueKind.DRAW}, {"noise_kw": 1}]
     for change in [
         {"card": farms.cards["farm-1"]},
-        {"connection": Connection(511, 512)},
+        {"connection": GridConnection(511, 512)},
         {"wrapped": seed[:20] + bytes([seed[20] ^ 1]) + seed[21:]},
         *({"terms": terms_of(**each)} for each in others),
     ]:
@@ -238,7 +238,7 @@ def test_a_farm_refuses_too_few_empty_or_overlapping_groups(farms):
 )
 def test_impossible_terms_are_refused(kinds, noise_kw):
     with pytest.raises(Refusal):
-        SumTerms(b"", b"", kinds, noise_kw)
+        SumContext(b"", b"", kinds, noise_kw)
 
 
 def test_a_keeper_refuses_small_padded_or_misshapen_sets(farms):
@@ -260,7 +260,7 @@ def test_a_keeper_refuses_small_padded_or_misshapen_sets(farms):
 
 
 def test_duplicate_misshapen_and_late_draws_change_nothing():
-    farms = Farms(kind=Kind.DRAW)
+    farms = Farms(kind=ValueKind.DRAW)
     total = MaskedSum(farms.terms, [keeper for group in farms.groups for keeper in group])
     shares = {site: farms.share(site, np.ones(LENGTH)) for site in farms.cards}
     late = shares.pop("farm-0")
@@ -275,13 +275,13 @@ def test_duplicate_misshapen_and_late_draws_change_nothing():
 
 def test_a_full_cache_stays_bounded_and_right(monkeypatch):
     monkeypatch.setattr(masks, "MAX_FARMS", 4)
-    farms = Farms(kind=Kind.DRAW)
+    farms = Farms(kind=ValueKind.DRAW)
     assert (farms.reveal(farms.collect(np.ones((12, LENGTH)))) == 12).all()
     assert max(len(ring._agreed) for ring in farms.rings.values()) <= 4
 
 
 @pytest.mark.parametrize("count", [8, 100])
 def test_the_noise_is_as_large_in_a_small_sum_as_in_a_large_one(count):
-    farms = Farms(count, kind=Kind.DRAW, noise_kw=100.0)
+    farms = Farms(count, kind=ValueKind.DRAW, noise_kw=100.0)
     noise_kw = farms.reveal(farms.collect(np.ones((count, LENGTH)))) - count
     assert noise_kw.min() >= 0 and (noise_kw.mean(), noise_kw.std()) == pytest.approx((100, 100), rel=0.2)

@@ -6,8 +6,8 @@ from types import SimpleNamespace
 import numpy as np
 
 from lowmere.lab.cluster.clock import SimulatedClock
-from lowmere.lab.run.history import History, Recorder, SignalSeen, Stepped, read_events
-from lowmere.protocol.farm.machine import Dispatch, Reading
+from lowmere.lab.run.history import History, HistoryRecorder, SignalSeen, Stepped, read_events
+from lowmere.protocol.farm.machine import Dispatch, SiteReading
 from lowmere.protocol.messages import Pong, Signal
 
 
@@ -15,7 +15,7 @@ def recorder_of(history, folder, site_id):
     config = SimpleNamespace(
         site=SimpleNamespace(site_id=site_id), data_dir=folder / site_id, replica_list=""
     )
-    return Recorder(history, config, SimulatedClock(0.0))
+    return HistoryRecorder(history, config, SimulatedClock(0.0))
 
 
 def test_steps_are_packed_in_the_farms_own_order_and_a_signal_is_stored_once(tmp_path):
@@ -27,7 +27,7 @@ def test_steps_are_packed_in_the_farms_own_order_and_a_signal_is_stored_once(tmp
         recorder.stepped(5.0, 10.1, 2.0)
         recorder._heard(Pong(5.0, 7, 5.0))
         recorder.stepped(10.0, 10.2, 3.0)
-        recorder.dispatched(0, Reading(1.0, 0.0, 10.0), Dispatch(2.0, 1, False))
+        recorder.dispatched(0, SiteReading(1.0, 0.0, 10.0), Dispatch(2.0, 1, False))
 
     events = list(read_events(tmp_path / "host-0"))
     assert [each.signal for each in events if isinstance(each, SignalSeen)] == [signal]

@@ -13,7 +13,7 @@ from lowmere.lab.fleet.synthetic import generate
 from lowmere.limits.fleet_bounds import OVER_LISTING
 from lowmere.provision.tables import BadInput
 from lowmere.secagg.masked_sum import OUT_OF_RANGE
-from lowmere.secagg.ranges import Connection
+from lowmere.secagg.ranges import GridConnection
 from tests.sim.test_study import study
 
 FARMS = 40  # A fifth of the cap is then beyond any one farm's connection.
@@ -64,7 +64,7 @@ def test_lies_within_range_pass_unnamed_and_move_the_sum_by_at_most_the_connecti
     low, high = (run.evidence[1] for run in (lowest, highest))
     same = unpack(low.limit.allowance) == unpack(high.limit.allowance)
     apart_kw = (unpack(high.verdict.summed_kw) - unpack(low.verdict.summed_kw))[same]
-    import_kw, export_kw = Connection.of(fleet.site(fleet.site_ids[0]))
+    import_kw, export_kw = GridConnection.of(fleet.site(fleet.site_ids[0]))
     assert export_kw > 0.2 * import_kw  # It is no part of the range in a slot that is open for charging.
     assert np.median(apart_kw) == pytest.approx(import_kw, rel=0.1)
 

@@ -18,10 +18,10 @@ import psutil
 from msgspec.structs import replace
 
 from lowmere.etcd.config import MemberConfig, Peer
-from lowmere.etcd.member_list import Lineup
+from lowmere.etcd.member_list import MemberList
 from lowmere.etcd.membership import Admin, Membership
 from lowmere.etcd.recovery import mark_new_cluster
-from lowmere.etcd.status import Link, Status
+from lowmere.etcd.status import Status, SupervisorClient
 from lowmere.pki.authority import Authority, write_certificate
 from lowmere.pki.tls import TlsFiles
 from lowmere.store.client import Client, Put, RevisionIs, StoreUnavailable, under
@@ -62,8 +62,8 @@ class Cluster:
         self.root, self.all = root, range(size)
         self.processes: dict[int, subprocess.Popen[bytes]] = {}
         self.clients = [Client(peer.client_url, self.tls.client()) for peer in self.peers]
-        self.admins = [Admin(client, Lineup(0, self.peers)) for client in self.clients]
-        self.link = Link(self.tls, 1.0)
+        self.admins = [Admin(client, MemberList(0, self.peers)) for client in self.clients]
+        self.link = SupervisorClient(self.tls, 1.0)
         self.confirmed: dict[str, bytes] = {}
         self._keys = itertools.count()
         self.writers: list[asyncio.Task[None]] = []
@@ -78,7 +78,7 @@ class Cluster:
         self.configs.append(replace(config, data_dir=folder, lineup_file=f"{folder}.lineup"))
         self.peers, self.all = (*self.peers, peer), range(i + 1)
         self.clients.append(Client(peer.client_url, self.tls.client()))
-        self.admins.append(Admin(self.clients[i], Lineup(0, self.peers)))
+        self.admins.append(Admin(self.clients[i], MemberList(0, self.peers)))
         self.writers.append(asyncio.create_task(self.load(i)))
         return i
 

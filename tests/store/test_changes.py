@@ -5,8 +5,8 @@ from types import SimpleNamespace
 
 import pytest
 
-from lowmere.coordinator.heartbeat import Beat
-from lowmere.coordinator.placement import Seat
+from lowmere.coordinator.heartbeat import Heartbeat
+from lowmere.coordinator.placement import WorkerId
 from lowmere.lab.run.operations import last_change_revision, read_operations
 from lowmere.protocol.codec import encode
 from lowmere.store import audit, layout
@@ -31,7 +31,7 @@ async def test_changes_keep_their_order_and_their_rounds_whatever_the_clock(clie
 async def test_stopped_replicas_last_beats_date_no_change(client):  # noqa: F811
     await wipe(client)
     for name in "ab":
-        beat = Beat(Seat(name, 0, name, name), time.time() - 86400)
+        beat = Heartbeat(WorkerId(name, 0, name, name), time.time() - 86400)
         await client.txn((), [Put(f"{layout.WORKERS}{name}/0", encode(beat))])
     began_s = time.time()
     await audit.change(client, "me", "something", [], [])

@@ -8,8 +8,8 @@ import pytest
 
 from lowmere.etcd import wal
 from lowmere.etcd.config import SetupError
-from lowmere.etcd.disk import Disk
-from lowmere.etcd.protobuf import Message, encode
+from lowmere.etcd.disk import MemberDisk
+from lowmere.etcd.protobuf import ProtobufMessage, encode
 from lowmere.etcd.recovery import recover
 from lowmere.etcd.wal_records import ENTRY, encode_records, read_records
 from lowmere.store.checksum import with_checksum
@@ -37,7 +37,7 @@ def flip_each(file: Path, text: bytes) -> None:
 
 
 def damage(cluster: Cluster, i: int, place: str) -> None:
-    disk = Disk(cluster.configs[i])
+    disk = MemberDisk(cluster.configs[i])
     [log], snap = wal.segments(disk.wal_dir), disk.etcd_dir / "member" / "snap"
     records = list(read_records(log, is_last=True))
     if place == "last term":
@@ -54,7 +54,11 @@ def damage(cluster: Cluster, i: int, place: str) -> None:
     elif place == "key":
         flip_each(snap / "db", min(cluster.confirmed).encode())
     else:
-        flip(disk.root / "owner.json", (disk.root / "owner.json").read_bytes().index(b'"era":') + 6, 1)
+        flip(
+            disk.root / "owner.json",
+            (disk.root / "owner.json").read_bytes().index(b'"recovery_epoch":') + 17,
+            1,
+        )
 
 
 async def stop_writing(cluster: Cluster) -> None:
@@ -99,9 +103,9 @@ async def test_a_torn_write_on_every_replica_is_no_damage(tmp_path: Path) -> Non
         await start_all(cluster)
         cluster.kill(*cluster.all)
         for config, lost in zip(cluster.configs, (0, 1, 2), strict=True):
-            [file] = wal.segments(Disk(config).wal_dir)
+            [file] = wal.segments(MemberDisk(config).wal_dir)
             *_, (_, _, crc, end) = records = list(read_records(file, is_last=True))
-            last = Message(next(each[1] for each in reversed(records) if each[0] == ENTRY))
+            last = ProtobufMessage(next(each[1] for each in reversed(records) if each[0] == ENTRY))
             data = encode(0, last.number(2), last.number(3) + 1, b"x" * 2000)
             with file.open("r+b") as stream:
                 stream.seek(end)
@@ -172,5 +176,5 @@ async def test_a_busy_database_is_never_called_damaged(tmp_path: Path) -> None:
             deletion = Delete(f"/busy/{start:04}", f"/busy/{start + 400:04}")
             await cluster.clients[0].txn([], [deletion], deadline_s=PATIENCE_S)
             cluster.signal(signal.SIGSTOP, 0)
-            assert Disk(cluster.configs[0]).contents(is_running=False).damage == ""
+            assert MemberDisk(cluster.configs[0]).contents(is_running=False).damage == ""
             cluster.signal(signal.SIGCONT, 0)

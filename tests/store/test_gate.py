@@ -6,9 +6,16 @@ from hypothesis import strategies as st
 from msgspec.structs import replace
 
 from lowmere.etcd.config import Peer
-from lowmere.etcd.member_list import Lineup
+from lowmere.etcd.member_list import MemberList
 from lowmere.etcd.membership import Member, Membership
-from lowmere.etcd.start_policy import COPYING_PATIENCE_S, STUCK_PATIENCE_S, Action, Observation, Step, decide
+from lowmere.etcd.start_policy import (
+    COPYING_PATIENCE_S,
+    STUCK_PATIENCE_S,
+    Action,
+    NextStep,
+    Observation,
+    decide,
+)
 from lowmere.etcd.status import Status
 from lowmere.etcd.wal import Log
 
@@ -26,7 +33,7 @@ def with_log(status: Status, **fields: object) -> Status:
     return replace(status, log=replace(status.log, **fields))
 
 
-def steps(*everyone: Status, size: int | None = None) -> dict[str, Step]:
+def steps(*everyone: Status, size: int | None = None) -> dict[str, NextStep]:
     """What each does without a quorum, seeing all the others."""
     names = tuple(NAMES[: size or len(everyone)])
     return {
@@ -45,7 +52,7 @@ def membership(voters: str, learners: str = "", leaving: int = 0) -> Membership:
     )
 
 
-def with_quorum(members: Membership, me: Status | None = None, **fields: object) -> Step:
+def with_quorum(members: Membership, me: Status | None = None, **fields: object) -> NextStep:
     return decide(replace(Observation(tuple(NAMES), me or replica("a", 9, 5), {}, members), **fields))
 
 
@@ -79,7 +86,15 @@ def test_a_removed_members_disk_is_passed_over() -> None:
 
 
 def test_a_log_from_before_a_recovery_is_passed_over() -> None:
-    assert doing(Action.START, replica("a", 5, era=1), replica("b", 99), replica("c", 5, era=1)) == "ac"
+    assert (
+        doing(
+            Action.START,
+            replica("a", 5, recovery_epoch=1),
+            replica("b", 99),
+            replica("c", 5, recovery_epoch=1),
+        )
+        == "ac"
+    )
 
 
 def test_a_running_learner_stops_before_a_voter_starts() -> None:
@@ -201,9 +216,9 @@ def test_among_four_no_seat_is_held() -> None:
 
 
 def test_a_newcomer_joins_only_once_every_other_knows_of_it() -> None:
-    lineup = Lineup(1, tuple(Peer(name, *[f"https://{name}:1"] * 3) for name in NAMES))
+    lineup = MemberList(1, tuple(Peer(name, *[f"https://{name}:1"] * 3) for name in NAMES))
     aware = {name: replica(name, 9, 4, lineup=lineup) for name in "bcde"}
-    unaware = aware | {"e": replica("e", 9, 4, lineup=Lineup(0, lineup.peers[1:]))}
+    unaware = aware | {"e": replica("e", 9, 4, lineup=MemberList(0, lineup.peers[1:]))}
     members = replace(membership("bcde"), newcomer="a")
     assert with_quorum(members, others=aware).action is Action.SETTLE_IN
     for others in (unaware, {name: aware[name] for name in "bcd"}):
@@ -230,7 +245,7 @@ def test_one_other_replica_is_not_enough_to_rejoin_on() -> None:
 
 def test_a_removed_replicas_member_goes_before_any_other_may_leave() -> None:
     peers = tuple(Peer(name, *(f"https://{name}:{port}" for port in (1, 2, 3))) for name in NAMES)
-    lineup = Lineup(0, peers).without("b")
+    lineup = MemberList(0, peers).without("b")
     step = with_quorum(replace(membership(NAMES), lineup=lineup), names=tuple("acde"))
     assert (step.action, step.member.name) == (Action.MARK_LEAVING, "b")
-    assert lineup.with_peer(peers[1]).placeholder_url("e") == Lineup(0, peers).placeholder_url("e")
+    assert lineup.with_peer(peers[1]).placeholder_url("e") == MemberList(0, peers).placeholder_url("e")

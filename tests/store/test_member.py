@@ -9,8 +9,8 @@ from msgspec.structs import replace
 
 from lowmere.etcd import wal
 from lowmere.etcd.config import SetupError
-from lowmere.etcd.disk import Disk
-from lowmere.etcd.status import Link
+from lowmere.etcd.disk import MemberDisk
+from lowmere.etcd.status import SupervisorClient
 from lowmere.etcd.supervisor import Supervisor
 from lowmere.pki.authority import Authority
 from lowmere.store.client import (
@@ -74,7 +74,7 @@ async def test_another_authoritys_certificate_opens_nothing(tmp_path: Path) -> N
                 with pytest.raises(StoreUnavailable, match="can't be reached"):
                     await client.read(Get("/a"))
                 await client.close()
-        async with Link(cluster.tls, 2.0) as link:
+        async with SupervisorClient(cluster.tls, 2.0) as link:
             assert (await link.ask(peer)).name == "r0"
         with pytest.raises(SetupError, match="replica r0 of cluster test"):
             Supervisor(replace(cluster.configs[0], cluster_id="another"))
@@ -89,7 +89,7 @@ async def test_the_log_is_read_across_files_and_snapshots_and_up_to_a_torn_write
         await cluster.write(0, 30)
         progress = await cluster.admins[0].progress()
         cluster.kill(0)
-        wal_dir = Disk(cluster.configs[0]).wal_dir
+        wal_dir = MemberDisk(cluster.configs[0]).wal_dir
         log = wal.read_log(wal_dir)
         assert len(wal.segments(wal_dir)) == 2
         assert log.last_index >= progress.commit

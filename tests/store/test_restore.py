@@ -23,8 +23,8 @@ from lowmere.store.client import (
     RevisionIs,
     under,
 )
-from lowmere.store.credentials import HOLD_S
-from lowmere.store.recovery_marker import Gap, gap_in
+from lowmere.store.credentials import SHARE_RELEASE_S
+from lowmere.store.recovery_marker import RecoveryMarker, gap_in
 from lowmere.store.restore import restore
 from tests.protocol.world import SETTINGS, World
 from tests.store.cluster import new_cluster
@@ -77,7 +77,7 @@ async def wipe(client: Client) -> None:
     await client.txn((), [Delete(layout.ROOT, under(layout.ROOT).end)])
 
 
-async def gap_of(client: Client) -> Gap:
+async def gap_of(client: Client) -> RecoveryMarker:
     return gap_in(*await client.read(Get(layout.GAP)))
 
 
@@ -118,7 +118,7 @@ async def test_a_restore_that_is_killed_anywhere_holds_the_rounds_and_can_be_run
         assert (await gap_of(client)).is_restoring or left == before or backup.values.items() <= left.items()
         await restore(client, backup, "someone", NOW_S, force=False)
         assert backup.values.items() <= (await read_store(client)).items()
-        assert await gap_of(client) == Gap(10, no_rises_until_s=NOW_S + HOLD_S)
+        assert await gap_of(client) == RecoveryMarker(10, no_rises_until_s=NOW_S + SHARE_RELEASE_S)
     assert last > len(backup.values)
 
 
@@ -140,7 +140,7 @@ async def test_changes_that_only_the_store_has_are_not_undone_unasked(client, he
     before = await read_store(client)
     with pytest.raises(UserError, match="revoked a farm"):
         await restore(client, backup, "someone", NOW_S, force=False)
-    assert (await read_store(client), await gap_of(client)) == (before, Gap())
+    assert (await read_store(client), await gap_of(client)) == (before, RecoveryMarker())
     await restore(client, backup, "someone", NOW_S, force=True)
     assert (before | backup.values).items() <= (await read_store(client)).items()
 

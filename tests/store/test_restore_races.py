@@ -8,9 +8,9 @@ import time
 import pytest
 
 from lowmere.admin.api import enrolment, farms, routes
-from lowmere.admin.api.routes import Call, Conflict
+from lowmere.admin.api.routes import Conflict, RequestContext
 from lowmere.coordinator import heartbeat
-from lowmere.coordinator.placement import Seat
+from lowmere.coordinator.placement import WorkerId
 from lowmere.errors import UserError
 from lowmere.grid.feeder import Feeder
 from lowmere.grid.site import Battery, Site
@@ -18,7 +18,7 @@ from lowmere.lab.cluster.clock import SimulatedClock
 from lowmere.protocol.codec import encode
 from lowmere.store import layout
 from lowmere.store.backup import Backup, read_store
-from lowmere.store.catalogue import Founding, found
+from lowmere.store.catalogue import Bootstrap, found
 from lowmere.store.client import Put
 from lowmere.store.credentials import read_register
 from lowmere.store.restore import restore
@@ -31,18 +31,18 @@ FEEDER = Feeder("f", 100, tuple(Site(name, 50, Battery(100, 50, 0.95, 0)) for na
 
 
 @pytest.fixture
-def call(client) -> Call:  # noqa: F811
-    return Call("me", client, None, SimulatedClock(NOW_S), None)
+def call(client) -> RequestContext:  # noqa: F811
+    return RequestContext("me", client, None, SimulatedClock(NOW_S), None)
 
 
-async def lose_a_change(call: Call) -> Backup:
+async def lose_a_change(call: RequestContext) -> Backup:
     """Returns a backup that has it."""
     await wipe(call.client)
-    await found(call.client, Founding(SETTINGS, (FEEDER,)))
+    await found(call.client, Bootstrap(SETTINGS, (FEEDER,)))
     await farms.change_farm(call, "a", farms.FarmChange(40))
     backup = Backup("test", NOW_S, await read_store(call.client))
     await wipe(call.client)
-    await found(call.client, Founding(SETTINGS, (FEEDER,)))
+    await found(call.client, Bootstrap(SETTINGS, (FEEDER,)))
     return backup
 
 
@@ -94,7 +94,7 @@ async def test_a_feeder_that_a_forced_restore_undid_can_be_added_again(call):
 async def test_a_clock_is_sound_if_most_replicas_beats_agree_with_it(call, monkeypatch, ahead_s, is_sound):
     monkeypatch.setattr(heartbeat, "CLOCK_LOOKS", 1)
     for name, each_s in zip("abc", ahead_s, strict=False):
-        beat = heartbeat.Beat(Seat(name, 0, name, name), time.time() + each_s)
+        beat = heartbeat.Heartbeat(WorkerId(name, 0, name, name), time.time() + each_s)
         await call.client.txn((), [Put(f"{layout.WORKERS}{name}/0", encode(beat))])
     with contextlib.nullcontext() if is_sound else pytest.raises(heartbeat.WrongClock):
         await heartbeat.check_clock(call.client, replicas=3)

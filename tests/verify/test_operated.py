@@ -13,9 +13,9 @@ from msgspec.structs import replace
 from typer.testing import CliRunner
 
 from lowmere.cli.main import app
-from lowmere.lab.checker.invariants import Claim
+from lowmere.lab.checker.invariants import Invariant
 from lowmere.lab.checker.run import verify_run
-from lowmere.lab.cluster.simulation import Options, Simulation
+from lowmere.lab.cluster.simulation import Simulation, SimulationOptions
 from lowmere.lab.fleet.folder import read_fleet, write_fleet
 from lowmere.lab.fleet.synthetic import generate
 from lowmere.lab.run.folder import OPERATIONS, OPERATOR, stored_evidence, stored_operations
@@ -29,14 +29,14 @@ NO_CEILING = Bug(
     "protocol/farm/machine.py",
     "if math.isfinite(reading.stored_kwh):",
     "battery_kw = min(self.site.battery.kw, max(self.site.battery.kwh - reading.stored_kwh, 0) * 4)",
-    {Claim.CEILING, Claim.NO_BREACH},
+    {Invariant.CEILING, Invariant.NO_BREACH},
 )
 NO_LEARNING = Bug(  # after the first round
     "",
     "learning/strategies/strategy.py",
     "return pack(np.clip(before + step",
     "step *= not before.any()",
-    {Claim.MERGE},
+    {Invariant.MERGE},
 )
 
 
@@ -53,7 +53,7 @@ def operated(folder, rounds: int, commands: dict[int, str]) -> Run:
             program = [sys.executable, "-c", "from lowmere.cli.main import main; main()"]
             subprocess.run([*program, *words, "--config", run.path / OPERATOR], check=True)
 
-    options = Options(rounds, replicas=1, farms_per_process=4, upload_window_s=30)
+    options = SimulationOptions(rounds, replicas=1, farms_per_process=4, upload_window_s=30)
     Simulation(run.fleet, run.path, options).run(on_round)
     return run
 
@@ -67,7 +67,7 @@ def operated_with(bug: Bug, folder: Path, rounds: int, commands: dict[int, str])
     return folder / "run"
 
 
-def broken_with(run: Path, operations) -> set[Claim]:
+def broken_with(run: Path, operations) -> set[Invariant]:
     (run / OPERATIONS).write_bytes(msgspec.json.encode(operations))
     return set(verify_run(run, processes=1).broken)
 
@@ -81,7 +81,7 @@ def test_orders_are_judged_in_full(tmp_path):
     tally = verify_run(run.path, processes=1)
     assert (tally.examples, tally.unjudged, len(tally.changes)) == ({}, {}, 4)
     assert (
-        tally.checked[Claim.SHARE]
+        tally.checked[Invariant.SHARE]
         >= tally.notes["dispatches by farms that had been sent to their shares"]
         > 0
     )
@@ -93,9 +93,9 @@ def test_orders_are_judged_in_full(tmp_path):
     )
     # Round 4 carries it out, or is held back for round 5 to do so.
     for wrong in ([], [other], [replace(back, round=6)], [replace(back, round=2)]):
-        assert broken_with(run.path, [*wrong, to_share, resume]) == {Claim.MERGE}
+        assert broken_with(run.path, [*wrong, to_share, resume]) == {Invariant.MERGE}
     for wrong in ([], [replace(to_share, round=8)], [to_share, replace(resume, round=7)]):
-        assert Claim.FALLBACK in broken_with(run.path, [back, *wrong])
+        assert Invariant.FALLBACK in broken_with(run.path, [back, *wrong])
 
 
 def test_claims_that_rest_on_a_changed_cap_or_roster_are_named_and_not_judged(tmp_path):
@@ -106,11 +106,12 @@ def test_claims_that_rest_on_a_changed_cap_or_roster_are_named_and_not_judged(tm
     assert result.output.startswith("Operated     round 2: capped ")
     assert all(verdict in result.output for verdict in ("P2  kept", "P3  in part", "Cap in part"))
     assert (
-        f"not judged: {Claim.UNDER_CAP.text}, from round 2, since an operator changed the caps"
+        f"not judged: {Invariant.UNDER_CAP.text}, from round 2, since an operator changed the caps"
         in result.output
     )
     assert (
-        f"not judged: {Claim.SUM.text}, from round 4, since an operator changed the roster" in result.output
+        f"not judged: {Invariant.SUM.text}, from round 4, since an operator changed the roster"
+        in result.output
     )
 
 
@@ -120,7 +121,7 @@ def test_a_change_excuses_no_breach_before_it_and_an_added_cap_none_after_it(tmp
     tally = verify_run(run, processes=1)
 
     assert NO_CEILING.caught_by <= set(tally.broken)
-    assert tally.unjudged[Claim.CEILING][0] == 3
+    assert tally.unjudged[Invariant.CEILING][0] == 3
     assert CliRunner().invoke(app, ["verify", str(run)]).exit_code == 1
 
 
@@ -130,5 +131,5 @@ def test_going_back_excuses_no_other_round_its_wrong_merge(tmp_path):
     tally = verify_run(run, processes=1)
 
     wrong = [2, 3, *range(back + 1, 7)]
-    assert tally.broken[Claim.MERGE] == len(wrong) >= 3
-    assert all(f"round {n}:" in each for n, each in zip(wrong, tally.examples[Claim.MERGE], strict=False))
+    assert tally.broken[Invariant.MERGE] == len(wrong) >= 3
+    assert all(f"round {n}:" in each for n, each in zip(wrong, tally.examples[Invariant.MERGE], strict=False))

@@ -16,7 +16,7 @@ import pytest
 
 import lowmere
 from lowmere.errors import UserError
-from lowmere.lab.checker.invariants import Claim, Tally
+from lowmere.lab.checker.invariants import CheckReport, Invariant
 from lowmere.lab.checker.run import verify_run
 from lowmere.lab.fleet.folder import write_fleet
 from lowmere.lab.fleet.synthetic import generate
@@ -71,7 +71,7 @@ class Bug(NamedTuple):
     file: str
     before: str  # The planted line goes before this one.
     line: str
-    caught_by: set[Claim]
+    caught_by: set[Invariant]
     stalls: bool = False  # the cluster, so the run is stopped once the history shows the bug
 
 
@@ -82,30 +82,30 @@ BUGS = {
         "store/feeder_log.py",
         "result = await persist(lambda wait_s: self._client.txn(conditions,",
         "conditions = []",
-        {Claim.VERSION_KEPT},
+        {Invariant.VERSION_KEPT},
     ),
     "no de-duplication": Bug(
         "farms",
         "protocol/owner/round.py",
         "if site_id in log.contributions:",
         "site_id += '+' * (site_id in log.contributions or site_id in self._unstored)",
-        {Claim.COUNTED_ONCE},
+        {Invariant.COUNTED_ONCE},
     ),
     "push before commit": Bug(
         "killed owner",
         "coordinator/owner.py",
         "if self._probe:",
         "[c.write(frame(entry.head.outcome)) for c in self._connections.values() if type(entry) is Decided]",
-        {Claim.ONE_OUTCOME},
+        {Invariant.ONE_OUTCOME},
         stalls=True,
     ),
-    "no reserve": Bug("farms", "limits/reserve.py", "return total_kw", "total_kw *= 0", {Claim.RESERVE}),
+    "no reserve": Bug("farms", "limits/reserve.py", "return total_kw", "total_kw *= 0", {Invariant.RESERVE}),
     "no start gate": Bug(
         "old disk",
         "etcd/start_policy.py",
         "step = _decide(seen)",
         "if seen.me.state == 'waiting' and seen.me.log: return Step(Action.START, 'Starting.')",
-        {Claim.BASE},
+        {Invariant.BASE},
         stalls=True,
     ),
     "no save before acknowledging": Bug(
@@ -113,64 +113,70 @@ BUGS = {
         "farm/round_client.py",
         "self._disk.save(save)",
         "self._disk.save = lambda saved: None",
-        {Claim.SAVED_FIRST},
+        {Invariant.SAVED_FIRST},
     ),
-    "no mask": Bug("farms", "secagg/masks.py", "return masked_share(", "masks *= 0", {Claim.MASKED}),
-    "no blinds": Bug("farms", "secagg/masks.py", "return masked_share(", "blinds *= 0", {Claim.MASKED}),
-    "no noise": Bug("farms", "secagg/keeper.py", ADDING_SHARES, "total *= 0", {Claim.NOISE, Claim.SUM}),
+    "no mask": Bug("farms", "secagg/masks.py", "return masked_share(", "masks *= 0", {Invariant.MASKED}),
+    "no blinds": Bug("farms", "secagg/masks.py", "return masked_share(", "blinds *= 0", {Invariant.MASKED}),
+    "no noise": Bug(
+        "farms", "secagg/keeper.py", ADDING_SHARES, "total *= 0", {Invariant.NOISE, Invariant.SUM}
+    ),
     "values are rounded down": Bug(
-        "farms", "secagg/ranges.py", "levels: Integers = np.floor(", "dither = 0 * dither", {Claim.DRAW}
+        "farms", "secagg/ranges.py", "levels: Integers = np.floor(", "dither = 0 * dither", {Invariant.DRAW}
     ),
     "no margin for rounding": Bug(
-        "farms", "secagg/ranges.py", "summed: Floats = (total", "rounding = 0", {Claim.SUM, Claim.UPPER_BOUND}
+        "farms",
+        "secagg/ranges.py",
+        "summed: Floats = (total",
+        "rounding = 0",
+        {Invariant.SUM, Invariant.UPPER_BOUND},
     ),
     "a keeper saves nothing": Bug(
         "farms",
         "protocol/farm/machine.py",
         "return Reaction(save, Sketch(",
         "self._saved, save = save or self._saved, None",
-        {Claim.SAVED_FIRST},
+        {Invariant.SAVED_FIRST},
     ),
     "each keeper gets its own challenge": Bug(
         "farms",
         "protocol/owner/secagg_session.py",
         "return Query(",
         "challenge += self._keepers.index(keeper)",
-        {Claim.ONE_CHALLENGE},
+        {Invariant.ONE_CHALLENGE},
     ),
     "a seventh check": Bug(
-        "farms", "protocol/owner/round.py", "return Attempted(", "log.attempts += 6", {Claim.FEW_CHECKS}
+        "farms", "protocol/owner/round.py", "return Attempted(", "log.attempts += 6", {Invariant.FEW_CHECKS}
     ),
     "proofs are not checked": Bug(
-        "hostile farms", "secagg/masked_sum.py", "passed = is_true", "is_true[:] = True", {Claim.IN_RANGE}
+        "hostile farms", "secagg/masked_sum.py", "passed = is_true", "is_true[:] = True", {Invariant.IN_RANGE}
     ),
     "honest farms are named": Bug(
         "hostile farms",
         "secagg/masked_sum.py",
         "return Verdict(",
         "faults = dict.fromkeys(range(len(sites)) if faults else (), OUT_OF_RANGE)",
-        {Claim.NAMED},
+        {Invariant.NAMED},
     ),
     "farms within their listings are named": Bug(
         "hostile farms",
         "limits/fleet_bounds.py",
         "return {ids[row]: float(highest_kw[row])",
         "over = np.arange(len(ids))",
-        {Claim.OVER_LISTING},
+        {Invariant.OVER_LISTING},
     ),
     "runs what is on its disk": Bug(
         "farms",
         "protocol/farm/machine.py",
         "return Dispatch(battery_kw, self.running_version(",
         "return Dispatch(battery_kw, self.version, self.in_fallback(moment))",
-        {Claim.RUNS_ACKNOWLEDGED},
+        {Invariant.RUNS_ACKNOWLEDGED},
     ),
     "no fallback": Bug(
         "farms",
         "protocol/farm/machine.py",
         "return silent_s >= CONTACT_ROUNDS",
         "return False",
-        {Claim.FALLBACK},
+        {Invariant.FALLBACK},
     ),
 }
 
@@ -179,8 +185,8 @@ BUGS = {
 SLOW_NEWS = Bug(
     "paused owner",
     "coordinator/worker.py",
-    "self._tenures.pop(feeder_id)[1].cancel()",
-    "return asyncio.get_running_loop().call_later(2, self._tenures.pop(feeder_id)[1].cancel)",
+    "self._ownerships.pop(feeder_id)[1].cancel()",
+    "return asyncio.get_running_loop().call_later(2, self._ownerships.pop(feeder_id)[1].cancel)",
     set(),
 )
 
@@ -200,14 +206,16 @@ def plant(bug: Bug, source: Path) -> None:
     path.write_text("\n".join([*lines[:place], indent + bug.line, *lines[place:], ""]))
 
 
-def broken_so_far(run: Path) -> set[Claim]:
+def broken_so_far(run: Path) -> set[Invariant]:
     try:
         return set(verify_run(run, processes=1).broken)
     except UserError:  # It has no history yet.
         return set()
 
 
-def simulate_and_verify(folder: Path, faults: str, source: Path, stop_at: set[Claim] | None = None) -> Tally:
+def simulate_and_verify(
+    folder: Path, faults: str, source: Path, stop_at: set[Invariant] | None = None
+) -> CheckReport:
     rounds, replicas, file = FAULTS[faults]
     write_fleet(generate(16, days=8, seed=7), folder / "fleet")
     (folder / "faults.json").write_text(json.dumps(file))

@@ -14,7 +14,7 @@ import pytest
 from msgspec.structs import replace
 
 import lowmere
-from lowmere.lab.checker.invariants import Claim, Tally
+from lowmere.lab.checker.invariants import CheckReport, Invariant
 from lowmere.lab.checker.run import verify_run
 from lowmere.lab.fleet.folder import HISTORY, Fleet, write_fleet
 from lowmere.lab.fleet.synthetic import generate
@@ -68,136 +68,136 @@ SCENARIOS["bold is nearest"] = SCENARIOS["lost signal"]._replace(provocation=FIR
 
 BUGS = {
     "a signal never lapses": Bug(
-        "lost signal", "protocol/signal.py", "RESYNC_S =", "LIFE_S = math.inf", {Claim.FIRM_LIMIT}
+        "lost signal", "protocol/signal.py", "RESYNC_S =", "LIFE_S = math.inf", {Invariant.FIRM_LIMIT}
     ),
     "a signal is not bound to its outcome": Bug(
         "lost signal",
         "protocol/signal.py",
         "return signal.level if (signal.round, signal.version)",
         "return signal.level",
-        {Claim.FIRM_LIMIT},
+        {Invariant.FIRM_LIMIT},
     ),
     "bold with no signal": Bug(
         "lost signal",
         "protocol/farm/machine.py",
         "return NO_SIGNAL if level is None else level",
         "level = 1.0 if level is None else level",
-        {Claim.FIRM_LIMIT},
+        {Invariant.FIRM_LIMIT},
     ),
     "a signal from one meter releases bold": Bug(
         "one meter",
         "protocol/farm/machine.py",
         "if self.signal.is_firm_only:",
         "return float(step(self.control_state, sample, inputs, self.signal_level(moment)))",
-        {Claim.FIRM_LIMIT},
+        {Invariant.FIRM_LIMIT},
     ),
     "no give-back": Bug(
         "lost signal",
         "control/step.py",
         "charged_kw = state.mean[BATTERY]",
         "pace = 0.0",
-        {Claim.GIVE_BACK},
+        {Invariant.GIVE_BACK},
     ),
     "cycling is not reported": Bug(
         "lost signal",
         "lab/plant/stepped_battery.py",
         "self._yard.resume(interval + 1",
         "dispatch = dispatch._replace(cycled_kw=0.0)",
-        {Claim.MEANS},
+        {Invariant.MEANS},
     ),
     "a replayed signal is taken for new": Bug(
         "replays",
         "protocol/signal.py",
         "order = signal.issued_s, signal.round",
         "self._signal, self._expires_s = signal, uptime_s + LIFE_S; return",
-        {Claim.FIRM_LIMIT},
+        {Invariant.FIRM_LIMIT},
     ),
     "the level is ignored": Bug(
         "low levels",
         "protocol/farm/machine.py",
         "return NO_SIGNAL if level is None else level",
         "level = level and 1.0",
-        {Claim.LEVEL, Claim.ASKED_DISCHARGE},
+        {Invariant.LEVEL, Invariant.ASKED_DISCHARGE},
     ),
     "a level above 1 is sent": Bug(
         "low levels",
         "protocol/owner/publisher.py",
         "unsigned = Signal(",
         "level = level and level + 0.5",
-        {Claim.SIGNAL},
+        {Invariant.SIGNAL},
     ),
     "a level above 1 is used": Bug(
         "low levels",
         "protocol/farm/machine.py",
         "return float(step(self.control_state",
         "return 1.5 * float(step(self.control_state, sample, inputs, self.signal_level(moment)))",
-        {Claim.BOLD_LIMIT},
+        {Invariant.BOLD_LIMIT},
     ),
     "bold is published without passing": Bug(
         "low levels",
         "limits/bold.py",
         "passes = (spare_kw >= 0)",
         "spare_kw += 0.03 * cap_kw",
-        {Claim.BOLD_UNDER_CAP, Claim.BOLD_WHOLE_FEEDER},
+        {Invariant.BOLD_UNDER_CAP, Invariant.BOLD_WHOLE_FEEDER},
     ),
     "bold is above what was checked": Bug(
         "low levels",
         "limits/check.py",
         "return bold if is_granted else None, state",
         "bold = bold._replace(allowance=(bold.allowance + 0.01).clip(max=OPEN))",
-        {Claim.BOLD_CANDIDATE},
+        {Invariant.BOLD_CANDIDATE},
     ),
     "no bold reserve": Bug(
         "lost signal",
         "limits/check.py",
         "before = state.bold_centre or state.search_centre",
         "reserves_kw *= 0",
-        {Claim.BOLD_RESERVE},
+        {Invariant.BOLD_RESERVE},
     ),
     "the last hour leaves out the battery": Bug(
         "lost signal",
         "grid/history.py",
         "return demand_kw - solar_kw +",
         "return demand_kw - solar_kw",
-        {Claim.BOLD_DRAW},
+        {Invariant.BOLD_DRAW},
     ),
     "no noise on the bold sections": Bug(
         "low levels",
         "secagg/keeper.py",
         ADDING_SHARES,
         "total[-100:] = 0",
-        {Claim.BOLD_HIDDEN, Claim.NOISE},
+        {Invariant.BOLD_HIDDEN, Invariant.NOISE},
     ),
     "no mask on the last hour": Bug(
         "low levels",
         "secagg/masks.py",
         "return masked_share(",
         "masks[3 * len(levels) - 12 : 3 * len(levels)] = 0",
-        {Claim.BOLD_HIDDEN},
+        {Invariant.BOLD_HIDDEN},
     ),
     "the checked peak leaves out the bold total": Bug(
         "bold is nearest",
         "limits/check.py",
         "slot = int((total_kw - cap_kw).argmax())",
         "total_kw = summed_kw + reserve_kw",
-        {Claim.PEAK},
+        {Invariant.PEAK},
     ),
     "the backup is spent": Bug(
         "backups",
         "protocol/farm/local.py",
         "if not has_battery(site) or math.isnan(",
         "bounds = bounds._replace(backup_kwh=0.0)",
-        {Claim.BACKUP},
+        {Invariant.BACKUP},
     ),
     "a battery loses nothing": Bug(
-        "backups", "lab/plant/site.py", "hours = seconds / 3600", "efficiency = 1.0", {Claim.ENERGY}
+        "backups", "lab/plant/site.py", "hours = seconds / 3600", "efficiency = 1.0", {Invariant.ENERGY}
     ),
     "an old owner keeps signalling": Bug(
         "cut-off owner",
         "coordinator/lease.py",
         "now, asked = self._read_clocks()",
         "return True",
-        {Claim.LEASE},
+        {Invariant.LEASE},
     ),
 }
 
@@ -214,7 +214,7 @@ def congested_fleet(scenario: Scenario) -> Fleet:
     return dataclasses.replace(fleet, import_price=import_price, demand_kw=demand_kw)
 
 
-def simulate_and_verify(folder: Path, scenario: Scenario, bug: Bug | None) -> Tally:
+def simulate_and_verify(folder: Path, scenario: Scenario, bug: Bug | None) -> CheckReport:
     shutil.copytree(Path(lowmere.__file__).parent, folder / "source/lowmere")
     for each in filter(None, (scenario.provocation, bug)):
         plant(each, folder / "source")

@@ -10,7 +10,7 @@ from typer.testing import CliRunner
 
 from lowmere.cli.main import app
 from lowmere.grid.arrays import pack, unpack
-from lowmere.lab.checker.invariants import Claim
+from lowmere.lab.checker.invariants import Invariant
 from lowmere.lab.checker.run import verify_run
 from lowmere.lab.fleet.folder import read_fleet, write_fleet
 from lowmere.lab.fleet.synthetic import generate
@@ -45,15 +45,15 @@ def shifted(values, by):
 
 
 FORGERIES = {
-    Claim.MERGE: lambda each: replace(each, weights=pack(unpack(each.weights)[::-1])),
-    Claim.RECEIPT_COUNTS: lambda each: replace(each, counted=each.counted[1:]),
-    Claim.SUM: lambda each: replace(
+    Invariant.MERGE: lambda each: replace(each, weights=pack(unpack(each.weights)[::-1])),
+    Invariant.RECEIPT_COUNTS: lambda each: replace(each, counted=each.counted[1:]),
+    Invariant.SUM: lambda each: replace(
         each, verdict=replace(each.verdict, summed_kw=shifted(each.verdict.summed_kw, -0.1))
     ),
-    Claim.UNDER_CAP: lambda each: replace(
+    Invariant.UNDER_CAP: lambda each: replace(
         each, verdict=replace(each.verdict, reserve_kw=shifted(each.verdict.reserve_kw, 1000))
     ),
-    Claim.CANDIDATE: lambda each: replace(
+    Invariant.CANDIDATE: lambda each: replace(
         each, policy=with_allowance(each.policy, shifted(each.policy.allowances.firm, 0.001))
     ),
 }
@@ -63,7 +63,7 @@ def test_false_evidence_is_caught(original, tmp_path):
     for claim, change in FORGERIES.items():
         run = copy_of(original, tmp_path / claim.name)
         falsify_round_2(run, change)
-        assert {claim, Claim.EVIDENCE_KEPT} <= set(verify_run(run, processes=1).broken)
+        assert {claim, Invariant.EVIDENCE_KEPT} <= set(verify_run(run, processes=1).broken)
 
 
 def test_a_battery_that_ignores_its_ceiling_is_caught(original, tmp_path):
@@ -75,7 +75,11 @@ def test_a_battery_that_ignores_its_ceiling_is_caught(original, tmp_path):
         hungry = isinstance(event, Dispatched) and event.dispatch._replace(battery_kw=5000.0)
         history.add(replace(event, dispatch=hungry) if hungry else event)
 
-    assert set(verify_run(run, processes=1).broken) == {Claim.CEILING, Claim.CONNECTION, Claim.NO_BREACH}
+    assert set(verify_run(run, processes=1).broken) == {
+        Invariant.CEILING,
+        Invariant.CONNECTION,
+        Invariant.NO_BREACH,
+    }
 
 
 def test_a_battery_that_spends_its_backup_is_caught(original):
@@ -84,7 +88,7 @@ def test_a_battery_that_spends_its_backup_is_caught(original):
     sites = tuple(replace(site, backup_kwh=site.battery.kwh / 2) for site in feeder.sites)
     stricter = dataclasses.replace(fleet, feeders=(replace(feeder, sites=sites),))
 
-    assert Claim.BACKUP in verify_run(original, stricter, processes=1).broken
+    assert Invariant.BACKUP in verify_run(original, stricter, processes=1).broken
     assert verify_run(original, processes=1).verdict("P8") == "kept"
 
 
@@ -95,8 +99,8 @@ def test_what_a_power_cut_takes_is_noted_and_breaks_nothing(original, tmp_path):
     tally = verify_run(run, processes=2)
 
     assert tally.examples == {}
-    assert 0 < tally.checked[Claim.SUM] < 4
-    assert tally.notes["sums not recomputed, for a lost history"] == 4 - tally.checked[Claim.SUM]
+    assert 0 < tally.checked[Invariant.SUM] < 4
+    assert tally.notes["sums not recomputed, for a lost history"] == 4 - tally.checked[Invariant.SUM]
 
     (run / "history/host-1").unlink()
     assert verify_run(run, processes=2).notes["farms with no history at all"] == 4
@@ -107,7 +111,7 @@ def test_the_command_says_which_promise_is_broken_and_exits_with_1(original, tmp
     assert clean.exit_code == 0
     assert all(f"P{number}  kept" in clean.output for number in range(1, 8))
 
-    falsify_round_2(run := copy_of(original, tmp_path), FORGERIES[Claim.SUM])
+    falsify_round_2(run := copy_of(original, tmp_path), FORGERIES[Invariant.SUM])
     broken = CliRunner().invoke(app, ["verify", str(run)])
     assert broken.exit_code == 1
     assert "P3  BROKEN" in broken.output

@@ -10,33 +10,33 @@ from lowmere.cli.inputs import Insist, reviewed_fleet
 from lowmere.cli.simulate import (
     FaultsFile,
     FleetFolder,
-    Out,
-    Rounds,
-    Rule,
-    Seed,
+    OutOption,
+    RoundsOption,
+    RuleOption,
+    SeedOption,
     print_page,
     print_result,
     telling_what_is_left,
 )
 
 
-class Role(StrEnum):
+class NodeRole(StrEnum):
     REPLICA = "replica"
     FARMS = "farms"
 
 
 def direct(
     fleet: FleetFolder,
-    out: Out,
+    out: OutOption,
     listen: Annotated[str, typer.Option(help="HOST:PORT for the parts. The next port is used too.")],
     replica: Annotated[list[str], typer.Option(help="HOST:PORT of each replica: its first of 4 + workers.")],
     farm_parts: Annotated[int, typer.Option(min=1, help="How many parts share the farms.")] = 1,
     farms_per_process: Annotated[int, typer.Option(min=1, help="Pack farms together.")] = 1,
     workers: Annotated[int, typer.Option(min=1, max=64, help="On each replica.")] = 1,
     faults: FaultsFile = None,
-    rounds: Rounds = None,
-    rule: Rule = "default",
-    seed: Seed = 0,
+    rounds: RoundsOption = None,
+    rule: RuleOption = "default",
+    seed: SeedOption = 0,
     history: Annotated[bool, typer.Option(help="Record what `lowmere verify` needs.")] = True,
     upload_window: Annotated[float, typer.Option(min=0.01, help="Real seconds for uploads.")] = 2.0,
     check_window: Annotated[float, typer.Option(min=0.01, help="The longest wait for draws.")] = 60.0,
@@ -49,7 +49,7 @@ def direct(
 ) -> None:
     """Pace a simulation whose replicas and farms are started with `lowmere part`, on any machines."""
     from lowmere.lab.cluster.remote.runner import Pace
-    from lowmere.lab.cluster.remote.simulation import Direction, Layout, Plan
+    from lowmere.lab.cluster.remote.simulation import NodeLayout, RemoteOptions, RemoteSimulation
     from lowmere.lab.fleet.faults import NO_FAULTS, read_faults
     from lowmere.logs import log_to_stderr
     from lowmere.protocol.settings import Timings
@@ -61,13 +61,15 @@ def direct(
         Server(f"replica-{number}", *_address(each, "--replica"), workers)
         for number, each in enumerate(replica)
     )
-    layout = Layout(*_address(listen, "--listen"), servers, farm_parts, farms_per_process)
+    layout = NodeLayout(*_address(listen, "--listen"), servers, farm_parts, farms_per_process)
     farms = reviewed_fleet(fleet, insist)
     planned = read_faults(faults, farms, len(servers)) if faults else NO_FAULTS
     timings = Timings(upload_window, check_window, grace, patience, beat)
-    plan = Plan(rounds or farms.rounds, rule, seed, history, timings, Pace(shortest_round, longest_round))
+    plan = RemoteOptions(
+        rounds or farms.rounds, rule, seed, history, timings, Pace(shortest_round, longest_round)
+    )
     log_to_stderr("director")
-    direction = Direction(farms, out, layout, plan, planned)
+    direction = RemoteSimulation(farms, out, layout, plan, planned)
     print_page(direction.folder.path)
     with telling_what_is_left(direction.folder):
         result = direction.run()
@@ -75,7 +77,7 @@ def direct(
 
 
 def part(
-    role: Role,
+    role: NodeRole,
     number: Annotated[int, typer.Argument(min=0, help="Which replica, or which share of the farms.")],
     director: Annotated[str, typer.Option(help="HOST:PORT of `lowmere direct`.")],
     data: Annotated[Path, typer.Option(help="The folder for configs and saved state.")],
@@ -84,12 +86,12 @@ def part(
     """Run one replica, or a share of the farms, for `lowmere direct`. After a crash, run it again."""
     import asyncio
 
-    from lowmere.lab.cluster.remote.node import Part
+    from lowmere.lab.cluster.remote.node import Node
     from lowmere.logs import log_to_stderr
 
     log_to_stderr(f"{role} {number}")
-    mine = Part(*_address(director, "--director"), number, data, records)
-    asyncio.run(mine.run_replica() if role is Role.REPLICA else mine.run_farms())
+    mine = Node(*_address(director, "--director"), number, data, records)
+    asyncio.run(mine.run_replica() if role is NodeRole.REPLICA else mine.run_farms())
 
 
 def _address(text: str, option: str) -> tuple[str, int]:

@@ -93,9 +93,11 @@ async def _restore_here(path: Path, saved: "Backup", force: bool) -> "Restored":
     check_cluster(saved, member.cluster_id)
     client = Client(member.local_client_url, member.tls.client(), member.deadline_s)
     try:
-        era = await found_again(member)
+        recovery_epoch = await found_again(member)
         await check_clock(client, len(current_peers(member)))
-        return await restore(client, saved, f"replica {member.name}", time.time(), force=force, era=era)
+        return await restore(
+            client, saved, f"replica {member.name}", time.time(), force=force, recovery_epoch=recovery_epoch
+        )
     except StoreUnavailable as error:
         raise Unavailable(f"{error}; run the restore again") from None
     finally:

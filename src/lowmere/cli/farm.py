@@ -15,7 +15,7 @@ farm = typer.Typer(
     name="farm", help="On a farm's computer: run its controller, and see what it does.", no_args_is_help=True
 )
 
-Config = Annotated[Path, typer.Argument(help="The farm's farm.toml.")]
+FarmToml = Annotated[Path, typer.Argument(help="The farm's farm.toml.")]
 SHOWN_MESSAGES = 6
 LIKELY_PEAK = 20  # times the larger of a farm's share and its battery's kW
 
@@ -49,7 +49,7 @@ def join(
 
 
 @farm.command()
-def run(config: Config) -> None:
+def run(config: FarmToml) -> None:
     """Run the farm's controller, until it is stopped."""
     from lowmere.clock import WallClock
     from lowmere.farm.config import check_farm, driver_of, read_farm_config
@@ -65,7 +65,7 @@ def run(config: Config) -> None:
 
 @farm.command()
 def rotate(
-    config: Config,
+    config: FarmToml,
     wait_s: Annotated[float, typer.Option(help="How long to wait for the controller to do it.")] = 600,
     json: Json = False,
 ) -> None:
@@ -82,7 +82,7 @@ def rotate(
 
 @farm.command("import")
 def import_history(
-    config: Config,
+    config: FarmToml,
     csv: Annotated[Path, typer.Argument(help="The meter's history, with a first row of column names.")],
     time_column: str = "time",
     demand_column: Annotated[str, typer.Option(help="All that the farm used, sun included.")] = "demand_kw",
@@ -110,13 +110,13 @@ def import_history(
     from lowmere.cli.farm_text import moment
     from lowmere.clock import INTERVAL_S
     from lowmere.farm.config import read_farm_config
-    from lowmere.farm.database import Logbook
-    from lowmere.farm.meter_file import Layout, read_meter_file
+    from lowmere.farm.database import FarmDatabase
+    from lowmere.farm.meter_file import FileLayout, read_meter_file
 
     settings = read_farm_config(config)
-    logbook, site = Logbook(Path(settings.data_dir)), settings.site
+    logbook, site = FarmDatabase(Path(settings.data_dir)), settings.site
     peak_kw = peak_kw or LIKELY_PEAK * max(site.share_kw, site.battery.kw)
-    layout = Layout(time_column, demand_column, solar_column, unit, timezone, time_format, stamp == "end")
+    layout = FileLayout(time_column, demand_column, solar_column, unit, timezone, time_format, stamp == "end")
     found, now = read_meter_file(csv, layout, peak_kw), time.time() // INTERVAL_S
     if not (past := {interval: kw for interval, kw in found.readings.items() if interval < now}):
         raise UserError(f"{csv} has no readings from before now; nothing was imported")
@@ -140,7 +140,7 @@ def import_history(
 
 @farm.command()
 def status(
-    config: Config,
+    config: FarmToml,
     sent: Annotated[bool, typer.Option("--sent", help="List every message that has left the farm.")] = False,
     json: Json = False,
 ) -> None:

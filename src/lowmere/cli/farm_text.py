@@ -7,8 +7,8 @@ from statistics import fmean
 from typing import Any
 
 from lowmere.clock import INTERVAL_S
-from lowmere.farm.status import ImportLimit, Live, Step
-from lowmere.farm.summary import Account
+from lowmere.farm.status import ImportLimit, PlannedStep, RunningStatus
+from lowmere.farm.summary import FarmSummary
 from lowmere.grid.site import UNSTATED_KW
 
 IDLE_KW = 0.5
@@ -22,13 +22,13 @@ _MEANINGS = {
     "Hello": "the farm's name, public keys and public sizes, and the time by its clock",
     "Ping": "'are you there?', the time by its clock, and at times how long its computer has been on",
     "Update": "a step for each learned parameter, two scores, and a rounded peak in kW for each four hours",
-    "Draw": "its draw under each candidate, masked so that only the feeder's sum can be read",
+    "MaskedShare": "its draw under each candidate, masked so that only the feeder's sum can be read",
     "Sketch": "as a keeper, its part in checking other farms' proofs",
-    "Masks": "as a keeper, the sum of other farms' masks",
+    "MaskTotal": "as a keeper, the sum of other farms' masks",
     "Ack": "that it has saved a round's outcome",
-    "Noted": "that it has saved a changed share, battery or connection",
+    "SiteConfigAck": "that it has saved a changed share, battery or connection",
     "Renew": "its name and public key, to renew its certificate or get one for a new key",
-    "Held": "the co-op's own signed outcome, given back after a restore",
+    "NewerVersion": "the co-op's own signed outcome, given back after a restore",
 }
 
 
@@ -36,7 +36,7 @@ def moment(unix_s: float, form: str = "%Y-%m-%d %H:%M %Z") -> str:
     return time.strftime(form, time.localtime(unix_s))
 
 
-def account_text(account: Account) -> str:
+def account_text(account: FarmSummary) -> str:
     lines = [f"{account.site_id} on {account.feeder_id}: {_STATES[account.state]}"]
     if account.shadow:
         lines.append(
@@ -53,7 +53,7 @@ def account_text(account: Account) -> str:
     return "\n".join(lines)
 
 
-def _now(live: Live) -> Iterator[str]:
+def _now(live: RunningStatus) -> Iterator[str]:
     yield f"  link     {f'connected to {live.connected_to}' if live.connected_to else 'down'}"
     policy = f"version {live.version}, as of round {live.round}"
     if live.version is None:
@@ -75,7 +75,7 @@ def _now(live: Live) -> Iterator[str]:
         yield f"           it answers a command within {live.response_s} s"
 
 
-def _measured(live: Live) -> str:
+def _measured(live: RunningStatus) -> str:
     return f"measured: {'no reading' if live.battery_kw is None else _power(live.battery_kw, IDLE_KW)}"
 
 
@@ -96,7 +96,7 @@ def _action(battery_kw: float, idle_kw: float = IDLE_KW) -> str:
     return "charge" if battery_kw > idle_kw else "discharge" if battery_kw < -idle_kw else "idle"
 
 
-def _plan(plan: list[Step]) -> Iterator[str]:
+def _plan(plan: list[PlannedStep]) -> Iterator[str]:
     if plan:
         yield f"\nPlan for the next day, if the load is as usual (times in {moment(plan[0].start_s, '%Z')})"
     for action, group in groupby(plan, lambda step: _action(step.battery_kw)):
@@ -106,7 +106,7 @@ def _plan(plan: list[Step]) -> Iterator[str]:
         yield f"  {span}  {action:<10}{rate:>9}  price {fmean(step.import_price for step in steps):.3f}"
 
 
-def _sent(account: Account) -> Iterator[str]:
+def _sent(account: FarmSummary) -> Iterator[str]:
     if not account.sent_totals:
         yield "\nNo message has left the farm."
         return

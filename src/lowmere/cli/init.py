@@ -63,13 +63,13 @@ def init(
     from lowmere.learning.rules import rule_named
     from lowmere.protocol.settings import Settings, Timings
     from lowmere.provision.bootstrap import write_coop
-    from lowmere.provision.review import Review
+    from lowmere.provision.review import InputReview
     from lowmere.provision.rosters import read_rosters
     from lowmere.secagg.keepers import MIN_SUM
 
     servers = _servers(replica, workers)
     site_ids, rosters = read_rosters(feeders, sites, checked_id, is_real=True)
-    review = Review()
+    review = InputReview()
     review.rosters(feeders, sites)
     conclude(review, insist)
     if not re.fullmatch(r"[\w.@-]{1,64}", operator):

@@ -7,7 +7,7 @@ import typer
 
 if TYPE_CHECKING:
     from lowmere.lab.fleet.folder import Fleet
-    from lowmere.provision.review import Review
+    from lowmere.provision.review import InputReview
 
 Insist = Annotated[
     bool, typer.Option("--insist", help="Accept figures or columns that were refused as likely mistakes.")
@@ -19,7 +19,7 @@ def insisting(path: str, insist: bool) -> str:
     return f"{path}?insist=true" if insist else path
 
 
-def conclude(review: "Review", insist: bool) -> None:
+def conclude(review: "InputReview", insist: bool) -> None:
     """Refuses the review's doubts unless the user insists, and prints its warnings."""
     for warning in review.conclude(insist):
         typer.echo(f"Warning: {warning}", err=True)

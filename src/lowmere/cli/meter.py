@@ -15,7 +15,7 @@ meter = typer.Typer(
     name="meter", help="At a substation: read the feeder's draw, and send it on.", no_args_is_help=True
 )
 
-Config = Annotated[Path, typer.Argument(help="The meter's meter.toml.")]
+MeterToml = Annotated[Path, typer.Argument(help="The meter's meter.toml.")]
 
 
 @meter.command()
@@ -38,7 +38,7 @@ def join(
 
 @meter.command()
 def check(
-    config: Config,
+    config: MeterToml,
     expect_kw: Annotated[
         float | None, typer.Option(help="The draw that another instrument shows now; import is positive.")
     ] = None,
@@ -70,7 +70,7 @@ def check(
 
 
 @meter.command()
-def run(config: Config) -> None:
+def run(config: MeterToml) -> None:
     """Send the feeder's draw to its owner about once a second, until it is stopped."""
     import asyncio
     import signal
@@ -79,10 +79,10 @@ def run(config: Config) -> None:
 
     from lowmere.clock import WallClock
     from lowmere.logs import log_to_stderr
-    from lowmere.meter.app import MeterProgram
+    from lowmere.meter.app import MeterApp
 
     async def until_stopped() -> None:
-        running = asyncio.create_task(MeterProgram(config, WallClock()).run())
+        running = asyncio.create_task(MeterApp(config, WallClock()).run())
         for number in (signal.SIGTERM, signal.SIGINT):
             asyncio.get_running_loop().add_signal_handler(number, running.cancel)
         with contextlib.suppress(asyncio.CancelledError):

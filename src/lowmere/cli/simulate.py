@@ -10,7 +10,7 @@ import typer
 from lowmere.cli.inputs import Insist, reviewed_fleet
 
 if TYPE_CHECKING:
-    from lowmere.lab.cluster.simulation import Result
+    from lowmere.lab.cluster.simulation import SimulationResult
     from lowmere.lab.fleet.faults import Faults
     from lowmere.lab.fleet.folder import Fleet
     from lowmere.lab.run.folder import RunFolder
@@ -18,23 +18,23 @@ if TYPE_CHECKING:
 
 T = TypeVar("T")
 FleetFolder = Annotated[Path, typer.Argument(help="The fleet folder.")]
-Out = Annotated[
+OutOption = Annotated[
     Path, typer.Option(help="The run folder to write. When it ends, an earlier run there moves to previous/.")
 ]
 FaultsFile = Annotated[Path | None, typer.Option(help="A faults file.")]
-Rounds = Annotated[int | None, typer.Option(min=1, help="Hours to run.", show_default="all")]
-Rule = Annotated[str, typer.Option(help="The merge rule.")]
-Seed = Annotated[int, typer.Option(min=0, max=2**63 - 1, help="For the farms' own randomness.")]
+RoundsOption = Annotated[int | None, typer.Option(min=1, help="Hours to run.", show_default="all")]
+RuleOption = Annotated[str, typer.Option(help="The merge rule.")]
+SeedOption = Annotated[int, typer.Option(min=0, max=2**63 - 1, help="For the farms' own randomness.")]
 
 
 def simulate(
     fleet: FleetFolder,
-    out: Out,
+    out: OutOption,
     faults: FaultsFile = None,
-    rounds: Rounds = None,
+    rounds: RoundsOption = None,
     replicas: Annotated[int, typer.Option(help="1, 3 or 5.")] = 3,
-    rule: Rule = "default",
-    seed: Seed = 0,
+    rule: RuleOption = "default",
+    seed: SeedOption = 0,
     upload_window: Annotated[
         float | None, typer.Option(help="Real seconds for uploads.", show_default="1, or more on few cores")
     ] = None,
@@ -48,12 +48,12 @@ def simulate(
     insist: Insist = False,
 ) -> None:
     """Run real replicas and farms on this machine, with simulated time and batteries."""
-    from lowmere.lab.cluster.simulation import Options, Simulation
+    from lowmere.lab.cluster.simulation import Simulation, SimulationOptions
     from lowmere.lab.fleet.faults import NO_FAULTS, read_faults
 
     farms = reviewed_fleet(fleet, insist)
     planned = read_faults(faults, farms, replicas) if faults else NO_FAULTS
-    options = Options(rounds, replicas, rule, seed, upload_window, farms_per_process, history)
+    options = SimulationOptions(rounds, replicas, rule, seed, upload_window, farms_per_process, history)
     simulation = Simulation(farms, out, options, planned)
     typer.echo(
         f"Starting {_count(replicas, 'replica')} and {_count(len(farms.site_ids), 'farm')} on "
@@ -66,11 +66,11 @@ def simulate(
 
 def study(
     fleet: FleetFolder,
-    out: Out,
+    out: OutOption,
     faults: FaultsFile = None,
-    rounds: Rounds = None,
-    rule: Rule = "default",
-    seed: Seed = 0,
+    rounds: RoundsOption = None,
+    rule: RuleOption = "default",
+    seed: SeedOption = 0,
     check: Annotated[bool, typer.Option(help="Without it, the rule publishes whatever it likes.")] = True,
     processes: Annotated[int | None, typer.Option(min=1, show_default="by cores")] = None,
     insist: Insist = False,
@@ -102,7 +102,9 @@ def print_page(out: Path) -> None:
     )
 
 
-def print_result(result: "Result", fleet: "Fleet", faults: "Faults", rounds: int, out: Path) -> None:
+def print_result(
+    result: "SimulationResult", fleet: "Fleet", faults: "Faults", rounds: int, out: Path
+) -> None:
     _print([*_figures(result.summary, fleet), *_faults(result, faults, rounds), ("Run folder", str(out))])
 
 
@@ -153,7 +155,10 @@ def telling_what_is_left(folder: "RunFolder") -> Iterator[None]:
 
 def _figures(summary: "Summary", fleet: "Fleet") -> list[tuple[str, str]]:
     lines = [
-        ("Rounds", f"{summary.published} published, {summary.refused} refused, {summary.missed} missed"),
+        (
+            "RoundsOption",
+            f"{summary.published} published, {summary.refused} refused, {summary.missed} missed",
+        ),
         ("Feeder", f"peak {summary.peak_over_cap:.1%} of the cap, breaches: {summary.breaches}"),
         (
             "Saving",
@@ -167,7 +172,7 @@ def _figures(summary: "Summary", fleet: "Fleet") -> list[tuple[str, str]]:
     return lines
 
 
-def _faults(result: "Result", faults: "Faults", rounds: int) -> list[tuple[str, str]]:
+def _faults(result: "SimulationResult", faults: "Faults", rounds: int) -> list[tuple[str, str]]:
     from msgspec.structs import asdict
 
     events = [

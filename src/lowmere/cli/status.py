@@ -17,14 +17,14 @@ if TYPE_CHECKING:
     from lowmere.admin.monitoring.health import FeederDetail, FeederHealth, Health
     from lowmere.coordinator.status_records.live_draw import LiveDraw
 
-ReplicaToml = Annotated[
+OptionalReplicaToml = Annotated[
     Path | None,
     typer.Argument(help="A replica's config, to ask without the API or a token.", dir_okay=False),
 ]
 
 
 def status(
-    replica: ReplicaToml = None,
+    replica: OptionalReplicaToml = None,
     feeder: Annotated[
         str | None, typer.Option(help="Name this feeder's late, missing and faulty farms.")
     ] = None,

@@ -44,7 +44,7 @@ def load(
     json: Json = False,
 ) -> None:
     """Load prices per kWh, all or none. Rows are 15, 30 or 60 minutes apart, in UTC or with an offset."""
-    from lowmere.provision.review import KNOWN_TARIFF_COLUMNS, Review
+    from lowmere.provision.review import KNOWN_TARIFF_COLUMNS, InputReview
 
     if not 0 < usual_price < math.inf:
         raise UserError(f"--usual-price is {usual_price:g}, but must be a number above 0")
@@ -55,7 +55,7 @@ def load(
     gap = None if allow_gaps else find_gap(rows, "use --allow-gaps")
     if problem := gap or find_wrong_unit(rows, usual_price, "say what is usual with --usual-price"):
         raise UserError(f"{file}, row {problem.row}, column {problem.column}: {problem.sentence}")
-    review = Review()
+    review = InputReview()
     review.columns(file, KNOWN_TARIFF_COLUMNS)
     review.add_prices(file, find_swap(rows), find_all_past(rows, int(time.time() // INTERVAL_S)))
     conclude(review, insist)

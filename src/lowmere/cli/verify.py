@@ -19,7 +19,7 @@ def verify(
 
     Exits with 1 if any is broken, or else with 5 if an operator's change left part of one unjudged.
     """
-    from lowmere.lab.checker.invariants import PROMISES, Claim
+    from lowmere.lab.checker.invariants import PROMISES, Invariant
     from lowmere.lab.checker.run import verify_run
     from lowmere.lab.fleet.folder import read_fleet
 
@@ -27,7 +27,7 @@ def verify(
     for index, change in enumerate(tally.changes):
         typer.echo(f"{'' if index else 'Operated':<13}{change}")
     for promise, text in PROMISES.items():
-        claims = [claim for claim in Claim if claim.promise == promise and tally.checked[claim]]
+        claims = [claim for claim in Invariant if claim.promise == promise and tally.checked[claim]]
         typer.echo(f"{promise:<4}{tally.verdict(promise):<9}{text}")
         for claim in claims:
             but = f", but not {tally.broken[claim]:,} of them" if tally.broken[claim] else ""

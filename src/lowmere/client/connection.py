@@ -1,4 +1,4 @@
-"""One connection to a worker. `Dial` is the seam through which a simulation adds faults and listens in."""
+"""One connection to a worker. A simulation adds faults and listens in through its own `Connector`."""
 
 import ssl
 from collections.abc import AsyncIterator, Callable
@@ -7,13 +7,13 @@ from typing import Protocol
 
 import aiohttp
 
-from lowmere.pki.replica_list_cache import KeptList
+from lowmere.pki.replica_list_cache import ReplicaListCache
 from lowmere.pki.websocket import open_websocket, receive_bytes
 from lowmere.protocol.codec import encode
 from lowmere.protocol.messages import MAX_COORDINATOR_MESSAGE_BYTES, FromFarm, ToFarm, to_farm
 
 
-class Wire(Protocol):
+class Connection(Protocol):
     """Both methods raise OSError once the connection is gone."""
 
     async def send(self, message: FromFarm) -> None: ...
@@ -21,7 +21,7 @@ class Wire(Protocol):
     async def receive(self) -> ToFarm: ...
 
 
-Dial = Callable[[str], AbstractAsyncContextManager[Wire]]
+Connector = Callable[[str], AbstractAsyncContextManager[Connection]]
 
 
 class _WebSocket:
@@ -35,11 +35,11 @@ class _WebSocket:
         return to_farm(await receive_bytes(self._websocket))
 
 
-def dialler(tls: ssl.SSLContext, kept: KeptList | None = None) -> Dial:
+def dialler(tls: ssl.SSLContext, kept: ReplicaListCache | None = None) -> Connector:
     """With `kept`, it connects only to the replicas in that list."""
 
     @asynccontextmanager
-    async def dial(address: str) -> AsyncIterator[Wire]:
+    async def dial(address: str) -> AsyncIterator[Connection]:
         async with open_websocket(address, tls, MAX_COORDINATOR_MESSAGE_BYTES, kept) as websocket:
             yield _WebSocket(websocket)
 

@@ -16,7 +16,7 @@ import aiohttp
 
 from lowmere.clock import Clock
 from lowmere.grid.samples import FeederSample
-from lowmere.pki.replica_list_cache import KeptList
+from lowmere.pki.replica_list_cache import ReplicaListCache
 from lowmere.pki.websocket import keep_asking_for_lists, open_websocket, receive_bytes
 from lowmere.protocol.codec import Malformed, encode
 from lowmere.protocol.meter_messages import (
@@ -51,11 +51,11 @@ class _Worker:
         self.receipt: MeterReceipt | None = None
 
 
-class MeterLink:
+class MeterSession:
     """One meter's connections to the cluster. Keep `run` going, and call `send` or `deliver`."""
 
     def __init__(
-        self, replicas: Sequence[str], tls: ssl.SSLContext, clock: Clock, kept: KeptList | None = None
+        self, replicas: Sequence[str], tls: ssl.SSLContext, clock: Clock, kept: ReplicaListCache | None = None
     ) -> None:
         """`replicas` are workers' addresses, as host:port. `tls` holds the meter's certificate.
 

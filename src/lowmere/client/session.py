@@ -11,15 +11,15 @@ from pathlib import Path
 from typing import NoReturn, Protocol
 
 from lowmere.client.addresses import Addresses
-from lowmere.client.connection import Dial, Wire
-from lowmere.client.standby import Spare
+from lowmere.client.connection import Connection, Connector
+from lowmere.client.standby import StandbyConnection
 from lowmere.feedback.regulator import PERIOD_S
 from lowmere.protocol.codec import Malformed, NewerFormat
 from lowmere.protocol.messages import (
     FromFarm,
     HealthReport,
     Hello,
-    NewOutlook,
+    NewRoundInputs,
     Ping,
     Redirect,
     Rejected,
@@ -44,7 +44,7 @@ GUESSES_PER_DOUBLING = 3  # that time out, after which our own line may be what 
 SIGNAL_LATE_S, SIGNAL_LATE = 1.0, 0.2
 
 
-class Speaker(Protocol):
+class MessageHandler(Protocol):
     def hello(self, lost: str | None) -> Hello: ...
 
     def hear(self, message: ToFarm) -> FromFarm | None: ...
@@ -52,12 +52,12 @@ class Speaker(Protocol):
     def is_owed_a_message(self) -> bool: ...
 
 
-class Link:
+class Session:
     def __init__(
         self,
         replicas: Sequence[str],
-        dial: Dial,
-        speaker: Speaker,
+        dial: Connector,
+        speaker: MessageHandler,
         patience_s: float,
         folder: Path | None = None,
     ) -> None:
@@ -70,7 +70,7 @@ class Link:
         self._next: list[str] = []  # addresses to try, best first
         self._lost: str | None = None
         self._named: str | None = None  # by a replica, as the owner or the standby
-        self._spare: Spare | None = None
+        self._spare: StandbyConnection | None = None
         self._failures = self._timeouts = 0
         self._heard_s = 0.0
         self._signalled_s = -math.inf  # when the last live signal came, unless it was a withdrawal
@@ -145,7 +145,7 @@ class Link:
             deadline.reschedule(asyncio.get_running_loop().time() + answer_s)
             await wire.send(self._speaker.hello(self._lost))
             answer = await wire.receive()
-            if isinstance(answer, NewOutlook):  # A new farm gets its prices before it can take part.
+            if isinstance(answer, NewRoundInputs):  # A new farm gets its prices before it can take part.
                 self._speaker.hear(answer)
                 answer = await wire.receive()
             if isinstance(answer, Redirect):
@@ -170,7 +170,7 @@ class Link:
                 watch.cancel()
                 reporting.cancel()
 
-    async def _keep_reporting(self, wire: Wire) -> None:
+    async def _keep_reporting(self, wire: Connection) -> None:
         with contextlib.suppress(OSError):  # The listener hears of it too.
             while True:
                 self._report_is_due.clear()
@@ -178,7 +178,7 @@ class Link:
                     await wire.send(self._report)
                 await self._report_is_due.wait()
 
-    def _connect(self, address: str) -> contextlib.AbstractAsyncContextManager[Wire]:
+    def _connect(self, address: str) -> contextlib.AbstractAsyncContextManager[Connection]:
         if self._spare and self._spare.address == address:
             spare, self._spare = self._spare, None
             return spare.use()
@@ -207,7 +207,7 @@ class Link:
         self._patience_s = min(max(welcome.patience_s, MIN_PATIENCE_S), MAX_PATIENCE_S)
         self.addresses.learn(welcome.replicas, self._random, adds=True)
 
-    async def _listen(self, wire: Wire) -> NoReturn:
+    async def _listen(self, wire: Connection) -> NoReturn:
         while True:
             message = await wire.receive()
             if self._has_hung_up:
@@ -222,7 +222,7 @@ class Link:
             if reply:
                 await wire.send(reply)
 
-    async def _watch(self, wire: Wire, deadline: asyncio.Timeout) -> None:
+    async def _watch(self, wire: Connection, deadline: asyncio.Timeout) -> None:
         """A paused replica closes nothing, so ask when it is silent, and leave if it stays so."""
         self._heard_s = time.monotonic()
         with contextlib.suppress(OSError):
@@ -244,7 +244,7 @@ class Link:
         late_s = max(SIGNAL_LATE_S, SIGNAL_LATE * self._patience_s)
         return min(silence_s, PERIOD_S + late_s), min(answer_s, 2 * late_s)
 
-    async def _answers_a_ping(self, wire: Wire, answer_s: float) -> bool:
+    async def _answers_a_ping(self, wire: Connection, answer_s: float) -> bool:
         heard_s = self._heard_s
         async with asyncio.timeout(self._patience_s):  # `wait_for` can swallow our cancellation.
             await wire.send(Ping(time.time()))
@@ -254,5 +254,5 @@ class Link:
                 self._drop_spare()
                 return True
             if self._named and not self._spare:
-                self._spare = Spare(self._dial, self._named)
+                self._spare = StandbyConnection(self._dial, self._named)
         return False

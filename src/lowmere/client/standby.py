@@ -4,19 +4,19 @@ import asyncio
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
 
-from lowmere.client.connection import Dial, Wire
+from lowmere.client.connection import Connection, Connector
 
 
-class Spare:
+class StandbyConnection:
     """Nothing is said on it until it is used, so the standby can't take it for a vote against the owner."""
 
-    def __init__(self, dial: Dial, address: str) -> None:
+    def __init__(self, dial: Connector, address: str) -> None:
         self.address = address
-        self._dialled: asyncio.Queue[Wire | OSError] = asyncio.Queue()
+        self._dialled: asyncio.Queue[Connection | OSError] = asyncio.Queue()
         self._holder = asyncio.create_task(self._hold(dial))
 
     @asynccontextmanager
-    async def use(self) -> AsyncIterator[Wire]:
+    async def use(self) -> AsyncIterator[Connection]:
         try:
             if isinstance(dialled := await self._dialled.get(), OSError):
                 raise dialled
@@ -27,7 +27,7 @@ class Spare:
     def close(self) -> None:
         self._holder.cancel()
 
-    async def _hold(self, dial: Dial) -> None:
+    async def _hold(self, dial: Connector) -> None:
         try:
             async with dial(self.address) as wire:
                 self._dialled.put_nowait(wire)

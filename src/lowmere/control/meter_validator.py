@@ -16,23 +16,23 @@ FIRST_EASING, EASING_TRIPLES_S = 0.01, 3.0  # small, since a steady load is no f
 PLAIN_MOVE, LEAST_MOVE_KW = 0.05, 1.5
 
 
-class Verdict(NamedTuple):
+class MeterVerdict(NamedTuple):
     trouble: str = ""  # if there is any, the sample counts as silence
     throttle: float = 1.0  # the part of the wanted power that the battery may be given
 
 
-class MeterJudge:
+class SiteMeterValidator:
     def __init__(self) -> None:
         self._largest_kw, self._largest_s = 0.0, -math.inf  # of the figures that were believed
         self._wild_since_s = math.inf
         self._figure_kw, self._still_since_s = math.nan, 0.0
         self._battery_kw, self._moved_s = 0.0, math.inf  # what goes with that figure, and when it left that
 
-    def judge(self, now_s: float, sample: DeviceSample, site: Site, is_commanded: bool) -> Verdict:
+    def judge(self, now_s: float, sample: DeviceSample, site: Site, is_commanded: bool) -> MeterVerdict:
         """For a sample with all its figures. Only a battery that `is_commanded` can test the meter."""
         if trouble := self._wildness(now_s, sample, site):
-            return Verdict(trouble, 0.0)
-        return self._stillness(now_s, sample, site) if is_commanded else Verdict()
+            return MeterVerdict(trouble, 0.0)
+        return self._stillness(now_s, sample, site) if is_commanded else MeterVerdict()
 
     def _wildness(self, now_s: float, sample: DeviceSample, site: Site) -> str:
         # A late meter can put the demand out by the battery's whole swing.
@@ -52,7 +52,7 @@ class MeterJudge:
         self._largest_kw, self._largest_s, self._wild_since_s = max(largest_kw, figure_kw), now_s, math.inf
         return ""
 
-    def _stillness(self, now_s: float, sample: DeviceSample, site: Site) -> Verdict:
+    def _stillness(self, now_s: float, sample: DeviceSample, site: Site) -> MeterVerdict:
         """Behind a stuck meter all charging looks free, and no load is seen."""
         if sample.grid_kw != self._figure_kw:
             self._figure_kw, self._still_since_s, self._moved_s = sample.grid_kw, now_s, math.inf
@@ -62,11 +62,13 @@ class MeterJudge:
         elif abs(sample.battery_kw - self._battery_kw) > plain_kw:
             self._moved_s = min(self._moved_s, now_s)
         if now_s - self._moved_s >= LAG_S:
-            return Verdict(f"stuck at {sample.grid_kw:g} kW, though the battery's power has changed", 0.0)
+            return MeterVerdict(
+                f"stuck at {sample.grid_kw:g} kW, though the battery's power has changed", 0.0
+            )
         if still_s < STILL_S or abs(self._battery_kw) <= plain_kw:
-            return Verdict()
+            return MeterVerdict()
         easing = FIRST_EASING * 3 ** (min(still_s - STILL_S, LAG_S) / EASING_TRIPLES_S)
-        return Verdict(throttle=max(1 - easing, 0.0))
+        return MeterVerdict(throttle=max(1 - easing, 0.0))
 
 
 def below_zero(sample: DeviceSample) -> str:

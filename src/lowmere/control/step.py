@@ -101,7 +101,7 @@ def bounded_kw(state, sample, wanted_kw, bounds, battery, signal):  # type: igno
     into_s, covered_s = state.now_s % INTERVAL_S, state.mean[COVERED]
     pace = past_to_left = covered_s / INTERVAL_S / left
     if limit_kw > -np.inf and _spare_kw(state, limit_kw) < 0:
-        soon_s = max(SOON_S * (2 if state.together_kw < 0 else 1), RESPONSES * state.response_s)
+        soon_s = max(SOON_S * (2 if state.meter_sync_score < 0 else 1), RESPONSES * state.response_s)
         pace = covered_s / min(soon_s, INTERVAL_S - into_s)
     charged_kw = state.mean[BATTERY] + _in_doubt_kw(state, -state.opening[BATTERY], state.opening[COVERED])
     power_kw = min(
@@ -181,6 +181,6 @@ def _spare_kw(state, bound_kw):  # type: ignore[no-untyped-def]
 @numba.njit(cache=True)
 def _in_doubt_kw(state, power_kw, seconds):  # type: ignore[no-untyped-def]
     """The largest error that meter lag can cause in the interval's running mean; 0 if none is detected."""
-    if state.together_kw >= 0 or not state.mean[COVERED]:
+    if state.meter_sync_score >= 0 or not state.mean[COVERED]:
         return 0.0
     return max(power_kw, 0.0) * min(seconds / state.mean[COVERED], 1.0)

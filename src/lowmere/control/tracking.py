@@ -25,7 +25,7 @@ STATE = np.dtype(
         ("now_s", "f8"),
         ("peak_kw", "f8"),  # of the load, in this interval
         ("load_kw", "f8"),  # at the last sample
-        ("together_kw", "f8"),  # the battery's steps that the meter showed at once, less those it did not
+        ("meter_sync_score", "f8"),  # kW, fading: positive while meter and battery report in step
         ("response_s", "f8"),  # that the battery takes to answer a setpoint; a real farm measures it
         ("mean", "f8", 7),
         ("opening", "f8", 7),  # the mean's first LATE_S, which a late figure fills from the interval before
@@ -36,7 +36,7 @@ STATE = np.dtype(
 )
 
 
-class Sample(NamedTuple):
+class ControlSample(NamedTuple):
     """A farm at one moment. It stands for the time since the sample before."""
 
     now_s: float
@@ -89,7 +89,7 @@ def interval_means(state: Any) -> list[IntervalMean]:
     return [IntervalMean(int(i), s, c, Flows(*kw), saved) for i, s, c, *kw, saved in rows if i >= 0]
 
 
-def with_sample(state: Any, sample: Sample) -> tuple[Flows, float]:
+def with_sample(state: Any, sample: ControlSample) -> tuple[Flows, float]:
     """What the interval's means and the highest recent load will be with this sample. It changes nothing."""
     after = state.copy()
     track(after, sample, 0.0)
@@ -153,7 +153,7 @@ def _paired_load_kw(state, sample, draw_kw):  # type: ignore[no-untyped-def]
     if last < 0 or sample.now_s - recent[last, TIME] > LATE_S:
         return sample.demand_kw - sample.solar_kw
     battery_kw = figure_kw
-    if state.together_kw <= 0:  # late, or not yet known
+    if state.meter_sync_score <= 0:  # late, or not yet known
         # A late meter shows an earlier figure. A late figure has yet to show a change of setpoint.
         least_kw = most_kw = least_coming_kw = most_coming_kw = figure_kw
         for row in range(state.count):
@@ -167,7 +167,7 @@ def _paired_load_kw(state, sample, draw_kw):  # type: ignore[no-untyped-def]
         coming_kw = min(max(sample.setpoint_kw, least_coming_kw), most_coming_kw)
         battery_kw = min(max(draw_kw - state.load_kw, min(least_kw, coming_kw)), max(most_kw, coming_kw))
     rise_kw, step_kw = draw_kw - recent[last, DRAW], figure_kw - recent[last, FIGURE]
-    state.together_kw = _FADE * state.together_kw + abs(rise_kw) - abs(rise_kw - step_kw)
+    state.meter_sync_score = _FADE * state.meter_sync_score + abs(rise_kw) - abs(rise_kw - step_kw)
     return draw_kw - battery_kw
 
 

@@ -41,7 +41,7 @@ async def _lull() -> None:
             return
 
 
-class Door:
+class HandshakeLimiter:
     """Addresses take turns, so one that floods us or stalls its handshakes mostly delays itself."""
 
     def __init__(

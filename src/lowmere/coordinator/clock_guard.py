@@ -16,7 +16,7 @@ from lowmere.store.recovery_marker import first_unused_round
 SETTLE_ROUNDS = 0.25  # A jump that has lasted this long is taken for a clock that was set on purpose.
 
 
-class Reading(NamedTuple):
+class ClockReading(NamedTuple):
     """A machine's clocks, read together."""
 
     feeder_s: float  # that rounds go by: the wall clock, except in a simulation
@@ -32,11 +32,11 @@ class Reading(NamedTuple):
 class JumpDetector:
     """Compares a worker's wall clock with its monotonic one."""
 
-    def __init__(self, now: Reading) -> None:
+    def __init__(self, now: ClockReading) -> None:
         self._settled_offset_s = self._offset_s = now.offset_s
         self._jumped_s = -math.inf
 
-    def recent_jump_s(self, now: Reading, settings: Settings) -> float:
+    def recent_jump_s(self, now: ClockReading, settings: Settings) -> float:
         """By how much the clock has jumped; 0 once it has jumped back, or has kept its new time."""
         if abs(now.offset_s - self._offset_s) > MAX_SKEW_S:
             self._jumped_s = now.monotonic_s
@@ -46,7 +46,7 @@ class JumpDetector:
         jump_s = now.offset_s - self._settled_offset_s
         return jump_s if abs(jump_s) > MAX_SKEW_S else 0.0
 
-    def is_steady(self, now: Reading, settings: Settings) -> bool:
+    def is_steady(self, now: ClockReading, settings: Settings) -> bool:
         """Whether `recent_jump_s` has seen no jump lately, not even one back to an earlier setting."""
         return now.monotonic_s >= self._jumped_s + SETTLE_ROUNDS * settings.round_s
 
@@ -83,7 +83,7 @@ class ClockGuard:
                 self._newest_farm_s = monotonic_s
             self._farm_offsets_s[site_id] = wall_s - monotonic_s
 
-    def doubt(self, now: Reading, settings: Settings, last_round: int, roster: Collection[str]) -> str:
+    def doubt(self, now: ClockReading, settings: Settings, last_round: int, roster: Collection[str]) -> str:
         """Why no round may be opened now, for the operator to read. It is empty if one may."""
         jump_s = self.jumps.recent_jump_s(now, settings)
         skips = would_skip_rounds(last_round, settings, now.feeder_s)

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from lowmere.config import Hex, read_config
 from lowmere.etcd.config import MemberConfig
 from lowmere.pki.authority import Authority, load_key
-from lowmere.pki.replica_list_cache import KeptList
+from lowmere.pki.replica_list_cache import ReplicaListCache
 from lowmere.pki.tls import TlsFiles
 
 
@@ -53,8 +53,8 @@ class ReplicaConfig(Struct, frozen=True, forbid_unknown_fields=True):
     member: MemberConfig
     founding: str | None = None  # a founder's: path of the settings and rosters that the cluster starts with
 
-    def kept_list(self) -> KeptList:
-        return KeptList(bytes.fromhex(self.cluster_key), Path(self.replica_list))
+    def kept_list(self) -> ReplicaListCache:
+        return ReplicaListCache(bytes.fromhex(self.cluster_key), Path(self.replica_list))
 
     def farm_authority(self) -> Authority:
         certificate = x509.load_pem_x509_certificate(Path(self.farm_tls.trusted).read_bytes())

@@ -13,7 +13,7 @@ from functools import cached_property, partial
 
 from aiohttp import WSCloseCode, WSMsgType, hdrs, web
 
-from lowmere.coordinator.admission import CONNECTIONS_PER_FARM, Door
+from lowmere.coordinator.admission import CONNECTIONS_PER_FARM, HandshakeLimiter
 from lowmere.pki.authority import fingerprint
 from lowmere.pki.tls import common_name, metered_feeder, peer_key
 from lowmere.protocol.codec import Malformed, encode
@@ -47,7 +47,7 @@ def frame(message: ToFarm | ToMeter) -> bytes:
     return struct.pack("!BBQ", 0x82, 127, len(data)) + data
 
 
-class Complaints:
+class RateLimitedLog:
     """Names farms that misbehave in the log, but too seldom for them to fill it."""
 
     def __init__(self) -> None:
@@ -72,13 +72,13 @@ class Complaints:
             log.warning(message, key.hex()[:16], site_id, CONNECTIONS_PER_FARM, why, extra={"farm": site_id})
 
 
-class Connection:
+class PeerSocket:
     def __init__(
         self,
         site_id: str,
         websocket: web.WebSocketResponse,
         transport: asyncio.Transport,
-        complaints: Complaints,
+        complaints: RateLimitedLog,
     ) -> None:
         self.site_id = site_id  # from its certificate; or the id of a meter
         self._websocket, self._transport, self._complaints = websocket, transport, complaints
@@ -150,9 +150,9 @@ async def serve(
     host: str,
     port: int,
     tls: ssl.SSLContext,
-    converse: Callable[[Connection], Awaitable[None]],
+    converse: Callable[[PeerSocket], Awaitable[None]],
     refusal: Callable[[str, bytes], str | None],
-    converse_with_meter: Callable[[str, Connection], Awaitable[None]],
+    converse_with_meter: Callable[[str, PeerSocket], Awaitable[None]],
     headers: Callable[[], Mapping[str, str]] = dict,
 ) -> None:
     """`refusal` says, for the log, why a key's fingerprint is known not to speak for a farm.
@@ -160,7 +160,7 @@ async def serve(
     The certificate alone decides whether a connection is a farm's or a meter's, and a meter's feeder.
     `headers` go with each answer, and hold the replica list.
     """
-    complaints = Complaints()
+    complaints = RateLimitedLog()
 
     def turn_away(request: web.BaseRequest) -> web.Response:
         if transport := request.transport:
@@ -192,14 +192,16 @@ async def serve(
         with contextlib.suppress(ConnectionError):
             websocket.headers.update(headers())
             await websocket.prepare(request)
-            connection = Connection(common_name(certificate), websocket, transport, complaints)
+            connection = PeerSocket(common_name(certificate), websocket, transport, complaints)
             feeder_id = metered_feeder(certificate)
             await (converse(connection) if feeder_id is None else converse_with_meter(feeder_id, connection))
         return websocket if websocket.prepared else web.Response(status=400)
 
     loop, server = asyncio.get_running_loop(), web.Server(handle)
     http = partial(Http, server, loop=loop, access_log=None, keepalive_timeout=5)  # type: ignore[arg-type]
-    door = Door(tls, http, lambda site_id, key: complaints.add_excess(site_id, key, refusal(site_id, key)))
+    door = HandshakeLimiter(
+        tls, http, lambda site_id, key: complaints.add_excess(site_id, key, refusal(site_id, key))
+    )
     await door.serve(host, port)
 
 

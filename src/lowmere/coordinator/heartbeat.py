@@ -12,7 +12,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from lowmere.clock import MAX_SKEW_S
-from lowmere.coordinator.placement import Seat
+from lowmere.coordinator.placement import WorkerId
 from lowmere.errors import Unavailable
 from lowmere.protocol.codec import decode, encode
 from lowmere.protocol.settings import Settings, Timings
@@ -33,22 +33,22 @@ class WrongClock(Unavailable):
     """Nothing was done, and another replica may be able to do it."""
 
 
-class Beat(Struct, frozen=True):
-    seat: Seat
+class Heartbeat(Struct, frozen=True):
+    seat: WorkerId
     wall_s: float
     has_given_up: bool = False  # On a slow disk its beats are stored, yet it never hears so in time.
-    standbys: dict[str, Seat] = {}  # for its feeders
+    standbys: dict[str, WorkerId] = {}  # for its feeders
 
 
 @dataclass(frozen=True)
-class View:
+class ClusterView:
     settings: Settings
     sizes: dict[str, int]
-    live: frozenset[Seat]  # and with a clock that can be trusted
-    owners: dict[str, Seat]
+    live: frozenset[WorkerId]  # and with a clock that can be trusted
+    owners: dict[str, WorkerId]
     fences: dict[str, int]
-    standbys: dict[str, Seat]  # where each feeder's owner last said that its farms should go
-    missed: dict[Seat, int]  # our beats since each worker's last
+    standbys: dict[str, WorkerId]  # where each feeder's owner last said that its farms should go
+    missed: dict[WorkerId, int]  # our beats since each worker's last
     notice: int = 0  # changes whenever the operator changes anything
     list_revision: int = 0  # of the stored replica list
 
@@ -64,25 +64,25 @@ def timings_for(settings: Settings, sizes: dict[str, int]) -> Timings:
 
 
 @dataclass
-class _Sighting:
+class _LastHeartbeat:
     revision: int
-    beat: Beat
+    beat: Heartbeat
     offset_s: float | None  # its clock less ours; unknown until we have seen it beat
     missed: int = 0
 
 
-class Presence:
+class FailureDetector:
     def __init__(self, client: Client) -> None:
         self._client = client
-        self._seat: Seat | None = None
-        self._sightings: dict[str, _Sighting] = {}
+        self._seat: WorkerId | None = None
+        self._sightings: dict[str, _LastHeartbeat] = {}
 
     async def beat(
-        self, seat: Seat, deadline_s: float, standbys: dict[str, Seat], *, has_given_up: bool
-    ) -> View | None:
+        self, seat: WorkerId, deadline_s: float, standbys: dict[str, WorkerId], *, has_given_up: bool
+    ) -> ClusterView | None:
         """None if the cluster has no settings yet."""
         self._seat = seat
-        beat = Beat(seat, time.time(), has_given_up, standbys)
+        beat = Heartbeat(seat, time.time(), has_given_up, standbys)
         mine = Put(f"{layout.WORKERS}{seat.replica}/{seat.index}", encode(beat))
         gets = [Get(layout.SETTINGS), Get(layout.FEEDERS), under(layout.WORKERS), under(layout.OWNERS)]
         *_, lists, notices, settings, sizes, beats, owners = (
@@ -93,8 +93,8 @@ class Presence:
         if not settings:
             return None
         live = self._live(beats)
-        seats = {layout.feeder_of(item.key): decode(item.value, Seat) for item in owners}
-        return View(
+        seats = {layout.feeder_of(item.key): decode(item.value, WorkerId) for item in owners}
+        return ClusterView(
             decode(settings[0].value, Settings),
             decode(sizes[0].value, dict[str, int]),
             live,
@@ -111,21 +111,21 @@ class Presence:
             revision_of(lists),
         )
 
-    async def assign(self, feeder_id: str, fence: int, seat: Seat) -> int | None:
+    async def assign(self, feeder_id: str, fence: int, seat: WorkerId) -> int | None:
         """Give the feeder to `seat`, unless it has changed hands since `fence`. Returns the new fence."""
         key = layout.FeederKeys(feeder_id).owner
         result = await self._client.txn([RevisionIs(key, fence)], [Put(key, encode(seat))])
         return result.revision if result.succeeded else None
 
-    def _live(self, beats: list[Item]) -> frozenset[Seat]:
+    def _live(self, beats: list[Item]) -> frozenset[WorkerId]:
         for item in beats:
             last = self._sightings.get(item.key)
             if last and last.revision == item.revision:
                 last.missed += 1
                 continue
-            beat = decode(item.value, Beat)
+            beat = decode(item.value, Heartbeat)
             offset_s = beat.wall_s - time.time() if last or beat.seat == self._seat else None
-            self._sightings[item.key] = _Sighting(item.revision, beat, offset_s)
+            self._sightings[item.key] = _LastHeartbeat(item.revision, beat, offset_s)
         alive = [each for each in self._sightings.values() if each.missed < DEAD_AFTER_BEATS]
         return fit_to_own([(each.beat, each.offset_s) for each in alive])
 
@@ -134,7 +134,7 @@ async def check_clock(client: Client, replicas: int) -> None:
     """For those who don't beat: most replicas' latest beats must agree with this machine's clock."""
     for _ in range(CLOCK_LOOKS):  # Workers that have just got a quorum may not have beaten yet.
         (items,) = await client.read(under(layout.WORKERS))
-        beats = [decode(item.value, Beat) for item in items]
+        beats = [decode(item.value, Heartbeat) for item in items]
         if (
             2 * len({each.seat.replica for each in beats if abs(each.wall_s - time.time()) < MAX_SKEW_S})
             > replicas
@@ -144,7 +144,7 @@ async def check_clock(client: Client, replicas: int) -> None:
     raise WrongClock("too few replicas' workers agree with this machine's clock; see `lowmere status`")
 
 
-def fit_to_own(alive: Sequence[tuple[Beat, float | None]]) -> frozenset[Seat]:
+def fit_to_own(alive: Sequence[tuple[Heartbeat, float | None]]) -> frozenset[WorkerId]:
     """Of these workers, each with its clock less ours, those whose clocks most replicas agree with."""
     clocks = {beat.seat.replica: offset_s for beat, offset_s in alive if offset_s is not None}
     # Until we know the others' clocks, we can't tell whether ours is the wrong one.

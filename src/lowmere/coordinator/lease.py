@@ -7,7 +7,7 @@ this instead. It is no etcd lease: nothing waits for it to end, and a new owner 
 import asyncio
 from collections.abc import Awaitable, Callable
 
-from lowmere.coordinator.clock_guard import Reading
+from lowmere.coordinator.clock_guard import ClockReading
 from lowmere.store.feeder_log import persist
 
 RENEW_S = 1.0
@@ -18,11 +18,11 @@ class Lease:
     """Held for LEASE_S real seconds from the start of each read that found the fence unchanged."""
 
     def __init__(
-        self, confirm_fence: Callable[[float], Awaitable[None]], read_clocks: Callable[[], Reading]
+        self, confirm_fence: Callable[[float], Awaitable[None]], read_clocks: Callable[[], ClockReading]
     ) -> None:
         """`confirm_fence` is given its deadline in seconds, and raises if it can't confirm."""
         self._confirm_fence, self._read_clocks = confirm_fence, read_clocks
-        self._asked: Reading | None = None
+        self._asked: ClockReading | None = None
 
     def is_held(self) -> bool:
         """Whether the last proof is fresh. The wall clock counts too, since only it shows a suspend."""

@@ -10,16 +10,16 @@ from typing import NoReturn
 from lowmere.clock import Clock
 from lowmere.coordinator import placement
 from lowmere.coordinator.config import ReplicaConfig
-from lowmere.coordinator.gateway import Connection, frame
-from lowmere.coordinator.heartbeat import View
+from lowmere.coordinator.gateway import PeerSocket, frame
+from lowmere.coordinator.heartbeat import ClusterView
 from lowmere.coordinator.owner import Owner
 from lowmere.protocol.codec import Malformed
 from lowmere.protocol.meter_messages import (
     Directions,
+    FeederReading,
     MeterReceipt,
     MeterRefused,
     MeterRenewed,
-    Reading,
     RenewMeter,
     from_meter,
 )
@@ -37,7 +37,7 @@ class _Meter:
     """One admitted connection."""
 
     feeder_id: str
-    connection: Connection
+    connection: PeerSocket
     directions: tuple[bool, tuple[str, ...]] | None = None  # as last sent
 
 
@@ -48,13 +48,13 @@ class MeterServer:
         self, config: ReplicaConfig, client: Client, clock: Clock, owner_of: Callable[[str], Owner | None]
     ) -> None:
         self._config, self._client, self._clock, self._owner_of = config, client, clock, owner_of
-        self._view: View | None = None
+        self._view: ClusterView | None = None
         self._admitted: set[_Meter] = set()
         # For each feeder whose meters have come here: the store's notice before they were read, and them.
         self._known: dict[str, tuple[int, Meters]] = {}
         self._has_news = asyncio.Event()
 
-    def follow(self, view: View | None) -> None:
+    def follow(self, view: ClusterView | None) -> None:
         """Take the worker's latest view, after it has taken and left feeders. None means no quorum."""
         self._view = view
         self._has_news.set()
@@ -70,7 +70,7 @@ class MeterServer:
                 for feeder_id in list(self._known):
                     await self._meters_of(feeder_id)
 
-    async def converse(self, feeder_id: str, connection: Connection) -> None:
+    async def converse(self, feeder_id: str, connection: PeerSocket) -> None:
         """Serve one meter until its connection ends. Both ids are from its certificate."""
         meter = _Meter(feeder_id, connection)
         connection.count_rate_by(self._clock.uptime_s)  # A simulated hour's readings come within a second.
@@ -103,10 +103,10 @@ class MeterServer:
                 certificate = authority.renew(connection.site_id, connection.key, meter_of=meter.feeder_id)
                 connection.write(frame(MeterRenewed(certificate)))
             else:
-                is_taken = isinstance(message, Reading) and self._take(meter, message)
+                is_taken = isinstance(message, FeederReading) and self._take(meter, message)
                 connection.write(frame(MeterReceipt(self._clock.uptime_s(), is_taken)))
 
-    def _take(self, meter: _Meter, reading: Reading) -> bool:
+    def _take(self, meter: _Meter, reading: FeederReading) -> bool:
         owner, age_s = self._owner_of(meter.feeder_id), self._clock.uptime_s() - reading.taken_s
         if not owner or not owner.machine or age_s < -MAX_LEAD_S:
             return False

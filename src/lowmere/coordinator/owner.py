@@ -1,4 +1,4 @@
-"""One worker's tenure of one feeder: the round machine, joined to the store, the clock and the farms."""
+"""One worker's ownership of one feeder: the round machine, joined to the store, the clock and the farms."""
 
 import asyncio
 import contextlib
@@ -11,30 +11,30 @@ from functools import partial
 from msgspec.structs import replace
 
 from lowmere.clock import INTERVAL_S, MAX_SKEW_S, Clock
-from lowmere.coordinator.clock_guard import ClockGuard, Reading, is_in_the_future
-from lowmere.coordinator.gateway import Connection, frame
+from lowmere.coordinator.clock_guard import ClockGuard, ClockReading, is_in_the_future
+from lowmere.coordinator.gateway import PeerSocket, frame
 from lowmere.coordinator.lease import Lease
-from lowmere.coordinator.roster_sync import Registrar
+from lowmere.coordinator.roster_sync import RosterSync
 from lowmere.coordinator.signal_sender import SignalSender, read_last_signal
 from lowmere.protocol.messages import (
     Ack,
     HealthReport,
     Hello,
-    Noted,
     Open,
     Ping,
     Pong,
     Rejected,
     Renew,
+    SiteConfigAck,
     Welcome,
 )
 from lowmere.protocol.owner.round import RoundMachine
-from lowmere.protocol.owner.round_config import Terms
+from lowmere.protocol.owner.round_config import RoundConfig
 from lowmere.protocol.records import Decided, Entry, Head, Opened, Summed
 from lowmere.protocol.replica_list import Credentials
 from lowmere.protocol.settings import outlook_at
-from lowmere.secagg.mask_keys import Card
-from lowmere.store.catalogue import Facts, read_facts, read_prices_and_caps
+from lowmere.secagg.mask_keys import SignedMaskKey
+from lowmere.store.catalogue import FeederConfig, read_facts, read_prices_and_caps
 from lowmere.store.client import Client
 from lowmere.store.feeder_log import FeederLog, Fenced, persist
 from lowmere.store.future_rounds import withdraw_future_rounds
@@ -48,7 +48,7 @@ MAX_NAMED = 20  # farms in one line of the log
 
 # The one seam for faults. It is called with (feeder, entry, False) before an entry is stored, and with
 # True after, before anything that rests on the entry is sent.
-Probe = Callable[[str, Entry, bool], Awaitable[None]]
+FaultHook = Callable[[str, Entry, bool], Awaitable[None]]
 
 CLOCK_LOOK_S = 0.25  # between looks at a clock that is in doubt, or that may have been set
 
@@ -57,9 +57,9 @@ class ClockWasSet(Exception):
     """The owner's state goes by a time that no longer holds, so the feeder must be loaded again."""
 
 
-def read_clocks(clock: Clock) -> Reading:
+def read_clocks(clock: Clock) -> ClockReading:
     """This machine's clocks, now."""
-    return Reading(clock.now_s(), time.time(), time.monotonic())
+    return ClockReading(clock.now_s(), time.time(), time.monotonic())
 
 
 class Owner:
@@ -70,7 +70,7 @@ class Owner:
         client: Client,
         own: Credentials,
         clock: Clock,
-        probe: Probe | None,
+        probe: FaultHook | None,
         *,
         compare_clocks: Callable[[], Awaitable[None]] | None = None,
         guard: ClockGuard | None = None,
@@ -87,14 +87,14 @@ class Owner:
         self.loaded = asyncio.Event()  # or has given up
         self._client, self._own, self._clock, self._probe = client, own, clock, probe
         self._log = FeederLog(client, feeder_id, fence)
-        self._connections: dict[str, Connection] = {}
-        self._cards: dict[str, Card] = {}  # with which each farm last attended
-        self.registrar = Registrar(client, feeder_id, self._connections)
+        self._connections: dict[str, PeerSocket] = {}
+        self._cards: dict[str, SignedMaskKey] = {}  # with which each farm last attended
+        self.registrar = RosterSync(client, feeder_id, self._connections)
         self.signals: SignalSender | None = None  # while there is a machine
-        self._terms: tuple[tuple[int, int], Terms] | None = None
+        self._terms: tuple[tuple[int, int], RoundConfig] | None = None
         self._stirred = asyncio.Event()
         self._has_news = False
-        self._notices = 0  # of the operator's changes, in this tenure
+        self._notices = 0  # of the operator's changes, in this ownership
         self._wall_less_monotonic_s = time.time() - time.monotonic()
         self._compare_clocks, self._jump_s = compare_clocks, 0.0
         self._guard = guard
@@ -137,7 +137,7 @@ class Owner:
             for connection in self._connections.values():
                 connection.close()
 
-    async def attend(self, machine: RoundMachine, connection: Connection, card: Card) -> None:
+    async def attend(self, machine: RoundMachine, connection: PeerSocket, card: SignedMaskKey) -> None:
         """Serve one farm until its connection ends."""
         site_id = card.site_id
         if earlier := self._connections.get(site_id):
@@ -162,7 +162,7 @@ class Owner:
                         continue
                     case Rejected():
                         machine.reject(site_id, message)
-                    case Noted():
+                    case SiteConfigAck():
                         self.registrar.noted(site_id, message)
                     case Hello() | Renew():
                         machine.reject(site_id, Rejected(0, "unexpected", type(message).__name__))
@@ -175,7 +175,7 @@ class Owner:
                 machine.attendance.left(self._now(), site_id)
                 self._stirred.set()
 
-    def is_checking_with_another(self, card: Card) -> bool:
+    def is_checking_with_another(self, card: SignedMaskKey) -> bool:
         """Whether a check is going on that may hold an older card of this farm.
 
         Seeds that were wrapped by or for that card don't open with this one, and a farm would be blamed.
@@ -215,7 +215,7 @@ class Owner:
     async def _heed(self, machine: RoundMachine) -> None:
         """Only between entries, so that each is stored under the orders that it was made under."""
         self._has_news = False
-        machine.heed(orders := await self._log.orders())
+        machine.set_overrides(orders := await self._log.orders())
         if self._guard:
             self._guard.confirmed_s = orders.clock_confirmed_s
         self._stir(machine)
@@ -317,7 +317,7 @@ class Owner:
         if self._notices != notices:  # These facts may be older than the revision that they have replaced.
             self.notice()
 
-    def _doubts_clock(self, machine: RoundMachine, now: Reading) -> bool:
+    def _doubts_clock(self, machine: RoundMachine, now: ClockReading) -> bool:
         if not self._guard:
             return False
         register = self.registrar.register
@@ -348,13 +348,13 @@ class Owner:
             await self._compare_clocks()
             self._jump_s = jump_s
 
-    async def _facts(self, now_s: float) -> Facts:
+    async def _facts(self, now_s: float) -> FeederConfig:
         interval = int(now_s // INTERVAL_S)
         return await persist(lambda wait_s: read_facts(self._client, self.feeder_id, interval, wait_s))
 
-    def _terms_of(self, facts: Facts) -> Terms:
+    def _terms_of(self, facts: FeederConfig) -> RoundConfig:
         if not self._terms or self._terms[0] != facts.edition:
-            self._terms = facts.edition, Terms.of(facts.settings, facts.feeder())
+            self._terms = facts.edition, RoundConfig.of(facts.settings, facts.feeder())
         return self._terms[1]
 
     def _stir(self, machine: RoundMachine) -> None:

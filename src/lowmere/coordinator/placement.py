@@ -9,7 +9,7 @@ from msgspec import Struct
 WORTH_MOVING = 0.1
 
 
-class Seat(Struct, frozen=True, order=True):
+class WorkerId(Struct, frozen=True, order=True):
     """One run of one worker process."""
 
     replica: str
@@ -18,7 +18,9 @@ class Seat(Struct, frozen=True, order=True):
     run: str  # new at every start: a restarted worker has lost its predecessor's connections
 
 
-def place(sizes: Mapping[str, int], owners: Mapping[str, Seat], live: Collection[Seat]) -> dict[str, Seat]:
+def place(
+    sizes: Mapping[str, int], owners: Mapping[str, WorkerId], live: Collection[WorkerId]
+) -> dict[str, WorkerId]:
     """Live owners keep their feeders. The rest go, largest first, to the least loaded workers."""
     placed = {feeder: seat for feeder, seat in owners.items() if seat in live and feeder in sizes}
     load = _loads(sizes, placed)
@@ -34,15 +36,15 @@ def place(sizes: Mapping[str, int], owners: Mapping[str, Seat], live: Collection
 
 
 def standbys(
-    sizes: Mapping[str, int], owners: Mapping[str, Seat], live: Collection[Seat], replica: str
-) -> dict[str, Seat]:
+    sizes: Mapping[str, int], owners: Mapping[str, WorkerId], live: Collection[WorkerId], replica: str
+) -> dict[str, WorkerId]:
     """Where feeders would go if `replica` failed now."""
     return place(sizes, owners, [seat for seat in live if seat.replica != replica])
 
 
 def handover(
-    sizes: Mapping[str, int], owners: Mapping[str, Seat], live: Collection[Seat], giver: Seat
-) -> tuple[str, Seat] | None:
+    sizes: Mapping[str, int], owners: Mapping[str, WorkerId], live: Collection[WorkerId], giver: WorkerId
+) -> tuple[str, WorkerId] | None:
     """The one move, if any, that `giver` should make. Only the worker with the best move makes it."""
     if any(owners.get(feeder) not in live for feeder in sizes):
         return None
@@ -57,14 +59,14 @@ def handover(
     return (best, taker) if best is not None and owners[best] == giver else None
 
 
-def _loads(sizes: Mapping[str, int], placed: Mapping[str, Seat]) -> Counter[Seat]:
-    load: Counter[Seat] = Counter()
+def _loads(sizes: Mapping[str, int], placed: Mapping[str, WorkerId]) -> Counter[WorkerId]:
+    load: Counter[WorkerId] = Counter()
     for feeder, seat in placed.items():
         load[seat] += sizes[feeder]
     return load
 
 
-def addresses(seats: Iterable[Seat]) -> tuple[tuple[str, ...], ...]:
+def addresses(seats: Iterable[WorkerId]) -> tuple[tuple[str, ...], ...]:
     """By replica. One that has moved, and has fewer workers now, leaves seats behind at its old host."""
     replicas: dict[str, list[str]] = {}
     for seat in sorted(seats, key=lambda seat: (seat.replica, seat.index)):

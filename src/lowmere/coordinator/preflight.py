@@ -9,7 +9,7 @@ from lowmere.config import BadConfig
 from lowmere.coordinator.config import ReplicaConfig
 from lowmere.coordinator.signing import read_credentials
 from lowmere.etcd.config import MemberConfig, SetupError
-from lowmere.etcd.disk import Disk
+from lowmere.etcd.disk import MemberDisk
 from lowmere.etcd.member_list import read_lineup
 from lowmere.etcd.process import find_etcd
 from lowmere.pki.checks import (
@@ -24,7 +24,7 @@ from lowmere.pki.checks import (
 )
 from lowmere.protocol.codec import Malformed, decode
 from lowmere.protocol.replica_list import verify_list
-from lowmere.store.catalogue import Founding
+from lowmere.store.catalogue import Bootstrap
 
 
 def check_replica(config: ReplicaConfig) -> None:
@@ -36,7 +36,7 @@ def check_replica(config: ReplicaConfig) -> None:
         raise BadConfig("`founding` is missing, though `member.is_founder` is true")
     if config.founding:
         try:
-            decode(check_file("founding", config.founding), Founding)
+            decode(check_file("founding", config.founding), Bootstrap)
         except Malformed as error:
             raise BadConfig(f"`founding`: {config.founding} can't be read: {error}") from None
 
@@ -72,7 +72,7 @@ def _check_store(member: MemberConfig) -> None:
     check_folder("member.lineup_file", Path(member.lineup_file).parent)
     for key, check in (
         ("member.etcd", lambda: find_etcd(member.etcd)),
-        ("member.data_dir", Disk(member).era),
+        ("member.data_dir", MemberDisk(member).recovery_epoch),
         ("member.lineup_file", lambda: read_lineup(member)),
     ):
         try:

@@ -8,10 +8,10 @@ from typing import NoReturn
 
 from msgspec.structs import replace
 
-from lowmere.coordinator.gateway import Connection, frame
+from lowmere.coordinator.gateway import PeerSocket, frame
 from lowmere.protocol.key_changes import leads_to
-from lowmere.protocol.messages import Hello, Listing, Noted, Rotate
-from lowmere.secagg.mask_keys import Card
+from lowmere.protocol.messages import Hello, Rotate, SiteConfig, SiteConfigAck
+from lowmere.secagg.mask_keys import SignedMaskKey
 from lowmere.store.audit import change
 from lowmere.store.client import Client
 from lowmere.store.credentials import Enrolment, Register, read_register
@@ -21,7 +21,9 @@ MAX_ROTATIONS = 3  # by one farm in one round, since each is a write and a recor
 MAX_NAMED = 20  # farms in that record
 
 
-def refusal(register: Register | None, connection: Connection, card: Card | None = None) -> str | None:
+def refusal(
+    register: Register | None, connection: PeerSocket, card: SignedMaskKey | None = None
+) -> str | None:
     """Why this certificate may not speak for its farm."""
     if not register or connection.site_id not in register.sites:
         return "not on the roster of its feeder"
@@ -43,24 +45,24 @@ def key_refusal(register: Register, site_id: str, fingerprint: bytes) -> str | N
     return None
 
 
-def _ask_to_rotate(register: Register, connection: Connection) -> None:
+def _ask_to_rotate(register: Register, connection: PeerSocket) -> None:
     if (enrolment := register.of(connection.site_id)).must_rotate:
         connection.write(frame(Rotate(enrolment.mask_key)))
 
 
-class Registrar:
+class RosterSync:
     """Call `refresh` before anything else."""
 
     register: Register | None = None
 
-    def __init__(self, client: Client, feeder_id: str, connections: Mapping[str, Connection]) -> None:
+    def __init__(self, client: Client, feeder_id: str, connections: Mapping[str, PeerSocket]) -> None:
         self.round = 0  # the last that may rest on an older roster than ours
         self._client, self._feeder_id, self._connections = client, feeder_id, connections
         self._noted: set[str] = set()  # farms whose held shares can be freed
         self._stirred = asyncio.Event()
         self._shares_kw: dict[str, float] = {}  # what each farm goes by
         self._may_raise = True
-        self._rotating: dict[Connection, Hello] = {}  # whose new keys wait to be stored
+        self._rotating: dict[PeerSocket, Hello] = {}  # whose new keys wait to be stored
         self._storing_keys = asyncio.Lock()
         self._rotations: Counter[str] = Counter()  # in this round
 
@@ -92,7 +94,7 @@ class Registrar:
                 self._tell(read, connection)
             _ask_to_rotate(read, connection)
 
-    async def catch_up(self, connection: Connection, hello: Hello) -> None:
+    async def catch_up(self, connection: PeerSocket, hello: Hello) -> None:
         """If the farm and we differ, it may be we who are behind. It must never be told an older share.
 
         If it is the farm that is ahead, with rotated keys, those are stored.
@@ -109,7 +111,7 @@ class Registrar:
             finally:
                 self._rotating.pop(connection, None)
 
-    def _rotated(self, connection: Connection, hello: Hello) -> Enrolment | None:
+    def _rotated(self, connection: PeerSocket, hello: Hello) -> Enrolment | None:
         """The farm's enrolment with the keys that it shows, if they are new and follow from its own."""
         register, site_id, card = self.register, connection.site_id, hello.card
         if not register or site_id not in register.sites or self._rotations[site_id] >= MAX_ROTATIONS:
@@ -147,7 +149,7 @@ class Registrar:
         for connection in waiting:
             self._rotating.pop(connection, None)
 
-    def greet(self, connection: Connection, hello: Hello) -> None:
+    def greet(self, connection: PeerSocket, hello: Hello) -> None:
         """Before the farm is sent any outcome."""
         register, site_id = self.register, connection.site_id
         self._shares_kw[site_id] = hello.site.share_kw if hello.site else 0.0
@@ -156,7 +158,7 @@ class Registrar:
         if register:
             _ask_to_rotate(register, connection)
 
-    def noted(self, site_id: str, noted: Noted) -> None:
+    def noted(self, site_id: str, noted: SiteConfigAck) -> None:
         register = self.register
         if register and noted.edition == max(register.revisions) and register.of(site_id).held_kw:
             self._noted.add(site_id)
@@ -178,9 +180,9 @@ class Registrar:
             self._client, who, "confirmed a lower share", register.unchanged(), [register.put(freed)]
         )
 
-    def _tell(self, register: Register, connection: Connection) -> None:
+    def _tell(self, register: Register, connection: PeerSocket) -> None:
         site = register.sites[connection.site_id]
         if not self._may_raise:
             site = replace(site, share_kw=min(site.share_kw, self._shares_kw[site.site_id]))
         self._shares_kw[site.site_id] = site.share_kw
-        connection.write(frame(Listing(site, max(self.round, 0), max(register.revisions))))
+        connection.write(frame(SiteConfig(site, max(self.round, 0), max(register.revisions))))

@@ -7,7 +7,7 @@ from collections.abc import Mapping
 from msgspec import Struct
 
 from lowmere.clock import Clock
-from lowmere.coordinator.gateway import Connection, frame
+from lowmere.coordinator.gateway import PeerSocket, frame
 from lowmere.coordinator.lease import Lease
 from lowmere.feedback.controller import Broadcast, LiveStatus
 from lowmere.feedback.regulator import PERIOD_S
@@ -21,7 +21,7 @@ from lowmere.store.layout import FeederKeys
 TIE_S = 0.001
 
 
-class _Recorded(Struct, frozen=True):
+class _LastSignal(Struct, frozen=True):
     """The part of a `DrawRecord` that a new owner needs before its first signal."""
 
     now_s: float
@@ -32,7 +32,7 @@ async def read_last_signal(client: Client, feeder_id: str, deadline_s: float) ->
     """When the feeder's last owner last recorded its signal, and that signal."""
     (items,) = (await client.txn((), [Get(FeederKeys(feeder_id).live)], deadline_s=deadline_s)).items
     try:
-        record = decode(items[0].value, _Recorded)
+        record = decode(items[0].value, _LastSignal)
     except (IndexError, Malformed):
         return -math.inf, Broadcast(None)
     return record.now_s, Broadcast(record.status.level, record.status.firm_only)
@@ -47,7 +47,7 @@ class SignalSender:
         fence: int,
         lease: Lease,
         clock: Clock,
-        connections: Mapping[str, Connection],
+        connections: Mapping[str, PeerSocket],
     ) -> None:
         self._machine, self._fence, self._lease, self._clock = machine, fence, lease, clock
         self._connections = connections
@@ -85,7 +85,7 @@ class SignalSender:
             self._due_s = now_s + PERIOD_S + TIE_S
             self.tick()
 
-    def greet(self, connection: Connection) -> None:
+    def greet(self, connection: PeerSocket) -> None:
         """Give a farm that has just joined the last signal. It is dated, so the farm knows its age."""
         if self._framed and connection.site_id in self._with_battery:
             connection.write(self._framed)

@@ -14,13 +14,13 @@ from msgspec.structs import replace
 
 from lowmere.clock import Clock
 from lowmere.coordinator.config import ReplicaConfig
-from lowmere.etcd.disk import Disk
+from lowmere.etcd.disk import MemberDisk
 from lowmere.files import write_atomically
 from lowmere.protocol.codec import Malformed, NewerFormat, decode, decode_json, encode, encode_json
 from lowmere.protocol.messages import SignedReplicaList
 from lowmere.protocol.records import Head
 from lowmere.protocol.replica_list import Credentials
-from lowmere.protocol.signer import NOTHING_TO_SIGN, Digest, LastSigned, Position, Sighting, vote_on
+from lowmere.protocol.signer import NOTHING_TO_SIGN, Digest, DigestRead, LastSigned, Position, vote_on
 from lowmere.store import layout
 from lowmere.store.client import Client, Get, Put, StoreUnavailable, unchanged, under, value_of
 from lowmere.store.votes import votes_in
@@ -33,7 +33,7 @@ DEADLINE_S = 0.5  # at first, in case the store's leader died with our request; 
 AT_ONCE = 8  # feeders
 
 
-class Record(Struct, frozen=True):
+class SigningRecord(Struct, frozen=True):
     """What a replica has signed."""
 
     is_complete: bool = False  # It goes back to the cluster's founding.
@@ -41,9 +41,9 @@ class Record(Struct, frozen=True):
 
 
 class RecordStore(Protocol):
-    def load(self) -> Record: ...
+    def load(self) -> SigningRecord: ...
 
-    async def save(self, record: Record) -> None: ...
+    async def save(self, record: SigningRecord) -> None: ...
 
 
 class RecordFile:
@@ -52,20 +52,20 @@ class RecordFile:
     def __init__(self, data_dir: str) -> None:
         self._path = Path(data_dir) / "signed.json"
 
-    def load(self) -> Record:
+    def load(self) -> SigningRecord:
         """A damaged file counts as an empty disk."""
         try:
-            return decode_json(self._path.read_bytes(), Record)
+            return decode_json(self._path.read_bytes(), SigningRecord)
         except FileNotFoundError:
-            return Record()
+            return SigningRecord()
         except (OSError, Malformed) as error:
             log.error("ignoring %s: %s", self._path, error)
-            return Record()
+            return SigningRecord()
 
-    def write(self, record: Record) -> None:
+    def write(self, record: SigningRecord) -> None:
         write_atomically(self._path, encode_json(record))
 
-    async def save(self, record: Record) -> None:
+    async def save(self, record: SigningRecord) -> None:
         await asyncio.to_thread(self.write, record)
 
 
@@ -88,7 +88,9 @@ async def run_signer(config: ReplicaConfig, clock: Clock) -> None:
 
     client = Client(member.local_client_url, member.tls.client())
     try:
-        await Signer(client, clock, RecordFile(member.data_dir), credentials, Disk(member).era).run()
+        await Signer(
+            client, clock, RecordFile(member.data_dir), credentials, MemberDisk(member).recovery_epoch
+        ).run()
     finally:
         await client.close()
 
@@ -102,13 +104,13 @@ class Signer:
         clock: Clock,
         disk: RecordStore,
         credentials: Callable[[], Credentials],
-        era: Callable[[], int],
+        recovery_epoch: Callable[[], int],
     ) -> None:
         self._client, self._clock, self._disk = client, clock, disk
-        self._credentials, self._era = credentials, era
+        self._credentials, self._recovery_epoch = credentials, recovery_epoch
         self._record = self._saved = disk.load()
         self._saving, self._room = asyncio.Lock(), asyncio.Semaphore(AT_ONCE)
-        self._settled: dict[str, tuple[int, ...]] = {}  # by feeder: era, and revisions of digest and vote
+        self._settled: dict[str, tuple[int, ...]] = {}  # by feeder: epoch, and revisions of digest and vote
         self._deadline_s = DEADLINE_S
         self._stirred = asyncio.Event()
         self._trouble = ""
@@ -138,11 +140,11 @@ class Signer:
             )
         except StoreUnavailable:
             return False
-        era, key, due = self._era(), self._credentials().public_key, []
+        recovery_epoch, key, due = self._recovery_epoch(), self._credentials().public_key, []
         for feeder_id in (layout.feeder_of(each) for each in revisions if each.startswith(layout.DIGESTS)):
             keys = layout.FeederKeys(feeder_id)
             if self._settled.get(feeder_id) != (
-                era,
+                recovery_epoch,
                 revisions.get(keys.digest),
                 revisions.get(keys.vote(key)),
             ):
@@ -165,15 +167,15 @@ class Signer:
 
     async def _vote(self, feeder_id: str) -> None:
         keys, own = layout.FeederKeys(feeder_id), self._credentials()
-        era, before_s = self._era(), self._clock.now_s()
+        recovery_epoch, before_s = self._recovery_epoch(), self._clock.now_s()
         gets = [Get(keys.digest), Get(keys.head), under(keys.votes)]
         digests, heads, items = (await self._client.txn((), gets, (), self._deadline_s)).items
-        if not digests or era != self._era():
+        if not digests or recovery_epoch != self._recovery_epoch():
             return
         (digest,), last = digests, self._record.feeders.get(feeder_id)
-        position = Position(feeder_id, era, digest.created, digest.writes)
+        position = Position(feeder_id, recovery_epoch, digest.created, digest.writes)
         named, head = decode(digest.value, Digest), value_of(heads, Head, None)
-        seen = Sighting(position, named, head, votes_in(items), before_s, self._clock.now_s())
+        seen = DigestRead(position, named, head, votes_in(items), before_s, self._clock.now_s())
         vote, signed = vote_on(seen, own, last, self._record.is_complete and not last)
         if signed:
             await self._remember(feeder_id, signed)
@@ -194,7 +196,7 @@ class Signer:
                 message = "not signing the last outcome of feeder %s: %s"
                 log.warning(message, feeder_id, vote.refusal, extra={"feeder": feeder_id})
         if vote.signature or vote.refusal:
-            self._settled[feeder_id] = era, digest.revision, revision
+            self._settled[feeder_id] = recovery_epoch, digest.revision, revision
 
     async def _remember(self, feeder_id: str, signed: LastSigned) -> None:
         """Returns once it is on the disk. Feeders that wait together share one write."""

@@ -12,22 +12,22 @@ from lowmere.clock import Clock
 from lowmere.coordinator import gateway, placement
 from lowmere.coordinator.clock_guard import ClockGuard, JumpDetector
 from lowmere.coordinator.config import ReplicaConfig
-from lowmere.coordinator.gateway import Connection, frame
-from lowmere.coordinator.heartbeat import DEAD_AFTER_BEATS, Presence, View
+from lowmere.coordinator.gateway import PeerSocket, frame
+from lowmere.coordinator.heartbeat import DEAD_AFTER_BEATS, ClusterView, FailureDetector
 from lowmere.coordinator.meters import MeterServer
-from lowmere.coordinator.owner import Owner, Probe, read_clocks
-from lowmere.coordinator.placement import Seat
+from lowmere.coordinator.owner import FaultHook, Owner, read_clocks
+from lowmere.coordinator.placement import WorkerId
 from lowmere.coordinator.roster_sync import key_refusal, refusal
 from lowmere.coordinator.signing import read_credentials
 from lowmere.coordinator.status_records.live_draw import record_draws
 from lowmere.coordinator.status_records.progress import record_progress
 from lowmere.errors import UserError
-from lowmere.etcd.disk import Disk
+from lowmere.etcd.disk import MemberDisk
 from lowmere.pki.authority import offered_key
 from lowmere.protocol.codec import decode
-from lowmere.protocol.messages import Hello, NewOutlook, Redirect, Rejected, Renew, Renewed, Welcome
+from lowmere.protocol.messages import Hello, NewRoundInputs, Redirect, Rejected, Renew, Renewed, Welcome
 from lowmere.protocol.settings import Timings
-from lowmere.store.catalogue import Founding, found
+from lowmere.store.catalogue import Bootstrap, found
 from lowmere.store.client import Client, StoreUnavailable
 from lowmere.store.credentials import Register, read_register
 from lowmere.store.recovery_marker import mark_recovery
@@ -54,22 +54,24 @@ async def _run_apart(owner: Owner) -> None:
 class Worker:
     """Make it inside a running loop."""
 
-    def __init__(self, config: ReplicaConfig, index: int, clock: Clock, probe: Probe | None = None) -> None:
+    def __init__(
+        self, config: ReplicaConfig, index: int, clock: Clock, probe: FaultHook | None = None
+    ) -> None:
         self._config, self._clock, self._probe = config, clock, probe
         self._port = config.farm_port + index
-        self._seat = Seat(config.member.name, index, f"{config.host}:{self._port}", secrets.token_hex(8))
+        self._seat = WorkerId(config.member.name, index, f"{config.host}:{self._port}", secrets.token_hex(8))
         self._own, self._kept = read_credentials(config), config.kept_list()
         self._list_revision = -1  # of the stored list, when it was last compared with ours
         self._enrolment_key = bytes.fromhex(config.enrolment_key)
         self._client = Client(config.member.local_client_url, config.member.tls.client())
-        self._presence = Presence(self._client)
-        self._disk, self._marked_era = Disk(config.member), 0
-        self._tenures: dict[str, tuple[Owner, asyncio.Task[None]]] = {}
-        self._view: View | None = None
+        self._presence = FailureDetector(self._client)
+        self._disk, self._marked_epoch = MemberDisk(config.member), 0
+        self._ownerships: dict[str, tuple[Owner, asyncio.Task[None]]] = {}
+        self._view: ClusterView | None = None
         self._view_asked_s = self._view_got_s = 0.0
-        self._alive_s: dict[Seat, float] = {}  # Each has beaten since then.
+        self._alive_s: dict[WorkerId, float] = {}  # Each has beaten since then.
         self._stranded: defaultdict[str, set[str]] = defaultdict(set)  # farms that wait here, by feeder
-        self._standbys: dict[str, Seat] = {}
+        self._standbys: dict[str, WorkerId] = {}
         self._registers: dict[str, Register | None] = {}  # as last read for a renewal, since that is costly
         self._timings = Timings(beat_s=0.25)  # until the store has been read
         self._news = asyncio.Event()
@@ -101,8 +103,8 @@ class Worker:
             await self._client.close()
 
     def owners(self) -> list[Owner]:
-        """Its tenure of each feeder that it has taken and not left."""
-        return [owner for owner, _ in self._tenures.values()]
+        """Its ownership of each feeder that it has taken and not left."""
+        return [owner for owner, _ in self._ownerships.values()]
 
     async def _turn(self, tasks: asyncio.TaskGroup) -> None:
         asked_s = time.monotonic()
@@ -113,13 +115,13 @@ class Worker:
                 self._seat, deadline_s, self._standbys, has_given_up=has_given_up
             )
             if view is None:
-                # Every founder's copy of the rosters stays in etcd's memory. A later era awaits a restore.
-                if self._seat.index == 0 and self._config.founding and not self._disk.era():
-                    await found(self._client, decode(Path(self._config.founding).read_bytes(), Founding))
+                # Every founder's copy of the rosters stays in etcd's memory. A later epoch awaits a restore.
+                if self._seat.index == 0 and self._config.founding and not self._disk.recovery_epoch():
+                    await found(self._client, decode(Path(self._config.founding).read_bytes(), Bootstrap))
                 return
             await self._follow_list(view)
             if self._view and view.notice != self._view.notice:
-                for owner, _ in self._tenures.values():
+                for owner, _ in self._ownerships.values():
                     owner.notice()
             self._view, self._timings = view, view.timings
             self._jumps.recent_jump_s(read_clocks(self._clock), view.settings)  # so that it can settle
@@ -128,7 +130,7 @@ class Worker:
                 for seat, missed in view.missed.items()
             }
             self._view_asked_s, self._view_got_s = asked_s, time.monotonic()
-            for owner, _ in self._tenures.values():  # Only now that the other workers can know it too.
+            for owner, _ in self._ownerships.values():  # Only now that the other workers can know it too.
                 self._announce_standby(owner)
             await self._take_and_leave(view, tasks)
             self._choose_standbys(view)
@@ -136,14 +138,14 @@ class Worker:
             if self._view and time.monotonic() - self._view_got_s > PATIENCE_BEATS * self._timings.beat_s:
                 log.warning("no quorum here, so sending the farms elsewhere: %s", error)
                 self._view = None
-                for feeder_id in list(self._tenures):
+                for feeder_id in list(self._ownerships):
                     self._leave(feeder_id)
         finally:
             self._meters.follow(self._view)
             self._news.set()
             self._news = asyncio.Event()
 
-    async def _follow_list(self, view: View) -> None:
+    async def _follow_list(self, view: ClusterView) -> None:
         """Takes up a newer replica list, from our folder or the store. Farms hear it as they reconnect."""
         if view.list_revision != self._list_revision:
             own = self._own
@@ -155,22 +157,24 @@ class Worker:
                 -1,
             )
             log.info("now going by replica list %d", self._own.replicas.number)
-            for feeder_id in list(self._tenures):
+            for feeder_id in list(self._ownerships):
                 self._leave(feeder_id)
 
-    async def _take_and_leave(self, view: View, tasks: asyncio.TaskGroup) -> None:
-        for feeder_id, (owner, task) in list(self._tenures.items()):
+    async def _take_and_leave(self, view: ClusterView, tasks: asyncio.TaskGroup) -> None:
+        for feeder_id, (owner, task) in list(self._ownerships.items()):
             if task.done() or view.fences.get(feeder_id) != owner.fence or self._seat not in view.live:
                 self._leave(feeder_id)
-        # Read after the beat, so it is the era of the store that answered. A live worker's clock is sound.
-        if self._seat in view.live and (era := self._disk.era()) > self._marked_era:
-            await mark_recovery(self._client, era, view.settings, self._clock.now_s())
-            self._marked_era = era
+        # Read after the beat, so it is the epoch of the store that answered. A live worker's clock is sound.
+        if self._seat in view.live and (recovery_epoch := self._disk.recovery_epoch()) > self._marked_epoch:
+            await mark_recovery(self._client, recovery_epoch, view.settings, self._clock.now_s())
+            self._marked_epoch = recovery_epoch
             return
         heirs = {each: seat for each, seat in view.standbys.items() if view.owners[each] not in view.live}
         owners = view.owners | {each: seat for each, seat in heirs.items() if seat in view.live}
         for feeder_id, seat in placement.place(view.sizes, owners, view.live).items():
-            if feeder_id in self._tenures or not (seat == self._seat or self._is_deserted(view, feeder_id)):
+            if feeder_id in self._ownerships or not (
+                seat == self._seat or self._is_deserted(view, feeder_id)
+            ):
                 continue
             if fence := await self._presence.assign(feeder_id, view.fences.get(feeder_id, 0), self._seat):
                 log.info("took feeder %s", feeder_id, extra={"feeder": feeder_id})
@@ -184,25 +188,27 @@ class Worker:
                     compare_clocks=self._compare_clocks,
                     guard=ClockGuard(self._jumps),
                 )
-                self._tenures[feeder_id] = owner, tasks.create_task(_run_apart(owner))
+                self._ownerships[feeder_id] = owner, tasks.create_task(_run_apart(owner))
                 self._choose_standbys(view)
                 self._announce_standby(owner)
-        if self._tenures and (move := placement.handover(view.sizes, view.owners, view.live, self._seat)):
+        if self._ownerships and (move := placement.handover(view.sizes, view.owners, view.live, self._seat)):
             await self._hand_over(*move)
 
-    def _is_deserted(self, view: View, feeder_id: str) -> bool:
+    def _is_deserted(self, view: ClusterView, feeder_id: str) -> bool:
         """Neither sign is enough alone: beats are late on a busy machine, and farms may lie."""
         owner = view.owners.get(feeder_id)
         overdue = owner in view.live and view.missed[owner] >= DESERTED_AFTER_BEATS
         most_are_here = 2 * len(self._stranded[feeder_id]) > view.sizes[feeder_id]
         return overdue and most_are_here and self._seat in view.live
 
-    def _choose_standbys(self, view: View) -> None:
-        owners = view.owners | dict.fromkeys(self._tenures, self._seat)
+    def _choose_standbys(self, view: ClusterView) -> None:
+        owners = view.owners | dict.fromkeys(self._ownerships, self._seat)
         chosen = (
-            placement.standbys(view.sizes, owners, view.live, self._seat.replica) if self._tenures else {}
+            placement.standbys(view.sizes, owners, view.live, self._seat.replica) if self._ownerships else {}
         )
-        self._standbys = {feeder_id: seat for feeder_id, seat in chosen.items() if feeder_id in self._tenures}
+        self._standbys = {
+            feeder_id: seat for feeder_id, seat in chosen.items() if feeder_id in self._ownerships
+        }
 
     def _announce_standby(self, owner: Owner) -> None:
         seat = self._standbys.get(owner.feeder_id)
@@ -210,13 +216,13 @@ class Worker:
         owner.announce(Welcome(seat.address if seat else None, self._timings.patience_s, replicas))
 
     async def _compare_clocks(self) -> None:
-        """By then every live worker has been seen afresh, and if we are outvoted our tenures have ended."""
+        """By then every live worker has been seen afresh, and an outvoted one has lost its feeders."""
         for _ in range(DEAD_AFTER_BEATS + 1):
             since_s = time.monotonic()
             while self._view_got_s < since_s:
                 await self._news.wait()
 
-    async def _hand_over(self, feeder_id: str, taker: Seat) -> None:
+    async def _hand_over(self, feeder_id: str, taker: WorkerId) -> None:
         """Only between rounds, so that it costs the farms nothing but a new connection."""
         owner = self._owner_of(feeder_id)
         if owner and owner.machine and owner.machine.idle:
@@ -225,19 +231,19 @@ class Worker:
             self._leave(feeder_id)
 
     def _leave(self, feeder_id: str) -> None:
-        self._tenures.pop(feeder_id)[1].cancel()
+        self._ownerships.pop(feeder_id)[1].cancel()
 
     def _owner_of(self, feeder_id: str) -> Owner | None:
-        return self._tenures[feeder_id][0] if feeder_id in self._tenures else None
+        return self._ownerships[feeder_id][0] if feeder_id in self._ownerships else None
 
     def _key_refusal(self, site_id: str, fingerprint: bytes) -> str | None:
         """Why the key may not speak for the farm, if the farm is on a feeder that we own."""
-        for owner, _ in self._tenures.values():
+        for owner, _ in self._ownerships.values():
             if (register := owner.registrar.register) and site_id in register.sites:
                 return key_refusal(register, site_id, fingerprint)
         return None
 
-    async def _converse(self, connection: Connection) -> None:
+    async def _converse(self, connection: PeerSocket) -> None:
         try:
             hello = await asyncio.wait_for(connection.receive(), HELLO_S)
         except TimeoutError:
@@ -259,7 +265,7 @@ class Worker:
         except StoreUnavailable:
             connection.write(frame(Redirect(None)))
 
-    async def _renew(self, connection: Connection, renew: Renew) -> None:
+    async def _renew(self, connection: PeerSocket, renew: Renew) -> None:
         feeder_id = renew.card.feeder_id
         register = await read_register(self._client, feeder_id, self._registers.get(feeder_id))
         self._registers[feeder_id] = register
@@ -273,7 +279,7 @@ class Worker:
             return
         connection.write(frame(Renewed(self._config.farm_authority().renew(connection.site_id, key))))
 
-    async def _admit(self, connection: Connection, hello: Hello) -> None:
+    async def _admit(self, connection: PeerSocket, hello: Hello) -> None:
         card, hello_s = hello.card, time.monotonic()
         if owner := await self._find_owner(hello, hello_s):
             await owner.registrar.catch_up(connection, hello)
@@ -284,7 +290,7 @@ class Worker:
         elif card.site_id not in owner.machine.terms.site_ids:
             owner.heard_clock(card.site_id, hello.wall_s)  # That round may be waiting for farms' clocks.
             if outlook := owner.machine.outlook:
-                connection.write(frame(NewOutlook(outlook)))
+                connection.write(frame(NewRoundInputs(outlook)))
             connection.write(
                 frame(Rejected(0, "unknown", "this farm is new, and takes part from the next round"))
             )
@@ -297,7 +303,7 @@ class Worker:
             await owner.attend(owner.machine, connection, card)
 
     async def _find_owner(self, hello: Hello, hello_s: float) -> Owner | None:
-        """Our tenure of the farm's feeder. A farm that has lost its owner may wait here for the takeover."""
+        """Our ownership of the farm's feeder. A farm that has lost its owner may wait for the takeover."""
         feeder_id, site_id = hello.card.feeder_id, hello.card.site_id
         while time.monotonic() < hello_s + (PATIENCE_BEATS + DEAD_AFTER_BEATS) * self._timings.beat_s:
             owner = self._owner_of(feeder_id)

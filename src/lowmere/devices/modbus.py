@@ -24,7 +24,7 @@ class Refused(OSError):
     """The device is there, and answered with a Modbus exception."""
 
 
-class Connection:
+class ModbusClient:
     """Shared by the devices at one host and port, since many accept a single client."""
 
     def __init__(self, host: str, port: int) -> None:
@@ -68,7 +68,7 @@ class Connection:
 class Device:
     """Its errors read on from its name: "the meter at ... does not answer"."""
 
-    def __init__(self, role: str, connection: Connection, unit: int) -> None:
+    def __init__(self, role: str, connection: ModbusClient, unit: int) -> None:
         self.name = f"the {role} at {connection.host}:{connection.port}, unit {unit},"
         self._connection, self._unit = connection, unit
         self._models: dict[int, range] = {}  # the addresses of each, by its id

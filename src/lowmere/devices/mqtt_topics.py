@@ -24,7 +24,7 @@ def value_at(payload: bytes, path: str) -> Any:
     return value
 
 
-class Source(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
+class TopicSource(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
     topic: Topic
     path: str = ""  # into a JSON payload, such as "meters.0.power"; empty if the payload is the number
     stale_s: Annotated[float, Meta(gt=0, le=900)] = 30.0
@@ -38,7 +38,7 @@ class Source(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
         return number if math.isfinite(number) else math.nan
 
 
-class Power(Source, frozen=True):
+class Power(TopicSource, frozen=True):
     unit: Literal["W", "kW"]
     sign: Sign = 1
 
@@ -46,7 +46,7 @@ class Power(Source, frozen=True):
         return self.sign * self._number(payload) / _PER_KILO[self.unit]
 
 
-class Stored(Source, frozen=True):
+class StoredEnergy(TopicSource, frozen=True):
     unit: Literal["%", "Wh", "kWh"]
 
     def kwh(self, payload: bytes, battery_kwh: float) -> float:

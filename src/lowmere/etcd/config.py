@@ -6,7 +6,7 @@ from urllib.parse import urlsplit
 from msgspec import Struct
 
 from lowmere.errors import UserError
-from lowmere.pki.replica_list_cache import KeptList
+from lowmere.pki.replica_list_cache import ReplicaListCache
 from lowmere.pki.tls import TlsFiles
 
 
@@ -66,10 +66,10 @@ class MemberConfig(Struct, frozen=True, forbid_unknown_fields=True):
     def me(self) -> Peer:
         return self.peer(self.name)
 
-    def kept_list(self) -> KeptList | None:
+    def kept_list(self) -> ReplicaListCache | None:
         if not self.cluster_key or not self.replica_list:
             return None
-        return KeptList(bytes.fromhex(self.cluster_key), Path(self.replica_list))
+        return ReplicaListCache(bytes.fromhex(self.cluster_key), Path(self.replica_list))
 
     def peer(self, name: str) -> Peer:
         return next(peer for peer in self.peers if peer.name == name)

@@ -11,7 +11,7 @@ from typing import BinaryIO
 
 from google_crc32c import extend as crc32c
 
-from lowmere.etcd.protobuf import Message
+from lowmere.etcd.protobuf import ProtobufMessage
 from lowmere.etcd.wal import Log
 from lowmere.etcd.wal_records import Damaged
 from lowmere.store.checksum import without_checksum
@@ -35,9 +35,9 @@ def check_snapshots(snap_dir: Path, log: Log) -> None:
     for file in snap_dir.glob(f"*-{log.snapshot_index:016x}.snap"):
         content = file.read_bytes()
         try:
-            snapshot = Message(content)
+            snapshot = ProtobufMessage(content)
         except ValueError:
-            snapshot = Message(b"")
+            snapshot = ProtobufMessage(b"")
         if not snapshot.blob(2) or crc32c(0, snapshot.blob(2)) != snapshot.number(1):
             raise Damaged(f"{file.name} fails its checksum")
 
@@ -73,7 +73,7 @@ def _check(tree: "_Tree") -> int:
 def _count_sound_keys(revisions: Pairs, compacted: int) -> int:
     seen = set()
     for revision, stored in revisions:
-        pair, number = Message(stored), int.from_bytes(revision[:8], "big")
+        pair, number = ProtobufMessage(stored), int.from_bytes(revision[:8], "big")
         key = pair.blob(1)
         if revision[_REVISION_BYTES:] == b"t":
             is_sound = key in seen or number <= compacted

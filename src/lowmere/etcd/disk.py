@@ -1,6 +1,6 @@
 """One replica's data folder.
 
-owner.json     whose disk this is, and its era
+owner.json     whose disk this is, and its epoch
 create         the operator's mark: this replica may found the cluster
 etcd/          the member's data
 previous/      the data before the last rejoin
@@ -31,12 +31,16 @@ LEAST_FREE_BYTES = 200 * 10**6  # etcd sets aside two log files of 64 MB before 
 class _Owner(Struct, frozen=True):
     cluster_id: str
     name: str
-    era: int  # how many recoveries the data has been through; logs of different eras can't be compared
+    recovery_epoch: (
+        int  # how many recoveries the data has been through; logs of different epochs can't be compared
+    )
     checksum: int
 
     @staticmethod
-    def of(cluster_id: str, name: str, era: int) -> "_Owner":
-        return _Owner(cluster_id, name, era, zlib.crc32(f"{cluster_id} {name} {era}".encode()))
+    def of(cluster_id: str, name: str, recovery_epoch: int) -> "_Owner":
+        return _Owner(
+            cluster_id, name, recovery_epoch, zlib.crc32(f"{cluster_id} {name} {recovery_epoch}".encode())
+        )
 
 
 class Contents(Struct, frozen=True):
@@ -46,7 +50,7 @@ class Contents(Struct, frozen=True):
     damage: str = ""
 
 
-class Disk:
+class MemberDisk:
     def __init__(self, config: MemberConfig) -> None:
         self._config = config
         self.root = Path(config.data_dir)
@@ -65,9 +69,9 @@ class Disk:
             raise SetupError(f"{self._owner}: {error}") from None
         except (FileNotFoundError, Malformed):
             return None
-        return owner if owner == _Owner.of(owner.cluster_id, owner.name, owner.era) else None
+        return owner if owner == _Owner.of(owner.cluster_id, owner.name, owner.recovery_epoch) else None
 
-    def era(self) -> int:
+    def recovery_epoch(self) -> int:
         """Raises SetupError if the disk is another replica's, or a later Lowmere's."""
         if (owner := self._read_owner()) is None:
             return 0
@@ -76,10 +80,12 @@ class Disk:
                 f"{self.root} holds the data of replica {owner.name} of cluster {owner.cluster_id}. "
                 "Correct data_dir, or move that folder away."
             )
-        return owner.era
+        return owner.recovery_epoch
 
-    def set_era(self, era: int) -> None:
-        self._write(self._owner, encode_json(_Owner.of(self._config.cluster_id, self._config.name, era)))
+    def set_recovery_epoch(self, recovery_epoch: int) -> None:
+        self._write(
+            self._owner, encode_json(_Owner.of(self._config.cluster_id, self._config.name, recovery_epoch))
+        )
 
     def contents(self, is_running: bool) -> Contents:
         """The log, if every file is sound. While etcd is running, only the log's tail is checked."""
@@ -130,25 +136,25 @@ class Disk:
     def mark_new(self) -> None:
         if self.etcd_dir.exists():
             raise SetupError(f"{self.root} already holds a member's data, so no cluster was created.")
-        self.set_era(self.era())
+        self.set_recovery_epoch(self.recovery_epoch())
         self._write(self._mark, b"")
 
     def unmark(self) -> None:
         self._mark.unlink(missing_ok=True)
 
-    def set_aside(self, new_era: int) -> None:
+    def set_aside(self, new_recovery_epoch: int) -> None:
         """Make room for a member that starts empty."""
         self.unmark()
         if self.etcd_dir.exists():
             if self.contents(is_running=False).damage:
                 self._keep("damaged")
-            elif self.era() == new_era:
+            elif self.recovery_epoch() == new_recovery_epoch:
                 shutil.rmtree(self.root / "previous", ignore_errors=True)
                 self.etcd_dir.rename(self.root / "previous")
             else:
                 self._keep("kept")
-            sync_folder(self.root)  # The old log must never be seen with the new era.
-        self.set_era(new_era)
+            sync_folder(self.root)  # The old log must never be seen with the new epoch.
+        self.set_recovery_epoch(new_recovery_epoch)
 
     def _keep(self, prefix: str) -> None:
         suffixes = [path.name.removeprefix(f"{prefix}-") for path in self.root.glob(f"{prefix}-*")]

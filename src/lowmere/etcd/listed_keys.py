@@ -13,7 +13,7 @@ from typing import NoReturn
 from msgspec.structs import replace
 
 from lowmere.etcd.config import MemberConfig, Peer, SetupError
-from lowmere.etcd.status import Link
+from lowmere.etcd.status import SupervisorClient
 from lowmere.files import write_atomically
 from lowmere.pki.authority import certificate_pem, replica_authority_name, trust_anchor
 from lowmere.pki.checks import key_fingerprint
@@ -57,7 +57,7 @@ class ListedKeys:
             count = len(self.kept.replicas.replicas)
             self.is_informed |= len(others) >= min((count + 1) // 2, count - 1)
 
-    async def spread(self, link: Link, peers: Callable[[], Iterable[Peer]]) -> NoReturn:
+    async def spread(self, link: SupervisorClient, peers: Callable[[], Iterable[Peer]]) -> NoReturn:
         """Exchange lists with the others directly, since a stolen key could hide it in the store."""
         while True:
             if self._number > 1 or not self.has_asked:

@@ -13,7 +13,7 @@ from lowmere.files import write_atomically
 from lowmere.protocol.codec import Malformed, NewerFormat, decode_json, encode_json
 
 
-class Lineup(Struct, frozen=True):
+class MemberList(Struct, frozen=True):
     number: int  # of changes since the founding
     peers: tuple[Peer, ...]
     former: tuple[Peer, ...] = ()  # addresses that replicas have left; etcd may still have a member there
@@ -36,42 +36,42 @@ class Lineup(Struct, frozen=True):
     def _names(self) -> tuple[str, ...]:
         return tuple(dict.fromkeys([*self.order, *(peer.name for peer in self.peers)]))
 
-    def without(self, name: str) -> "Lineup":
+    def without(self, name: str) -> "MemberList":
         """The next lineup: one replica fewer."""
         peers = tuple(peer for peer in self.peers if peer.name != name)
         former = (*self.former, *(peer for peer in self.peers if peer.name == name))
-        return Lineup(self.number + 1, peers, former, self._names())
+        return MemberList(self.number + 1, peers, former, self._names())
 
-    def with_peer(self, peer: Peer) -> "Lineup":
+    def with_peer(self, peer: Peer) -> "MemberList":
         """The next lineup: one more replica, or one at a new address."""
         old = self.named(peer.name)
         peers = [peer if each is old else each for each in self.peers] if old else [*self.peers, peer]
         former = [each for each in (*self.former, old) if each and each.peer_url != peer.peer_url]
-        return Lineup(self.number + 1, tuple(peers), tuple(former), self.order and self._names())
+        return MemberList(self.number + 1, tuple(peers), tuple(former), self.order and self._names())
 
 
-class Learn(Struct, frozen=True, tag=True):
+class PushMemberList(Struct, frozen=True, tag=True):
     """An order from one supervisor to another, which has an older lineup."""
 
-    lineup: Lineup
+    lineup: MemberList
 
 
 # A replica that was set up later knows whom to ask, but counts for nothing until one of them has answered.
 UNKNOWN = -1
 
 
-def read_lineup(config: MemberConfig) -> Lineup:
+def read_lineup(config: MemberConfig) -> MemberList:
     try:
-        return decode_json(Path(config.lineup_file).read_bytes(), Lineup)
+        return decode_json(Path(config.lineup_file).read_bytes(), MemberList)
     except FileNotFoundError:
-        return Lineup(0 if config.is_founder else UNKNOWN, config.peers)
+        return MemberList(0 if config.is_founder else UNKNOWN, config.peers)
     except (OSError, NewerFormat) as error:
         raise SetupError(f"{config.lineup_file}: {error}") from None
     except Malformed:
-        return Lineup(UNKNOWN, config.peers)
+        return MemberList(UNKNOWN, config.peers)
 
 
-def save_lineup(config: MemberConfig, lineup: Lineup) -> None:
+def save_lineup(config: MemberConfig, lineup: MemberList) -> None:
     write_atomically(Path(config.lineup_file), encode_json(lineup))
 
 
@@ -79,6 +79,6 @@ def current_peers(config: MemberConfig) -> tuple[Peer, ...]:
     return read_lineup(config).peers
 
 
-def newest(*lineups: Lineup | None) -> Lineup:
+def newest(*lineups: MemberList | None) -> MemberList:
     """The first, among equals."""
     return max(filter(None, lineups), key=lambda lineup: lineup.number)

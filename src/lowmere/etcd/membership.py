@@ -3,7 +3,7 @@
 from msgspec import Struct, field
 
 from lowmere.etcd.config import Peer
-from lowmere.etcd.member_list import Lineup, newest
+from lowmere.etcd.member_list import MemberList, newest
 from lowmere.protocol.codec import decode, encode
 from lowmere.store.client import (
     Client,
@@ -38,7 +38,7 @@ class Membership(Struct, frozen=True):
     members: tuple[Member, ...]
     leaving: int
     leaving_revision: int
-    lineup: Lineup | None = None  # that the members are named after
+    lineup: MemberList | None = None  # that the members are named after
     newcomer: str = ""
 
     def named(self, name: str) -> Member | None:
@@ -48,7 +48,7 @@ class Membership(Struct, frozen=True):
         """A member whose replica has been removed."""
         return next((each for each in self.members if self.lineup and not self.lineup.named(each.name)), None)
 
-    def change_to(self, lineup: Lineup, newcomer: str) -> tuple[list[Condition], list[Operation]]:
+    def change_to(self, lineup: MemberList, newcomer: str) -> tuple[list[Condition], list[Operation]]:
         """It moves the leaving key's revision, so no change and no departure can rest on the same view."""
         return [RevisionIs(LEAVING_KEY, self.leaving_revision)], [
             Put(LEAVING_KEY, b"%d" % self.leaving),
@@ -57,14 +57,14 @@ class Membership(Struct, frozen=True):
         ]
 
 
-class _Header(Struct, frozen=True):
+class _ClusterHeader(Struct, frozen=True):
     member_id: int
 
 
-class Progress(Struct, frozen=True):
+class RaftProgress(Struct, frozen=True):
     """One member's own view, which needs no quorum."""
 
-    header: _Header
+    header: _ClusterHeader
     leader: int = 0
     commit: int = field(default=0, name="raftIndex")
     applied: int = field(default=0, name="raftAppliedIndex")
@@ -82,13 +82,13 @@ class _Members(Struct):
 
 
 class Admin:
-    def __init__(self, client: Client, lineup: Lineup) -> None:
+    def __init__(self, client: Client, lineup: MemberList) -> None:
         self.client, self._lineup = client, lineup
 
-    async def progress(self, deadline_s: float | None = None) -> Progress:
-        return await self.client.call("maintenance/status", {}, Progress, deadline_s)
+    async def progress(self, deadline_s: float | None = None) -> RaftProgress:
+        return await self.client.call("maintenance/status", {}, RaftProgress, deadline_s)
 
-    async def lineup(self) -> Lineup:
+    async def lineup(self) -> MemberList:
         """The stored one, unless ours is newer. It needs a quorum."""
         [stored] = await self.client.read(Get(LINEUP_KEY))
         return self._newest(stored)
@@ -130,10 +130,12 @@ class Admin:
     async def promote(self, member_id: int) -> None:
         await self._members("promote", {"ID": member_id})
 
-    def _newest(self, stored: list[Item]) -> Lineup:
-        return newest(self._lineup, *(decode(item.value, Lineup) for item in stored))
+    def _newest(self, stored: list[Item]) -> MemberList:
+        return newest(self._lineup, *(decode(item.value, MemberList) for item in stored))
 
-    async def _members(self, verb: str, request: object, lineup: Lineup | None = None) -> tuple[Member, ...]:
+    async def _members(
+        self, verb: str, request: object, lineup: MemberList | None = None
+    ) -> tuple[Member, ...]:
         """Those at former addresses come first, so that a replica with two members removes that one."""
         lineup = lineup or self._lineup
         peers = {peer.peer_url: peer for peer in (*lineup.former, *lineup.peers)}

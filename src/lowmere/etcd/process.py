@@ -12,7 +12,7 @@ from collections.abc import Iterable
 from pathlib import Path
 
 from lowmere.etcd.config import MemberConfig, SetupError
-from lowmere.etcd.disk import Disk
+from lowmere.etcd.disk import MemberDisk
 from lowmere.store.client import MAX_OPERATIONS, MAX_REQUEST_BYTES
 
 OLDEST_PATCH = 16  # of 3.5; scripts/install-etcd has the same rule
@@ -56,7 +56,7 @@ class Etcd:
     """Start it from a thread that outlives it: the kernel kills it when that thread ends."""
 
     def __init__(
-        self, program: str, config: MemberConfig, disk: Disk, peer_urls: Iterable[str], is_new: bool
+        self, program: str, config: MemberConfig, disk: MemberDisk, peer_urls: Iterable[str], is_new: bool
     ) -> None:
         """`peer_urls` are those of the cluster's members. If it is new, a disk without a log founds it."""
         self.peer_urls, self.is_new = tuple(peer_urls), is_new
@@ -106,7 +106,9 @@ def _steers_etcd(variable: str) -> bool:
     return variable.startswith("ETCD_") or variable.upper().endswith("_PROXY")
 
 
-def _flags(config: MemberConfig, disk: Disk, peer_urls: Iterable[str], is_new: bool) -> dict[str, object]:
+def _flags(
+    config: MemberConfig, disk: MemberDisk, peer_urls: Iterable[str], is_new: bool
+) -> dict[str, object]:
     # The others tell etcd their real names themselves.
     names = {
         url: config.name if url == config.me.peer_url else f"other/{n}" for n, url in enumerate(peer_urls)

@@ -1,7 +1,7 @@
 """As much of protobuf as etcd's files need: varints and bytes."""
 
 
-class Message:
+class ProtobufMessage:
     """The fields of a protobuf message, by number. Raises ValueError if it isn't one."""
 
     def __init__(self, data: bytes) -> None:

@@ -3,7 +3,7 @@
 from collections.abc import Mapping
 
 from lowmere.etcd.config import Peer
-from lowmere.etcd.member_list import Lineup
+from lowmere.etcd.member_list import MemberList
 from lowmere.etcd.membership import Membership
 from lowmere.etcd.status import Status
 
@@ -11,7 +11,7 @@ MOST_REPLICAS = 5
 
 
 def against_adding(
-    peer: Peer, lineup: Lineup, membership: Membership, found: Mapping[str, Status]
+    peer: Peer, lineup: MemberList, membership: Membership, found: Mapping[str, Status]
 ) -> str | None:
     """The newcomer becomes the one replica outside the voters, so no other may be outside, or leaving."""
     if lineup.named(peer.name):
@@ -32,7 +32,7 @@ def against_adding(
 
 
 def against_replacing(
-    peer: Peer, lineup: Lineup, membership: Membership, found: Mapping[str, Status]
+    peer: Peer, lineup: MemberList, membership: Membership, found: Mapping[str, Status]
 ) -> str | None:
     if not lineup.named(peer.name):
         return f"there is no replica called {peer.name}"
@@ -42,7 +42,7 @@ def against_replacing(
 
 
 def against_removing(
-    peer: Peer, lineup: Lineup, membership: Membership, found: Mapping[str, Status]
+    peer: Peer, lineup: MemberList, membership: Membership, found: Mapping[str, Status]
 ) -> str | None:
     """It is shut out before its member goes, so the others must be a majority while it still counts."""
     if not lineup.named(peer.name):
@@ -68,7 +68,7 @@ def _settled(membership: Membership) -> set[str]:
     }
 
 
-def _taken(peer: Peer, lineup: Lineup, membership: Membership) -> str | None:
+def _taken(peer: Peer, lineup: MemberList, membership: Membership) -> str | None:
     users = [each.name for each in lineup.peers if _urls(each) & _urls(peer)]
     users += [member.name for member in membership.members if member.peer_url == peer.peer_url]
     return next((f"that address is taken by {name}" for name in users if name != peer.name), None)

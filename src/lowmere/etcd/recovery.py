@@ -10,10 +10,10 @@ from msgspec import Struct
 
 from lowmere.errors import Unavailable
 from lowmere.etcd.config import MemberConfig, Peer, SetupError
-from lowmere.etcd.disk import Disk
-from lowmere.etcd.member_list import Learn, Lineup, read_lineup
+from lowmere.etcd.disk import MemberDisk
+from lowmere.etcd.member_list import MemberList, PushMemberList, read_lineup
 from lowmere.etcd.start_policy import is_ahead, rank
-from lowmere.etcd.status import Link, Status
+from lowmere.etcd.status import Status, SupervisorClient
 from lowmere.store.client import StoreUnavailable
 
 STEP_DEADLINE_S = 20.0
@@ -28,7 +28,7 @@ class Halt(Struct, frozen=True, tag=True):
 class Lead(Struct, frozen=True, tag=True):
     """Start with your log, among these new voters."""
 
-    era: int
+    recovery_epoch: int
     term: int
     peer_urls: dict[int, str]
 
@@ -36,22 +36,22 @@ class Lead(Struct, frozen=True, tag=True):
 class Follow(Struct, frozen=True, tag=True):
     """Keep your data aside, and start empty as one of the new voters."""
 
-    era: int
+    recovery_epoch: int
     peer_urls: tuple[str, ...] = ()  # of all the voters
 
 
 class Found(Struct, frozen=True, tag=True):
     """You have no log, nor has anyone: be one of the founders of an empty store."""
 
-    era: int
+    recovery_epoch: int
 
 
-Order = Halt | Lead | Follow | Found | Learn
+SupervisorCommand = Halt | Lead | Follow | Found | PushMemberList
 
 
 def mark_new_cluster(config: MemberConfig) -> None:
     """Do this once on every replica. The cluster is founded when all are marked and running."""
-    Disk(config).mark_new()
+    MemberDisk(config).mark_new()
 
 
 async def recover(config: MemberConfig) -> str:
@@ -60,35 +60,35 @@ async def recover(config: MemberConfig) -> str:
     Writes that only lost or damaged disks held are lost. A majority of the supervisors must answer, with or
     without data: that keeps the old cluster from living on. If it is interrupted, run it again.
     """
-    async with Link.of(config, 2 * config.deadline_s) as link:
+    async with SupervisorClient.of(config, 2 * config.deadline_s) as link:
         lineup, found = await link.survey_lineup(read_lineup(config), config.cluster_id)
     _check(lineup, list(found.values()))
-    async with Link.of(config, STEP_DEADLINE_S) as link:
+    async with SupervisorClient.of(config, STEP_DEADLINE_S) as link:
         try:
             return await _recover(link, lineup, [peer for peer in lineup.peers if peer.name in found])
         except StoreUnavailable as error:
             raise Unavailable(f"The recovery was interrupted: {error}. Run it again.") from None
 
 
-async def _recover(link: Link, lineup: Lineup, answering: list[Peer]) -> str:
+async def _recover(link: SupervisorClient, lineup: MemberList, answering: list[Peer]) -> str:
     halted = await _halt(link, answering)
     name = _source(halted).name
     source = next(peer for peer in answering if peer.name == name)
-    era = max(status.era for status in halted) + 1
+    recovery_epoch = max(status.recovery_epoch for status in halted) + 1
     term = max(status.log.term for status in halted if status.log) + 1
     peer_urls = {
         secrets.randbits(63): peer.peer_url if peer in answering else lineup.placeholder_url(peer.name)
         for peer in lineup.peers
         if peer != source
     }
-    await link.ask(source, Lead(era, term, peer_urls))
+    await link.ask(source, Lead(recovery_epoch, term, peer_urls))
     await _await_members(link, source, set(peer_urls))
     # One at a time: two empty members that start together wait for each other's version for ever.
     started, followers = [source], [peer for peer in answering if peer != source]
     while followers:
         await _halt(link, followers)  # again, so that no halt runs out however long the steps take
         started.append(peer := followers.pop(0))
-        await link.ask(peer, Follow(era, (source.peer_url, *peer_urls.values())))
+        await link.ask(peer, Follow(recovery_epoch, (source.peer_url, *peer_urls.values())))
         if len(started) <= len(lineup.peers) // 2:
             await _await_members(link, peer, set(peer_urls))
         else:
@@ -96,16 +96,16 @@ async def _recover(link: Link, lineup: Lineup, answering: list[Peer]) -> str:
     return name
 
 
-async def _halt(link: Link, peers: list[Peer]) -> list[Status]:
+async def _halt(link: SupervisorClient, peers: list[Peer]) -> list[Status]:
     return await asyncio.gather(*(link.ask(peer, Halt()) for peer in peers))
 
 
 async def found_again(config: MemberConfig) -> int:
-    """Make an empty store for a restore, if every replica has lost its log. Returns the store's era.
+    """Make an empty store for a restore, if every replica has lost its log. Returns the store's epoch.
 
-    Workers put nothing in it, since its era is not the first. If it is interrupted, run it again.
+    Workers put nothing in it, since its epoch is not the first. If it is interrupted, run it again.
     """
-    async with Link.of(config, 2 * config.deadline_s) as link:
+    async with SupervisorClient.of(config, 2 * config.deadline_s) as link:
         lineup, found = await link.survey_lineup(read_lineup(config), config.cluster_id)
         if not any(status.log or status.state != "waiting" for status in found.values()):
             await _mark_all(link, lineup, found)
@@ -114,22 +114,22 @@ async def found_again(config: MemberConfig) -> int:
             if time.monotonic() > deadline_s:
                 raise StoreUnavailable(f"{config.name} says: {mine.sentence}")
             await asyncio.sleep(0.1)
-    return mine.era
+    return mine.recovery_epoch
 
 
-async def _mark_all(link: Link, lineup: Lineup, found: dict[str, Status]) -> None:
+async def _mark_all(link: SupervisorClient, lineup: MemberList, found: dict[str, Status]) -> None:
     if silent := [peer.name for peer in lineup.peers if peer.name not in found]:
         raise SetupError(f"{silent[0]} does not answer. Start every replica; its disk may be empty.")
     if all(status.is_new for status in found.values()):
         return
-    # The lost disks' era is unknown, and one that turns up must count for less than this store.
-    era = max(int(time.time()), *(status.era + 1 for status in found.values()))
-    # They begin as soon as all are marked, so those with an earlier mark must have the new era first.
+    # The lost disks' epoch is unknown, and one that turns up must count for less than this store.
+    recovery_epoch = max(int(time.time()), *(status.recovery_epoch + 1 for status in found.values()))
+    # They begin as soon as all are marked, so those with an earlier mark must have the new epoch first.
     for peer in sorted(lineup.peers, key=lambda peer: not found[peer.name].is_new):
-        await link.ask(peer, Found(era))
+        await link.ask(peer, Found(recovery_epoch))
 
 
-def _check(lineup: Lineup, found: list[Status]) -> None:
+def _check(lineup: MemberList, found: list[Status]) -> None:
     if any(status.state == "voting" for status in found):
         raise SetupError("The store has a quorum, so it needs no recovery.")
     if len(found) <= len(lineup.peers) // 2:
@@ -162,7 +162,7 @@ def _source(found: list[Status]) -> Status:
     return working
 
 
-async def _await_voting(link: Link, peers: list[Peer]) -> None:
+async def _await_voting(link: SupervisorClient, peers: list[Peer]) -> None:
     """While a member replays the log it lists past members, and the next could take its id from those."""
     deadline_s = time.monotonic() + START_DEADLINE_S
     for peer in peers:
@@ -179,7 +179,7 @@ class _Listed(Struct):
     id: int
 
 
-async def _await_members(link: Link, peer: Peer, ids: set[int]) -> None:
+async def _await_members(link: SupervisorClient, peer: Peer, ids: set[int]) -> None:
     """An empty member takes its id from this list, so the list must be the new one first."""
     with contextlib.suppress(TimeoutError):
         async with asyncio.timeout(START_DEADLINE_S):
@@ -189,7 +189,7 @@ async def _await_members(link: Link, peer: Peer, ids: set[int]) -> None:
     raise SetupError(f"etcd did not start on {peer.name}; see etcd.log in its data folder.")
 
 
-async def _listed_ids(link: Link, peer: Peer) -> set[int]:
+async def _listed_ids(link: SupervisorClient, peer: Peer) -> set[int]:
     try:
         listed = msgspec.json.decode(await link.fetch(f"{peer.peer_url}/members"), type=list[_Listed])
     except (StoreUnavailable, msgspec.DecodeError):  # While it starts, it says `null`.

@@ -8,7 +8,7 @@ from aiohttp.typedefs import Handler
 
 from lowmere.etcd.config import MemberConfig, SetupError
 from lowmere.etcd.listed_keys import ListedKeys
-from lowmere.etcd.recovery import Order
+from lowmere.etcd.recovery import SupervisorCommand
 from lowmere.etcd.status import Status
 from lowmere.pki.authority import fingerprint
 from lowmere.pki.tls import peer_key
@@ -19,7 +19,7 @@ async def serve(
     config: MemberConfig,
     keys: ListedKeys,
     status: Callable[[], Status],
-    obey: Callable[[Order], Awaitable[None]],
+    obey: Callable[[SupervisorCommand], Awaitable[None]],
 ) -> web.AppRunner:
     """The running server. Each request is checked, so a connection that is already open gains nothing."""
 
@@ -45,7 +45,7 @@ async def serve(
 
     async def take_order(request: web.Request) -> web.Response:
         try:
-            await obey(decode_json(await request.read(), cast(type[Order], Order)))
+            await obey(decode_json(await request.read(), cast(type[SupervisorCommand], SupervisorCommand)))
         except (Malformed, SetupError, OSError) as error:
             return web.Response(status=400, text=str(error))
         return await answer(request)

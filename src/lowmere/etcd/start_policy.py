@@ -45,7 +45,7 @@ class Action(Enum):
     HOLD_SEAT = auto()  # add a voter that never starts, in an absent replica's name
 
 
-class Step(Struct, frozen=True):
+class NextStep(Struct, frozen=True):
     action: Action
     sentence: str
     member: Member | None = None
@@ -65,25 +65,27 @@ class Observation(Struct, frozen=True):
     is_informed: bool = True  # Since it started, enough others have answered to tell it of any revocation.
 
 
-def decide(seen: Observation) -> Step:
+def decide(seen: Observation) -> NextStep:
     step = _decide(seen)
     if seen.me.state == "waiting" and step.action is not Action.WAIT and not seen.is_informed:
-        step = Step(Action.WAIT, "Waiting for more replicas to answer, in case one's keys have been revoked.")
+        step = NextStep(
+            Action.WAIT, "Waiting for more replicas to answer, in case one's keys have been revoked."
+        )
     if seen.me.damage:
         damage = f"This replica's data is damaged ({seen.me.damage}), so it counts as an empty disk."
         return replace(step, sentence=f"{damage} {step.sentence}")
     return step
 
 
-def _decide(seen: Observation) -> Step:
+def _decide(seen: Observation) -> NextStep:
     if not seen.is_in_lineup:
-        return Step(
+        return NextStep(
             Action.WAIT if seen.me.state == "waiting" else Action.STOP,
             "Not known to be one of the cluster's replicas. A new one waits for `lowmere replicas add`, "
             "or to reach the others; one that has been replaced or removed can be switched off.",
         )
     if seen.me.state == "voting":
-        return Step(Action.WAIT, "Voting.")
+        return NextStep(Action.WAIT, "Voting.")
     if seen.membership is None:
         return _without_quorum(seen)
     if seen.me.state == "waiting":
@@ -108,37 +110,43 @@ def is_ahead(status: Status, other: Status) -> bool:
 
 
 def _position(status: Status) -> tuple[int, int, int]:
-    return (status.era, status.log.last_term, status.log.last_index) if status.log else (status.era, 0, 0)
+    return (
+        (status.recovery_epoch, status.log.last_term, status.log.last_index)
+        if status.log
+        else (status.recovery_epoch, 0, 0)
+    )
 
 
-def _rejoin(seen: Observation, membership: Membership) -> Step:
+def _rejoin(seen: Observation, membership: Membership) -> NextStep:
     for member in membership.members:
         if member.id == membership.leaving:
-            return Step(Action.REMOVE, f"Removing the old member of {member.name}.", member)
+            return NextStep(Action.REMOVE, f"Removing the old member of {member.name}.", member)
     if left_over := membership.left_over():
-        return Step(Action.MARK_LEAVING, f"Ending the membership of the removed {left_over.name}.", left_over)
+        return NextStep(
+            Action.MARK_LEAVING, f"Ending the membership of the removed {left_over.name}.", left_over
+        )
     for member in membership.members:
         if member.is_former and member.is_learner:  # etcd has room for only one learner.
-            return Step(Action.MARK_LEAVING, f"Ending the rejoin of the replaced {member.name}.", member)
+            return NextStep(Action.MARK_LEAVING, f"Ending the rejoin of the replaced {member.name}.", member)
     if membership.newcomer == seen.me.name:
         return _settle_in(seen)
     mine = membership.named(seen.me.name)
     if mine is None:
-        return Step(Action.JOIN, "Joining as a learner, with an empty disk.")
+        return NextStep(Action.JOIN, "Joining as a learner, with an empty disk.")
     if name := blocker(seen, membership):
         return _make_room(seen, name, membership.named(name))
-    return Step(Action.MARK_LEAVING, "Leaving the cluster, to catch up before voting again.", mine)
+    return NextStep(Action.MARK_LEAVING, "Leaving the cluster, to catch up before voting again.", mine)
 
 
-def _settle_in(seen: Observation) -> Step:
+def _settle_in(seen: Observation) -> NextStep:
     """A replica that had not heard of us could restart the store without asking for our log."""
     aware = {name for name, each in seen.others.items() if each.lineup and each.lineup.named(seen.me.name)}
     if unaware := set(seen.names) - aware - {seen.me.name}:
-        return Step(Action.WAIT, f"Waiting for {_list(unaware)} to learn of this new replica.")
-    return Step(Action.SETTLE_IN, "All the others know of this new replica.")
+        return NextStep(Action.WAIT, f"Waiting for {_list(unaware)} to learn of this new replica.")
+    return NextStep(Action.SETTLE_IN, "All the others know of this new replica.")
 
 
-def _make_room(seen: Observation, name: str, learner: Member | None) -> Step:
+def _make_room(seen: Observation, name: str, learner: Member | None) -> NextStep:
     """Another replica is outside the voters. If it is stuck, put it back among them as a voter that is down.
 
     That voter has a new id and has promised nothing, so it is safe, and it leaves the quorum's size as it is.
@@ -147,55 +155,59 @@ def _make_room(seen: Observation, name: str, learner: Member | None) -> Step:
     may_be_copying = name in seen.others and not seen.others[name].is_failing
     patience_s = COPYING_PATIENCE_S if may_be_copying else STUCK_PATIENCE_S
     if seen.blocked_s < patience_s or len(seen.names) % 2 == 0:
-        return Step(Action.WAIT, f"Waiting for {name} to finish rejoining, as only one may at a time.")
+        return NextStep(Action.WAIT, f"Waiting for {name} to finish rejoining, as only one may at a time.")
     if learner:
-        return Step(Action.MARK_LEAVING, f"Ending the stalled rejoin of {name}.", learner)
-    return Step(Action.HOLD_SEAT, f"Holding a seat among the voters for {name}.", name=name)
+        return NextStep(Action.MARK_LEAVING, f"Ending the stalled rejoin of {name}.", learner)
+    return NextStep(Action.HOLD_SEAT, f"Holding a seat among the voters for {name}.", name=name)
 
 
-def _catch_up(seen: Observation, membership: Membership) -> Step:
+def _catch_up(seen: Observation, membership: Membership) -> NextStep:
     mine = membership.named(seen.me.name)
     my_id = seen.me.log.member_id if seen.me.log else seen.learner_id
     if mine is None or my_id not in (0, mine.id):
-        return Step(Action.STOP, "This member has been removed from the cluster; stopping it to rejoin.")
+        return NextStep(Action.STOP, "This member has been removed from the cluster; stopping it to rejoin.")
     if not mine.is_learner:
-        return Step(Action.WAIT, "The others have a quorum. If this lasts, check the peer links.")
+        return NextStep(Action.WAIT, "The others have a quorum. If this lasts, check the peer links.")
     if seen.caught_up:
-        return Step(Action.PROMOTE, "Caught up; becoming a voter.", mine)
+        return NextStep(Action.PROMOTE, "Caught up; becoming a voter.", mine)
     # etcd serves nobody until it has applied its own announcement. If the snapshot that it was sent
     # already holds that, it notices only after 6 s.
     if seen.is_mute and seen.me.log and mine.id in seen.me.log.learners:
-        return Step(Action.RESTART, "The learner has its snapshot but does not answer; restarting it.")
-    return Step(Action.WAIT, "Catching up as a learner. If this lasts, check the peer links and the disk.")
+        return NextStep(Action.RESTART, "The learner has its snapshot but does not answer; restarting it.")
+    return NextStep(
+        Action.WAIT, "Catching up as a learner. If this lasts, check the peer links and the disk."
+    )
 
 
-def _without_quorum(seen: Observation) -> Step:
+def _without_quorum(seen: Observation) -> NextStep:
     everyone = [seen.me, *seen.others.values()]
     if voting := [status.name for status in everyone if status.state == "voting"]:
-        return Step(Action.WAIT, f"Can't confirm the quorum of {_list(voting)}. If this lasts, check links.")
+        return NextStep(
+            Action.WAIT, f"Can't confirm the quorum of {_list(voting)}. If this lasts, check links."
+        )
     if silent := set(seen.names) - {status.name for status in everyone}:
         if all(status.is_new for status in everyone):
-            return Step(
+            return NextStep(
                 Action.WAIT,
                 f"New, and no answer from {_list(silent)}. A cluster is founded once all its replicas run.",
             )
-        return Step(
+        return NextStep(
             Action.WAIT,
             f"No quorum, and no answer from {_list(silent)}, where the latest writes may be. "
             f"Start or reconnect {_list(silent)}. Only if that can never be done, {RECOVER}.",
         )
     if all(status.is_new for status in everyone):
         if seen.me.state == "waiting":
-            return Step(Action.FOUND, "Founding the cluster.")
-        return Step(Action.WAIT, "Waiting for the new cluster's first election.")
+            return NextStep(Action.FOUND, "Founding the cluster.")
+        return NextStep(Action.WAIT, "Waiting for the new cluster's first election.")
     return _restart(seen.me, everyone)
 
 
-def _restart(me: Status, everyone: list[Status]) -> Step:
+def _restart(me: Status, everyone: list[Status]) -> NextStep:
     """Every replica answers, and none has a quorum."""
     best = max(everyone, key=rank)
     if best.log is None:
-        return Step(
+        return NextStep(
             Action.WAIT,
             "No replica has a usable log. For a new cluster, create it on every replica; "
             "otherwise put the disks back, or restore a backup (`lowmere restore FILE --replica CONFIG`).",
@@ -204,37 +216,43 @@ def _restart(me: Status, everyone: list[Status]) -> Step:
     # or fourth voter is needed only once its promotion is committed, which the rest can do without it.
     quorum, committed_quorum = _quorums(best)
     either_way = best.log.voters & best.log.committed_voters
-    sure = _holders(everyone, best.era, best.log.voters if quorum > committed_quorum else either_way)
-    maybe = _holders(everyone, best.era, best.log.voters | best.log.committed_voters)
+    sure = _holders(
+        everyone, best.recovery_epoch, best.log.voters if quorum > committed_quorum else either_way
+    )
+    maybe = _holders(everyone, best.recovery_epoch, best.log.voters | best.log.committed_voters)
     majority = max((len(everyone) + 1) // 2, quorum, committed_quorum)
     sure = [status for status in sure if not status.is_failing and _is_harmless(status, best, majority)]
     if len(sure) < majority:
         lost = _list(status.name for status in everyone if status not in sure)
-        return Step(Action.WAIT, f"No quorum, and no working voter on {lost}. Repair that, or {RECOVER}.")
+        return NextStep(Action.WAIT, f"No quorum, and no working voter on {lost}. Repair that, or {RECOVER}.")
     if is_ahead(maybe[0], sure[0]):
         if maybe[0].is_failing:
-            return Step(
+            return NextStep(
                 Action.WAIT,
                 f"The latest log is on {maybe[0].name}, where etcd keeps failing. See its etcd.log. "
                 "If its disk is beyond repair, move its data folder away.",
             )
-        return Step(Action.WAIT, f"The latest log is on {maybe[0].name}, which may not vote: {RECOVER}.")
+        return NextStep(Action.WAIT, f"The latest log is on {maybe[0].name}, which may not vote: {RECOVER}.")
     return _fill_majority(me, everyone, sure, majority)
 
 
-def _fill_majority(me: Status, everyone: list[Status], voters: list[Status], majority: int) -> Step:
+def _fill_majority(me: Status, everyone: list[Status], voters: list[Status], majority: int) -> NextStep:
     running = [status for status in everyone if status.state != "waiting"]
     if sum(status in voters for status in running) >= majority:
-        return Step(Action.WAIT, "A majority is running but has no leader. If this lasts, check peer links.")
+        return NextStep(
+            Action.WAIT, "A majority is running but has no leader. If this lasts, check peer links."
+        )
     # One more running member could make a quorum that leaves out the most advanced log.
     if extra := [status for status in running if status not in voters]:
         if me in extra and (me.log or me.damage):
-            return Step(Action.STOP, "Stopping until the voters have a quorum again.")
-        return Step(Action.WAIT, f"Waiting for {_list(status.name for status in extra)} to stop.")
+            return NextStep(Action.STOP, "Stopping until the voters have a quorum again.")
+        return NextStep(Action.WAIT, f"Waiting for {_list(status.name for status in extra)} to stop.")
     chosen = [status for status in voters if status not in running][: majority - len(running)]
     if me in chosen:
-        return Step(Action.START, "No quorum, and this log is among the most advanced: starting with it.")
-    return Step(Action.WAIT, f"Waiting for {_list(status.name for status in chosen)} to restore the quorum.")
+        return NextStep(Action.START, "No quorum, and this log is among the most advanced: starting with it.")
+    return NextStep(
+        Action.WAIT, f"Waiting for {_list(status.name for status in chosen)} to restore the quorum."
+    )
 
 
 def _is_harmless(status: Status, best: Status, majority: int) -> bool:
@@ -248,10 +266,12 @@ def _quorums(status: Status) -> list[int]:
     return [len(voters) // 2 + 1 for voters in (status.log.voters, status.log.committed_voters)]
 
 
-def _holders(everyone: list[Status], era: int, ids: frozenset[int]) -> list[Status]:
+def _holders(everyone: list[Status], recovery_epoch: int, ids: frozenset[int]) -> list[Status]:
     """The replicas whose disks belong to these members, the most advanced first."""
     holders = [
-        status for status in everyone if status.era == era and status.log and status.log.member_id in ids
+        status
+        for status in everyone
+        if status.recovery_epoch == recovery_epoch and status.log and status.log.member_id in ids
     ]
     return sorted(holders, key=rank, reverse=True)
 

@@ -11,32 +11,32 @@ import aiohttp
 from msgspec import Struct
 
 from lowmere.etcd.config import MemberConfig, Peer
-from lowmere.etcd.member_list import Learn, Lineup, newest
+from lowmere.etcd.member_list import MemberList, PushMemberList, newest
 from lowmere.etcd.wal import Log
 from lowmere.pki.checks import key_fingerprint
-from lowmere.pki.replica_list_cache import KeptList, KeyedResponse
+from lowmere.pki.replica_list_cache import KeyedResponse, ReplicaListCache
 from lowmere.pki.tls import TlsFiles
 from lowmere.protocol.codec import Malformed, NewerFormat, decode_json, encode_json
 from lowmere.store.client import StoreUnavailable
 
 # waiting: etcd is not running.  catching_up: it runs as a learner.
 # no_quorum: it runs as a voter, but can't confirm a read.  voting: all is well.
-State = Literal["waiting", "catching_up", "no_quorum", "voting"]
+MemberState = Literal["waiting", "catching_up", "no_quorum", "voting"]
 
 
 class Status(Struct, frozen=True):
     name: str
     cluster_id: str
-    state: State
+    state: MemberState
     sentence: str = ""
     is_leader: bool = False
     etcd_pid: int | None = None
     size_bytes: int = 0
     is_new: bool = False  # marked for a new cluster, and never part of an election
     is_failing: bool = False  # etcd keeps exiting, so nobody should count on it
-    era: int = 0
+    recovery_epoch: int = 0
     log: Log | None = None  # not read while voting
-    lineup: Lineup | None = None  # the newest that it has saved
+    lineup: MemberList | None = None  # the newest that it has saved
     software: str = ""
     expires_s: float = 0.0  # its certificate
     damage: str = ""  # which of etcd's files failed its check; there is then no `log`
@@ -49,14 +49,14 @@ def _complain(sentence: str) -> None:
     logging.getLogger(__name__).error(sentence)
 
 
-class Link:
+class SupervisorClient:
     """Requests to supervisors."""
 
     def __init__(
         self,
         tls: TlsFiles,
         deadline_s: float,
-        kept: KeptList | None = None,
+        kept: ReplicaListCache | None = None,
         newcomer_key: bytes | None = None,
     ) -> None:
         """With `kept`, each request passes the replica list both ways, and only listed keys are believed."""
@@ -127,16 +127,18 @@ class Link:
     def _number(self) -> int:
         return self._kept.refresh().number if self._kept else 0
 
-    async def teach(self, peer: Peer, lineup: Lineup) -> None:
+    async def teach(self, peer: Peer, lineup: MemberList) -> None:
         with contextlib.suppress(StoreUnavailable):
             if (known := (await self.ask(peer)).lineup) and known.number < lineup.number:
-                await self.ask(peer, Learn(lineup))
+                await self.ask(peer, PushMemberList(lineup))
 
-    async def announce(self, lineup: Lineup, but: str) -> None:
+    async def announce(self, lineup: MemberList, but: str) -> None:
         """Have a stored change saved at once. If all restarted first, they'd wait for one that is gone."""
         await asyncio.gather(*(self.teach(peer, lineup) for peer in lineup.peers if peer.name != but))
 
-    async def survey_lineup(self, lineup: Lineup, cluster_id: str) -> tuple[Lineup, dict[str, Status]]:
+    async def survey_lineup(
+        self, lineup: MemberList, cluster_id: str
+    ) -> tuple[MemberList, dict[str, Status]]:
         """The newest lineup that can be found from this one, and a survey of it."""
         while True:
             found = await self.survey(lineup.peers, cluster_id)

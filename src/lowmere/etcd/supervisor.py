@@ -12,15 +12,15 @@ from msgspec.structs import replace
 
 from lowmere.etcd import wal
 from lowmere.etcd.config import MemberConfig, Peer, SetupError
-from lowmere.etcd.disk import Disk
+from lowmere.etcd.disk import MemberDisk
 from lowmere.etcd.listed_keys import ListedKeys
-from lowmere.etcd.member_list import UNKNOWN, Learn, Lineup, newest, read_lineup, save_lineup
+from lowmere.etcd.member_list import UNKNOWN, MemberList, PushMemberList, newest, read_lineup, save_lineup
 from lowmere.etcd.membership import Admin, Membership
 from lowmere.etcd.process import Etcd, find_etcd
-from lowmere.etcd.recovery import HALT_S, Follow, Found, Halt, Lead, Order
+from lowmere.etcd.recovery import HALT_S, Follow, Found, Halt, Lead, SupervisorCommand
 from lowmere.etcd.server import serve
-from lowmere.etcd.start_policy import Action, Observation, Step, blocker, decide
-from lowmere.etcd.status import Link, State, Status
+from lowmere.etcd.start_policy import Action, NextStep, Observation, blocker, decide
+from lowmere.etcd.status import MemberState, Status, SupervisorClient
 from lowmere.pki.checks import expiry_s
 from lowmere.protocol.codec import Malformed
 from lowmere.store.client import BadRequest, Client, StoreUnavailable
@@ -48,14 +48,14 @@ class Supervisor:
         """Raises SetupError if there is no good etcd, or if the disk is another replica's."""
         self._config = config
         self._program = find_etcd(config.etcd)
-        self._disk = Disk(config)
+        self._disk = MemberDisk(config)
         self._lineup = read_lineup(config)
         self.status = Status(
             config.name,
             config.cluster_id,
             "waiting",
             "Starting.",
-            era=self._disk.era(),
+            recovery_epoch=self._disk.recovery_epoch(),
             lineup=self._lineup,
             software=version("lowmere"),
             expires_s=expiry_s(config.tls.certificate),
@@ -78,7 +78,9 @@ class Supervisor:
         """Until cancelled. etcd stops with it, and dies with this process."""
         config = self._config
         async with contextlib.AsyncExitStack() as stack:
-            link = await stack.enter_async_context(Link(config.tls, config.deadline_s, self._keys.kept))
+            link = await stack.enter_async_context(
+                SupervisorClient(config.tls, config.deadline_s, self._keys.kept)
+            )
             stack.push_async_callback(self._close_clients)
             await self._look_at_self()  # Others must never take "not read yet" for "empty".
             server = await serve(config, self._keys, lambda: self.status, self._take_order)
@@ -92,14 +94,14 @@ class Supervisor:
                     pause_s = await self._turn(link)
                 await asyncio.sleep(pause_s)
 
-    async def _teach_the_first(self, link: Link) -> None:
+    async def _teach_the_first(self, link: SupervisorClient) -> None:
         """Put back to when it was the only replica, it would ask nobody, and run the store alone."""
         while True:
             if self._lineup.number > 0 and (first := self._lineup.peers[0]).name != self._config.name:
                 await link.teach(first, self._lineup)
             await asyncio.sleep(TEACH_S)
 
-    async def _turn(self, link: Link) -> float:
+    async def _turn(self, link: SupervisorClient) -> float:
         try:
             await self._follow_list()
             await self._look_at_self()
@@ -155,7 +157,7 @@ class Supervisor:
     def _peer(self, name: str) -> Peer:
         return next(peer for peer in self._lineup.peers if peer.name == name)
 
-    def _adopt(self, lineup: Lineup) -> bool:
+    def _adopt(self, lineup: MemberList) -> bool:
         """Says whether it was news. The others rely on our having saved whatever we report."""
         if lineup.number <= self._lineup.number:
             return False
@@ -188,7 +190,9 @@ class Supervisor:
             return
         self._reap()
         found = await asyncio.to_thread(self._disk.contents, is_running=self._etcd is not None)
-        state: State = "waiting" if self._etcd is None else "catching_up" if self._learner else "no_quorum"
+        state: MemberState = (
+            "waiting" if self._etcd is None else "catching_up" if self._learner else "no_quorum"
+        )
         self.status = replace(
             self.status,
             state=state,
@@ -196,7 +200,7 @@ class Supervisor:
             etcd_pid=self._etcd.pid if self._etcd else None,
             is_new=self._disk.is_new(found.log),
             is_failing=self._failures >= MAX_FAILURES and time.monotonic() < self._retry_s,
-            era=self._disk.era(),
+            recovery_epoch=self._disk.recovery_epoch(),
             log=found.log,
             damage=found.damage,
             has_failed=self._has_failed(),
@@ -247,7 +251,7 @@ class Supervisor:
         self._retry_s = time.monotonic() + backoff_s
         self._say(sentence)
 
-    async def _observe(self, link: Link) -> Observation:
+    async def _observe(self, link: SupervisorClient) -> Observation:
         config, peers = self._config, self._lineup.peers
         is_in_lineup = (
             self._lineup.number != UNKNOWN and self._lineup.includes(config.me) and self._keys.is_listed()
@@ -268,7 +272,9 @@ class Supervisor:
             )
             self._keys.heard_from(others)
             sponsors = [name for name, each in others.items() if each.state == "voting"]
-            membership = await self._ask_membership(n for n in sponsors if others[n].era >= self.status.era)
+            membership = await self._ask_membership(
+                n for n in sponsors if others[n].recovery_epoch >= self.status.recovery_epoch
+            )
         if membership and (name := blocker(seen, membership)) and name != self._blocker:
             self._blocker, self._blocked_since_s = name, time.monotonic()
         blocked_s = time.monotonic() - self._blocked_since_s if self._blocker else 0.0
@@ -300,7 +306,7 @@ class Supervisor:
         self._sponsor = ""
         return None
 
-    async def _act(self, step: Step, seen: Observation, link: Link) -> None:
+    async def _act(self, step: NextStep, seen: Observation, link: SupervisorClient) -> None:
         if step.action is Action.FOUND:
             self._start(is_new=True)
         elif step.action is Action.START:
@@ -316,7 +322,7 @@ class Supervisor:
         else:
             await self._change_membership(step, seen, self._admin(self._sponsor))
 
-    async def _change_membership(self, step: Step, seen: Observation, sponsor: Admin) -> None:
+    async def _change_membership(self, step: NextStep, seen: Observation, sponsor: Admin) -> None:
         if step.action is Action.HOLD_SEAT:
             await sponsor.add(self._peer(step.name), as_learner=False)
         elif step.action is Action.SETTLE_IN:
@@ -333,7 +339,7 @@ class Supervisor:
         catch_up_index = (await sponsor.progress()).commit
         # A majority of the replicas, not counting this one, has just committed our addition, and so holds
         # every confirmed write. Only now is this disk not needed.
-        await asyncio.to_thread(self._disk.set_aside, sponsor_status.era)
+        await asyncio.to_thread(self._disk.set_aside, sponsor_status.recovery_epoch)
         self._start([member.peer_url for member in members])
         my_id = next(member.id for member in members if member.peer_url == self._config.me.peer_url)
         self._learner = _Learner(my_id, catch_up_index)
@@ -354,13 +360,13 @@ class Supervisor:
         self._etcd = self._learner = None
         self._disk.forget_log()
 
-    async def _take_order(self, order: Order) -> None:
+    async def _take_order(self, order: SupervisorCommand) -> None:
         async with self._turn_lock:
             await self._obey(order)
 
-    async def _obey(self, order: Order) -> None:
+    async def _obey(self, order: SupervisorCommand) -> None:
         await self._follow_list()
-        if isinstance(order, Learn):
+        if isinstance(order, PushMemberList):
             # A third replica is added only after we have saved the second, so this disk is from the past.
             if len(self._lineup.peers) == 1 and len(order.lineup.peers) > 2:
                 await self._stop()
@@ -375,19 +381,19 @@ class Supervisor:
         if isinstance(order, Found):
             if self._etcd or self.status.log:
                 raise SetupError("This replica has a log, so no empty store was founded.")
-            self._disk.set_aside(order.era)
+            self._disk.set_aside(order.recovery_epoch)
             self._disk.mark_new()
             await self._look_at_self()
             return
-        if time.monotonic() >= self._halted_until_s or order.era <= self.status.era:
+        if time.monotonic() >= self._halted_until_s or order.recovery_epoch <= self.status.recovery_epoch:
             raise SetupError("This replica was not halted for that recovery. Run it again.")
         if isinstance(order, Lead) and self.status.log:
-            self._disk.set_era(order.era)
+            self._disk.set_recovery_epoch(order.recovery_epoch)
             wal.append_new_membership(self._disk.wal_dir, self.status.log, order.term, order.peer_urls)
         elif isinstance(order, Follow):
-            self._disk.set_aside(order.era)
+            self._disk.set_aside(order.recovery_epoch)
         else:
             raise SetupError("This replica has no log to recover from.")
         self._halted_until_s, self._sponsor, self._failures = 0.0, "", 0
-        self.status = replace(self.status, era=order.era, log=None)
+        self.status = replace(self.status, recovery_epoch=order.recovery_epoch, log=None)
         self._start(order.peer_urls if isinstance(order, Follow) else ())

@@ -12,13 +12,13 @@ from pathlib import Path
 
 from msgspec import Struct
 
-from lowmere.etcd.protobuf import Message, encode
+from lowmere.etcd.protobuf import ProtobufMessage, encode
 from lowmere.etcd.wal_records import (
     ENTRY,
     SNAPSHOT,
     STATE,
     Damaged,
-    Record,
+    WalRecord,
     append_records,
     read_records,
 )
@@ -62,15 +62,15 @@ def _read_log(files: list[Path], check_all: bool) -> Log:
     if check_all:  # as etcd does when it starts
         deque(newest_first, maxlen=0)
     _, (_, metadata, _, _) = islice(read_records(files[-1], is_last=True), 2)
-    member_id = Message(metadata).number(1)
-    members = Message(snapshot.blob(3))
+    member_id = ProtobufMessage(metadata).number(1)
+    members = ProtobufMessage(snapshot.blob(3))
     voters, learners = set(members.numbers.get(1, ())), set(members.numbers.get(2, ()))
     last_term, last_index, commit = snapshot.number(2), snapshot.number(1), state.number(3)
     committed_voters = frozenset(voters)
     for entry in entries:
         last_term, last_index = entry.number(2), entry.number(3)
         if entry.number(1) == _CONF_CHANGE:
-            _apply(Message(entry.blob(4)), voters, learners)
+            _apply(ProtobufMessage(entry.blob(4)), voters, learners)
             if last_index <= commit:
                 committed_voters = frozenset(voters)
     return Log(
@@ -86,7 +86,7 @@ def _read_log(files: list[Path], check_all: bool) -> Log:
     )
 
 
-def _records_backwards(files: list[Path]) -> Iterator[Record]:
+def _records_backwards(files: list[Path]) -> Iterator[WalRecord]:
     """Each file must begin with the checksum that the one before it ends with."""
     next_crc = None
     for file in reversed(files):
@@ -97,20 +97,22 @@ def _records_backwards(files: list[Path]) -> Iterator[Record]:
         yield from reversed(records)
 
 
-def _read_tail(newest_first: Iterator[Record]) -> tuple[Message, Message, list[Message]]:
+def _read_tail(
+    newest_first: Iterator[WalRecord],
+) -> tuple[ProtobufMessage, ProtobufMessage, list[ProtobufMessage]]:
     """The last hard state, the last snapshot and the entries since. Read backwards, as the tail is short."""
     state = snapshot = None
-    snapshots: list[Message] = []
-    entries: list[Message] = []
+    snapshots: list[ProtobufMessage] = []
+    entries: list[ProtobufMessage] = []
     for kind, data, _, _ in newest_first:
         if kind == ENTRY:
-            entry = Message(data)
+            entry = ProtobufMessage(data)
             if not entries or entry.number(3) < entries[-1].number(3):  # else a later leader overwrote it
                 entries.append(entry)
         elif kind == STATE:
-            state = state or Message(data)
+            state = state or ProtobufMessage(data)
         elif kind == SNAPSHOT:
-            snapshots.append(Message(data))
+            snapshots.append(ProtobufMessage(data))
         # As in etcd, a snapshot counts only if the last state commits it.
         commit = state.number(3) if state else 0
         snapshot = next((each for each in snapshots if each.number(1) <= commit), None)
@@ -119,10 +121,10 @@ def _read_tail(newest_first: Iterator[Record]) -> tuple[Message, Message, list[M
     if snapshot is None:
         raise ValueError("the start is missing")
     since = [entry for entry in reversed(entries) if entry.number(3) > snapshot.number(1)]
-    return state or Message(b""), snapshot, since
+    return state or ProtobufMessage(b""), snapshot, since
 
 
-def _apply(change: Message, voters: set[int], learners: set[int]) -> None:
+def _apply(change: ProtobufMessage, voters: set[int], learners: set[int]) -> None:
     kind, member_id = change.number(2), change.number(3)
     if kind == _REMOVE:
         voters.discard(member_id)

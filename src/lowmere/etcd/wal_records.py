@@ -31,14 +31,14 @@ _DATA = {
 }
 _FIRST_TYPES = (CHECKSUM, METADATA)  # of every file, and nowhere else
 
-Record = tuple[int, bytes, int, int]  # type, data, checksum, and the offset after it
+WalRecord = tuple[int, bytes, int, int]  # type, data, checksum, and the offset after it
 
 
 class Damaged(Exception):
     """One of etcd's files is not as etcd wrote it. The message says which, and where."""
 
 
-def read_records(file: Path, is_last: bool) -> Iterator[Record]:
+def read_records(file: Path, is_last: bool) -> Iterator[WalRecord]:
     """Each record, up to the unused space or a write that a power cut left unfinished. Raises Damaged."""
     with file.open("rb") as stream:
         file_size = os.fstat(stream.fileno()).st_size

@@ -33,12 +33,12 @@ def _fill_planner_cache() -> None:
 async def _run(path: Path) -> None:
     # Imported only now, so that we were small while the compiler ran.
     from lowmere.clock import WallClock
-    from lowmere.farm.app import Program
+    from lowmere.farm.app import FarmApp
     from lowmere.farm.config import driver_of, read_farm_config
 
     config, clock = read_farm_config(path), WallClock()
     log_to_stderr(config.site.site_id)
-    running = asyncio.create_task(Program(config, partial(driver_of, path, config, clock), clock).run())
+    running = asyncio.create_task(FarmApp(config, partial(driver_of, path, config, clock), clock).run())
     for number in (signal.SIGTERM, signal.SIGINT):
         # Only once, or a second signal would interrupt the stopping of the battery.
         asyncio.get_running_loop().add_signal_handler(

@@ -9,16 +9,16 @@ from pathlib import Path
 from lowmere.client.connection import dialler
 from lowmere.clock import INTERVAL_S, Clock
 from lowmere.devices.batteries import Driver
-from lowmere.devices.batteries.reloading import RefittingDriver
-from lowmere.farm.buffered_writer import SEND_WAIT_S, Scribe
+from lowmere.devices.batteries.reloading import ReloadingDriver
+from lowmere.farm.buffered_writer import SEND_WAIT_S, BufferedWriter
 from lowmere.farm.config import FarmConfig
-from lowmere.farm.control_loop import HOLD_S, Loop
-from lowmere.farm.database import LOCK_WAIT_S, Logbook
+from lowmere.farm.control_loop import COMMAND_TIMEOUT_S, ControlLoop
+from lowmere.farm.database import LOCK_WAIT_S, FarmDatabase
 from lowmere.farm.health import FaultFilter
 from lowmere.farm.renewal import keep_renewed
 from lowmere.farm.rotation import KeyRotator
-from lowmere.farm.round_client import Controller
-from lowmere.farm.status import ImportLimit, Live, Step, answering
+from lowmere.farm.round_client import RoundClient
+from lowmere.farm.status import ImportLimit, PlannedStep, RunningStatus, answering
 from lowmere.grid.prices import prices
 from lowmere.grid.site import DAY, Site
 from lowmere.pki.websocket import keep_asking_for_lists
@@ -29,17 +29,17 @@ HEALTH_EVERY_S = 1.0
 ASK_FOR_LISTS_S = 3600.0  # the longest that a revoked replica can keep a farm that is connected to it
 
 
-class Program:
+class FarmApp:
     def __init__(self, config: FarmConfig, driver_for: Callable[[Site], Driver], clock: Clock) -> None:
         self._config, self._clock = config, clock
         self._started_s = clock.uptime_s()
-        self._scribe = Scribe(Logbook(Path(config.data_dir)), clock)
+        self._scribe = BufferedWriter(FarmDatabase(Path(config.data_dir)), clock)
         self._tls = config.tls.client()
         self._kept = config.kept_list()
         self._dial = self._scribe.recording(dialler(self._tls, self._kept))
-        self.controller = Controller(config, clock, self._dial, kept=self._kept)
-        driver = RefittingDriver(driver_for, self.controller.machine)
-        self.loop = Loop(self.controller, driver, self._scribe, clock, config.shadow)
+        self.controller = RoundClient(config, clock, self._dial, kept=self._kept)
+        driver = ReloadingDriver(driver_for, self.controller.machine)
+        self.loop = ControlLoop(self.controller, driver, self._scribe, clock, config.shadow)
 
     async def run(self) -> None:
         """Until cancelled."""
@@ -70,11 +70,11 @@ class Program:
                 flags = faults.update(troubled, HEALTH_EVERY_S)
                 self.controller.link.report(HealthReport(software, flags, self.loop.response.reported_s))
 
-    async def describe(self) -> Live:
+    async def describe(self) -> RunningStatus:
         await self._scribe.write(4 * SEND_WAIT_S)  # The asker reads the saving and the messages from there.
         machine, loop, limit = self.controller.machine, self.loop, self._import_limit()
         ceiling_kw = loop.bounds and (loop.bounds.bold_kw if limit.kind == "bold" else loop.bounds.firm_kw)
-        return Live(
+        return RunningStatus(
             shadow=self._config.shadow,
             connected_to=self.controller.link.owner,
             version=machine.running_version(self.controller.moment()),
@@ -138,7 +138,7 @@ class Program:
     def _faults(self) -> dict[str, str]:
         """The troubles that the co-op is told of, by part. It is told the part, and never the sentence."""
         troubles = dict(self.loop.troubles)
-        if (waited_s := self._clock.uptime_s() - (self.loop.turned_s or self._started_s)) > HOLD_S:
+        if (waited_s := self._clock.uptime_s() - (self.loop.turned_s or self._started_s)) > COMMAND_TIMEOUT_S:
             troubles["control"] = f"the driver has not answered for {waited_s:.0f} s, so the battery is idle"
         if why := self.controller.check_trouble:
             troubles["check"] = f"it could not answer the last one, and charges nothing until it can ({why})"
@@ -175,13 +175,15 @@ class Program:
             troubles["prices"] = "the co-op has sent none, so there is nothing to plan for"
         return troubles
 
-    def _plan(self) -> list[Step]:
+    def _plan(self) -> list[PlannedStep]:
         machine, now = self.controller.machine, self._interval()
         active = machine.active_limits(self.controller.moment())
         is_planning = self.loop.bounds and not self.controller.check_trouble
         forecast = local.forecast(machine, now, self.loop.stored_kwh, active) if is_planning else None
         return [
-            Step((now + step) * INTERVAL_S, float(price), float(load), float(battery), _finite(ceiling))
+            PlannedStep(
+                (now + step) * INTERVAL_S, float(price), float(load), float(battery), _finite(ceiling)
+            )
             for step, (price, load, battery, ceiling) in enumerate(zip(*forecast or (), strict=True))
         ]
 

@@ -11,14 +11,24 @@ from typing import Any
 
 import numpy as np
 
-from lowmere.client.connection import Dial, Wire
+from lowmere.client.connection import Connection, Connector
 from lowmere.clock import Clock
-from lowmere.farm.database import ENOUGH_S, Entry, Logbook, Sent
+from lowmere.farm.database import ENOUGH_S, FarmDatabase, OutgoingMessage, SentMessage
 from lowmere.grid.arrays import Floats, unpack
 from lowmere.grid.history import KEPT
 from lowmere.learning.update import PARAMETERS
 from lowmere.protocol.codec import encode
-from lowmere.protocol.messages import Draw, FromFarm, HealthReport, Hello, Masks, Ping, Sketch, ToFarm, Update
+from lowmere.protocol.messages import (
+    FromFarm,
+    HealthReport,
+    Hello,
+    MaskedShare,
+    MaskTotal,
+    Ping,
+    Sketch,
+    ToFarm,
+    Update,
+)
 
 log = logging.getLogger(__name__)
 
@@ -27,16 +37,16 @@ SEND_WAIT_S = 0.5  # for a message's record to reach the disk
 MOST_UNWRITTEN = 20_000  # entries, and messages
 
 
-class Scribe:
-    def __init__(self, logbook: Logbook, clock: Clock) -> None:
+class BufferedWriter:
+    def __init__(self, logbook: FarmDatabase, clock: Clock) -> None:
         self.trouble = ""  # with the last write
         self._logbook, self._clock = logbook, clock
-        self._entries: dict[int, Entry] = {}
-        self._messages: list[Sent] = []
+        self._entries: dict[int, OutgoingMessage] = {}
+        self._messages: list[SentMessage] = []
         self._pen = asyncio.Lock()
         self._writes: set[asyncio.Task[None]] = set()
 
-    def note(self, entry: Entry) -> None:
+    def note(self, entry: OutgoingMessage) -> None:
         self._entries[entry.tally.interval] = entry
         if len(self._entries) > MOST_UNWRITTEN:
             del self._entries[next(iter(self._entries))]
@@ -44,7 +54,7 @@ class Scribe:
     async def note_sent(self, address: str, message: FromFarm) -> None:
         """Greetings, pings and health reports can be many and hold no readings: they wait for a write."""
         kind, size_bytes = type(message).__name__, len(encode(message))
-        self._messages.append(Sent(self._clock.now_s(), address, kind, size_bytes, in_plain(message)))
+        self._messages.append(SentMessage(self._clock.now_s(), address, kind, size_bytes, in_plain(message)))
         if not isinstance(message, Hello | Ping | HealthReport):
             await self.write(SEND_WAIT_S)
 
@@ -60,7 +70,7 @@ class Scribe:
             await asyncio.sleep(WRITE_S)
             await self.write()
 
-    async def last_entry(self, interval: int) -> Entry | None:
+    async def last_entry(self, interval: int) -> OutgoingMessage | None:
         with contextlib.suppress(OSError):  # The next write says why.
             return await asyncio.to_thread(self._logbook.last_entry, interval)
         return None
@@ -81,11 +91,11 @@ class Scribe:
         kw = np.array([readings.get(interval, (np.nan, np.nan)) for interval in range(first, now)])
         return first, kw[:, 0], kw[:, 1]
 
-    def recording(self, dial: Dial) -> Dial:
+    def recording(self, dial: Connector) -> Connector:
         """All that the link says passes through here."""
 
         @contextlib.asynccontextmanager
-        async def recorded_dial(address: str) -> AsyncIterator[Wire]:
+        async def recorded_dial(address: str) -> AsyncIterator[Connection]:
             async with dial(address) as wire:
                 yield _Recorded(self, wire, address)
 
@@ -110,7 +120,7 @@ class Scribe:
 
 
 class _Recorded:
-    def __init__(self, scribe: Scribe, wire: Wire, address: str) -> None:
+    def __init__(self, scribe: BufferedWriter, wire: Connection, address: str) -> None:
         self._scribe, self._wire, self._address = scribe, wire, address
 
     async def send(self, message: FromFarm) -> None:
@@ -128,7 +138,7 @@ def in_plain(message: FromFarm) -> dict[str, Any]:
         fields |= _plain(fields.pop("contribution"))
         fields["step"] = dict(zip(PARAMETERS, unpack(message.contribution.step).tolist(), strict=True))
         fields["peaks"] = unpack(message.contribution.peaks).tolist()
-    if isinstance(message, Draw | Sketch | Masks):
+    if isinstance(message, MaskedShare | Sketch | MaskTotal):
         fields |= {
             name: f"[{len(data)} unreadable bytes]" for name, data in fields.items() if type(data) is bytes
         }

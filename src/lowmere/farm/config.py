@@ -10,13 +10,13 @@ from msgspec.structs import replace
 
 from lowmere.clock import Clock
 from lowmere.config import BadConfig, Hex, naming, read_config
-from lowmere.devices.batteries import Driver, Farm, open_driver
+from lowmere.devices.batteries import Driver, DriverContext, open_driver
 from lowmere.farm.keys import KeyFiles
-from lowmere.farm.state_file import Disk
+from lowmere.farm.state_file import StateFile
 from lowmere.farm.status import is_claimed
 from lowmere.grid.site import Amount, Battery, Site
 from lowmere.pki.checks import check_file, check_folder, check_tls
-from lowmere.pki.replica_list_cache import KeptList
+from lowmere.pki.replica_list_cache import ReplicaListCache
 from lowmere.pki.tls import TlsFiles
 from lowmere.protocol.codec import Malformed, decode
 from lowmere.protocol.farm.machine import Identity
@@ -24,7 +24,7 @@ from lowmere.protocol.messages import SignedReplicaList
 from lowmere.protocol.replica_list import verify_list
 from lowmere.protocol.settings import Seconds
 from lowmere.protocol.timetable import Timetable
-from lowmere.secagg.mask_keys import Card, mask_public_key
+from lowmere.secagg.mask_keys import SignedMaskKey, mask_public_key
 
 
 class FarmConfig(Struct, frozen=True, forbid_unknown_fields=True):
@@ -49,10 +49,10 @@ class FarmConfig(Struct, frozen=True, forbid_unknown_fields=True):
     def key_files(self) -> KeyFiles:
         return KeyFiles(self.secret, self.tls)
 
-    def kept_list(self) -> KeptList:
+    def kept_list(self) -> ReplicaListCache:
         """Beside its certificates, so that an old or empty data folder brings back no revoked replica."""
         path = Path(self.tls.trusted).with_name("replica-list")
-        return KeptList(bytes.fromhex(self.cluster_key), path, self._first_list())
+        return ReplicaListCache(bytes.fromhex(self.cluster_key), path, self._first_list())
 
     def _first_list(self) -> SignedReplicaList:
         return decode(bytes.fromhex(self.replica_list), SignedReplicaList)
@@ -60,7 +60,7 @@ class FarmConfig(Struct, frozen=True, forbid_unknown_fields=True):
     def identity(self) -> Identity:
         secret = Path(self.secret).read_bytes()
         signature = self.key_files().rotations().card_signature or bytes.fromhex(self.card_signature)
-        card = Card(self.site.site_id, self.feeder_id, mask_public_key(secret), signature)
+        card = SignedMaskKey(self.site.site_id, self.feeder_id, mask_public_key(secret), signature)
         keys = bytes.fromhex(self.enrolment_key), bytes.fromhex(self.cluster_key)
         timetable = Timetable(self.epoch_s, self.round_s)
         return Identity(card, secret, *keys, timetable, self._first_list(), self.least_noise_kw)
@@ -106,7 +106,7 @@ def check_farm(path: Path, config: FarmConfig) -> None:
             Path(config.data_dir).mkdir(mode=0o700, parents=True, exist_ok=True)
         except OSError as error:
             raise BadConfig(f"`data_dir`: can't make {config.data_dir}: {error.strerror}") from None
-        Disk(Path(config.data_dir)).check_format()
+        StateFile(Path(config.data_dir)).check_format()
         try:
             if not is_claimed(Path(config.data_dir)):  # A running controller may be rotating them now.
                 config.key_files().finish()
@@ -140,4 +140,4 @@ def driver_of(path: Path, config: FarmConfig, clock: Clock, site: Site) -> Drive
             raise BadConfig(
                 "`driver` is missing: add a [driver] table, which says how to reach the meter and battery"
             )
-        return open_driver(config.driver, Farm(site, path.resolve().parent, config.shadow, clock))
+        return open_driver(config.driver, DriverContext(site, path.resolve().parent, config.shadow, clock))

@@ -8,26 +8,26 @@ import math
 from lowmere.clock import INTERVAL_S, Clock
 from lowmere.control import tracking
 from lowmere.control.battery_response import BatteryResponse
-from lowmere.control.meter_validator import MeterJudge, Verdict, below_zero
+from lowmere.control.meter_validator import MeterVerdict, SiteMeterValidator, below_zero
 from lowmere.control.step import Bounds
 from lowmere.control.tracking import Flows
 from lowmere.devices.batteries import DeviceSample, Driver
-from lowmere.farm.buffered_writer import Scribe
-from lowmere.farm.database import Entry
-from lowmere.farm.round_client import Controller
+from lowmere.farm.buffered_writer import BufferedWriter
+from lowmere.farm.database import OutgoingMessage
+from lowmere.farm.round_client import RoundClient
 from lowmere.grid.history import MAX_READING_KW
 from lowmere.grid.site import stored_after
-from lowmere.protocol.farm.machine import Reading
+from lowmere.protocol.farm.machine import SiteReading
 
 log = logging.getLogger(__name__)
 
 SAMPLE_S = 3.0
-HOLD_S = 15.0  # after which the battery stops by itself, if we have died
+COMMAND_TIMEOUT_S = 15.0  # after which the battery stops by itself, if we have died
 
 
-class Loop:
+class ControlLoop:
     def __init__(
-        self, controller: Controller, driver: Driver, scribe: Scribe, clock: Clock, shadow: bool
+        self, controller: RoundClient, driver: Driver, scribe: BufferedWriter, clock: Clock, shadow: bool
     ) -> None:
         self.troubles: dict[str, str] = {}  # by part, in the last turn
         self.turned_s: float | None = None  # the uptime at which that turn ended
@@ -42,7 +42,7 @@ class Loop:
         self._driver, self._scribe, self._clock, self._shadow = driver, scribe, clock, shadow
         self._commanded_s = clock.uptime_s()
         self._ends_s = math.inf  # the uptime by which this turn's command must have run out
-        self._judge = MeterJudge()
+        self._judge = SiteMeterValidator()
         self._recalled: tuple[int, int] | None = None
 
     async def resume(self) -> None:
@@ -85,12 +85,12 @@ class Loop:
         try:
             await self._driver.close()
         except Exception as error:
-            log.error("the battery may run for up to %g s more: %s", HOLD_S, error)
+            log.error("the battery may run for up to %g s more: %s", COMMAND_TIMEOUT_S, error)
 
     async def turn(self) -> None:
         sample = await self._read()
         await self._controller.await_due_signal()
-        troubles, verdict = self._troubles_in(sample), Verdict()
+        troubles, verdict = self._troubles_in(sample), MeterVerdict()
         self.battery_kw, self._ends_s = None if "battery" in troubles else sample.battery_kw, math.inf
         if is_judged := self.battery_kw is not None and not self._shadow:
             self.response.sampled(self._clock.uptime_s(), sample, self._machine.site)
@@ -125,12 +125,12 @@ class Loop:
     async def _command(self, battery_kw: float) -> dict[str, str]:
         """Returns the trouble, if any."""
         battery, now_s = self._machine.site.battery, self._clock.uptime_s()
-        intervals = min(now_s - self._commanded_s, HOLD_S) / INTERVAL_S
+        intervals = min(now_s - self._commanded_s, COMMAND_TIMEOUT_S) / INTERVAL_S
         was_kw, self.setpoint_kw, self._commanded_s = self.setpoint_kw, battery_kw, now_s
         if self._shadow:
             self.stored_kwh = stored_after(battery, self.stored_kwh, was_kw * intervals)
         elif battery.kwh:
-            hold_s = max(math.floor(min(HOLD_S, self._ends_s - now_s)), 1)
+            hold_s = max(math.floor(min(COMMAND_TIMEOUT_S, self._ends_s - now_s)), 1)
             try:
                 await self._driver.command(battery_kw, hold_s)
             except Exception as error:
@@ -159,12 +159,14 @@ class Loop:
         """Plans again, and returns the control step's kW. `bounds` is None if the readings are doubted."""
         machine, moment = self._machine, self._controller.moment()
         interval = int(moment.now_s // INTERVAL_S)
-        sample = tracking.Sample(*map(float, (moment.now_s, *flows, self.setpoint_kw, self.stored_kwh)))
+        sample = tracking.ControlSample(
+            *map(float, (moment.now_s, *flows, self.setpoint_kw, self.stored_kwh))
+        )
         mean, load_kw = tracking.with_sample(machine.control_state, sample)
         # The mean can be under 0 early in an interval, while a late figure has yet to show a step.
         demand_kw = mean.demand_kw if mean.demand_kw > 0 else load_kw + flows.solar_kw
         battery_kw = 0.0 if self._shadow else mean.battery_kw
-        machine.observe(interval, Reading(demand_kw, mean.solar_kw, self.stored_kwh, battery_kw))
+        machine.observe(interval, SiteReading(demand_kw, mean.solar_kw, self.stored_kwh, battery_kw))
         inputs = machine.step_inputs(moment, interval, self._controller.open_wait_s)
         if self._controller.check_trouble:  # The check that its limits rest on was made without this farm.
             inputs = inputs._replace(bounds=inputs.bounds._replace(firm_kw=-math.inf, bold_kw=-math.inf))
@@ -173,6 +175,6 @@ class Loop:
         if not math.isnan(machine.signal_level(moment)):
             self._ends_s = machine.signal.commands_end_s
         for each in tracking.interval_means(machine.control_state):
-            self._scribe.note(Entry(each, self.stored_kwh, self._shadow))
+            self._scribe.note(OutgoingMessage(each, self.stored_kwh, self._shadow))
         self.bounds = None if math.isnan(machine.history.at(interval)[0]) else inputs.bounds
         return setpoint_kw

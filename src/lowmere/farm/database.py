@@ -44,13 +44,13 @@ INSERT OR REPLACE INTO measured SELECT ?1, ?2, ?3, ?4, ?5, ?6, ?7, ?8, ?9 WHERE 
 """
 
 
-class Entry(NamedTuple):
+class OutgoingMessage(NamedTuple):
     tally: IntervalMean
     stored_kwh: float
     shadow: bool  # The battery's part in it is make-believe.
 
 
-class Sent(msgspec.Struct, frozen=True):
+class SentMessage(msgspec.Struct, frozen=True):
     time_s: float
     address: str
     kind: str
@@ -74,13 +74,13 @@ class Imported(msgspec.Struct, frozen=True):
     already_measured: int
 
 
-class Logbook:
+class FarmDatabase:
     """Every method raises OSError if the file is full, locked or damaged. Each is one transaction."""
 
     def __init__(self, folder: Path) -> None:
         self.path = folder / "logbook.sqlite"
 
-    def write(self, entries: Iterable[Entry], messages: Iterable[Sent]) -> None:
+    def write(self, entries: Iterable[OutgoingMessage], messages: Iterable[SentMessage]) -> None:
         with self._open(write=True) as database:
             for (interval, began_s, covered_s, mean, saving), *rest in entries:
                 database.execute(_MEASURE, (interval, began_s, covered_s, *mean, saving, *rest))
@@ -114,25 +114,25 @@ class Logbook:
         with self._open() as database:
             return _imported(database, first, end) | _measured(database, first, end)
 
-    def last_entry(self, interval: int) -> Entry | None:
+    def last_entry(self, interval: int) -> OutgoingMessage | None:
         """Of this interval or an earlier one."""
         with self._open() as database:
             query = "SELECT * FROM measured WHERE interval <= ? ORDER BY interval DESC LIMIT 1"
             row = database.execute(query, [interval]).fetchone()
-        return row and Entry(IntervalMean(*row[:3], Flows(*row[3:6]), row[6]), row[7], bool(row[8]))  # type: ignore[call-arg]
+        return row and OutgoingMessage(IntervalMean(*row[:3], Flows(*row[3:6]), row[6]), row[7], bool(row[8]))  # type: ignore[call-arg]
 
     def saving(self, first: int, shadow: bool) -> float:
         with self._open() as database:
             query = "SELECT total(saving) FROM measured WHERE interval >= ? AND shadow = ?"
             return float(database.execute(query, [first, shadow]).fetchone()[0])
 
-    def messages(self, count: int | None) -> list[Sent]:
+    def messages(self, count: int | None) -> list[SentMessage]:
         """The last `count` other than pings, or if None every one; oldest first."""
         with self._open() as database:
             query = "SELECT * FROM sent WHERE ?1 IS NULL OR kind != 'Ping' ORDER BY number DESC"
             rows = database.execute(f"{query} LIMIT coalesce(?1, -1)", [count]).fetchall()
         return [
-            Sent(time_s, address, kind, size_bytes, msgspec.json.decode(contents))
+            SentMessage(time_s, address, kind, size_bytes, msgspec.json.decode(contents))
             for _, time_s, address, kind, size_bytes, contents in reversed(rows)
         ]
 

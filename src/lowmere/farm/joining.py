@@ -17,7 +17,7 @@ from lowmere.pki.authority import key_pem, load_key, new_key, public_der
 from lowmere.pki.tls import TlsFiles
 from lowmere.protocol.codec import Malformed, encode
 from lowmere.protocol.joining import JOIN_PATH, Admission, Application, Token
-from lowmere.secagg.mask_keys import Card, mask_public_key, public_key
+from lowmere.secagg.mask_keys import SignedMaskKey, mask_public_key, public_key
 
 KEY_FILES = ("secret", "farm.key")
 
@@ -105,7 +105,7 @@ def _apply(token: Token, application: Application) -> Admission:
 
 
 def _settle(
-    token: Token, folder: Path, card: Card, admission: Admission, settings: InstallerSettings
+    token: Token, folder: Path, card: SignedMaskKey, admission: Admission, settings: InstallerSettings
 ) -> FarmConfig:
     """Writes farm.toml last, so that a folder with a whole one holds all that it names."""
     if not card.is_signed_by(admission.enrolment_key):  # Or a replica could have us accept its own cards.

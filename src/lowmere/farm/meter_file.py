@@ -28,7 +28,7 @@ _UNITS = ("kw", "kwh", "w", "wh")
 _GAPS = ("", "-", "nan", "na", "n/a", "null")
 
 
-class Layout(NamedTuple):
+class FileLayout(NamedTuple):
     time_column: str = "time"
     demand_column: str = "demand_kw"
     solar_column: str | None = None  # solar_kw if there is one
@@ -54,7 +54,7 @@ class _Bad(Exception):
     pass
 
 
-def read_meter_file(path: Path, layout: Layout, peak_kw: float) -> MeterFile:
+def read_meter_file(path: Path, layout: FileLayout, peak_kw: float) -> MeterFile:
     """A row above `peak_kw` is taken for a mistake."""
     try:
         header, delimiter, body = _table(_lines(path), layout.time_column)
@@ -121,7 +121,7 @@ def _row(
     cells: list[str],
     width: int,
     columns: list[int],
-    layout: Layout,
+    layout: FileLayout,
     delimiter: str,
     units: list[str],
 ) -> _Row:

@@ -7,7 +7,7 @@ import ssl
 from typing import NoReturn
 
 from lowmere.client.addresses import Addresses
-from lowmere.client.connection import Dial
+from lowmere.client.connection import Connector
 from lowmere.client.renewal import (
     LOOK_S,
     install_renewal,
@@ -16,14 +16,16 @@ from lowmere.client.renewal import (
 from lowmere.farm.config import FarmConfig
 from lowmere.protocol.codec import Malformed
 from lowmere.protocol.messages import Rejected, Renew, Renewed
-from lowmere.secagg.mask_keys import Card
+from lowmere.secagg.mask_keys import SignedMaskKey
 
 log = logging.getLogger(__name__)
 
 ANSWER_S = 30.0
 
 
-async def keep_renewed(config: FarmConfig, addresses: Addresses, dial: Dial, tls: ssl.SSLContext) -> NoReturn:
+async def keep_renewed(
+    config: FarmConfig, addresses: Addresses, dial: Connector, tls: ssl.SSLContext
+) -> NoReturn:
     """`tls` is behind `dial`."""
     while True:
         replicas = addresses.all()
@@ -37,7 +39,9 @@ async def keep_renewed(config: FarmConfig, addresses: Addresses, dial: Dial, tls
         await asyncio.sleep(LOOK_S)
 
 
-async def ask_for_certificate(card: Card, dial: Dial, address: str, tls_key: bytes = b"") -> bytes:
+async def ask_for_certificate(
+    card: SignedMaskKey, dial: Connector, address: str, tls_key: bytes = b""
+) -> bytes:
     """A worker's certificate for `tls_key`, or else for the key that we connect with. It is not checked."""
     async with asyncio.timeout(ANSWER_S), dial(address) as wire:
         await wire.send(Renew(card, tls_key))

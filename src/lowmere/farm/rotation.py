@@ -15,13 +15,13 @@ from typing import NoReturn
 
 from cryptography.hazmat.primitives.asymmetric.ec import EllipticCurvePrivateKey
 
-from lowmere.client.connection import Dial
+from lowmere.client.connection import Connector
 from lowmere.client.renewal import checked_certificate
 from lowmere.errors import Unavailable, UserError
 from lowmere.farm.config import FarmConfig
 from lowmere.farm.keys import NewKeys, Rotations
 from lowmere.farm.renewal import ask_for_certificate
-from lowmere.farm.round_client import Controller
+from lowmere.farm.round_client import RoundClient
 from lowmere.farm.status import is_claimed
 from lowmere.pki.authority import fingerprint, key_pem, load_key, new_key, public_der
 from lowmere.protocol.codec import Malformed, decode
@@ -42,7 +42,9 @@ MAX_ASKED, ASKED_WITHIN_S = 4, 30 * 86400
 class KeyRotator:
     """Rotates a running controller's keys. `tls` is behind `dial`, and behind the controller's link."""
 
-    def __init__(self, config: FarmConfig, controller: Controller, dial: Dial, tls: ssl.SSLContext) -> None:
+    def __init__(
+        self, config: FarmConfig, controller: RoundClient, dial: Connector, tls: ssl.SSLContext
+    ) -> None:
         self._config, self._controller, self._dial, self._tls = config, controller, dial, tls
         self._files, self._request = config.key_files(), Path(config.data_dir) / REQUEST
         self._may_be_unfinished = False

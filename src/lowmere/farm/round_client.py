@@ -7,14 +7,14 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
-from lowmere.client.connection import Dial, dialler
-from lowmere.client.session import Link
+from lowmere.client.connection import Connector, dialler
+from lowmere.client.session import Session
 from lowmere.clock import MAX_SKEW_S, Clock, WallClock
 from lowmere.farm.config import FarmConfig
-from lowmere.farm.state_file import Disk
-from lowmere.pki.replica_list_cache import KeptList
+from lowmere.farm.state_file import StateFile
+from lowmere.pki.replica_list_cache import ReplicaListCache
 from lowmere.protocol.codec import Malformed
-from lowmere.protocol.farm.machine import Dispatch, FarmMachine, Identity, Moment, Reading
+from lowmere.protocol.farm.machine import Clocks, Dispatch, FarmMachine, Identity, SiteReading
 from lowmere.protocol.messages import (
     Check,
     FallBack,
@@ -22,8 +22,7 @@ from lowmere.protocol.messages import (
     Hello,
     Instruction,
     KeyChange,
-    Listing,
-    NewOutlook,
+    NewRoundInputs,
     Open,
     Ping,
     Pong,
@@ -31,11 +30,12 @@ from lowmere.protocol.messages import (
     Rejected,
     Rotate,
     Signal,
-    Signed,
+    SignedOutcome,
+    SiteConfig,
     ToFarm,
 )
 from lowmere.protocol.outcome import Outcome
-from lowmere.secagg.mask_keys import Card
+from lowmere.secagg.mask_keys import SignedMaskKey
 
 log = logging.getLogger(__name__)
 
@@ -43,15 +43,15 @@ NEXT_SIGNAL_S = 0.5  # the longest that the battery waits, after an outcome, for
 OPEN_WAIT_S = 30.0  # for a round's `Open`: enough for a slow network, or a change of owner
 
 
-class Controller:
+class RoundClient:
     def __init__(
         self,
         config: FarmConfig,
         clock: Clock,
-        dial: Dial | None = None,
+        dial: Connector | None = None,
         on_saved: Callable[[Outcome], None] = lambda outcome: None,
-        disk: Disk | None = None,
-        kept: KeptList | None = None,
+        disk: StateFile | None = None,
+        kept: ReplicaListCache | None = None,
     ) -> None:
         """`kept` is the replica list that `dial` goes by."""
         self._kept = kept or config.kept_list()
@@ -59,10 +59,10 @@ class Controller:
         self._identity = config.identity()
         self._key_changes = config.key_files().rotations().changes
         self.is_asked_to_rotate = False
-        self._disk = disk or Disk(Path(config.data_dir))
+        self._disk = disk or StateFile(Path(config.data_dir))
         self.machine = FarmMachine(config.site, self._identity, self._disk.load())
         self._log_discarded()
-        self.link = Link(
+        self.link = Session(
             config.replicas,
             dial or dialler(config.tls.client(), self._kept),
             self,
@@ -98,7 +98,7 @@ class Controller:
         return abs(self.skew_s) > MAX_SKEW_S
 
     @property
-    def card(self) -> Card:
+    def card(self) -> SignedMaskKey:
         return self._identity.card
 
     @property
@@ -112,10 +112,10 @@ class Controller:
         self.machine.use_keys(identity)
         self.link.hang_up()
 
-    def dispatch(self, interval: int, reading: Reading) -> Dispatch:
+    def dispatch(self, interval: int, reading: SiteReading) -> Dispatch:
         if self.clock_is_wrong:
             # An allowance is for a time of day, and a reading filed under the wrong one spoils later checks.
-            reading = Reading(math.nan, math.nan, reading.stored_kwh)
+            reading = SiteReading(math.nan, math.nan, reading.stored_kwh)
         return self.machine.dispatch(self.moment(), interval, reading)
 
     def hello(self, lost: str | None) -> Hello:
@@ -136,17 +136,17 @@ class Controller:
                 self._note(message)
             case Receipt() if self._open and self._open.round == message.round:
                 self._quiet_until_s = self._deadline_s
-            case Check() | Signed():
+            case Check() | SignedOutcome():
                 self._quiet_until_s = -math.inf
             case Rotate():
                 self.is_asked_to_rotate = message.mask_key == self.card.key
             case Rejected():
                 log.info("round %d: rejected as %s: %s", message.round, message.reason, message.detail)
-        if isinstance(message, Open | NewOutlook | Signed | FallBack | Listing):
+        if isinstance(message, Open | NewRoundInputs | SignedOutcome | FallBack | SiteConfig):
             self.news.set()
         had_signal = self._has_signal()
         reply = self._react(message) if isinstance(message, Instruction) else None
-        if isinstance(message, Signed) and had_signal and not self._has_signal():
+        if isinstance(message, SignedOutcome) and had_signal and not self._has_signal():
             self._signal_due_s = time.monotonic() + NEXT_SIGNAL_S
         return reply
 
@@ -217,7 +217,7 @@ class Controller:
             log.error("not answering a %s: %s", type(message).__name__, error)
             if isinstance(error, OSError):
                 self.save_trouble = str(error)
-            elif isinstance(message, Signed):
+            elif isinstance(message, SignedOutcome):
                 self.outcome_trouble = str(error)
             elif isinstance(message, Check):
                 self.check_trouble = str(error)
@@ -225,9 +225,9 @@ class Controller:
             return None
         if reply and isinstance(message, Check):
             self.check_trouble = ""
-        if reply and isinstance(message, Signed):
+        if reply and isinstance(message, SignedOutcome):
             self.outcome_trouble = ""
-        if save and self.machine.outcome and isinstance(message, Signed):
+        if save and self.machine.outcome and isinstance(message, SignedOutcome):
             self._on_saved(self.machine.outcome)
         return reply
 
@@ -236,8 +236,8 @@ class Controller:
             log.error("discarding %s", self.machine.discarded)
             self.machine.discarded = ""
 
-    def moment(self) -> Moment:
-        return Moment(self._clock.now_s(), self._clock.uptime_s())
+    def moment(self) -> Clocks:
+        return Clocks(self._clock.now_s(), self._clock.uptime_s())
 
 
 def _boot_s() -> float:

@@ -30,7 +30,7 @@ class _Slot(NamedTuple):
     data: bytes
 
 
-class Disk:
+class StateFile:
     def __init__(self, folder: Path) -> None:
         folder.mkdir(parents=True, exist_ok=True)
         self._path = folder / "saved"

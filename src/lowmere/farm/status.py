@@ -22,7 +22,7 @@ SOCKET = "status.socket"
 ANSWER_S = 10.0
 
 
-class Step(Struct, frozen=True):
+class PlannedStep(Struct, frozen=True):
     """One interval of the plan."""
 
     start_s: float
@@ -40,7 +40,7 @@ class ImportLimit(Struct, frozen=True):
     signal: float | None = None  # the level of a fresh live signal that it obeys
 
 
-class Live(Struct, frozen=True):
+class RunningStatus(Struct, frozen=True):
     shadow: bool
     connected_to: str | None
     version: int | None  # that it runs
@@ -58,7 +58,7 @@ class Live(Struct, frozen=True):
     stored_kwh: float | None
     ceiling_kw: float | None  # by `limit`
     limit: ImportLimit
-    plan: list[Step]
+    plan: list[PlannedStep]
 
 
 def claim(folder: Path) -> int:
@@ -86,7 +86,7 @@ def is_claimed(folder: Path) -> bool:
 
 
 @contextlib.asynccontextmanager
-async def answering(folder: Path, describe: Callable[[], Awaitable[Live]]) -> AsyncIterator[None]:
+async def answering(folder: Path, describe: Callable[[], Awaitable[RunningStatus]]) -> AsyncIterator[None]:
     """It reads nothing from whoever connects. If it can't listen, the farm runs without it."""
 
     async def answer(_: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
@@ -108,12 +108,12 @@ async def answering(folder: Path, describe: Callable[[], Awaitable[Live]]) -> As
         yield
 
 
-def ask(folder: Path) -> Live | None:
+def ask(folder: Path) -> RunningStatus | None:
     try:
         with _opened(folder) as descriptor, socket.socket(socket.AF_UNIX) as client:
             client.settimeout(ANSWER_S)
             client.connect(_address(descriptor))
-            return decode_json(b"".join(iter(lambda: client.recv(2**16), b"")), Live)
+            return decode_json(b"".join(iter(lambda: client.recv(2**16), b"")), RunningStatus)
     except PermissionError:
         raise UserError(f"{folder} is another user's; run this as the controller's user") from None
     except (OSError, Malformed):

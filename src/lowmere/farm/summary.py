@@ -7,8 +7,8 @@ from msgspec import Struct
 
 from lowmere.clock import INTERVAL_S
 from lowmere.farm.config import FarmConfig
-from lowmere.farm.database import Logbook, Sent, Total
-from lowmere.farm.status import Live, ask, is_claimed
+from lowmere.farm.database import FarmDatabase, SentMessage, Total
+from lowmere.farm.status import RunningStatus, ask, is_claimed
 from lowmere.grid.site import DAY
 
 
@@ -20,22 +20,22 @@ class Saving(Struct, frozen=True):
     in_all: float
 
 
-class Account(Struct, frozen=True):
+class FarmSummary(Struct, frozen=True):
     site_id: str
     feeder_id: str
     state: Literal["running", "not answering", "stopped"]
     shadow: bool
     problems: list[str]
-    live: Live | None
+    live: RunningStatus | None
     saving: Saving | None
     sent_totals: list[Total]
-    sent: list[Sent]
+    sent: list[SentMessage]
 
 
-def give_account(config: FarmConfig, now_s: float, messages: int | None) -> Account:
+def give_account(config: FarmConfig, now_s: float, messages: int | None) -> FarmSummary:
     """With the last `messages` other than pings; or if None, every one that is kept."""
     folder = Path(config.data_dir)
-    live, logbook, now = ask(folder), Logbook(folder), int(now_s // INTERVAL_S)
+    live, logbook, now = ask(folder), FarmDatabase(folder), int(now_s // INTERVAL_S)
     shadow, troubles = (live.shadow, dict(live.troubles)) if live else (config.shadow, {})
     try:
         saving = Saving(*(logbook.saving(first, shadow) for first in (now - DAY + 1, now - 7 * DAY + 1, 0)))
@@ -45,7 +45,7 @@ def give_account(config: FarmConfig, now_s: float, messages: int | None) -> Acco
         troubles.setdefault("logbook", str(error))
     if live and live.fallback:
         troubles["fallback"] = live.fallback
-    return Account(
+    return FarmSummary(
         site_id=config.site.site_id,
         feeder_id=config.feeder_id,
         state="running" if live else "not answering" if is_claimed(folder) else "stopped",

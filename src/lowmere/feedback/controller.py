@@ -12,16 +12,16 @@ import numpy as np
 from msgspec import Struct
 
 from lowmere.alarms import Alarm, AlarmKind
-from lowmere.feedback.meter_monitor import BY_COMPARISON, IMPOSSIBLE, LATE_S, MeterFault, MeterGuard
+from lowmere.feedback.meter_monitor import BY_COMPARISON, IMPOSSIBLE, LATE_S, FeederMeterMonitor, MeterFault
 from lowmere.feedback.regulator import PERIOD_S, Regulator, margin
 from lowmere.feedback.response_time import ResponseTimes
 from lowmere.grid.arrays import Floats
 from lowmere.grid.feeder import ONE_METER_RISK, Feeder
 from lowmere.grid.prices import steep_falls
-from lowmere.grid.round_inputs import Outlook
+from lowmere.grid.round_inputs import RoundInputs
 from lowmere.grid.site import DAY, INTERVALS_PER_HOUR
 from lowmere.grid.time import INTERVAL_S
-from lowmere.limits.bold import LiveTerms, Metering
+from lowmere.limits.bold import FeedbackInputs, Metering
 from lowmere.limits.safety_limits import caps_kw
 from lowmere.limits.state import load_state
 from lowmere.protocol.signal import LIFE_S
@@ -88,7 +88,7 @@ class MeasuredInterval(NamedTuple):
         return MeasuredInterval(covered_s, mean_kw, cap_kw)
 
 
-class LiveLoop:
+class FeederController:
     """Judges a feeder's meters, keeps their interval means, and decides the signal."""
 
     def __init__(self) -> None:
@@ -97,9 +97,9 @@ class LiveLoop:
         self._firm_only = True  # as of the last tick
         self._first_read_s = math.inf  # since the last time that no meter reported
         self.cap_kw: Floats | None = None  # by slot; None with no meter
-        self._terms: LiveTerms | None = None
+        self._terms: FeedbackInputs | None = None
         self.revoked: tuple[str, ...] | None = None  # the feeder's revoked meters, once they are known
-        self._guards: dict[str, MeterGuard] = {}
+        self._guards: dict[str, FeederMeterMonitor] = {}
         self._sound_s: dict[str, float] = {}  # when each meter last had no fault
         self.intervals: dict[int, MeasuredInterval] = {}
         self._regulator: Regulator | None = None
@@ -119,7 +119,7 @@ class LiveLoop:
         """Whether the operator has the feeder steered by meters."""
         return self.cap_kw is not None
 
-    def begin(self, feeder: Feeder, outlook: Outlook) -> None:
+    def begin(self, feeder: Feeder, outlook: RoundInputs) -> None:
         """A round has opened, or the operator has changed something. These caps hold from now on."""
         self._price_falls = steep_falls(outlook)
         self.responses.begin(feeder)
@@ -128,7 +128,7 @@ class LiveLoop:
 
     def follow(self, check_state: bytes) -> None:
         """A round has been decided, and the cap check has left this state."""
-        self._terms = LiveTerms.of(load_state(check_state))
+        self._terms = FeedbackInputs.of(load_state(check_state))
 
     def resume(self, sent_s: float, sent: Broadcast) -> None:
         """Take the signal that the last owner was sending at `sent_s`. Call it before the first tick."""
@@ -144,7 +144,7 @@ class LiveLoop:
             ours = self.intervals.get(interval, theirs._replace(covered_s=0.0))
             self.intervals[interval] = theirs.plus(ours)
         for meter_id in meter_ids:
-            self._guards.setdefault(meter_id, MeterGuard())
+            self._guards.setdefault(meter_id, FeederMeterMonitor())
             self._sound_s.setdefault(meter_id, now_s)
 
     def read(self, now_s: float, meter_id: str, measured_s: float, kw: float) -> None:
@@ -152,7 +152,7 @@ class LiveLoop:
         if self.cap_kw is None:
             return
         scale_kw = max(self._usual_cap_kw, float(self._terms.idle_kw[_slot(now_s)]) if self._terms else 0.0)
-        guard = self._guards.setdefault(meter_id, MeterGuard())
+        guard = self._guards.setdefault(meter_id, FeederMeterMonitor())
         self._sound_s.setdefault(meter_id, now_s)
         if abs(kw) > IMPOSSIBLE * self._usual_cap_kw:
             guard.note_impossible(now_s)
@@ -263,10 +263,10 @@ class LiveLoop:
             found.append(Alarm(AlarmKind.ONE_METER_TRUSTED, ONE_METER_RISK))
         return tuple(found)
 
-    def _reporting(self, now_s: float) -> list[MeterGuard]:
+    def _reporting(self, now_s: float) -> list[FeederMeterMonitor]:
         return [each for each in self._guards.values() if each.is_reporting(now_s)]
 
-    def _level(self, now_s: float, guard: MeterGuard, terms: LiveTerms, cap_kw: float) -> float:
+    def _level(self, now_s: float, guard: FeederMeterMonitor, terms: FeedbackInputs, cap_kw: float) -> float:
         slot, draw_kw, is_due = _slot(now_s), terms.correction * guard.kw, self.is_due(now_s)
         span_kw = float((terms.firm_span_kw if self._firm_only else terms.span_kw)[slot])
         response_s = self.responses.allowed_s
@@ -286,7 +286,7 @@ class LiveLoop:
         reading, idle_kw = (guard.measured_s, draw_kw), float(terms.idle_kw[slot])
         return self._regulator.next_level(now_s, reading, so_far, cap_kw, span_kw, idle_kw)
 
-    def _first_level(self, now_s: float, terms: LiveTerms, above_usual: float) -> float:
+    def _first_level(self, now_s: float, terms: FeedbackInputs, above_usual: float) -> float:
         """A level that raises no charging: the last owner's while farms hold it, or else at most firm's.
 
         `above_usual` is the level at which charging would explain all draw above the usual load.
@@ -297,7 +297,7 @@ class LiveLoop:
             return min(max(above_usual, 0.0), firm_level)
         return sent.level * firm_level if sent.firm_only and sent.level > 0 else sent.level
 
-    def _anticipate(self, now_s: float, regulator: Regulator, terms: LiveTerms, spare_kw: float) -> None:
+    def _anticipate(self, now_s: float, regulator: Regulator, terms: FeedbackInputs, spare_kw: float) -> None:
         """Lower the level before the same level comes to release more.
 
         A higher bold allowance may add only `spare_kw`. When power turns cheap, or farms leave their shares,
@@ -314,7 +314,7 @@ class LiveLoop:
         if next_s - now_s <= 2 * PERIOD_S and self._price_falls[coming := _slot(next_s)]:
             regulator.hold(terms.firm_level(coming), next_s + self.responses.allowed_s)
 
-    def _count(self, guard: MeterGuard) -> None:
+    def _count(self, guard: FeederMeterMonitor) -> None:
         """Add a reading to its interval's mean. It stands for the time since the last one counted."""
         seconds = guard.measured_s - self._counted_s
         if -LATE_S <= seconds <= 0:  # Another meter's newer reading has been counted.
@@ -343,7 +343,7 @@ class LiveLoop:
         return "no meter has a usable reading"
 
     @staticmethod
-    def _highest(guards: Iterable[MeterGuard]) -> MeterGuard | None:
+    def _highest(guards: Iterable[FeederMeterMonitor]) -> FeederMeterMonitor | None:
         return max(guards, key=lambda guard: guard.kw, default=None)
 
 

@@ -32,7 +32,7 @@ CONTRADICTING = 3.0  # times another meter's reading
 COMPARABLE = 0.1  # of the cap: near zero, a meter agrees with another whatever its gain
 
 
-class MeterGuard:
+class FeederMeterMonitor:
     """Judges one meter. Times are on the feeder's clock."""
 
     def __init__(self) -> None:
@@ -45,7 +45,9 @@ class MeterGuard:
             -math.inf,
         )  # the part of the time lately that it was under another
         self._still_s = self._still_kw = math.inf  # the reading from which it has not moved
-        self._spans_kw: dict[MeterGuard, tuple[float, float]] = {}  # each other's least and most since then
+        self._spans_kw: dict[
+            FeederMeterMonitor, tuple[float, float]
+        ] = {}  # each other's least and most since then
         self._left_behind_s = math.inf  # when one of those first spanned MOVED
         self._is_higher = False
 
@@ -65,7 +67,7 @@ class MeterGuard:
             self._spans_kw, self._left_behind_s = {}, math.inf
         self.measured_s, self.kw, self.arrived_s = measured_s, kw, now_s
 
-    def compare(self, others: Collection["MeterGuard"], scale_kw: float) -> None:
+    def compare(self, others: Collection["FeederMeterMonitor"], scale_kw: float) -> None:
         """Hold this meter against the others that have a fresh reading."""
         witnesses = [each for each in others if not each._is_higher]
         is_under = any(_is_under(self.kw, each.kw, scale_kw) for each in witnesses if not each._is_frozen)

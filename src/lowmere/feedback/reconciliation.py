@@ -30,7 +30,7 @@ UNLIKE = 2.0  # Once absent farms are half of the feeder, the checked farms say 
 # Parts of the cap.
 TOLERANCE = 0.01  # for a sound meter's own error
 CONFIRMING_DRAW = 0.1  # a smaller draw can't show that a meter is sound
-VAGUE = 0.06  # a wider range of the farms' draw has no useful middle
+MAX_ABSENT_ERROR = 0.06  # a wider range of the farms' draw has no useful middle
 MOST_AT_FIRST = 0.3  # the other load that is believed when an hour of the day is first seen
 MOST_LEARNED = 0.1  # by which a later day can raise it
 ALARMING_EXCESS = 0.05
@@ -177,7 +177,7 @@ def reconciled(
         error_kw = _outside(read_kw - usual_kw, least_kw, most_kw)
         if is_known:
             other_kw[hour] = max(usual_kw + min(OTHER_LOAD_GAIN * error_kw, MOST_LEARNED * cap_kw), 0.0)
-        elif most_kw - least_kw <= VAGUE * cap_kw:
+        elif most_kw - least_kw <= MAX_ABSENT_ERROR * cap_kw:
             other_kw[hour] = np.clip(read_kw - likely_kw, 0.0, unseen_kw)
     excess_hours = tuple(each for each in before.excess_hours if each != hour) + (hour,) * bool(excess_kw)
     return replace(after, other_kw=pack(other_kw), excess_kw=excess_kw, excess_hours=excess_hours)
@@ -200,7 +200,7 @@ def _fitted(
     if not error_kw and not before.is_biased:
         return replace(before, bias=fade * before.bias)
     is_sudden = abs(error_kw) > slack_kw
-    if is_sudden or (before.is_biased and most_kw - least_kw <= VAGUE * cap_kw):
+    if is_sudden or (before.is_biased and most_kw - least_kw <= MAX_ABSENT_ERROR * cap_kw):
         error_kw = likely_kw - scale * read_kw  # The range's edge would leave part of a known error.
     weight = fade * before.weight + hours * (read_kw / cap_kw) ** 2
     if is_sudden:

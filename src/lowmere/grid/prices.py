@@ -4,13 +4,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from lowmere.grid.arrays import Floats, unpack
-from lowmere.grid.round_inputs import Outlook
+from lowmere.grid.round_inputs import RoundInputs
 from lowmere.grid.site import DAY
 
 STEEP = 0.1  # of the day's range of prices
 
 
-def prices(outlook: Outlook | None, first: int, count: int) -> tuple[Floats, Floats] | None:
+def prices(outlook: RoundInputs | None, first: int, count: int) -> tuple[Floats, Floats] | None:
     """Import and export prices for `count` intervals from `first`, or None if none is known.
 
     An unknown price is the last known one at that time of day, or failing that the mean of all.
@@ -31,7 +31,7 @@ def prices(outlook: Outlook | None, first: int, count: int) -> tuple[Floats, Flo
     return np.append(bought, bought[known].mean())[source], np.append(sold, sold[known].mean())[source]
 
 
-def steep_falls(outlook: Outlook) -> NDArray[np.bool_]:
+def steep_falls(outlook: RoundInputs) -> NDArray[np.bool_]:
     """By slot, whether the import price falls steeply at its start. Batteries wait for such a slot."""
     if (tariff := prices(outlook, outlook.now - 1, DAY + 1)) is None:
         return np.zeros(DAY, bool)

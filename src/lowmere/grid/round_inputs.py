@@ -8,7 +8,7 @@ HORIZON = DAY  # intervals that a check looks ahead
 PRICE_HISTORY = DAY  # intervals of past prices that a farm needs in order to train
 
 
-class Outlook(msgspec.Struct, frozen=True):
+class RoundInputs(msgspec.Struct, frozen=True):
     """A round's inputs: prices per kWh and caps in kW, by interval."""
 
     now: int  # the round's first interval

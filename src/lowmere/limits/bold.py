@@ -18,7 +18,7 @@ from lowmere.grid.arrays import Floats, unpack
 from lowmere.grid.site import DAY, INTERVALS_PER_HOUR
 from lowmere.limits.scales import CLOSED, OPEN
 from lowmere.limits.search import highest_passing
-from lowmere.limits.state import State
+from lowmere.limits.state import CheckState
 
 ROUNDING = 0.001  # of the cap: left unused, since allowances and sums are stored in 32 bits
 
@@ -36,7 +36,7 @@ class Metering(NamedTuple):
 UNMEASURED = Metering(np.full(INTERVALS_PER_HOUR, np.nan))
 
 
-class LiveTerms(NamedTuple):
+class FeedbackInputs(NamedTuple):
     """What the last round decided for the live loop. Arrays are in kW."""
 
     idle_kw: Floats  # the feeder's expected draw with idle batteries
@@ -56,7 +56,7 @@ class LiveTerms(NamedTuple):
         return firm_kw / bold_kw if bold_kw > firm_kw else 1.0
 
     @classmethod
-    def of(cls, state: State) -> "LiveTerms | None":
+    def of(cls, state: CheckState) -> "FeedbackInputs | None":
         """None until a round has been checked with a meter."""
         if not state.live_rows:
             return None
@@ -66,7 +66,7 @@ class LiveTerms(NamedTuple):
         return cls(idle_kw, span_kw, beyond_firm_kw, firm_span_kw, *trust)
 
 
-class Choice(NamedTuple):
+class CheckedAllowance(NamedTuple):
     """An allowance, and what the check found for it."""
 
     allowance: Floats
@@ -75,8 +75,12 @@ class Choice(NamedTuple):
 
 
 def bold_choice(
-    candidates: Choice, firm: Choice, cap_kw: Floats, checked_kwh: float, absent_kwh: float
-) -> Choice:
+    candidates: CheckedAllowance,
+    firm: CheckedAllowance,
+    cap_kw: Floats,
+    checked_kwh: float,
+    absent_kwh: float,
+) -> CheckedAllowance:
     """In each slot, the highest allowance that a candidate shows to fit, or `firm` if that is no lower.
 
     A farm's draw rises by at most its battery's kWh for each unit of allowance. So an open candidate that
@@ -91,6 +95,6 @@ def bold_choice(
     bounds = raised, candidates.summed_kw + rise * checked_kwh, candidates.reserve_kw + rise * absent_kwh
     rows, slots = highest_passing(raised, passes), np.arange(DAY)
     is_bolder = passes[rows, slots] & (raised[rows, slots] > firm.allowance)
-    return Choice(
+    return CheckedAllowance(
         *(np.where(is_bolder, new[rows, slots], old) for new, old in zip(bounds, firm, strict=True))
     )

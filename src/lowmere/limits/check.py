@@ -11,9 +11,9 @@ from lowmere.alarms import Alarm, AlarmKind
 from lowmere.feedback.reconciliation import FarmsDraw, Reconciliation, reconciled
 from lowmere.grid.arrays import Floats, pack, unpack
 from lowmere.grid.feeder import Feeder
-from lowmere.grid.round_inputs import Outlook
+from lowmere.grid.round_inputs import RoundInputs
 from lowmere.grid.site import DAY
-from lowmere.limits.bold import UNMEASURED, Choice, Metering, bold_choice
+from lowmere.limits.bold import UNMEASURED, CheckedAllowance, Metering, bold_choice
 from lowmere.limits.envelope import Allowances, SafetyLimits
 from lowmere.limits.fleet_bounds import Group, Roster
 from lowmere.limits.jump_alarms import jump_alarms, with_peaks
@@ -27,7 +27,13 @@ from lowmere.limits.load_alarms import (
 )
 from lowmere.limits.margins import demand_margin, measured
 from lowmere.limits.reserve import bold_reserve_kw, over_listing_kw, reserve_kw, unchecked_load_kw
-from lowmere.limits.safety_limits import FIRM, caps_kw, checked_limit, expected_load_kw, unchecked_limit
+from lowmere.limits.safety_limits import (
+    FALLBACK_CAP_FRACTION,
+    caps_kw,
+    checked_limit,
+    expected_load_kw,
+    unchecked_limit,
+)
 from lowmere.limits.scales import CLOSED, OPEN
 from lowmere.limits.search import (
     BOLD_OFFSETS,
@@ -41,7 +47,7 @@ from lowmere.limits.search import (
     search_points,
     with_low_point,
 )
-from lowmere.limits.state import State, dump_state, load_state
+from lowmere.limits.state import CheckState, dump_state, load_state
 from lowmere.limits.worst_case import CheckVector, check_layout, read_check_vector
 from lowmere.secagg.layout import SumLayout
 
@@ -64,7 +70,7 @@ class CheckResult(msgspec.Struct, frozen=True):
     over_listing: tuple[str, ...] = ()  # farms that report more load than their listed connections
 
 
-class Trial(NamedTuple):
+class CandidateSet(NamedTuple):
     """The allowances that one round checks."""
 
     candidates: tuple[Allowances, ...]  # the rule's own if any, the line search, and last no charging
@@ -78,7 +84,7 @@ class Trial(NamedTuple):
         return check_layout(self.candidates, with_plan=bool(self.price))
 
 
-class Checked(NamedTuple):
+class CheckDecision(NamedTuple):
     """What a round's check allows."""
 
     allowances: Allowances | None  # None: refused
@@ -95,8 +101,12 @@ class CapCheck:
         self._kwh, self._is_metered = max(self._roster.kwh, 1.0), feeder.metered
 
     def propose(
-        self, state: bytes, outlook: Outlook, peaks: Mapping[str, bytes], earlier: Allowances | None = None
-    ) -> Trial:
+        self,
+        state: bytes,
+        outlook: RoundInputs,
+        peaks: Mapping[str, bytes],
+        earlier: Allowances | None = None,
+    ) -> CandidateSet:
         """The candidates for a round in which farms reported these `peaks`.
 
         `earlier` allowances are offered in place of the rule's, with lower ones for where they fail.
@@ -120,17 +130,17 @@ class CapCheck:
             bold[_SEARCH] = map(pack, self._bold_points(before, known, outlook))
         margin = pack(demand_margin(known))
         candidates = tuple(Allowances(pack(row), margin, each) for row, each in zip(rows, bold, strict=True))
-        return Trial(candidates, len(candidates) if is_search else len(own), priced, dump_state(known))
+        return CandidateSet(candidates, len(candidates) if is_search else len(own), priced, dump_state(known))
 
     def check(
         self,
-        trial: Trial,
+        trial: CandidateSet,
         active: Allowances,
-        outlook: Outlook,
+        outlook: RoundInputs,
         checked: Sequence[str],
         summed_kw: Floats | None,
         metering: Metering = UNMEASURED,
-    ) -> Checked:
+    ) -> CheckDecision:
         """What may be published, given the sum of the `checked` farms' vectors, or None if there is none."""
         found = self._check(trial, active, outlook, checked, summed_kw, metering)
         state = load_state(found.state)
@@ -140,21 +150,21 @@ class CapCheck:
         alarms = found.result.alarms + of_farms + of_meters
         return found._replace(result=replace(found.result, alarms=alarms, over_listing=tuple(over)))
 
-    def after_gap(self, state: bytes, outlook: Outlook) -> bytes:
+    def after_gap(self, state: bytes, outlook: RoundInputs) -> bytes:
         """The state once the store has lost outcomes: farms may then hold any safety limits."""
-        fallback = FIRM * outlook.nominal_cap_kw / self._kwh
+        fallback = FALLBACK_CAP_FRACTION * outlook.nominal_cap_kw / self._kwh
         lost = SafetyLimits(outlook.now, pack(np.full(DAY, OPEN)), pack(np.full(DAY, fallback)), b"", b"")
         return dump_state(load_state(state).after(lost))
 
     def _check(
         self,
-        trial: Trial,
+        trial: CandidateSet,
         active: Allowances,
-        outlook: Outlook,
+        outlook: RoundInputs,
         checked: Sequence[str],
         summed_kw: Floats | None,
         metering: Metering,
-    ) -> Checked:
+    ) -> CheckDecision:
         """Slots are checked apart from each other, so the published allowance takes, in each slot, the
         highest candidate that passed there. If none passed in some slot, the round is refused."""
         state, cap_kw = load_state(trial.state), caps_kw(outlook)
@@ -174,7 +184,9 @@ class CapCheck:
         passes = summed.draw_kw + reserves_kw <= cap_kw
 
         rows = highest_passing(allowances, passes)
-        safe = Choice(allowances[rows, slots], summed.draw_kw[rows, slots], reserves_kw[rows, slots])
+        safe = CheckedAllowance(
+            allowances[rows, slots], summed.draw_kw[rows, slots], reserves_kw[rows, slots]
+        )
         idle_reserve_kw = reserves_kw[-1] + absent.hidden_kw
         limit = checked_limit(outlook, safe.allowance, summed, idle_reserve_kw, present, absent, state)
         bold, state = self._bold(trial, state, outlook, summed, (present, absent), safe, metering)
@@ -199,18 +211,18 @@ class CapCheck:
             passed = replace(
                 trial.candidates[0], firm=pack(allowances[rows, slots]), bold=limit.bold_allowance
             )
-            return Checked(passed, limit, dump_state(state), result)
+            return CheckDecision(passed, limit, dump_state(state), result)
         alarms = result.alarms + refusal_notices(unpack(active.firm), safe.allowance, passes[-1])
-        return Checked(None, limit, dump_state(state), replace(result, alarms=alarms))
+        return CheckDecision(None, limit, dump_state(state), replace(result, alarms=alarms))
 
     def _reconciled(
         self,
-        state: State,
-        outlook: Outlook,
+        state: CheckState,
+        outlook: RoundInputs,
         summed: CheckVector,
         groups: tuple[Group, Group],
         metering: Metering,
-    ) -> State:
+    ) -> CheckState:
         """The state once the meter has been held against the farms' own draw of the last hour."""
         if not len(summed.last_hour_kw) or not metering.is_in_the_sum:
             return state
@@ -221,15 +233,15 @@ class CapCheck:
 
     def _bold(
         self,
-        trial: Trial,
-        state: State,
-        outlook: Outlook,
+        trial: CandidateSet,
+        state: CheckState,
+        outlook: RoundInputs,
         summed: CheckVector,
         groups: tuple[Group, Group],
-        firm: Choice,
+        firm: CheckedAllowance,
         metering: Metering,
-    ) -> tuple[Choice | None, State]:
-        """The bold allowance, or None with no meter to steer by; and the state with the `LiveTerms`."""
+    ) -> tuple[CheckedAllowance | None, CheckState]:
+        """The bold allowance, or None with no meter to steer by; and the state with the `FeedbackInputs`."""
         if not len(summed.bold_kw):
             return None, state
         points = np.array([unpack(candidate.bold) for candidate in trial.candidates if candidate.bold])
@@ -240,7 +252,7 @@ class CapCheck:
         before = state.bold_centre or state.search_centre
         near = slice(len(BOLD_OFFSETS))
         centre = self._next_centre(before, state, outlook, points[near], (draws_kw + reserves_kw)[near])
-        candidates, (present, absent) = Choice(allowances, draws_kw, reserves_kw), groups
+        candidates, (present, absent) = CheckedAllowance(allowances, draws_kw, reserves_kw), groups
         bold = bold_choice(candidates, firm, caps_kw(outlook), present.kwh, absent.kwh)
         is_granted = metering.is_reading and not state.reconciliation.short_kw
         used = bold if is_granted else firm
@@ -252,11 +264,11 @@ class CapCheck:
         state = replace(state, bold_centre=centre, live_rows=live_rows)
         return bold if is_granted else None, state
 
-    def _points(self, centre: bytes, state: State, outlook: Outlook) -> Floats:
+    def _points(self, centre: bytes, state: CheckState, outlook: RoundInputs) -> Floats:
         middle = self._centre(centre, state, outlook)
         return search_points(middle, caps_kw(outlook), self._roster.count, self._kwh)
 
-    def _bold_points(self, before: State, known: State, outlook: Outlook) -> Floats:
+    def _bold_points(self, before: CheckState, known: CheckState, outlook: RoundInputs) -> Floats:
         """The bold candidates. They make room at once for load that is newly reported beyond a listing."""
         centre = known.bold_centre or known.search_centre
         middle = self._centre(centre, known, outlook)
@@ -266,7 +278,7 @@ class CapCheck:
         points = search_points(middle, caps_kw(outlook), self._roster.count, self._kwh, BOLD_OFFSETS)
         return with_low_point(points)
 
-    def _centre(self, centre: bytes, state: State, outlook: Outlook) -> Floats:
+    def _centre(self, centre: bytes, state: CheckState, outlook: RoundInputs) -> Floats:
         """The allowance that a stored `SearchCentre` expects to meet this round's cap."""
         if centre:
             rows = SearchCentre(*unpack(centre).reshape(-1, DAY))
@@ -276,13 +288,15 @@ class CapCheck:
         return headroom_kw / self._kwh
 
     def _next_centre(
-        self, centre: bytes, state: State, outlook: Outlook, points: Floats, drawn_kw: Floats
+        self, centre: bytes, state: CheckState, outlook: RoundInputs, points: Floats, drawn_kw: Floats
     ) -> bytes:
         """The stored `SearchCentre`, moved to where this sum met the cap."""
         before = self._centre(centre, state, outlook)
         return pack(next_centre(before, points, drawn_kw, caps_kw(outlook), self._roster.batteries))
 
-    def _doubt(self, summed_kw: Floats, layout: SumLayout, present: Group, outlook: Outlook) -> str | None:
+    def _doubt(
+        self, summed_kw: Floats, layout: SumLayout, present: Group, outlook: RoundInputs
+    ) -> str | None:
         """Why honest farms can't have made this sum. It takes several farms or keepers to make one."""
         if summed_kw.shape != (layout.length,) or not np.isfinite(summed_kw).all():
             return "it is not a row of finite values of the right length"
@@ -299,8 +313,8 @@ class CapCheck:
         return None
 
     def _refuse_unchecked(
-        self, state: State, outlook: Outlook, reason: str, alarms: tuple[Alarm, ...]
-    ) -> Checked:
+        self, state: CheckState, outlook: RoundInputs, reason: str, alarms: tuple[Alarm, ...]
+    ) -> CheckDecision:
         _, everyone = self._roster.split(state.peaks, ())
         cap_kw, load_kw = caps_kw(outlook), unchecked_load_kw(everyone, state)
         limit = unchecked_limit(outlook, everyone, state, alarmed=bool(alarms))
@@ -308,14 +322,16 @@ class CapCheck:
         alarms += unchecked_alarms(reported.peak_kw, outlook)
         result = _result(np.zeros(DAY), load_kw + everyone.charging_kw(unpack(limit.allowance)), cap_kw)
         result = replace(result, reason=reason, summed_kw=b"", alarms=alarms)
-        return Checked(None, limit, dump_state(state.after(limit)), result)
+        return CheckDecision(None, limit, dump_state(state.after(limit)), result)
 
 
-def _last_check(state: State) -> LastCheck | None:
+def _last_check(state: CheckState) -> LastCheck | None:
     return LastCheck(*unpack(state.last_check).reshape(-1, DAY)) if state.last_check else None
 
 
-def _result(summed_kw: Floats, reserve_kw: Floats, cap_kw: Floats, bold: Choice | None = None) -> CheckResult:
+def _result(
+    summed_kw: Floats, reserve_kw: Floats, cap_kw: Floats, bold: CheckedAllowance | None = None
+) -> CheckResult:
     total_kw = summed_kw + reserve_kw
     if bold:
         total_kw = np.maximum(total_kw, bold.summed_kw + bold.reserve_kw)

@@ -12,7 +12,7 @@ from lowmere.grid.feeder import Feeder
 from lowmere.grid.history import MAX_READING_KW
 from lowmere.grid.site import DAY
 from lowmere.limits.scales import DAY_PARTS
-from lowmere.secagg.ranges import Connection
+from lowmere.secagg.ranges import GridConnection
 
 # In units of a farm's scale: the larger of its share and its battery's kW.
 UNREPORTED_PEAK = 1.5
@@ -83,7 +83,7 @@ class Roster:
         self._kw = np.array([site.battery.kw for site in sites], np.float64)
         self._scale_kw = np.maximum([site.share_kw for site in sites], self._kw)
         self._share_kw = np.array([site.share_kw for site in sites], np.float64)
-        connections_kw = np.array([Connection.of(site) for site in sites], np.float64).reshape(-1, 2)
+        connections_kw = np.array([GridConnection.of(site) for site in sites], np.float64).reshape(-1, 2)
         self._import_kw, self._export_kw = connections_kw.T
         self._most_kw = CONNECTION_SLACK * self._import_kw
         self._overruled = self._index.keys() & feeder.overruled

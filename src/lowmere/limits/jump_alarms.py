@@ -5,18 +5,18 @@ from msgspec.structs import replace
 
 from lowmere.alarms import Alarm, AlarmKind
 from lowmere.grid.arrays import unpack
-from lowmere.grid.round_inputs import Outlook
+from lowmere.grid.round_inputs import RoundInputs
 from lowmere.grid.site import DAY, INTERVALS_PER_HOUR
 from lowmere.limits.load_jumps import large_load_kw
 from lowmere.limits.scales import DAY_PARTS
-from lowmere.limits.state import Jump, State
+from lowmere.limits.state import CheckState, Jump
 
 TOLD_AFTER = 2 * INTERVALS_PER_HOUR  # A load that only switches on and off has usually gone by then.
 TOLD_FOR = DAY  # intervals
 MOST_NAMED = 3
 
 
-def with_peaks(state: State, peaks: dict[str, bytes], outlook: Outlook) -> State:
+def with_peaks(state: CheckState, peaks: dict[str, bytes], outlook: RoundInputs) -> CheckState:
     """The state with these peaks, and with the jumps of the last day that they still show."""
     ids = [site_id for site_id in peaks if site_id in state.peaks]
     old_kw, new_kw = (
@@ -35,7 +35,7 @@ def with_peaks(state: State, peaks: dict[str, bytes], outlook: Outlook) -> State
     return replace(state, peaks=peaks, jumps=new | lasting)
 
 
-def jump_alarms(state: State, now: int) -> tuple[Alarm, ...]:
+def jump_alarms(state: CheckState, now: int) -> tuple[Alarm, ...]:
     """A notice for each of the largest jumps that have lasted until interval `now`."""
     lasting = [site_id for site_id, jump in state.jumps.items() if now - jump.interval >= TOLD_AFTER]
     peaks_kw = {site_id: float(unpack(state.peaks[site_id]).max()) for site_id in lasting}

@@ -16,11 +16,11 @@ from msgspec.structs import replace
 
 from lowmere.alarms import Alarm, AlarmKind
 from lowmere.grid.arrays import Floats, pack, unpack
-from lowmere.grid.round_inputs import Outlook
+from lowmere.grid.round_inputs import RoundInputs
 from lowmere.grid.site import DAY
 from lowmere.limits.safety_limits import MAX_LEVEL, caps_kw, expected_load_kw
 from lowmere.limits.scales import DAY_PARTS
-from lowmere.limits.state import State
+from lowmere.limits.state import CheckState
 from lowmere.limits.worst_case import CheckVector
 
 SUMS = 3
@@ -30,7 +30,7 @@ NOISE_BOUND = 9.0  # times its mean: one value of noise in 8,000 is larger
 PEAK_OVER_SUM = 2 * 4 / 3 * 1.05
 
 
-def with_forecast(state: State, summed: CheckVector, assumed_kw: float, noise_kw: float) -> State:
+def with_forecast(state: CheckState, summed: CheckVector, assumed_kw: float, noise_kw: float) -> CheckState:
     """The state with this sum's expected load, less what was `assumed_kw` for farms with no readings.
 
     Noise in the recent demand would scale the whole day, most of all in a quiet hour, so it is taken off.
@@ -41,7 +41,7 @@ def with_forecast(state: State, summed: CheckVector, assumed_kw: float, noise_kw
     return replace(state, forecasts_kw=(*state.forecasts_kw, forecast_kw)[-SUMS:])
 
 
-def overload_alarms(state: State, outlook: Outlook, noise_kw: float) -> tuple[Alarm, ...]:
+def overload_alarms(state: CheckState, outlook: RoundInputs, noise_kw: float) -> tuple[Alarm, ...]:
     """An alarm if the last sums all forecast more load than the cap, by more than their noise."""
     lowest_kw = unpack(b"".join(state.forecasts_kw)).reshape(-1, 2, DAY).min(0).sum(0)
     over_kw = lowest_kw - NOISE_BOUND * noise_kw / len(state.forecasts_kw) - caps_kw(outlook)
@@ -51,7 +51,7 @@ def overload_alarms(state: State, outlook: Outlook, noise_kw: float) -> tuple[Al
     return (Alarm(AlarmKind.OVERLOAD_FORECAST, text),)
 
 
-def unchecked_alarms(reported_kw: Floats, outlook: Outlook) -> tuple[Alarm, ...]:
+def unchecked_alarms(reported_kw: Floats, outlook: RoundInputs) -> tuple[Alarm, ...]:
     """What the peaks that farms have reported say when there is no sum.
 
     Peaks need not coincide, so they often add up to more than the usual cap. That pages only under a

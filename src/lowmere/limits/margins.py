@@ -14,10 +14,10 @@ from msgspec.structs import replace
 from lowmere.grid.arrays import Floats, pack, unpack
 from lowmere.grid.site import DAY
 from lowmere.limits.scales import MAX_DEMAND_MARGIN
-from lowmere.limits.state import State
+from lowmere.limits.state import CheckState
 from lowmere.limits.worst_case import CheckVector
 
-SURPRISE = 0.18  # demand that the whole fleet may add with no warning; at 0.10 a cold snap breached
+DESIGN_DEMAND_RISE = 0.18  # demand that the whole fleet may add with no warning; at 0.10 a cold snap breached
 SHIFT = 4  # intervals by which its routine may move overnight, as at a clock change
 UNMEASURED_TIME_SHIFT = 0.5
 ERROR_FADE = 0.98  # per round
@@ -26,12 +26,12 @@ LARGE_NOISE = 6.0  # times its mean: one value of noise in 400 is larger
 SMALL_LOAD = 0.02  # of the cap: a floor that keeps the sum's noise from passing for a large fraction
 
 
-def demand_margin(state: State) -> Floats:
+def demand_margin(state: CheckState) -> Floats:
     """The fraction by which the check raises demand, per slot."""
     time_shift = (
         unpack(state.time_shift_margin) if state.time_shift_margin else np.full(DAY, UNMEASURED_TIME_SHIFT)
     )
-    return np.minimum(np.hypot(SURPRISE + state.error, time_shift), MAX_DEMAND_MARGIN)
+    return np.minimum(np.hypot(DESIGN_DEMAND_RISE + state.error, time_shift), MAX_DEMAND_MARGIN)
 
 
 def shifted(load_kw: Floats) -> Floats:
@@ -40,7 +40,7 @@ def shifted(load_kw: Floats) -> Floats:
     return highest_kw
 
 
-def measured(state: State, summed: CheckVector, cap_kw: float, noise_kw: float) -> State:
+def measured(state: CheckState, summed: CheckVector, cap_kw: float, noise_kw: float) -> CheckState:
     """The state with the time-shift margin and the error that this sum shows.
 
     An error counts in full for the next round. It is remembered for longer only as far as two sums in a row

@@ -6,7 +6,7 @@ import numpy as np
 
 from lowmere.grid.arrays import Floats
 from lowmere.grid.history import Week
-from lowmere.grid.round_inputs import Outlook
+from lowmere.grid.round_inputs import RoundInputs
 from lowmere.grid.site import DAY
 from lowmere.limits.load_jumps import demand_after_jumps
 from lowmere.limits.scales import DAY_PARTS
@@ -16,7 +16,7 @@ PEAK_GRAIN = 1.1
 MOST_ROUNDED_DOWN = math.sqrt(PEAK_GRAIN)  # a true peak is at most this many times the reported one
 
 
-def reported_peaks_kw(week: Week, outlook: Outlook) -> Floats:
+def reported_peaks_kw(week: Week, outlook: RoundInputs) -> Floats:
     """The highest of the week's mean demand in each of DAY_PARTS, in kW."""
     demand_kw = demand_after_jumps(week.demand_kw, outlook.nominal_cap_kw)
     by_slot_kw = np.roll(demand_kw.mean(0), outlook.now % DAY)

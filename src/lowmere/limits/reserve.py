@@ -5,10 +5,10 @@ import numpy as np
 from lowmere.grid.arrays import Floats
 from lowmere.grid.site import DAY
 from lowmere.limits.fleet_bounds import Group
-from lowmere.limits.margins import SURPRISE, demand_margin, shifted
+from lowmere.limits.margins import DESIGN_DEMAND_RISE, demand_margin, shifted
 from lowmere.limits.peaks import MOST_ROUNDED_DOWN
 from lowmere.limits.scales import CLOSED, DAY_PARTS
-from lowmere.limits.state import State
+from lowmere.limits.state import CheckState
 from lowmere.limits.worst_case import CheckVector
 
 SIGMAS = 4.0
@@ -19,7 +19,7 @@ MISSING_THE_OUTCOME = 0.1  # of the checked farms
 
 
 def reserve_kw(
-    allowances: Floats, summed: CheckVector, checked: Group, absent: Group, state: State
+    allowances: Floats, summed: CheckVector, checked: Group, absent: Group, state: CheckState
 ) -> Floats:
     """The reserve for each candidate, the last of which is closed throughout.
 
@@ -58,7 +58,7 @@ def reserve_kw(
 
 
 def bold_reserve_kw(
-    allowances: Floats, summed: CheckVector, checked: Group, absent: Group, state: State
+    allowances: Floats, summed: CheckVector, checked: Group, absent: Group, state: CheckState
 ) -> Floats:
     """The reserve for each bold candidate. It has no margin for the sum, which the live signal answers for.
 
@@ -82,9 +82,11 @@ def bold_reserve_kw(
     return total_kw
 
 
-def over_listing_kw(state: State, *groups: Group) -> Floats:
+def over_listing_kw(state: CheckState, *groups: Group) -> Floats:
     """The load that farms report beyond their listed connections, with the margins of a firm allowance."""
-    return shifted(np.sum([group.over_listing.excess_kw(1 + SURPRISE + state.error) for group in groups], 0))
+    return shifted(
+        np.sum([group.over_listing.excess_kw(1 + DESIGN_DEMAND_RISE + state.error) for group in groups], 0)
+    )
 
 
 def _shape(idle_kw: Floats, absent_share: float) -> Floats:
@@ -96,9 +98,9 @@ def _shape(idle_kw: Floats, absent_share: float) -> Floats:
     return trusted
 
 
-def unchecked_load_kw(everyone: Group, state: State) -> Floats:
+def unchecked_load_kw(everyone: Group, state: CheckState) -> Floats:
     """A bound on the feeder's own load when there is no sum at all: every farm at its peak at once."""
     spread_kw = SIGMAS * FARM_SPREAD * np.sqrt(everyone.peak_squares)
     other_kw = state.reconciliation.other_load_kw()
-    listed_kw = shifted((1 + SURPRISE + state.error) * everyone.peak_kw + spread_kw + other_kw)
+    listed_kw = shifted((1 + DESIGN_DEMAND_RISE + state.error) * everyone.peak_kw + spread_kw + other_kw)
     return listed_kw + over_listing_kw(state, everyone)

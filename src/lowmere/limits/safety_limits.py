@@ -10,32 +10,32 @@ A limit lives for a day, which is as far as an outlook sees. Arrays are per slot
 import numpy as np
 
 from lowmere.grid.arrays import Floats, pack, unpack
-from lowmere.grid.round_inputs import Outlook
+from lowmere.grid.round_inputs import RoundInputs
 from lowmere.grid.site import DAY, INTERVALS_PER_HOUR
 from lowmere.limits.envelope import SafetyLimits
 from lowmere.limits.fleet_bounds import Group
 from lowmere.limits.margins import shifted
 from lowmere.limits.reserve import over_listing_kw, unchecked_load_kw
 from lowmere.limits.scales import CLOSED, OPEN
-from lowmere.limits.state import State
+from lowmere.limits.state import CheckState
 from lowmere.limits.worst_case import CheckVector
 
-FIRM = 0.5  # of the nominal cap: the deepest cut that needs nobody to hear of it
+FALLBACK_CAP_FRACTION = 0.5  # of the nominal cap: the deepest cut that needs nobody to hear of it
 FALLBACK_PART = 0.6  # of the allowance; the rest is for load that grows while nobody can be told
 FALLBACK_SPARE = 0.05  # of the nominal cap
 ALARMED_PART = 0.9  # of the last allowance, after each implausible sum
 DISCHARGE_FROM = 0.98  # of the cap
 DISCHARGE_GAIN = 2.0  # times the excess is asked for, since some batteries are empty
 MAX_LEVEL = 1.25  # a higher ratio of recent to usual demand is a shifted routine, not weather
-HELD = 0.25  # of the hearing farms' kWh: what can be counted on to discharge
+DISCHARGEABLE_FRACTION = 0.25  # of the hearing farms' kWh: what can be counted on to discharge
 
 
-def caps_kw(outlook: Outlook) -> Floats:
+def caps_kw(outlook: RoundInputs) -> Floats:
     """The cap by slot. A raised cap goes unused: a silent farm would apply its allowance on later days."""
     return np.minimum(np.roll(unpack(outlook.cap_kw), outlook.now % DAY), outlook.nominal_cap_kw)
 
 
-def share_scale(outlook: Outlook) -> Floats:
+def share_scale(outlook: RoundInputs) -> Floats:
     """The part of its share that a farm keeps in each slot: below 1 under a temporary cap."""
     return caps_kw(outlook).clip(0) / outlook.nominal_cap_kw if outlook.nominal_cap_kw else np.zeros(DAY)
 
@@ -48,13 +48,13 @@ def expected_load_kw(summed: CheckVector) -> Floats:
 
 
 def checked_limit(
-    outlook: Outlook,
+    outlook: RoundInputs,
     safe: Floats,
     summed: CheckVector,
     idle_reserve_kw: Floats,
     present: Group,
     absent: Group,
-    state: State,
+    state: CheckState,
 ) -> SafetyLimits:
     """The safety limits after a usable sum.
 
@@ -66,7 +66,7 @@ def checked_limit(
     # Cancelling unreachable farms' charging comes first: that prevents a breach; the rest only shaves load.
     offset_kw = (over_kw + excess_kw).clip(0, unreachable_kw)
     over_kw = np.maximum(over_kw, offset_kw)
-    if offset_kw.sum() / INTERVALS_PER_HOUR > 0.1 * HELD * present.kwh:
+    if offset_kw.sum() / INTERVALS_PER_HOUR > 0.1 * DISCHARGEABLE_FRACTION * present.kwh:
         over_kw = offset_kw
     required_discharge = _part(over_kw, heard_kw)
     # A farm in fallback may store all its surplus, so the sun can't be counted on.
@@ -74,7 +74,7 @@ def checked_limit(
     return _limit(outlook, safe, load_kw, required_discharge, present.kwh + absent.kwh)
 
 
-def unchecked_limit(outlook: Outlook, everyone: Group, state: State, alarmed: bool) -> SafetyLimits:
+def unchecked_limit(outlook: RoundInputs, everyone: Group, state: CheckState, alarmed: bool) -> SafetyLimits:
     """Without a sum, the limit comes from public figures and reported peaks alone. After an implausible
     one it is tighter than the last wherever that was open, so spoiling a sum gains nobody anything."""
     cap_kw, load_kw = caps_kw(outlook), unchecked_load_kw(everyone, state)
@@ -95,10 +95,10 @@ def _part(over_kw: Floats, load_kw: Floats) -> Floats:
 
 
 def _limit(
-    outlook: Outlook, safe: Floats, load_kw: Floats, required_discharge: Floats, kwh: float
+    outlook: RoundInputs, safe: Floats, load_kw: Floats, required_discharge: Floats, kwh: float
 ) -> SafetyLimits:
     cap_kw, nominal_kw = caps_kw(outlook), outlook.nominal_cap_kw
-    firm_kw = np.minimum(cap_kw, FIRM * nominal_kw)
+    firm_kw = np.minimum(cap_kw, FALLBACK_CAP_FRACTION * nominal_kw)
     headroom_kw = firm_kw - FALLBACK_SPARE * nominal_kw - shifted(load_kw)
     fallback = np.minimum(FALLBACK_PART * safe, headroom_kw / max(kwh, 1.0))
     fallback = np.where(fallback > 0, fallback, CLOSED)

@@ -20,7 +20,7 @@ class Jump(msgspec.Struct, frozen=True):
     from_kw: float
 
 
-class State(msgspec.Struct, frozen=True):
+class CheckState(msgspec.Struct, frozen=True):
     """The reported peaks, the margins, and the allowances that farms may still hold."""
 
     peaks: dict[str, bytes] = {}  # the last plausible report of each farm
@@ -35,7 +35,7 @@ class State(msgspec.Struct, frozen=True):
     jumps: dict[str, Jump] = {}  # of the last day, by farm
     # Only on a metered feeder.
     bold_centre: bytes = b""  # as `search_centre`, for the bold allowance
-    live_rows: bytes = b""  # the arrays of `LiveTerms`
+    live_rows: bytes = b""  # the arrays of `FeedbackInputs`
     reconciliation: Reconciliation = Reconciliation()
     # On any feeder: the last sum's own error, and the fading maximum of those that were more than noise.
     last_error: float = 0.0
@@ -50,7 +50,7 @@ class State(msgspec.Struct, frozen=True):
         """The most that any farm can hold, however long it has been silent."""
         return _highest(*self.allowances, *self.fallback_highs)
 
-    def after(self, limit: SafetyLimits) -> "State":
+    def after(self, limit: SafetyLimits) -> "CheckState":
         """The state once `limit` has been issued."""
         period, (this, last) = limit.issued // FALLBACK_LIFE, self.fallback_highs
         if period > self.period:
@@ -68,11 +68,11 @@ def _highest(*allowances: bytes) -> Floats:
     return highest
 
 
-def load_state(data: bytes) -> State:
+def load_state(data: bytes) -> CheckState:
     """The state from its stored bytes; a new one if they are empty."""
-    return msgspec.msgpack.decode(data, type=State) if data else State()
+    return msgspec.msgpack.decode(data, type=CheckState) if data else CheckState()
 
 
-def dump_state(state: State) -> bytes:
+def dump_state(state: CheckState) -> bytes:
     """The state's stored bytes."""
     return msgspec.msgpack.encode(state)

@@ -16,14 +16,14 @@ from lowmere.limits.envelope import Allowances, bounded_claim_kwh
 from lowmere.limits.load_jumps import demand_after_jumps
 from lowmere.limits.scales import CLOSED, MAX_OVER_PEAK
 from lowmere.secagg.layout import SumLayout
-from lowmere.secagg.ranges import VARIANCE_UNIT_KW, Kind
+from lowmere.secagg.ranges import VARIANCE_UNIT_KW, ValueKind
 
 HALF_HOURS = DAY // 2
 RECENT = 8  # intervals over which the forecast error is measured
 _KINDS = {
-    "bold_kw": Kind.NET_BOUND,
-    **dict.fromkeys(("demand_kw", "recent_kw", "usual_kw"), Kind.DEMAND),
-    "variance": Kind.VARIANCE,
+    "bold_kw": ValueKind.NET_BOUND,
+    **dict.fromkeys(("demand_kw", "recent_kw", "usual_kw"), ValueKind.DEMAND),
+    "variance": ValueKind.VARIANCE,
 }
 
 
@@ -48,7 +48,7 @@ def check_layout(candidates: Sequence[Allowances], with_plan: bool) -> SumLayout
     is_open = np.array([unpack(candidate.firm) > CLOSED for candidate in candidates])
     bold_count = sum(bool(candidate.bold) for candidate in candidates)
     return SumLayout(
-        {**_KINDS, "draw_kw": np.where(is_open, Kind.BOUND, Kind.NET_BOUND)},
+        {**_KINDS, "draw_kw": np.where(is_open, ValueKind.BOUND, ValueKind.NET_BOUND)},
         planned_kw=(DAY if with_plan else 0,),
         draw_kw=(len(candidates), DAY),
         variance=(HALF_HOURS,),

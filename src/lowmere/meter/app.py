@@ -8,7 +8,7 @@ from pathlib import Path
 from typing import NoReturn
 
 from lowmere.client.addresses import Addresses
-from lowmere.client.meter_session import MeterLink
+from lowmere.client.meter_session import MeterSession
 from lowmere.client.renewal import LOOK_S, install_renewal, is_due_for_renewal
 from lowmere.clock import Clock
 from lowmere.devices.meters import samples
@@ -21,14 +21,14 @@ WATCH_S = 1.0
 UNSENT_WARNING_S = 5.0  # so that a takeover is not logged as an outage
 
 
-class MeterProgram:
+class MeterApp:
     """Reads one feeder's meter. Create it inside a running event loop; a bad config raises BadConfig."""
 
     def __init__(self, path: Path, clock: Clock) -> None:
         self._config = config = read_meter_config(path)
         self._source, self._clock = open_source(path, config, clock), clock
         self._addresses, self._tls = Addresses(config.replicas, path.resolve().parent), config.tls.client()
-        self._link = MeterLink(self._addresses.all(), self._tls, clock, config.kept_list())
+        self._link = MeterSession(self._addresses.all(), self._tls, clock, config.kept_list())
         self._fields = {"feeder": config.feeder_id}
         self._is_reading = False
 

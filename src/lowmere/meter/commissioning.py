@@ -9,7 +9,7 @@ from itertools import pairwise
 from typing import NamedTuple
 
 from lowmere.clock import Clock
-from lowmere.devices.meters import Source, samples
+from lowmere.devices.meters import MeterSource, samples
 
 TOLERANCE = 0.02  # against another instrument: about the live loop's margin
 PLAUSIBLE = (0.02, 2.0)  # of the cap
@@ -24,7 +24,7 @@ class Observed(NamedTuple):
 
 
 async def observe(
-    source: Source, clock: Clock, period_s: float, seconds: float, on_reading: Callable[[Observed], None]
+    source: MeterSource, clock: Clock, period_s: float, seconds: float, on_reading: Callable[[Observed], None]
 ) -> tuple[list[Observed], str]:
     """The readings of this many seconds, and why one was last missed."""
     readings, trouble, start_s = [], "", clock.uptime_s()

@@ -10,28 +10,30 @@ from msgspec.structs import replace
 
 from lowmere.clock import Clock
 from lowmere.config import BadConfig, Hex, explain, naming, read_config
-from lowmere.devices.meters.source import Source
+from lowmere.devices.meters.source import MeterSource
 from lowmere.pki.checks import check_tls
-from lowmere.pki.replica_list_cache import KeptList
+from lowmere.pki.replica_list_cache import ReplicaListCache
 from lowmere.pki.tls import TlsFiles
 
 TLS_FILES = TlsFiles("meter.crt", "meter.key", "replicas.crt")
 REPLICA_LIST = "replica-list"  # a file beside those
-Address = Annotated[str, Meta(pattern=r"^([\w.-]+|\[[0-9a-fA-F:.]+\]):[0-9]{1,5}$")]
+HostAndPort = Annotated[str, Meta(pattern=r"^([\w.-]+|\[[0-9a-fA-F:.]+\]):[0-9]{1,5}$")]
 
 
 class MeterConfig(Struct, frozen=True, forbid_unknown_fields=True):
     feeder_id: str  # The certificate decides both ids. These are for the installer and the log.
     meter_id: str
     cap_kw: Annotated[float, Meta(gt=0)]  # as it joined; only for judging whether readings are plausible
-    replicas: Annotated[tuple[Address, ...], Meta(min_length=1)]  # host:port
+    replicas: Annotated[tuple[HostAndPort, ...], Meta(min_length=1)]  # host:port
     cluster_key: Hex  # public; checks the replica list
     tls: TlsFiles = TLS_FILES
     period_s: Annotated[float, Meta(ge=0.2, le=5)] = 1.0  # between readings
     source: dict[str, Any] | None = None  # see sources/
 
-    def kept_list(self) -> KeptList:
-        return KeptList(bytes.fromhex(self.cluster_key), Path(self.tls.trusted).with_name(REPLICA_LIST))
+    def kept_list(self) -> ReplicaListCache:
+        return ReplicaListCache(
+            bytes.fromhex(self.cluster_key), Path(self.tls.trusted).with_name(REPLICA_LIST)
+        )
 
 
 def read_meter_config(path: Path) -> MeterConfig:
@@ -47,13 +49,13 @@ def read_meter_config(path: Path) -> MeterConfig:
 
 # By kind: the module, which is also the extra that it needs, and the class of its config.
 _KINDS = {
-    "sunspec": ("modbus", "SunSpecConfig"),
+    "sunspec": ("modbus", "SunSpecMeterConfig"),
     "modbus": ("modbus", "RegisterConfig"),
-    "mqtt": ("mqtt", "MqttConfig"),
+    "mqtt": ("mqtt", "MqttMeterConfig"),
 }
 
 
-def open_source(path: Path, config: MeterConfig, clock: Clock) -> Source:
+def open_source(path: Path, config: MeterConfig, clock: Clock) -> MeterSource:
     """The source in the config at `path`. Raises BadConfig, naming the key. It touches no device."""
     with naming(path):
         if config.source is None:
@@ -69,5 +71,5 @@ def open_source(path: Path, config: MeterConfig, clock: Clock) -> Source:
             raise BadConfig(f"{error}: run pip install 'lowmere[{module}]'") from None
         except msgspec.ValidationError as error:
             raise BadConfig(f"[source]: {explain(error, settings_type, 'source')}") from None
-        source: Source = settings.open(path.resolve().parent, clock)
+        source: MeterSource = settings.open(path.resolve().parent, clock)
         return source

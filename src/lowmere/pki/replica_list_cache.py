@@ -42,7 +42,7 @@ def list_from_text(text: str) -> SignedReplicaList:
         raise Malformed(f"the replica list can't be read: {error}") from None
 
 
-class KeptList:
+class ReplicaListCache:
     """A replica list that only moves forward, in a file that several processes may share."""
 
     def __init__(

@@ -10,14 +10,14 @@ from typing import NoReturn, cast
 
 import aiohttp
 
-from lowmere.pki.replica_list_cache import KeptList, KeyedResponse
+from lowmere.pki.replica_list_cache import KeyedResponse, ReplicaListCache
 
 ASK_S = 30.0
 
 
 @asynccontextmanager
 async def open_websocket(
-    address: str, tls: ssl.SSLContext, max_message_bytes: int, kept: KeptList | None = None
+    address: str, tls: ssl.SSLContext, max_message_bytes: int, kept: ReplicaListCache | None = None
 ) -> AsyncIterator[aiohttp.ClientWebSocketResponse]:
     """A connection to host:port. Raises OSError if there is none to be had.
 
@@ -47,7 +47,7 @@ async def open_websocket(
 
 
 @contextlib.contextmanager
-def _only_while_listed(response: KeyedResponse, kept: KeptList) -> Iterator[None]:
+def _only_while_listed(response: KeyedResponse, kept: ReplicaListCache) -> Iterator[None]:
     def cut_if_revoked() -> None:
         if not kept.name_of(response.server_key) and response.transport:
             response.transport.abort()
@@ -63,7 +63,7 @@ def _only_while_listed(response: KeyedResponse, kept: KeptList) -> Iterator[None
 
 
 async def keep_asking_for_lists(
-    addresses: Callable[[], Iterable[str]], tls: ssl.SSLContext, kept: KeptList, every_s: float
+    addresses: Callable[[], Iterable[str]], tls: ssl.SSLContext, kept: ReplicaListCache, every_s: float
 ) -> NoReturn:
     """Open and close a connection to each address, since a revoked replica would never pass on the news."""
 

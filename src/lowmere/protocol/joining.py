@@ -10,7 +10,7 @@ from lowmere.grid.site import Amount, Site
 from lowmere.protocol.codec import Malformed, decode, encode
 from lowmere.protocol.messages import SignedReplicaList
 from lowmere.protocol.settings import Seconds
-from lowmere.secagg.mask_keys import Card, Invitation
+from lowmere.secagg.mask_keys import Invitation, SignedMaskKey
 
 JOIN_PATH = "/api/v1/join"
 METER_JOIN_PATH = "/api/v1/join-meter"
@@ -70,7 +70,7 @@ class MeterAdmission(Struct, frozen=True):
 class Application(Struct, frozen=True):
     """Public keys only."""
 
-    card: Card
+    card: SignedMaskKey
     tls_key: Annotated[bytes, Meta(max_length=200)]  # P-256, as DER
     claim: bytes  # see Card.claims
 

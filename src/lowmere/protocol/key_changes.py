@@ -13,17 +13,19 @@ from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat,
 
 from lowmere.protocol.codec import encode
 from lowmere.protocol.messages import KeyChange
-from lowmere.secagg.mask_keys import Card
+from lowmere.secagg.mask_keys import SignedMaskKey
 
 
-def sign_key_change(old: ec.EllipticCurvePrivateKey, fingerprint: bytes, card: Card) -> KeyChange:
+def sign_key_change(old: ec.EllipticCurvePrivateKey, fingerprint: bytes, card: SignedMaskKey) -> KeyChange:
     """The old TLS key's statement that the TLS key with this fingerprint, and this card, replace it."""
     old_key = old.public_key().public_bytes(Encoding.DER, PublicFormat.SubjectPublicKeyInfo)
     signature = old.sign(_statement(card.site_id, fingerprint, card.key), ec.ECDSA(SHA256()))
     return KeyChange(old_key, card.key, signature)
 
 
-def leads_to(changes: Sequence[KeyChange], registered: bytes, fingerprint: bytes, card: Card) -> bool:
+def leads_to(
+    changes: Sequence[KeyChange], registered: bytes, fingerprint: bytes, card: SignedMaskKey
+) -> bool:
     """Whether the changes lead from the TLS key with the fingerprint `registered` to this key and card."""
     keys = [hashlib.sha256(change.old_key).digest() for change in changes]
     if registered not in keys or changes[-1].mask_key != card.key:

@@ -8,13 +8,13 @@ from msgspec.structs import replace
 
 from lowmere.grid.arrays import Floats, pack
 from lowmere.grid.feeder import Feeder
-from lowmere.grid.round_inputs import Outlook
+from lowmere.grid.round_inputs import RoundInputs
 from lowmere.grid.site import DAY
 from lowmere.learning.rules import rule_named
 from lowmere.learning.strategies.strategy import aggregated
 from lowmere.learning.update import LocalUpdate
 from lowmere.limits.bold import UNMEASURED, Metering
-from lowmere.limits.check import CapCheck, CheckResult, Trial
+from lowmere.limits.check import CandidateSet, CapCheck, CheckResult
 from lowmere.limits.envelope import SafetyLimits
 from lowmere.limits.scales import OPEN
 from lowmere.protocol.policy import Policy
@@ -23,7 +23,7 @@ from lowmere.protocol.policy import Policy
 class Proposal(msgspec.Struct, frozen=True):
     """The policies that a round checks."""
 
-    candidates: tuple[Policy, ...]  # one for each of the `Trial`'s, with the same parameters and price
+    candidates: tuple[Policy, ...]  # one for each of the `CandidateSet`'s, with the same parameters and price
     offered: int  # how many of them, from the first, the rule would publish
     weights: bytes  # in order of sorted site_id
     state: bytes
@@ -52,7 +52,7 @@ class CheckedMerge:
         self,
         state: bytes,
         active: Policy,
-        outlook: Outlook,
+        outlook: RoundInputs,
         updates: Mapping[str, LocalUpdate],
         earlier: Policy | None = None,
     ) -> Proposal:
@@ -70,7 +70,7 @@ class CheckedMerge:
         self,
         proposal: Proposal,
         active: Policy,
-        outlook: Outlook,
+        outlook: RoundInputs,
         checked: Sequence[str],
         summed_kw: Floats | None,
         metering: Metering = UNMEASURED,
@@ -88,11 +88,11 @@ class CheckedMerge:
         result = replace(found.result, reason="published with the check switched off", alarms=())
         return Decision(first, limit, found.state, result)
 
-    def after_gap(self, proposal: Proposal, outlook: Outlook) -> Proposal:
+    def after_gap(self, proposal: Proposal, outlook: RoundInputs) -> Proposal:
         """The proposal once the store has lost outcomes."""
         return replace(proposal, state=self._cap_check.after_gap(proposal.state, outlook))
 
 
-def _trial(proposal: Proposal) -> Trial:
+def _trial(proposal: Proposal) -> CandidateSet:
     allowances = tuple(candidate.allowances for candidate in proposal.candidates)
-    return Trial(allowances, proposal.offered, proposal.candidates[0].price, proposal.state)
+    return CandidateSet(allowances, proposal.offered, proposal.candidates[0].price, proposal.state)

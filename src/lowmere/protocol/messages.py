@@ -7,13 +7,13 @@ from typing import Annotated, Literal, cast, get_args
 from msgspec import Meta, Struct
 
 from lowmere.grid.feeder import MAX_RESPONSE_S, RESPONSE_STEP_S
-from lowmere.grid.round_inputs import Outlook
+from lowmere.grid.round_inputs import RoundInputs
 from lowmere.grid.site import Site
 from lowmere.learning.update import LocalUpdate
 from lowmere.protocol.codec import decode, encode
 from lowmere.protocol.policy import Policy
-from lowmere.secagg.mask_keys import Card
-from lowmere.secagg.ranges import Connection
+from lowmere.secagg.mask_keys import SignedMaskKey
+from lowmere.secagg.ranges import GridConnection
 
 MAX_FARM_MESSAGE_BYTES = 64 * 2**10
 MAX_COORDINATOR_MESSAGE_BYTES = 8 * 2**20  # a keeper's list of cards for the largest feeder
@@ -50,7 +50,7 @@ class KeyChange(Struct, frozen=True, array_like=True):
 
 
 class Hello(Message, frozen=True):
-    card: Card
+    card: SignedMaskKey
     rebooted: bool  # It has heard no outcome since it started, so its disk may be old.
     lost: Address | None = None  # the owner that it can no longer reach
     site: Site | None = None  # as it was last listed
@@ -115,7 +115,7 @@ class HealthReport(Message, frozen=True):
 # Enrolment.
 
 
-class Listing(Message, frozen=True):
+class SiteConfig(Message, frozen=True):
     """The farm's share and battery, as the roster has them."""
 
     site: Site
@@ -123,7 +123,7 @@ class Listing(Message, frozen=True):
     edition: int  # of the register
 
 
-class Noted(Message, frozen=True):
+class SiteConfigAck(Message, frozen=True):
     """That listing is on the farm's disk."""
 
     edition: int
@@ -132,7 +132,7 @@ class Noted(Message, frozen=True):
 class Renew(Message, frozen=True):
     """In place of Hello, to any worker."""
 
-    card: Card
+    card: SignedMaskKey
     tls_key: bytes = b""  # as DER, for a rotation; by default, the key that the farm connected with
 
 
@@ -152,7 +152,7 @@ class Rotate(Message, frozen=True):
 class Open(Message, frozen=True):
     round: Number
     base_version: Number
-    outlook: Outlook
+    outlook: RoundInputs
     next_round_s: float  # on the feeder's clock
     sent_s: float  # on the sender's wall clock
     seconds_left: float | None  # for updates; None once the set is sealed
@@ -174,11 +174,11 @@ class Receipt(Message, frozen=True):
     digest: bytes
 
 
-class Meet(Message, frozen=True):
+class KeyExchange(Message, frozen=True):
     """The keepers are likely to change: agree keys with these farms now, so that the check needn't wait."""
 
     round: Number
-    cards: tuple[Card, ...]
+    cards: tuple[SignedMaskKey, ...]
 
 
 class Check(Message, frozen=True):
@@ -186,17 +186,17 @@ class Check(Message, frozen=True):
     attempt: Number
     base_version: Number
     candidates: tuple[Policy, ...]
-    keepers: tuple[tuple[Card, ...], ...]
+    keepers: tuple[tuple[SignedMaskKey, ...], ...]
     noise_kw: float  # in the whole sum
     outlook_sha256: bytes  # of the round's outlook
 
 
-class Draw(Message, frozen=True):
+class MaskedShare(Message, frozen=True):
     round: Number
     attempt: Number
     masked: bytes  # the farm's values and their proof
     seeds: bytes
-    connection: Connection  # that the values are proved to fit
+    connection: GridConnection  # that the values are proved to fit
 
 
 class Query(Message, frozen=True):
@@ -209,8 +209,8 @@ class Query(Message, frozen=True):
     noise_kw: float
     challenge: Annotated[int, Meta(ge=0)]
     part: Number
-    cards: tuple[Card, ...]
-    connections: tuple[Connection, ...]
+    cards: tuple[SignedMaskKey, ...]
+    connections: tuple[GridConnection, ...]
     seeds: bytes
 
 
@@ -230,7 +230,7 @@ class Unmask(Message, frozen=True):
     farms: Number  # that are left
 
 
-class Masks(Message, frozen=True):
+class MaskTotal(Message, frozen=True):
     round: Number
     attempt: Number
     total: bytes
@@ -241,7 +241,7 @@ class Signature(Struct, frozen=True, array_like=True):
     value: bytes
 
 
-class Signed(Message, frozen=True):
+class SignedOutcome(Message, frozen=True):
     """A round's outcome: see outcome.py."""
 
     body: bytes
@@ -255,10 +255,10 @@ class FallBack(Message, frozen=True):
     round: Number
 
 
-class NewOutlook(Message, frozen=True):
+class NewRoundInputs(Message, frozen=True):
     """Prices and caps that no `Open` has brought. A farm steers by them, but never checks with them."""
 
-    outlook: Outlook
+    outlook: RoundInputs
 
 
 class Ack(Message, frozen=True):
@@ -268,11 +268,11 @@ class Ack(Message, frozen=True):
     version: Number
 
 
-class Held(Message, frozen=True):
+class NewerVersion(Message, frozen=True):
     """In place of an update: the farm's version is newer than the round's base, so the store has lost it."""
 
     round: Number
-    outcome: Signed
+    outcome: SignedOutcome
 
 
 class Signal(Message, frozen=True):
@@ -319,20 +319,32 @@ def shortened(signal: Signal) -> Signal | ShortSignal:
     return short if encode(short.signal()) == encode(signal) else signal
 
 
-FromFarm = Hello | Renew | Noted | Ping | HealthReport | Update | Draw | Sketch | Masks | Ack | Held
+FromFarm = (
+    Hello
+    | Renew
+    | SiteConfigAck
+    | Ping
+    | HealthReport
+    | Update
+    | MaskedShare
+    | Sketch
+    | MaskTotal
+    | Ack
+    | NewerVersion
+)
 # What a farm's machine acts on.
 Instruction = (
     SignedReplicaList
-    | Listing
+    | SiteConfig
     | Open
-    | Meet
+    | KeyExchange
     | Check
     | Query
     | Unmask
-    | Signed
+    | SignedOutcome
     | FallBack
     | Signal
-    | NewOutlook
+    | NewRoundInputs
 )
 ToFarm = Welcome | Renewed | Rotate | Redirect | Pong | Rejected | Receipt | Instruction
 

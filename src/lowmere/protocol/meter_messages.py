@@ -11,7 +11,7 @@ from lowmere.protocol.codec import decode
 from lowmere.protocol.messages import Address, Message
 
 
-class Reading(Message, frozen=True):
+class FeederReading(Message, frozen=True):
     """The feeder's draw; import is positive."""
 
     taken_s: float  # the earliest that it can have been measured, on the worker's uptime
@@ -55,17 +55,17 @@ class MeterRefused(Message, frozen=True):
     reason: str
 
 
-FromMeter = Reading | MeterPing | RenewMeter
+FromMeter = FeederReading | MeterPing | RenewMeter
 ToMeter = Directions | MeterReceipt | MeterRenewed | MeterRefused
 
 
-def reading_at(taken_s: float, kw: float, heard_s: float, worker_s: float) -> Reading:
+def reading_at(taken_s: float, kw: float, heard_s: float, worker_s: float) -> FeederReading:
     """A reading on a worker's uptime. `taken_s` and `heard_s` are on the meter's.
 
     The worker's uptime was `worker_s` no later than `heard_s`, when the meter heard so. A delay in either
     direction therefore makes a reading look older than it is, and never newer.
     """
-    return Reading(worker_s + (taken_s - heard_s), kw)
+    return FeederReading(worker_s + (taken_s - heard_s), kw)
 
 
 def from_meter(data: bytes) -> FromMeter:

@@ -7,7 +7,7 @@ from msgspec import Struct
 
 from lowmere.limits.envelope import SafetyLimits
 from lowmere.protocol.codec import Malformed, decode, encode
-from lowmere.protocol.messages import Number, Signature, Signed
+from lowmere.protocol.messages import Number, Signature, SignedOutcome
 from lowmere.protocol.policy import Policy
 from lowmere.protocol.replica_list import ReplicaList, is_signed, verify_list
 
@@ -41,20 +41,20 @@ def signature_of(body: bytes, key: Ed25519PrivateKey) -> Signature:
     return Signature(key.public_key().public_bytes_raw(), key.sign(_PURPOSE + body))
 
 
-def sign(outcome: Outcome, *keys: Ed25519PrivateKey) -> Signed:
+def sign(outcome: Outcome, *keys: Ed25519PrivateKey) -> SignedOutcome:
     """The outcome, with a signature by each of the keys."""
     body = encode(outcome)
-    return Signed(body, tuple(signature_of(body, key) for key in keys))
+    return SignedOutcome(body, tuple(signature_of(body, key) for key in keys))
 
 
-def signers(signed: Signed, replicas: ReplicaList) -> set[bytes]:
+def signers(signed: SignedOutcome, replicas: ReplicaList) -> set[bytes]:
     """The listed keys whose signatures of the outcome are valid."""
     offered = {each.key: each.value for each in signed.signatures}
     data = _PURPOSE + signed.body
     return {key for key in replicas.signing_keys if key in offered and is_signed(key, offered[key], data)}
 
 
-def verify(signed: Signed, replicas: ReplicaList) -> Outcome:
+def verify(signed: SignedOutcome, replicas: ReplicaList) -> Outcome:
     """The outcome. Raises Malformed unless a majority of these replicas signed it."""
     if (count := len(signers(signed, replicas))) < replicas.majority:
         raise Malformed(
@@ -64,7 +64,9 @@ def verify(signed: Signed, replicas: ReplicaList) -> Outcome:
     return decode(signed.body, Outcome)
 
 
-def verify_earlier(signed: Signed, cluster_key: bytes, replicas: ReplicaList, least: int = 1) -> Outcome:
+def verify_earlier(
+    signed: SignedOutcome, cluster_key: bytes, replicas: ReplicaList, least: int = 1
+) -> Outcome:
     """An outcome that may have been signed before `replicas` was issued.
 
     Raises Malformed unless it has a majority of its own list and `least` signers, one of them still listed.

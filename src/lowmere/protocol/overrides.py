@@ -13,7 +13,7 @@ class GoBack(Struct, frozen=True):
     replaces: int  # no later version had been published when this was asked for
 
 
-class Orders(Struct, frozen=True):
+class Overrides(Struct, frozen=True):
     paused: bool = False  # Rounds are still checked, and still send their limits.
     to_share: bool = False
     share_through: int = 0  # a round that opened before a sudden cap was known

@@ -6,12 +6,12 @@ from typing import assert_never
 from msgspec import Struct
 from msgspec.structs import replace
 
-from lowmere.grid.round_inputs import Outlook
+from lowmere.grid.round_inputs import RoundInputs
 from lowmere.learning.update import LocalUpdate
 from lowmere.limits.check import CheckResult
 from lowmere.limits.envelope import SafetyLimits
 from lowmere.protocol.merge import Proposal
-from lowmere.protocol.messages import Signed
+from lowmere.protocol.messages import SignedOutcome
 from lowmere.protocol.policy import Policy
 
 
@@ -23,7 +23,7 @@ class Opened(Record, frozen=True):
     base_version: int
     start_s: float  # on the feeder's clock
     length_s: float
-    outlook: Outlook
+    outlook: RoundInputs
     deadline_s: float  # on the wall clock
 
 
@@ -89,12 +89,14 @@ class Evidence(Struct, frozen=True):
 class Head(Struct, frozen=True):
     """All that the next round needs of the earlier ones."""
 
-    outcome: Signed  # It is stored with no signatures, since replicas sign only what they have read there.
+    outcome: (
+        SignedOutcome  # It is stored with no signatures, since replicas sign only what they have read there.
+    )
     merge_state: bytes
     withdrawn_from: int = 0  # If set, the outcome is from the future and not sent; rounds go on from this.
-    basis: Signed | None = None  # the last that a majority signed, whose version is the active one
+    basis: SignedOutcome | None = None  # the last that a majority signed, whose version is the active one
 
-    def signed(self, outcome: Signed) -> "Head":
+    def signed(self, outcome: SignedOutcome) -> "Head":
         """This head, with its outcome as a majority has signed it."""
         return replace(self, outcome=outcome, basis=outcome)
 

@@ -6,7 +6,7 @@ from typing import Annotated
 import numpy as np
 from msgspec import Meta, Struct
 
-from lowmere.grid.round_inputs import HORIZON, PRICE_HISTORY, Outlook
+from lowmere.grid.round_inputs import HORIZON, PRICE_HISTORY, RoundInputs
 from lowmere.protocol.timetable import Timetable
 
 Seconds = Annotated[float, Meta(gt=0)]
@@ -81,7 +81,7 @@ def cap_in_force_kw(now: int, cap_kw: float, caps: Iterable[TemporaryCap]) -> fl
 
 def outlook_at(
     now: int, cap_kw: float, tariff: Iterable[Prices], caps: Iterable[TemporaryCap], known_at: int = 0
-) -> Outlook:
+) -> RoundInputs:
     """The outlook from interval `now`, as publicly known at its start, or at `known_at` if that is later."""
     first, known_at = now - PRICE_HISTORY, max(now, known_at)
     prices = np.full((2, PRICE_HISTORY + 2 * HORIZON), np.nan, "<f4")
@@ -100,6 +100,6 @@ def outlook_at(
         during = (intervals >= cap.start) & (intervals < cap.end) & (cap.announced <= known_at)
         temporary[during] = np.minimum(temporary[during], cap.cap_kw)
     coming_kw = np.where(np.isfinite(temporary), temporary, cap_kw).astype("<f4")
-    return Outlook(
+    return RoundInputs(
         now, first, prices[0, :known].tobytes(), prices[1, :known].tobytes(), cap_kw, coming_kw.tobytes()
     )

@@ -20,7 +20,7 @@ from msgspec.structs import replace
 
 from lowmere.grid.time import MAX_SKEW_S
 from lowmere.protocol.codec import Malformed, decode, encode
-from lowmere.protocol.messages import Signature, Signed, SignedReplicaList
+from lowmere.protocol.messages import Signature, SignedOutcome, SignedReplicaList
 from lowmere.protocol.outcome import Outcome, policy_sha256, signature_of, signers, verify_earlier
 from lowmere.protocol.policy import STARTING_POLICY
 from lowmere.protocol.records import Head
@@ -48,7 +48,7 @@ class Position(Struct, frozen=True, array_like=True):
     """One write of a feeder's digest. The store never holds two values at one position."""
 
     feeder_id: str
-    era: int  # A recovery or a restore may use revisions again.
+    recovery_epoch: int  # A recovery or a restore may use revisions again.
     created: int  # the revision that made the key
     writes: int  # since then, from 1
 
@@ -83,7 +83,7 @@ class LastSigned(Struct, frozen=True):
     policy_sha256: str
 
 
-class Sighting(NamedTuple):
+class DigestRead(NamedTuple):
     """One read of the store, and the feeder's clock just before and after it."""
 
     position: Position
@@ -95,7 +95,7 @@ class Sighting(NamedTuple):
 
 
 def vote_on(
-    seen: Sighting, own: Credentials, last: LastSigned | None, is_first: bool
+    seen: DigestRead, own: Credentials, last: LastSigned | None, is_first: bool
 ) -> tuple[Vote, LastSigned | None]:
     """The vote to store, and what must be on the disk before it. Raises Malformed if either is unreadable.
 
@@ -127,13 +127,15 @@ def skew_s(round_s: float) -> float:
     return min(MAX_SKEW_S, round_s / 4)
 
 
-def signed_by(votes: Sequence[Vote], body: bytes, replica_list: SignedReplicaList | None = None) -> Signed:
+def signed_by(
+    votes: Sequence[Vote], body: bytes, replica_list: SignedReplicaList | None = None
+) -> SignedOutcome:
     """The outcome with these votes' signatures, which may be of another."""
     signatures = tuple(Signature(vote.key, vote.signature) for vote in votes if vote.signature)
-    return Signed(body, signatures, replica_list)
+    return SignedOutcome(body, signatures, replica_list)
 
 
-def _conflict(this: LastSigned, last: LastSigned | None, seen: Sighting) -> str:
+def _conflict(this: LastSigned, last: LastSigned | None, seen: DigestRead) -> str:
     """A round that was signed by a clock that has since been set back does not count.
 
     Rounds are compared by their starts, which our clock bounds. Only farms can tell a false round number.
@@ -145,7 +147,7 @@ def _conflict(this: LastSigned, last: LastSigned | None, seen: Sighting) -> str:
     return ""
 
 
-def _doubt(outcome: Outcome, seen: Sighting, earlier: Attestation, own: Credentials) -> str:
+def _doubt(outcome: Outcome, seen: DigestRead, earlier: Attestation, own: Credentials) -> str:
     if outcome.feeder_id != seen.position.feeder_id:
         return f"the outcome is for feeder {outcome.feeder_id}"
     # Half a round, so that a start can't be made to pass for the true one in many small steps.
@@ -158,7 +160,7 @@ def _doubt(outcome: Outcome, seen: Sighting, earlier: Attestation, own: Credenti
     return ""
 
 
-def _was_published(outcome: Outcome, basis: Signed | None, own: Credentials) -> bool:
+def _was_published(outcome: Outcome, basis: SignedOutcome | None, own: Credentials) -> bool:
     if outcome.version == 0:
         return outcome.policy == STARTING_POLICY
     if not basis:
@@ -176,7 +178,7 @@ def _was_published(outcome: Outcome, basis: Signed | None, own: Credentials) -> 
     return (was.feeder_id, was.version, was.policy) == (outcome.feeder_id, outcome.version, outcome.policy)
 
 
-def _earlier(seen: Sighting, own: Credentials, is_first: bool) -> Attestation:
+def _earlier(seen: DigestRead, own: Credentials, is_first: bool) -> Attestation:
     """What the digest can have named before this write."""
     position = replace(seen.position, writes=seen.position.writes - 1)
     found = {

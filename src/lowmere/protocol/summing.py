@@ -5,35 +5,37 @@ from operator import attrgetter
 
 from msgspec.structs import replace
 
-from lowmere.grid.round_inputs import Outlook
+from lowmere.grid.round_inputs import RoundInputs
 from lowmere.grid.site import Site
 from lowmere.protocol.codec import encode
 from lowmere.protocol.messages import Check, Query
 from lowmere.protocol.policy import sum_layout
 from lowmere.protocol.timetable import Timetable
-from lowmere.secagg.masks import Refusal, SumTerms
+from lowmere.secagg.masks import Refusal, SumContext
 
 # Attempts in one round, by all its owners together. Each is another noisy look at the same readings.
 MAX_CHECKS = 6
 MAX_GROWTH = 2.0  # of a battery or a connection, on the replicas' word alone
 
 
-def outlook_digest(outlook: Outlook) -> bytes:
+def outlook_digest(outlook: RoundInputs) -> bytes:
     """Names the time, the caps and the prices that a check is about."""
     return hashlib.sha256(encode(replace(outlook, nominal_cap_kw=float(outlook.nominal_cap_kw)))).digest()
 
 
-def sum_terms(feeder_id: str, asked: Check | Query) -> SumTerms:
+def sum_terms(feeder_id: str, asked: Check | Query) -> SumContext:
     """The terms of the sum that a check asks for, or that a keeper is asked about."""
     if isinstance(asked, Query):
         subject, kinds = asked.subject, asked.kinds
     else:
         subject = hashlib.sha256(encode((asked.candidates, asked.outlook_sha256))).digest()
         kinds = sum_layout(asked.candidates).kinds.tobytes()
-    return SumTerms(encode((feeder_id, asked.round, asked.attempt)), subject, kinds, asked.noise_kw)
+    return SumContext(encode((feeder_id, asked.round, asked.attempt)), subject, kinds, asked.noise_kw)
 
 
-def refuse_if_prying(asked: Check | Query, timetable: Timetable, now_s: float, least_noise_kw: float) -> None:
+def enforce_privacy_budget(
+    asked: Check | Query, timetable: Timetable, now_s: float, least_noise_kw: float
+) -> None:
     """Raises Refusal for a sum that is about another time, over the round's budget, or short of noise."""
     if asked.round < (earliest := timetable.earliest_round(now_s)):
         raise Refusal(f"`round` is {asked.round}, but by the farm's clock it must be at least {earliest}")

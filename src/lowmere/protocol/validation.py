@@ -8,7 +8,7 @@ import math
 
 import numpy as np
 
-from lowmere.grid.round_inputs import HORIZON, PRICE_HISTORY, Outlook
+from lowmere.grid.round_inputs import HORIZON, PRICE_HISTORY, RoundInputs
 from lowmere.grid.site import DAY
 from lowmere.grid.time import INTERVAL_S
 from lowmere.learning.update import PARAMETERS
@@ -29,7 +29,7 @@ class FromTheFuture(Malformed):
     """The message's round has not begun by the farm's clock, so that clock or the sender's is wrong."""
 
 
-def screen_outlook(outlook: Outlook) -> None:
+def screen_outlook(outlook: RoundInputs) -> None:
     _require(max(abs(outlook.now), abs(outlook.first)) < MAX_INTERVAL, "the outlook's time")
     for prices in outlook.import_price, outlook.export_price:
         _require(len(prices) in range(0, 4 * (PRICE_HISTORY + 2 * HORIZON) + 1, 4), "the number of prices")

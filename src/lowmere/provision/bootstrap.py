@@ -12,7 +12,7 @@ from lowmere.protocol.settings import Settings
 from lowmere.provision.folders import Server, write_replica
 from lowmere.provision.keys import CoopKeys
 from lowmere.provision.operator import write_operator
-from lowmere.store.catalogue import Founding
+from lowmere.store.catalogue import Bootstrap
 from lowmere.store.operators import new_operator
 
 
@@ -27,7 +27,7 @@ def write_coop(
         with tempfile.TemporaryDirectory(prefix=".lowmere-", dir=folder.parent) as scratch:
             draft, keys = Path(scratch) / "coop", CoopKeys.create()
             first, token = new_operator(operator, "operator")
-            founding = Founding(settings, feeders, (first,), by_invitation=True)
+            founding = Bootstrap(settings, feeders, (first,), by_invitation=True)
             keys.save(draft / "keys")
             for server in servers:
                 home = draft / "replicas" / server.name

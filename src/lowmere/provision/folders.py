@@ -9,7 +9,7 @@ from pathlib import Path
 
 from lowmere.config import write_config
 from lowmere.coordinator.config import ApiConfig, ReplicaConfig, read_replica_config
-from lowmere.coordinator.signing import Record, RecordFile
+from lowmere.coordinator.signing import RecordFile, SigningRecord
 from lowmere.errors import UserError
 from lowmere.etcd.config import MemberConfig, Peer
 from lowmere.etcd.recovery import mark_new_cluster
@@ -23,7 +23,7 @@ from lowmere.protocol.messages import SignedReplicaList
 from lowmere.protocol.settings import Settings
 from lowmere.provision.keys import CoopKeys
 from lowmere.secagg.mask_keys import mask_public_key, public_key, sign_card
-from lowmere.store.catalogue import Founding
+from lowmere.store.catalogue import Bootstrap
 
 DEFAULT_PORT = 7400
 _SERVER = re.compile(r"([a-z0-9][a-z0-9_-]{0,31})=([A-Za-z0-9][A-Za-z0-9.-]{0,252})(?::(\d{1,5}))?")
@@ -80,7 +80,7 @@ class Server:
 def write_replica(
     folder: Path,
     keys: CoopKeys,
-    founding: Founding,
+    founding: Bootstrap,
     server: Server,
     servers: Sequence[Server],
     listen_host: str,
@@ -90,7 +90,7 @@ def write_replica(
     path = _write_replica(folder, keys, server, peers, listen_host, founding, replica_list)
     member = read_replica_config(path).member
     mark_new_cluster(member)
-    RecordFile(member.data_dir).write(Record(is_complete=True))
+    RecordFile(member.data_dir).write(SigningRecord(is_complete=True))
     return path
 
 
@@ -116,7 +116,7 @@ def _write_replica(
     server: Server,
     peers: Sequence[Peer],
     listen_host: str,
-    founding: Founding | None,
+    founding: Bootstrap | None,
     replica_list: SignedReplicaList,
     since: int = 1,
 ) -> Path:
@@ -198,7 +198,7 @@ def write_farm(
 def write_meter(
     folder: Path, keys: CoopKeys, feeder_id: str, cap_kw: float, meter_id: str, servers: Sequence[Server]
 ) -> Path:
-    """Returns the path of the config, which has no source. `Founding.meters` must name the meter."""
+    """Returns the path of the config, which has no source. `Bootstrap.meters` must name the meter."""
     folder.mkdir(mode=0o700, parents=True)
     keys.farms.issue(meter_id, folder / "meter", meter_of=feeder_id)
     write_certificate(folder / "replicas.crt", keys.replicas.certificate)

@@ -4,7 +4,7 @@ from pathlib import Path
 
 from lowmere.errors import UserError
 from lowmere.files import write_atomically
-from lowmere.pki.replica_list_cache import KeptList
+from lowmere.pki.replica_list_cache import ReplicaListCache
 from lowmere.protocol.messages import SignedReplicaList
 from lowmere.protocol.replica_list import UNTIL_CONFIRMED, ListedReplica, ReplicaList, sign_list
 from lowmere.provision.keys import CoopKeys
@@ -16,7 +16,7 @@ class ListIssuer:
 
     def __init__(self, keys: CoopKeys, folder: Path) -> None:
         self._keys, self._counter = keys, folder / "last-list-number"
-        self.kept = KeptList(public_key(keys.signing), folder / "replica-list")
+        self.kept = ReplicaListCache(public_key(keys.signing), folder / "replica-list")
 
     def entry_of(self, name: str) -> ListedReplica | None:
         return next((each for each in self.kept.replicas.replicas if each.name == name), None)

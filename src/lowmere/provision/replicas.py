@@ -11,7 +11,7 @@ from lowmere.config import read_config
 from lowmere.coordinator.config import ReplicaConfig
 from lowmere.errors import UserError
 from lowmere.etcd.config import Peer
-from lowmere.pki.replica_list_cache import KeptList
+from lowmere.pki.replica_list_cache import ReplicaListCache
 from lowmere.protocol.messages import SignedReplicaList
 from lowmere.provision.folders import Server, write_later_replica
 from lowmere.provision.keys import CoopKeys
@@ -71,7 +71,7 @@ class CoopFolder:
         self.lists.kept.offer(signed)
         for each in self.lists.kept.replicas.replicas:
             if (path := self.folder_of(each.name) / "replica-list").exists():
-                KeptList(public_key(self._keys.signing), path).offer(signed)
+                ReplicaListCache(public_key(self._keys.signing), path).offer(signed)
                 path.with_name(WAITING).unlink(missing_ok=True)
 
     def renew(self, name: str, host: str) -> Path:

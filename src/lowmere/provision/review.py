@@ -26,7 +26,7 @@ SHOWN_DOUBTS = 5
 
 
 @dataclass
-class Review:
+class InputReview:
     """What looks wrong in a command's files. Doubts stop the command unless the user insists."""
 
     doubts: list[str] = field(default_factory=list)

@@ -7,11 +7,11 @@ import numpy as np
 
 from lowmere.secagg.field import WORD, P, stream
 from lowmere.secagg.keepers import MIN_SUM
-from lowmere.secagg.mask_keys import Card
-from lowmere.secagg.masks import MAX_FARMS, SEED_BYTES, Keyring, Refusal, SumTerms
+from lowmere.secagg.mask_keys import SignedMaskKey
+from lowmere.secagg.masks import MAX_FARMS, SEED_BYTES, Keyring, Refusal, SumContext
 from lowmere.secagg.noise import group_noise
 from lowmere.secagg.proof import SKETCH_WORDS, Challenge, add_levels
-from lowmere.secagg.ranges import Connection, lows_and_steps
+from lowmere.secagg.ranges import GridConnection, lows_and_steps
 
 UNREADABLE = P  # fills the sketch of a farm whose seed does not open
 
@@ -19,12 +19,14 @@ UNREADABLE = P  # fills the sketch of a farm whose seed does not open
 class KeeperSession:
     """The seeds of one sum. It answers one challenge and totals one set, since more would expose farms."""
 
-    def __init__(self, keyring: Keyring, terms: SumTerms, challenge: int) -> None:
+    def __init__(self, keyring: Keyring, terms: SumContext, challenge: int) -> None:
         self._keyring, self._terms, self._challenge = keyring, terms, Challenge(terms.shape, challenge)
-        self._farms: dict[str, tuple[bytes, Connection] | None] = {}  # None if its seed does not open
+        self._farms: dict[str, tuple[bytes, GridConnection] | None] = {}  # None if its seed does not open
         self._total: tuple[list[str], bytes] | None = None
 
-    def sketches(self, cards: Sequence[Card], connections: Sequence[Connection], seeds: bytes) -> bytes:
+    def sketches(
+        self, cards: Sequence[SignedMaskKey], connections: Sequence[GridConnection], seeds: bytes
+    ) -> bytes:
         """SKETCH_WORDS words for each of these farms. A large set is asked about in several parts."""
         if not len(cards) == len(connections) == len(seeds) / SEED_BYTES:
             found = f"{len(cards)} cards, {len(connections)} connections and {len(seeds)} bytes of seeds"

@@ -7,17 +7,17 @@ import numpy as np
 from numpy.typing import ArrayLike
 
 from lowmere.grid.arrays import Floats
-from lowmere.secagg.ranges import Kind
+from lowmere.secagg.ranges import ValueKind
 
 
 class SumLayout:
     """Section names and shapes, in the order of their values. `()` is one number, and `(0,)` is none."""
 
     def __init__(self, kinds: Mapping[str, ArrayLike] | None = None, /, **shapes: tuple[int, ...]) -> None:
-        """`kinds` has one `Kind` for a section, or one for each value. A section left out holds draws."""
+        """`kinds` has a `ValueKind` for a section, or for each value. Sections left out hold draws."""
         self.shapes = shapes
         self.length = sum(math.prod(shape) for shape in shapes.values())
-        sections = (np.full(shape, (kinds or {}).get(name, Kind.DRAW)) for name, shape in shapes.items())
+        sections = (np.full(shape, (kinds or {}).get(name, ValueKind.DRAW)) for name, shape in shapes.items())
         self.kinds = np.concatenate([each.ravel() for each in sections]).astype(np.uint8)  # of each value
 
     def pack(self, **sections: ArrayLike) -> Floats:

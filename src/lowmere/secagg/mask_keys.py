@@ -17,7 +17,7 @@ from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X
 Key = Annotated[bytes, msgspec.Meta(min_length=32, max_length=32)]  # raw
 
 
-class Card(msgspec.Struct, frozen=True, array_like=True):
+class SignedMaskKey(msgspec.Struct, frozen=True, array_like=True):
     site_id: str
     feeder_id: str
     key: bytes  # X25519, raw
@@ -57,13 +57,13 @@ class Invitation(msgspec.Struct, frozen=True, array_like=True):
         voucher = _sign(enrolment_private, "invitation", site_id, feeder_id, public_key(private_key))
         return cls(site_id, feeder_id, private_key, voucher)
 
-    def card(self, key: bytes) -> Card:
+    def card(self, key: bytes) -> SignedMaskKey:
         signature = _sign(self.private_key, "card", self.site_id, self.feeder_id, key)
-        return Card(
+        return SignedMaskKey(
             self.site_id, self.feeder_id, key, public_key(self.private_key) + self.voucher + signature
         )
 
-    def claim(self, card: Card, tls_key: bytes) -> bytes:
+    def claim(self, card: SignedMaskKey, tls_key: bytes) -> bytes:
         return _sign(self.private_key, "claim", card.key, tls_key)
 
 
@@ -77,7 +77,7 @@ def mask_public_key(secret: bytes) -> bytes:
     return X25519PrivateKey.from_private_bytes(secret).public_key().public_bytes_raw()
 
 
-def sign_card(enrolment_private: bytes, site_id: str, feeder_id: str, key: bytes) -> Card:
+def sign_card(enrolment_private: bytes, site_id: str, feeder_id: str, key: bytes) -> SignedMaskKey:
     """Both links at once, for a simulation, which holds every key."""
     private_key = hashlib.sha256(enrolment_private + key).digest()
     return Invitation.create(enrolment_private, site_id, feeder_id, private_key).card(key)

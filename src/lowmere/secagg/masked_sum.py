@@ -15,9 +15,9 @@ from lowmere.grid.arrays import Floats
 from lowmere.secagg.field import WORD, P, Words
 from lowmere.secagg.keeper import UNREADABLE
 from lowmere.secagg.keepers import GROUP_SIZE
-from lowmere.secagg.masks import SEED_BYTES, SumTerms, commitment
+from lowmere.secagg.masks import SEED_BYTES, SumContext, commitment
 from lowmere.secagg.proof import Challenge, add_levels, holds, weights_for
-from lowmere.secagg.ranges import Connection, from_total, lows_and_steps
+from lowmere.secagg.ranges import GridConnection, from_total, lows_and_steps
 
 QUORUM = 2  # keepers of one group who must agree
 OUT_OF_RANGE = "it did not prove that its part of the sum fits its connection"
@@ -29,10 +29,10 @@ class Share(NamedTuple):
 
     masked: bytes
     seeds: bytes  # wrapped for each keeper, in group order
-    connection: Connection
+    connection: GridConnection
 
 
-class Verdict(NamedTuple):
+class ProofVerdict(NamedTuple):
     """Which farms go in the sum. The rest are reserved for, like absent ones."""
 
     left_out: frozenset[str]
@@ -45,7 +45,7 @@ class Verdict(NamedTuple):
 class MaskedSum:
     """One attempt's shares. The set is closed by `close`, and only then is the challenge known."""
 
-    def __init__(self, terms: SumTerms, keepers: Sequence[str]) -> None:
+    def __init__(self, terms: SumContext, keepers: Sequence[str]) -> None:
         """`keepers` are in the order in which farms wrap their seeds."""
         self.terms, self.shares = terms, dict[str, Share]()
         self._offsets = {keeper: place * SEED_BYTES for place, keeper in enumerate(keepers)}
@@ -75,7 +75,7 @@ class MaskedSum:
         start = self._offsets[keeper]
         return self.shares[site_id].seeds[start : start + SEED_BYTES]
 
-    def judge(self, groups: Sequence[Mapping[str, Words]]) -> Verdict:
+    def judge(self, groups: Sequence[Mapping[str, Words]]) -> ProofVerdict:
         """`groups` has the sketches of at least QUORUM keepers of each group, each as farm x word."""
         sites = np.array(self.sites)
         sketches, agreed, unanimous = map(np.array, zip(*(_vote(g, sites) for g in groups), strict=True))
@@ -83,7 +83,7 @@ class MaskedSum:
         passed = is_true & agreed.all(0)
         faults = {farm: self._fault(farm, groups) for farm in np.flatnonzero(~passed).tolist()}
         disputed = [farm for farm, fault in faults.items() if not fault]
-        return Verdict(
+        return ProofVerdict(
             frozenset(sites[~passed].tolist()),
             {str(sites[farm]): fault for farm, fault in faults.items() if fault},
             frozenset(sites[disputed].tolist()),

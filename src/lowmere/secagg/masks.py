@@ -23,9 +23,9 @@ from cryptography.hazmat.primitives.kdf.hkdf import HKDF
 from lowmere.grid.arrays import Floats
 from lowmere.secagg.field import stream
 from lowmere.secagg.keepers import GROUP_SIZE, GROUPS
-from lowmere.secagg.mask_keys import Card
+from lowmere.secagg.mask_keys import SignedMaskKey
 from lowmere.secagg.proof import BLINDS, COLUMNS, Shape, masked_share
-from lowmere.secagg.ranges import Connection, Integers, Kind, to_levels
+from lowmere.secagg.ranges import GridConnection, Integers, ValueKind, to_levels
 
 MAX_VALUES = 2560  # as many as fit in one message with their proof
 MAX_NOISE_KW = 1e5
@@ -39,12 +39,12 @@ class Refusal(Exception):
     """What was asked could expose a farm, or can't give a right sum."""
 
 
-class SumTerms:
+class SumContext:
     """What one sum is of. `context` binds it all, so a mask is good for this sum and for nothing else."""
 
     def __init__(self, name: bytes, subject: bytes, kinds: bytes, noise_kw: float) -> None:
         """`name` is unique to the attempt, `subject` says what is summed, and `kinds` has a byte a value."""
-        if not 0 < len(kinds) <= MAX_VALUES or max(kinds) > max(Kind):
+        if not 0 < len(kinds) <= MAX_VALUES or max(kinds) > max(ValueKind):
             raise Refusal(f"a sum holds 1 to {MAX_VALUES} values of known kinds; this has {len(kinds)}")
         if not 0 <= noise_kw <= MAX_NOISE_KW:
             raise Refusal(f"`noise_kw` is {noise_kw}, but must be between 0 and {MAX_NOISE_KW:g}")
@@ -55,7 +55,7 @@ class SumTerms:
         ).digest()
 
 
-def commitment(terms: SumTerms, site_id: str, connection: Connection, wrapped: bytes = b"") -> bytes:
+def commitment(terms: SumContext, site_id: str, connection: GridConnection, wrapped: bytes = b"") -> bytes:
     """What a farm's wrapped seeds are bound to; or, with them, what fixes the keepers' shares."""
     return msgspec.msgpack.encode((terms.context, site_id, connection, wrapped))
 
@@ -70,21 +70,25 @@ class _PairKeys(NamedTuple):
 class Keyring:
     """One farm's secret, and the keys that it has agreed with farms whose cards it has verified."""
 
-    def __init__(self, secret: bytes, card: Card, enrolment_public: bytes) -> None:
+    def __init__(self, secret: bytes, card: SignedMaskKey, enrolment_public: bytes) -> None:
         self._secret = X25519PrivateKey.from_private_bytes(secret)
         if self._secret.public_key().public_bytes_raw() != card.key:
             raise ValueError(f"the card of {card.site_id!r} was not made for this secret")
         self._card, self._deriving = card, hmac.digest(secret, b"lowmere masks", "sha256")
         self._enrolment_public = enrolment_public
-        self._agreed: dict[Card, _PairKeys] = {}
+        self._agreed: dict[SignedMaskKey, _PairKeys] = {}
 
-    def levels(self, values: Floats, connection: Connection, terms: SumTerms) -> Integers:
+    def levels(self, values: Floats, connection: GridConnection, terms: SumContext) -> Integers:
         """The values, rounded to levels in their ranges by a dither that only this farm knows."""
         dither = stream(self._derive(b"dither", terms.context), terms.context, len(values)) / 2**31
         return to_levels(values, terms.kinds, connection, dither)
 
     def mask(
-        self, levels: Integers, connection: Connection, groups: Sequence[Sequence[Card]], terms: SumTerms
+        self,
+        levels: Integers,
+        connection: GridConnection,
+        groups: Sequence[Sequence[SignedMaskKey]],
+        terms: SumContext,
     ) -> tuple[bytes, bytes]:
         """The masked levels with their proof, and SEED_BYTES for each keeper in group order."""
         if len(groups) != GROUPS or not all(1 <= len(group) <= GROUP_SIZE for group in groups):
@@ -106,14 +110,16 @@ class Keyring:
         fixed = commitment(terms, self._card.site_id, connection, wrapped)
         return masked_share(levels, blinds, masks, fixed), wrapped
 
-    def unwrap(self, card: Card, connection: Connection, wrapped: bytes, terms: SumTerms) -> bytes | None:
+    def unwrap(
+        self, card: SignedMaskKey, connection: GridConnection, wrapped: bytes, terms: SumContext
+    ) -> bytes | None:
         """As a keeper: that farm's seed for our group, or None if it or its card is no good."""
         try:
             return _unwrap(self._keys(card).receiving, wrapped, commitment(terms, card.site_id, connection))
         except (InvalidTag, Refusal):
             return None
 
-    def meet(self, cards: Sequence[Card]) -> None:
+    def meet(self, cards: Sequence[SignedMaskKey]) -> None:
         """Do ahead of time the slow part of `unwrap`."""
         for card in cards:
             with contextlib.suppress(Refusal):  # One bad card must not keep it from meeting the rest.
@@ -122,7 +128,7 @@ class Keyring:
     def _derive(self, purpose: bytes, digest: bytes) -> bytes:
         return hmac.digest(self._deriving, digest + purpose, "sha256")[:_SECRET_BYTES]
 
-    def _keys(self, card: Card) -> _PairKeys:
+    def _keys(self, card: SignedMaskKey) -> _PairKeys:
         keys = self._agreed.get(card)
         if keys is None:
             keys = self._agree(card)
@@ -131,7 +137,7 @@ class Keyring:
             self._agreed[card] = keys
         return keys
 
-    def _agree(self, card: Card) -> _PairKeys:
+    def _agree(self, card: SignedMaskKey) -> _PairKeys:
         if card.feeder_id != self._card.feeder_id:
             raise Refusal(f"{card.site_id!r} is on another feeder")
         if not card.is_signed_by(self._enrolment_public):

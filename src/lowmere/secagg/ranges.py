@@ -30,7 +30,7 @@ MAX_VARIANCE = 1e6  # in that unit: a standard deviation of 3 MW
 ROUNDING_BOUND = 3.0
 
 
-class Kind(IntEnum):
+class ValueKind(IntEnum):
     """What a value in the sum is."""
 
     DRAW = 0  # from -export_kw to import_kw
@@ -40,45 +40,47 @@ class Kind(IntEnum):
     NET_BOUND = 4  # as BOUND, but net of solar, so from -export_kw
 
 
-class Connection(NamedTuple):
+class GridConnection(NamedTuple):
     """The most that a farm can import and export, in whole kW."""
 
     import_kw: Annotated[int, Meta(ge=0, le=MAX_CONNECTION_KW)]
     export_kw: Annotated[int, Meta(ge=0, le=MAX_CONNECTION_KW)]
 
     @classmethod
-    def of(cls, site: Site) -> "Connection":
+    def of(cls, site: Site) -> "GridConnection":
         unstated_kw = UNSTATED * max(site.share_kw, site.battery.kw)
         sizes_kw = (kw if kw < UNSTATED_KW else unstated_kw for kw in (site.import_kw, site.export_kw))
         return cls(*(min(math.ceil(kw), MAX_CONNECTION_KW) for kw in sizes_kw))
 
-    def on_feeder(self, cap_kw: float) -> "Connection":
+    def on_feeder(self, cap_kw: float) -> "GridConnection":
         """The range that a farm uses. A draw beyond it fails the check even when clipped, and a wider one
         would make its steps so coarse that they fill the feeder."""
         most_kw = math.ceil(min(MOST_CAPS * cap_kw, MAX_CONNECTION_KW))
-        return Connection(min(self.import_kw, most_kw), min(self.export_kw, most_kw))
+        return GridConnection(min(self.import_kw, most_kw), min(self.export_kw, most_kw))
 
-    def fits_within(self, other: "Connection") -> bool:
+    def fits_within(self, other: "GridConnection") -> bool:
         return self.import_kw <= other.import_kw and self.export_kw <= other.export_kw
 
 
-def lows_and_steps(connections: Sequence[Connection]) -> tuple[Integers, Integers]:
-    """Each as farm x `Kind`, in units."""
+def lows_and_steps(connections: Sequence[GridConnection]) -> tuple[Integers, Integers]:
+    """Each as farm x `ValueKind`, in units."""
     import_kw, export_kw = np.array(connections, np.int64).reshape(-1, 2).T
     span_kw = import_kw + export_kw
     most_variance = np.minimum(span_kw**2 * 2 // int(7 * VARIANCE_UNIT_KW) + 1, int(MAX_VARIANCE))
     ranges_kw = {
-        Kind.DRAW: (-export_kw, span_kw),
-        Kind.BOUND: (0 * import_kw, import_kw),
-        Kind.DEMAND: (0 * span_kw, span_kw),
-        Kind.VARIANCE: (0 * span_kw, most_variance),
-        Kind.NET_BOUND: (-export_kw, span_kw),
+        ValueKind.DRAW: (-export_kw, span_kw),
+        ValueKind.BOUND: (0 * import_kw, import_kw),
+        ValueKind.DEMAND: (0 * span_kw, span_kw),
+        ValueKind.VARIANCE: (0 * span_kw, most_variance),
+        ValueKind.NET_BOUND: (-export_kw, span_kw),
     }
-    lows, spans = UNITS_PER_KW * np.stack([ranges_kw[kind] for kind in Kind], -1)
+    lows, spans = UNITS_PER_KW * np.stack([ranges_kw[kind] for kind in ValueKind], -1)
     return lows, np.maximum(-(-spans // TOP_LEVEL), 1)
 
 
-def to_levels(values: Floats, kinds: NDArray[np.uint8], connection: Connection, dither: Floats) -> Integers:
+def to_levels(
+    values: Floats, kinds: NDArray[np.uint8], connection: GridConnection, dither: Floats
+) -> Integers:
     """Each value's level, after clipping to its range. `dither` is uniform from 0 to 1, one for each value.
 
     Rounding is at random, since always rounding up would cost the feeder half a step for every farm.
@@ -90,10 +92,10 @@ def to_levels(values: Floats, kinds: NDArray[np.uint8], connection: Connection, 
     return levels
 
 
-def from_total(total: Integers, kinds: NDArray[np.uint8], connections: Sequence[Connection]) -> Floats:
+def from_total(total: Integers, kinds: NDArray[np.uint8], connections: Sequence[GridConnection]) -> Floats:
     """The sum of the values, given that of step * level. A bound gains what rounding may hide."""
     lows, steps = lows_and_steps(connections)
     rounding = np.minimum(steps.sum(0), ROUNDING_BOUND * np.linalg.norm(steps, axis=0))
-    is_bound = np.isin(list(Kind), (Kind.BOUND, Kind.NET_BOUND))
+    is_bound = np.isin(list(ValueKind), (ValueKind.BOUND, ValueKind.NET_BOUND))
     summed: Floats = (total + (lows.sum(0) + rounding * is_bound)[kinds]) / UNITS_PER_KW
     return summed

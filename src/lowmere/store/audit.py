@@ -27,7 +27,7 @@ DEADLINE_S = 4.0
 BEAT_LOOKS, BEAT_LOOK_S = 8, 0.25  # for fresh beats, when the stored ones outvote this machine's clock
 
 
-class Change(Struct, frozen=True):
+class AuditEntry(Struct, frozen=True):
     time_s: float
     who: str
     what: str
@@ -48,7 +48,7 @@ async def change(
         try:
             if not key:
                 key, time_s = await _next_key_and_time(client)
-            recorded = [Put(key, encode(Change(time_s, who, what))), Put(layout.NOTICE, b"")]
+            recorded = [Put(key, encode(AuditEntry(time_s, who, what))), Put(layout.NOTICE, b"")]
             result = await client.txn(
                 [RevisionIs(key, 0), *conditions], [*writes, *recorded], [Get(key)], DEADLINE_S
             )
@@ -96,8 +96,8 @@ def _outvoting_time_s(beats: list[Item]) -> float | None:
     return best_s if votes(best_s) > max(votes(time.time()), 1) else None
 
 
-async def read_changes(client: Client, limit: int) -> list[Change]:
+async def read_changes(client: Client, limit: int) -> list[AuditEntry]:
     """The newest first."""
     every = under(layout.CHANGES)
     (items,) = await client.read(Get(every.key, every.end, limit, descending=True))
-    return [decode(item.value, Change) for item in items]
+    return [decode(item.value, AuditEntry) for item in items]

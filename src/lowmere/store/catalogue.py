@@ -15,13 +15,13 @@ from lowmere.store.client import Client, Get, Put, RevisionIs, value_of
 from lowmere.store.credentials import NEW, put_enrolments
 from lowmere.store.meters import MeterEnrolment, Meters
 from lowmere.store.operators import Operator
-from lowmere.store.recovery_marker import Gap, gap_in
+from lowmere.store.recovery_marker import RecoveryMarker, gap_in
 
 _WRITE_DEADLINE_S = 10.0
 _DAYS_PER_WRITE = 100
 
 
-class Founding(Struct, frozen=True):
+class Bootstrap(Struct, frozen=True):
     """What a new cluster starts with."""
 
     settings: Settings
@@ -32,7 +32,7 @@ class Founding(Struct, frozen=True):
 
 
 @dataclass(frozen=True)
-class Facts:
+class FeederConfig:
     """What a feeder's owner needs in order to open a round."""
 
     edition: tuple[int, int]  # changes when the settings or the roster do
@@ -40,13 +40,13 @@ class Facts:
     roster: bytes  # left encoded, since it is large and seldom changes
     tariff: list[Prices]
     caps: tuple[TemporaryCap, ...]
-    gap: Gap
+    gap: RecoveryMarker
 
     def feeder(self) -> Feeder:
         return decode(self.roster, Feeder)
 
 
-async def found(client: Client, founding: Founding) -> None:
+async def found(client: Client, founding: Bootstrap) -> None:
     """Does nothing to a cluster that has settings. They go in last, so any replica can finish the job."""
     unfounded = [RevisionIs(layout.SETTINGS, 0), RevisionIs(layout.GAP, 0)]  # and not being restored
     for feeder in founding.feeders:
@@ -75,11 +75,11 @@ async def put_caps(client: Client, feeder_id: str, caps: Sequence[TemporaryCap])
     )
 
 
-async def read_facts(client: Client, feeder_id: str, interval: int, deadline_s: float) -> Facts:
+async def read_facts(client: Client, feeder_id: str, interval: int, deadline_s: float) -> FeederConfig:
     keys = layout.FeederKeys(feeder_id)
     gets = [Get(layout.SETTINGS), Get(keys.roster), _tariff_days(interval), Get(keys.caps), Get(layout.GAP)]
     (settings,), (roster,), tariff, caps, gap = (await client.txn((), gets, deadline_s=deadline_s)).items
-    return Facts(
+    return FeederConfig(
         (settings.revision, roster.revision),
         decode(settings.value, Settings),
         roster.value,

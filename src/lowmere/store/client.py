@@ -76,7 +76,7 @@ Condition = ValueIs | RevisionIs
 Operation = Put | Get | Delete
 
 
-class Result(Struct, frozen=True):
+class TxnResult(Struct, frozen=True):
     succeeded: bool
     items: list[list[Item]]  # one list per operation of the branch taken; empty for a Put or a Delete
     revision: int
@@ -122,7 +122,7 @@ class Client:
         then: Sequence[Operation],
         otherwise: Sequence[Operation] = (),
         deadline_s: float | None = None,
-    ) -> Result:
+    ) -> TxnResult:
         """Linearizable, also when it only reads."""
         # etcd answers a transaction with no operations from the member's own, possibly stale, copy.
         padding = () if then or otherwise else (Get("/"),)
@@ -133,7 +133,7 @@ class Client:
         }
         reply = await self.call("kv/txn", request, _TxnReply, deadline_s)
         items = [] if padding else [_items(response) for response in reply.responses]
-        return Result(reply.succeeded, items, reply.header.revision)
+        return TxnResult(reply.succeeded, items, reply.header.revision)
 
     async def read(self, *gets: Get) -> list[list[Item]]:
         """All at one revision."""

@@ -18,7 +18,7 @@ from lowmere.store.client import Client, Get, Put, RevisionIs, revision_of, valu
 from lowmere.store.layout import FeederKeys
 
 # A farm that has heard nothing for FALLBACK_LIFE never charges. The hour more is for clocks that differ.
-HOLD_S = FALLBACK_LIFE * INTERVAL_S + 3600
+SHARE_RELEASE_S = FALLBACK_LIFE * INTERVAL_S + 3600
 
 
 class Enrolment(Struct, frozen=True, array_like=True):

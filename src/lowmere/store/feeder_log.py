@@ -10,7 +10,7 @@ from msgspec import Struct
 
 from lowmere.protocol.codec import decode, encode
 from lowmere.protocol.outcome import Outcome
-from lowmere.protocol.overrides import Orders
+from lowmere.protocol.overrides import Overrides
 from lowmere.protocol.records import Decided, Entry, Evidence, Head, Opened
 from lowmere.protocol.settings import Settings
 from lowmere.protocol.signer import Digest
@@ -65,7 +65,7 @@ class FeederLog:
         entries = [decode(item.value, cast(type[Entry], Entry)) for item in items]
         return value_of(heads, Head, None), entries
 
-    async def orders(self) -> Orders:
+    async def orders(self) -> Overrides:
         """An outcome is stored only if these still stand, so none can follow a confirmed pause."""
         (items,) = await self.read(Get(self._keys.orders))
         self._orders_revision = revision_of(items)
@@ -134,8 +134,8 @@ class FeederLog:
         return result.items
 
 
-def orders_in(items: list[Item]) -> Orders:
-    return value_of(items, Orders, Orders())
+def orders_in(items: list[Item]) -> Overrides:
+    return value_of(items, Overrides, Overrides())
 
 
 def last_outcome(head: bytes) -> Outcome:

@@ -22,14 +22,14 @@ from lowmere.store.client import (
     under,
     value_of,
 )
-from lowmere.store.credentials import HOLD_S
+from lowmere.store.credentials import SHARE_RELEASE_S
 
 RECOVERY = "recovery"  # begins the record of one
 
 
-class Gap(Struct, frozen=True):
+class RecoveryMarker(Struct, frozen=True):
     first_round: int = 1  # No earlier one is run.
-    era: int = 0  # of the last recovery that was marked; see disk.py
+    recovery_epoch: int = 0  # of the last recovery that was marked; see disk.py
     restore_id: str = ""  # of the restore that is holding the rounds
     # A lost change may have given one farm's share to another, which may not hear that it is undone.
     no_rises_until_s: float = 0.0
@@ -49,8 +49,8 @@ class Gap(Struct, frozen=True):
         return [Put(layout.GAP, encode(self)), Delete(owners.key, owners.end)]
 
 
-def gap_in(items: list[Item]) -> Gap:
-    return value_of(items, Gap, Gap())
+def gap_in(items: list[Item]) -> RecoveryMarker:
+    return value_of(items, RecoveryMarker, RecoveryMarker())
 
 
 def first_unused_round(settings: Settings, now_s: float) -> int:
@@ -59,13 +59,13 @@ def first_unused_round(settings: Settings, now_s: float) -> int:
     return settings.round_at(now_s + min(2 * MAX_SKEW_S, settings.round_s)) + 1
 
 
-async def mark_recovery(client: Client, era: int, settings: Settings, now_s: float) -> None:
+async def mark_recovery(client: Client, recovery_epoch: int, settings: Settings, now_s: float) -> None:
     """Any worker may; only the first does."""
     while True:
         (items,) = await client.read(Get(layout.GAP))
-        if (last := gap_in(items)).era >= era:
+        if (last := gap_in(items)).recovery_epoch >= recovery_epoch:
             return
         first_round = max(last.first_round, first_unused_round(settings, now_s))
-        gap = Gap(first_round, era, last.restore_id, now_s + HOLD_S)
+        gap = RecoveryMarker(first_round, recovery_epoch, last.restore_id, now_s + SHARE_RELEASE_S)
         what = f"{RECOVERY} from the log that was left"
         await change(client, "lowmere recover", what, [unchanged(layout.GAP, items)], gap.writes())

@@ -13,12 +13,12 @@ from msgspec import Struct
 from lowmere.errors import Unavailable, UserError
 from lowmere.protocol.codec import decode, encode
 from lowmere.store import layout
-from lowmere.store.audit import Change, change
+from lowmere.store.audit import AuditEntry, change
 from lowmere.store.backup import DEADLINE_S, HISTORY, Backup, read_span, read_store
 from lowmere.store.client import Client, Delete, Get, Put, StoreUnavailable, ValueIs, unchanged, under
-from lowmere.store.credentials import HOLD_S
+from lowmere.store.credentials import SHARE_RELEASE_S
 from lowmere.store.feeder_log import last_outcome
-from lowmere.store.recovery_marker import RECOVERY, Gap, first_unused_round, gap_in
+from lowmere.store.recovery_marker import RECOVERY, RecoveryMarker, first_unused_round, gap_in
 
 RESTORE = "restore"  # begins the record of one
 # All that goes back in a store that has lost nothing. The rest is who may come in, what farms have been
@@ -44,9 +44,9 @@ def check_cluster(backup: Backup, cluster_id: str) -> None:
 
 
 async def restore(
-    client: Client, backup: Backup, who: str, now_s: float, *, force: bool, era: int = 0
+    client: Client, backup: Backup, who: str, now_s: float, *, force: bool, recovery_epoch: int = 0
 ) -> Restored:
-    """`now_s` is on the feeder's clock. `era` is that of a store that was founded for this."""
+    """`now_s` is on the feeder's clock. `recovery_epoch` is that of a store that was founded for this."""
     (notices,) = await client.read(Get(layout.NOTICE))
     changes = await read_span(client, under(layout.CHANGES))
     if not force:
@@ -55,8 +55,10 @@ async def restore(
     # Whatever the store lost was done before `now_s`, but a slow clock here must not hide that.
     last, lost_s = gap_in(gaps), max(now_s, backup.taken_s)
     has_lost = not settings or _changes_only_in(backup.values, changes)
-    no_rises_until_s = lost_s + HOLD_S if has_lost else last.no_rises_until_s
-    hold = Gap(layout.LAST, max(era, last.era), secrets.token_hex(8), no_rises_until_s)
+    no_rises_until_s = lost_s + SHARE_RELEASE_S if has_lost else last.no_rises_until_s
+    hold = RecoveryMarker(
+        layout.LAST, max(recovery_epoch, last.recovery_epoch), secrets.token_hex(8), no_rises_until_s
+    )
     ours = [ValueIs(layout.GAP, encode(hold))]
     taken = datetime.fromtimestamp(int(backup.taken_s), UTC)
     what = f"{RESTORE} of the backup of {taken:%Y-%m-%d %H:%M:%S}Z"
@@ -69,7 +71,9 @@ async def restore(
         writes, whole = plan(live, backup.values), _is_behind(live, backup.values)
         for batch in _batches(writes):
             await _write(client, ours, batch)
-        gap = Gap(first_unused_round(backup.settings, lost_s), hold.era, "", no_rises_until_s)
+        gap = RecoveryMarker(
+            first_unused_round(backup.settings, lost_s), hold.recovery_epoch, "", no_rises_until_s
+        )
         if not await change(client, who, f"{what}: done", ours, gap.writes()):
             raise _overtaken()
     except StoreUnavailable as error:
@@ -111,9 +115,11 @@ def _is_behind(live: Values, saved: Values) -> bool:
     return layout.SETTINGS not in live or bool(_changes_only_in(saved, live))
 
 
-def _changes_only_in(these: Values, others: Values) -> list[Change]:
+def _changes_only_in(these: Values, others: Values) -> list[AuditEntry]:
     only = [
-        decode(these[key], Change) for key in these if key.startswith(layout.CHANGES) and key not in others
+        decode(these[key], AuditEntry)
+        for key in these
+        if key.startswith(layout.CHANGES) and key not in others
     ]
     return [each for each in only if not each.what.startswith((RESTORE, RECOVERY))]
 

@@ -9,7 +9,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from lowmere.protocol.codec import Malformed, decode
-from lowmere.protocol.messages import Signed, SignedReplicaList
+from lowmere.protocol.messages import SignedOutcome, SignedReplicaList
 from lowmere.protocol.outcome import Outcome, signers, verify, verify_earlier
 from lowmere.protocol.records import Entry, Head
 from lowmere.protocol.replica_list import Credentials, verify_list
@@ -95,7 +95,7 @@ def has_a_majority(votes: Sequence[Vote], head: Head, cluster_key: bytes) -> boo
     return False
 
 
-def _under_an_earlier_list(votes: Sequence[Vote], head: Head, own: Credentials) -> Signed | None:
+def _under_an_earlier_list(votes: Sequence[Vote], head: Head, own: Credentials) -> SignedOutcome | None:
     """The outcome as farms may have been sent it before the list changed."""
     for replica_list in {vote.replica_list for vote in votes}:
         with contextlib.suppress(Malformed):
@@ -107,7 +107,7 @@ def _under_an_earlier_list(votes: Sequence[Vote], head: Head, own: Credentials) 
 
 def _with_valid_signatures(
     votes: Sequence[Vote], head: Head, replica_list: SignedReplicaList, own: Credentials
-) -> Signed:
+) -> SignedOutcome:
     body = head.outcome.body
     valid = signers(signed_by(votes, body), verify_list(replica_list, own.cluster_key))
     return signed_by(

@@ -4,7 +4,7 @@ import asyncio
 
 from aiohttp import web
 
-from lowmere.admin.api.routes import Call, Conflict, Routes
+from lowmere.admin.api.routes import Conflict, RequestContext, Routes
 from lowmere.store import layout
 from lowmere.store.backup import Backup, pack, read_store, unpack
 from lowmere.store.client import Get
@@ -17,7 +17,7 @@ MAX_BACKUP_BYTES = 2 * 2**30
 
 
 @routes.get("/api/v1/backup", role="operator")
-async def take_backup(call: Call) -> web.Response:
+async def take_backup(call: RequestContext) -> web.Response:
     """A backup file, as `application/octet-stream`. Rounds go on while it is taken."""
     (before,) = await call.client.read(Get(layout.GAP))
     values = await read_store(call.client)
@@ -28,7 +28,7 @@ async def take_backup(call: Call) -> web.Response:
 
 
 @routes.post("/api/v1/restore", role="operator")
-async def restore_backup(call: Call, force: bool = False) -> Restored:
+async def restore_backup(call: RequestContext, force: bool = False) -> Restored:
     """Restore the backup file that is the request's body. If it is interrupted, send it again.
 
     `force` goes ahead even if that undoes changes which the backup lacks.

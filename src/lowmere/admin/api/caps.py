@@ -10,13 +10,13 @@ from msgspec.structs import replace
 
 from lowmere.admin.api.doubts import refuse_doubts
 from lowmere.admin.api.feeders import named_feeders
-from lowmere.admin.api.routes import Call, Done, NotFound, Routes
+from lowmere.admin.api.routes import Done, NotFound, RequestContext, Routes
 from lowmere.clock import INTERVAL_S, MAX_SKEW_S, time_at
 from lowmere.errors import UserError
 from lowmere.grid.feeder import Feeder
 from lowmere.grid.plausibility import temporary_cap_doubts
 from lowmere.grid.site import DAY
-from lowmere.limits.safety_limits import FIRM
+from lowmere.limits.safety_limits import FALLBACK_CAP_FRACTION
 from lowmere.protocol.codec import decode, encode
 from lowmere.protocol.settings import Settings, TemporaryCap
 from lowmere.store import layout
@@ -28,13 +28,13 @@ Time = Annotated[datetime, Meta(tz=True)]
 NO_END = 2**31
 
 
-class NewCap(Struct, frozen=True, forbid_unknown_fields=True):
+class NewTemporaryCap(Struct, frozen=True, forbid_unknown_fields=True):
     cap_kw: Annotated[float, Meta(gt=0)]
     start: Time | None = None  # None: now
     end: Time | None = None  # None: until it is cancelled
 
 
-class Cap(Struct, frozen=True):
+class ListedCap(Struct, frozen=True):
     id: str
     cap_kw: float
     start: datetime
@@ -42,7 +42,7 @@ class Cap(Struct, frozen=True):
 
 
 @routes.get("/api/v1/feeders/{feeder_id}/caps", role="viewer")
-async def list_caps(call: Call, feeder_id: str) -> list[Cap]:
+async def list_caps(call: RequestContext, feeder_id: str) -> list[ListedCap]:
     """The temporary caps that are in force or to come. Where they overlap, the lowest holds."""
     await named_feeders(call.client, feeder_id)
     (stored,) = await call.client.read(Get(layout.FeederKeys(feeder_id).caps))
@@ -51,7 +51,7 @@ async def list_caps(call: Call, feeder_id: str) -> list[Cap]:
 
 
 @routes.post("/api/v1/feeders/{feeder_id}/caps", role="operator")
-async def add_cap(call: Call, feeder_id: str, body: NewCap, insist: bool = False) -> Done:
+async def add_cap(call: RequestContext, feeder_id: str, body: NewTemporaryCap, insist: bool = False) -> Done:
     """Set or schedule a lower cap. Its times are widened to whole quarters of an hour.
 
     The live signal and farms' shares go by it from its start. If it starts before a round can be
@@ -73,7 +73,7 @@ async def add_cap(call: Call, feeder_id: str, body: NewCap, insist: bool = False
         if blind := last_blind_round(cap.start * INTERVAL_S, decode(settings.value, Settings), now_s):
             writes.append(Put(keys.orders, encode(replace(orders, share_through=blind))))
             message += f" Farms go to their shares now, until round {blind + 1} has been checked against it."
-        if cap.cap_kw < FIRM * nominal_kw and cap.start < cap.announced + DAY:
+        if cap.cap_kw < FALLBACK_CAP_FRACTION * nominal_kw and cap.start < cap.announced + DAY:
             message += (
                 " Warning: so deep a cut at under a day's notice holds only once farms have heard of it."
             )
@@ -82,7 +82,7 @@ async def add_cap(call: Call, feeder_id: str, body: NewCap, insist: bool = False
 
 
 @routes.delete("/api/v1/feeders/{feeder_id}/caps/{id}", role="operator")
-async def cancel_cap(call: Call, feeder_id: str, id: str) -> Done:
+async def cancel_cap(call: RequestContext, feeder_id: str, id: str) -> Done:
     """Cancel a temporary cap. The live signal follows at once, and farms' limits with the next round."""
     await named_feeders(call.client, feeder_id)
     key = layout.FeederKeys(feeder_id).caps
@@ -97,12 +97,12 @@ async def cancel_cap(call: Call, feeder_id: str, id: str) -> Done:
             return Done(f"The cap of {_in_words(cap)} is cancelled. Farms' limits rise with the next round.")
 
 
-def shown_caps(items: list[Item], now: int) -> list[Cap]:
+def shown_caps(items: list[Item], now: int) -> list[ListedCap]:
     """Every stored cap that has not ended by interval `now`."""
     return [_shown(cap) for cap in _caps_in(items, now)]
 
 
-def _checked(new: NewCap, now_s: float, nominal_kw: float) -> TemporaryCap:
+def _checked(new: NewTemporaryCap, now_s: float, nominal_kw: float) -> TemporaryCap:
     start_s = max(new.start.timestamp(), now_s) if new.start else now_s
     end_s = new.end.timestamp() if new.end else NO_END * INTERVAL_S
     if end_s <= start_s:
@@ -127,9 +127,9 @@ def _caps_in(items: list[Item], now: int) -> list[TemporaryCap]:
     return [cap for cap in value_of(items, tuple[TemporaryCap, ...], ()) if cap.end > now]
 
 
-def _shown(cap: TemporaryCap) -> Cap:
+def _shown(cap: TemporaryCap) -> ListedCap:
     end = time_at(cap.end) if cap.end < NO_END else None
-    return Cap(hashlib.sha256(encode(cap)).hexdigest()[:6], cap.cap_kw, time_at(cap.start), end)
+    return ListedCap(hashlib.sha256(encode(cap)).hexdigest()[:6], cap.cap_kw, time_at(cap.start), end)
 
 
 def _in_words(cap: TemporaryCap) -> str:

@@ -5,13 +5,13 @@ from typing import Annotated
 
 from msgspec import Meta, Struct
 
-from lowmere.admin.api.overrides import Feeders, store_orders
-from lowmere.admin.api.routes import Call, Done, Routes
+from lowmere.admin.api.overrides import FeederSelection, store_orders
+from lowmere.admin.api.routes import Done, RequestContext, Routes
 from lowmere.clock import MAX_SKEW_S, duration_in_words
 from lowmere.coordinator.clock_guard import is_confirmed, is_in_the_future, would_skip_rounds
 from lowmere.coordinator.heartbeat import WrongClock
 from lowmere.protocol.codec import decode
-from lowmere.protocol.overrides import Orders
+from lowmere.protocol.overrides import Overrides
 from lowmere.protocol.settings import Settings
 from lowmere.store import layout
 from lowmere.store.client import Client, Get, under
@@ -21,12 +21,12 @@ from lowmere.store.recovery_marker import gap_in
 routes = Routes()
 
 
-class Confirmation(Struct, frozen=True, forbid_unknown_fields=True):
+class ClockConfirmation(Struct, frozen=True, forbid_unknown_fields=True):
     now: Annotated[datetime, Meta(tz=True)]  # by the caller's own clock
 
 
 @routes.post("/api/v1/confirm-clock", role="operator")
-async def confirm_clock(call: Call, body: Confirmation) -> Done:
+async def confirm_clock(call: RequestContext, body: ClockConfirmation) -> Done:
     """Vouch for the replicas' clocks, so that rounds go on without waiting for farms' clocks to agree."""
     now_s = call.clock.now_s()
     if abs(error_s := now_s - body.now.timestamp()) > MAX_SKEW_S:
@@ -35,7 +35,7 @@ async def confirm_clock(call: Call, body: Confirmation) -> Done:
             f"yours, and may differ by {MAX_SKEW_S:.0f} s at most; set the wrong one right"
         )
     what = f"confirmed that the time is {datetime.fromtimestamp(now_s, UTC):%Y-%m-%d %H:%M} UTC"
-    await store_orders(call, Feeders(), what, clock_confirmed_s=now_s)
+    await store_orders(call, FeederSelection(), what, clock_confirmed_s=now_s)
     return Done(f"You have {what}. `lowmere status` shows whether rounds go on.")
 
 
@@ -48,7 +48,7 @@ async def check_clock_against_rounds(client: Client, now_s: float) -> None:
         return
     settings = decode(stored[0].value, Settings)
     rounds = [decode(tip.value, Tip).round for tip in tips] + [gap.first_round - 1] * (gap.first_round > 1)
-    if any(is_confirmed(decode(each.value, Orders).clock_confirmed_s, settings, now_s) for each in orders):
+    if any(is_confirmed(decode(each.value, Overrides).clock_confirmed_s, settings, now_s) for each in orders):
         return
     if all(is_in_the_future(r, settings, now_s) or would_skip_rounds(r, settings, now_s) for r in rounds):
         distance = duration_in_words(now_s - settings.start_of(max(rounds)))

@@ -9,9 +9,9 @@ from typing import NamedTuple
 
 from msgspec import Struct
 
-from lowmere.admin.api.caps import Cap, shown_caps
+from lowmere.admin.api.caps import ListedCap, shown_caps
 from lowmere.admin.api.replicas import offered_list
-from lowmere.admin.api.routes import Call, Conflict, Done, Routes
+from lowmere.admin.api.routes import Conflict, Done, RequestContext, Routes
 from lowmere.clock import INTERVAL_S
 from lowmere.coordinator.clock_guard import is_in_the_future
 from lowmere.grid.feeder import Feeder
@@ -28,10 +28,10 @@ PATH = "/api/v1/replicas/confirmation"
 
 class FeederReview(Struct, frozen=True):
     roster: Feeder  # with its cap
-    temporary_caps: list[Cap]
+    temporary_caps: list[ListedCap]
 
 
-class Review(Struct, frozen=True):
+class RosterReview(Struct, frozen=True):
     """All that the operator is asked to confirm."""
 
     is_due: bool  # No farm charges until it is confirmed.
@@ -41,24 +41,24 @@ class Review(Struct, frozen=True):
     charge_from_s: float  # the start of the first round that can rest on nothing else
 
 
-class Confirmation(Struct, frozen=True, forbid_unknown_fields=True):
+class RosterConfirmation(Struct, frozen=True, forbid_unknown_fields=True):
     digest: str
     replica_list: str  # the next, in base64, with `charge_from_s` from the review
 
 
 class _Read(NamedTuple):
-    review: Review
+    review: RosterReview
     unchanged: list[Condition]
 
 
 @routes.get(PATH, role="viewer")
-async def review(call: Call) -> Review:
+async def review(call: RequestContext) -> RosterReview:
     """Each feeder's cap, temporary caps and roster, and the digest by which to confirm exactly those."""
     return (await _read(call)).review
 
 
 @routes.post(PATH, role="operator")
-async def confirm(call: Call, body: Confirmation) -> Done:
+async def confirm(call: RequestContext, body: RosterConfirmation) -> Done:
     """End the hold on charging that follows a stolen replica. It is refused if anything has changed since."""
     signed, listed = offered_list(call, body.replica_list)
     kept = call.config.kept_list()
@@ -84,7 +84,7 @@ async def confirm(call: Call, body: Confirmation) -> Done:
             return Done(f"Confirmed. Farms charge again from the outcome of round {round}.")
 
 
-async def _read(call: Call) -> _Read:
+async def _read(call: RequestContext) -> _Read:
     client, now_s = call.client, call.clock.now_s()
     (sizes,) = await client.read(Get(layout.FEEDERS))
     feeders = {each: layout.FeederKeys(each) for each in sorted(decode(sizes[0].value, dict[str, int]))}
@@ -105,7 +105,7 @@ async def _read(call: Call) -> _Read:
     digest = hashlib.sha256(encode(values)).hexdigest()[:32]
     is_due = call.config.kept_list().replicas.holds_charging
     return _Read(
-        Review(is_due, digest, settings, reviews, settings.start_of(first_round)),
+        RosterReview(is_due, digest, settings, reviews, settings.start_of(first_round)),
         [unchanged(key, items) for key, items in stored.items()],
     )
 

@@ -6,7 +6,7 @@ from aiohttp import web
 from msgspec import Struct
 
 from lowmere.admin.api.login import COOKIE, bearer_token
-from lowmere.admin.api.routes import Call, NotFound, Routes
+from lowmere.admin.api.routes import NotFound, RequestContext, Routes
 from lowmere.store.operators import cookie_for
 
 routes = Routes()
@@ -23,18 +23,18 @@ _HEADERS = {
 }
 
 
-class Session(Struct, frozen=True):
+class LoginSession(Struct, frozen=True):
     name: str
 
 
 @routes.get("/", role=None)
-async def page(call: Call) -> web.Response:
+async def page(call: RequestContext) -> web.Response:
     """The operator's page."""
     return await page_file(call, "index.html")
 
 
 @routes.get("/page/{name}", role=None)
-async def page_file(call: Call, name: str) -> web.Response:
+async def page_file(call: RequestContext, name: str) -> web.Response:
     """One of the page's own files."""
     if name not in _FILES:
         raise NotFound("the page has no such file")
@@ -43,13 +43,13 @@ async def page_file(call: Call, name: str) -> web.Response:
 
 
 @routes.get("/api/v1/session", role="viewer")
-async def session(call: Call) -> Session:
+async def session(call: RequestContext) -> LoginSession:
     """Who is asking."""
-    return Session(call.who)
+    return LoginSession(call.who)
 
 
 @routes.post("/api/v1/session", role="viewer")
-async def log_in(call: Call) -> web.Response:
+async def log_in(call: RequestContext) -> web.Response:
     """Set the page's cookie, which is good for reading only, for as long as the token is."""
     response, cookie = web.Response(), cookie_for(bearer_token(call.request))
     response.set_cookie(COOKIE, cookie, httponly=True, samesite="Strict", secure=call.request.secure)
@@ -57,7 +57,7 @@ async def log_in(call: Call) -> web.Response:
 
 
 @routes.delete("/api/v1/session", role=None)
-async def log_out(call: Call) -> web.Response:
+async def log_out(call: RequestContext) -> web.Response:
     """Clear the page's cookie."""
     response = web.Response()
     response.del_cookie(COOKIE)

@@ -12,8 +12,8 @@ from msgspec.structs import replace
 
 from lowmere.admin.api.clock import check_clock_against_rounds
 from lowmere.admin.api.feeders import home_of, named_feeders, register_of
-from lowmere.admin.api.routes import Call, Conflict, Done, NotFound, Routes
-from lowmere.coordinator.heartbeat import Beat
+from lowmere.admin.api.routes import Conflict, Done, NotFound, RequestContext, Routes
+from lowmere.coordinator.heartbeat import Heartbeat
 from lowmere.coordinator.signing import read_credentials
 from lowmere.errors import UserError
 from lowmere.etcd.member_list import current_peers
@@ -46,14 +46,14 @@ class InvitationTerms(Struct, frozen=True):
 
 
 @routes.get("/api/v1/feeders/{feeder_id}/invitation-terms", role="viewer")
-async def invitation_terms(call: Call, feeder_id: str) -> InvitationTerms:
+async def invitation_terms(call: RequestContext, feeder_id: str) -> InvitationTerms:
     """The figures from which a token's noise floor and budget of checks are made."""
     register, ((stored,),) = await register_of(call, feeder_id), await call.client.read(Get(layout.SETTINGS))
     return InvitationTerms(register.feeder.cap_kw, decode(stored.value, Settings).round_s)
 
 
 @routes.post("/api/v1/feeders/{feeder_id}/invitations", role="operator")
-async def invite_farms(call: Call, feeder_id: str, body: Invitations) -> Done:
+async def invite_farms(call: RequestContext, feeder_id: str, body: Invitations) -> Done:
     """Let these farms join, each once. Their earlier invitations become worthless.
 
     `lowmere farms invite` makes the tokens, since that takes the enrolment key, which no replica holds.
@@ -79,7 +79,7 @@ async def invite_farms(call: Call, feeder_id: str, body: Invitations) -> Done:
 
 
 @routes.post(JOIN_PATH, role=None)
-async def join(call: Call, body: Application) -> Admission:
+async def join(call: RequestContext, body: Application) -> Admission:
     """Use up an invitation, and get the farm's certificate. The same keys may ask again."""
     card, enrolment_key = body.card, bytes.fromhex(call.config.enrolment_key)
     if not card.is_signed_by(enrolment_key) or not card.claims(body.tls_key, body.claim):
@@ -121,7 +121,7 @@ async def join(call: Call, body: Application) -> Admission:
 
 
 @routes.post("/api/v1/farms/{site_id}/revoke", role="operator")
-async def revoke_farm(call: Call, site_id: str) -> Done:
+async def revoke_farm(call: RequestContext, site_id: str) -> Done:
     """Shut a farm's keys and any invitation out for good. It still draws, so it is still reserved for."""
     while True:
         register = await home_of(call, site_id)
@@ -133,7 +133,7 @@ async def revoke_farm(call: Call, site_id: str) -> Done:
 
 
 @routes.post("/api/v1/farms/{site_id}/rotate", role="operator")
-async def rotate_farm(call: Call, site_id: str) -> Done:
+async def rotate_farm(call: RequestContext, site_id: str) -> Done:
     """Ask a farm to replace its keys. It does so when it is next connected, and the old ones are refused."""
     while True:
         register = await home_of(call, site_id)
@@ -148,7 +148,7 @@ class EveryFarm(Struct, frozen=True, forbid_unknown_fields=True):
 
 
 @routes.post("/api/v1/rotate-farms", role="operator")
-async def rotate_farms(call: Call, body: EveryFarm) -> Done:
+async def rotate_farms(call: RequestContext, body: EveryFarm) -> Done:
     """Ask every farm that has joined, and is not revoked, to replace its keys."""
     count = 0
     for feeder_id in await named_feeders(call.client, None):
@@ -179,12 +179,12 @@ def must_be_open(what: str, enrolment: Enrolment | MeterEnrolment, key: bytes, n
         raise Conflict(f"a {what} must join again with new keys")
 
 
-async def worker_addresses(call: Call, site_id: str) -> tuple[str, ...]:
+async def worker_addresses(call: RequestContext, site_id: str) -> tuple[str, ...]:
     """One worker of each replica that has ever run, chosen so that farms spread over them."""
     (beats,) = await call.client.read(under(layout.WORKERS))
     lineup = {peer.name for peer in current_peers(call.config.member)}
     addresses: defaultdict[str, list[str]] = defaultdict(list)
-    for seat in sorted(decode(item.value, Beat).seat for item in beats):
+    for seat in sorted(decode(item.value, Heartbeat).seat for item in beats):
         if seat.replica in lineup:
             addresses[seat.replica].append(seat.address)
     if not addresses:
@@ -192,7 +192,9 @@ async def worker_addresses(call: Call, site_id: str) -> tuple[str, ...]:
     return tuple(each[zlib.crc32(site_id.encode()) % len(each)] for each in addresses.values())
 
 
-async def _store(call: Call, who: str, what: str, register: Register, changed: dict[str, Enrolment]) -> bool:
+async def _store(
+    call: RequestContext, who: str, what: str, register: Register, changed: dict[str, Enrolment]
+) -> bool:
     return await dataclasses.replace(call, who=who).change(
         what, register.unchanged(), [register.put(changed)]
     )

@@ -11,7 +11,7 @@ from msgspec.structs import asdict, replace
 from lowmere.admin.api.caps import last_blind_round
 from lowmere.admin.api.doubts import refuse_doubts
 from lowmere.admin.api.feeders import find_home, home_of, read_sizes, register_of
-from lowmere.admin.api.routes import Call, Conflict, Done, Routes
+from lowmere.admin.api.routes import Conflict, Done, RequestContext, Routes
 from lowmere.coordinator.status_records.farm_reports import Report, read_reports
 from lowmere.grid.feeder import Feeder, checked_id
 from lowmere.grid.plausibility import cap_doubts, site_doubts
@@ -21,7 +21,7 @@ from lowmere.protocol.settings import Settings
 from lowmere.secagg.noise import NoiseFloor
 from lowmere.store import layout
 from lowmere.store.client import Get, Put, RevisionIs, unchanged
-from lowmere.store.credentials import HOLD_S, NEW, Enrolment, Register, put_enrolments, read_register
+from lowmere.store.credentials import NEW, SHARE_RELEASE_S, Enrolment, Register, put_enrolments, read_register
 from lowmere.store.feeder_log import orders_in
 from lowmere.tariff_checks import USUAL_PRICE
 
@@ -32,11 +32,11 @@ NEEDS_THE_INSTALLER = (
     "so its installer may have to change that too."
 )
 SUM_ERROR_KW = 1e-8  # of adding floats
-Cap = Annotated[float, Meta(gt=0, le=MAX_AMOUNT)]
-Standing = Literal["new", "invited", "joined", "revoked"]
+CapKw = Annotated[float, Meta(gt=0, le=MAX_AMOUNT)]
+EnrolmentStatus = Literal["new", "invited", "joined", "revoked"]
 
 
-class Farm(Struct, frozen=True, forbid_unknown_fields=True):
+class NewFarm(Struct, frozen=True, forbid_unknown_fields=True):
     """A row of sites.csv."""
 
     site_id: str
@@ -46,7 +46,7 @@ class Farm(Struct, frozen=True, forbid_unknown_fields=True):
     battery_kw: Amount
     efficiency: Efficiency
     wear_per_kwh: Amount
-    import_kw: Cap  # of its grid connection
+    import_kw: CapKw  # of its grid connection
     export_kw: Amount | None = None  # by default, import_kw
     backup_kwh: Amount = 0.0
 
@@ -63,8 +63,8 @@ class Farm(Struct, frozen=True, forbid_unknown_fields=True):
         return Site(self.site_id, self.share_kw, battery, self.import_kw, export_kw, self.backup_kwh)
 
 
-class ListedFarm(Farm, frozen=True, kw_only=True):
-    standing: Standing
+class ListedFarm(NewFarm, frozen=True, kw_only=True):
+    standing: EnrolmentStatus
     invited_until: datetime | None
     held_kw: float  # an earlier, higher share that it has yet to give up; else 0
     must_rotate: bool = False  # It was asked to rotate its keys, and has yet to.
@@ -81,7 +81,7 @@ class FarmChange(Struct, frozen=True, forbid_unknown_fields=True):
     battery_kw: Amount | None = None
     efficiency: Efficiency | None = None
     wear_per_kwh: Amount | None = None
-    import_kw: Cap | None = None
+    import_kw: CapKw | None = None
     export_kw: Amount | None = None
     backup_kwh: Amount | None = None
 
@@ -99,19 +99,19 @@ class Overruling(Struct, frozen=True, forbid_unknown_fields=True):
 
 class NewFeeder(Struct, frozen=True, forbid_unknown_fields=True):
     feeder_id: str
-    cap_kw: Cap
+    cap_kw: CapKw
 
     def __post_init__(self) -> None:
         checked_id(self.feeder_id)
 
 
 class NewCap(Struct, frozen=True, forbid_unknown_fields=True):
-    cap_kw: Cap
+    cap_kw: CapKw
     least_noise_kw: NoiseFloor | None = None  # Farms whose own floor is then above the noise refuse checks.
 
 
 @routes.get("/api/v1/farms", role="viewer")
-async def list_farms(call: Call, feeder_id: str = "", site_id: str = "") -> list[ListedFarm]:
+async def list_farms(call: RequestContext, feeder_id: str = "", site_id: str = "") -> list[ListedFarm]:
     """Every farm, or those of one feeder, or one farm."""
     if site_id:
         registers = [await home_of(call, site_id)]
@@ -127,7 +127,7 @@ async def list_farms(call: Call, feeder_id: str = "", site_id: str = "") -> list
 
 
 @routes.post("/api/v1/farms", role="operator")
-async def add_farm(call: Call, body: Farm, insist: bool = False) -> Done:
+async def add_farm(call: RequestContext, body: NewFarm, insist: bool = False) -> Done:
     """Put a farm on a feeder's roster. It is reserved for from the next round, and joins by invitation."""
     what = f"added farm {body.site_id} to feeder {body.feeder_id}, with a share of {body.share_kw:g} kW"
     while True:
@@ -143,7 +143,7 @@ async def add_farm(call: Call, body: Farm, insist: bool = False) -> Done:
 
 
 @routes.post("/api/v1/farms/{site_id}", role="operator")
-async def change_farm(call: Call, site_id: str, body: FarmChange, insist: bool = False) -> Done:
+async def change_farm(call: RequestContext, site_id: str, body: FarmChange, insist: bool = False) -> Done:
     """Change a farm's share, battery, connection or backup.
 
     A lowered share is free for others once the farm has confirmed it, or after 25 hours.
@@ -154,7 +154,7 @@ async def change_farm(call: Call, site_id: str, body: FarmChange, insist: bool =
         site = replace(_listed(call, register, site_id), **body.given()).site()
         enrolment, taken_kw = register.of(site_id), register.taken_kw(site_id, now_s)
         is_held = site.share_kw < taken_kw and enrolment.key != NEW.key
-        held_kw, until_s = (taken_kw, now_s + HOLD_S) if is_held else (0.0, 0.0)
+        held_kw, until_s = (taken_kw, now_s + SHARE_RELEASE_S) if is_held else (0.0, 0.0)
         after = _with(register, site, replace(enrolment, held_kw=held_kw, held_until_s=until_s))
         _must_fit(call, register, after)
         doubts = site_doubts(site, register.feeder.cap_kw, USUAL_PRICE)
@@ -172,7 +172,7 @@ async def change_farm(call: Call, site_id: str, body: FarmChange, insist: bool =
 
 
 @routes.post("/api/v1/farms/{site_id}/overrule", role="operator")
-async def overrule_farm(call: Call, site_id: str, body: Overruling) -> Done:
+async def overrule_farm(call: RequestContext, site_id: str, body: Overruling) -> Done:
     """Hold a farm's listed import_kw to be right, and stop reserving for load that it reports beyond that.
 
     If the load is real, the cap can then be breached. The order ends when the farm's import_kw is changed.
@@ -195,7 +195,7 @@ async def overrule_farm(call: Call, site_id: str, body: Overruling) -> Done:
 
 
 @routes.delete("/api/v1/farms/{site_id}", role="operator")
-async def remove_farm(call: Call, site_id: str) -> Done:
+async def remove_farm(call: RequestContext, site_id: str) -> Done:
     """For a farm that no longer draws from the feeder: nothing is reserved for it, and its share is free."""
     while True:
         sizes, same_sizes = await read_sizes(call.client)
@@ -211,7 +211,7 @@ async def remove_farm(call: Call, site_id: str) -> Done:
 
 
 @routes.post("/api/v1/feeders", role="operator")
-async def add_feeder(call: Call, body: NewFeeder, insist: bool = False) -> Done:
+async def add_feeder(call: RequestContext, body: NewFeeder, insist: bool = False) -> Done:
     """Add a feeder with no farms. Its rounds are refused until it has enough for a secure sum."""
     feeder = Feeder(body.feeder_id, body.cap_kw, ())
     refuse_doubts(cap_doubts(feeder), insist)
@@ -227,7 +227,7 @@ async def add_feeder(call: Call, body: NewFeeder, insist: bool = False) -> Done:
 
 
 @routes.post("/api/v1/feeders/{feeder_id}/nominal-cap", role="operator")
-async def set_nominal_cap(call: Call, feeder_id: str, body: NewCap, insist: bool = False) -> Done:
+async def set_nominal_cap(call: RequestContext, feeder_id: str, body: NewCap, insist: bool = False) -> Done:
     """Change a feeder's cap for good. It is refused if the shares don't fit.
 
     The live signal goes by it at once. Under a lower one, farms go to their shares until a round has been
@@ -274,7 +274,7 @@ def _with_overruling(feeder: Feeder, site_id: str, is_overruled: bool) -> Feeder
     return replace(feeder, overruled=tuple(sorted(others | {site_id} if is_overruled else others)))
 
 
-def _must_fit(call: Call, before: Register, register: Register) -> None:
+def _must_fit(call: RequestContext, before: Register, register: Register) -> None:
     """The rounded shares in sites.csv may be a hair over the cap. No change may add to that."""
     feeder, now_s = register.feeder, call.clock.now_s()
     was_kw, taken_kw = (math.fsum(each.taken_kw(i, now_s) for i in each.sites) for each in (before, register))
@@ -288,7 +288,11 @@ def _must_fit(call: Call, before: Register, register: Register) -> None:
 
 
 async def _store(
-    call: Call, what: str, after: Register, conditions: Sequence[RevisionIs] = (), writes: Sequence[Put] = ()
+    call: RequestContext,
+    what: str,
+    after: Register,
+    conditions: Sequence[RevisionIs] = (),
+    writes: Sequence[Put] = (),
 ) -> bool:
     """`after` has the revisions of the register that it was made from."""
     feeder_id = after.feeder.feeder_id
@@ -297,10 +301,10 @@ async def _store(
     return await call.change(what, [*after.unchanged(), *conditions], puts)
 
 
-def _listed(call: Call, register: Register, site_id: str) -> ListedFarm:
+def _listed(call: RequestContext, register: Register, site_id: str) -> ListedFarm:
     site, enrolment, now_s = register.sites[site_id], register.of(site_id), call.clock.now_s()
     battery, is_invited = site.battery, now_s < enrolment.invited_until_s
-    unjoined: Standing = "invited" if is_invited else "new"
+    unjoined: EnrolmentStatus = "invited" if is_invited else "new"
     return ListedFarm(
         site_id,
         register.feeder.feeder_id,

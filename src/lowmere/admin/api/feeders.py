@@ -1,6 +1,6 @@
 """Finding the feeder or the farm that a request names."""
 
-from lowmere.admin.api.routes import Call, NotFound
+from lowmere.admin.api.routes import NotFound, RequestContext
 from lowmere.protocol.codec import decode
 from lowmere.store import layout
 from lowmere.store.client import Client, Get, RevisionIs
@@ -21,19 +21,19 @@ async def named_feeders(client: Client, feeder_id: str | None) -> list[str]:
     return known if feeder_id is None else [feeder_id]
 
 
-async def register_of(call: Call, feeder_id: str) -> Register:
+async def register_of(call: RequestContext, feeder_id: str) -> Register:
     if register := await read_register(call.client, feeder_id):
         return register
     raise NotFound(f"there is no feeder {feeder_id}")
 
 
-async def home_of(call: Call, site_id: str) -> Register:
+async def home_of(call: RequestContext, site_id: str) -> Register:
     if register := await find_home(call, site_id):
         return register
     raise NotFound(f"there is no farm {site_id}")
 
 
-async def find_home(call: Call, site_id: str) -> Register | None:
+async def find_home(call: RequestContext, site_id: str) -> Register | None:
     for feeder_id in (await read_sizes(call.client))[0]:
         if site_id in (register := await register_of(call, feeder_id)).sites:
             return register

@@ -18,8 +18,8 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from msgspec import Meta, Struct
 
 from lowmere.admin.api.login import bearer_token
-from lowmere.admin.api.routes import Call, NoOwner, Routes
-from lowmere.client.meter_session import MeterLink
+from lowmere.admin.api.routes import NoOwner, RequestContext, Routes
+from lowmere.client.meter_session import MeterSession
 from lowmere.clock import MAX_SKEW_S, Clock
 from lowmere.coordinator.config import ReplicaConfig
 from lowmere.errors import UserError
@@ -59,7 +59,7 @@ def key_of_token(token: str) -> ec.EllipticCurvePrivateKey:
 class _Poster:
     """One token that has been found good, and its connections to the workers."""
 
-    def __init__(self, link: MeterLink) -> None:
+    def __init__(self, link: MeterSession) -> None:
         self.link, self.ages = link, StampedAges()
         self.task = asyncio.create_task(link.run())
         self.made_s = self.used_s = time.monotonic()
@@ -108,7 +108,7 @@ class Forwarder:
                 self._tls(feeder_id, meter_id, key),
                 f"{self._config.host}:{self._config.farm_port}",
             )
-            self._posters[holder] = _Poster(MeterLink([first_worker], tls, self._clock, self._kept))
+            self._posters[holder] = _Poster(MeterSession([first_worker], tls, self._clock, self._kept))
         request[_POSTER] = poster = self._posters[holder]
         poster.used_s = time.monotonic()
         return f"meter {meter_id} of feeder {feeder_id}"
@@ -127,7 +127,9 @@ class Forwarder:
 
 
 @routes.post("/api/v1/feeders/{feeder_id}/meters/{meter_id}/readings", role="meter")
-async def post_reading(call: Call, feeder_id: str, meter_id: str, body: PostedReading) -> ReadingTaken:
+async def post_reading(
+    call: RequestContext, feeder_id: str, meter_id: str, body: PostedReading
+) -> ReadingTaken:
     """Give the feeder's owner its draw. Post one every second or so, to any replica.
 
     The token is from `lowmere meters add --api`. After a 503 or no answer, try another replica.

@@ -13,7 +13,7 @@ from msgspec.structs import asdict, replace
 from lowmere.admin.api.enrolment import must_be_open, worker_addresses
 from lowmere.admin.api.feeders import named_feeders, register_of
 from lowmere.admin.api.meter_readings import key_of_token
-from lowmere.admin.api.routes import Call, Conflict, Done, NotFound, Routes
+from lowmere.admin.api.routes import Conflict, Done, NotFound, RequestContext, Routes
 from lowmere.grid.feeder import MAX_METERS, MAX_RESPONSE_S, ONE_METER_RISK, Feeder
 from lowmere.pki.authority import certificate_pem, fingerprint, offered_key
 from lowmere.protocol.codec import encode
@@ -68,7 +68,7 @@ class LoopChange(Struct, frozen=True, forbid_unknown_fields=True):
 
 
 @routes.get("/api/v1/meters", role="viewer")
-async def list_meters(call: Call, feeder_id: str = "") -> list[FeederMeters]:
+async def list_meters(call: RequestContext, feeder_id: str = "") -> list[FeederMeters]:
     """The meters and the live loop's settings of every feeder, or of one."""
     listed, now_s = [], call.clock.now_s()
     for each in await named_feeders(call.client, feeder_id or None):
@@ -79,7 +79,7 @@ async def list_meters(call: Call, feeder_id: str = "") -> list[FeederMeters]:
 
 
 @routes.post("/api/v1/feeders/{feeder_id}/meters", role="operator")
-async def add_meter(call: Call, feeder_id: str, body: NewMeter) -> MeterAdded:
+async def add_meter(call: RequestContext, feeder_id: str, body: NewMeter) -> MeterAdded:
     """Add a meter at a feeder's head. The first makes the feeder metered.
 
     A meter that has been revoked, or has yet to join, can be added again with a new secret.
@@ -106,7 +106,7 @@ async def add_meter(call: Call, feeder_id: str, body: NewMeter) -> MeterAdded:
 
 
 @routes.post(METER_JOIN_PATH, role=None)
-async def join_meter(call: Call, body: MeterApplication) -> MeterAdmission:
+async def join_meter(call: RequestContext, body: MeterApplication) -> MeterAdmission:
     """Use up a meter's invitation, and get its certificate. The same key may ask again."""
     feeder_id, meter_id, tls_key = body.feeder_id, body.meter_id, offered_key(body.tls_key)
     key = fingerprint(tls_key)
@@ -133,7 +133,7 @@ async def join_meter(call: Call, body: MeterApplication) -> MeterAdmission:
 
 
 @routes.post("/api/v1/feeders/{feeder_id}/meters/{meter_id}/revoke", role="operator")
-async def revoke_meter(call: Call, feeder_id: str, meter_id: str) -> Done:
+async def revoke_meter(call: RequestContext, feeder_id: str, meter_id: str) -> Done:
     """Shut a meter's key, token and any invitation out for good, and cut its connections."""
     while True:
         register, meters = await register_of(call, feeder_id), await read_meters(call.client, feeder_id)
@@ -158,7 +158,7 @@ async def revoke_meter(call: Call, feeder_id: str, meter_id: str) -> Done:
 
 
 @routes.post("/api/v1/feeders/{feeder_id}/loop", role="operator")
-async def set_loop(call: Call, feeder_id: str, body: LoopChange) -> Done:
+async def set_loop(call: RequestContext, feeder_id: str, body: LoopChange) -> Done:
     """Set whether a feeder is steered by meters, by how many, and its batteries' delay.
 
     The signal follows at once. A bold allowance comes with the first round that is checked with a meter.

@@ -5,7 +5,7 @@ from typing import Annotated
 
 from msgspec import Meta, Struct
 
-from lowmere.admin.api.routes import Call, Conflict, Done, NotFound, Routes
+from lowmere.admin.api.routes import Conflict, Done, NotFound, RequestContext, Routes
 from lowmere.protocol.codec import encode
 from lowmere.store import layout
 from lowmere.store.audit import read_changes
@@ -15,7 +15,7 @@ from lowmere.store.operators import Operator, Role, new_operator, read_operators
 routes = Routes()
 
 
-class Account(Struct, frozen=True, forbid_unknown_fields=True):
+class OperatorAccount(Struct, frozen=True, forbid_unknown_fields=True):
     name: Annotated[str, Meta(pattern=r"^[\w.@-]{1,64}$")]
     role: Role = "operator"
 
@@ -27,28 +27,32 @@ class NewToken(Struct, frozen=True):
     token: str
 
 
-class ChangeMade(Struct, frozen=True):
+class ListedAuditEntry(Struct, frozen=True):
     time: datetime
     who: str
     what: str
 
 
 @routes.get("/api/v1/changes", role="viewer")
-async def list_changes(call: Call, limit: Annotated[int, Meta(ge=1, le=100_000)] = 50) -> list[ChangeMade]:
+async def list_changes(
+    call: RequestContext, limit: Annotated[int, Meta(ge=1, le=100_000)] = 50
+) -> list[ListedAuditEntry]:
     """Every change, with who made it. The newest comes first."""
     changes = await read_changes(call.client, limit)
-    return [ChangeMade(datetime.fromtimestamp(each.time_s, UTC), each.who, each.what) for each in changes]
+    return [
+        ListedAuditEntry(datetime.fromtimestamp(each.time_s, UTC), each.who, each.what) for each in changes
+    ]
 
 
 @routes.get("/api/v1/operators", role="viewer")
-async def list_operators(call: Call) -> list[Account]:
+async def list_operators(call: RequestContext) -> list[OperatorAccount]:
     """Who may log in."""
     operators, _ = await read_operators(call.client)
-    return [Account(each.name, each.role) for each in operators]
+    return [OperatorAccount(each.name, each.role) for each in operators]
 
 
 @routes.post("/api/v1/operators", role="operator")
-async def add_operator(call: Call, body: Account) -> NewToken:
+async def add_operator(call: RequestContext, body: OperatorAccount) -> NewToken:
     """Give someone a token of their own."""
     while True:
         operators, revision = await read_operators(call.client)
@@ -60,7 +64,7 @@ async def add_operator(call: Call, body: Account) -> NewToken:
 
 
 @routes.delete("/api/v1/operators/{name}", role="operator")
-async def remove_operator(call: Call, name: str) -> Done:
+async def remove_operator(call: RequestContext, name: str) -> Done:
     """Make someone's token worthless."""
     while True:
         operators, revision = await read_operators(call.client)
@@ -73,6 +77,6 @@ async def remove_operator(call: Call, name: str) -> Done:
             return Done(f"{name} can no longer log in.")
 
 
-async def _replace(call: Call, what: str, operators: list[Operator], revision: int) -> bool:
+async def _replace(call: RequestContext, what: str, operators: list[Operator], revision: int) -> bool:
     unchanged, put = RevisionIs(layout.OPERATORS, revision), Put(layout.OPERATORS, encode(operators))
     return await call.change(what, [unchanged], [put])

@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from lowmere.admin.api.feeders import named_feeders
 from lowmere.admin.api.rounds import evidence_of
-from lowmere.admin.api.routes import Call, Done, NotFound, Routes
+from lowmere.admin.api.routes import Done, NotFound, RequestContext, Routes
 from lowmere.protocol.codec import encode
 from lowmere.protocol.messages import Number
 from lowmere.protocol.overrides import GoBack
@@ -19,41 +19,41 @@ from lowmere.store.recovery_marker import gap_in
 routes = Routes()
 
 
-class Feeders(Struct, frozen=True, forbid_unknown_fields=True):
+class FeederSelection(Struct, frozen=True, forbid_unknown_fields=True):
     feeder_id: str | None = None  # None: every feeder
 
     def __str__(self) -> str:
         return self.feeder_id or "every feeder"
 
 
-class Earlier(Struct, frozen=True, forbid_unknown_fields=True):
+class EarlierVersion(Struct, frozen=True, forbid_unknown_fields=True):
     version: Number
     pause: bool = False  # so that it stays
 
 
 @routes.post("/api/v1/pause", role="operator")
-async def pause(call: Call, body: Feeders) -> Done:
+async def pause(call: RequestContext, body: FeederSelection) -> Done:
     """Publish no more versions. Rounds are still checked, and can still tighten the active one."""
     await store_orders(call, body, f"paused publishing on {body}", paused=True)
     return Done(f"Publishing is paused on {body}. `lowmere resume` undoes this.")
 
 
 @routes.post("/api/v1/to-share", role="operator")
-async def to_share(call: Call, body: Feeders) -> Done:
+async def to_share(call: RequestContext, body: FeederSelection) -> Done:
     """Put every farm in fallback, inside its share, without waiting for a round."""
     await store_orders(call, body, f"sent the farms of {body} to their shares", to_share=True)
     return Done(f"The farms of {body} are being sent to their shares. `lowmere resume` undoes this.")
 
 
 @routes.post("/api/v1/resume", role="operator")
-async def resume(call: Call, body: Feeders) -> Done:
+async def resume(call: RequestContext, body: FeederSelection) -> Done:
     """End a pause, and let farms leave their shares."""
     await store_orders(call, body, f"resumed {body}", paused=False, to_share=False)
     return Done(f"From the next outcome, {body} runs as usual.")
 
 
 @routes.post("/api/v1/feeders/{feeder_id}/go-back", role="operator")
-async def go_back(call: Call, feeder_id: str, body: Earlier) -> Done:
+async def go_back(call: RequestContext, feeder_id: str, body: EarlierVersion) -> Done:
     """Make an earlier policy the next version.
 
     It goes through the check, and its allowance is cut in any slot where it no longer passes.
@@ -80,7 +80,7 @@ async def go_back(call: Call, feeder_id: str, body: Earlier) -> Done:
             return Done(f"The next version of {feeder_id} will be version {version}, checked afresh. {then}")
 
 
-async def store_orders(call: Call, feeders: Feeders, what: str, **changed: float) -> None:
+async def store_orders(call: RequestContext, feeders: FeederSelection, what: str, **changed: float) -> None:
     """Change these fields of the feeders' orders, and keep the rest."""
     keys = [FeederKeys(each).orders for each in await named_feeders(call.client, feeders.feeder_id)]
     while True:

@@ -5,15 +5,15 @@ from collections.abc import Callable, Mapping, Sequence
 
 from msgspec import Struct
 
-from lowmere.admin.api.routes import Call, Conflict, Done, NotFound, Routes
+from lowmere.admin.api.routes import Conflict, Done, NotFound, RequestContext, Routes
 from lowmere.admin.api.status import get_status
 from lowmere.admin.monitoring.health import CHARGING_HELD, ReplicaHealth
 from lowmere.errors import UserError
 from lowmere.etcd.config import MemberConfig, Peer
-from lowmere.etcd.member_list import Lineup, read_lineup
+from lowmere.etcd.member_list import MemberList, read_lineup
 from lowmere.etcd.membership import Admin, Membership
 from lowmere.etcd.reconfigure import against_adding, against_removing, against_replacing
-from lowmere.etcd.status import Link, Status
+from lowmere.etcd.status import Status, SupervisorClient
 from lowmere.pki.replica_list_cache import HEADER, list_from_text
 from lowmere.protocol.codec import Malformed, encode
 from lowmere.protocol.messages import SignedReplicaList
@@ -23,7 +23,7 @@ from lowmere.store.client import Put, StoreUnavailable
 
 routes = Routes()
 _AS_STOLEN = ", as stolen, and put charging on hold"
-Rule = Callable[[Peer, Lineup, Membership, Mapping[str, Status]], str | None]
+MemberListRule = Callable[[Peer, MemberList, Membership, Mapping[str, Status]], str | None]
 
 
 class Replicas(Struct, frozen=True):
@@ -40,7 +40,7 @@ class ReplicaChange(Struct, frozen=True, forbid_unknown_fields=True):
 
 
 @routes.get("/api/v1/replicas", role="viewer")
-async def list_replicas(call: Call) -> Replicas:
+async def list_replicas(call: RequestContext) -> Replicas:
     """Each replica's state, software and address, and whether one of them may be stopped now."""
     member, replicas = call.config.member, (await get_status(call)).replicas
     # Asked again, since the status may be from just before a replica was stopped or added.
@@ -64,7 +64,7 @@ async def list_replicas(call: Call) -> Replicas:
 async def _survey(
     member: MemberConfig, peers: Sequence[Peer], newcomer_key: bytes | None = None
 ) -> dict[str, Status]:
-    async with Link(member.tls, 2 * member.deadline_s, member.kept_list(), newcomer_key) as link:
+    async with SupervisorClient(member.tls, 2 * member.deadline_s, member.kept_list(), newcomer_key) as link:
         return await link.survey(peers, member.cluster_id)
 
 
@@ -77,7 +77,7 @@ def _advice(unready: Sequence[str], count: int) -> str:
 
 
 @routes.post("/api/v1/replicas", role="operator")
-async def add_replica(call: Call, body: ReplicaChange, no_old_images: bool = False) -> Done:
+async def add_replica(call: RequestContext, body: ReplicaChange, no_old_images: bool = False) -> Done:
     """Admit a replica that is running and waiting. It catches up, and only then votes.
 
     A lone replica gets company only with `no_old_images`: your word that no copy of it will ever be started.
@@ -93,7 +93,7 @@ async def add_replica(call: Call, body: ReplicaChange, no_old_images: bool = Fal
 
 
 @routes.post("/api/v1/replicas/replacements", role="operator")
-async def replace_replica(call: Call, body: ReplicaChange, stolen: bool = False) -> Done:
+async def replace_replica(call: RequestContext, body: ReplicaChange, stolen: bool = False) -> Done:
     """Give a replica's name to a new machine, at the same address or another, and revoke its old keys.
 
     It must have stopped, unless it is `stolen`. Then the list must hold all charging.
@@ -106,7 +106,7 @@ async def replace_replica(call: Call, body: ReplicaChange, stolen: bool = False)
 
 
 @routes.post("/api/v1/replicas/removals", role="operator")
-async def remove_replica(call: Call, body: ReplicaChange, stolen: bool = False) -> Done:
+async def remove_replica(call: RequestContext, body: ReplicaChange, stolen: bool = False) -> Done:
     """Take a replica out of the cluster, running or not, and revoke its keys.
 
     If it is `stolen`, the list must hold all charging.
@@ -119,7 +119,7 @@ async def remove_replica(call: Call, body: ReplicaChange, stolen: bool = False) 
 
 
 @routes.post("/api/v1/replicas/{name}/renewals", role="operator")
-async def record_renewal(call: Call, name: str) -> Done:
+async def record_renewal(call: RequestContext, name: str) -> Done:
     """Record that a replica was given a new certificate. Only the operator holds the key that signs one."""
     if not read_lineup(call.config.member).named(name):
         raise NotFound(f"there is no replica called {name}")
@@ -128,12 +128,12 @@ async def record_renewal(call: Call, name: str) -> Done:
     return Done("The renewal is recorded.")
 
 
-def _if_even(lineup: Lineup) -> str:
+def _if_even(lineup: MemberList) -> str:
     count = len(lineup.peers)
     return "" if count % 2 else f" {count} replicas ride out no more than {count - 1} do, so add another."
 
 
-def offered_list(call: Call, text: str) -> tuple[SignedReplicaList, ReplicaList]:
+def offered_list(call: RequestContext, text: str) -> tuple[SignedReplicaList, ReplicaList]:
     """The replica list in a request. Raises UserError unless the cluster key signed it."""
     try:
         signed = list_from_text(text)
@@ -143,14 +143,14 @@ def offered_list(call: Call, text: str) -> tuple[SignedReplicaList, ReplicaList]
 
 
 async def _change(
-    call: Call,
+    call: RequestContext,
     body: ReplicaChange,
-    rule: Rule,
+    rule: MemberListRule,
     what: str,
     *,
     is_removal: bool = False,
     is_stolen: bool = False,
-) -> Lineup:
+) -> MemberList:
     """Store the next lineup and the next replica list together."""
     member, peer, kept = call.config.member, body.peer, call.config.kept_list()
     signed, listed = offered_list(call, body.replica_list)
@@ -172,12 +172,12 @@ async def _change(
         conditions, writes = membership.change_to(changed, peer.name if is_newcomer else "")
         if await call.change(what, conditions, [*writes, Put(layout.REPLICA_LIST, encode(signed))]):
             kept.offer(signed)
-            async with Link(member.tls, 2 * member.deadline_s, kept) as link:
+            async with SupervisorClient(member.tls, 2 * member.deadline_s, kept) as link:
                 await link.announce(changed, but=peer.name)
             return changed
 
 
-def _check_follows(listed: ReplicaList, last: ReplicaList, lineup: Lineup, name: str) -> None:
+def _check_follows(listed: ReplicaList, last: ReplicaList, lineup: MemberList, name: str) -> None:
     """The list must be of the next lineup, with new keys for `name` and no keys that were revoked.
 
     Only a confirmation may end a hold on charging.

@@ -8,7 +8,7 @@ from msgspec import Meta, Struct
 from msgspec.structs import asdict
 
 from lowmere.admin.api.feeders import named_feeders
-from lowmere.admin.api.routes import Call, NotFound, Routes
+from lowmere.admin.api.routes import NotFound, RequestContext, Routes
 from lowmere.alarms import Alarm, only_alarms, only_notices
 from lowmere.clock import INTERVAL_S
 from lowmere.grid.arrays import Floats, slots_from, unpack
@@ -22,7 +22,7 @@ from lowmere.store.feeder_log import read_evidence, read_newest_evidence
 routes = Routes()
 
 
-class Round(Struct, frozen=True):
+class RoundSummary(Struct, frozen=True):
     round: int
     start: datetime
     outcome: Literal["published", "refused"]
@@ -42,7 +42,7 @@ class Round(Struct, frozen=True):
     hour_caps_kw: list[float]  # the cap in the four intervals from its start
 
 
-class Why(Round, frozen=True):
+class RoundDetail(RoundSummary, frozen=True):
     """Each list by slot has one value for each quarter of an hour, from 00:00 UTC."""
 
     summed_kw: list[float]  # by slot; empty if there was no usable sum
@@ -55,18 +55,18 @@ class Why(Round, frozen=True):
 
 @routes.get("/api/v1/feeders/{feeder_id}/rounds", role="viewer")
 async def list_rounds(
-    call: Call, feeder_id: str, limit: Annotated[int, Meta(ge=1, le=720)] = 24
-) -> list[Round]:
+    call: RequestContext, feeder_id: str, limit: Annotated[int, Meta(ge=1, le=720)] = 24
+) -> list[RoundSummary]:
     """The latest rounds, newest first. One that is missing never ran."""
     await named_feeders(call.client, feeder_id)
     return [_round(each) for each in await read_newest_evidence(call.client, feeder_id, limit)]
 
 
 @routes.get("/api/v1/feeders/{feeder_id}/rounds/{round}", role="viewer")
-async def explain_round(call: Call, feeder_id: str, round: Number) -> Why:
+async def explain_round(call: RequestContext, feeder_id: str, round: Number) -> RoundDetail:
     """Why a round was published or refused."""
     evidence = await evidence_of(call.client, feeder_id, round)
-    return Why(
+    return RoundDetail(
         **asdict(_round(evidence)),
         summed_kw=unpack(evidence.verdict.summed_kw).round(1).tolist(),
         reserve_kw=unpack(evidence.verdict.reserve_kw).round(1).tolist(),
@@ -89,10 +89,10 @@ def _caps_kw(evidence: Evidence) -> Floats:
     return (evidence.nominal_cap_kw * unpack(evidence.limit.share_scale)).round(1)
 
 
-def _round(evidence: Evidence) -> Round:
+def _round(evidence: Evidence) -> RoundSummary:
     verdict, policy = evidence.verdict, evidence.policy
     slots = slots_from(int(evidence.start_s // INTERVAL_S))[:INTERVALS_PER_HOUR]
-    return Round(
+    return RoundSummary(
         round=evidence.round,
         start=datetime.fromtimestamp(evidence.start_s, UTC),
         outcome="published" if policy else "refused",

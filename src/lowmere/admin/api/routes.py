@@ -48,7 +48,7 @@ class Failure(Struct, frozen=True):
 
 
 @dataclass(frozen=True)
-class Call:
+class RequestContext:
     who: str  # empty on a route that needs no login
     client: Client
     config: ReplicaConfig
@@ -87,7 +87,7 @@ class Route:
         _, *parameters = inspect.signature(handler).parameters.values()
         self.parameters = [each for each in parameters if each.name != "body"]
 
-    async def answer(self, call: Call) -> Any:
+    async def answer(self, call: RequestContext) -> Any:
         request, arguments = call.request, {}
         given = {**request.query, **request.match_info}
         for parameter in self.parameters:

@@ -30,7 +30,7 @@ from lowmere.admin.api import (
 from lowmere.admin.api.connections import ConnectionLimiter
 from lowmere.admin.api.login import Logins, bearer_token
 from lowmere.admin.api.openapi import describe
-from lowmere.admin.api.routes import Call, Conflict, Failure, NoOwner, NotFound, Route
+from lowmere.admin.api.routes import Conflict, Failure, NoOwner, NotFound, RequestContext, Route
 from lowmere.admin.monitoring.monitor import Monitor
 from lowmere.clock import Clock
 from lowmere.coordinator.config import ReplicaConfig
@@ -131,7 +131,7 @@ class Api:
                 await clock.check_clock_against_rounds(self._client, self._clock.now_s())
             if route.role == "operator":
                 request = request.clone(client_max_size=MAX_BODY_BYTES)
-            answer = await route.answer(Call(who, self._client, self._config, self._clock, request))
+            answer = await route.answer(RequestContext(who, self._client, self._config, self._clock, request))
         except web.HTTPClientError as error:
             return _json(Failure(error.text or error.reason), error.status)
         except (web.RequestPayloadError, HttpProcessingError, ConnectionResetError):

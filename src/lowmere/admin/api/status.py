@@ -2,7 +2,7 @@
 
 from aiohttp import web
 
-from lowmere.admin.api.routes import Call, NotFound, Routes
+from lowmere.admin.api.routes import NotFound, RequestContext, Routes
 from lowmere.admin.monitoring.health import FeederDetail, Health
 from lowmere.admin.monitoring.metrics import CONTENT_TYPE, exposition
 from lowmere.admin.monitoring.monitor import Monitor
@@ -13,7 +13,7 @@ MONITOR = web.AppKey("monitor", Monitor)
 
 
 @routes.get("/api/v1/status", role="viewer")
-async def get_status(call: Call, need_quorum: bool = False) -> Health:
+async def get_status(call: RequestContext, need_quorum: bool = False) -> Health:
     """Whether rounds are running, what needs attention, and a line for each replica and feeder.
 
     It is up to a second old. Without a quorum it tells of the replicas alone, or with `need_quorum` it
@@ -26,7 +26,7 @@ async def get_status(call: Call, need_quorum: bool = False) -> Health:
 
 
 @routes.get("/api/v1/feeders/{feeder_id}", role="viewer")
-async def get_feeder(call: Call, feeder_id: str) -> FeederDetail:
+async def get_feeder(call: RequestContext, feeder_id: str) -> FeederDetail:
     """A feeder's round in progress, and which farms are late, silent or in fallback."""
     for feeder in (await get_status(call, need_quorum=True)).feeders:
         if feeder.feeder_id == feeder_id:
@@ -35,13 +35,13 @@ async def get_feeder(call: Call, feeder_id: str) -> FeederDetail:
 
 
 @routes.get("/metrics", role="viewer")
-async def get_metrics(call: Call) -> web.Response:
+async def get_metrics(call: RequestContext) -> web.Response:
     """The status, in Prometheus's text format."""
     return web.Response(body=exposition(await get_status(call)), headers={"Content-Type": CONTENT_TYPE})
 
 
 @routes.get("/healthz", role=None)
-async def is_healthy(call: Call) -> web.Response:
+async def is_healthy(call: RequestContext) -> web.Response:
     """200 if this replica is in working order, whatever has become of the others. Otherwise 503."""
     status = await call.request.app[MONITOR].own_status()
     if status is None:
@@ -50,7 +50,7 @@ async def is_healthy(call: Call) -> web.Response:
 
 
 @routes.get("/readyz", role=None)
-async def is_ready(call: Call) -> web.Response:
+async def is_ready(call: RequestContext) -> web.Response:
     """200 if this replica has caught up, votes in a quorum and can own feeders. Otherwise 503."""
     health = await get_status(call)
     me = next((each for each in health.replicas if each.name == health.answered_by), None)

@@ -8,7 +8,7 @@ import numpy as np
 from msgspec import Meta, Struct
 
 from lowmere.admin.api.doubts import HOW_TO_INSIST
-from lowmere.admin.api.routes import Call, Done, Routes
+from lowmere.admin.api.routes import Done, RequestContext, Routes
 from lowmere.clock import INTERVAL_S, time_at
 from lowmere.errors import UserError
 from lowmere.grid.arrays import Floats, pack, unpack
@@ -40,7 +40,7 @@ class Price(Struct, frozen=True, forbid_unknown_fields=True):
 
 
 @routes.get("/api/v1/tariff", role="viewer")
-async def show_tariff(call: Call, days: Annotated[int, Meta(ge=1, le=MAX_DAYS)] = 2) -> list[Price]:
+async def show_tariff(call: RequestContext, days: Annotated[int, Meta(ge=1, le=MAX_DAYS)] = 2) -> list[Price]:
     """The known prices, from the start of today (UTC)."""
     now = int(call.clock.now_s() // INTERVAL_S)
     (items,) = await call.client.read(Get(layout.tariff(now // DAY), layout.tariff(now // DAY + days)))
@@ -55,7 +55,7 @@ async def show_tariff(call: Call, days: Annotated[int, Meta(ge=1, le=MAX_DAYS)] 
 
 @routes.post("/api/v1/tariff", role="operator")
 async def load_tariff(
-    call: Call,
+    call: RequestContext,
     body: Annotated[list[Price], Meta(min_length=1)],
     usual_price: Annotated[float, Meta(gt=0, le=1e6)] = USUAL_PRICE,
     allow_gaps: bool = False,
@@ -95,7 +95,7 @@ async def load_tariff(
             return Done(f"{done} {spike_warning(rows, usual_price)}".rstrip())
 
 
-async def _must_follow_on(call: Call, first: int) -> None:
+async def _must_follow_on(call: RequestContext, first: int) -> None:
     """Refuses prices from interval `first` if the stored ones run out between now and then."""
     now = int(call.clock.now_s() // INTERVAL_S)
     if first <= now:

@@ -12,11 +12,11 @@ from lowmere.alarms import Alarm, AlarmKind, only_alarms, only_notices
 from lowmere.clock import MAX_SKEW_S, duration_in_words
 from lowmere.coordinator.clock_guard import is_in_the_future, would_skip_rounds
 from lowmere.coordinator.status_records.farm_reports import ReportCounts
-from lowmere.coordinator.status_records.live_draw import IntervalMean, LiveDraw
+from lowmere.coordinator.status_records.live_draw import LiveDraw, MeasuredMean
 from lowmere.coordinator.status_records.progress import RoundProgress
 from lowmere.feedback.controller import breach_alarm
 from lowmere.protocol.settings import Settings
-from lowmere.store.recovery_marker import Gap, first_unused_round
+from lowmere.store.recovery_marker import RecoveryMarker, first_unused_round
 
 MANY_REFUSALS = 3
 MANY_IN_FALLBACK = 0.1  # of a feeder's farms. A few are always switched off.
@@ -115,7 +115,7 @@ class FeederDetail(Struct, frozen=True):
     in_fallback: tuple[str, ...]
     faults: dict[str, tuple[str, ...]]  # by farm, for those that report any
     other_software: dict[str, str]  # by farm, for those that run a version that no replica runs
-    measured: tuple[IntervalMean, ...] = ()  # the meter's last two hours, with this interval so far
+    measured: tuple[MeasuredMean, ...] = ()  # the meter's last two hours, with this interval so far
 
 
 class Health(Struct, frozen=True):
@@ -134,7 +134,9 @@ class Health(Struct, frozen=True):
     problems: tuple[str, ...] = ()  # the alarms' texts
 
 
-def clock_problem(settings: Settings, now_s: float, opened: int, version: int, gap: Gap, doubt: str) -> str:
+def clock_problem(
+    settings: Settings, now_s: float, opened: int, version: int, gap: RecoveryMarker, doubt: str
+) -> str:
     """Why a clock keeps a feeder's rounds from running, and what to do; or nothing.
 
     `opened` is its last round, and `doubt` what its owner says.
@@ -167,7 +169,7 @@ def with_alarms(health: Health, found: Iterable[Alarm]) -> Health:
     return replace(health, alarms=alarms, notices=notices, problems=tuple(each.text for each in alarms))
 
 
-def find_alarms(health: Health, gap: Gap) -> Iterator[Alarm]:
+def find_alarms(health: Health, gap: RecoveryMarker) -> Iterator[Alarm]:
     """The alarms and notices of a cluster that has a quorum. The gravest come first."""
     replicas, feeders = health.replicas, health.feeders
     if health.is_charging_held:

@@ -23,30 +23,30 @@ from lowmere.admin.monitoring.health import (
     is_other_software,
     with_alarms,
 )
-from lowmere.admin.monitoring.liveness import Onlooker
+from lowmere.admin.monitoring.liveness import LivenessReader
 from lowmere.admin.monitoring.signatures import LOOK_S, VOTE_S, VoteWatch
 from lowmere.alarms import only_alarms, only_notices
 from lowmere.clock import INTERVAL_S, MAX_SKEW_S, Clock
 from lowmere.coordinator.config import ReplicaConfig
 from lowmere.coordinator.heartbeat import timings_for
-from lowmere.coordinator.placement import Seat
+from lowmere.coordinator.placement import WorkerId
 from lowmere.coordinator.status_records.farm_reports import ReportCounts, read_reports
 from lowmere.coordinator.status_records.live_draw import DrawRecord, LiveDraw, interval_means, live_draw
-from lowmere.coordinator.status_records.progress import Progress, Roll
+from lowmere.coordinator.status_records.progress import FeederProgress, MissingFarms
 from lowmere.etcd.member_list import current_peers
-from lowmere.etcd.status import Link, Status
+from lowmere.etcd.status import Status, SupervisorClient
 from lowmere.grid.arrays import unpack
 from lowmere.grid.feeder import Feeder
 from lowmere.grid.site import DAY
 from lowmere.protocol.codec import decode
 from lowmere.protocol.farm.machine import CONTACT_ROUNDS
-from lowmere.protocol.overrides import Orders
+from lowmere.protocol.overrides import Overrides
 from lowmere.protocol.records import Head
 from lowmere.protocol.settings import Prices, Settings, TemporaryCap, cap_in_force_kw
 from lowmere.store import layout
 from lowmere.store.client import Client, Get, Item, RevisionIs, StoreUnavailable, revision_of, under, value_of
 from lowmere.store.feeder_log import Tip, count_evidence, last_outcome, read_evidence, read_newest_evidence
-from lowmere.store.recovery_marker import Gap, gap_in
+from lowmere.store.recovery_marker import RecoveryMarker, gap_in
 from lowmere.store.votes import has_a_majority, votes_in
 
 T = TypeVar("T")
@@ -79,11 +79,11 @@ class Monitor:
 
     def __init__(self, config: ReplicaConfig, clock: Clock) -> None:
         self._member, self._clock = config.member, clock
-        self._link = Link.of(self._member, self._member.deadline_s)
+        self._link = SupervisorClient.of(self._member, self._member.deadline_s)
         self._clients: dict[str, Client] = {}
         self._stack = contextlib.AsyncExitStack()
         self._stack.push_async_exit(self._link)
-        self._onlooker, self._votes = Onlooker(), VoteWatch()
+        self._onlooker, self._votes = LivenessReader(), VoteWatch()
         self._kept, self._cluster_key = config.kept_list(), bytes.fromhex(config.cluster_key)
         self._lock = asyncio.Lock()
         self._health: Health | None = None
@@ -112,7 +112,7 @@ class Monitor:
         client, keys = self._client(self._source), layout.FeederKeys(feeder.feeder_id)
         (stored,), rolls = await client.read(Get(layout.SETTINGS), Get(keys.roll))
         settings = decode(stored.value, Settings)
-        roll = value_of(rolls, Roll, Roll(feeder.last.round if feeder.last else 0))
+        roll = value_of(rolls, MissingFarms, MissingFarms(feeder.last.round if feeder.last else 0))
         acknowledged = roll.behind
         if self._means_fallback(settings, roll.round):
             (rosters,) = await client.read(Get(keys.roster))
@@ -181,14 +181,14 @@ class Monitor:
         client: Client,
         settings: Settings,
         sizes: dict[str, int],
-        live: frozenset[Seat],
+        live: frozenset[WorkerId],
         replicas: Sequence[ReplicaHealth],
-        gap: Gap,
+        gap: RecoveryMarker,
     ) -> tuple[FeederHealth, ...]:
         prefixes = layout.OWNERS, layout.TIPS, layout.ORDERS, layout.PROGRESS, layout.REPORT_COUNTS
         items = await client.read(*map(under, (*prefixes, layout.LIVE)))
-        owners, tips = _by_feeder(items[0], Seat), _by_feeder(items[1], Tip)
-        orders, progresses = _by_feeder(items[2], Orders), _by_feeder(items[3], Progress)
+        owners, tips = _by_feeder(items[0], WorkerId), _by_feeder(items[1], Tip)
+        orders, progresses = _by_feeder(items[2], Overrides), _by_feeder(items[3], FeederProgress)
         report_counts, self._draws = _by_feeder(items[4], ReportCounts), _by_feeder(items[5], DrawRecord)
         fences = {layout.feeder_of(item.key): item.revision for item in items[0]}
         timings, feeders, now_s = settings.timings, [], self._clock.now_s()
@@ -198,7 +198,9 @@ class Monitor:
             ending = await self._ending(client, feeder_id, tip.decided_round)
             last = replace(ending.last, age_s=time.time() - ending.decided_s) if ending else None
             version = ending.version if ending else 0
-            progress = progresses.get(feeder_id, Progress(None, 0, 0, {last.round if last else 0: farms}))
+            progress = progresses.get(
+                feeder_id, FeederProgress(None, 0, 0, {last.round if last else 0: farms})
+            )
             fallen = [n for each, n in progress.acknowledged.items() if self._means_fallback(settings, each)]
             reports = report_counts.get(feeder_id, ReportCounts())
             others = [n for each, n in reports.software.items() if is_other_software(each, replicas)]
@@ -215,7 +217,7 @@ class Monitor:
                     late=progress.late,
                     silent=progress.silent,
                     in_fallback=sum(fallen),
-                    orders=_in_force(orders.get(feeder_id, Orders()), version, tip.decided_round),
+                    orders=_in_force(orders.get(feeder_id, Overrides()), version, tip.decided_round),
                     last=last,
                     progress=progress.round,
                     reports=reports,
@@ -247,7 +249,7 @@ class Monitor:
             self._caps[feeder_id] = known._replace(temporary=temporary.get(feeder_id, ()))
         self._caps_notice = notice
 
-    def _live(self, feeder_id: str, owner: tuple[Seat, int] | None) -> LiveDraw | None:
+    def _live(self, feeder_id: str, owner: tuple[WorkerId, int] | None) -> LiveDraw | None:
         """None for a feeder with no meter. A record that outlived its meter counts until a round says so."""
         record, ending = self._draws.get(feeder_id), self._endings.get(feeder_id)
         if not record or (ending and not ending.was_metered and ending.last.round > record.round):
@@ -324,7 +326,7 @@ class Monitor:
         return self._clients[url]
 
 
-async def _read_settings(client: Client) -> tuple[Settings, dict[str, int], Gap, int]:
+async def _read_settings(client: Client) -> tuple[Settings, dict[str, int], RecoveryMarker, int]:
     """And each feeder's size, the gap, and the revision of the operator's last change."""
     keys = layout.SETTINGS, layout.FEEDERS, layout.GAP, layout.NOTICE
     settings, sizes, gap, notice = await client.read(*map(Get, keys))
@@ -358,7 +360,7 @@ def _replica(name: str, status: Status | None) -> ReplicaHealth:
     )
 
 
-def _in_force(orders: Orders, version: int, decided_round: int) -> OrdersInForce:
+def _in_force(orders: Overrides, version: int, decided_round: int) -> OrdersInForce:
     back = orders.going_back(version)
     until_round = orders.share_through + 1 if orders.share_through >= max(decided_round, 1) else None
     return OrdersInForce(orders.paused, orders.to_share, back.version if back else None, until_round)

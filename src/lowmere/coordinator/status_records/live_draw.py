@@ -47,7 +47,7 @@ class DrawRecord(Struct, frozen=True):
         return tuple(dict.fromkeys([*self.status.alarms, *self.inherited_alarms]))
 
 
-class IntervalMean(Struct, frozen=True):
+class MeasuredMean(Struct, frozen=True):
     start_s: float
     mean_kw: float
     cap_kw: float
@@ -76,7 +76,7 @@ class LiveDraw(Struct, frozen=True):
     """What is known of a metered feeder. Breaches and alarms outlast the owner that found them."""
 
     now: DrawNow | None  # None with no word from the present owner in the last few seconds
-    breaches: tuple[IntervalMean, ...]  # in the last hour
+    breaches: tuple[MeasuredMean, ...]  # in the last hour
     alarms: tuple[Alarm, ...]  # which page someone
     notices: tuple[Alarm, ...]
 
@@ -98,11 +98,11 @@ def live_draw(record: DrawRecord, fence: int | None, age_s: float, now_s: float)
     )
 
 
-def interval_means(record: DrawRecord, now_s: float, *, ended: bool) -> list[IntervalMean]:
+def interval_means(record: DrawRecord, now_s: float, *, ended: bool) -> list[MeasuredMean]:
     """The intervals that had enough readings, oldest first; and unless `ended`, the one in progress."""
     now = int(now_s // INTERVAL_S)
     return [
-        IntervalMean(interval * INTERVAL_S, each.mean_kw, each.cap_kw)
+        MeasuredMean(interval * INTERVAL_S, each.mean_kw, each.cap_kw)
         for interval, each in sorted(record.intervals.items())
         if (interval < now and each.is_covered) or (interval == now and not ended)
     ]

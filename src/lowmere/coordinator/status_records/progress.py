@@ -17,7 +17,7 @@ from lowmere.coordinator.owner import Owner
 from lowmere.coordinator.status_records.farm_reports import ReportRecorder
 from lowmere.protocol.codec import Malformed, decode, encode
 from lowmere.protocol.owner.round import RoundMachine
-from lowmere.protocol.owner.secagg_session import Attempt
+from lowmere.protocol.owner.secagg_session import SecAggSession
 from lowmere.protocol.records import RoundLog
 from lowmere.store.client import Client, Get, Put, RevisionIs, StoreUnavailable
 from lowmere.store.layout import FeederKeys
@@ -27,18 +27,18 @@ log = logging.getLogger(__name__)
 EVERY_S = 1.0  # between looks. Only what has changed is written.
 REST_S = 10.0  # instead, once nothing changes between rounds, which is most of the hour
 
-Step = Literal["collecting", "merging", "checking", "unmasking", "decided"]
+RoundStep = Literal["collecting", "merging", "checking", "unmasking", "decided"]
 
 
 class RoundProgress(Struct, frozen=True):
     round: int
-    step: Step
+    step: RoundStep
     deadline_s: float | None  # of this step, on the wall clock
     updates: int
     draws: int
 
 
-class Roll(Struct, frozen=True):
+class MissingFarms(Struct, frozen=True):
     """It names only the farms that are amiss."""
 
     round: int  # the last one decided
@@ -47,7 +47,7 @@ class Roll(Struct, frozen=True):
     silent: tuple[str, ...] = ()  # not connected, or not heard since they let a check go by
 
 
-class Progress(Struct, frozen=True):
+class FeederProgress(Struct, frozen=True):
     """The roll as counts, so that every feeder's can be read at once."""
 
     round: RoundProgress | None
@@ -59,10 +59,10 @@ class Progress(Struct, frozen=True):
 
 async def record_progress(client: Client, owners: Callable[[], Iterable[Owner]]) -> None:
     """For all of a worker's feeders, one write at a time, so that it never crowds out a round's."""
-    recorders: dict[Owner, Recorder] = {}
+    recorders: dict[Owner, ProgressRecorder] = {}
     while True:
         await asyncio.sleep(EVERY_S)
-        recorders = {owner: recorders.get(owner) or Recorder(client, owner) for owner in owners()}
+        recorders = {owner: recorders.get(owner) or ProgressRecorder(client, owner) for owner in owners()}
         for owner, recorder in recorders.items():
             await asyncio.sleep(0)  # Farms' messages go first.
             try:
@@ -73,7 +73,7 @@ async def record_progress(client: Client, owners: Callable[[], Iterable[Owner]])
                 log.exception("can't record the progress of feeder %s", owner.feeder_id, extra=owner.fields)
 
 
-class Recorder:
+class ProgressRecorder:
     def __init__(self, client: Client, owner: Owner) -> None:
         self._client, self._owner, self._keys = client, owner, FeederKeys(owner.feeder_id)
         self._inherited: dict[str, int] | None = None
@@ -95,7 +95,7 @@ class Recorder:
         acknowledged[roll.round] += len(machine.terms.site_ids) - len(roll.behind)
         logs, attempt, _ = machine.progress()
         round = _round_progress(logs[-1], attempt) if logs else None
-        progress = Progress(
+        progress = FeederProgress(
             round, len(roll.late), len(roll.silent), dict(acknowledged), self._owner.clock_doubt
         )
 
@@ -111,16 +111,16 @@ class Recorder:
     async def _inherit(self, machine: RoundMachine) -> dict[str, int]:
         """Farms that come over say what they hold. For the others, the last owner's word stands."""
         (items,) = await self._client.read(Get(self._keys.roll))
-        roll = Roll(0)
+        roll = MissingFarms(0)
         with contextlib.suppress(IndexError, Malformed):
-            roll = decode(items[0].value, Roll)
+            roll = decode(items[0].value, MissingFarms)
         return dict.fromkeys(machine.terms.site_ids, roll.round) | roll.behind
 
-    def _roll(self, machine: RoundMachine, acknowledged: dict[str, int]) -> Roll:
+    def _roll(self, machine: RoundMachine, acknowledged: dict[str, int]) -> MissingFarms:
         roster, (logs, _, decided) = machine.terms.site_ids, machine.progress()
         sealed = [each.contributions.keys() for each in logs if each.sealed]
         silent = roster - self._owner.in_touch()
-        return Roll(
+        return MissingFarms(
             decided,
             {site_id: last for site_id in roster if (last := acknowledged.get(site_id, 0)) < decided},
             tuple(sorted(roster - silent - sealed[-1])) if sealed else (),
@@ -128,8 +128,8 @@ class Recorder:
         )
 
 
-def _round_progress(round_log: RoundLog, attempt: Attempt | None) -> RoundProgress:
-    step: Step
+def _round_progress(round_log: RoundLog, attempt: SecAggSession | None) -> RoundProgress:
+    step: RoundStep
     deadline_s, draws = None, len(round_log.summed)
     if round_log.decided:
         step = "decided"

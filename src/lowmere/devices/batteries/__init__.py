@@ -13,10 +13,10 @@ from typing import Any, TypeVar
 import msgspec
 
 from lowmere.config import BadConfig, explain
-from lowmere.devices.batteries.driver import Driver, Farm, Kind
+from lowmere.devices.batteries.driver import Driver, DriverContext, DriverFactory
 from lowmere.grid.samples import DeviceSample
 
-__all__ = ["DeviceSample", "Driver", "Farm", "Kind", "open_driver"]
+__all__ = ["DeviceSample", "Driver", "DriverContext", "DriverFactory", "open_driver"]
 
 ENTRY_POINT_GROUP = "lowmere.drivers"
 PATIENCE_S = 10.0
@@ -25,7 +25,7 @@ _EXTRA_OF_BUILT_IN = {"sunspec": "modbus", "mqtt": "mqtt", "trace": None}
 T = TypeVar("T")
 
 
-def open_driver(table: dict[str, Any], farm: Farm) -> Driver:
+def open_driver(table: dict[str, Any], farm: DriverContext) -> Driver:
     """Raises BadConfig, naming the key, if the [driver] table is wrong. It touches no device."""
     keys = dict(table)
     kind = _kind_named(keys.pop("kind", None))
@@ -36,7 +36,7 @@ def open_driver(table: dict[str, Any], farm: Farm) -> Driver:
     return _Guarded(kind.make(config, farm), farm.shadow)
 
 
-def _kind_named(name: object) -> Kind:
+def _kind_named(name: object) -> DriverFactory:
     """A built-in name always wins, so installing a package can't change what runs a battery."""
     added = entry_points(group=ENTRY_POINT_GROUP)
     names = sorted({*_EXTRA_OF_BUILT_IN, *added.names})
@@ -48,8 +48,8 @@ def _kind_named(name: object) -> Kind:
         extra = _EXTRA_OF_BUILT_IN.get(name)
         advice = f": run pip install 'lowmere[{extra}]'" if extra else ""
         raise BadConfig(f"the {name} driver can't be loaded ({error}){advice}") from None
-    if not isinstance(kind, Kind):
-        raise BadConfig(f"the {name} driver points at {added[name].value}, which is not a Kind")
+    if not isinstance(kind, DriverFactory):
+        raise BadConfig(f"the {name} driver points at {added[name].value}, which is not a DriverFactory")
     return kind
 
 

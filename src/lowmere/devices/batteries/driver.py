@@ -27,15 +27,15 @@ class Driver(Protocol):
         """Stop the battery, if it was commanded, and hang up."""
 
 
-class Farm(NamedTuple):
+class DriverContext(NamedTuple):
     site: Site
     folder: Path  # where relative paths in the config start
     shadow: bool  # If so, the driver writes nothing, not even a zero.
     clock: Clock
 
 
-class Kind(NamedTuple):
+class DriverFactory(NamedTuple):
     """A kind of driver. `make` does no networking: a driver connects when it is first used."""
 
     config: type  # a msgspec.Struct, read from the [driver] table
-    make: Callable[[Any, Farm], Driver]
+    make: Callable[[Any, DriverContext], Driver]

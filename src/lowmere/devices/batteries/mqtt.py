@@ -15,10 +15,10 @@ from paho.mqtt.packettypes import PacketTypes
 from paho.mqtt.properties import Properties
 
 from lowmere.config import BadConfig
-from lowmere.devices.batteries.driver import Farm, Kind
+from lowmere.devices.batteries.driver import DriverContext, DriverFactory
 from lowmere.devices.batteries.home_assistant import HomeAssistant
 from lowmere.devices.mqtt import Broker
-from lowmere.devices.mqtt_topics import Power, Setpoint, Source, Stored, Topic
+from lowmere.devices.mqtt_topics import Power, Setpoint, StoredEnergy, Topic, TopicSource
 from lowmere.grid.samples import DeviceSample
 
 _RETRY_S = 1.0
@@ -27,7 +27,7 @@ _RETRY_S = 1.0
 class MqttConfig(Broker, frozen=True):
     grid: Power
     battery: Power
-    stored: Stored
+    stored: StoredEnergy
     setpoint: Setpoint
     solar: Power | None = None
     home_assistant: bool = True
@@ -40,7 +40,7 @@ class _Heard(NamedTuple):
 
 
 class MqttDriver:
-    def __init__(self, config: MqttConfig, farm: Farm) -> None:
+    def __init__(self, config: MqttConfig, farm: DriverContext) -> None:
         self._config, self._farm = config, farm
         self._connect = config.connector("driver", farm.folder)
         sources = (config.grid, config.solar, config.battery, config.stored)
@@ -81,7 +81,7 @@ class MqttDriver:
     def _sample(self) -> DeviceSample:
         config, troubles = self._config, []
 
-        def figure(name: str, source: Source, meaning: Callable[[bytes], float]) -> float:
+        def figure(name: str, source: TopicSource, meaning: Callable[[bytes], float]) -> float:
             heard = self._heard.get(source.topic)
             if not heard or self._farm.clock.uptime_s() - heard.uptime_s > source.stale_s:
                 troubles.append(f"no {name} reading on {source.topic} in the last {source.stale_s:g} s")
@@ -163,4 +163,4 @@ class MqttDriver:
             await client.publish(topic, payload, retain=True)
 
 
-KIND = Kind(MqttConfig, MqttDriver)
+KIND = DriverFactory(MqttConfig, MqttDriver)

@@ -8,7 +8,7 @@ from lowmere.grid.site import Site
 from lowmere.protocol.farm.machine import FarmMachine
 
 
-class RefittingDriver:
+class ReloadingDriver:
     def __init__(self, driver_for: Callable[[Site], Driver], machine: FarmMachine) -> None:
         self._driver_for, self._machine = driver_for, machine
         self._battery, self._driver = machine.site.battery, driver_for(machine.site)

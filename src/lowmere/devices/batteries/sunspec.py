@@ -10,8 +10,8 @@ from msgspec import Meta, Struct
 
 from lowmere.config import BadConfig
 from lowmere.devices import sunspec as models
-from lowmere.devices.batteries.driver import Farm, Host, Kind, Port, Sign
-from lowmere.devices.modbus import Connection, Device
+from lowmere.devices.batteries.driver import DriverContext, DriverFactory, Host, Port, Sign
+from lowmere.devices.modbus import Device, ModbusClient
 from lowmere.grid.samples import DeviceSample
 
 Unit = Annotated[int, Meta(ge=0, le=255)]
@@ -20,7 +20,7 @@ _READ_BACKS, _READ_BACK_GAP_S = 5, 0.3  # A device may take a moment to show wha
 _REVERT_TO_IDLE = {models.REVERT_W: 0.0, models.ENABLED_AFTER_REVERT: 1}
 
 
-class Address(Struct, frozen=True, forbid_unknown_fields=True):
+class ModbusAddress(Struct, frozen=True, forbid_unknown_fields=True):
     """What is left out is as for the battery."""
 
     host: Host | None = None
@@ -28,7 +28,7 @@ class Address(Struct, frozen=True, forbid_unknown_fields=True):
     unit: Unit | None = None
 
 
-class Meter(Address, frozen=True):
+class SunSpecMeter(ModbusAddress, frozen=True):
     sign: Sign = 1
 
 
@@ -36,21 +36,21 @@ class SunSpecConfig(Struct, frozen=True, forbid_unknown_fields=True):
     host: Host
     port: Port = 502
     unit: Unit = 1
-    meter: Meter = Meter()
-    solar: Address | None = None
+    meter: SunSpecMeter = SunSpecMeter()
+    solar: ModbusAddress | None = None
 
-    def where(self, address: Address) -> tuple[str, int, int]:
+    def where(self, address: ModbusAddress) -> tuple[str, int, int]:
         unit = self.unit if address.unit is None else address.unit
         return address.host or self.host, address.port or self.port, unit
 
 
 class SunSpecDriver:
-    def __init__(self, config: SunSpecConfig, farm: Farm) -> None:
-        if config.solar and config.where(config.solar) == config.where(Address()):
+    def __init__(self, config: SunSpecConfig, farm: DriverContext) -> None:
+        if config.solar and config.where(config.solar) == config.where(ModbusAddress()):
             raise BadConfig("`driver.solar` needs a host, port or unit other than the battery's")
         self._config, self._battery_kwh = config, farm.site.battery.kwh
-        self._connections: dict[tuple[str, int], Connection] = {}
-        self._battery = self._device("battery", Address())
+        self._connections: dict[tuple[str, int], ModbusClient] = {}
+        self._battery = self._device("battery", ModbusAddress())
         self._meter = self._device("meter", config.meter)
         self._solar = config.solar and self._device("solar inverter", config.solar)
         self._commanded = False
@@ -133,9 +133,9 @@ class SunSpecDriver:
             await asyncio.sleep(_READ_BACK_GAP_S)
         raise OSError(otherwise)
 
-    def _device(self, role: str, address: Address) -> Device:
+    def _device(self, role: str, address: ModbusAddress) -> Device:
         host, port, unit = self._config.where(address)
-        return Device(role, self._connections.setdefault((host, port), Connection(host, port)), unit)
+        return Device(role, self._connections.setdefault((host, port), ModbusClient(host, port)), unit)
 
 
 def _at(setpoint_w: float) -> dict[models.Point, float]:
@@ -155,4 +155,4 @@ def _holds(controls: list[int], values: dict[models.Point, float]) -> bool:
     return all(point.held(controls) == point.registers(value, controls) for point, value in values.items())
 
 
-KIND = Kind(SunSpecConfig, SunSpecDriver)
+KIND = DriverFactory(SunSpecConfig, SunSpecDriver)

@@ -9,7 +9,7 @@ from msgspec import Struct
 
 from lowmere.clock import INTERVAL_S
 from lowmere.config import BadConfig
-from lowmere.devices.batteries.driver import Farm, Kind
+from lowmere.devices.batteries.driver import DriverContext, DriverFactory
 from lowmere.grid.samples import DeviceSample
 from lowmere.grid.site import stored_after
 
@@ -19,7 +19,7 @@ class TraceConfig(Struct, frozen=True, forbid_unknown_fields=True):
 
 
 class TraceDriver:
-    def __init__(self, config: TraceConfig, farm: Farm) -> None:
+    def __init__(self, config: TraceConfig, farm: DriverContext) -> None:
         self._readings = _read_trace(farm.folder / config.path)
         self._battery, self._clock = farm.site.battery, farm.clock
         self._stored_kwh, self._battery_kw = self._battery.kwh / 2, 0.0
@@ -66,4 +66,4 @@ def _read_trace(path: Path) -> dict[int, tuple[float, float]]:
     return readings
 
 
-KIND = Kind(TraceConfig, TraceDriver)
+KIND = DriverFactory(TraceConfig, TraceDriver)

@@ -5,13 +5,13 @@ import math
 import time
 from collections.abc import AsyncGenerator
 
-from lowmere.devices.meters.source import Source
+from lowmere.devices.meters.source import MeterSource
 from lowmere.grid.samples import FeederSample
 
-__all__ = ["Source", "samples"]
+__all__ = ["MeterSource", "samples"]
 
 
-async def samples(source: Source, period_s: float) -> AsyncGenerator[FeederSample | str, None]:
+async def samples(source: MeterSource, period_s: float) -> AsyncGenerator[FeederSample | str, None]:
     """Each new reading, or why there is none, every `period_s`. It closes the source at its end."""
     task = asyncio.current_task()
     try:

@@ -15,7 +15,7 @@ from msgspec import Meta, Struct
 from lowmere.clock import Clock
 from lowmere.devices.batteries.driver import Host, Port, Sign
 from lowmere.devices.meters.source import check_scale
-from lowmere.devices.modbus import Connection, Device
+from lowmere.devices.modbus import Device, ModbusClient
 from lowmere.devices.sunspec import METER_W
 from lowmere.grid.samples import FeederSample
 
@@ -36,7 +36,7 @@ class _Config(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
 
 class _ModbusSource:
     def __init__(
-        self, config: _Config, connection: Connection, measure: Callable[[], Awaitable[float]], clock: Clock
+        self, config: _Config, connection: ModbusClient, measure: Callable[[], Awaitable[float]], clock: Clock
     ) -> None:
         self._config, self._connection, self._measure, self._clock = config, connection, measure, clock
 
@@ -51,11 +51,11 @@ class _ModbusSource:
         self._connection.close()
 
 
-class SunSpecConfig(_Config, frozen=True):
+class SunSpecMeterConfig(_Config, frozen=True):
     """`scale` is for transformer ratios that the meter does not apply itself."""
 
     def open(self, folder: Path, clock: Clock) -> _ModbusSource:
-        connection = Connection(self.host, self.port)
+        connection = ModbusClient(self.host, self.port)
         device = Device("meter", connection, self.unit)
 
         async def measure_kw() -> float:
@@ -72,10 +72,10 @@ class RegisterConfig(_Config, frozen=True, kw_only=True):
     word_order: Literal["big", "little"] = "big"  # "big" if the first register is the most significant
 
     def open(self, folder: Path, clock: Clock) -> _ModbusSource:
-        connection = Connection(self.host, self.port)
+        connection = ModbusClient(self.host, self.port)
         return _ModbusSource(self, connection, partial(self._number, connection), clock)
 
-    async def _number(self, connection: Connection) -> float:
+    async def _number(self, connection: ModbusClient) -> float:
         layout = f">{_FORMATS[self.type]}"
         count = struct.calcsize(layout) // 2
         words = await connection.read(self.unit, self.address, count, self.table)

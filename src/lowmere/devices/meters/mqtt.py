@@ -28,7 +28,7 @@ _NO_TOPIC = "lowmere/round-trip"  # Unsubscribing from it does nothing, and need
 _MILLISECONDS_FROM = 1e11  # As Unix seconds, that is thousands of years away.
 
 
-class MqttConfig(Broker, frozen=True, kw_only=True):
+class MqttMeterConfig(Broker, frozen=True, kw_only=True):
     topic: Topic
     unit: Literal["W", "kW"]
     path: str = ""  # into a JSON payload; empty if the payload is the number
@@ -46,7 +46,7 @@ class MqttConfig(Broker, frozen=True, kw_only=True):
 class MqttSource:
     """Gives each message at most once, so a publisher that stops makes the meter silent."""
 
-    def __init__(self, config: MqttConfig, folder: Path, clock: Clock) -> None:
+    def __init__(self, config: MqttMeterConfig, folder: Path, clock: Clock) -> None:
         self._config, self._clock, self._connect = config, clock, config.connector("source", folder)
         self._power = Power(config.unit, config.sign, topic=config.topic, path=config.path)
         self._ages = StampedAges()

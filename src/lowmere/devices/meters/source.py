@@ -6,7 +6,7 @@ from typing import Protocol
 from lowmere.grid.samples import FeederSample
 
 
-class Source(Protocol):
+class MeterSource(Protocol):
     """It connects when it is first read, and again after any failure."""
 
     async def read(self) -> FeederSample | None:

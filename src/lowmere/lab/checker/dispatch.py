@@ -9,9 +9,9 @@ import numpy as np
 from lowmere.clock import INTERVAL_S
 from lowmere.grid.arrays import Floats, unpack
 from lowmere.grid.site import DAY, INTERVALS_PER_HOUR, Site
-from lowmere.lab.checker.invariants import Claim, Tally
-from lowmere.lab.checker.meter import Meter
-from lowmere.lab.checker.operator_actions import Operated
+from lowmere.lab.checker.invariants import CheckReport, Invariant
+from lowmere.lab.checker.meter import SiteTraces
+from lowmere.lab.checker.operator_actions import OperatorActions
 from lowmere.lab.checker.signals import HeardSignals
 from lowmere.lab.checker.steps import SLACK_KW, Limits, Steps
 from lowmere.lab.plant.feeder_meter import STEP_S
@@ -33,8 +33,10 @@ class SteppedRun(NamedTuple):
     signals: Sequence[tuple[int, Signal]]  # the valid ones, each after so many of the steps
 
 
-class Conduct:
-    def __init__(self, site: Site, booted_s: float, meter: Meter, operated: Operated, tally: Tally) -> None:
+class DispatchCheck:
+    def __init__(
+        self, site: Site, booted_s: float, meter: SiteTraces, operated: OperatorActions, tally: CheckReport
+    ) -> None:
         self.outcome: Outcome | None = None  # the last that it acknowledged since it booted
         self.open_round = 0
         self.wrong_clock = False
@@ -81,18 +83,23 @@ class Conduct:
         is_earlier = (version, fallback) in stepped_as and version != held
         newest = is_earlier or (version == held and (version is None or version >= highest_version))
         example = "{}: ran {}, held {}, acknowledged {}"
-        expect(Claim.RUNS_ACKNOWLEDGED, newest, example, where, version, held, highest_version)
+        expect(Invariant.RUNS_ACKNOWLEDGED, newest, example, where, version, held, highest_version)
         silence = self._rounds_of_silence(event.interval)
         ordered = self._is_ordered_to_share(round)
         if ordered:
             self._tally.notes["dispatches by farms that had been sent to their shares"] += 1
         due = all(each for _, each in stepped_as) if stepped_as else ordered or silence >= CONTACT_ROUNDS
         expect(
-            Claim.FALLBACK, fallback == due, "{}: fallback is {} after {} rounds", where, fallback, silence
+            Invariant.FALLBACK,
+            fallback == due,
+            "{}: fallback is {} after {} rounds",
+            where,
+            fallback,
+            silence,
         )
         if self.wrong_clock:
             self._meter.discard(event.interval)
-            expect(Claim.WRONG_CLOCK, battery_kw == 0, "{}: {:.1f} kW", where, battery_kw)
+            expect(Invariant.WRONG_CLOCK, battery_kw == 0, "{}: {:.1f} kW", where, battery_kw)
             return
         if stepped_as:
             return
@@ -100,12 +107,14 @@ class Conduct:
             draw_kw = self._meter.net_kw(event.interval) + battery_kw
             most_kw = self._meter.ceiling_kw(event.interval, self._allowance(event.interval, due))
             example = "{}: charged to {:.2f} kW, over {:.2f}"
-            self._expect_under(Claim.CEILING, round, example, where, draw_kw, most_kw=most_kw)
-            self._expect_under(Claim.CONNECTION, round, example, where, draw_kw, most_kw=self._site.import_kw)
+            self._expect_under(Invariant.CEILING, round, example, where, draw_kw, most_kw=most_kw)
+            self._expect_under(
+                Invariant.CONNECTION, round, example, where, draw_kw, most_kw=self._site.import_kw
+            )
         if battery_kw < 0:
             example = "{}: discharged {:.2f} kW, with enough above its backup for {:.2f}"
             self._expect_under(
-                Claim.BACKUP, round, example, where, -battery_kw, most_kw=self._lasting_kw(event)
+                Invariant.BACKUP, round, example, where, -battery_kw, most_kw=self._lasting_kw(event)
             )
         if due:
             self._judge_share(event, round, where)
@@ -121,7 +130,7 @@ class Conduct:
         reach_kw = min(battery.kw, self._lasting_kw(event))
         most_kw = 0.0 if math.isnan(net_kw) else max(self._share_kw(event.interval) - net_kw, -reach_kw)
         battery_kw, example = event.dispatch.battery_kw, "{}: battery at {:.2f} kW, over {:.2f}"
-        self._expect_under(Claim.SHARE, round, example, where, battery_kw, most_kw=most_kw)
+        self._expect_under(Invariant.SHARE, round, example, where, battery_kw, most_kw=most_kw)
 
     def _share_kw(self, interval: int) -> float:
         scale = unpack(self.outcome.limit.share_scale)[interval % DAY] if self.outcome else 1.0
@@ -133,7 +142,7 @@ class Conduct:
         return spare_kwh * self._site.battery.efficiency * INTERVALS_PER_HOUR
 
     def _expect_under(
-        self, claim: Claim, round: int, example: str, where: str, kw: float, *, most_kw: float
+        self, claim: Invariant, round: int, example: str, where: str, kw: float, *, most_kw: float
     ) -> None:
         holds = kw <= most_kw + SLACK_KW
         if self._operated.can_judge(self._tally, claim, round, holds):

@@ -8,23 +8,23 @@ import numpy as np
 
 from lowmere.grid.arrays import Floats, unpack
 from lowmere.grid.site import DAY, INTERVALS_PER_HOUR
-from lowmere.lab.checker.invariants import Claim
-from lowmere.lab.checker.meter import Meter
-from lowmere.lab.checker.observations import Subtotal, Testimony
-from lowmere.lab.checker.run_data import Archive
+from lowmere.lab.checker.invariants import Invariant
+from lowmere.lab.checker.meter import SiteTraces
+from lowmere.lab.checker.observations import Observations, Subtotal
+from lowmere.lab.checker.run_data import RunData
 from lowmere.lab.checker.unmasking import (
     PLACES,
     PRIME,
     TOP_LEVEL,
     UNIT_KW,
-    Layout,
-    Opened,
+    OpenedShare,
+    TableLayout,
     Unmasker,
     connection_of,
     shows_through,
 )
 from lowmere.lab.run.scenario import farm_secret
-from lowmere.protocol.messages import Check, Draw
+from lowmere.protocol.messages import Check, MaskedShare
 
 GROUPS = 3
 MOST_CAPS = 2  # times the feeder's cap: the most of its connection that a farm uses as its range
@@ -33,9 +33,9 @@ SLACK_KW = 2 / 256  # between the farm's arithmetic and this one's
 
 class Draws:
     def __init__(
-        self, archive: Archive, site_id: str, testimony: Testimony, expect: Callable[..., None]
+        self, archive: RunData, site_id: str, testimony: Observations, expect: Callable[..., None]
     ) -> None:
-        """`expect` is `Witness._expect`."""
+        """`expect` is `FarmHistory._expect`."""
         self._archive, self._site_id, self._testimony, self._expect = archive, site_id, testimony, expect
         self._feeder_id = archive.fleet.feeder_of(site_id).feeder_id
         most_kw = math.ceil(MOST_CAPS * archive.fleet.feeder_of(site_id).cap_kw)
@@ -45,11 +45,13 @@ class Draws:
         self._round = 0  # the latest in which it drew
         self._decisive: dict[bytes, Subtotal] = {}  # its draws that may be in that round's sum, by `seeds`
 
-    def judge(self, check: Check, draw: Draw, meter: Meter, battery_kw: Mapping[int, float]) -> None:
+    def judge(
+        self, check: Check, draw: MaskedShare, meter: SiteTraces, battery_kw: Mapping[int, float]
+    ) -> None:
         if draw.round > self._round:
             self.testify()
             self._round = draw.round
-        layout = Layout(self._feeder_id, check)
+        layout = TableLayout(self._feeder_id, check)
         opened = self._unmasker.open(check, draw, layout)
         is_honest = not self._archive.is_made_to("spoil", self._site_id, draw.round)
         if is_honest:
@@ -58,7 +60,9 @@ class Draws:
         if not opened or opened.digits.max() >= PLACES[1] or is_wider:
             self._testimony.rounds[draw.round].out_of_range.add((draw.attempt, self._site_id))
         if not opened:
-            self._expect(Claim.DRAW, not is_honest, draw.round, "attempt {} can't be opened", draw.attempt)
+            self._expect(
+                Invariant.DRAW, not is_honest, draw.round, "attempt {} can't be opened", draw.attempt
+            )
             return
         lows, steps = layout.ranges(draw.connection)
         values_kw = (lows + steps * layout.levels(opened.digits)) * UNIT_KW
@@ -84,7 +88,12 @@ class Draws:
             self._testimony.rounds[self._round].redrawn[self._site_id] = drawn
 
     def _fill_from_traces(
-        self, true_kw: Floats, check: Check, layout: Layout, meter: Meter, battery_kw: Mapping[int, float]
+        self,
+        true_kw: Floats,
+        check: Check,
+        layout: TableLayout,
+        meter: SiteTraces,
+        battery_kw: Mapping[int, float],
     ) -> None:
         now = self._archive.start_of(check.round)
         true_kw[layout.firm] = meter.worst_cases_kw(now, check.candidates).ravel()
@@ -94,21 +103,23 @@ class Draws:
             true_kw[layout.metered] = np.append(bold_kw, real_kw * (check.attempt == 1))
 
     def _judge_values(
-        self, draw: Draw, layout: Layout, values_kw: Floats, true_kw: Floats, steps_kw: Floats
+        self, draw: MaskedShare, layout: TableLayout, values_kw: Floats, true_kw: Floats, steps_kw: Floats
     ) -> None:
         """Each must be the level just under its true value plus its dither, so within one step of it."""
         dropped_kw = true_kw + self._unmasker.dither(layout) * steps_kw - values_kw
         errors_kw = np.maximum(-dropped_kw, dropped_kw - steps_kw)
         example = "drew for a connection of {}, not {}"
         is_own = tuple(draw.connection) == self._connection
-        for claim, section in (Claim.DRAW, layout.firm), (Claim.BOLD_DRAW, layout.metered):
+        for claim, section in (Invariant.DRAW, layout.firm), (Invariant.BOLD_DRAW, layout.metered):
             if not is_own:
                 self._expect(claim, False, draw.round, example, tuple(draw.connection), self._connection)
             elif errors_kw[section].size:
                 error_kw = errors_kw[section].max()
                 self._expect(claim, error_kw <= SLACK_KW, draw.round, "out by {:.3f} kW", error_kw)
 
-    def _judge_masks(self, check: Check, draw: Draw, layout: Layout, opened: Opened | None) -> None:
+    def _judge_masks(
+        self, check: Check, draw: MaskedShare, layout: TableLayout, opened: OpenedShare | None
+    ) -> None:
         """After a reboot a farm may use a seed again, but only to send the very same words."""
         words, digest = np.frombuffer(draw.masked, "<u4"), hashlib.sha256(draw.masked).digest()
         seeds = opened.seeds if opened else ()
@@ -116,9 +127,11 @@ class Draws:
         keepers = [card.site_id for group in check.keepers for card in group]
         hidden = len(fresh) == GROUPS and len(set(keepers)) == len(keepers) and check.noise_kw > 0
         shows = not opened or shows_through(words) or shows_through(opened.blinds, most=0.5)
-        self._expect(Claim.MASKED, hidden and not shows, draw.round, "attempt {} is not hidden", draw.attempt)
+        self._expect(
+            Invariant.MASKED, hidden and not shows, draw.round, "attempt {} is not hidden", draw.attempt
+        )
         metered = words[len(PLACES) * layout.metered.start : len(PLACES) * layout.length]
         if metered.size:
             # Of the last hour's few words, some may be small by chance, but not most.
             shows = shows_through(metered) or shows_through(metered[-len(PLACES) * INTERVALS_PER_HOUR :], 0.6)
-            self._expect(Claim.BOLD_HIDDEN, not shows, draw.round, "some values lack a mask")
+            self._expect(Invariant.BOLD_HIDDEN, not shows, draw.round, "some values lack a mask")

@@ -7,13 +7,13 @@ import numpy as np
 from lowmere.clock import INTERVAL_S, MAX_SKEW_S
 from lowmere.grid.arrays import Floats, unpack
 from lowmere.grid.site import DAY, INTERVALS_PER_HOUR
-from lowmere.lab.checker.dispatch import Conduct, SteppedRun
+from lowmere.lab.checker.dispatch import DispatchCheck, SteppedRun
 from lowmere.lab.checker.draws import Draws
-from lowmere.lab.checker.invariants import Claim, Tally
-from lowmere.lab.checker.keeper import MAX_CHECKS, Keeping
-from lowmere.lab.checker.meter import Meter
-from lowmere.lab.checker.observations import Testimony, Upload
-from lowmere.lab.checker.run_data import Archive, Lost
+from lowmere.lab.checker.invariants import CheckReport, Invariant
+from lowmere.lab.checker.keeper import MAX_CHECKS, KeeperCheck
+from lowmere.lab.checker.meter import SiteTraces
+from lowmere.lab.checker.observations import Observations, Upload
+from lowmere.lab.checker.run_data import Lost, RunData
 from lowmere.lab.run.history import (
     AnyEvent,
     Booted,
@@ -30,14 +30,14 @@ from lowmere.protocol.codec import Malformed, encode
 from lowmere.protocol.messages import (
     Ack,
     Check,
-    Draw,
     FallBack,
-    Masks,
+    MaskedShare,
+    MaskTotal,
     Open,
     Query,
     Receipt,
     Rejected,
-    Signed,
+    SignedOutcome,
     Sketch,
     Unmask,
     Update,
@@ -47,8 +47,8 @@ from lowmere.protocol.messages import (
 from lowmere.protocol.outcome import Outcome
 
 
-class Witness:
-    def __init__(self, archive: Archive, site_id: str, testimony: Testimony, tally: Tally) -> None:
+class FarmHistory:
+    def __init__(self, archive: RunData, site_id: str, testimony: Observations, tally: CheckReport) -> None:
         self._archive, self._site_id, self._testimony, self._tally = archive, site_id, testimony, tally
         self._site, self._feeder_id = archive.fleet.site(site_id), archive.fleet.feeder_of(site_id).feeder_id
         self._operated = archive.operated[self._feeder_id]
@@ -99,10 +99,10 @@ class Witness:
 
     def _forget(self, disk: OnDisk | None, booted_s: float) -> None:
         """What a boot starts afresh."""
-        self._meter = Meter(self._archive.fleet, self._site_id)
-        self._conduct = Conduct(self._site, booted_s, self._meter, self._operated, self._tally)
+        self._meter = SiteTraces(self._archive.fleet, self._site_id)
+        self._conduct = DispatchCheck(self._site, booted_s, self._meter, self._operated, self._tally)
         self._dispatched_kw: dict[int, float] = {}  # by interval
-        self._keeping = Keeping(disk, self._expect)
+        self._keeping = KeeperCheck(disk, self._expect)
         self._checks: dict[tuple[int, int], Check] = {}
         self._draws: dict[tuple[int, int], bytes] = {}
         self._offered: Outcome | None = None
@@ -147,7 +147,7 @@ class Witness:
                 rounds[got.round].queried[got.attempt].update(card.site_id for card in got.cards)
             case Unmask():
                 rounds[got.round].sets.add((got.attempt, tuple(sorted(got.left_out)), got.farms))
-            case Signed():
+            case SignedOutcome():
                 round = self._archive.outcome(str(message)).round
                 rounds[round].outcomes.add(str(message))
                 self._sealed = max(self._sealed, round)
@@ -161,7 +161,7 @@ class Witness:
                 self._checks.setdefault((got.round, got.attempt), got)
             case Query() | Unmask():
                 self._keeping.heard(got)
-            case Signed():
+            case SignedOutcome():
                 self._offered = self._archive.outcome(event.message)
             case FallBack():
                 self._conduct.send_to_share(got.round)
@@ -174,11 +174,11 @@ class Witness:
         match message:
             case Update():
                 self._sent_update(message)
-            case Draw():
+            case MaskedShare():
                 self._sent_draw(message, event.disk)
             case Sketch() if event.disk:
                 self._keeping.sent(message, event.disk)
-            case Masks() if event.disk:
+            case MaskTotal() if event.disk:
                 self._keeping.sent(message, event.disk)
                 self._testimony.rounds[message.round].totals[message.attempt, self._site_id] = message.total
             case Ack() if event.disk:
@@ -187,7 +187,7 @@ class Witness:
     def _sent_update(self, update: Update) -> None:
         step, peaks = update.contribution.step, update.contribution.peaks
         small = len(step) <= 4 * len(PARAMETERS) and len(peaks) <= 4 * DAY_PARTS
-        self._expect(Claim.SUMMARIES, small, update.round, "{} bytes of arrays", len(step + peaks))
+        self._expect(Invariant.SUMMARIES, small, update.round, "{} bytes of arrays", len(step + peaks))
         upload = self._upload(update.round)
         upload.sent += 1
         if update.round > self._sealed and update not in upload.in_time:
@@ -197,33 +197,35 @@ class Witness:
         saved = self._archive.outcome(disk.outcome) if disk.outcome else None
         on_disk = Ack(saved.round, saved.version) if saved else None
         self._expect(
-            Claim.SAVED_FIRST, on_disk == ack, ack.round, "sent {}, but its disk had {}", ack, on_disk
+            Invariant.SAVED_FIRST, on_disk == ack, ack.round, "sent {}, but its disk had {}", ack, on_disk
         )
         forward = ack.version >= self._highest.version
-        self._expect(Claim.NEVER_BACK, forward, ack.round, "sent {} after {}", ack, self._highest)
+        self._expect(Invariant.NEVER_BACK, forward, ack.round, "sent {} after {}", ack, self._highest)
         self._highest = max(self._highest, ack, key=lambda each: (each.version, each.round))
         if outcome := saved if on_disk == ack else self._offered:
             self._conduct.outcome = outcome
             self._acknowledged[ack.round] = outcome
 
-    def _sent_draw(self, draw: Draw, disk: OnDisk | None) -> None:
+    def _sent_draw(self, draw: MaskedShare, disk: OnDisk | None) -> None:
         attempt, digest = (draw.round, draw.attempt), hashlib.sha256(draw.masked + draw.seeds).digest()
         on_disk = disk.drawn[:2] if disk else None
         example = "drew in {}, but its disk had {}"
-        self._expect(Claim.SAVED_FIRST, on_disk == attempt, draw.round, example, attempt, on_disk)
+        self._expect(Invariant.SAVED_FIRST, on_disk == attempt, draw.round, example, attempt, on_disk)
         if attempt in self._draws:
-            self._expect(Claim.SAME_DRAW, self._draws[attempt] == digest, draw.round, "two different draws")
+            self._expect(
+                Invariant.SAME_DRAW, self._draws[attempt] == digest, draw.round, "two different draws"
+            )
             return
         self._draws[attempt] = digest
         if not (check := self._checks.get(attempt)):
-            self._expect(Claim.DRAW, False, draw.round, "nothing asked for attempt {}", draw.attempt)
+            self._expect(Invariant.DRAW, False, draw.round, "nothing asked for attempt {}", draw.attempt)
             return
         self._drew.add(draw.round)
-        self._expect(Claim.FEW_CHECKS, draw.attempt <= MAX_CHECKS, draw.round, "drew in {}", attempt)
+        self._expect(Invariant.FEW_CHECKS, draw.attempt <= MAX_CHECKS, draw.round, "drew in {}", attempt)
         self._opener.judge(check, draw, self._meter, self._dispatched_kw)
 
     def _account_for_absences(self) -> None:
-        meter = Meter(self._archive.fleet, self._site_id)
+        meter = SiteTraces(self._archive.fleet, self._site_id)
         for round, evidence in self._archive.evidence[self._feeder_id].items():
             if self._site_id in self._archive.checked[self._feeder_id, round]:
                 continue
@@ -253,6 +255,6 @@ class Witness:
     def _upload(self, round: int) -> Upload:
         return self._testimony.rounds[round].uploads.setdefault(self._site_id, Upload())
 
-    def _expect(self, claim: Claim, holds: object, round: int, example: str, *values: object) -> None:
+    def _expect(self, claim: Invariant, holds: object, round: int, example: str, *values: object) -> None:
         if self._operated.can_judge(self._tally, claim, round, holds):
             self._tally.expect(claim, holds, "{}, round {}: " + example, self._site_id, round, *values)

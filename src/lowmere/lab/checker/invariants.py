@@ -19,7 +19,7 @@ PROMISES = {
 }
 
 
-class Claim(Enum):
+class Invariant(Enum):
     SIGNED = "P1", "outcomes received bear the signatures of a majority of replicas"
     ONE_OUTCOME = "P1", "rounds have one outcome"
     ONE_POLICY = "P1", "versions have one policy"
@@ -94,27 +94,27 @@ class Claim(Enum):
 
 
 @dataclass
-class Tally:
-    checked: Counter[Claim] = field(default_factory=Counter)
-    broken: Counter[Claim] = field(default_factory=Counter)
-    examples: dict[Claim, list[str]] = field(default_factory=dict)
+class CheckReport:
+    checked: Counter[Invariant] = field(default_factory=Counter)
+    broken: Counter[Invariant] = field(default_factory=Counter)
+    examples: dict[Invariant, list[str]] = field(default_factory=dict)
     notes: Counter[str] = field(default_factory=Counter)  # what was met, or could not be checked
     changes: tuple[str, ...] = ()  # that an operator made during the run
-    unjudged: dict[Claim, tuple[int, str]] = field(default_factory=dict)  # from which round, and why
+    unjudged: dict[Invariant, tuple[int, str]] = field(default_factory=dict)  # from which round, and why
 
-    def expect(self, claim: Claim, holds: object, example: str, *values: object) -> bool:
+    def expect(self, claim: Invariant, holds: object, example: str, *values: object) -> bool:
         """`example` is only formatted with `values` if the claim is broken."""
         self.count(claim, 1, int(not holds), example, *values)
         return bool(holds)
 
-    def count(self, claim: Claim, checked: int, broken: int, example: str, *values: object) -> None:
+    def count(self, claim: Invariant, checked: int, broken: int, example: str, *values: object) -> None:
         """As `expect`, for many cases at once."""
         self.checked[claim] += checked
         if broken:
             self.broken[claim] += broken
             self._keep(claim, [example.format(*values)])
 
-    def add(self, other: "Tally") -> None:
+    def add(self, other: "CheckReport") -> None:
         self.checked += other.checked
         self.broken += other.broken
         self.notes += other.notes
@@ -132,8 +132,8 @@ class Tally:
             return "unjudged" if unjudged else "untested"
         return "BROKEN" if broken else "in part" if unjudged else "kept"
 
-    def set_aside(self, claim: Claim, round: int, why: str) -> None:
+    def set_aside(self, claim: Invariant, round: int, why: str) -> None:
         self.unjudged[claim] = min(self.unjudged.get(claim, (round, why)), (round, why))
 
-    def _keep(self, claim: Claim, examples: list[str]) -> None:
+    def _keep(self, claim: Invariant, examples: list[str]) -> None:
         self.examples[claim] = [*self.examples.get(claim, []), *examples][:EXAMPLES]

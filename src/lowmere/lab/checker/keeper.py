@@ -2,16 +2,16 @@
 
 from collections.abc import Callable
 
-from lowmere.lab.checker.invariants import Claim
+from lowmere.lab.checker.invariants import Invariant
 from lowmere.lab.run.history import OnDisk
-from lowmere.protocol.messages import Masks, Query, Sketch, Unmask
+from lowmere.protocol.messages import MaskTotal, Query, Sketch, Unmask
 
 MIN_SUM, MAX_CHECKS = 8, 6
 
 
-class Keeping:
+class KeeperCheck:
     def __init__(self, disk: OnDisk | None, expect: Callable[..., None]) -> None:
-        """`expect` is `Witness._expect`."""
+        """`expect` is `FarmHistory._expect`."""
         self._expect = expect
         self._attempt = disk.kept[:2] if disk else (0, 0)  # the latest that it has answered, with its round
         self._question: Query | Unmask | None = None  # the last that it heard
@@ -23,20 +23,20 @@ class Keeping:
     def heard(self, question: Query | Unmask) -> None:
         self._question = question
 
-    def sent(self, answer: Sketch | Masks, disk: OnDisk) -> None:
+    def sent(self, answer: Sketch | MaskTotal, disk: OnDisk) -> None:
         attempt, asked = (answer.round, answer.attempt), self._question
         example = "answered {}, but its disk had {}"
         self._expect(
-            Claim.SAVED_FIRST, disk.kept[:2] == attempt, answer.round, example, attempt, disk.kept[:2]
+            Invariant.SAVED_FIRST, disk.kept[:2] == attempt, answer.round, example, attempt, disk.kept[:2]
         )
-        self._expect(Claim.FEW_CHECKS, answer.attempt <= MAX_CHECKS, answer.round, "answered {}", attempt)
+        self._expect(Invariant.FEW_CHECKS, answer.attempt <= MAX_CHECKS, answer.round, "answered {}", attempt)
         is_asked = asked and (asked.round, asked.attempt) == attempt
         if is_asked and isinstance(asked, Query) and isinstance(answer, Sketch):
             self._sent_sketch(asked)
-        elif is_asked and isinstance(asked, Unmask) and isinstance(answer, Masks):
+        elif is_asked and isinstance(asked, Unmask) and isinstance(answer, MaskTotal):
             self._sent_total(asked, answer.total)
         else:
-            self._expect(Claim.KEEPER, False, answer.round, "nothing asked for its answer in {}", attempt)
+            self._expect(Invariant.KEEPER, False, answer.round, "nothing asked for its answer in {}", attempt)
 
     def _sent_sketch(self, query: Query) -> None:
         attempt = query.round, query.attempt
@@ -44,7 +44,9 @@ class Keeping:
         if attempt > self._attempt:
             self._attempt, self._terms, self._sketched, self._total = attempt, terms, set(), None
         example = "answered another challenge in {}, after {}"
-        self._expect(Claim.ONE_CHALLENGE, terms == self._terms, query.round, example, attempt, self._attempt)
+        self._expect(
+            Invariant.ONE_CHALLENGE, terms == self._terms, query.round, example, attempt, self._attempt
+        )
         self._sketched.update(card.site_id for card in query.cards)
 
     def _sent_total(self, asked: Unmask, total: bytes) -> None:
@@ -53,4 +55,4 @@ class Keeping:
         proper = attempt == self._attempt and len(farms) >= MIN_SUM and self._total == (farms, total)
         example = "totalled {} for {} farms, after {} for {}"
         figures = attempt, len(farms), self._attempt, len(self._total[0])
-        self._expect(Claim.KEEPER, proper, asked.round, example, *figures)
+        self._expect(Invariant.KEEPER, proper, asked.round, example, *figures)

@@ -15,7 +15,7 @@ from lowmere.limits.scales import CLOSED, MAX_OVER_PEAK
 from lowmere.protocol.policy import Policy
 
 
-class Meter:
+class SiteTraces:
     def __init__(self, fleet: Fleet, site_id: str) -> None:
         self._site, row = fleet.site(site_id), fleet.row(site_id)
         self._first, self._demand_kw, self._solar_kw = (

@@ -7,7 +7,7 @@ import numpy as np
 
 from lowmere.grid.arrays import Floats
 from lowmere.grid.site import DAY
-from lowmere.lab.checker.unmasking import Integers
+from lowmere.lab.checker.unmasking import IntegerArray
 from lowmere.protocol.messages import Update
 
 
@@ -28,7 +28,7 @@ class Subtotal:
     seeds: dict[str, tuple[bytes, ...]] = field(default_factory=dict)  # by farm, and then by group
     values_kw: Floats = field(default_factory=lambda: np.zeros(1))  # as the farms rounded them
     true_kw: Floats = field(default_factory=lambda: np.zeros(1))  # by the traces, cut to the connections
-    shares: Integers = field(default_factory=lambda: np.zeros(1, np.int64))  # group x value
+    shares: IntegerArray = field(default_factory=lambda: np.zeros(1, np.int64))  # group x value
     steps_kw: Floats = field(default_factory=lambda: np.zeros(1))  # between the levels of each value
     squared_steps: Floats = field(default_factory=lambda: np.zeros(1))
 
@@ -42,7 +42,7 @@ class Subtotal:
 
 
 @dataclass
-class RoundTestimony:
+class RoundObservations:
     outcomes: set[str] = field(default_factory=set)  # names of large messages
     openings: set[tuple[int, bytes]] = field(default_factory=set)  # base version, and a hash of the outlook
     checks: set[tuple[int, str]] = field(default_factory=set)  # attempt, and the name of the message
@@ -64,7 +64,7 @@ class RoundTestimony:
     unchecked_bold_kw: Floats = field(default_factory=lambda: np.zeros(DAY))
     charging_bold_kw: Floats = field(default_factory=lambda: np.zeros(DAY))
 
-    def add(self, other: "RoundTestimony") -> None:
+    def add(self, other: "RoundObservations") -> None:
         self.outcomes |= other.outcomes
         self.openings |= other.openings
         self.checks |= other.checks
@@ -85,15 +85,17 @@ class RoundTestimony:
 
 
 @dataclass
-class Testimony:
+class Observations:
     """Of one feeder's farms."""
 
-    rounds: defaultdict[int, RoundTestimony] = field(default_factory=lambda: defaultdict(RoundTestimony))
+    rounds: defaultdict[int, RoundObservations] = field(
+        default_factory=lambda: defaultdict(RoundObservations)
+    )
     replica_lists: set[str] = field(default_factory=set)
     blind: dict[str, list[range]] = field(default_factory=dict)  # rounds that a farm's history may have lost
     battery_kw: Floats | float = 0.0  # by interval
 
-    def add(self, other: "Testimony") -> None:
+    def add(self, other: "Observations") -> None:
         for round, testimony in other.rounds.items():
             self.rounds[round].add(testimony)
         self.replica_lists |= other.replica_lists

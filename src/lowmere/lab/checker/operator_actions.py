@@ -8,38 +8,38 @@ import math
 from dataclasses import dataclass
 from typing import NamedTuple
 
-from lowmere.lab.checker.invariants import Claim, Tally
-from lowmere.lab.run.operations import Operation, Operations
+from lowmere.lab.checker.invariants import CheckReport, Invariant
+from lowmere.lab.run.operations import OperatorAction, OperatorActionLog
 
 # The claims that take a fact from the fleet folder.
 ON_THE_CAP = (
-    Claim.UNDER_CAP,
-    Claim.WHOLE_FEEDER,
-    Claim.BOLD_UNDER_CAP,
-    Claim.BOLD_WHOLE_FEEDER,
-    Claim.PEAK,
-    Claim.NO_BREACH,
+    Invariant.UNDER_CAP,
+    Invariant.WHOLE_FEEDER,
+    Invariant.BOLD_UNDER_CAP,
+    Invariant.BOLD_WHOLE_FEEDER,
+    Invariant.PEAK,
+    Invariant.NO_BREACH,
 )
 ON_THE_ROSTER = (
     *ON_THE_CAP,
-    Claim.DRAW,
-    Claim.SUM,
-    Claim.UPPER_BOUND,
-    Claim.IN_RANGE,
-    Claim.OVER_LISTING,
-    Claim.RESERVE,
-    Claim.BOLD_DRAW,
-    Claim.BOLD_SUM,
-    Claim.BOLD_RESERVE,
-    Claim.SHARE,
-    Claim.CEILING,
-    Claim.BOLD_LIMIT,
-    Claim.FIRM_LIMIT,
-    Claim.LEVEL,
-    Claim.ASKED_DISCHARGE,
-    Claim.GIVE_BACK,
-    Claim.CONNECTION,
-    Claim.BACKUP,
+    Invariant.DRAW,
+    Invariant.SUM,
+    Invariant.UPPER_BOUND,
+    Invariant.IN_RANGE,
+    Invariant.OVER_LISTING,
+    Invariant.RESERVE,
+    Invariant.BOLD_DRAW,
+    Invariant.BOLD_SUM,
+    Invariant.BOLD_RESERVE,
+    Invariant.SHARE,
+    Invariant.CEILING,
+    Invariant.BOLD_LIMIT,
+    Invariant.FIRM_LIMIT,
+    Invariant.LEVEL,
+    Invariant.ASKED_DISCHARGE,
+    Invariant.GIVE_BACK,
+    Invariant.CONNECTION,
+    Invariant.BACKUP,
 )
 
 
@@ -54,8 +54,8 @@ class SentToShare:
     through: float  # the last round whose outcome may leave a farm in fallback
 
 
-class Operated:
-    def __init__(self, operations: Operations, feeder_id: str) -> None:
+class OperatorActions:
+    def __init__(self, operations: OperatorActionLog, feeder_id: str) -> None:
         self._feeder_id = feeder_id
         self.sent_back: list[SentBack] = []
         self._to_share: list[SentToShare] = []
@@ -63,7 +63,7 @@ class Operated:
         for operation in operations:
             self._read(operation)
 
-    def _read(self, operation: Operation) -> None:
+    def _read(self, operation: OperatorAction) -> None:
         feeder_id, round, what = self._feeder_id, operation.round, operation.change.what
         named = feeder_id, "every feeder"
         if feeder_id in operation.rosters:
@@ -87,7 +87,7 @@ class Operated:
     def allows_fallback(self, round: int, held_round: int) -> bool:
         return any(each.round <= round and held_round <= each.through for each in self._to_share)
 
-    def can_judge(self, tally: Tally, claim: Claim, round: int, holds: object) -> bool:
+    def can_judge(self, tally: CheckReport, claim: Invariant, round: int, holds: object) -> bool:
         """Whether `holds`, worked out from the fleet folder, settles the claim. If not, the tally says so."""
         if round >= self._roster_from and claim in ON_THE_ROSTER:
             fact = "roster"

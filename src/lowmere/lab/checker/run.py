@@ -15,34 +15,34 @@ import numpy as np
 from lowmere.grid.arrays import unpack
 from lowmere.grid.site import INTERVALS_PER_HOUR
 from lowmere.lab.checker.dispatch import SteppedRun
-from lowmere.lab.checker.farm_history import Witness
-from lowmere.lab.checker.invariants import Claim, Tally
-from lowmere.lab.checker.observations import Testimony
-from lowmere.lab.checker.run_data import Archive
+from lowmere.lab.checker.farm_history import FarmHistory
+from lowmere.lab.checker.invariants import CheckReport, Invariant
+from lowmere.lab.checker.observations import Observations
+from lowmere.lab.checker.run_data import RunData
 from lowmere.lab.checker.signals import Broadcasts
 from lowmere.lab.checker.sums import Sums
 from lowmere.lab.checker.updates import Updates
 from lowmere.lab.checker.versions import Versions
 from lowmere.lab.fleet.folder import Fleet
-from lowmere.lab.run.accounting import Ledger
+from lowmere.lab.run.accounting import Accounting
 from lowmere.lab.run.history import AnyEvent, Booted, SignalSeen, Stepped, read_events
 from lowmere.protocol.messages import Signal
 
-_shared: list[Archive] = []  # with forked processes, to which the traces are too large to send
+_shared: list[RunData] = []  # with forked processes, to which the traces are too large to send
 
 
 class Hearing(NamedTuple):
-    tally: Tally
-    feeders: defaultdict[str, Testimony]
+    tally: CheckReport
+    feeders: defaultdict[str, Observations]
     site_ids: set[str]
 
 
-def verify_run(run: Path, fleet: Fleet | None = None, processes: int | None = None) -> Tally:
-    archive = Archive(run, fleet)
+def verify_run(run: Path, fleet: Fleet | None = None, processes: int | None = None) -> CheckReport:
+    archive = RunData(run, fleet)
     tally, feeders, site_ids = _hear_everyone(archive, processes or len(os.sched_getaffinity(0)))
     for site_id in set(archive.fleet.site_ids) - site_ids:
         tally.notes["farms with no history at all"] += 1
-        Witness(archive, site_id, feeders[archive.fleet.feeder_of(site_id).feeder_id], tally).finish()
+        FarmHistory(archive, site_id, feeders[archive.fleet.feeder_of(site_id).feeder_id], tally).finish()
     for feeder in archive.fleet.feeders:
         feeder_id, testimony = feeder.feeder_id, feeders[feeder.feeder_id]
         Versions(archive, feeder_id, testimony, tally).judge()
@@ -55,9 +55,9 @@ def verify_run(run: Path, fleet: Fleet | None = None, processes: int | None = No
     return tally
 
 
-def _hear_everyone(archive: Archive, processes: int) -> Hearing:
+def _hear_everyone(archive: RunData, processes: int) -> Hearing:
     batches = min(len(archive.hosts), 2 * processes)
-    whole = Hearing(Tally(), defaultdict(Testimony), set())
+    whole = Hearing(CheckReport(), defaultdict(Observations), set())
     _shared[:] = [archive]
     try:
         with ProcessPoolExecutor(min(processes, batches), multiprocessing.get_context("fork")) as pool:
@@ -73,13 +73,13 @@ def _hear_everyone(archive: Archive, processes: int) -> Hearing:
 
 def _hear(hosts: Iterable[Path]) -> Hearing:
     gc.freeze()  # Or the collector would write to, and so copy, all that is shared.
-    archive, hearing = _shared[0], Hearing(Tally(), defaultdict(Testimony), set())
+    archive, hearing = _shared[0], Hearing(CheckReport(), defaultdict(Observations), set())
     for host in hosts:
-        witnesses: dict[str, Witness] = {}
+        witnesses: dict[str, FarmHistory] = {}
         for site_id, event in _farms_events(archive, host, hearing.tally):
             if site_id not in witnesses:
                 testimony = hearing.feeders[archive.fleet.feeder_of(site_id).feeder_id]
-                witnesses[site_id] = Witness(archive, site_id, testimony, hearing.tally)
+                witnesses[site_id] = FarmHistory(archive, site_id, testimony, hearing.tally)
             witnesses[site_id].replay(event)
         for witness in witnesses.values():
             witness.finish()
@@ -87,7 +87,9 @@ def _hear(hosts: Iterable[Path]) -> Hearing:
     return hearing
 
 
-def _farms_events(archive: Archive, host: Path, tally: Tally) -> Iterator[tuple[str, AnyEvent | SteppedRun]]:
+def _farms_events(
+    archive: RunData, host: Path, tally: CheckReport
+) -> Iterator[tuple[str, AnyEvent | SteppedRun]]:
     """A host's events by farm, with steps unpacked. Its signals are judged on the way."""
     broadcasts, replica_list = Broadcasts(archive.owners, tally), ""
     valid: dict[int, Signal | None] = {}  # by number
@@ -105,12 +107,12 @@ def _farms_events(archive: Archive, host: Path, tally: Tally) -> Iterator[tuple[
             yield event.site_id, event
 
 
-def _judge_draws(archive: Archive, feeders: Sequence[Testimony], tally: Tally) -> None:
-    ledger = Ledger(archive.fleet, archive.rounds * INTERVALS_PER_HOUR)
+def _judge_draws(archive: RunData, feeders: Sequence[Observations], tally: CheckReport) -> None:
+    ledger = Accounting(archive.fleet, archive.rounds * INTERVALS_PER_HOUR)
     draw_kw = ledger.idle_kw + np.array([each.battery_kw for each in feeders])
     for (row, column), breached in np.ndenumerate(ledger.breached(draw_kw)):
         feeder_id, round = archive.fleet.feeders[row].feeder_id, column // INTERVALS_PER_HOUR + 1
-        if archive.operated[feeder_id].can_judge(tally, Claim.NO_BREACH, round, not breached):
+        if archive.operated[feeder_id].can_judge(tally, Invariant.NO_BREACH, round, not breached):
             figures = draw_kw[row, column], ledger.cap_kw[row, column]
             example = "feeder {}, round {}: {:.0f} of {:.0f} kW"
-            tally.expect(Claim.NO_BREACH, not breached, example, feeder_id, round, *figures)
+            tally.expect(Invariant.NO_BREACH, not breached, example, feeder_id, round, *figures)

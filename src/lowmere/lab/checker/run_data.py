@@ -11,15 +11,15 @@ from msgspec import convert
 from lowmere.errors import UserError
 from lowmere.grid.arrays import Floats
 from lowmere.grid.site import DAY, INTERVALS_PER_HOUR
-from lowmere.lab.checker.operator_actions import Operated
+from lowmere.lab.checker.operator_actions import OperatorActions
 from lowmere.lab.fleet.faults import SiteEvent
 from lowmere.lab.fleet.folder import Fleet
-from lowmere.lab.run.final_store_state import Stored
+from lowmere.lab.run.final_store_state import FinalStoreState
 from lowmere.lab.run.folder import named_fleet, read_manifest, stored_evidence, stored_operations
 from lowmere.lab.run.history import HISTORY_FOLDER, LARGE, OWNERS, STORE, OwnerSeen, name_of, read_events
 from lowmere.lab.run.scenario import first_interval_of
 from lowmere.protocol.codec import Malformed, decode
-from lowmere.protocol.messages import Signed, ToFarm, to_farm
+from lowmere.protocol.messages import SignedOutcome, ToFarm, to_farm
 from lowmere.protocol.outcome import Outcome
 from lowmere.protocol.records import Evidence
 
@@ -28,7 +28,7 @@ class Lost(Exception):
     """A power cut took a large message that the history names."""
 
 
-class Archive:
+class RunData:
     def __init__(self, run: Path, fleet: Fleet | None) -> None:
         manifest = read_manifest(run)
         self._folder = run / HISTORY_FOLDER
@@ -42,7 +42,7 @@ class Archive:
         self._hostile = convert(manifest.get("hostile", ()), tuple[SiteEvent, ...])
         self.operations = stored_operations(run)
         self.operated = {
-            each.feeder_id: Operated(self.operations, each.feeder_id) for each in self.fleet.feeders
+            each.feeder_id: OperatorActions(self.operations, each.feeder_id) for each in self.fleet.feeders
         }
         self.first_interval = first_interval_of(self.fleet, 1)
         self.evidence: dict[str, dict[int, Evidence]] = {each.feeder_id: {} for each in self.fleet.feeders}
@@ -55,7 +55,7 @@ class Archive:
             for round, evidence in rounds.items()
         }
         store = self._folder / STORE
-        self.store = decode(store.read_bytes(), dict[str, Stored]) if store.exists() else {}
+        self.store = decode(store.read_bytes(), dict[str, FinalStoreState]) if store.exists() else {}
         owners = read_events(self._folder / OWNERS) if (self._folder / OWNERS).exists() else ()
         self.owners = [each for each in owners if isinstance(each, OwnerSeen)]
         self.large = cache(self.read_large)
@@ -92,6 +92,6 @@ class Archive:
 
     def _outcome(self, name: str) -> Outcome:
         signed = self.large(name)
-        if not isinstance(signed, Signed):
+        if not isinstance(signed, SignedOutcome):
             raise Malformed(f"{name} is not an outcome")
         return decode(signed.body, Outcome)

@@ -4,7 +4,7 @@ from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
 from lowmere.protocol.codec import decode
-from lowmere.protocol.messages import Signed, SignedReplicaList
+from lowmere.protocol.messages import SignedOutcome, SignedReplicaList
 from lowmere.protocol.replica_list import ReplicaList
 
 
@@ -14,7 +14,7 @@ def listed_keys(replica_list: str) -> set[bytes]:
     return {each.signing_key for each in decode(body, ReplicaList).replicas}
 
 
-def is_majority_signed(signed: Signed, replica_list: str) -> bool:
+def is_majority_signed(signed: SignedOutcome, replica_list: str) -> bool:
     """Whether most of the listed replicas signed the outcome."""
     keys, data = listed_keys(replica_list), b"lowmere outcome" + signed.body
     valid = {

@@ -19,8 +19,8 @@ from numpy.typing import NDArray
 from lowmere.clock import INTERVAL_S
 from lowmere.grid.arrays import Floats
 from lowmere.grid.site import Site
-from lowmere.lab.checker.invariants import Claim, Tally
-from lowmere.lab.checker.operator_actions import Operated
+from lowmere.lab.checker.invariants import CheckReport, Invariant
+from lowmere.lab.checker.operator_actions import OperatorActions
 from lowmere.lab.checker.signals import Levels
 from lowmere.lab.plant.feeder_meter import STEP_S, STEPS
 from lowmere.lab.run.history import Dispatched
@@ -43,7 +43,7 @@ class Limits(NamedTuple):
 class Steps:
     """Give it a farm's steps in order, and each interval's `Dispatched` after its steps."""
 
-    def __init__(self, site: Site, booted_s: float, operated: Operated, tally: Tally) -> None:
+    def __init__(self, site: Site, booted_s: float, operated: OperatorActions, tally: CheckReport) -> None:
         self._site, self._booted_s, self._operated, self._tally = site, booted_s, operated, tally
         self._stored_kwh = math.nan  # after the last step
         self._interval_kw = np.zeros(0)  # the steps of the interval in progress
@@ -63,7 +63,7 @@ class Steps:
         before_kwh = self._judge_energy(stored_kwh, battery_kw)
         self._interval_kw = np.append(self._interval_kw, battery_kw)
         if math.isnan(limits.load_kw):
-            self._expect_under(Claim.BOLD_LIMIT, battery_kw > 0, battery_kw, 0.0)
+            self._expect_under(Invariant.BOLD_LIMIT, battery_kw > 0, battery_kw, 0.0)
             return
         self._judge_charging(battery_kw, limits, levels)
         self._judge_discharging(battery_kw, before_kwh, limits, levels)
@@ -78,7 +78,7 @@ class Steps:
         holds = np.allclose(reported, (in_kw - out_kw, min(in_kw, out_kw)), rtol=0, atol=SLACK_KW)
         example = "{}, interval {}: reported {:.2f} kW and {:.2f} cycled, but {:.2f} went in and {:.2f} out"
         self._tally.expect(
-            Claim.MEANS, holds, example, event.site_id, event.interval, *reported, in_kw, out_kw
+            Invariant.MEANS, holds, example, event.site_id, event.interval, *reported, in_kw, out_kw
         )
 
     def _judge_energy(self, stored_kwh: float, battery_kw: Floats) -> Floats:
@@ -90,9 +90,9 @@ class Steps:
         error_kwh[0] = np.fmax(error_kwh[0], abs(stored_kwh - self._stored_kwh))
         self._stored_kwh = after_kwh[-1]
         everywhere = np.full(len(battery_kw), True)
-        self._expect_under(Claim.ENERGY, everywhere, error_kwh, 0.0, "{:.2f} kWh is unaccounted for")
+        self._expect_under(Invariant.ENERGY, everywhere, error_kwh, 0.0, "{:.2f} kWh is unaccounted for")
         spent_kwh, example = self._site.backup_kwh - after_kwh, "discharged to {:.2f} kWh under its backup"
-        self._expect_under(Claim.BACKUP, battery_kw < 0, spent_kwh, 0.0, example)
+        self._expect_under(Invariant.BACKUP, battery_kw < 0, spent_kwh, 0.0, example)
         before_kwh: Floats = after_kwh - gain_kwh
         return before_kwh
 
@@ -100,14 +100,14 @@ class Steps:
         firm_kw, bold_kw = self._room_kw(limits.firm_kw, limits), self._room_kw(limits.bold_kw, limits)
         connection_kw = max(self._site.import_kw - limits.load_kw, 0.0)
         charges, is_signalled = battery_kw > 0, ~np.isnan(levels.usable)
-        self._expect_under(Claim.CONNECTION, charges, battery_kw, connection_kw)
-        self._expect_under(Claim.BOLD_LIMIT, charges, battery_kw, bold_kw)
-        self._expect_under(Claim.FIRM_LIMIT, charges & ~is_signalled, battery_kw, firm_kw)
+        self._expect_under(Invariant.CONNECTION, charges, battery_kw, connection_kw)
+        self._expect_under(Invariant.BOLD_LIMIT, charges, battery_kw, bold_kw)
+        self._expect_under(Invariant.FIRM_LIMIT, charges & ~is_signalled, battery_kw, firm_kw)
         # A farm that could take the signal for lapsed has its firm limit instead.
         most_kw = np.fmax(levels.usable * bold_kw, firm_kw)
         most_kw = np.fmin(most_kw, levels.binding.clip(min=0) * np.where(is_signalled, bold_kw, firm_kw))
         has_level = is_signalled | ~np.isnan(levels.binding)
-        self._expect_under(Claim.LEVEL, charges & has_level, battery_kw, most_kw)
+        self._expect_under(Invariant.LEVEL, charges & has_level, battery_kw, most_kw)
         if beyond := int((battery_kw > firm_kw + SLACK_KW).sum()):
             self._tally.notes["control steps that charged beyond the firm limit"] += beyond
 
@@ -121,14 +121,14 @@ class Steps:
         least_kw = -np.minimum(most_out_kw, lasting_kw) * (into_s > SETTLING_S)
 
         asked_kw = np.maximum(levels.binding * most_out_kw, least_kw)
-        self._expect_under(Claim.ASKED_DISCHARGE, levels.binding < 0, battery_kw, asked_kw)
+        self._expect_under(Invariant.ASKED_DISCHARGE, levels.binding < 0, battery_kw, asked_kw)
         firm_kw = self._room_kw(limits.firm_kw, limits)
         owed_kw = self._to_end_at(firm_kw)
         is_owed = np.isnan(levels.usable) & (owed_kw < firm_kw - SLACK_KW)
-        self._expect_under(Claim.GIVE_BACK, is_owed, battery_kw, np.maximum(owed_kw, least_kw))
+        self._expect_under(Invariant.GIVE_BACK, is_owed, battery_kw, np.maximum(owed_kw, least_kw))
         if limits.share_kw < math.inf:
             most_kw = np.maximum(self._to_end_at(limits.share_kw - limits.load_kw), least_kw)
-            self._expect_under(Claim.SHARE, into_s > SETTLING_S, battery_kw, most_kw)
+            self._expect_under(Invariant.SHARE, into_s > SETTLING_S, battery_kw, most_kw)
 
     def _room_kw(self, limit_kw: float, limits: Limits) -> float:
         return min(max(limit_kw - limits.load_kw, 0.0), self._site.battery.kw)
@@ -143,7 +143,7 @@ class Steps:
 
     def _expect_under(
         self,
-        claim: Claim,
+        claim: Invariant,
         applies: NDArray[np.bool_],
         values: Floats,
         most: Floats | float,

@@ -8,9 +8,9 @@ from lowmere.grid.feeder import Feeder
 from lowmere.grid.history import MAX_READING_KW
 from lowmere.grid.site import DAY
 from lowmere.lab.checker.draws import SLACK_KW
-from lowmere.lab.checker.invariants import Claim, Tally
-from lowmere.lab.checker.observations import Testimony
-from lowmere.lab.checker.run_data import Archive
+from lowmere.lab.checker.invariants import CheckReport, Invariant
+from lowmere.lab.checker.observations import Observations
+from lowmere.lab.checker.run_data import RunData
 from lowmere.lab.checker.totals import Recomputed, judge_attempts, judge_farms, recompute, subtotal_of
 from lowmere.lab.checker.unmasking import connection_of
 from lowmere.lab.checker.updates import Choices
@@ -26,7 +26,7 @@ FLOAT32 = 1e-6  # of the cap
 
 
 class Sums:
-    def __init__(self, archive: Archive, feeder: Feeder, testimony: Testimony, tally: Tally) -> None:
+    def __init__(self, archive: RunData, feeder: Feeder, testimony: Observations, tally: CheckReport) -> None:
         self._archive, self._feeder, self._testimony, self._tally = archive, feeder, testimony, tally
         self._peaks_kw = {site.site_id: np.zeros(DAY_PARTS) for site in feeder.sites}  # at least
         self._import_kw = {site.site_id: connection_of(site)[0] for site in feeder.sites}
@@ -49,16 +49,16 @@ class Sums:
         round, verdict = evidence.round, evidence.verdict
         summed_kw, reserve_kw = unpack(verdict.summed_kw), unpack(verdict.reserve_kw)
         if not len(summed_kw) == len(reserve_kw) == DAY:
-            self._expect(Claim.UNDER_CAP, False, round, "published with no sum")
+            self._expect(Invariant.UNDER_CAP, False, round, "published with no sum")
             return
         cap_kw = self._archive.caps_kw(self._feeder.feeder_id, self._feeder.cap_kw, round)
-        self._expect_under(Claim.UNDER_CAP, round, summed_kw + reserve_kw, cap_kw)
+        self._expect_under(Invariant.UNDER_CAP, round, summed_kw + reserve_kw, cap_kw)
         told, is_open = self._testimony.rounds[round], unpack(evidence.policy.allowances.firm) > CLOSED
         # In a closed slot no battery charges, so whatever is drawn there is not the version's doing.
-        self._expect_under(Claim.WHOLE_FEEDER, round, (summed_kw + told.unchecked_kw) * is_open, cap_kw)
+        self._expect_under(Invariant.WHOLE_FEEDER, round, (summed_kw + told.unchecked_kw) * is_open, cap_kw)
         idle_kw = self._judge_sum(evidence, evidence.policy, summed_kw, found)
         least_kw = self._unchecked_load_kw(evidence, idle_kw) + told.charging_kw
-        self._expect_under(Claim.RESERVE, round, least_kw + self._excess_kw() * is_open, reserve_kw)
+        self._expect_under(Invariant.RESERVE, round, least_kw + self._excess_kw() * is_open, reserve_kw)
         self._judge_peak(evidence, summed_kw + reserve_kw, cap_kw)
 
     def _judge_peak(self, evidence: Evidence, total_kw: Floats, cap_kw: Floats) -> None:
@@ -69,7 +69,7 @@ class Sums:
         spare_kw, least_kw = verdict.cap_kw - verdict.checked_peak_kw, (cap_kw - total_kw).min()
         example = f"{verdict.checked_peak_kw:.1f} kW with {spare_kw:.1f} spare, but a slot has {least_kw:.1f}"
         self._expect(
-            Claim.PEAK, is_a_total and spare_kw <= least_kw + self._slack_kw, evidence.round, example
+            Invariant.PEAK, is_a_total and spare_kw <= least_kw + self._slack_kw, evidence.round, example
         )
 
     def _judge_bold(self, evidence: Evidence, found: Recomputed | str | None) -> None:
@@ -82,21 +82,21 @@ class Sums:
             unpack, (limit.bold_allowance, verdict.bold_summed_kw, verdict.bold_reserve_kw)
         )
         if not len(bold) == len(summed_kw) == len(reserve_kw) == DAY:
-            self._expect(Claim.BOLD_UNDER_CAP, False, round, "a bold allowance with no sum")
+            self._expect(Invariant.BOLD_UNDER_CAP, False, round, "a bold allowance with no sum")
             return
         is_between = (bold >= unpack(limit.allowance)).all() and (
             not published
             or (published.bold == limit.bold_allowance and (bold >= unpack(published.firm)).all())
         )
-        self._expect(Claim.BOLD_CANDIDATE, is_between, round, "it is below firm, or is not the limit's")
+        self._expect(Invariant.BOLD_CANDIDATE, is_between, round, "it is below firm, or is not the limit's")
         told, is_open = self._testimony.rounds[round], bold > CLOSED
         cap_kw = self._archive.caps_kw(self._feeder.feeder_id, self._feeder.cap_kw, round)
-        self._expect_under(Claim.BOLD_UNDER_CAP, round, (summed_kw + reserve_kw) * is_open, cap_kw)
+        self._expect_under(Invariant.BOLD_UNDER_CAP, round, (summed_kw + reserve_kw) * is_open, cap_kw)
         whole_kw = summed_kw + told.unchecked_bold_kw
-        self._expect_under(Claim.BOLD_WHOLE_FEEDER, round, whole_kw * is_open, cap_kw)
+        self._expect_under(Invariant.BOLD_WHOLE_FEEDER, round, whole_kw * is_open, cap_kw)
         idle_kw = self._judge_bold_sum(evidence, bold, summed_kw, found)
         least_kw = self._unchecked_load_kw(evidence, idle_kw) + told.charging_bold_kw
-        self._expect_under(Claim.BOLD_RESERVE, round, least_kw + self._excess_kw() * is_open, reserve_kw)
+        self._expect_under(Invariant.BOLD_RESERVE, round, least_kw + self._excess_kw() * is_open, reserve_kw)
 
     def _judge_bold_sum(
         self, evidence: Evidence, bold: Floats, summed_kw: Floats, found: Recomputed | str | None
@@ -107,7 +107,7 @@ class Sums:
         if found is None:
             return None
         if not check or isinstance(found, str):
-            self._expect(Claim.BOLD_SUM, False, round, str(found))
+            self._expect(Invariant.BOLD_SUM, False, round, str(found))
             return None
         offered = [each.allowances for each in check.candidates]
         packed = [each.firm for each in offered] + [each.bold for each in offered]
@@ -117,8 +117,8 @@ class Sums:
         rise_kw = (bold - candidates) * sum(battery.kwh for battery in batteries if battery.kw > 0)
         raised = Recomputed(found.summed_kw + rise_kw, found.true_kw + rise_kw)
         is_bounded = (rows & (raised.summed_kw <= summed_kw + self._slack_kw)).any(0).all()
-        self._expect(Claim.BOLD_CANDIDATE, is_bounded, round, "no candidate that farms checked bounds it")
-        self._expect_sum(Claim.BOLD_SUM, round, summed_kw, rows, raised)
+        self._expect(Invariant.BOLD_CANDIDATE, is_bounded, round, "no candidate that farms checked bounds it")
+        self._expect_sum(Invariant.BOLD_SUM, round, summed_kw, rows, raised)
         idle_kw: Floats = found.summed_kw[len(offered) - 1]
         return idle_kw
 
@@ -153,22 +153,24 @@ class Sums:
             self._tally.notes["sums not recomputed, for a lost history"] += 1
             return None
         rows = candidates_in(policy, check) if check else None
-        self._expect(Claim.CANDIDATE, rows is not None, round, "no farm was asked to check it")
+        self._expect(Invariant.CANDIDATE, rows is not None, round, "no farm was asked to check it")
         if rows is None or isinstance(found, str):
-            self._expect(Claim.SUM, False, round, found if isinstance(found, str) else "it is no candidate's")
+            self._expect(
+                Invariant.SUM, False, round, found if isinstance(found, str) else "it is no candidate's"
+            )
             return None
-        self._expect_sum(Claim.SUM, round, summed_kw, rows, found)
+        self._expect_sum(Invariant.SUM, round, summed_kw, rows, found)
         idle_kw: Floats = found.summed_kw[len(rows) - 1]
         return idle_kw
 
     def _expect_sum(
-        self, claim: Claim, round: int, summed_kw: Floats, rows: NDArray[np.bool_], found: Recomputed
+        self, claim: Invariant, round: int, summed_kw: Floats, rows: NDArray[np.bool_], found: Recomputed
     ) -> None:
         """Where candidates are alike in a slot, only noise and rounding differ, and any of them will do."""
         error_kw = np.where(rows, np.abs(found.summed_kw[: len(rows)] - summed_kw), np.inf).min(0).max()
         self._expect(claim, error_kw <= self._slack_kw, round, f"out by {error_kw:.2f} kW")
         least_kw = np.where(rows, found.true_kw[: len(rows)], np.inf).min(0)
-        self._expect_under(Claim.UPPER_BOUND, round, least_kw, summed_kw)
+        self._expect_under(Invariant.UPPER_BOUND, round, least_kw, summed_kw)
 
     def _unchecked_load_kw(self, evidence: Evidence, idle_kw: Floats | None) -> Floats:
         """The reserve's term `load`. Its others are `charge`, and margins that are never negative."""
@@ -194,7 +196,9 @@ class Sums:
     def _judge_named_over_listing(self, evidence: Evidence) -> None:
         named = {site_id for site_id, reason in evidence.named.items() if reason == OVER_LISTING}
         within = sorted(named - self._over_listing)
-        self._expect(Claim.OVER_LISTING, not within, evidence.round, f"{within[:3]} reported no such load")
+        self._expect(
+            Invariant.OVER_LISTING, not within, evidence.round, f"{within[:3]} reported no such load"
+        )
 
     def _remember_peaks(self, counted: Choices) -> None:
         for site_id, contributions in counted.items():
@@ -210,12 +214,12 @@ class Sums:
             if any(kw.max() > MAX_PEAK * self._import_kw[site_id] for kw in reports_kw):
                 self._over_listing.add(site_id)
 
-    def _expect_under(self, claim: Claim, round: int, value_kw: Floats, most_kw: Floats) -> None:
+    def _expect_under(self, claim: Invariant, round: int, value_kw: Floats, most_kw: Floats) -> None:
         slot = int((value_kw - most_kw).argmax())
         example = f"{value_kw[slot]:.1f} kW against {most_kw[slot]:.1f} in slot {slot}"
         self._expect(claim, value_kw[slot] <= most_kw[slot] + self._slack_kw, round, example)
 
-    def _expect(self, claim: Claim, holds: object, round: int, example: str) -> None:
+    def _expect(self, claim: Invariant, holds: object, round: int, example: str) -> None:
         feeder_id = self._feeder.feeder_id
         if self._archive.operated[feeder_id].can_judge(self._tally, claim, round, holds):
             self._tally.expect(claim, holds, "feeder {}, round {}: {}", feeder_id, round, example)

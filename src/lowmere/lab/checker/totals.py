@@ -9,18 +9,25 @@ import numpy as np
 
 from lowmere.grid.arrays import Floats
 from lowmere.grid.site import DAY
-from lowmere.lab.checker.invariants import Claim
+from lowmere.lab.checker.invariants import Invariant
 from lowmere.lab.checker.keeper import MAX_CHECKS
-from lowmere.lab.checker.observations import RoundTestimony, Subtotal
-from lowmere.lab.checker.run_data import Archive, Lost
-from lowmere.lab.checker.unmasking import PRIME, UNIT_KW, Integers, Layout, noise_of_group, wrapped_seeds
+from lowmere.lab.checker.observations import RoundObservations, Subtotal
+from lowmere.lab.checker.run_data import Lost, RunData
+from lowmere.lab.checker.unmasking import (
+    PRIME,
+    UNIT_KW,
+    IntegerArray,
+    TableLayout,
+    noise_of_group,
+    wrapped_seeds,
+)
 from lowmere.limits.fleet_bounds import OVER_LISTING
 from lowmere.protocol.messages import NAMED_FOR, Check, Query
 from lowmere.protocol.records import Evidence
 
 ROUNDING_SIGMAS = 3.0  # times the root of the steps' squares: what a bound gains for its farms' rounding
 
-Expect = Callable[[Claim, object, int, str], None]  # the claim, whether it holds, the round, an example
+Expect = Callable[[Invariant, object, int, str], None]  # the claim, whether it holds, the round, an example
 
 
 class Recomputed(NamedTuple):
@@ -30,19 +37,21 @@ class Recomputed(NamedTuple):
     true_kw: Floats  # the farms' true values, cut to their connections, with the same noise
 
 
-def judge_attempts(round: int, told: RoundTestimony, expect: Expect) -> None:
+def judge_attempts(round: int, told: RoundObservations, expect: Expect) -> None:
     """Two sets for one attempt would give away the farms that differ, and each challenge shows a little."""
     for attempt, sets in Counter(attempt for attempt, *_ in told.sets).items():
-        expect(Claim.ONE_SET, sets == 1, round, f"{sets} sets for attempt {attempt}")
+        expect(Invariant.ONE_SET, sets == 1, round, f"{sets} sets for attempt {attempt}")
     for attempt, count in Counter(attempt for attempt, _ in told.challenges).items():
-        expect(Claim.ONE_CHALLENGE, count == 1, round, f"{count} challenges for attempt {attempt}")
+        expect(Invariant.ONE_CHALLENGE, count == 1, round, f"{count} challenges for attempt {attempt}")
     for attempt, _ in told.checks:
-        expect(Claim.FEW_CHECKS, 1 <= attempt <= MAX_CHECKS, round, f"farms were asked for attempt {attempt}")
+        expect(
+            Invariant.FEW_CHECKS, 1 <= attempt <= MAX_CHECKS, round, f"farms were asked for attempt {attempt}"
+        )
     for attempt, left_out, _ in told.sets:
         _judge_ranges(round, attempt, told.queried[attempt] - set(left_out), told, expect)
 
 
-def judge_farms(archive: Archive, evidence: Evidence, told: RoundTestimony, expect: Expect) -> None:
+def judge_farms(archive: RunData, evidence: Evidence, told: RoundObservations, expect: Expect) -> None:
     round = evidence.round
     _judge_ranges(round, evidence.attempts, set(evidence.checked), told, expect)
     # A message may be late, and is then held against its farm in the next round.
@@ -53,10 +62,10 @@ def judge_farms(archive: Archive, evidence: Evidence, told: RoundTestimony, expe
         and not _is_hostile(archive, each, round)
         and not (reason in NAMED_FOR.values() and _is_hostile(archive, each, round - 1))
     }
-    expect(Claim.NAMED, not honest, round, f"{sorted(honest)[:3]} did nothing wrong")
+    expect(Invariant.NAMED, not honest, round, f"{sorted(honest)[:3]} did nothing wrong")
 
 
-def subtotal_of(archive: Archive, told: RoundTestimony) -> Subtotal:
+def subtotal_of(archive: RunData, told: RoundObservations) -> Subtotal:
     """The checked farms' draws. Of a farm that drew again after a reboot, the one that keepers were given."""
     whole, given = Subtotal(), set[bytes]()
     whole.add(told.summed)
@@ -72,10 +81,10 @@ def subtotal_of(archive: Archive, told: RoundTestimony) -> Subtotal:
 
 
 def recompute(
-    archive: Archive, feeder_id: str, check: Check, whole: Subtotal, told: RoundTestimony, expect: Expect
+    archive: RunData, feeder_id: str, check: Check, whole: Subtotal, told: RoundObservations, expect: Expect
 ) -> Recomputed:
     """The sum of a check, given every farm in it. Each keeper's total is judged on the way."""
-    layout, by_farm = Layout(feeder_id, check), [seeds for _, seeds in sorted(whole.seeds.items())]
+    layout, by_farm = TableLayout(feeder_id, check), [seeds for _, seeds in sorted(whole.seeds.items())]
     noise = np.array([noise_of_group(layout, seeds, check.noise_kw) for seeds in zip(*by_farm, strict=True)])
     for group, due in zip(check.keepers, whole.shares + noise, strict=True):
         for keeper in (card.site_id for card in group):
@@ -92,21 +101,23 @@ def recompute(
 
 
 def _judge_total(
-    round: int, keeper: str, total: bytes, due: Integers, layout: Layout, expect: Expect
+    round: int, keeper: str, total: bytes, due: IntegerArray, layout: TableLayout, expect: Expect
 ) -> None:
     words = np.frombuffer(total, "<u4") if len(total) == 4 * len(due) else due + PRIME // 2
     is_wrong = (words - due + 1) % PRIME > 2  # The noise's last unit may be rounded the other way.
-    for claim, section in (Claim.NOISE, is_wrong), (Claim.BOLD_HIDDEN, is_wrong[layout.metered]):
+    for claim, section in (Invariant.NOISE, is_wrong), (Invariant.BOLD_HIDDEN, is_wrong[layout.metered]):
         if section.size:
             example = f"{section.sum()} of {keeper}'s totals are not its shares plus the noise"
             expect(claim, not section.any(), round, example)
 
 
-def _judge_ranges(round: int, attempt: int, summed: set[str], told: RoundTestimony, expect: Expect) -> None:
+def _judge_ranges(
+    round: int, attempt: int, summed: set[str], told: RoundObservations, expect: Expect
+) -> None:
     if summed:
         unfit = sorted(each for number, each in told.out_of_range if number == attempt and each in summed)
-        expect(Claim.IN_RANGE, not unfit, round, f"{unfit[:3]} were in the sum of attempt {attempt}")
+        expect(Invariant.IN_RANGE, not unfit, round, f"{unfit[:3]} were in the sum of attempt {attempt}")
 
 
-def _is_hostile(archive: Archive, site_id: str, round: int) -> bool:
+def _is_hostile(archive: RunData, site_id: str, round: int) -> bool:
     return archive.is_made_to("spoil", site_id, round) or archive.is_made_to("lie", site_id, round)

@@ -25,9 +25,9 @@ from lowmere.grid.arrays import Floats, unpack
 from lowmere.grid.site import DAY, INTERVALS_PER_HOUR, UNSTATED_KW, Site
 from lowmere.limits.scales import CLOSED
 from lowmere.protocol.codec import encode
-from lowmere.protocol.messages import Check, Draw
+from lowmere.protocol.messages import Check, MaskedShare
 
-Integers = NDArray[np.int64]
+IntegerArray = NDArray[np.int64]
 
 PRIME = 2**31 - 1
 UNIT_KW = 1 / 128
@@ -38,7 +38,7 @@ WRAPPED_BYTES = 44  # a nonce of 12, a seed of 16 and a tag of 16
 DRAW, BOUND, DEMAND, VARIANCE, NET_BOUND = range(5)  # the kinds of value
 
 
-class Layout:
+class TableLayout:
     """Where a check's sections lie in its sum, and the context that binds its masks."""
 
     def __init__(self, feeder_id: str, check: Check) -> None:
@@ -60,7 +60,7 @@ class Layout:
         terms = name, subject, self.kinds.tobytes(), float(check.noise_kw)
         self.context = hashlib.sha256(msgpack.encode(terms)).digest()
 
-    def ranges(self, connection: tuple[int, int]) -> tuple[Integers, Integers]:
+    def ranges(self, connection: tuple[int, int]) -> tuple[IntegerArray, IntegerArray]:
         """Each value's lowest, and its step from level to level, in UNIT_KW."""
         span_kw = sum(connection)
         widths_kw = np.where(self.kinds == BOUND, connection[0], span_kw)
@@ -68,17 +68,17 @@ class Layout:
         lows = np.where(np.isin(self.kinds, (DRAW, NET_BOUND)), -connection[1] / UNIT_KW, 0)
         return lows.astype(np.int64), np.ceil(widths / TOP_LEVEL).clip(min=1).astype(np.int64)
 
-    def levels(self, digits: Integers) -> Integers:
+    def levels(self, digits: IntegerArray) -> IntegerArray:
         """Modulo PRIME, so it serves for a share of the digits too."""
-        levels: Integers = digits[: self.length * len(PLACES)].reshape(self.length, -1) @ PLACES % PRIME
+        levels: IntegerArray = digits[: self.length * len(PLACES)].reshape(self.length, -1) @ PLACES % PRIME
         return levels
 
 
-class Opened(NamedTuple):
-    digits: Integers
-    blinds: Integers  # the random rows that keep the keepers' sketches from showing the digits
+class OpenedShare(NamedTuple):
+    digits: IntegerArray
+    blinds: IntegerArray  # the random rows that keep the keepers' sketches from showing the digits
     seeds: tuple[bytes, ...]  # one for each group
-    masks: Integers  # group x word
+    masks: IntegerArray  # group x word
 
 
 class Unmasker:
@@ -88,21 +88,21 @@ class Unmasker:
         self._public = self._private.public_key().public_bytes_raw()
         self._ciphers: dict[bytes, AESGCM] = {}
 
-    def open(self, check: Check, draw: Draw, layout: Layout) -> Opened | None:
+    def open(self, check: Check, draw: MaskedShare, layout: TableLayout) -> OpenedShare | None:
         """None if the keepers could not open it either."""
         count, seeds = layout.digits + BLIND_ROWS * COLUMNS, tuple(self._seeds(check, draw, layout))
         if not 0 < len(seeds) == len(check.keepers) or len(draw.masked) < 4 * count:
             return None
         masks = np.array([_stream(seed, layout.context, count) for seed in seeds])
         table = (np.frombuffer(draw.masked, "<u4", count) + masks.sum(0)) % PRIME
-        return Opened(table[: layout.digits], table[layout.digits :], seeds, masks)
+        return OpenedShare(table[: layout.digits], table[layout.digits :], seeds, masks)
 
-    def dither(self, layout: Layout) -> Floats:
+    def dither(self, layout: TableLayout) -> Floats:
         """What the farm should add to each exact level before it rounds down."""
         seed = hmac.digest(self._deriving, layout.context + b"dither", "sha256")[:16]
         return _stream(seed, layout.context, layout.length) / 2**31
 
-    def _seeds(self, check: Check, draw: Draw, layout: Layout) -> Iterator[bytes]:
+    def _seeds(self, check: Check, draw: MaskedShare, layout: TableLayout) -> Iterator[bytes]:
         """As most of each group's keepers would find it."""
         bound = msgpack.encode((layout.context, self._site_id, tuple(draw.connection), b""))
         wrapped = iter(wrapped_seeds(draw.seeds))
@@ -135,13 +135,13 @@ def wrapped_seeds(data: bytes) -> list[bytes]:
     return [data[start : start + WRAPPED_BYTES] for start in range(0, len(data), WRAPPED_BYTES)]
 
 
-def noise_of_group(layout: Layout, seeds: Iterable[bytes], noise_kw: float) -> Integers:
+def noise_of_group(layout: TableLayout, seeds: Iterable[bytes], noise_kw: float) -> IntegerArray:
     """Gamma(1/3, noise_kw) in UNIT_KW, by Johnk's method. `seeds` are the group's, by the farms' names."""
     secret = hashlib.sha256(b"".join([b"lowmere noise", layout.context, *seeds])).digest()
     uniform = (_stream(secret, b"noise", 3 * (2 * layout.length + 200)).reshape(3, -1) + 0.5) / 2**31
     part, rest = uniform[0] ** 3, uniform[1] ** 1.5
     gamma = (part / (part + rest) * -np.log(uniform[2]))[part + rest <= 1]
-    noise: Integers = (gamma[: layout.length] * noise_kw / UNIT_KW).astype(np.int64)
+    noise: IntegerArray = (gamma[: layout.length] * noise_kw / UNIT_KW).astype(np.int64)
     return noise
 
 
@@ -150,6 +150,6 @@ def shows_through(words: NDArray[np.integer], most: float = 0.1) -> bool:
     return bool((words < 2**24).mean() > most)
 
 
-def _stream(seed: bytes, context: bytes, count: int) -> Integers:
+def _stream(seed: bytes, context: bytes, count: int) -> IntegerArray:
     data = AESGCM(seed).encrypt(hashlib.sha256(context).digest()[:12], bytes(4 * count), None)
     return np.frombuffer(data, "<u4", count).astype(np.int64) % 2**31

@@ -7,9 +7,9 @@ from collections.abc import Sequence
 import numpy as np
 
 from lowmere.grid.arrays import Floats, unpack
-from lowmere.lab.checker.invariants import Claim, Tally
-from lowmere.lab.checker.observations import Testimony, Upload
-from lowmere.lab.checker.run_data import Archive
+from lowmere.lab.checker.invariants import CheckReport, Invariant
+from lowmere.lab.checker.observations import Observations, Upload
+from lowmere.lab.checker.run_data import RunData
 from lowmere.learning.update import LocalUpdate, flaw
 from lowmere.protocol.messages import Check
 from lowmere.protocol.policy import STARTING_POLICY, Policy
@@ -32,7 +32,7 @@ Choices = dict[str, list[LocalUpdate]]  # for each counted farm, those that may 
 
 
 class Updates:
-    def __init__(self, archive: Archive, feeder_id: str, testimony: Testimony, tally: Tally) -> None:
+    def __init__(self, archive: RunData, feeder_id: str, testimony: Observations, tally: CheckReport) -> None:
         self._archive, self._feeder_id, self._testimony, self._tally = archive, feeder_id, testimony, tally
         self._policies = {0: STARTING_POLICY} | {
             round: evidence.policy
@@ -57,7 +57,7 @@ class Updates:
     def _judge_farm(
         self, site_id: str, evidence: Evidence, upload: Upload, counted: int
     ) -> list[LocalUpdate]:
-        def expect(claim: Claim, holds: object, example: str) -> None:
+        def expect(claim: Invariant, holds: object, example: str) -> None:
             self._tally.expect(claim, holds, "{}, round {}: {}", site_id, evidence.round, example)
 
         valid = [
@@ -67,19 +67,19 @@ class Updates:
         ]
         if upload.receipts:
             valid = [update for update in valid if update.digest() in upload.receipts]
-            expect(Claim.RECEIPT_COUNTS, counted, "it has a receipt, but was not counted")
+            expect(Invariant.RECEIPT_COUNTS, counted, "it has a receipt, but was not counted")
         elif upload.rejected >= upload.sent:
             valid = []
         if not valid and counted <= 1 and self._testimony.may_have_lost(site_id, evidence.round):
             return []
         if upload.receipts:
             example = f"{len(upload.receipts)} receipts, for {len(valid)} valid updates"
-            expect(Claim.RECEIPT, len(upload.receipts) == len(valid) == 1, example)
+            expect(Invariant.RECEIPT, len(upload.receipts) == len(valid) == 1, example)
         if upload.sent and not valid:
-            expect(Claim.LATE_DROPPED, not counted, "it was counted")
+            expect(Invariant.LATE_DROPPED, not counted, "it was counted")
         if counted:
             example = f"counted {counted} times, with {len(valid)} valid updates"
-            expect(Claim.COUNTED_ONCE, counted == 1 and valid, example)
+            expect(Invariant.COUNTED_ONCE, counted == 1 and valid, example)
         return [update.contribution for update in valid]
 
     def _judge_merge(self, evidence: Evidence, choices: Choices) -> None:
@@ -95,7 +95,7 @@ class Updates:
             self._matches(base, guess, evidence, made) for guess in itertools.islice(guesses, MOST_GUESSES)
         )
         example = "feeder {}, round {}: other weights or parameters"
-        self._tally.expect(Claim.MERGE, matches, example, self._feeder_id, evidence.round)
+        self._tally.expect(Invariant.MERGE, matches, example, self._feeder_id, evidence.round)
 
     def _matches(
         self, base: Policy, contributions: Sequence[LocalUpdate], evidence: Evidence, made: list[Policy]

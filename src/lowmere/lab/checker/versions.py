@@ -2,21 +2,21 @@
 
 from collections import defaultdict
 
-from lowmere.lab.checker.invariants import Claim, Tally
-from lowmere.lab.checker.observations import Testimony
-from lowmere.lab.checker.run_data import Archive
+from lowmere.lab.checker.invariants import CheckReport, Invariant
+from lowmere.lab.checker.observations import Observations
+from lowmere.lab.checker.run_data import RunData
 from lowmere.lab.checker.signatures import is_majority_signed
-from lowmere.lab.run.final_store_state import Stored
+from lowmere.lab.run.final_store_state import FinalStoreState
 from lowmere.lab.run.history import name_of
 from lowmere.protocol.codec import decode, encode
-from lowmere.protocol.messages import Signed
+from lowmere.protocol.messages import SignedOutcome
 from lowmere.protocol.outcome import Outcome, policy_sha256
 from lowmere.protocol.policy import STARTING_POLICY
 from lowmere.protocol.settings import Settings
 
 
 class Versions:
-    def __init__(self, archive: Archive, feeder_id: str, testimony: Testimony, tally: Tally) -> None:
+    def __init__(self, archive: RunData, feeder_id: str, testimony: Observations, tally: CheckReport) -> None:
         self._archive, self._feeder_id, self._testimony, self._tally = archive, feeder_id, testimony, tally
         self._evidence = archive.evidence[feeder_id]
         self._heard = {  # Two owners may send one outcome with different replicas' signatures.
@@ -42,7 +42,7 @@ class Versions:
             self._judge_outcomes(round, active)
             active = round if round in self._hashes else active
         for version, hashes in self._hashes.items():
-            self._expect(Claim.ONE_POLICY, len(hashes) == 1, version, f"{len(hashes)} policies")
+            self._expect(Invariant.ONE_POLICY, len(hashes) == 1, version, f"{len(hashes)} policies")
         if stored := self._archive.store.get(self._feeder_id):
             self._judge_store(stored)
         else:
@@ -56,31 +56,33 @@ class Versions:
             example = (
                 f"{len(told.openings)} openings, and {len(told.checks)} checks in {len(attempts)} attempts"
             )
-            self._expect(Claim.ONE_OPENING, same, round, example)
+            self._expect(Invariant.ONE_OPENING, same, round, example)
         if bases := {base for base, _ in told.openings} | ({evidence.base_version} if evidence else set()):
             self._expect(
-                Claim.BASE, bases == {active}, round, f"its base is {bases}, but {active} was published"
+                Invariant.BASE, bases == {active}, round, f"its base is {bases}, but {active} was published"
             )
 
     def _judge_outcomes(self, round: int, active: int) -> None:
         outcomes, evidence = self._heard.get(round, []), self._evidence.get(round)
         if outcomes:
-            self._expect(Claim.ONE_OUTCOME, len(outcomes) == 1, round, f"farms received {len(outcomes)}")
+            self._expect(Invariant.ONE_OUTCOME, len(outcomes) == 1, round, f"farms received {len(outcomes)}")
         for name in self._testimony.rounds[round].outcomes:
-            self._expect(Claim.SIGNED, self._is_signed(name), round, "a forged outcome, or another feeder's")
+            self._expect(
+                Invariant.SIGNED, self._is_signed(name), round, "a forged outcome, or another feeder's"
+            )
         for outcome in outcomes:
             if not outcome.published:
                 self._expect(
-                    Claim.REFUSAL, outcome.version == active, round, f"left version {outcome.version}"
+                    Invariant.REFUSAL, outcome.version == active, round, f"left version {outcome.version}"
                 )
             if evidence:
                 same = (evidence.limit, evidence.policy) == (
                     outcome.limit,
                     outcome.policy if outcome.published else None,
                 )
-                self._expect(Claim.STORED_FIRST, same, round, "the store holds another outcome")
+                self._expect(Invariant.STORED_FIRST, same, round, "the store holds another outcome")
             elif self._is_gone(round):
-                self._expect(Claim.STORED_FIRST, False, round, "the store holds no outcome")
+                self._expect(Invariant.STORED_FIRST, False, round, "the store holds no outcome")
             else:
                 self._tally.notes["outcomes whose evidence the run did not collect"] += 1
 
@@ -91,22 +93,22 @@ class Versions:
 
     def _is_signed(self, name: str) -> bool:
         signed = self._archive.large(name)
-        assert isinstance(signed, Signed)
+        assert isinstance(signed, SignedOutcome)
         has_majority = all(is_majority_signed(signed, each) for each in self._testimony.replica_lists)
         return has_majority and self._archive.outcome(name).feeder_id == self._feeder_id
 
-    def _judge_store(self, stored: Stored) -> None:
+    def _judge_store(self, stored: FinalStoreState) -> None:
         last = decode(stored.head.outcome.body, Outcome).round if stored.head else 0
         heard = max((round for round, outcomes in self._heard.items() if outcomes), default=0)
-        self._expect(Claim.HEAD_KEPT, last >= heard, heard, f"the store ends at round {last}")
+        self._expect(Invariant.HEAD_KEPT, last >= heard, heard, f"the store ends at round {last}")
         for version, hashes in self._hashes.items():
             if version:
                 kept = stored.versions.get(version)
-                self._expect(Claim.VERSION_KEPT, {kept} == hashes, version, f"the store's hash is {kept}")
+                self._expect(Invariant.VERSION_KEPT, {kept} == hashes, version, f"the store's hash is {kept}")
         for round, evidence in self._evidence.items():
             if round > last - Settings(0).evidence_rounds:
                 same = stored.evidence.get(round) == name_of(encode(evidence))
-                self._expect(Claim.EVIDENCE_KEPT, same, round, "it has changed, or is gone")
+                self._expect(Invariant.EVIDENCE_KEPT, same, round, "it has changed, or is gone")
 
-    def _expect(self, claim: Claim, holds: object, round: int, example: str) -> None:
+    def _expect(self, claim: Invariant, holds: object, round: int, example: str) -> None:
         self._tally.expect(claim, holds, "feeder {}, round {}: {}", self._feeder_id, round, example)

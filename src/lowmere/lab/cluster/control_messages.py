@@ -12,14 +12,14 @@ from lowmere.protocol.farm.machine import Dispatch
 from lowmere.protocol.messages import Signal
 
 
-class Cue(Struct, frozen=True, array_like=True, tag=True):
+class ControlMessage(Struct, frozen=True, array_like=True, tag=True):
     pass
 
 
 # Between the director and a farm host. Tuples are in the order of the host's farms.
 
 
-class HostHello(Cue, frozen=True):
+class HostHello(ControlMessage, frozen=True):
     index: int
 
 
@@ -34,14 +34,14 @@ class Brief(Struct, frozen=True):
     resume: tuple[int, float] | None = None  # in mid-run: the next interval, and the battery's charge
 
 
-class Assign(Cue, frozen=True):
+class Assign(ControlMessage, frozen=True):
     now_s: float
     fault_seed: int
     farms: tuple[Brief, ...]
     history: str | None  # the folder to record in
 
 
-class Standing(Cue, frozen=True):
+class FarmStanding(ControlMessage, frozen=True):
     """Sent whenever it changes."""
 
     site_id: str
@@ -49,17 +49,17 @@ class Standing(Cue, frozen=True):
     heard_round: int
 
 
-class Begin(Cue, frozen=True):
+class Begin(ControlMessage, frozen=True):
     round: int
     now_s: float
     faults: tuple[SiteFaults, ...]
 
 
-class Begun(Cue, frozen=True):
+class Begun(ControlMessage, frozen=True):
     pass
 
 
-class Step(Cue, frozen=True):
+class RunStep(ControlMessage, frozen=True):
     """Set the batteries of metered feeders for the 5 s from `now_s`, once their farms have these signals."""
 
     now_s: float
@@ -67,12 +67,12 @@ class Step(Cue, frozen=True):
     wait_s: float  # real seconds
 
 
-class Stepped(Cue, frozen=True):
+class RanStep(ControlMessage, frozen=True):
     battery_kw: dict[str, float]  # by feeder: the sum over this host's farms
     unheard: tuple[str, ...]  # feeders with a farm that was waited for in vain
 
 
-class RunHour(Cue, frozen=True):
+class RunHour(ControlMessage, frozen=True):
     """Run the hour of the farms on unmetered feeders, and report the hour of all."""
 
     first_interval: int
@@ -90,14 +90,14 @@ class Hour(Struct, frozen=True, array_like=True):
     adoptions: tuple[Adoption, ...]
 
 
-class RanHour(Cue, frozen=True):
+class RanHour(ControlMessage, frozen=True):
     hours: tuple[Hour, ...]
 
 
 # Between the director and a worker.
 
 
-class Point(IntEnum):
+class FaultPoint(IntEnum):
     """The places in a round where its owner can be held, in order."""
 
     COLLECT = 1  # Some updates are stored.
@@ -107,65 +107,67 @@ class Point(IntEnum):
     AFTER_COMMIT = 5  # and before the push
 
 
-class Trap(Struct, frozen=True):
+class Breakpoint(Struct, frozen=True):
     """Holds the feeder's owner at this point, or at the next if the round skips it."""
 
     feeder_id: str
     round: int
-    point: Point
+    point: FaultPoint
 
 
-class WorkerHello(Cue, frozen=True):
+class WorkerHello(ControlMessage, frozen=True):
     replica: int
 
 
-class Tick(Cue, frozen=True):
+class Tick(ControlMessage, frozen=True):
     now_s: float
-    trap: Trap | None
+    trap: Breakpoint | None
     wall_s: float | None = None  # the director's, if it may be on another machine
 
 
-class Held(Cue, frozen=True):
+class BreakpointHit(ControlMessage, frozen=True):
     round: int
-    point: Point
+    point: FaultPoint
 
 
-class Release(Cue, frozen=True):
+class Release(ControlMessage, frozen=True):
     pass
 
 
-class SetTime(Cue, frozen=True):
+class SetTime(ControlMessage, frozen=True):
     """A step within an hour. Timers wait for `AskSignals`, so that the step's reading comes before them."""
 
     now_s: float
 
 
-class AskSignals(Cue, frozen=True):
+class AskSignals(ControlMessage, frozen=True):
     pass
 
 
 class Ownership(Struct, frozen=True, array_like=True):
-    """A worker's tenure of one feeder."""
+    """A worker's ownership of one feeder."""
 
     fence: int
     has_lease: bool  # without which it sends no signal
     signal: Signal | None  # from its last tick
 
 
-class Owned(Cue, frozen=True):
+class Owned(ControlMessage, frozen=True):
     """The answer to `SetTime` and to `AskSignals`."""
 
     feeders: dict[str, Ownership]
 
 
-ForHost = Assign | Begin | Step | RunHour
-HostAnswer = Begun | Stepped | RanHour
-FromHost = HostHello | Standing | HostAnswer
-AnyCue = ForHost | FromHost | WorkerHello | Tick | Held | Release | SetTime | AskSignals | Owned
+ForHost = Assign | Begin | RunStep | RunHour
+HostAnswer = Begun | RanStep | RanHour
+FromHost = HostHello | FarmStanding | HostAnswer
+AnyControlMessage = (
+    ForHost | FromHost | WorkerHello | Tick | BreakpointHit | Release | SetTime | AskSignals | Owned
+)
 
 
-class Channel(Framed[AnyCue]):
-    kinds = AnyCue
+class Channel(Framed[AnyControlMessage]):
+    kinds = AnyControlMessage
 
     @classmethod
     async def connect(cls, address: str) -> Self:

@@ -26,7 +26,7 @@ class WorkerProcess:
     )  # empty while it owes an answer
 
 
-class Stage:
+class ControlServer:
     def __init__(
         self, hosts: Sequence[Sequence[str]], assign: Callable[[int], control_messages.Assign], now_s: float
     ) -> None:
@@ -34,7 +34,7 @@ class Stage:
         self.connected: set[str] = set()
         self.heard_round = {site_id: 0 for site_ids in hosts for site_id in site_ids}
         self.held: list[
-            tuple[int, control_messages.Channel, control_messages.Held]
+            tuple[int, control_messages.Channel, control_messages.BreakpointHit]
         ] = []  # with the replica of each waiting worker
         self.workers: set[WorkerProcess] = set()
         self.watches: list[Callable[[], str | None]] = [lambda: self._failure]
@@ -114,7 +114,7 @@ class Stage:
         self._hosts[index] = channel
         channel.send(self._assign(index))
         while cue := await channel.receive():
-            if isinstance(cue, control_messages.Standing):
+            if isinstance(cue, control_messages.FarmStanding):
                 self.heard_round[cue.site_id] = cue.heard_round
                 (self.connected.add if cue.connected else self.connected.discard)(cue.site_id)
             elif isinstance(cue, control_messages.HostAnswer):
@@ -127,7 +127,7 @@ class Stage:
         self.workers.add(worker := WorkerProcess(replica, channel, self._tick.now_s))
         channel.send(self._tick)
         while cue := await channel.receive():
-            if isinstance(cue, control_messages.Held):
+            if isinstance(cue, control_messages.BreakpointHit):
                 self.held.append((replica, channel, cue))
             elif isinstance(cue, control_messages.Owned):
                 worker.owes_answer, worker.owned = False, cue.feeders

@@ -7,7 +7,7 @@ import resource
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
-from lowmere.farm.state_file import SLOT_BYTES, Disk, offset_after
+from lowmere.farm.state_file import SLOT_BYTES, StateFile, offset_after
 from lowmere.lab.fleet.faults import FarmDisk, SiteFaults
 from lowmere.protocol.codec import encode
 from lowmere.protocol.farm.machine import Saved
@@ -15,7 +15,7 @@ from lowmere.protocol.farm.machine import Saved
 SMALLEST_SAVE_BYTES = 64
 
 
-class CrashingDisk(Disk):
+class CrashingDisk(StateFile):
     """`on_crash` is called once the disk is as the crash leaves it."""
 
     def __init__(self, folder: Path, seed: str, on_crash: Callable[[FarmDisk], None]) -> None:

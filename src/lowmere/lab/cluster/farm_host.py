@@ -24,20 +24,20 @@ import uvloop
 from lowmere.client.connection import dialler
 from lowmere.clock import INTERVAL_S
 from lowmere.farm.config import read_farm_config
-from lowmere.farm.round_client import Controller
+from lowmere.farm.round_client import RoundClient
 from lowmere.lab.cluster import control_messages
 from lowmere.lab.cluster.clock import SimulatedClock
 from lowmere.lab.cluster.crashing_disk import CrashingDisk
 from lowmere.lab.cluster.faulty_link import FaultyLink
 from lowmere.lab.fleet.faults import FarmDisk
 from lowmere.lab.plant.feeder_meter import STEP_S
-from lowmere.lab.plant.site import Yard, run_battery
+from lowmere.lab.plant.site import SimulatedSite, run_battery
 from lowmere.lab.plant.stepped_battery import SteppedBattery
-from lowmere.lab.run.history import History, Recorder
+from lowmere.lab.run.history import History, HistoryRecorder
 from lowmere.logs import log_to_stderr
 from lowmere.protocol.codec import encode
 from lowmere.protocol.farm.local import warm_up
-from lowmere.protocol.farm.machine import Dispatch, Reading
+from lowmere.protocol.farm.machine import Dispatch, SiteReading
 from lowmere.protocol.messages import Pong, Signal, to_farm
 from lowmere.protocol.outcome import Outcome, policy_sha256
 from lowmere.secagg.mask_keys import mask_public_key, sign_card
@@ -62,14 +62,14 @@ class SimulatedFarm:
         self.missed_signals = 0  # in a row
         self._site, self._director = config.site, director
         traces_kw = np.frombuffer(brief.demand_kw), np.frombuffer(brief.solar_kw)
-        self._yard = Yard(config.site.battery, brief.first_interval, *traces_kw)
+        self._yard = SimulatedSite(config.site.battery, brief.first_interval, *traces_kw)
         if brief.resume:
             self._yard.resume(*brief.resume)
         self._adoptions: list[control_messages.Adoption] = []
         self._version = 0
         self._connected = False
         self._clock = SimulatedClock(assign.now_s)
-        self._recorder = Recorder(history, config, self._clock)
+        self._recorder = HistoryRecorder(history, config, self._clock)
         dial = self._recorder.below_faults(dialler(config.tls.client(), config.kept_list()))
         self._link = FaultyLink(config, dial, assign.fault_seed, self._on_connected, on_signal)
         self._battery = SteppedBattery(config.site.battery, self._yard, self._recorder)
@@ -121,7 +121,7 @@ class SimulatedFarm:
 
     def _boot(self) -> None:
         dial = self._recorder.above_faults(self._link.dial)
-        self.controller = Controller(self._config, self._clock, dial, self._on_saved, self._disk)
+        self.controller = RoundClient(self._config, self._clock, dial, self._on_saved, self._disk)
         self._link.spoiler.attach(self.controller.machine)
         self._yard.give_history(self.controller.machine.history)
 
@@ -139,7 +139,7 @@ class SimulatedFarm:
         self._version = machine.version
         self._report()
 
-    def _dispatch(self, interval: int, reading: Reading) -> Dispatch:
+    def _dispatch(self, interval: int, reading: SiteReading) -> Dispatch:
         self._clock.set(interval * INTERVAL_S)
         return self._recorder.dispatched(interval, reading, self.controller.dispatch(interval, reading))
 
@@ -159,7 +159,7 @@ class SimulatedFarm:
 
     def _report(self) -> None:
         heard_round = max(self.controller.machine.heard_round, self._link.unplugged_round)
-        self._director.send(control_messages.Standing(self._site.site_id, self._connected, heard_round))
+        self._director.send(control_messages.FarmStanding(self._site.site_id, self._connected, heard_round))
 
 
 class MeteredFarms:
@@ -176,18 +176,18 @@ class MeteredFarms:
     def begin(self, now_s: float) -> None:
         self._next_s = now_s
 
-    async def step(self, cue: control_messages.Step) -> control_messages.Stepped:
+    async def step(self, cue: control_messages.RunStep) -> control_messages.RanStep:
         """A host that was started in mid-hour leaves its batteries idle until the next."""
         if cue.now_s != self._next_s:
-            return control_messages.Stepped({}, ())
+            return control_messages.RanStep({}, ())
         self._next_s = cue.now_s + STEP_S
         unheard = await self._await_signals(cue) if cue.signals else set()
         battery_kw: dict[str, float] = defaultdict(float)
         for farm in self.farms:
             battery_kw[farm.feeder_id] += farm.step(cue.now_s)
-        return control_messages.Stepped(dict(battery_kw), tuple(unheard))
+        return control_messages.RanStep(dict(battery_kw), tuple(unheard))
 
-    async def _await_signals(self, cue: control_messages.Step) -> set[str]:
+    async def _await_signals(self, cue: control_messages.RunStep) -> set[str]:
         """Returns the feeders of the farms that it waited for in vain."""
 
         def awaits(farm: SimulatedFarm) -> bool:
@@ -226,7 +226,7 @@ async def host(address: str, index: int) -> None:
                     farm.begin(cue, position)
                 director.send(control_messages.Begun())
                 metered.begin(cue.now_s)
-            elif isinstance(cue, control_messages.Step):
+            elif isinstance(cue, control_messages.RunStep):
                 director.send(await metered.step(cue))
             elif isinstance(cue, control_messages.RunHour):
                 hours = [farm.run_hour(cue.first_interval) for farm in farms]

@@ -7,9 +7,9 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from lowmere.lab.cluster.control_messages import Point
-from lowmere.lab.cluster.local import Cluster, Part, Replica
-from lowmere.lab.fleet.faults import Event, Faults, ReplicaAction, copy_round
+from lowmere.lab.cluster.control_messages import FaultPoint
+from lowmere.lab.cluster.local import LocalCluster, Replica, ReplicaPart
+from lowmere.lab.fleet.faults import Faults, ReplicaAction, ReplicaEvent, copy_round
 from lowmere.store.client import Client, Put
 from lowmere.store.feeder_log import persist
 
@@ -19,11 +19,11 @@ KEPT_ENTRIES = 5000  # of its log, which etcd keeps behind a snapshot
 FILLER_WRITERS = 32
 LATEST_LIVE_S = 3000  # into the hour, if the seed chooses: the takeover should fit into what is left
 
-_PARTS: dict[ReplicaAction, Part] = {"kill_worker": "worker", "kill_store": "store"}
-_POINTS = {"collect": Point.COLLECT, "merge": Point.MERGE, "check": Point.CHECK}
+_PARTS: dict[ReplicaAction, ReplicaPart] = {"kill_worker": "worker", "kill_store": "store"}
+_POINTS = {"collect": FaultPoint.COLLECT, "merge": FaultPoint.MERGE, "check": FaultPoint.CHECK}
 
 
-class Strike(NamedTuple):
+class InjectedFault(NamedTuple):
     """An event as it happened."""
 
     round: int
@@ -35,22 +35,22 @@ class Strike(NamedTuple):
     at_s: float | None = None  # simulated seconds into the hour, in the phase "live"
 
 
-class Strikes:
-    def __init__(self, faults: Faults, cluster: Cluster) -> None:
-        self.history: list[Strike] = []
+class FaultInjector:
+    def __init__(self, faults: Faults, cluster: LocalCluster) -> None:
+        self.history: list[InjectedFault] = []
         self.has_undone_live = False  # since the director last waited for replicas to rejoin
         self._cluster = cluster
         draw = random.Random(faults.seed)
         in_round = [event for event in faults.replica_events if event.phase != "live"]
         self._pending = [(event, _point_of(event, draw)) for event in in_round]
         self._pending_live = [_timed(event, draw) for event in faults.replica_events if event.phase == "live"]
-        self._active: list[tuple[Event, list[Replica]]] = []
+        self._active: list[tuple[ReplicaEvent, list[Replica]]] = []
         self._copies: set[int] = set()  # the rounds at whose start the disks were copied
         self._owner = cluster.replicas[0]  # the last known
-        self._ended: list[tuple[Event, list[Replica]]] = []  # and their replicas have yet to rejoin
+        self._ended: list[tuple[ReplicaEvent, list[Replica]]] = []  # and their replicas have yet to rejoin
         self._log_is_trimmed = False
 
-    def next_point(self, round: int) -> Point | None:
+    def next_point(self, round: int) -> FaultPoint | None:
         return min((point for event, point in self._pending if event.round == round), default=None)
 
     async def copy_disks(self, round: int) -> None:
@@ -64,7 +64,7 @@ class Strikes:
                 await replica.copy_disk(round)
         self._copies = wanted & (self._copies | {round})
 
-    async def strike(self, round: int, reached: Point | None, owner: Replica | None) -> None:
+    async def strike(self, round: int, reached: FaultPoint | None, owner: Replica | None) -> None:
         """Those that are due by this point of the round; with None, all that are left."""
         self._owner = owner or self._owner
         due = [each for each in self._pending if each[0].round == round and each[1] <= (reached or each[1])]
@@ -92,7 +92,7 @@ class Strikes:
             self._enforce()
         return bool(ended)
 
-    async def _inflict(self, events: list[Event], point: str | None, at_s: float | None) -> None:
+    async def _inflict(self, events: list[ReplicaEvent], point: str | None, at_s: float | None) -> None:
         hits = [(event, await self._victims(event)) for event in events]
         self._active += hits
         struck_s = time.time()
@@ -106,7 +106,9 @@ class Strikes:
                 elif event.do in _PARTS:
                     victim.kill_only(_PARTS[event.do])
             numbers = [victim.number for victim in victims]
-            self.history.append(Strike(event.round, event.do, numbers, point, event.rounds, struck_s, at_s))
+            self.history.append(
+                InjectedFault(event.round, event.do, numbers, point, event.rounds, struck_s, at_s)
+            )
 
     def undo(self, round: float) -> bool:
         """Those whose time is up when `round` starts. Says whether there were any."""
@@ -128,7 +130,7 @@ class Strikes:
 
         await asyncio.gather(*(fill() for _ in range(FILLER_WRITERS)))
         self._log_is_trimmed = True
-        self.history.append(Strike(round, "trim_log", [], None, 0, began_s))
+        self.history.append(InjectedFault(round, "trim_log", [], None, 0, began_s))
 
     async def ambush_rejoins(self, round: int) -> None:
         """A rejoin that is over too soon to be seen is left alone, and so is not in the history."""
@@ -140,7 +142,7 @@ class Strikes:
             if await self._becomes_learner(learner):
                 victim.kill_only("store" if event.mid_rejoin == "store" else "supervisor")
                 do = f"kill_{event.mid_rejoin}"
-                self.history.append(Strike(round, do, [victim.number], "mid_rejoin", 0, time.time()))
+                self.history.append(InjectedFault(round, do, [victim.number], "mid_rejoin", 0, time.time()))
 
     async def _becomes_learner(self, replica: Replica) -> bool:
         ends_s, member = time.monotonic() + LEARNER_S, replica.member
@@ -161,7 +163,7 @@ class Strikes:
         for replica in replicas:
             replica.suffer(faults[replica] - _PARTS.keys())
 
-    async def _victims(self, event: Event) -> list[Replica]:
+    async def _victims(self, event: ReplicaEvent) -> list[Replica]:
         if event.replica == "all":
             return self._cluster.replicas
         if event.replica == "owner":
@@ -185,13 +187,13 @@ async def _write_filler(client: Client) -> None:
     await client.txn([], [Put("filler", b"")])
 
 
-def _timed(event: Event, draw: random.Random) -> tuple[Event, int]:
+def _timed(event: ReplicaEvent, draw: random.Random) -> tuple[ReplicaEvent, int]:
     """The event, and the second of its hour at which it is due. The hour's last step begins at 3595."""
     return event, draw.randrange(LATEST_LIVE_S) if event.at_s is None else min(event.at_s, 3595)
 
 
-def _point_of(event: Event, draw: random.Random) -> Point:
+def _point_of(event: ReplicaEvent, draw: random.Random) -> FaultPoint:
     if event.phase != "publish":
         return _POINTS[event.phase]
     committed = draw.choice((False, True)) if event.committed is None else event.committed
-    return Point.AFTER_COMMIT if committed else Point.BEFORE_COMMIT
+    return FaultPoint.AFTER_COMMIT if committed else FaultPoint.BEFORE_COMMIT

@@ -4,10 +4,10 @@ import asyncio
 import contextlib
 from collections.abc import AsyncIterator, Callable
 
-from lowmere.client.connection import Dial, Wire
+from lowmere.client.connection import Connection, Connector
 from lowmere.farm.config import FarmConfig
 from lowmere.lab.fleet.faults import SiteFaults
-from lowmere.lab.plant.farm_faults import Misbehaviour
+from lowmere.lab.plant.farm_faults import FarmFaults
 from lowmere.protocol.messages import FromFarm, Hello, Pong, Signal, ToFarm, Welcome
 
 STRAY_S = 5.0  # how long a copy that went to another replica waits for its answer
@@ -19,7 +19,7 @@ class FaultyLink:
     def __init__(
         self,
         config: FarmConfig,
-        dial: Dial,
+        dial: Connector,
         seed: int,
         on_connected: Callable[[bool], None],
         on_signal: Callable[[], None],
@@ -28,7 +28,7 @@ class FaultyLink:
         self.last_signal: Signal | None = None  # that got through
         self._on_signal, self._is_deaf = on_signal, False
         self._replicas, self._dial, self._on_connected = config.replicas, dial, on_connected
-        self._misbehaviour = Misbehaviour(config.site.site_id, seed)
+        self._misbehaviour = FarmFaults(config.site.site_id, seed)
         self.spoiler = self._misbehaviour.spoiler
         self.unplugged_round = 0  # the last whose outcome it can't hear, though it began with a link
         self._round = 0
@@ -60,7 +60,7 @@ class FaultyLink:
         self._plugged_in.clear()
 
     @contextlib.asynccontextmanager
-    async def dial(self, address: str) -> AsyncIterator[Wire]:
+    async def dial(self, address: str) -> AsyncIterator[Connection]:
         await self._plugged_in.wait()
         async with asyncio.timeout(None) as plug:
             self._plugs.add(plug)
@@ -72,14 +72,14 @@ class FaultyLink:
                 if self._welcomed_at == address:  # and not just a spare
                     self._on_connected(False)
 
-    async def send(self, wire: Wire, address: str, message: FromFarm) -> None:
+    async def send(self, wire: Connection, address: str, message: FromFarm) -> None:
         if isinstance(message, Hello):
             self._hello = message
         if actual := self._misbehaviour.instead_of(message):
             await self._deliver(wire, address, actual)
         self._maybe_drop(message)
 
-    async def receive(self, wire: Wire, address: str) -> ToFarm:
+    async def receive(self, wire: Connection, address: str) -> ToFarm:
         message = await wire.receive()
         while self._is_deaf and isinstance(message, Signal):
             message = await wire.receive()
@@ -99,7 +99,7 @@ class FaultyLink:
         self._maybe_drop(message)
         return message
 
-    async def _deliver(self, wire: Wire, address: str, message: FromFarm) -> None:
+    async def _deliver(self, wire: Connection, address: str, message: FromFarm) -> None:
         await wire.send(message)
         if not self._misbehaviour.repeats(message):
             return
@@ -125,7 +125,7 @@ class FaultyLink:
 
 
 class _Tapped:
-    def __init__(self, link: FaultyLink, wire: Wire, address: str) -> None:
+    def __init__(self, link: FaultyLink, wire: Connection, address: str) -> None:
         self._link, self._wire, self._address = link, wire, address
 
     async def send(self, message: FromFarm) -> None:

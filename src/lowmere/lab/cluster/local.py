@@ -13,22 +13,22 @@ from msgspec.structs import replace
 from lowmere.config import read_config, write_config
 from lowmere.coordinator.config import ApiConfig, ReplicaConfig, read_replica_config
 from lowmere.etcd.config import Peer
-from lowmere.etcd.status import Link, Status
-from lowmere.lab.cluster.partition_proxy import Switchboard
+from lowmere.etcd.status import Status, SupervisorClient
+from lowmere.lab.cluster.partition_proxy import PartitionProxy
 from lowmere.lab.cluster.ports import BLOCK, LOOPBACK, claim_ports
 from lowmere.lab.cluster.processes import ProcessGroup
 from lowmere.lab.fleet.faults import STOPPING, ReplicaAction
 from lowmere.provision.folders import Server, write_replica
 from lowmere.provision.keys import CoopKeys
-from lowmere.store.catalogue import Founding
+from lowmere.store.catalogue import Bootstrap
 from lowmere.store.client import Client, StoreUnavailable
 
 T = TypeVar("T")
-Part = Literal["supervisor", "store", "worker"]
+ReplicaPart = Literal["supervisor", "store", "worker"]
 
 MAX_WORKERS = 8
 _BEHIND_PROXY = BLOCK - 4  # The store's three ports move to the end of the replica's block.
-_COMMAND_WORDS: dict[Part, str] = {
+_COMMAND_WORDS: dict[ReplicaPart, str] = {
     "supervisor": "lowmere.lab.cluster.replica_host",
     "store": "--tls-min-version=TLS1.3",
     "worker": "--multiprocessing-fork",
@@ -58,7 +58,7 @@ class Replica:
         )
         self.group.signal(signal.SIGSTOP if "pause" in self.faults else signal.SIGCONT)
 
-    def kill_only(self, part: Part) -> None:
+    def kill_only(self, part: ReplicaPart) -> None:
         """The replica must start its store member or its workers again by itself."""
         if not self.group:
             return
@@ -100,11 +100,11 @@ class Replica:
         return self._disk.with_name(f"copy-{label}")
 
 
-class Cluster:
+class LocalCluster:
     def __init__(self, servers: list[Server], replicas: list[Replica]) -> None:
         self.servers, self.replicas = servers, replicas
-        self.switchboard = Switchboard(self._pids_of)
-        self.link = Link.of(replicas[0].member, deadline_s=2.0)
+        self.switchboard = PartitionProxy(self._pids_of)
+        self.link = SupervisorClient.of(replicas[0].member, deadline_s=2.0)
 
     @property
     def sound(self) -> list[Replica]:
@@ -144,13 +144,13 @@ async def running_cluster(
     folder: Path,
     logs: Path,
     keys: CoopKeys,
-    founding: Founding,
+    founding: Bootstrap,
     director: str,
     *,
     replicas: int,
     workers: int,
     proxied: bool,
-) -> AsyncIterator[Cluster]:
+) -> AsyncIterator[LocalCluster]:
     async with contextlib.AsyncExitStack() as stack:
         ports = [stack.enter_context(claim_ports()) for _ in range(replicas)]
         servers = [Server(f"replica-{number}", LOOPBACK, port, workers) for number, port in enumerate(ports)]
@@ -162,7 +162,7 @@ async def running_cluster(
                 _move_behind_proxy(config, server)
             members.append(Replica(number, config, director, logs))
             stack.push_async_callback(members[-1].client.close)
-        cluster = Cluster(servers, members)
+        cluster = LocalCluster(servers, members)
         await stack.enter_async_context(cluster.link)
         stack.callback(cluster.switchboard.close)
         for replica, server in zip(members, servers, strict=True):

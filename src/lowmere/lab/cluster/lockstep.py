@@ -22,14 +22,14 @@ from collections.abc import AsyncIterator, Callable
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-from lowmere.client.meter_session import MeterLink
+from lowmere.client.meter_session import MeterSession
 from lowmere.grid.site import INTERVALS_PER_HOUR
 from lowmere.grid.time import INTERVAL_S
 from lowmere.lab.cluster import control_messages
 from lowmere.lab.cluster.clock import SimulatedClock
-from lowmere.lab.cluster.control_server import Stage, WorkerProcess
-from lowmere.lab.cluster.fault_injector import Strikes
-from lowmere.lab.cluster.local import Cluster, Replica
+from lowmere.lab.cluster.control_server import ControlServer, WorkerProcess
+from lowmere.lab.cluster.fault_injector import FaultInjector
+from lowmere.lab.cluster.local import LocalCluster, Replica
 from lowmere.lab.fleet.faults import Faults
 from lowmere.lab.fleet.folder import Fleet
 from lowmere.lab.plant.feeder_meter import STEP_S, STEPS, SimulatedMeters, meter_names, simulated_meters
@@ -57,7 +57,7 @@ class Patience(NamedTuple):
 class _Feeder:
     feeder_id: str
     meters: SimulatedMeters
-    links: dict[str, MeterLink]  # by meter id
+    links: dict[str, MeterSession]  # by meter id
     owner: Replica | None = None  # the one with the newest fence, if any answered at the last step
     fence: int | None = None  # of the last such owner
     has_lease: bool = False
@@ -81,7 +81,7 @@ class Lockstep:
     """Runs the hours of a fleet's metered feeders. Their meters are connected inside `connected`."""
 
     def __init__(
-        self, run: RunFolder, faults: Faults, timings: Timings, stage: Stage, cluster: Cluster
+        self, run: RunFolder, faults: Faults, timings: Timings, stage: ControlServer, cluster: LocalCluster
     ) -> None:
         self._run, self._faults, self._timings = run, faults, timings
         self._stage, self._cluster, fleet = stage, cluster, run.fleet
@@ -105,7 +105,7 @@ class Lockstep:
                 folder = self._run.path / NODES / f"meter-{next(numbers)}"
                 path = write_meter(folder, keys, feeder_id, feeder.cap_kw, meter_id, self._cluster.servers)
                 config = read_meter_config(path)
-                links[meter_id] = MeterLink(
+                links[meter_id] = MeterSession(
                     config.replicas, config.tls.client(), self.clock, config.kept_list()
                 )
             self._feeders.append(_Feeder(feeder_id, meters, links))
@@ -119,7 +119,7 @@ class Lockstep:
                 task.cancel()
             await asyncio.gather(*tasks, return_exceptions=True)
 
-    async def run_hour(self, round: int, strikes: Strikes, patience: Patience) -> list[str]:
+    async def run_hour(self, round: int, strikes: FaultInjector, patience: Patience) -> list[str]:
         """Step through the round's hour. Returns the feeders that ran out of patience."""
         if not self._feeders:
             return []
@@ -170,14 +170,14 @@ class Lockstep:
     def _is_well(self) -> bool:
         return all(feeder.troubled_s is None for feeder in self._feeders)
 
-    async def _step_farms(self, now_s: float) -> list[control_messages.Stepped]:
+    async def _step_farms(self, now_s: float) -> list[control_messages.RanStep]:
         signals = {feeder.feeder_id: feeder.signal for feeder in self._feeders if feeder.signal}
-        cue = control_messages.Step(now_s, signals, max(self._timings.grace_s, STEP_S))
+        cue = control_messages.RunStep(now_s, signals, max(self._timings.grace_s, STEP_S))
         answers = await self._stage.tell_hosts(lambda _: cue, self._hosts)
-        return [answer for answer in answers if isinstance(answer, control_messages.Stepped)]
+        return [answer for answer in answers if isinstance(answer, control_messages.RanStep)]
 
     async def _send_readings(
-        self, feeder: _Feeder, now_s: float, answers: list[control_messages.Stepped], patience: Patience
+        self, feeder: _Feeder, now_s: float, answers: list[control_messages.RanStep], patience: Patience
     ) -> bool:
         """Whether an owner took what the meters had to send. A revoked meter has nothing to wait for."""
         battery_kw = sum(answer.battery_kw.get(feeder.feeder_id, 0.0) for answer in answers)

@@ -18,7 +18,7 @@ class _Call(NamedTuple):
     accepted_s: float
 
 
-class Switchboard:
+class PartitionProxy:
     """A cut closes nothing. Bytes wait, as they do in TCP's buffers, and flow again when it is mended."""
 
     def __init__(self, pids_of: Callable[[int], Iterable[int]]) -> None:

@@ -17,11 +17,11 @@ from lowmere.coordinator.worker import Worker
 from lowmere.lab.cluster.clock import MachineClock
 from lowmere.lab.cluster.control_messages import (
     AskSignals,
+    BreakpointHit,
     Channel,
-    Held,
+    FaultPoint,
     Owned,
     Ownership,
-    Point,
     Release,
     SetTime,
     Tick,
@@ -31,12 +31,12 @@ from lowmere.logs import log_to_stderr
 from lowmere.protocol.records import Accepted, Decided, Entry, Sealed, Summed
 
 # By the kind of entry, and whether it is stored yet.
-POINTS: dict[tuple[type[Entry], bool], Point] = {
-    (Accepted, True): Point.COLLECT,
-    (Sealed, True): Point.MERGE,
-    (Summed, False): Point.CHECK,
-    (Decided, False): Point.BEFORE_COMMIT,
-    (Decided, True): Point.AFTER_COMMIT,
+POINTS: dict[tuple[type[Entry], bool], FaultPoint] = {
+    (Accepted, True): FaultPoint.COLLECT,
+    (Sealed, True): FaultPoint.MERGE,
+    (Summed, False): FaultPoint.CHECK,
+    (Decided, False): FaultPoint.BEFORE_COMMIT,
+    (Decided, True): FaultPoint.AFTER_COMMIT,
 }
 
 
@@ -83,7 +83,7 @@ class Directed:
         point = POINTS.get((type(entry), stored))
         if point and point >= trap.point:
             self._released.clear()
-            self._director.send(Held(entry.round, point))
+            self._director.send(BreakpointHit(entry.round, point))
             await self._released.wait()
 
 

@@ -14,9 +14,9 @@ from functools import partial
 from lowmere.clock import INTERVAL_S
 from lowmere.errors import UserError
 from lowmere.lab.cluster import control_messages
-from lowmere.lab.cluster.control_server import Stage
-from lowmere.lab.cluster.fault_injector import Strikes
-from lowmere.lab.cluster.local import Cluster
+from lowmere.lab.cluster.control_server import ControlServer
+from lowmere.lab.cluster.fault_injector import FaultInjector
+from lowmere.lab.cluster.local import LocalCluster
 from lowmere.lab.cluster.lockstep import Lockstep, Patience
 from lowmere.lab.fleet.faults import Faults
 from lowmere.lab.run.final_store_state import last_look
@@ -37,11 +37,11 @@ FAILOVER = 30
 STRAGGLERS = 10
 
 
-class Director:
+class Runner:
     def __init__(
-        self, run: RunFolder, faults: Faults, timings: Timings, stage: Stage, cluster: Cluster
+        self, run: RunFolder, faults: Faults, timings: Timings, stage: ControlServer, cluster: LocalCluster
     ) -> None:
-        self.strikes = Strikes(faults, cluster)
+        self.strikes = FaultInjector(faults, cluster)
         self.lockstep = Lockstep(run, faults, timings, stage, cluster)
         self.notes: list[str] = []  # each time that a wait ran out
         self._run, self._fleet, self._faults, self._timings = run, run.fleet, faults, timings
@@ -163,7 +163,7 @@ class Director:
 
     def _tick(self) -> None:
         round, point = self._round, self.strikes.next_point(self._round)
-        trap = control_messages.Trap(self._fleet.feeders[0].feeder_id, round, point) if point else None
+        trap = control_messages.Breakpoint(self._fleet.feeders[0].feeder_id, round, point) if point else None
         self._began_s.setdefault(round, time.time())
         self.lockstep.clock.set(now_s := first_interval_of(self._fleet, round) * INTERVAL_S)
         self._stage.tick(control_messages.Tick(now_s, trap))

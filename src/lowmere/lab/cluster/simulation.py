@@ -19,13 +19,13 @@ from lowmere.clock import INTERVAL_S
 from lowmere.errors import UserError
 from lowmere.etcd.process import find_etcd
 from lowmere.lab.cluster import control_messages
-from lowmere.lab.cluster.control_server import Stage
-from lowmere.lab.cluster.fault_injector import Strike
+from lowmere.lab.cluster.control_server import ControlServer
+from lowmere.lab.cluster.fault_injector import InjectedFault
 from lowmere.lab.cluster.local import MAX_WORKERS, running_cluster
 from lowmere.lab.cluster.lockstep import meter_ids
 from lowmere.lab.cluster.ports import LOOPBACK
 from lowmere.lab.cluster.processes import ProcessGroup
-from lowmere.lab.cluster.runner import Director
+from lowmere.lab.cluster.runner import Runner
 from lowmere.lab.fleet.faults import CUTTING, NO_FAULTS, Faults
 from lowmere.lab.fleet.folder import Fleet
 from lowmere.lab.run.folder import LOGS, NODES, OPERATOR, RunFolder
@@ -38,7 +38,7 @@ from lowmere.provision.folders import write_farm
 from lowmere.provision.keys import CoopKeys
 from lowmere.provision.operator import write_operator
 from lowmere.secagg.noise import noise_for
-from lowmere.store.catalogue import Founding
+from lowmere.store.catalogue import Bootstrap
 from lowmere.store.operators import new_operator
 
 FARMS_PER_CORE = 30  # beyond which the timings stretch
@@ -48,7 +48,7 @@ REPLICA_BYTES = 500 * 2**20
 
 
 @dataclass(frozen=True)
-class Options:
+class SimulationOptions:
     """None leaves the choice to the fleet and the machine."""
 
     rounds: int | None = None
@@ -61,14 +61,16 @@ class Options:
 
 
 @dataclass(frozen=True)
-class Result:
+class SimulationResult:
     summary: Summary
-    strikes: list[Strike]
+    strikes: list[InjectedFault]
     notes: list[str]
 
 
 class Simulation:
-    def __init__(self, fleet: Fleet, out: Path, options: Options, faults: Faults = NO_FAULTS) -> None:
+    def __init__(
+        self, fleet: Fleet, out: Path, options: SimulationOptions, faults: Faults = NO_FAULTS
+    ) -> None:
         """Raises UserError if anything is amiss. Nothing has started yet."""
         _check(fleet, options, faults)
         self.rounds = options.rounds or fleet.rounds
@@ -84,7 +86,7 @@ class Simulation:
         )
         self._configs: dict[str, Path] = {}
 
-    def run(self, on_round: Callable[[int], None] = lambda round: None) -> Result:
+    def run(self, on_round: Callable[[int], None] = lambda round: None) -> SimulationResult:
         """`on_round` is called with 0 once all farms are connected, and then after each round.
 
         SIGTERM is taken as Ctrl-C: everything is stopped, and KeyboardInterrupt is raised.
@@ -94,7 +96,7 @@ class Simulation:
         except asyncio.CancelledError:
             raise KeyboardInterrupt from None
 
-    async def _direct(self, on_round: Callable[[int], None]) -> Director:
+    async def _direct(self, on_round: Callable[[int], None]) -> Runner:
         task = asyncio.current_task()
         assert task
         asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, task.cancel)
@@ -103,13 +105,13 @@ class Simulation:
             await director.run(self.rounds, self._options.history, on_round)
         return director
 
-    async def _set_up(self, stack: contextlib.AsyncExitStack) -> Director:
+    async def _set_up(self, stack: contextlib.AsyncExitStack) -> Runner:
         fleet, options, keys = self._fleet, self._options, CoopKeys.create()
         nodes, logs = self._run.path / NODES, self._run.path / LOGS
         logs.mkdir()
         operator, token = new_operator("simulation", "operator")
         settings = Settings(self._epoch_s, rule=options.rule, timings=self.timings)
-        stage = Stage(self.hosts, self._assignment, self._epoch_s - 1)
+        stage = ControlServer(self.hosts, self._assignment, self._epoch_s - 1)
         server = await asyncio.start_server(stage.serve, LOOPBACK, 0, backlog=4096)
         stack.callback(server.close)
         address = f"{LOOPBACK}:{server.sockets[0].getsockname()[1]}"
@@ -118,7 +120,7 @@ class Simulation:
                 nodes,
                 logs,
                 keys,
-                Founding(
+                Bootstrap(
                     settings,
                     tuple(map(with_noise_floor, fleet.feeders)),
                     (operator,),
@@ -144,7 +146,7 @@ class Simulation:
         )
         stack.callback(farms.kill)
         stage.watches += [cluster.failure, farms.failure]
-        director = Director(self._run, self._faults, self.timings, stage, cluster)
+        director = Runner(self._run, self._faults, self.timings, stage, cluster)
         await stack.enter_async_context(director.lockstep.connected(keys, self._history_folder()))
         return director
 
@@ -169,14 +171,14 @@ class Simulation:
         )
 
 
-def run_to_end(run: RunFolder, directing: Coroutine[None, None, Director]) -> Result:
+def run_to_end(run: RunFolder, directing: Coroutine[None, None, Runner]) -> SimulationResult:
     most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))  # one for each farm host
     try:
         director = uvloop.run(directing)
     finally:
         shutil.rmtree(run.path / NODES, ignore_errors=True)
-    result = Result(summarise(run), director.strikes.history, director.notes)
+    result = SimulationResult(summarise(run), director.strikes.history, director.notes)
     strikes = [strike._asdict() for strike in result.strikes]
     run.finish({"summary": vars(result.summary), "strikes": strikes, "notes": result.notes})
     return result
@@ -187,7 +189,7 @@ def packed(fleet: Fleet, per_host: int) -> list[tuple[str, ...]]:
     return [fleet.site_ids[start : start + per_host] for start in range(0, len(fleet.site_ids), per_host)]
 
 
-def _check(fleet: Fleet, options: Options, faults: Faults) -> None:
+def _check(fleet: Fleet, options: SimulationOptions, faults: Faults) -> None:
     if options.replicas not in (1, 3, 5):
         raise UserError(f"--replicas is {options.replicas}, but a cluster has 1, 3 or 5")
     check_request(fleet, options.rule, options.rounds)

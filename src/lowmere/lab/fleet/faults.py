@@ -19,8 +19,8 @@ from lowmere.provision.tables import BadInput, read_text
 
 Fraction = Annotated[float, Meta(ge=0, le=1)]
 Rounds = Annotated[int, Meta(ge=1, le=10**9)]
-Replica = Annotated[int, Meta(ge=0, le=10**9)] | Literal["owner", "store_leader", "all"]
-Phase = Literal["collect", "merge", "check", "publish", "live"]
+ReplicaSelector = Annotated[int, Meta(ge=0, le=10**9)] | Literal["owner", "store_leader", "all"]
+FaultPhase = Literal["collect", "merge", "check", "publish", "live"]
 SecondOfHour = Annotated[int, Meta(ge=0, lt=3600)]
 ReplicaAction = Literal[
     "kill", "pause", "isolate", "wipe", "rollback", "mute", "deafen", "kill_worker", "kill_store"
@@ -65,13 +65,13 @@ class MeterEvent(Struct, frozen=True):
     all: bool = False  # of its other meters too
 
 
-class Event(Struct, frozen=True):
+class ReplicaEvent(Struct, frozen=True):
     """A fault that hits a replica in `round`, and is undone `rounds` later."""
 
     round: int
     do: ReplicaAction
-    replica: Replica
-    phase: Phase = "collect"
+    replica: ReplicaSelector
+    phase: FaultPhase = "collect"
     rounds: int = 1
     committed: bool | None = None  # In "publish": is the outcome stored yet? None leaves it to the seed.
     mid_rejoin: MidRejoin | None = None  # what is killed once the replica is back as a learner
@@ -107,7 +107,7 @@ class Faults(Struct, frozen=True):
     seed: int = 0
     chances: Chances = Chances()
     site_events: tuple[SiteEvent, ...] = ()
-    replica_events: tuple[Event, ...] = ()  # By round, then in file order.
+    replica_events: tuple[ReplicaEvent, ...] = ()  # By round, then in file order.
     meter: MeterErrors = MeterErrors()
     meter_events: tuple[MeterEvent, ...] = ()
 
@@ -149,7 +149,7 @@ class Faults(Struct, frozen=True):
 NO_FAULTS = Faults()
 
 
-def copy_round(event: Event | SiteEvent) -> int:
+def copy_round(event: ReplicaEvent | SiteEvent) -> int:
     """An old disk is the one from the start of this round."""
     return max(event.round - OLD_DISK_ROUNDS, 1)
 
@@ -168,9 +168,9 @@ def lie(contribution: LocalUpdate, site_id: str, round: int) -> LocalUpdate:
 class _Entry(Struct, forbid_unknown_fields=True):
     round: Rounds
     do: Literal[ReplicaAction, SiteAction, "meter"]
-    replica: Replica | None = None
+    replica: ReplicaSelector | None = None
     sites: Fraction | list[str] | None = None
-    phase: Phase = "collect"
+    phase: FaultPhase = "collect"
     rounds: Rounds = 1
     committed: bool | None = None
     mid_rejoin: MidRejoin | None = None
@@ -207,7 +207,9 @@ def read_faults(path: Path | str, fleet: Fleet, replicas: int | None) -> Faults:
         else:
             replica = _replica(where, entry, replicas)
             options = entry.committed, entry.mid_rejoin, entry.by_snapshot, entry.at_s, entry.for_s
-            replica_events.append(Event(entry.round, entry.do, replica, entry.phase, entry.rounds, *options))
+            replica_events.append(
+                ReplicaEvent(entry.round, entry.do, replica, entry.phase, entry.rounds, *options)
+            )
     replica_events.sort(key=lambda event: event.round)
     events = tuple(site_events), tuple(replica_events)
     return Faults(file.seed, file.sites, *events, file.meter, tuple(meter_events))
@@ -257,7 +259,7 @@ def _spoil(where: str, entry: _Entry) -> Spoil:
     return cast(Spoil, entry.how)
 
 
-def _replica(where: str, entry: _Entry, replicas: int | None) -> Replica:
+def _replica(where: str, entry: _Entry, replicas: int | None) -> ReplicaSelector:
     if entry.sites is not None:
         raise BadInput(f"{where}.sites: {entry.do} hits a replica, not sites")
     if entry.replica is None:

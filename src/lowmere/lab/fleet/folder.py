@@ -19,7 +19,7 @@ from lowmere.grid.plausibility import load_doubts
 from lowmere.grid.site import INTERVALS_PER_HOUR, MAX_AMOUNT, UNSTATED_KW, Site
 from lowmere.lab.fleet.traces import Mark, read_span, read_traces, write_traces
 from lowmere.provision import tables
-from lowmere.provision.review import Review
+from lowmere.provision.review import InputReview
 from lowmere.provision.rosters import (
     FEEDER_COLUMNS,
     LIMIT_COLUMNS,
@@ -114,9 +114,9 @@ def read_fleet(path: Path | str) -> Fleet:
     return with_connections(fleet)
 
 
-def review_fleet(fleet: Fleet, folder: Path) -> Review:
+def review_fleet(fleet: Fleet, folder: Path) -> InputReview:
     """What looks wrong in a fleet that was read from this folder."""
-    review = Review()
+    review = InputReview()
     demand_kw, solar_kw = (
         np.fmax.reduce(kw, axis=1, initial=0.0) for kw in (fleet.demand_kw, fleet.solar_kw)
     )

@@ -8,13 +8,13 @@ from lowmere.grid.arrays import pack, unpack
 from lowmere.lab.fleet.faults import SiteFaults, lie
 from lowmere.lab.plant.spoiling import Spoiler
 from lowmere.protocol.codec import decode
-from lowmere.protocol.messages import Check, Draw, FromFarm, Open, Query, Signed, ToFarm, Update
+from lowmere.protocol.messages import Check, FromFarm, MaskedShare, Open, Query, SignedOutcome, ToFarm, Update
 from lowmere.protocol.outcome import Outcome
 
 FALSE_PEAKS = 15  # times the true ones
 
 
-class Misbehaviour:
+class FarmFaults:
     def __init__(self, site_id: str, seed: int) -> None:
         self.stray_pick: float | None = None  # chooses another replica for a repeated message
         self.spoiler = Spoiler()
@@ -31,13 +31,15 @@ class Misbehaviour:
         self._drop_at = self._repeat = None
         if faults.reconnect or faults.duplicate:
             draw = random.Random(f"{self._seed} {round} {self._site_id}")
-            self._drop_at = draw.choice((Open, Update, Check, Draw, Signed)) if faults.reconnect else None
-            self._repeat = draw.choice((Update, Update, Draw)) if faults.duplicate else None
+            self._drop_at = (
+                draw.choice((Open, Update, Check, MaskedShare, SignedOutcome)) if faults.reconnect else None
+            )
+            self._repeat = draw.choice((Update, Update, MaskedShare)) if faults.duplicate else None
             self.stray_pick = draw.choice((None, None, draw.random()))
 
     def instead_of(self, message: FromFarm) -> FromFarm | None:
         """What is really sent. None if it is held back, to be late, or never sent."""
-        if isinstance(message, Draw) and self._faults.spoil == "false_peaks":
+        if isinstance(message, MaskedShare) and self._faults.spoil == "false_peaks":
             return None
         if not isinstance(message, Update) or message.round != self._round:
             return message
@@ -48,7 +50,11 @@ class Misbehaviour:
 
     def released_by(self, message: ToFarm) -> Update | None:
         """The held update, once `message` shows that its deadline has passed."""
-        if self._held and isinstance(message, Check | Signed) and _round_of(message) >= self._held.round:
+        if (
+            self._held
+            and isinstance(message, Check | SignedOutcome)
+            and _round_of(message) >= self._held.round
+        ):
             held, self._held = self._held, None
             return held
         return None
@@ -83,5 +89,5 @@ class Misbehaviour:
         return replace(update, round=0) if self._faults.stale_base else update
 
 
-def _round_of(message: Check | Signed) -> int:
+def _round_of(message: Check | SignedOutcome) -> int:
     return message.round if isinstance(message, Check) else decode(message.body, Outcome).round

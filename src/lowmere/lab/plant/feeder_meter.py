@@ -15,7 +15,7 @@ from lowmere.grid.site import INTERVALS_PER_HOUR
 from lowmere.grid.time import INTERVAL_S
 from lowmere.lab.fleet.faults import Faults
 from lowmere.lab.fleet.folder import Fleet
-from lowmere.lab.run.accounting import Ledger
+from lowmere.lab.run.accounting import Accounting
 from lowmere.lab.run.scenario import first_interval_of
 
 STEP_S = 5
@@ -37,7 +37,7 @@ class SignalRow(NamedTuple):
 
 
 @dataclass
-class _Meter:
+class _MeterModel:
     """One meter, in the interval in progress."""
 
     meter_id: str
@@ -58,7 +58,7 @@ class SimulatedMeters:
     def __init__(self, feeder: Feeder, faults: Faults, first_interval: int, load_kw: Floats) -> None:
         """`load_kw` is the feeder's draw with idle batteries, in each interval from that of round 1."""
         self._feeder_id, self._faults = feeder.feeder_id, faults
-        self._meters = [_Meter(name) for name in meter_names(feeder)]
+        self._meters = [_MeterModel(name) for name in meter_names(feeder)]
         self._first_interval, self._load_kw = first_interval, load_kw
         self._late_s = STEP_S * max(math.ceil(faults.meter.delay_s / STEP_S) - 1, 0)
         self._on_the_way: deque[tuple[str, float, float]] = deque()
@@ -111,7 +111,7 @@ def simulated_meters(fleet: Fleet, faults: Faults) -> list[tuple[Feeder, Simulat
     """Each of the fleet's metered feeders, with its meters."""
     if not any(feeder.metered for feeder in fleet.feeders):
         return []
-    idle_kw, first = Ledger(fleet, fleet.rounds * INTERVALS_PER_HOUR).idle_kw, first_interval_of(fleet, 1)
+    idle_kw, first = Accounting(fleet, fleet.rounds * INTERVALS_PER_HOUR).idle_kw, first_interval_of(fleet, 1)
     return [
         (feeder, SimulatedMeters(feeder, faults, first, load_kw))
         for feeder, load_kw in zip(fleet.feeders, idle_kw, strict=True)

@@ -10,25 +10,25 @@ from numba.np.unsafe.ndarray import to_fixed_tuple
 
 from lowmere.control.planner import BatteryParams, Targets
 from lowmere.control.step import NO_SIGNAL, Bounds, StepInputs, step
-from lowmere.control.tracking import Sample, new_states
-from lowmere.feedback.controller import LiveLoop
+from lowmere.control.tracking import ControlSample, new_states
+from lowmere.feedback.controller import FeederController
 from lowmere.grid.arrays import Floats
 from lowmere.grid.time import INTERVAL_S
 from lowmere.lab.plant.feeder_meter import STEP_S, STEPS, SignalRow, SimulatedMeters
 from lowmere.lab.plant.site import run_battery
-from lowmere.protocol.farm.machine import Reading
+from lowmere.protocol.farm.machine import SiteReading
 from lowmere.protocol.messages import rounded_down
 from lowmere.protocol.signal import LIFE_S
 
 _TARGETS, _BOUNDS, _BATTERY = (len(kind._fields) for kind in (Targets, Bounds, BatteryParams))
 
 
-def farm_row(inputs: StepInputs, reading: Reading, hears: bool) -> list[float]:
+def farm_row(inputs: StepInputs, reading: SiteReading, hears: bool) -> list[float]:
     """One farm at the start of an interval, as the flat row that `MeteredFeeder` takes."""
     return [*inputs.targets, *inputs.bounds, *inputs.battery, *reading[:3], hears]
 
 
-class Stepped(NamedTuple):
+class SteppedInterval(NamedTuple):
     """What one interval did. Arrays are by farm."""
 
     battery_kw: Floats
@@ -54,9 +54,11 @@ class Hardware:
 
 
 class MeteredFeeder:
-    """Runs intervals through the real control step and the real `LiveLoop`. Only signatures are left out."""
+    """Runs intervals through the real control step and `FeederController`, with no signatures."""
 
-    def __init__(self, farms: int, live: LiveLoop, meters: SimulatedMeters, hardware: Hardware) -> None:
+    def __init__(
+        self, farms: int, live: FeederController, meters: SimulatedMeters, hardware: Hardware
+    ) -> None:
         self._live, self._meters, self._hardware = live, meters, hardware
         self._states = new_states(farms)
         self._setpoint_kw, self._power_kw = np.zeros((2, farms))
@@ -68,7 +70,7 @@ class MeteredFeeder:
         self._level = NO_SIGNAL
         self._tick(now_s)
 
-    def run_interval(self, interval: int, farm_rows: Sequence[Sequence[float]] | Floats) -> Stepped:
+    def run_interval(self, interval: int, farm_rows: Sequence[Sequence[float]] | Floats) -> SteppedInterval:
         """`farm_rows` has a `farm_row` for each farm."""
         rows = np.array(farm_rows)
         mean_kw, solar_kw, stored_kwh = rows[:, -4:-1].T.copy()
@@ -98,7 +100,9 @@ class MeteredFeeder:
             powers_kw[index] = self._power_kw
             levels.append(level)
         in_kw, out_kw = powers_kw.clip(min=0).mean(0), (-powers_kw).clip(min=0).mean(0)
-        return Stepped(in_kw - out_kw, np.minimum(in_kw, out_kw), stored_kwh, self._meters.row(levels))
+        return SteppedInterval(
+            in_kw - out_kw, np.minimum(in_kw, out_kw), stored_kwh, self._meters.row(levels)
+        )
 
     def _tick(self, now_s: float) -> None:
         if sent := self._live.tick(now_s):
@@ -119,7 +123,9 @@ def _step_farms(states, rows, now_s, level, demand_kw, power_kw, stored_kwh, set
             continue
         bounds = Bounds(*to_fixed_tuple(row[_TARGETS:], _BOUNDS))
         inputs = StepInputs(Targets(*to_fixed_tuple(row, _TARGETS)), bounds, battery)
-        sample = Sample(now_s, demand_kw[farm], solar_kw, power_kw[farm], setpoint_kw[farm], stored_kwh[farm])
+        sample = ControlSample(
+            now_s, demand_kw[farm], solar_kw, power_kw[farm], setpoint_kw[farm], stored_kwh[farm]
+        )
         setpoint_kw[farm] = step(states[farm], sample, inputs, level if hears else NO_SIGNAL)
 
 

@@ -8,10 +8,10 @@ from lowmere.grid.arrays import Floats
 from lowmere.grid.history import KEPT, MeterHistory
 from lowmere.grid.site import INTERVALS_PER_HOUR, Battery, stored_after
 from lowmere.lab.fleet.folder import HISTORY
-from lowmere.protocol.farm.machine import Dispatch, Reading
+from lowmere.protocol.farm.machine import Dispatch, SiteReading
 
 
-class Yard:
+class SimulatedSite:
     def __init__(self, battery: Battery, first_interval: int, demand_kw: Floats, solar_kw: Floats) -> None:
         self._battery, self._first_interval = battery, first_interval
         self._demand_kw, self._solar_kw = demand_kw, solar_kw
@@ -26,12 +26,12 @@ class Yard:
         first = self._first_interval + span.start
         history.record(first, self._demand_kw[span].copy(), self._solar_kw[span].copy())
 
-    def reading(self, interval: int) -> Reading:
+    def reading(self, interval: int) -> SiteReading:
         """The interval's steady load, and the battery's present charge."""
         column = interval - self._first_interval
-        return Reading(float(self._demand_kw[column]), float(self._solar_kw[column]), self._stored_kwh)
+        return SiteReading(float(self._demand_kw[column]), float(self._solar_kw[column]), self._stored_kwh)
 
-    def run_hour(self, first: int, dispatch: Callable[[int, Reading], Dispatch]) -> tuple[Dispatch, ...]:
+    def run_hour(self, first: int, dispatch: Callable[[int, SiteReading], Dispatch]) -> tuple[Dispatch, ...]:
         """An hour on a feeder with no meter, where one control step lasts a whole interval."""
         dispatches = []
         for interval in range(first, first + INTERVALS_PER_HOUR):

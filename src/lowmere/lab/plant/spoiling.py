@@ -8,8 +8,8 @@ from lowmere.grid.arrays import Floats
 from lowmere.lab.fleet.faults import Spoil
 from lowmere.protocol.farm.machine import FarmMachine
 from lowmere.secagg.field import P
-from lowmere.secagg.masks import SumTerms
-from lowmere.secagg.ranges import TOP_LEVEL, UNITS_PER_KW, Connection, Integers, Kind, lows_and_steps
+from lowmere.secagg.masks import SumContext
+from lowmere.secagg.ranges import TOP_LEVEL, UNITS_PER_KW, GridConnection, Integers, ValueKind, lows_and_steps
 
 SHIFT = 0.2  # of the feeder's cap, for `understate` and `overstate`
 
@@ -17,7 +17,7 @@ SHIFT = 0.2  # of the feeder's cap, for `understate` and `overstate`
 class Spoiler:
     """Changes a farm's levels after honest code has clipped them, and before they are masked and proved.
 
-    `false_peaks` changes messages instead, so `Misbehaviour` does it.
+    `false_peaks` changes messages instead, so `FarmFaults` does it.
     """
 
     def __init__(self) -> None:
@@ -27,7 +27,7 @@ class Spoiler:
         """Call it again after a reboot, with the new machine."""
         honest = machine._levels
 
-        def levels(values: Floats, connection: Connection, terms: SumTerms) -> Integers:
+        def levels(values: Floats, connection: GridConnection, terms: SumContext) -> Integers:
             true_levels = honest(values, connection, terms)
             if not self.how:
                 return true_levels
@@ -38,10 +38,10 @@ class Spoiler:
 
 
 def spoilt_levels(
-    how: Spoil, levels: Integers, connection: Connection, terms: SumTerms, cap_kw: float
+    how: Spoil, levels: Integers, connection: GridConnection, terms: SumContext, cap_kw: float
 ) -> Integers:
     """What a farm masks in place of its true `levels`. Nothing is clipped back into range."""
-    is_draw = np.isin(terms.kinds, (Kind.DRAW, Kind.BOUND, Kind.NET_BOUND))
+    is_draw = np.isin(terms.kinds, (ValueKind.DRAW, ValueKind.BOUND, ValueKind.NET_BOUND))
     match how:
         case "garbage":
             rng = np.random.default_rng(zlib.crc32(terms.context + levels.tobytes()))

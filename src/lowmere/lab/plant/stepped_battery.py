@@ -3,14 +3,14 @@
 import math
 
 from lowmere.control.step import StepInputs
-from lowmere.control.tracking import Sample
-from lowmere.farm.round_client import Controller
+from lowmere.control.tracking import ControlSample
+from lowmere.farm.round_client import RoundClient
 from lowmere.grid.site import INTERVALS_PER_HOUR, Battery
 from lowmere.grid.time import INTERVAL_S
 from lowmere.lab.plant.feeder_meter import STEP_S, STEPS
-from lowmere.lab.plant.site import Yard, run_battery
-from lowmere.lab.run.history import Recorder
-from lowmere.protocol.farm.machine import Dispatch, Moment, Reading
+from lowmere.lab.plant.site import SimulatedSite, run_battery
+from lowmere.lab.run.history import HistoryRecorder
+from lowmere.protocol.farm.machine import Clocks, Dispatch, SiteReading
 
 
 class SteppedBattery:
@@ -20,17 +20,17 @@ class SteppedBattery:
     the interval's start, and again only if its limits change.
     """
 
-    def __init__(self, battery: Battery, yard: Yard, recorder: Recorder) -> None:
+    def __init__(self, battery: Battery, yard: SimulatedSite, recorder: HistoryRecorder) -> None:
         self._battery, self._yard, self._recorder = battery, yard, recorder
         self._hour: list[Dispatch] = []
-        self._reading = Reading(math.nan, math.nan, 0.0)  # at the start of the interval
+        self._reading = SiteReading(math.nan, math.nan, 0.0)  # at the start of the interval
         self._inputs: StepInputs | None = None  # None while the battery must be idle
         self._planned_for: tuple[object, ...] = ()
         self._running: tuple[int | None, bool] = (None, True)  # the version, and whether in fallback
         self._power_kw = self._stored_kwh = 0.0
         self._in_kw = self._out_kw = 0.0  # summed over the interval's steps
 
-    def step(self, controller: Controller, now_s: float) -> float:
+    def step(self, controller: RoundClient, now_s: float) -> float:
         """The kW that the battery gives from `now_s` until the next step."""
         interval, into_s = divmod(int(now_s), INTERVAL_S)
         machine = controller.machine
@@ -44,7 +44,7 @@ class SteppedBattery:
                 self._plan(controller, interval)
         stored_kwh = self._stored_kwh
         if self._inputs:
-            self._run(controller, Moment(now_s, now_s), self._inputs)
+            self._run(controller, Clocks(now_s, now_s), self._inputs)
         if self._battery.kwh:
             self._recorder.stepped(now_s, stored_kwh, self._power_kw)
         if into_s == INTERVAL_S - STEP_S:
@@ -61,7 +61,7 @@ class SteppedBattery:
         self._stored_kwh, self._in_kw, self._out_kw = self._reading.stored_kwh, 0.0, 0.0
         self._planned_for, self._running = (), (None, True)
 
-    def _plan(self, controller: Controller, interval: int) -> None:
+    def _plan(self, controller: RoundClient, interval: int) -> None:
         machine, moment, reading = controller.machine, controller.moment(), self._believed(controller)
         machine.observe(interval, reading)
         inputs = machine.step_inputs(moment, interval)
@@ -72,9 +72,11 @@ class SteppedBattery:
         if not (is_in_fallback := machine.in_fallback(moment)) or self._running[1]:
             self._running = machine.running_version(moment), is_in_fallback
 
-    def _run(self, controller: Controller, moment: Moment, inputs: StepInputs) -> None:
+    def _run(self, controller: RoundClient, moment: Clocks, inputs: StepInputs) -> None:
         battery, (demand_kw, solar_kw, _, _) = self._battery, self._reading
-        sample = Sample(moment.now_s, demand_kw, solar_kw, self._power_kw, self._power_kw, self._stored_kwh)
+        sample = ControlSample(
+            moment.now_s, demand_kw, solar_kw, self._power_kw, self._power_kw, self._stored_kwh
+        )
         setpoint_kw = controller.machine.step(moment, sample, inputs)
         self._power_kw, self._stored_kwh = run_battery(
             setpoint_kw, demand_kw - solar_kw, self._stored_kwh, battery.kwh, battery.efficiency, STEP_S
@@ -84,7 +86,7 @@ class SteppedBattery:
         else:
             self._out_kw -= self._power_kw
 
-    def _end(self, controller: Controller, interval: int) -> None:
+    def _end(self, controller: RoundClient, interval: int) -> None:
         in_kw, out_kw = self._in_kw / STEPS, self._out_kw / STEPS
         dispatch = Dispatch(in_kw - out_kw, *self._running, cycled_kw=min(in_kw, out_kw))
         self._yard.resume(interval + 1, self._stored_kwh)
@@ -92,8 +94,8 @@ class SteppedBattery:
         controller.machine.observe(interval, reading)
         self._hour.append(self._recorder.dispatched(interval, self._reading, dispatch))
 
-    def _believed(self, controller: Controller) -> Reading:
-        """The present reading. A farm whose clock is wrong files none, as in `Controller.dispatch`."""
+    def _believed(self, controller: RoundClient) -> SiteReading:
+        """The present reading. A farm whose clock is wrong files none, as in `RoundClient.dispatch`."""
         if controller.clock_is_wrong:
-            return Reading(math.nan, math.nan, self._stored_kwh)
+            return SiteReading(math.nan, math.nan, self._stored_kwh)
         return self._reading._replace(stored_kwh=self._stored_kwh)

@@ -9,7 +9,7 @@ from lowmere.grid.arrays import Floats
 from lowmere.grid.site import DAY, INTERVALS_PER_HOUR
 from lowmere.lab.fleet.folder import HISTORY, Fleet
 from lowmere.lab.report.perfect_foresight import follow
-from lowmere.lab.run.accounting import Ledger
+from lowmere.lab.run.accounting import Accounting
 from lowmere.lab.run.scenario import NOTICE
 
 REPLAN = 6 * INTERVALS_PER_HOUR
@@ -17,7 +17,7 @@ AHEAD = DAY + REPLAN
 PART_STEPS = 50
 
 
-def planning_alone(ledger: Ledger, part: float = 1.0) -> Floats:
+def planning_alone(ledger: Accounting, part: float = 1.0) -> Floats:
     """Battery kW by site and interval, with each farm inside its share as far as its battery can keep it.
 
     With a `part` below 1, a farm also charges only while its draw is under that part of its share.
@@ -38,7 +38,7 @@ def safe_part(fleet: Fleet) -> float:
     A fixed limit is set once, so it must hold to the end of the fleet's traces, however short the run. Only
     hindsight can know the part, which favours this rival. It is 0 if no other that was tried is safe.
     """
-    ledger = Ledger(fleet, fleet.rounds * INTERVALS_PER_HOUR)
+    ledger = Accounting(fleet, fleet.rounds * INTERVALS_PER_HOUR)
 
     def is_safe(steps: int) -> bool:
         return not ledger.breaches(ledger.draw_kw(planning_alone(ledger, steps / PART_STEPS)))
@@ -50,12 +50,12 @@ def safe_part(fleet: Fleet) -> float:
     return safe / PART_STEPS
 
 
-def uncoordinated(ledger: Ledger) -> Floats:
+def uncoordinated(ledger: Accounting) -> Floats:
     """Likewise, with each farm minding nothing but its bill, its connection and its backup."""
     return _dispatch(ledger, np.full(ledger.load_kw.shape, np.inf), ledger.import_kw)
 
 
-def _dispatch(ledger: Ledger, ceiling_kw: Floats, import_kw: Floats) -> Floats:
+def _dispatch(ledger: Accounting, ceiling_kw: Floats, import_kw: Floats) -> Floats:
     fleet, battery_kw = ledger.fleet, np.zeros(ledger.load_kw.shape)
     batteries, stored_kwh = ledger.batteries.copy(), ledger.batteries[:, 0] / 2 - ledger.backup_kwh
     batteries[:, 0] -= ledger.backup_kwh

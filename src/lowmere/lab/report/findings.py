@@ -11,14 +11,14 @@ from lowmere.lab.report.baselines import planning_alone, safe_part, uncoordinate
 from lowmere.lab.report.measured import MeterTotals, totals
 from lowmere.lab.report.run import Run
 from lowmere.lab.report.score import Score, score
-from lowmere.lab.run.accounting import Ledger
+from lowmere.lab.run.accounting import Accounting
 from lowmere.lab.run.scenario import first_interval_of
 
 
 @dataclass(frozen=True, eq=False)
 class Findings:
     run: Run
-    ledger: Ledger
+    ledger: Accounting
     lowmere: Score
     fixed: Score  # of farms that plan alone, and charge within `fixed_part` of their shares
     fixed_part: float
@@ -58,7 +58,7 @@ class Findings:
 
 
 def examine(run: Run) -> Findings:
-    ledger = Ledger(run.fleet, run.battery_kw.shape[1])
+    ledger = Accounting(run.fleet, run.battery_kw.shape[1])
     lowmere, part = score(ledger, run.battery_kw, run.cycled_kw), safe_part(run.fleet)
     alone_kw, uncoordinated_kw = (ledger.draw_kw(each(ledger)) for each in (planning_alone, uncoordinated))
     fixed = score(ledger, planning_alone(ledger, part))

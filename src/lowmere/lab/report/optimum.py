@@ -19,14 +19,14 @@ from numpy.typing import NDArray
 from lowmere.grid.arrays import Floats
 from lowmere.grid.site import INTERVALS_PER_HOUR
 from lowmere.lab.report.perfect_foresight import plan
-from lowmere.lab.run.accounting import Ledger
+from lowmere.lab.run.accounting import Accounting
 
 POOLS = 12
 _ROUNDING_KWH = 1e-6
 
 
 def optimum(
-    ledger: Ledger, battery_kw: Floats, span: slice, pools: int = POOLS, cycled_kw: Floats | None = None
+    ledger: Accounting, battery_kw: Floats, span: slice, pools: int = POOLS, cycled_kw: Floats | None = None
 ) -> Floats:
     """Saving in each interval of `span`, between this dispatch's own first and last charge.
 
@@ -48,7 +48,7 @@ def optimum(
 
 
 def _feeder_optimum(
-    ledger: Ledger, feeder: int, ends_kwh: Floats, added_kw: Floats, span: slice, pools: int
+    ledger: Accounting, feeder: int, ends_kwh: Floats, added_kw: Floats, span: slice, pools: int
 ) -> Floats:
     rows = ledger.rows[feeder]
     rows = rows[(ledger.batteries[rows, :2] > 0).all(1)]
@@ -71,20 +71,20 @@ def _feeder_optimum(
     return saving + (bound - float(saving.sum())) / len(saving)
 
 
-def _floors_kwh(ledger: Ledger, rows: NDArray[np.int64], ends_kwh: Floats) -> Floats:
+def _floors_kwh(ledger: Accounting, rows: NDArray[np.int64], ends_kwh: Floats) -> Floats:
     """The least that each battery may hold: its backup, unless the dispatch began or ended below that."""
     floors_kwh: Floats = np.minimum(ledger.backup_kwh[rows], ends_kwh[rows].min(1))
     return floors_kwh
 
 
-def _pools(ledger: Ledger, rows: NDArray[np.int64], pools: int) -> list[NDArray[np.int64]]:
+def _pools(ledger: Accounting, rows: NDArray[np.int64], pools: int) -> list[NDArray[np.int64]]:
     """Like with like: by how many hours of its own farm's imports a battery holds."""
     hours = ledger.batteries[rows, 0] / (ledger.load_kw[rows].clip(min=0).mean(1) + 1e-9)
     return np.array_split(rows[hours.argsort()], min(pools, len(rows)))
 
 
 def _pooled(
-    ledger: Ledger, pools: list[NDArray[np.int64]], ends_kwh: Floats, span: slice, headroom_kw: Floats
+    ledger: Accounting, pools: list[NDArray[np.int64]], ends_kwh: Floats, span: slice, headroom_kw: Floats
 ) -> tuple[Floats, Floats] | None:
     """The toll per kWh and the saving, by interval, if there is a solution. The first rows are the cap's."""
     steps, highs = len(headroom_kw), highspy.Highs()
@@ -102,7 +102,7 @@ def _pooled(
 
 
 def _add_pool(
-    highs: highspy.Highs, ledger: Ledger, rows: NDArray[np.int64], ends_kwh: Floats, span: slice
+    highs: highspy.Highs, ledger: Accounting, rows: NDArray[np.int64], ends_kwh: Floats, span: slice
 ) -> Floats:
     """Columns per interval: kW from surplus, kW from the grid, kW discharged, kWh stored. Returns the costs.
 

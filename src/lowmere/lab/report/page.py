@@ -40,19 +40,19 @@ _TERMS = {
 }
 
 
-class Answer(NamedTuple):
+class Headline(NamedTuple):
     question: str
     answer: str
     detail: str
     tone: str  # "good", "watch" or "bad"
 
 
-def answers(found: Findings) -> list[Answer]:
+def answers(found: Findings) -> list[Headline]:
     answered = _cap_answer, _meter_answer, _saving_answer, _farms_answer, _rounds_answer
     return [answer(found) for answer in answered]
 
 
-def _cap_answer(found: Findings) -> Answer:
+def _cap_answer(found: Findings) -> Headline:
     ours, others = found.lowmere, found.ledger.over_cap(found.uncoordinated_kw).max()
     detail = (
         f"The peak was {ours.peak_over_cap:.1%} of the cap. Uncoordinated batteries would reach {others:.0%}"
@@ -60,22 +60,22 @@ def _cap_answer(found: Findings) -> Answer:
     hours = found.ledger.breaches(found.uncoordinated_kw) / INTERVALS_PER_HOUR
     detail += f", and be in breach for {hours:,g} h." if hours else "."
     if ours.breaches:
-        return Answer("Did the cap hold?", _count(ours.breaches, "breach", "breaches"), detail, "bad")
+        return Headline("Did the cap hold?", _count(ours.breaches, "breach", "breaches"), detail, "bad")
     if round(ours.peak_over_cap, 4) > 1:
-        return Answer("Did the cap hold?", "No breaches", f"But load alone went over it. {detail}", "watch")
-    return Answer("Did the cap hold?", "No breaches", detail, "good")
+        return Headline("Did the cap hold?", "No breaches", f"But load alone went over it. {detail}", "watch")
+    return Headline("Did the cap hold?", "No breaches", detail, "good")
 
 
-def _meter_answer(found: Findings) -> Answer:
+def _meter_answer(found: Findings) -> Headline:
     question, meters = "What was measured?", found.meters.values()
     if not meters:
         detail = (
             "No feeder has a meter. The draw here is the farms' traces and batteries, added up afterwards."
         )
-        return Answer(question, "Draw not measured", detail, "plain")
+        return Headline(question, "Draw not measured", detail, "plain")
     peaks = [each.peak_over_cap for each in meters if each.peak_over_cap is not None]
     if not peaks:
-        return Answer(question, "No readings", "The meter gave none in the whole run.", "bad")
+        return Headline(question, "No readings", "The meter gave none in the whole run.", "bad")
     over, hours = sum(each.intervals_over_cap for each in meters), found.run.hours * len(meters)
     missing_hours = hours - sum(each.measured_hours for each in meters)
     detail = f"{_count(over, 'interval')} over the cap."
@@ -86,10 +86,10 @@ def _meter_answer(found: Findings) -> Answer:
     if unmetered := len(found.run.fleet.feeders) - len(meters):
         detail += f" The draw of {_count(unmetered, 'feeder')} is not measured."
     tone = "bad" if over else "watch" if missing_hours else "good"
-    return Answer(question, f"Peak {max(peaks):.1%} of the cap", detail, tone)
+    return Headline(question, f"Peak {max(peaks):.1%} of the cap", detail, tone)
 
 
-def _saving_answer(found: Findings) -> Answer:
+def _saving_answer(found: Findings) -> Headline:
     """The run's one sum of money: all farms, over the whole run."""
     ours, fixed, money = found.lowmere, found.fixed, found.run.fleet.money
     saving, fixed_saving = ours.saving_by_farm.sum(), fixed.saving_by_farm.sum()
@@ -100,10 +100,10 @@ def _saving_answer(found: Findings) -> Answer:
     if found.ledger.intervals < DAY:
         detail += " Less than a day says little."
     tone = "good" if saving > max(0 if fixed.breaches else fixed_saving, 0) else "watch"
-    return Answer("How much was saved?", money(saving), detail, tone)
+    return Headline("How much was saved?", money(saving), detail, tone)
 
 
-def _farms_answer(found: Findings) -> Answer:
+def _farms_answer(found: Findings) -> Headline:
     ours, owners = found.lowmere, (found.ledger.batteries[:, :2] > 0).all(1)
     gains = ours.saving_by_farm - found.fixed.saving_by_farm
     more, less = int((-gains < WORSE_OFF).sum()), int((gains < WORSE_OFF).sum())
@@ -112,20 +112,20 @@ def _farms_answer(found: Findings) -> Answer:
         f"{_count(int(owners.sum()), 'farm')} with a battery saved more, and {less:,} less."
     )
     if not ours.farms_worse_off:
-        return Answer("Is any farm worse off?", "None", detail, "good")
+        return Headline("Is any farm worse off?", "None", detail, "good")
     if found.ledger.intervals <= 2 * DAY:
         detail += " In so short a run, the charge left at the end can explain a loss."
-    return Answer("Is any farm worse off?", _count(ours.farms_worse_off, "farm"), detail, "watch")
+    return Headline("Is any farm worse off?", _count(ours.farms_worse_off, "farm"), detail, "watch")
 
 
-def _rounds_answer(found: Findings) -> Answer:
+def _rounds_answer(found: Findings) -> Headline:
     run = found.run
     refused, missed = len(run.refusals), run.rounds_due - len(run.rounds)
     alarmed, published = sum(bool(row["alarms"]) for row in run.rounds), len(run.rounds) - refused
     noticed = sum(bool(row["notices"]) for row in run.rounds)
     detail = f"{refused:,} refused, {missed:,} missed, {alarmed:,} with an alarm, {noticed:,} with a notice."
     tone = "watch" if alarmed or published < 0.8 * run.rounds_due else "good"
-    return Answer("Were rounds published?", f"{published:,} of {run.rounds_due:,}", detail, tone)
+    return Headline("Were rounds published?", f"{published:,} of {run.rounds_due:,}", detail, tone)
 
 
 def page(found: Findings, name: str) -> str:

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from lowmere.grid.arrays import Floats
 from lowmere.grid.site import DAY
 from lowmere.lab.report.optimum import optimum
-from lowmere.lab.run.accounting import Ledger
+from lowmere.lab.run.accounting import Accounting
 
 WORSE_OFF = -1.0  # a smaller loss is rounding
 SHORT_RUN = 4 * DAY  # intervals
@@ -40,7 +40,7 @@ def scored(intervals: int) -> slice:
 
 
 def score(
-    ledger: Ledger, battery_kw: Floats, cycled_kw: Floats | None = None, *, span: slice | None = None
+    ledger: Accounting, battery_kw: Floats, cycled_kw: Floats | None = None, *, span: slice | None = None
 ) -> Score:
     draw_kw, savings, late = (
         ledger.draw_kw(battery_kw),

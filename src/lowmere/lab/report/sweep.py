@@ -17,7 +17,7 @@ from lowmere.lab.fleet.folder import Fleet, read_fleet
 from lowmere.lab.report.baselines import planning_alone
 from lowmere.lab.report.run import read_run
 from lowmere.lab.report.score import score
-from lowmere.lab.run.accounting import Ledger
+from lowmere.lab.run.accounting import Accounting
 from lowmere.lab.run.scenario import check_request
 from lowmere.lab.study.study import Study, StudyOptions
 
@@ -25,7 +25,7 @@ ALONE = "planning alone"
 
 
 @dataclass(frozen=True)
-class Trial:
+class SweepRun:
     """One study's score, or planning alone's, which has no check, seed or rounds."""
 
     fleet: str
@@ -46,7 +46,7 @@ def compare(
     faults: Path | None = None,
     processes: int | None = None,
     on_trial: Callable[[int, int], None] = lambda done, total: None,
-) -> list[Trial]:
+) -> list[SweepRun]:
     """Raises UserError, before any study starts, if anything is amiss."""
     named = _named(folders)
     for folder, rule in product(folders, rules):
@@ -85,9 +85,9 @@ def _inputs(folder: Path, faults: Path | None) -> tuple[Fleet, Faults]:
     return fleet, read_faults(faults, fleet, None) if faults else NO_FAULTS
 
 
-def _trial(name: str, folder: Path, faults: Path | None, options: StudyOptions | None) -> Trial:
+def _trial(name: str, folder: Path, faults: Path | None, options: StudyOptions | None) -> SweepRun:
     fleet, planned = _inputs(folder, faults)
-    ledger, refused = Ledger(fleet, fleet.rounds * INTERVALS_PER_HOUR), None
+    ledger, refused = Accounting(fleet, fleet.rounds * INTERVALS_PER_HOUR), None
     if options is None:
         got = score(ledger, planning_alone(ledger))
     else:
@@ -96,6 +96,6 @@ def _trial(name: str, folder: Path, faults: Path | None, options: StudyOptions |
             run = read_run(Path(out), fleet)
         got = score(ledger, run.battery_kw, run.cycled_kw)
     rule, check, seed = (options.rule, options.check, options.seed) if options else (ALONE, None, None)
-    return Trial(
+    return SweepRun(
         name, rule, check, seed, got.of_optimum, got.peak_over_cap, got.breaches, refused, got.farms_worse_off
     )

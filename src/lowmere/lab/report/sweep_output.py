@@ -11,7 +11,7 @@ from matplotlib.figure import Figure
 from matplotlib.ticker import PercentFormatter
 
 from lowmere.lab.report import style
-from lowmere.lab.report.sweep import Trial
+from lowmere.lab.report.sweep import SweepRun
 
 _COLUMNS = "fleet", "rule", "check", "of optimum", "peak/cap", "breaches", "rounds refused", "farms worse off"
 _CHECK = {True: "on", False: "off", None: ""}
@@ -22,17 +22,17 @@ _MARKS = {
 }
 
 
-def write_comparison(trials: Sequence[Trial], out: Path) -> None:
+def write_comparison(trials: Sequence[SweepRun], out: Path) -> None:
     """The CSV has a row for every seed."""
     with (out / "compare.csv").open("w", newline="", encoding="utf-8") as file:
-        csv.writer(file).writerows([[field.name for field in fields(Trial)], *map(astuple, trials)])
+        csv.writer(file).writerows([[field.name for field in fields(SweepRun)], *map(astuple, trials)])
     (out / "compare.md").write_text(markdown(trials), encoding="utf-8")
     with style.styled():
         _plot(trials).savefig(out / "compare.png", dpi=130)
 
 
-def markdown(trials: Sequence[Trial]) -> str:
-    groups: dict[tuple[str, str, str], list[Trial]] = {}
+def markdown(trials: Sequence[SweepRun]) -> str:
+    groups: dict[tuple[str, str, str], list[SweepRun]] = {}
     for trial in trials:
         groups.setdefault((trial.fleet, trial.rule, _CHECK[trial.check]), []).append(trial)
     rows: list[Sequence[str]] = [_COLUMNS, *((*key, *_cells(seeds)) for key, seeds in groups.items())]
@@ -44,7 +44,7 @@ def markdown(trials: Sequence[Trial]) -> str:
     return "\n".join(lines) + "\n"
 
 
-def _cells(seeds: Sequence[Trial]) -> Iterable[str]:
+def _cells(seeds: Sequence[SweepRun]) -> Iterable[str]:
     scores = [each.of_optimum for each in seeds if each.of_optimum is not None]
     spread = f" ± {(max(scores) - min(scores)) / 2:.3f}" if len(scores) > 1 else ""
     yield f"{fmean(scores):.3f}{spread}" if scores else ""
@@ -54,7 +54,7 @@ def _cells(seeds: Sequence[Trial]) -> Iterable[str]:
     yield str(max(each.farms_worse_off for each in seeds))
 
 
-def _plot(trials: Sequence[Trial]) -> Figure:
+def _plot(trials: Sequence[SweepRun]) -> Figure:
     fleets = list(dict.fromkeys(trial.fleet for trial in trials))
     rules = list(dict.fromkeys(trial.rule for trial in trials))
     figure = Figure(figsize=(10, 0.5 + len(fleets) * (1.0 + 0.27 * len(rules))))
@@ -68,7 +68,7 @@ def _plot(trials: Sequence[Trial]) -> Figure:
     return figure
 
 
-def _dots(axes: Axes, trials: Sequence[Trial], rules: Sequence[str], figure: str, title: str) -> None:
+def _dots(axes: Axes, trials: Sequence[SweepRun], rules: Sequence[str], figure: str, title: str) -> None:
     for check, (colour, marker, offset, label) in _MARKS.items():
         shown = [trial for trial in trials if trial.check is check and getattr(trial, figure) is not None]
         places = [rules.index(trial.rule) + offset for trial in shown]

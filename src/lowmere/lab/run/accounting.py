@@ -11,7 +11,7 @@ from lowmere.lab.run.scenario import first_interval_of, temporary_caps
 SLACK_KW = 0.01
 
 
-class Ledger:
+class Accounting:
     def __init__(self, fleet: Fleet, intervals: int) -> None:
         self.fleet, self.intervals = fleet, intervals
         span = slice(HISTORY, HISTORY + intervals)

@@ -14,17 +14,17 @@ from lowmere.store.layout import LAST, FeederKeys
 PAGE = 20  # rounds of evidence in one answer
 
 
-class Stored(Struct, frozen=True):
+class FinalStoreState(Struct, frozen=True):
     head: Head | None
     versions: dict[int, str]  # each one's policy_sha256
     evidence: dict[int, str]  # by round: the name of its encoding
 
 
-async def last_look(client: Client, feeder_ids: Iterable[str]) -> dict[str, Stored]:
+async def last_look(client: Client, feeder_ids: Iterable[str]) -> dict[str, FinalStoreState]:
     return {feeder_id: await _stored(client, FeederKeys(feeder_id)) for feeder_id in feeder_ids}
 
 
-async def _stored(client: Client, keys: FeederKeys) -> Stored:
+async def _stored(client: Client, keys: FeederKeys) -> FinalStoreState:
     heads, versions = await client.read(Get(keys.head), Get(keys.version(0), keys.version(LAST)))
     evidence: dict[int, str] = {}
     while items := (
@@ -32,7 +32,7 @@ async def _stored(client: Client, keys: FeederKeys) -> Stored:
     )[0]:
         for data in (zlib.decompress(item.value) for item in items):
             evidence[decode(data, Evidence).round] = name_of(data)
-    return Stored(
+    return FinalStoreState(
         decode(heads[0].value, Head) if heads else None,
         {int(item.key.rpartition("/")[2]): item.value.hex() for item in versions},
         evidence,

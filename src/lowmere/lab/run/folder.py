@@ -24,9 +24,9 @@ from lowmere.grid.site import INTERVALS_PER_HOUR
 from lowmere.lab.cluster.control_messages import Adoption
 from lowmere.lab.fleet.folder import Fleet, read_fleet
 from lowmere.lab.plant.feeder_meter import SignalRow
-from lowmere.lab.run.final_store_state import Stored
+from lowmere.lab.run.final_store_state import FinalStoreState
 from lowmere.lab.run.history import HISTORY_FOLDER, STORE
-from lowmere.lab.run.operations import Operations
+from lowmere.lab.run.operations import OperatorActionLog
 from lowmere.lab.run.scenario import first_interval_of
 from lowmere.protocol.codec import decode, encode
 from lowmere.protocol.farm.machine import Dispatch
@@ -98,7 +98,7 @@ class RunFolder:
         self.battery_kw = np.full(shape, np.nan)
         self.cycled_kw = np.zeros(shape)
         self.fallback = np.zeros(shape, bool)
-        self.operations: Operations = ()
+        self.operations: OperatorActionLog = ()
         self._version = np.zeros(shape, np.int32)
         self._rounds: list[dict[str, object]] = []
         self._signal: list[tuple[object, ...]] = []
@@ -134,12 +134,12 @@ class RunFolder:
             file.write(len(data).to_bytes(4) + data)
         self._rounds.append(_row(evidence, began_s))
 
-    def add_operations(self, operations: Operations) -> None:
+    def add_operations(self, operations: OperatorActionLog) -> None:
         if operations != self.operations:
             self.operations = operations
             (self.path / OPERATIONS).write_bytes(msgspec.json.encode(operations, order="deterministic"))
 
-    def add_store(self, stored: dict[str, Stored]) -> None:
+    def add_store(self, stored: dict[str, FinalStoreState]) -> None:
         (self.path / HISTORY_FOLDER).mkdir(exist_ok=True)
         (self.path / HISTORY_FOLDER / STORE).write_bytes(encode(stored))
 
@@ -212,9 +212,9 @@ def stored_evidence(run: Path) -> Iterator[Evidence]:
             yield decode(zlib.decompress(file.read(size)), Evidence)
 
 
-def stored_operations(run: Path) -> Operations:
+def stored_operations(run: Path) -> OperatorActionLog:
     path = run / OPERATIONS
-    return msgspec.json.decode(path.read_bytes(), type=Operations) if path.exists() else ()
+    return msgspec.json.decode(path.read_bytes(), type=OperatorActionLog) if path.exists() else ()
 
 
 def _is_finished(run: Path) -> bool:

@@ -23,13 +23,23 @@ from typing import Any, cast
 
 from msgspec import Struct
 
-from lowmere.client.connection import Dial, Wire
+from lowmere.client.connection import Connection, Connector
 from lowmere.clock import Clock
 from lowmere.farm.config import FarmConfig
-from lowmere.farm.state_file import Disk
+from lowmere.farm.state_file import StateFile
 from lowmere.protocol.codec import decode, encode
-from lowmere.protocol.farm.machine import Dispatch, Reading
-from lowmere.protocol.messages import Ack, Draw, FromFarm, Instruction, Masks, Pong, Signal, Sketch, ToFarm
+from lowmere.protocol.farm.machine import Dispatch, SiteReading
+from lowmere.protocol.messages import (
+    Ack,
+    FromFarm,
+    Instruction,
+    MaskedShare,
+    MaskTotal,
+    Pong,
+    Signal,
+    Sketch,
+    ToFarm,
+)
 
 HISTORY_FOLDER = "history"
 LARGE = "large"
@@ -110,7 +120,7 @@ class Dispatched(Event, frozen=True):
     """One interval. On a metered feeder it follows the interval's steps, and has their means."""
 
     interval: int
-    reading: Reading  # with the charge at its start
+    reading: SiteReading  # with the charge at its start
     dispatch: Dispatch
 
 
@@ -171,12 +181,12 @@ class History:
         return name
 
 
-class Recorder:
+class HistoryRecorder:
     """One farm. Make it, or call `booted`, just before a controller, which reads the same disk."""
 
     def __init__(self, history: History, config: FarmConfig, clock: Clock) -> None:
         self._history, self._clock, self._site_id = history, clock, config.site.site_id
-        self._disk = Disk(Path(config.data_dir))
+        self._disk = StateFile(Path(config.data_dir))
         self._connections = count()
         self._replica_list = config.replica_list
         self._first_step = 0.0, 0.0  # its time, and the charge before it
@@ -186,9 +196,9 @@ class Recorder:
     def booted(self) -> None:
         self._add(Booted(*self._stamp(), self._clock.now_s(), self._replica_list, self._on_disk()))
 
-    def below_faults(self, dial: Dial) -> Dial:
+    def below_faults(self, dial: Connector) -> Connector:
         @asynccontextmanager
-        async def recorded(address: str) -> AsyncIterator[Wire]:
+        async def recorded(address: str) -> AsyncIterator[Connection]:
             async with dial(address) as wire:
                 number = next(self._connections)
                 self._add(Dialled(*self._stamp(), number, address))
@@ -198,9 +208,9 @@ class Recorder:
 
         return recorded if self._history.folder else dial
 
-    def above_faults(self, dial: Dial) -> Dial:
+    def above_faults(self, dial: Connector) -> Connector:
         @asynccontextmanager
-        async def recorded(address: str) -> AsyncIterator[Wire]:
+        async def recorded(address: str) -> AsyncIterator[Connection]:
             async with dial(address) as wire:
                 yield _Watched(wire, lambda _: None, self._heard)
 
@@ -215,12 +225,12 @@ class Recorder:
             self._first_step = now_s, stored_kwh
         self._steps_kw.append(battery_kw)
 
-    def dispatched(self, interval: int, reading: Reading, dispatch: Dispatch) -> Dispatch:
+    def dispatched(self, interval: int, reading: SiteReading, dispatch: Dispatch) -> Dispatch:
         self._add(Dispatched(*self._stamp(), interval, reading, dispatch))
         return dispatch
 
     def _sent(self, connection: int, message: FromFarm) -> None:
-        disk = self._on_disk() if isinstance(message, Ack | Draw | Sketch | Masks) else None
+        disk = self._on_disk() if isinstance(message, Ack | MaskedShare | Sketch | MaskTotal) else None
         self._add(Sent(*self._stamp(), connection, encode(message), disk))
 
     def _received(self, connection: int, message: ToFarm) -> None:
@@ -257,7 +267,7 @@ class Recorder:
 
 class _Watched:
     def __init__(
-        self, wire: Wire, on_send: Callable[[FromFarm], None], on_receive: Callable[[ToFarm], None]
+        self, wire: Connection, on_send: Callable[[FromFarm], None], on_receive: Callable[[ToFarm], None]
     ) -> None:
         self._wire, self._on_send, self._on_receive = wire, on_send, on_receive
 

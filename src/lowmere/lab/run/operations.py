@@ -6,19 +6,19 @@ from msgspec import Struct
 
 from lowmere.protocol.codec import decode
 from lowmere.store import layout
-from lowmere.store.audit import Change
+from lowmere.store.audit import AuditEntry
 from lowmere.store.client import Client, Get, revision_of, under
 from lowmere.store.feeder_log import orders_in
 
 
-class Operation(Struct, frozen=True):
-    change: Change
+class OperatorAction(Struct, frozen=True):
+    change: AuditEntry
     round: int  # the first that had not ended when it was made
     rosters: tuple[str, ...]  # feeders whose roster it, or a change first seen with it, rewrote
     share_through: dict[str, int]  # by feeder, as its orders had it when this was first seen
 
 
-Operations = tuple[Operation, ...]  # oldest first
+OperatorActionLog = tuple[OperatorAction, ...]  # oldest first
 
 
 async def last_change_revision(client: Client) -> int:
@@ -31,11 +31,11 @@ def _round_of(revision: int, ended: Mapping[int, int]) -> int:
 
 
 async def read_operations(
-    client: Client, feeder_ids: Iterable[str], known: Operations, ended: Mapping[int, int]
-) -> Operations:
+    client: Client, feeder_ids: Iterable[str], known: OperatorActionLog, ended: Mapping[int, int]
+) -> OperatorActionLog:
     """`ended` has `last_change_revision` as each round ended. No clock is used, since any may be wrong."""
     records, gap = await client.read(under(layout.CHANGES), Get(layout.GAP))
-    revisions = {decode(item.value, Change): item.revision for item in records}
+    revisions = {decode(item.value, AuditEntry): item.revision for item in records}
     for operation in known:
         revisions.pop(operation.change, None)
     if not revisions:
@@ -49,6 +49,6 @@ async def read_operations(
             rosters.append(feeder_id)
         share_through[feeder_id] = orders_in(orders).share_through
     return known + tuple(
-        Operation(change, _round_of(revision, ended), tuple(rosters), share_through)
+        OperatorAction(change, _round_of(revision, ended), tuple(rosters), share_through)
         for change, revision in revisions.items()
     )

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from lowmere.grid.site import INTERVALS_PER_HOUR
-from lowmere.lab.run.accounting import Ledger
+from lowmere.lab.run.accounting import Accounting
 from lowmere.lab.run.folder import RunFolder
 
 
@@ -23,7 +23,7 @@ class Summary:
 
 
 def summarise(run: RunFolder) -> Summary:
-    ledger = Ledger(run.fleet, run.battery_kw.shape[1])
+    ledger = Accounting(run.fleet, run.battery_kw.shape[1])
     draw_kw = ledger.draw_kw(run.battery_kw)
     outcomes, waits_s = run.rounds()["outcome"].to_pylist(), _turnarounds_s(run)
     return Summary(

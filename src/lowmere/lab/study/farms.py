@@ -12,19 +12,19 @@ from typing import Any, NamedTuple, TypeVar
 from lowmere.clock import INTERVAL_S
 from lowmere.lab.fleet.faults import SiteFaults
 from lowmere.lab.fleet.folder import Fleet
-from lowmere.lab.plant.farm_faults import Misbehaviour
+from lowmere.lab.plant.farm_faults import FarmFaults
 from lowmere.lab.plant.metered_feeder import farm_row
-from lowmere.lab.plant.site import Yard
+from lowmere.lab.plant.site import SimulatedSite
 from lowmere.protocol.codec import encode
 from lowmere.protocol.farm.local import warm_up
-from lowmere.protocol.farm.machine import Dispatch, FarmMachine, Identity, Moment, Reading, Saved
+from lowmere.protocol.farm.machine import Clocks, Dispatch, FarmMachine, Identity, Saved, SiteReading
 from lowmere.protocol.messages import FromFarm, Instruction, ToFarm, to_farm
 
 T = TypeVar("T")
 Mail = list[tuple[Sequence[str], bytes]]  # encoded messages, and who each is for
 
 
-class Answer(NamedTuple):
+class FarmAnswer(NamedTuple):
     site_id: str
     messages: list[bytes]
     reconnects: bool
@@ -35,8 +35,10 @@ class StudyFarm:
         site_id = identity.card.site_id
         site, row = fleet.site(site_id), fleet.row(site_id)
         self.is_metered, self.is_deaf = fleet.feeder_of(site_id).metered, False
-        self.misbehaviour = Misbehaviour(site_id, fault_seed)
-        self.yard = Yard(site.battery, fleet.first_interval, fleet.demand_kw[row], fleet.solar_kw[row])
+        self.misbehaviour = FarmFaults(site_id, fault_seed)
+        self.yard = SimulatedSite(
+            site.battery, fleet.first_interval, fleet.demand_kw[row], fleet.solar_kw[row]
+        )
         self._machine = FarmMachine(site, identity, Saved())
         self.misbehaviour.spoiler.attach(self._machine)
         self.yard.give_history(self._machine.history)
@@ -49,7 +51,7 @@ class StudyFarm:
             return False
         if not isinstance(message, Instruction):
             return True
-        moment = Moment(now_s, now_s)
+        moment = Clocks(now_s, now_s)
         save, reply = self._machine.received(moment, message)
         if save:
             self._machine.saved(moment, save)
@@ -57,13 +59,13 @@ class StudyFarm:
             sent += [actual] * (2 if self.misbehaviour.repeats(actual) else 1)
         return not (reply and self.misbehaviour.drops_at(reply))
 
-    def dispatch(self, interval: int, reading: Reading) -> Dispatch:
-        return self._machine.dispatch(Moment(interval * INTERVAL_S, interval * INTERVAL_S), interval, reading)
+    def dispatch(self, interval: int, reading: SiteReading) -> Dispatch:
+        return self._machine.dispatch(Clocks(interval * INTERVAL_S, interval * INTERVAL_S), interval, reading)
 
     def plan(self, interval: int, rounds: dict[str, int]) -> "Planned":
         """Its inputs for an interval of a metered feeder. `rounds` has each feeder's last outcome."""
         machine, reading = self._machine, self.yard.reading(interval)
-        moment = Moment(interval * INTERVAL_S, interval * INTERVAL_S)
+        moment = Clocks(interval * INTERVAL_S, interval * INTERVAL_S)
         machine.observe(interval, reading)
         is_current = machine.outcome is not None and machine.heard_round == rounds[machine.outcome.feeder_id]
         row = farm_row(machine.step_inputs(moment, interval), reading, is_current and not self.is_deaf)
@@ -86,7 +88,7 @@ class Planned(NamedTuple):
     fallback: bool
 
 
-class Herd:
+class FarmBatch:
     """The farms of one process."""
 
     def __init__(self, fleet: Fleet, identities: Sequence[Identity], fault_seed: int) -> None:
@@ -98,7 +100,7 @@ class Herd:
             farm.is_deaf = faults[site_id].deaf or faults[site_id].cut_off
         return []
 
-    def deliver(self, now_s: float, mail: Mail) -> list[Answer]:
+    def deliver(self, now_s: float, mail: Mail) -> list[FarmAnswer]:
         sent: dict[str, list[FromFarm]] = {}
         dropped: set[str] = set()
         for site_ids, data in mail:
@@ -107,7 +109,9 @@ class Herd:
             for site_id in mine:
                 if message and not self._farms[site_id].hear(now_s, message, sent.setdefault(site_id, [])):
                     dropped.add(site_id)
-        return [Answer(site_id, [*map(encode, each)], site_id in dropped) for site_id, each in sent.items()]
+        return [
+            FarmAnswer(site_id, [*map(encode, each)], site_id in dropped) for site_id, each in sent.items()
+        ]
 
     def run_hour(self, first: int) -> list[tuple[str, tuple[Dispatch, ...]]]:
         """The hour of each farm whose feeder has no meter."""
@@ -124,7 +128,7 @@ class Herd:
         return []
 
 
-class Herds:
+class FarmBatches:
     def __init__(self, pipes: Sequence[Connection]) -> None:
         self._pipes = pipes
 
@@ -139,7 +143,7 @@ class Herds:
 @contextmanager
 def forked_herds(
     fleet: Fleet, identities: Sequence[Identity], fault_seed: int, count: int
-) -> Iterator[Herds]:
+) -> Iterator[FarmBatches]:
     warm_up()
     context, pipes, processes = multiprocessing.get_context("fork"), list[Any](), []
     try:
@@ -150,7 +154,7 @@ def forked_herds(
             processes.append(context.Process(target=_serve, args=arguments))
             processes[-1].start()
             theirs.close()
-        yield Herds(pipes)
+        yield FarmBatches(pipes)
     finally:
         for process in processes:
             process.kill()
@@ -167,7 +171,7 @@ def _serve(
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     for other in inherited:
         other.close()  # Or we would never see the study die.
-    herd = Herd(fleet, identities, fault_seed)
+    herd = FarmBatch(fleet, identities, fault_seed)
     with suppress(EOFError, ConnectionError):
         while True:
             method, arguments = pipe.recv()

@@ -25,14 +25,14 @@ from lowmere.lab.run.scenario import (
     temporary_caps,
 )
 from lowmere.lab.run.summary import Summary, summarise
-from lowmere.lab.study.farms import Herd, Herds, forked_herds
+from lowmere.lab.study.farms import FarmBatch, FarmBatches, forked_herds
 from lowmere.protocol.codec import encode
 from lowmere.protocol.farm.machine import Dispatch, Identity
 from lowmere.protocol.merge import CheckedMerge
-from lowmere.protocol.messages import Draw, Masks, Sketch, Update, from_farm
+from lowmere.protocol.messages import MaskedShare, MaskTotal, Sketch, Update, from_farm
 from lowmere.protocol.owner.publisher import signed_alone
 from lowmere.protocol.owner.round import RoundMachine
-from lowmere.protocol.owner.round_config import Terms
+from lowmere.protocol.owner.round_config import RoundConfig
 from lowmere.protocol.records import Decided
 from lowmere.protocol.replica_list import Credentials
 from lowmere.protocol.settings import Settings, outlook_at
@@ -89,7 +89,7 @@ class Study:
             for round in range(1, self.rounds + 1):
                 self._begin(herds, round)
                 self._play(herds, round)
-                for site_id, hour in herds.call(Herd.run_hour, first_interval_of(self._fleet, round)):
+                for site_id, hour in herds.call(FarmBatch.run_hour, first_interval_of(self._fleet, round)):
                     self._run.add_hour(site_id, round, hour)
                 if self._metered:
                     self._run_metered_hour(herds, round)
@@ -98,9 +98,9 @@ class Study:
         self._run.finish({"summary": vars(summary)})
         return summary
 
-    def _begin(self, herds: Herds, round: int) -> None:
+    def _begin(self, herds: FarmBatches, round: int) -> None:
         faults = {site_id: self._faults.for_site(site_id, round) for site_id in self._identities}
-        herds.call(Herd.begin, round, faults)
+        herds.call(FarmBatch.begin, round, faults)
         for site_id, each in faults.items():
             card = self._identities[site_id].card
             owner = self._owners[card.feeder_id]
@@ -112,7 +112,7 @@ class Study:
             first, caps = first_interval_of(self._fleet, round), temporary_caps(self._fleet, feeder_id)
             owner.begin(round, outlook_at(first, owner.terms.feeder.cap_kw, self._tariff, caps), owner.terms)
 
-    def _play(self, herds: Herds, round: int) -> None:
+    def _play(self, herds: FarmBatches, round: int) -> None:
         began_s, owners = self._now, self._owners.values()
         while True:
             for owner in owners:
@@ -128,14 +128,17 @@ class Study:
                 return
             self._now = min(owner.wake_s for owner in owners)
 
-    def _run_metered_hour(self, herds: Herds, round: int) -> None:
+    def _run_metered_hour(self, herds: FarmBatches, round: int) -> None:
         """Farms plan each interval in their own processes, and are then stepped together in this one."""
         first, rounds = first_interval_of(self._fleet, round), dict.fromkeys(self._metered, round)
         hours: dict[str, list[Dispatch]] = {}
         for metered in self._metered.values():
             metered.renew_signal(first * INTERVAL_S)
         for interval in range(first, first + INTERVALS_PER_HOUR):
-            planned, results = {each.site_id: each for each in herds.call(Herd.plan, interval, rounds)}, {}
+            planned, results = (
+                {each.site_id: each for each in herds.call(FarmBatch.plan, interval, rounds)},
+                {},
+            )
             for feeder_id, metered in self._metered.items():
                 farms = [planned[site.site_id] for site in self._owners[feeder_id].terms.feeder.sites]
                 *arrays, signal = metered.run_interval(interval, [farm.row for farm in farms])
@@ -145,11 +148,11 @@ class Study:
                     hours.setdefault(farm.site_id, []).append(
                         Dispatch(kw, farm.version, farm.fallback, cycled_kw)
                     )
-            herds.call(Herd.ran, interval, results)
+            herds.call(FarmBatch.ran, interval, results)
         for site_id, hour in hours.items():
             self._run.add_hour(site_id, round, hour)
 
-    def _exchange(self, herds: Herds, round: int) -> bool:
+    def _exchange(self, herds: FarmBatches, round: int) -> bool:
         """Deliver what the owners have said, and the farms' answers. False if there was nothing."""
         mail = [
             ([site_id for site_id in site_ids if site_id in owner.attendance.present], encode(message))
@@ -157,11 +160,11 @@ class Study:
             for site_ids, message in owner.outbox()
         ]
         now_s = first_interval_of(self._fleet, round) * INTERVAL_S
-        for site_id, messages, reconnects in herds.call(Herd.deliver, now_s, mail) if mail else ():
+        for site_id, messages, reconnects in herds.call(FarmBatch.deliver, now_s, mail) if mail else ():
             card = self._identities[site_id].card
             owner = self._owners[card.feeder_id]
             for message in map(from_farm, messages):
-                if isinstance(message, Update | Draw | Sketch | Masks):
+                if isinstance(message, Update | MaskedShare | Sketch | MaskTotal):
                     owner.received(self._now, site_id, message)
             if reconnects:
                 owner.joined(self._now, card)
@@ -174,9 +177,9 @@ class Study:
         floor_kw = noise_for(self._fleet.feeder_of(site_id).cap_kw)
         return Identity(card, secret, *keys, self._settings.timetable, self._own.replica_list, floor_kw)
 
-    def _terms(self, feeder: Feeder) -> Terms:
+    def _terms(self, feeder: Feeder) -> RoundConfig:
         rule = self._options.rule
-        terms = Terms.of(self._settings, feeder)
+        terms = RoundConfig.of(self._settings, feeder)
         if self._options.check:
             return terms
         return replace(terms, merge=CheckedMerge(feeder, rule, terms.noise_kw, check=False))

@@ -12,11 +12,11 @@ from lowmere.control.congestion import congested
 from lowmere.control.dispatch import Forecast, above_backup_kwh, day_ahead, has_battery
 from lowmere.control.planner import BatteryParams, Plan, PlanInputs, Targets, targets_at
 from lowmere.control.step import NO_SIGNAL, Bounds, StepInputs, step
-from lowmere.control.tracking import Sample, new_states
+from lowmere.control.tracking import ControlSample, new_states
 from lowmere.grid.arrays import Floats, pack, unpack
 from lowmere.grid.history import MeterHistory, Week
 from lowmere.grid.prices import prices
-from lowmere.grid.round_inputs import Outlook
+from lowmere.grid.round_inputs import RoundInputs
 from lowmere.grid.site import DAY, INTERVALS_PER_HOUR, Battery, Site
 from lowmere.grid.time import INTERVAL_S
 from lowmere.learning.model import Model, ScenarioPlanner
@@ -37,7 +37,7 @@ class ActiveLimits(NamedTuple):
 
     policy: Policy
     limit: SafetyLimits | None
-    outlook: Outlook | None
+    outlook: RoundInputs | None
     fallback: bool
 
 
@@ -61,7 +61,7 @@ def local_update(
     farm: LocalFarm,
     policy: Policy,
     limit: SafetyLimits | None,
-    outlook: Outlook,
+    outlook: RoundInputs,
     stored_kwh: float,
     rng: np.random.Generator,
 ) -> LocalUpdate:
@@ -84,7 +84,7 @@ def local_update(
 
 
 def check_vector(
-    farm: LocalFarm, candidates: Sequence[Policy], outlook: Outlook, stored_kwh: float, attempt: int = 1
+    farm: LocalFarm, candidates: Sequence[Policy], outlook: RoundInputs, stored_kwh: float, attempt: int = 1
 ) -> Floats:
     """What the farm adds to the secure sum, before noise, in the order of `sum_layout`.
 
@@ -144,7 +144,7 @@ def steady_step(
     """The battery's kW from one control step that lasts a whole interval of steady load, with no signal."""
     if not math.isfinite(demand_kw + solar_kw + stored_kwh):
         return 0.0
-    sample = Sample(
+    sample = ControlSample(
         float(interval * INTERVAL_S), float(demand_kw), float(solar_kw), 0.0, 0.0, float(stored_kwh)
     )
     return float(step(_UNUSED.copy()[0], sample, inputs, NO_SIGNAL))
@@ -171,7 +171,9 @@ def _plan(
     return farm.model.plan(unpack(policy.parameters), farm.site, week, reading, inputs, steps), envelope
 
 
-def _planned_kw(farm: LocalFarm, week: Week, policy: Policy, outlook: Outlook, stored_kwh: float) -> Floats:
+def _planned_kw(
+    farm: LocalFarm, week: Week, policy: Policy, outlook: RoundInputs, stored_kwh: float
+) -> Floats:
     """The coming day's draw by slot, as the mean over the last seven days' loads.
 
     No import limit is applied: a congestion price has to see the demand that an allowance would hide.
@@ -205,7 +207,7 @@ def warm_up() -> None:
     farm = StandaloneFarm.of(Site("", 1.0, Battery(2.0, 1.0, 0.95, 0.0)))
     farm.history.record(0, np.ones(now + 1), np.zeros(now + 1))
     limit = SafetyLimits(now, pack(OPEN * ones), pack(OPEN * ones), pack(ones), pack(0 * ones))
-    outlook = Outlook(now, now, pack(ones), pack(ones), 1.0, pack(ones))
+    outlook = RoundInputs(now, now, pack(ones), pack(ones), 1.0, pack(ones))
     local_update(farm, STARTING_POLICY, limit, outlook, 1.0, np.random.default_rng(0))
     check_vector(farm, [replace(STARTING_POLICY, price=pack(ones))], outlook, 1.0)
     warm_up_proofs()

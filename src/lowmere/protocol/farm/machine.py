@@ -13,10 +13,10 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from lowmere.control.step import NO_SIGNAL, StepInputs, step
-from lowmere.control.tracking import Sample, new_states
+from lowmere.control.tracking import ControlSample, new_states
 from lowmere.grid.arrays import Floats, pack, unpack
 from lowmere.grid.history import MeterHistory
-from lowmere.grid.round_inputs import Outlook
+from lowmere.grid.round_inputs import RoundInputs
 from lowmere.grid.site import DAY, Site, stored_after, stricter_of
 from lowmere.learning.model import Model, ScenarioPlanner
 from lowmere.limits.envelope import SafetyLimits
@@ -28,21 +28,21 @@ from lowmere.protocol.farm.local import ActiveLimits
 from lowmere.protocol.messages import (
     Ack,
     Check,
-    Draw,
     FallBack,
     FromFarm,
-    Held,
     Instruction,
-    Listing,
-    Masks,
-    Meet,
-    NewOutlook,
-    Noted,
+    KeyExchange,
+    MaskedShare,
+    MaskTotal,
+    NewerVersion,
+    NewRoundInputs,
     Open,
     Query,
     Signal,
-    Signed,
+    SignedOutcome,
     SignedReplicaList,
+    SiteConfig,
+    SiteConfigAck,
     Sketch,
     Unmask,
     Update,
@@ -51,7 +51,7 @@ from lowmere.protocol.outcome import Outcome, verify, verify_earlier
 from lowmere.protocol.policy import STARTING_POLICY, Policy
 from lowmere.protocol.replica_list import highest_list, verify_list
 from lowmere.protocol.signal import SignalReceiver
-from lowmere.protocol.summing import outlook_digest, refuse_if_outgrown, refuse_if_prying, sum_terms
+from lowmere.protocol.summing import enforce_privacy_budget, outlook_digest, refuse_if_outgrown, sum_terms
 from lowmere.protocol.timetable import Timetable
 from lowmere.protocol.validation import (
     screen_check,
@@ -61,9 +61,9 @@ from lowmere.protocol.validation import (
     screen_round,
 )
 from lowmere.secagg.keeper import KeeperSession
-from lowmere.secagg.mask_keys import Card
-from lowmere.secagg.masks import Keyring, Refusal, SumTerms
-from lowmere.secagg.ranges import Connection, Integers
+from lowmere.secagg.mask_keys import SignedMaskKey
+from lowmere.secagg.masks import Keyring, Refusal, SumContext
+from lowmere.secagg.ranges import GridConnection, Integers
 
 # From the start of the last round heard: that round, two missed ones, and half of a third to be sure of it.
 CONTACT_ROUNDS = 3.5
@@ -72,7 +72,7 @@ LAST_ATTEMPT = 2**31 - 1
 
 @dataclass(frozen=True)
 class Identity:
-    card: Card
+    card: SignedMaskKey
     secret: bytes  # behind the card's key and the farm's masks; it never leaves the farm
     enrolment_key: bytes  # checks other farms' cards
     cluster_key: bytes  # checks the replica list, which checks outcomes
@@ -84,8 +84,8 @@ class Identity:
 class Saved(Struct, frozen=True):
     """What a farm keeps on disk."""
 
-    outcome: Signed | None = None
-    outlook: Outlook | None = None
+    outcome: SignedOutcome | None = None
+    outlook: RoundInputs | None = None
     kept: tuple[int, int, bytes] = (0, 0, b"")  # the last round, attempt and challenge that it answered
     site: Site | None = None  # the last listing; see `stricter_of` for what it can't override
     refitted_round: int = 0  # the last whose limit may have been made for another battery or connection
@@ -101,12 +101,12 @@ class Reaction(NamedTuple):
     reply: FromFarm | None = None
 
 
-class Moment(NamedTuple):
+class Clocks(NamedTuple):
     now_s: float
     uptime_s: float
 
 
-class Reading(NamedTuple):
+class SiteReading(NamedTuple):
     """NaN where the meter gave nothing."""
 
     demand_kw: float
@@ -149,7 +149,7 @@ class FarmMachine:
         self.signal = SignalReceiver(identity.card.feeder_id, self.replicas.signing_keys)
         self.control_state = new_states(1)[0]
         self._outlook = saved.outlook
-        self.new_outlook: Outlook | None = None  # heard since the last `Open`
+        self.new_outlook: RoundInputs | None = None  # heard since the last `Open`
         self._open_round = 0
         self._held_through = -1  # the last round that the operator wants spent in fallback
         self._stored_kwh = self.site.battery.kwh / 2
@@ -157,7 +157,7 @@ class FarmMachine:
         self._verified: Outcome | None = None  # and being saved
         # A retry repeats the first answer exactly: a different one would be more to learn from.
         self._update: Update | None = None
-        self._draw: Draw | None = None
+        self._draw: MaskedShare | None = None
         self._drawn = saved.drawn  # the check that it is for
         self._keeping: tuple[tuple[int, int, bytes], KeeperSession] | None = None
         self._verify_saved_outcome()
@@ -186,14 +186,14 @@ class FarmMachine:
             return self.replicas.holds_charging
         return self.outcome.start_s + self.outcome.length_s / 2 < self.replicas.charge_from_s
 
-    def holds_a_future_outcome(self, moment: Moment) -> bool:
+    def holds_a_future_outcome(self, moment: Clocks) -> bool:
         return self.outcome is not None and self.outcome.round > self._timetable.latest_round(moment.now_s)
 
-    def running_version(self, moment: Moment) -> int | None:
+    def running_version(self, moment: Clocks) -> int | None:
         """None from a boot until an outcome is heard, since the disk may be an old one."""
         return None if self.rebooted or self.holds_a_future_outcome(moment) else self.version
 
-    def in_fallback(self, moment: Moment) -> bool:
+    def in_fallback(self, moment: Clocks) -> bool:
         """Either clock is enough, so that one that is set back can't keep the farm on an old policy."""
         if self.running_version(moment) is None or self.is_sent_to_share:
             return True
@@ -201,7 +201,7 @@ class FarmMachine:
         silent_s = max(moment.now_s - self.outcome.start_s, moment.uptime_s - self._heard_uptime_s)
         return silent_s >= CONTACT_ROUNDS * self.outcome.length_s
 
-    def active_limits(self, moment: Moment, open_wait_s: float = 0.0) -> ActiveLimits:
+    def active_limits(self, moment: Clocks, open_wait_s: float = 0.0) -> ActiveLimits:
         """What it must obey. For `open_wait_s` after a round's start, it waits to hear that round open.
 
         Only a caller that asks again every few seconds may wait.
@@ -218,27 +218,27 @@ class FarmMachine:
             limit = replace(limit, allowance=closed, fallback_allowance=closed, bold_allowance=b"")
         return ActiveLimits(self._policy, limit, outlook, self.in_fallback(moment))
 
-    def observe(self, interval: int, reading: Reading) -> None:
+    def observe(self, interval: int, reading: SiteReading) -> None:
         """Files an interval's means, as far as it has run."""
         self.history.observe(interval, reading.demand_kw, reading.solar_kw, reading.battery_kw)
         self._stored_kwh = reading.stored_kwh
 
-    def step_inputs(self, moment: Moment, interval: int, open_wait_s: float = 0.0) -> StepInputs:
+    def step_inputs(self, moment: Clocks, interval: int, open_wait_s: float = 0.0) -> StepInputs:
         """Plans for an interval that has been observed. It holds until the limits or the mean load change."""
         return self._step_inputs(interval, self.active_limits(moment, open_wait_s))
 
-    def signal_level(self, moment: Moment) -> float:
+    def signal_level(self, moment: Clocks) -> float:
         """The level of a fresh live signal for the outcome that it runs, or NO_SIGNAL."""
         level = self.signal.level(moment.uptime_s, None if self.rebooted else self.outcome)
         return NO_SIGNAL if level is None else level
 
-    def step(self, moment: Moment, sample: Sample, inputs: StepInputs) -> float:
+    def step(self, moment: Clocks, sample: ControlSample, inputs: StepInputs) -> float:
         """One control step: the battery's kW until the next sample."""
         if self.signal.is_firm_only:
             inputs = inputs._replace(bounds=inputs.bounds._replace(bold_kw=inputs.bounds.firm_kw))
         return float(step(self.control_state, sample, inputs, self.signal_level(moment)))
 
-    def dispatch(self, moment: Moment, interval: int, reading: Reading) -> Dispatch:
+    def dispatch(self, moment: Clocks, interval: int, reading: SiteReading) -> Dispatch:
         """One control step for a whole interval, whose load is steady and known at its start."""
         self.history.observe(interval, reading.demand_kw, reading.solar_kw)
         battery_kw = local.steady_step(self.step_inputs(moment, interval), interval, *reading[:3])
@@ -247,14 +247,14 @@ class FarmMachine:
             self.observe(interval, reading._replace(stored_kwh=stored_kwh, battery_kw=battery_kw))
         return Dispatch(battery_kw, self.running_version(moment), self.in_fallback(moment))
 
-    def received(self, moment: Moment, message: Instruction) -> Reaction:
+    def received(self, moment: Clocks, message: Instruction) -> Reaction:
         """Raises Malformed, changing nothing, if the message is forged, impossible or a risk to privacy."""
         self._verified = None
         try:
             match message:
                 case Open():
                     return self._open(moment, message)
-                case Meet():
+                case KeyExchange():
                     self._keyring.meet(message.cards)
                     return Reaction()
                 case Check():
@@ -265,19 +265,19 @@ class FarmMachine:
                     return self._sketch(moment, message)
                 case Unmask():
                     return self._total(message)
-                case Signed():
+                case SignedOutcome():
                     return self._adopt(moment, message)
-                case FallBack() | NewOutlook() | Signal():
+                case FallBack() | NewRoundInputs() | Signal():
                     self._steer_by(moment, message)
                     return Reaction()
-                case Listing():
+                case SiteConfig():
                     return self._note(message)
                 case SignedReplicaList():
                     return self._take_list(moment, message)
         except Refusal as refusal:
             raise Malformed(str(refusal)) from None
 
-    def saved(self, moment: Moment, saved: Saved) -> None:
+    def saved(self, moment: Clocks, saved: Saved) -> None:
         self._saved = saved
         if self._verified:
             self.outcome, self._heard_uptime_s = self._verified, moment.uptime_s
@@ -308,18 +308,18 @@ class FarmMachine:
             self._saved = replace(self._saved, refitted_round=latest)
         self._held_through = min(self._held_through, latest)
 
-    def _steer_by(self, moment: Moment, message: FallBack | NewOutlook | Signal) -> None:
+    def _steer_by(self, moment: Clocks, message: FallBack | NewRoundInputs | Signal) -> None:
         """Takes what holds between rounds. None of it is saved, or answered."""
         match message:
             case FallBack():
                 self._held_through = max(self._held_through, message.round, self.heard_round)
-            case NewOutlook():
+            case NewRoundInputs():
                 screen_outlook(message.outlook)
                 self.new_outlook = message.outlook
             case Signal():
                 self.signal.heard(moment.uptime_s, message)
 
-    def _open(self, moment: Moment, opened: Open) -> Reaction:
+    def _open(self, moment: Clocks, opened: Open) -> Reaction:
         screen_open(opened, self._timetable)
         screen_round(opened.round, self._timetable, moment.now_s)
         if opened.round >= self._timetable.earliest_round(moment.now_s):
@@ -331,7 +331,7 @@ class FarmMachine:
             return Reaction()
         self._open_round, self._outlook, self.new_outlook = opened.round, opened.outlook, None
         if self._saved.outcome and opened.round > self.heard_round and opened.base_version < self.version:
-            return Reaction(reply=Held(opened.round, self._saved.outcome))
+            return Reaction(reply=NewerVersion(opened.round, self._saved.outcome))
         if opened.seconds_left is None or not self._is_current(opened.round, opened.base_version):
             return Reaction()
         if not self._update or self._update.round != opened.round:
@@ -342,7 +342,7 @@ class FarmMachine:
             self._update = Update(opened.round, opened.base_version, contribution)
         return Reaction(reply=self._update)
 
-    def _evaluate(self, moment: Moment, check: Check) -> Reaction:
+    def _evaluate(self, moment: Clocks, check: Check) -> Reaction:
         # A farm that is behind takes part: the candidates are whole policies, and it may be waiting for one.
         if not self.heard_round < check.round == self._open_round or check.base_version < self.version:
             return Reaction()
@@ -354,30 +354,33 @@ class FarmMachine:
             return Reaction()
         drawn = check.round, check.attempt, hashlib.sha256(encode(check)).digest()
         if (check.round, check.attempt) > answered:
-            refuse_if_prying(check, self._timetable, moment.now_s, self._identity.least_noise_kw)
+            enforce_privacy_budget(check, self._timetable, moment.now_s, self._identity.least_noise_kw)
             refuse_if_outgrown(self.listed, self._installed)
             if drawn != self._saved.drawn and drawn[:2] <= self._saved.drawn[:2]:
                 raise Refusal(f"round {check.round}, attempt {check.attempt} is past, or had another check")
             terms = sum_terms(self._identity.card.feeder_id, check)
             # As listed, or a load between the two connections would be clipped, and not reserved for.
-            connection = Connection.of(self.listed).on_feeder(self._outlook.nominal_cap_kw)
+            connection = GridConnection.of(self.listed).on_feeder(self._outlook.nominal_cap_kw)
             values = self._check_vector(check.candidates, self._outlook, self._stored_kwh, check.attempt)
             levels = self._levels(values, connection, terms)
             masked, seeds = self._keyring.mask(levels, connection, check.keepers, terms)
-            self._draw, self._drawn = Draw(check.round, check.attempt, masked, seeds, connection), drawn
+            self._draw, self._drawn = (
+                MaskedShare(check.round, check.attempt, masked, seeds, connection),
+                drawn,
+            )
         if drawn != self._drawn:  # The draw would fail that check's proof, and get this farm named.
             return Reaction()
         # Saved first, so that a reboot does not renew the round's budget.
         save = None if self._saved.drawn == drawn else replace(self._saved, drawn=drawn, drawn_as=self.site)
         return Reaction(save, self._draw)
 
-    def _levels(self, values: Floats, connection: Connection, terms: SumTerms) -> Integers:
+    def _levels(self, values: Floats, connection: GridConnection, terms: SumContext) -> Integers:
         """Values are clipped to the connection, so no reading keeps the farm out of the sum."""
         return self._keyring.levels(values, connection, terms)
 
-    def _sketch(self, moment: Moment, query: Query) -> Reaction:
+    def _sketch(self, moment: Clocks, query: Query) -> Reaction:
         """An attempt gets one challenge and one total; after a reboot, when that is unknown, none."""
-        refuse_if_prying(query, self._timetable, moment.now_s, self._identity.least_noise_kw)
+        enforce_privacy_budget(query, self._timetable, moment.now_s, self._identity.least_noise_kw)
         terms = sum_terms(self._identity.card.feeder_id, query)
         kept = query.round, query.attempt, hashlib.sha256(encode((terms.context, query.challenge))).digest()
         if not self._keeping or self._keeping[0] != kept:
@@ -392,9 +395,11 @@ class FarmMachine:
         kept = self._saved.kept
         if not self._keeping or self._keeping[0] != kept or kept[:2] != (ask.round, ask.attempt):
             return Reaction()
-        return Reaction(reply=Masks(ask.round, ask.attempt, self._keeping[1].total(ask.left_out, ask.farms)))
+        return Reaction(
+            reply=MaskTotal(ask.round, ask.attempt, self._keeping[1].total(ask.left_out, ask.farms))
+        )
 
-    def _adopt(self, moment: Moment, signed: Signed) -> Reaction:
+    def _adopt(self, moment: Clocks, signed: SignedOutcome) -> Reaction:
         outcome = self._screened(verify(signed, self.replicas))
         screen_round(outcome.round, self._timetable, moment.now_s)
         is_old = outcome.round < self._timetable.earliest_round(moment.now_s) - 1
@@ -409,7 +414,7 @@ class FarmMachine:
         signed = replace(signed, replica_list=self._list)
         return Reaction(replace(self._saved, outcome=signed, outlook=self._outlook), ack)
 
-    def _note(self, listing: Listing) -> Reaction:
+    def _note(self, listing: SiteConfig) -> Reaction:
         """It holds at once, and is part of every later save: no outcome is adopted without it."""
         if listing.site.site_id != self.site.site_id:
             raise Malformed(f"the listing is for farm {listing.site.site_id}")
@@ -417,13 +422,13 @@ class FarmMachine:
             self._saved = replace(self._saved, refitted_round=listing.round)
         self._list_as(listing.site)
         self._saved = replace(self._saved, site=listing.site)
-        return Reaction(self._saved, Noted(listing.edition))
+        return Reaction(self._saved, SiteConfigAck(listing.edition))
 
     def _list_as(self, listed: Site) -> None:
         """`listed` is what the replicas know it by, and `site` what it trains, checks and steers by."""
         self.listed, self.site = listed, stricter_of(listed, self._installed)
 
-    def _take_list(self, moment: Moment, signed: SignedReplicaList) -> Reaction:
+    def _take_list(self, moment: Clocks, signed: SignedReplicaList) -> Reaction:
         """A newer list holds at once, and is part of every later save."""
         was, new = self.replicas, verify_list(signed, self._identity.cluster_key)
         if new.number <= was.number:
@@ -435,7 +440,7 @@ class FarmMachine:
             self._verify_saved_outcome()
         return Reaction(self._saved)
 
-    def _forget_unsigned(self, moment: Moment) -> None:
+    def _forget_unsigned(self, moment: Clocks) -> None:
         """Drops what one replica alone may have said. The owner says it again when the farm connects.
 
         Until then the farm has no share, since the one that it joined with may have gone to another.
@@ -474,7 +479,7 @@ class FarmMachine:
         screen_outcome(outcome, self._timetable)
         return outcome
 
-    def _has_missed_this_round(self, moment: Moment, open_wait_s: float) -> bool:
+    def _has_missed_this_round(self, moment: Clocks, open_wait_s: float) -> bool:
         """An outcome takes a few minutes, so a round that has just opened with no lower cap is not missed."""
         assert self.outcome
         late_s = moment.now_s - self.outcome.start_s - self.outcome.length_s

@@ -3,15 +3,15 @@
 from collections import deque
 from collections.abc import Iterable, Mapping, Sequence
 
-from lowmere.protocol.messages import Meet
+from lowmere.protocol.messages import KeyExchange
 from lowmere.protocol.records import Opened
 from lowmere.secagg.keepers import GROUPS, draw_keepers
-from lowmere.secagg.mask_keys import Card
+from lowmere.secagg.mask_keys import SignedMaskKey
 
 
-class Panel:
+class KeeperCommittee:
     def __init__(self, feeder_id: str) -> None:
-        self.cards: tuple[tuple[Card, ...], ...] = ()  # of the groups last seated
+        self.cards: tuple[tuple[SignedMaskKey, ...], ...] = ()  # of the groups last seated
         self._feeder_id = feeder_id
         self._introduced: set[str] = set()
         self._silent: set[str] = set()  # as keepers, in this round
@@ -21,7 +21,7 @@ class Panel:
         self._day = 0
 
     def seat(
-        self, opened: Opened, eligible: Iterable[str], present: Mapping[str, Card]
+        self, opened: Opened, eligible: Iterable[str], present: Mapping[str, SignedMaskKey]
     ) -> tuple[tuple[str, ...], ...]:
         groups = self._draw(opened, set(eligible) - self._silent, present)
         self.cards = tuple(tuple(present[keeper] for keeper in group) for group in groups)
@@ -32,19 +32,21 @@ class Panel:
         self._silent.update(silent)
         self._divided.extend(filter(None, divided))
 
-    def begin(self, opened: Opened, present: Mapping[str, Card]) -> list[tuple[list[str], Meet]]:
+    def begin(
+        self, opened: Opened, present: Mapping[str, SignedMaskKey]
+    ) -> list[tuple[list[str], KeyExchange]]:
         """Who should meet whom while updates come in, so that the check needn't wait for key agreements."""
         keepers = {keeper for group in self._draw(opened, set(present), present) for keeper in group}
         new, self._introduced, self._silent = sorted(keepers - self._introduced), keepers, set()
         if not new:
             return []
         return [
-            (list(present), Meet(opened.round, tuple(present[keeper] for keeper in new))),
-            (new, Meet(opened.round, tuple(present.values()))),
+            (list(present), KeyExchange(opened.round, tuple(present[keeper] for keeper in new))),
+            (new, KeyExchange(opened.round, tuple(present.values()))),
         ]
 
     def _draw(
-        self, opened: Opened, eligible: set[str], present: Mapping[str, Card]
+        self, opened: Opened, eligible: set[str], present: Mapping[str, SignedMaskKey]
     ) -> tuple[tuple[str, ...], ...]:
         """Where too few farms are left, the groups that were passed over first come back first."""
         if (day := int(opened.start_s // 86400)) != self._day:

@@ -4,14 +4,14 @@ import math
 from collections import Counter
 from collections.abc import Iterable
 
-from lowmere.secagg.mask_keys import Card
+from lowmere.secagg.mask_keys import SignedMaskKey
 
 STIRS_PER_FARM = 4  # from one check to the next: enough to join, draw, unmask and upload
 
 
-class Attendance:
+class Participants:
     def __init__(self, now: float, grace_s: float, expected: Iterable[str]) -> None:
-        self.present: dict[str, Card] = {}
+        self.present: dict[str, SignedMaskKey] = {}
         self._grace_s = grace_s
         # Until when each farm is waited for. A new owner expects its predecessor's farms to find it.
         self._awaited = dict.fromkeys(expected, math.inf)
@@ -19,7 +19,7 @@ class Attendance:
         self._last_heard = now, ""  # and the last, with its name
         self._stirs: Counter[str] = Counter()
 
-    def joined(self, now: float, card: Card) -> None:
+    def joined(self, now: float, card: SignedMaskKey) -> None:
         self.present[card.site_id] = card
         self.heard(now, card.site_id)
 
@@ -42,7 +42,7 @@ class Attendance:
         if site_id in self._awaited:
             self._awaited[site_id] = now + self._grace_s
 
-    def stir(self, now: float) -> None:
+    def restart_wait(self, now: float) -> None:
         """A new wait begins."""
         self._stirred_s, self._last_heard = now, (now, "")
         self._stirs.clear()

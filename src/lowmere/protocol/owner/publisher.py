@@ -12,10 +12,10 @@ from lowmere.limits.bold import UNMEASURED, Metering
 from lowmere.limits.fleet_bounds import OVER_LISTING
 from lowmere.protocol.codec import Malformed, decode
 from lowmere.protocol.merge import Proposal
-from lowmere.protocol.messages import NAMED_FOR, Reason, Signal, Signed
+from lowmere.protocol.messages import NAMED_FOR, Reason, Signal, SignedOutcome
 from lowmere.protocol.outcome import Outcome, policy_sha256, sign, signature_of, verify_earlier
-from lowmere.protocol.overrides import Orders
-from lowmere.protocol.owner.round_config import Terms
+from lowmere.protocol.overrides import Overrides
+from lowmere.protocol.owner.round_config import RoundConfig
 from lowmere.protocol.policy import STARTING_POLICY
 from lowmere.protocol.records import Decided, Evidence, Head, Opened, RoundLog
 from lowmere.protocol.replica_list import Credentials
@@ -27,7 +27,7 @@ MOST_TOLD = 3  # farms that one alarm lists
 
 
 @dataclass
-class Conduct:
+class RejectionLog:
     """What farms have done wrong since this owner's last outcome."""
 
     rejected: Counter[str] = field(default_factory=Counter)
@@ -45,14 +45,16 @@ class Publisher:
         from the store by a restore or recovery."""
         self.head: Head | None = None
         self.round, self.version, self._policy = 0, 0, STARTING_POLICY  # of the last outcome
-        self.orders, self.conduct = Orders(), Conduct()
+        self.orders, self.conduct = Overrides(), RejectionLog()
         self.lost: Outcome | None = None  # a version that farms hold and the store doesn't
-        self._basis: Signed | None = None  # the signed outcome behind `lost`, or else the active version
+        self._basis: SignedOutcome | None = (
+            None  # the signed outcome behind `lost`, or else the active version
+        )
         self.first_round, self._own, self._timetable = first_round, own, timetable
         self._gap_end = gap_end
 
     @property
-    def announced(self) -> Signed | None:
+    def announced(self) -> SignedOutcome | None:
         """The outcome to send to farms: the last one, if it is signed and no later one can have been lost."""
         head = self.head
         is_current = head and not head.withdrawn_from and self.round >= self._gap_end
@@ -71,7 +73,7 @@ class Publisher:
         if not self.lost or self.lost.version <= self.version:
             self.lost, self._basis = None, head.basis if active else None
 
-    def _verified(self, signed: Signed | None, feeder_id: str, least: int = 1) -> Outcome | None:
+    def _verified(self, signed: SignedOutcome | None, feeder_id: str, least: int = 1) -> Outcome | None:
         """None unless a majority signed it for this feeder and timetable. Farms give back what is lost."""
         try:
             outcome = signed and verify_earlier(signed, self._own.cluster_key, self._own.replicas, least)
@@ -81,7 +83,7 @@ class Publisher:
             return None
         return outcome if outcome and outcome.feeder_id == feeder_id else None
 
-    def take_back(self, held: Signed, feeder_id: str, opened: Opened) -> bool:
+    def take_back(self, held: SignedOutcome, feeder_id: str, opened: Opened) -> bool:
         """If this proves that a later version was once published, the round will be refused, and its outcome
         will name that version, which passed its own check."""
         lost = self._verified(held, feeder_id, self._own.replicas.least_signers)
@@ -98,7 +100,7 @@ class Publisher:
         unsigned = Signal(self.round, self.version, fence, uptime_s, level, firm_only=firm_only)
         return sign_signal(feeder_id, unsigned, self._own.key)
 
-    def propose(self, terms: Terms, log: RoundLog) -> Proposal:
+    def propose(self, terms: RoundConfig, log: RoundLog) -> Proposal:
         state, back = self.head.merge_state if self.head else b"", self.orders.going_back(self.version)
         earlier = back.policy if back else None
         return terms.merge.propose(state, self._policy, log.opened.outlook, log.contributions, earlier)
@@ -106,7 +108,7 @@ class Publisher:
     def decide(
         self,
         now: float,
-        terms: Terms,
+        terms: RoundConfig,
         log: RoundLog,
         checked: tuple[str, ...],
         summed_kw: Floats | None,
@@ -134,7 +136,7 @@ class Publisher:
             decision.limit,
             may_be_superseded=version < self._gap_end,
         )
-        conduct, self.conduct = self.conduct, Conduct()
+        conduct, self.conduct = self.conduct, RejectionLog()
         verdict = replace(verdict, alarms=verdict.alarms + _naming_alarms(terms, log, conduct))
         over_listing = dict.fromkeys(verdict.over_listing, OVER_LISTING)
         evidence = Evidence(
@@ -162,7 +164,7 @@ class Publisher:
         return Decided(opened.round, Head(sign(outcome), decision.state, basis=self._basis), evidence)
 
 
-def _naming_alarms(terms: Terms, log: RoundLog, conduct: Conduct) -> tuple[Alarm, ...]:
+def _naming_alarms(terms: RoundConfig, log: RoundLog, conduct: RejectionLog) -> tuple[Alarm, ...]:
     """An alarm for farms that spoilt the secure sum, and a notice for those that only sent a bad message.
 
     The first are left out of the check. A bad message is dropped, and its farm is still checked.
@@ -185,5 +187,5 @@ def _naming_alarms(terms: Terms, log: RoundLog, conduct: Conduct) -> tuple[Alarm
 def signed_alone(decided: Decided, own: Credentials) -> Decided:
     """The entry with its outcome signed by the only replica, where there is no store to read it from."""
     body = decided.head.outcome.body
-    signed = Signed(body, (signature_of(body, own.key),), own.replica_list)
+    signed = SignedOutcome(body, (signature_of(body, own.key),), own.replica_list)
     return replace(decided, head=decided.head.signed(signed))

@@ -8,18 +8,18 @@ import math
 from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
-from lowmere.feedback.controller import LiveLoop
+from lowmere.feedback.controller import FeederController
 from lowmere.grid.feeder import Feeder
-from lowmere.grid.round_inputs import Outlook
+from lowmere.grid.round_inputs import RoundInputs
 from lowmere.learning.update import LocalUpdate, flaw
 from lowmere.limits.bold import UNMEASURED, Metering
 from lowmere.protocol.messages import (
     Check,
-    Draw,
     FallBack,
-    Held,
-    Masks,
-    NewOutlook,
+    MaskedShare,
+    MaskTotal,
+    NewerVersion,
+    NewRoundInputs,
     Open,
     Query,
     Reason,
@@ -32,12 +32,12 @@ from lowmere.protocol.messages import (
     Update,
     rounded_down,
 )
-from lowmere.protocol.overrides import Orders
-from lowmere.protocol.owner.keeper_committee import Panel
-from lowmere.protocol.owner.participants import Attendance
+from lowmere.protocol.overrides import Overrides
+from lowmere.protocol.owner.keeper_committee import KeeperCommittee
+from lowmere.protocol.owner.participants import Participants
 from lowmere.protocol.owner.publisher import Publisher
-from lowmere.protocol.owner.round_config import Terms
-from lowmere.protocol.owner.secagg_session import Attempt
+from lowmere.protocol.owner.round_config import RoundConfig
+from lowmere.protocol.owner.secagg_session import SecAggSession
 from lowmere.protocol.records import (
     Accepted,
     Attempted,
@@ -54,7 +54,7 @@ from lowmere.protocol.records import (
 from lowmere.protocol.replica_list import Credentials
 from lowmere.protocol.summing import MAX_CHECKS, outlook_digest
 from lowmere.secagg.keepers import MIN_SUM
-from lowmere.secagg.mask_keys import Card
+from lowmere.secagg.mask_keys import SignedMaskKey
 
 BATCH_S = 0.25  # Updates wait this long for company, since a transaction costs far more than an update.
 MAX_ATTEMPTS = 3  # by one owner in one round
@@ -71,7 +71,7 @@ class RoundMachine:
     def __init__(
         self,
         now: float,
-        terms: Terms,
+        terms: RoundConfig,
         own: Credentials,
         head: Head | None,
         entries: Iterable[Entry],
@@ -81,39 +81,39 @@ class RoundMachine:
         """`head` and `entries` are what earlier owners stored: the last decided round, and any after it."""
         self.terms = terms
         self.wake_s = math.inf  # when `advance` is next due, if nothing happens before
-        self.live = LiveLoop()
+        self.live = FeederController()
         self._publisher = Publisher(own, first_round, terms.settings.timetable, gap_end)
         self._log: RoundLog | None = None
         self._last: RoundLog | None = None
-        self._coming: tuple[int, Outlook, Terms] | None = None
-        self._revised: tuple[Feeder, Outlook] | None = None  # since the last round began
+        self._coming: tuple[int, RoundInputs, RoundConfig] | None = None
+        self._revised: tuple[Feeder, RoundInputs] | None = None  # since the last round began
         self._outbox: list[Send] = []
         self._unstored: dict[str, LocalUpdate] = {}  # taken, but not yet accepted
         self._batch_s = self._all_in_s = math.inf
         self._sealing = False
         self._has_held_farms = False  # to their shares, since the last outcome
-        self._attempt: Attempt | None = None
+        self._attempt: SecAggSession | None = None
         self._attempts_here = 0
-        self._panel = Panel(terms.feeder.feeder_id)
+        self._panel = KeeperCommittee(terms.feeder.feeder_id)
         for entry in entries:
             if entry.round >= first_round:
                 self._apply(entry)
         if head:
             self._adopt(head)
         seen = [site for log in self._logs() for site in (*log.contributions, *log.summed)]
-        self.attendance = Attendance(now, terms.settings.timings.grace_s, seen or terms.site_ids)
+        self.attendance = Participants(now, terms.settings.timings.grace_s, seen or terms.site_ids)
         self._returning = self.attendance.awaited()  # farms that have yet to find this owner
         self._taken_over_s = now
         self._gathered_s = math.inf
 
     # What goes in.
 
-    def begin(self, round: int, outlook: Outlook, terms: Terms) -> None:
+    def begin(self, round: int, outlook: RoundInputs, terms: RoundConfig) -> None:
         """The clock has reached `round`. One still in progress is out of time, and will be refused."""
         if round > self.round:
             self._coming, self._revised = (round, outlook, terms), None
 
-    def revise(self, feeder: Feeder, outlook: Outlook) -> None:
+    def revise(self, feeder: Feeder, outlook: RoundInputs) -> None:
         """The feeder, its prices and its caps as the operator has them now.
 
         The live loop and farms' batteries go by them at once. The check keeps to the round's own outlook.
@@ -121,19 +121,19 @@ class RoundMachine:
         was, self._revised = self.outlook, (feeder, outlook)
         self.live.begin(feeder, outlook)
         if outlook != was:
-            self._send(list(self.attendance.present), NewOutlook(outlook))
+            self._send(list(self.attendance.present), NewRoundInputs(outlook))
 
     @property
-    def outlook(self) -> Outlook | None:
+    def outlook(self) -> RoundInputs | None:
         """The newest prices and caps that it has been given."""
         return self._revised[1] if self._revised else self._rounds_outlook()
 
-    def _rounds_outlook(self) -> Outlook | None:
+    def _rounds_outlook(self) -> RoundInputs | None:
         if self._coming:
             return self._coming[1]
         return self._log.opened.outlook if self._log else None
 
-    def heed(self, orders: Orders) -> None:
+    def set_overrides(self, orders: Overrides) -> None:
         if orders != self._publisher.orders:
             self._publisher.orders = orders
             self._hold(list(self.attendance.present))
@@ -148,7 +148,7 @@ class RoundMachine:
     def idle(self) -> bool:
         return not self._coming and (not self._log or self._log.decided)
 
-    def progress(self) -> tuple[list[RoundLog], Attempt | None, int]:
+    def progress(self) -> tuple[list[RoundLog], SecAggSession | None, int]:
         """For onlookers: the last two rounds, the check that is going on, and the last round decided."""
         return self._logs(), self._attempt, self._publisher.round
 
@@ -159,7 +159,7 @@ class RoundMachine:
             self.terms.feeder.feeder_id, fence, *rounded_down(uptime_s, sent.level), sent.firm_only
         )
 
-    def joined(self, now: float, card: Card) -> None:
+    def joined(self, now: float, card: SignedMaskKey) -> None:
         """Bring the farm up to date, wherever the round has got to."""
         to, log, attempt = [card.site_id], self._log, self._attempt
         self.attendance.joined(now, card)
@@ -176,14 +176,16 @@ class RoundMachine:
         if attempt:
             self._outbox += [Send(to, question) for question in attempt.questions(card.site_id)]
 
-    def received(self, now: float, site_id: str, message: Update | Held | Draw | Sketch | Masks) -> None:
+    def received(
+        self, now: float, site_id: str, message: Update | NewerVersion | MaskedShare | Sketch | MaskTotal
+    ) -> None:
         if site_id not in self.terms.site_ids:  # taken off the roster since it connected
             self.reject(site_id, Rejected(message.round, "unknown", "not on the roster"))
             return
         self.attendance.heard(now, site_id)
         if isinstance(message, Update):
             reason = self._take_update(now, site_id, message)
-        elif isinstance(message, Held):
+        elif isinstance(message, NewerVersion):
             reason = self._take_held(message)
         else:
             reason = self._take_answer(site_id, message)
@@ -219,16 +221,16 @@ class RoundMachine:
             self._all_in_s = now
         return None
 
-    def _take_held(self, held: Held) -> Reason | None:
+    def _take_held(self, held: NewerVersion) -> Reason | None:
         log, feeder_id = self._log, self.terms.feeder.feeder_id
         return None if log and self._publisher.take_back(held.outcome, feeder_id, log.opened) else "stale"
 
-    def _take_answer(self, site_id: str, answer: Draw | Sketch | Masks) -> Reason | None:
+    def _take_answer(self, site_id: str, answer: MaskedShare | Sketch | MaskTotal) -> Reason | None:
         attempt = self._attempt
         if not attempt or (answer.round, answer.attempt) != (attempt.check.round, attempt.check.attempt):
             # All members of a group are asked, so a keeper's answer that isn't needed is no fault.
-            return "stale" if isinstance(answer, Draw) else None
-        if isinstance(answer, Draw):
+            return "stale" if isinstance(answer, MaskedShare) else None
+        if isinstance(answer, MaskedShare):
             return attempt.add_draw(self.attendance.present[site_id], self.terms.connections[site_id], answer)
         if isinstance(answer, Sketch):
             return attempt.add_sketch(site_id, answer)
@@ -291,7 +293,7 @@ class RoundMachine:
     def _is_last_attempt(self, log: RoundLog) -> bool:
         return self._attempts_here >= MAX_ATTEMPTS or log.attempts >= MAX_CHECKS
 
-    def _close_check(self, now: float, log: RoundLog, attempt: Attempt) -> Entry | None:
+    def _close_check(self, now: float, log: RoundLog, attempt: SecAggSession) -> Entry | None:
         if not self._reached(now, min(attempt.ends_s, self.attendance.wait_until(attempt.missing))):
             return None
         attempt.closed = True
@@ -300,7 +302,7 @@ class RoundMachine:
             return self._refuse(now, log)
         return Summed(log.opened.round, attempt.check.attempt, attempt.sites)
 
-    def _verify(self, now: float, log: RoundLog, attempt: Attempt) -> Entry | None:
+    def _verify(self, now: float, log: RoundLog, attempt: SecAggSession) -> Entry | None:
         """Two keepers of a group can pass a farm, but it takes all three to name one."""
         verdict = attempt.verdict()
         if (not verdict or verdict.left_out) and self._awaits_keepers(now, attempt, is_stuck=not verdict):
@@ -317,7 +319,7 @@ class RoundMachine:
         left_out = tuple(sorted(verdict.left_out))
         return Verified(log.opened.round, attempt.check.attempt, left_out, verdict.named)
 
-    def _finish_check(self, now: float, log: RoundLog, attempt: Attempt) -> Entry | None:
+    def _finish_check(self, now: float, log: RoundLog, attempt: SecAggSession) -> Entry | None:
         if len(attempt.passed) < MIN_SUM:
             return self._refuse(now, log)
         if not (undecided := attempt.undecided()):
@@ -328,7 +330,7 @@ class RoundMachine:
             return None
         return self._try_again(now, log, silent, list(filter(attempt.is_divided, undecided)))
 
-    def _awaits_keepers(self, now: float, attempt: Attempt, is_stuck: bool) -> bool:
+    def _awaits_keepers(self, now: float, attempt: SecAggSession, is_stuck: bool) -> bool:
         """A keeper that has lost its connection is waited for only if there can be no sum without it."""
         silent = set(attempt.silent())
         awaited = silent if is_stuck else silent & self.attendance.present.keys()
@@ -410,10 +412,10 @@ class RoundMachine:
             if log.opened.round == self._publisher.round:
                 log.decided = True
 
-    def _new_attempt(self, now: float, log: RoundLog, entry: Attempted) -> Attempt:
+    def _new_attempt(self, now: float, log: RoundLog, entry: Attempted) -> SecAggSession:
         assert log.proposal
         self._attempts_here += 1
-        self.attendance.stir(now)
+        self.attendance.restart_wait(now)
         check = Check(
             entry.round,
             entry.attempt,
@@ -424,7 +426,7 @@ class RoundMachine:
             outlook_digest(log.opened.outlook),
         )
         ends_s = now + self.terms.settings.timings.check_window_s
-        return Attempt(self.terms.feeder.feeder_id, check, self.attendance.awaited(), ends_s)
+        return SecAggSession(self.terms.feeder.feeder_id, check, self.attendance.awaited(), ends_s)
 
     def _announcement(self, now: float, log: RoundLog) -> Open:
         opened = log.opened
@@ -436,7 +438,7 @@ class RoundMachine:
     def _send_revision(self, site_ids: list[str]) -> None:
         """This follows each `Open`, which makes a farm forget the last one."""
         if self._revised and self._revised[1] != self._rounds_outlook():
-            self._send(site_ids, NewOutlook(self._revised[1]))
+            self._send(site_ids, NewRoundInputs(self._revised[1]))
 
     def _hold(self, site_ids: list[str]) -> None:
         """This goes before any outcome, which would otherwise bring a farm out of fallback."""
@@ -444,7 +446,7 @@ class RoundMachine:
             self._has_held_farms = True
             self._send(site_ids, FallBack(round))
 
-    def _ask_keepers(self, now: float, attempt: Attempt, kind: type[Query | Unmask]) -> None:
+    def _ask_keepers(self, now: float, attempt: SecAggSession, kind: type[Query | Unmask]) -> None:
         attempt.ends_s = now + self.terms.settings.timings.grace_s + KEEPER_S_PER_FARM * len(attempt.sites)
         for keeper in (keeper for group in attempt.groups for keeper in group):
             self._outbox += [Send([keeper], each) for each in attempt.questions(keeper) if type(each) is kind]

@@ -8,24 +8,24 @@ from lowmere.grid.feeder import Feeder
 from lowmere.protocol.merge import CheckedMerge
 from lowmere.protocol.settings import Settings
 from lowmere.secagg.noise import noise_for
-from lowmere.secagg.ranges import Connection
+from lowmere.secagg.ranges import GridConnection
 
 
 @dataclass(frozen=True)
-class Terms:
+class RoundConfig:
     settings: Settings
     feeder: Feeder
     merge: CheckedMerge
     site_ids: frozenset[str]
     noise_kw: float
-    connections: dict[str, Connection]  # by farm
+    connections: dict[str, GridConnection]  # by farm
 
     @classmethod
-    def of(cls, settings: Settings, feeder: Feeder) -> "Terms":
+    def of(cls, settings: Settings, feeder: Feeder) -> "RoundConfig":
         noise_kw = max(noise_for(feeder.cap_kw), feeder.least_noise_kw)
         site_ids = frozenset(site.site_id for site in feeder.sites)
         merge = CheckedMerge(feeder, settings.rule, noise_kw)
-        connections = {site.site_id: Connection.of(site) for site in feeder.sites}
+        connections = {site.site_id: GridConnection.of(site) for site in feeder.sites}
         return cls(settings, feeder, merge, site_ids, noise_kw, connections)
 
 

@@ -1,8 +1,8 @@
 """One attempt at the secure sum. It lives in memory: a new owner starts another, with new masks.
 
-Check -> Draw        every farm sends its masked values, with a proof that they fit its connection
+Check -> MaskedShare every farm sends its masked values, with a proof that they fit its connection
 Query -> Sketch      the set is closed; keepers evaluate their shares of the proofs at a fresh challenge
-Unmask -> Masks      keepers total their shares of the farms that passed, and add the noise
+Unmask -> MaskTotal  keepers total their shares of the farms that passed, and add the noise
 """
 
 import secrets
@@ -10,19 +10,19 @@ import secrets
 import numpy as np
 
 from lowmere.grid.arrays import Floats
-from lowmere.protocol.messages import Check, Draw, Masks, Query, Reason, Sketch, Unmask
+from lowmere.protocol.messages import Check, MaskedShare, MaskTotal, Query, Reason, Sketch, Unmask
 from lowmere.protocol.summing import sum_terms
 from lowmere.secagg.field import WORD, Words
 from lowmere.secagg.keepers import MIN_SUM
-from lowmere.secagg.mask_keys import Card
-from lowmere.secagg.masked_sum import QUORUM, MaskedSum, Share, Verdict, agreed_total
+from lowmere.secagg.mask_keys import SignedMaskKey
+from lowmere.secagg.masked_sum import QUORUM, MaskedSum, ProofVerdict, Share, agreed_total
 from lowmere.secagg.proof import SKETCH_WORDS
-from lowmere.secagg.ranges import Connection
+from lowmere.secagg.ranges import GridConnection
 
 FARMS_PER_QUERY = 512  # so that a keeper's answer fits in one message
 
 
-class Attempt:
+class SecAggSession:
     """The draws and the keepers' answers of one attempt."""
 
     def __init__(self, feeder_id: str, check: Check, missing: set[str], ends_s: float) -> None:
@@ -34,11 +34,11 @@ class Attempt:
         self.left_out: tuple[str, ...] | None = None  # once the proofs are judged, and that is stored
         self._keepers = [keeper for group in self.groups for keeper in group]
         self._sum = MaskedSum(sum_terms(feeder_id, check), self._keepers)
-        self._cards: dict[str, Card] = {}
+        self._cards: dict[str, SignedMaskKey] = {}
         self._challenge: int | None = None
         self._parts: list[tuple[str, ...]] = []
         self._sketches: dict[str, dict[int, bytes]] = {}  # by keeper and part
-        self._verdict: tuple[int, Verdict] | None = None  # and the number of keepers that it rests on
+        self._verdict: tuple[int, ProofVerdict] | None = None  # and the number of keepers that it rests on
         self._totals: dict[str, bytes] = {}
 
     @property
@@ -54,7 +54,7 @@ class Attempt:
     def has_draw_of(self, site_id: str) -> bool:
         return site_id in self._cards
 
-    def add_draw(self, card: Card, listed: Connection, draw: Draw) -> Reason | None:
+    def add_draw(self, card: SignedMaskKey, listed: GridConnection, draw: MaskedShare) -> Reason | None:
         """`listed` is the farm's connection by the roster. It may prove its values against a smaller one."""
         if card.site_id in self._cards:
             return "duplicate"
@@ -98,7 +98,7 @@ class Attempt:
         self._sketches.setdefault(site_id, {}).setdefault(sketch.part, sketch.words)
         return None
 
-    def add_masks(self, site_id: str, masks: Masks) -> Reason | None:
+    def add_masks(self, site_id: str, masks: MaskTotal) -> Reason | None:
         if self.left_out is None or site_id not in self._keepers:
             return "unexpected"
         if len(masks.total) != 4 * self._sum.terms.shape.values:
@@ -111,7 +111,7 @@ class Attempt:
         answered = self._sketched() if self.left_out is None else self._totals
         return [keeper for keeper in self._keepers if keeper not in answered]
 
-    def verdict(self) -> Verdict | None:
+    def verdict(self) -> ProofVerdict | None:
         """What the sketches so far show; None until two keepers of each group have given theirs."""
         sketched = self._sketched()
         groups = [[keeper for keeper in group if keeper in sketched] for group in self.groups]

@@ -11,7 +11,7 @@ from pathlib import Path
 
 from lowmere.coordinator.config import read_replica_config
 from lowmere.errors import UserError
-from lowmere.etcd.disk import Disk
+from lowmere.etcd.disk import MemberDisk
 from lowmere.lab.cluster.processes import ProcessGroup
 from lowmere.lab.cluster.remote import orders
 from lowmere.lab.cluster.remote.orders import Line
@@ -26,7 +26,7 @@ TURN_S = 0.5
 CHUNK_BYTES = 2**22
 
 
-class Part:
+class Node:
     """`data` is the disk under test. `records` holds the log and the history, which should outlast it."""
 
     def __init__(self, host: str, port: int, number: int, data: Path, records: Path) -> None:
@@ -58,7 +58,7 @@ class Part:
     async def _obey(self, line: Line, order: orders.AnyOrder | None) -> bool:
         """Says whether the run has ended."""
         match order:
-            case orders.Refusal():
+            case orders.NodeRefusal():
                 raise UserError(order.reason)
             case orders.BeReplica():
                 return await self._be_replica(line, order)
@@ -73,7 +73,7 @@ class Part:
             server = coop.servers[self._number]
             config = write_replica(draft, keys, order.founding, server, coop.servers, "0.0.0.0")
             if not order.is_new:
-                Disk(read_replica_config(config).member).unmark()
+                MemberDisk(read_replica_config(config).member).unmark()
 
         config = self._folder(coop, write) / "replica.toml"
         log.info("running %s", config)

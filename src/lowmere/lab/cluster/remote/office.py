@@ -13,11 +13,11 @@ from lowmere.lab.run.history import LARGE
 log = logging.getLogger(__name__)
 
 
-class Office:
+class NodeServer:
     def __init__(
         self,
-        replica_orders: Callable[[int], orders.BeReplica | orders.Refusal],
-        farms_orders: Callable[[int, dict[str, int]], orders.BeFarms | orders.Refusal],
+        replica_orders: Callable[[int], orders.BeReplica | orders.NodeRefusal],
+        farms_orders: Callable[[int, dict[str, int]], orders.BeFarms | orders.NodeRefusal],
         history: Path,
     ) -> None:
         self._replica_orders, self._farms_orders, self._history = replica_orders, farms_orders, history

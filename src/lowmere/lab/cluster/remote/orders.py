@@ -6,18 +6,18 @@ from lowmere.grid.site import Site
 from lowmere.lab.cluster.framed import Framed
 from lowmere.protocol.settings import Settings
 from lowmere.provision.folders import Server
-from lowmere.store.catalogue import Founding
+from lowmere.store.catalogue import Bootstrap
 
 
-class Order(Struct, frozen=True, array_like=True, tag=True):
+class NodeCommand(Struct, frozen=True, array_like=True, tag=True):
     pass
 
 
-class ReplicaHello(Order, frozen=True):
+class ReplicaHello(NodeCommand, frozen=True):
     number: int
 
 
-class FarmsHello(Order, frozen=True):
+class FarmsHello(NodeCommand, frozen=True):
     number: int
     disk_id: str  # new whenever the records start again from nothing
 
@@ -29,43 +29,43 @@ class Coop(Struct, frozen=True):
     stage_port: int
 
 
-class BeReplica(Order, frozen=True):
+class BeReplica(NodeCommand, frozen=True):
     coop: Coop
-    founding: Founding
+    founding: Bootstrap
     is_new: bool  # Once the cluster runs, an empty disk must join it and not found another.
 
 
-class Enrolment(Struct, frozen=True, array_like=True):
+class FarmEnrolment(Struct, frozen=True, array_like=True):
     row: int
     feeder_id: str
     site: Site
     least_noise_kw: float
 
 
-class BeFarms(Order, frozen=True):
+class BeFarms(NodeCommand, frozen=True):
     coop: Coop
     settings: Settings
     seed: int
     first_host: int
     end_host: int
-    farms: tuple[Enrolment, ...]
+    farms: tuple[FarmEnrolment, ...]
     shipped_bytes: dict[str, int]  # of each history file on this disk
 
 
-class Chunk(Order, frozen=True):
+class Chunk(NodeCommand, frozen=True):
     name: str
     data: bytes
 
 
-class Refusal(Order, frozen=True):
+class NodeRefusal(NodeCommand, frozen=True):
     reason: str
 
 
-class End(Order, frozen=True):
+class End(NodeCommand, frozen=True):
     pass
 
 
-AnyOrder = ReplicaHello | FarmsHello | BeReplica | BeFarms | Chunk | Refusal | End
+AnyOrder = ReplicaHello | FarmsHello | BeReplica | BeFarms | Chunk | NodeRefusal | End
 
 
 class Line(Framed[AnyOrder]):

@@ -15,10 +15,10 @@ from lowmere.clock import INTERVAL_S
 from lowmere.etcd.status import Status
 from lowmere.grid.site import INTERVALS_PER_HOUR
 from lowmere.lab.cluster import control_messages
-from lowmere.lab.cluster.control_server import Stage
-from lowmere.lab.cluster.local import Cluster, Replica
+from lowmere.lab.cluster.control_server import ControlServer
+from lowmere.lab.cluster.local import LocalCluster, Replica
 from lowmere.lab.cluster.lockstep import Patience
-from lowmere.lab.cluster.runner import LOOK_S, Director
+from lowmere.lab.cluster.runner import LOOK_S, Runner
 from lowmere.lab.fleet.faults import Faults
 from lowmere.lab.run.folder import RunFolder
 from lowmere.protocol.farm.machine import Dispatch
@@ -34,7 +34,7 @@ class Pace:
     longest_s: float  # the wait for an outcome
 
 
-class WatchedCluster(Cluster):
+class WatchedCluster(LocalCluster):
     """Replicas that we neither start nor strike. Those that last said they were voting are sound."""
 
     def __init__(self, servers: list[Server], replicas: list[Replica]) -> None:
@@ -60,9 +60,16 @@ class WatchedCluster(Cluster):
             await asyncio.sleep(LOOK_S)
 
 
-class PacingDirector(Director):
+class PacingRunner(Runner):
     def __init__(
-        self, run: RunFolder, faults: Faults, timings: Timings, stage: Stage, cluster: Cluster, *, pace: Pace
+        self,
+        run: RunFolder,
+        faults: Faults,
+        timings: Timings,
+        stage: ControlServer,
+        cluster: LocalCluster,
+        *,
+        pace: Pace,
     ) -> None:
         super().__init__(run, faults, timings, stage, cluster)
         self.hours_run = 0  # or being run

@@ -16,10 +16,10 @@ from lowmere.lab.cluster import control_messages
 from lowmere.lab.cluster.local import Replica
 from lowmere.lab.cluster.lockstep import meter_ids
 from lowmere.lab.cluster.remote import orders
-from lowmere.lab.cluster.remote.office import Office
-from lowmere.lab.cluster.remote.runner import Pace, PacingDirector, WatchedCluster
-from lowmere.lab.cluster.remote.stage import OpenStage
-from lowmere.lab.cluster.simulation import Result, packed, run_to_end
+from lowmere.lab.cluster.remote.office import NodeServer
+from lowmere.lab.cluster.remote.runner import Pace, PacingRunner, WatchedCluster
+from lowmere.lab.cluster.remote.stage import RemoteControlServer
+from lowmere.lab.cluster.simulation import SimulationResult, packed, run_to_end
 from lowmere.lab.fleet.faults import Faults
 from lowmere.lab.fleet.folder import Fleet
 from lowmere.lab.run.folder import LOGS, NODES, OPERATOR, RunFolder
@@ -32,14 +32,14 @@ from lowmere.provision.folders import Server, write_replica
 from lowmere.provision.keys import CoopKeys
 from lowmere.provision.operator import write_operator
 from lowmere.secagg.noise import noise_for
-from lowmere.store.catalogue import Founding
+from lowmere.store.catalogue import Bootstrap
 from lowmere.store.operators import new_operator
 
 SIGN_OFF_S = 60.0
 
 
 @dataclass(frozen=True)
-class Layout:
+class NodeLayout:
     listen_host: str
     port: int  # for parts; the next is for their workers and farm hosts
     servers: tuple[Server, ...]
@@ -48,7 +48,7 @@ class Layout:
 
 
 @dataclass(frozen=True)
-class Plan:
+class RemoteOptions:
     rounds: int
     rule: str
     seed: int
@@ -57,8 +57,10 @@ class Plan:
     pace: Pace
 
 
-class Direction:
-    def __init__(self, fleet: Fleet, out: Path, layout: Layout, plan: Plan, faults: Faults) -> None:
+class RemoteSimulation:
+    def __init__(
+        self, fleet: Fleet, out: Path, layout: NodeLayout, plan: RemoteOptions, faults: Faults
+    ) -> None:
         """Raises UserError if anything is amiss. Nothing has started yet."""
         check_request(fleet, plan.rule, plan.rounds)
         if len(layout.servers) not in (1, 3, 5):
@@ -76,7 +78,7 @@ class Direction:
         operator, token = new_operator("simulation", "operator")
         settings = Settings(epoch_s, rule=plan.rule, timings=plan.timings)
         feeders = tuple(map(with_noise_floor, fleet.feeders))
-        self._founding = Founding(settings, feeders, (operator,), meters=meter_ids(fleet))
+        self._founding = Bootstrap(settings, feeders, (operator,), meters=meter_ids(fleet))
         manifest = {**vars(plan), **vars(layout), "replicas": len(layout.servers)}
         manifest["hostile"] = faults.hostile()
         self.folder = self._run = RunFolder(out.resolve(), fleet, plan.rounds, msgspec.to_builtins(manifest))
@@ -88,21 +90,21 @@ class Direction:
         write_operator(self._run.path / OPERATOR, urls, token, trusted)
         files = {path.name: path.read_bytes() for path in folder.iterdir()}
         self._coop = orders.Coop(secrets.token_hex(4), files, layout.servers, layout.port + 1)
-        self._office = Office(self._replica_orders, self._farms_orders, self._run.path / HISTORY_FOLDER)
-        self._stage = OpenStage(
+        self._office = NodeServer(self._replica_orders, self._farms_orders, self._run.path / HISTORY_FOLDER)
+        self._stage = RemoteControlServer(
             self._hosts, self._assignment, epoch_s - 1, answer_s=plan.pace.longest_s, on_lost=self._restart
         )
-        self._director: PacingDirector | None = None  # once the cluster runs
+        self._director: PacingRunner | None = None  # once the cluster runs
 
-    def run(self) -> Result:
+    def run(self) -> SimulationResult:
         return run_to_end(self._run, self._direct())
 
-    async def _direct(self) -> PacingDirector:
+    async def _direct(self) -> PacingRunner:
         plan = self._plan
         async with contextlib.AsyncExitStack() as stack:
             await self._listen(stack)
             cluster = await self._watch_cluster(stack)
-            director = PacingDirector(
+            director = PacingRunner(
                 self._run, self._faults, plan.timings, self._stage, cluster, pace=plan.pace
             )
 
@@ -137,19 +139,21 @@ class Direction:
         stack.callback(asyncio.create_task(cluster.watch()).cancel)
         return cluster
 
-    def _replica_orders(self, number: int) -> orders.BeReplica | orders.Refusal:
+    def _replica_orders(self, number: int) -> orders.BeReplica | orders.NodeRefusal:
         if not 0 <= number < len(self._layout.servers):
-            return orders.Refusal(f"this run's replicas are 0 to {len(self._layout.servers) - 1}")
+            return orders.NodeRefusal(f"this run's replicas are 0 to {len(self._layout.servers) - 1}")
         return orders.BeReplica(self._coop, self._founding, is_new=self._director is None)
 
-    def _farms_orders(self, number: int, shipped_bytes: dict[str, int]) -> orders.BeFarms | orders.Refusal:
+    def _farms_orders(
+        self, number: int, shipped_bytes: dict[str, int]
+    ) -> orders.BeFarms | orders.NodeRefusal:
         if not 0 <= number < self._layout.farm_parts:
-            return orders.Refusal(f"this run's farms parts are 0 to {self._layout.farm_parts - 1}")
+            return orders.NodeRefusal(f"this run's farms parts are 0 to {self._layout.farm_parts - 1}")
         fleet, first = self._fleet, number * self._hosts_per_part
         hosts = range(first, min(first + self._hosts_per_part, len(self._hosts)))
         self._stage.forget(hosts)
         farms = tuple(
-            orders.Enrolment(
+            orders.FarmEnrolment(
                 fleet.row(site_id), feeder.feeder_id, fleet.site(site_id), noise_for(feeder.cap_kw)
             )
             for host in hosts

@@ -6,10 +6,10 @@ from collections.abc import Callable, Collection, Iterable, Sequence
 from msgspec.structs import replace
 
 from lowmere.lab.cluster import control_messages
-from lowmere.lab.cluster.control_server import Stage
+from lowmere.lab.cluster.control_server import ControlServer
 
 
-class OpenStage(Stage):
+class RemoteControlServer(ControlServer):
     def __init__(
         self,
         hosts: Sequence[Sequence[str]],
@@ -61,7 +61,7 @@ class OpenStage(Stage):
         self._hosts[index] = channel
         channel.send(self._assign(index))
         while (cue := await channel.receive()) and self._hosts.get(index) is channel:
-            if isinstance(cue, control_messages.Standing):
+            if isinstance(cue, control_messages.FarmStanding):
                 self.heard_round[cue.site_id] = cue.heard_round
                 (self.connected.add if cue.connected else self.connected.discard)(cue.site_id)
             elif isinstance(cue, control_messages.HostAnswer):
