@@ -27,9 +27,6 @@ STUDIES = [  # the kind of fleet, and the rule
     ("window", "default"),
     ("market", "default"),
     ("drift", "default"),
-    ("window", "price"),
-    ("market", "default-price"),
-    ("window", "switching"),
     ("metered", "default"),
 ]
 ROUND_COLUMNS = ["round", "outcome", "sites_checked", "updates_counted", "checked_peak_kw"]

@@ -124,7 +124,7 @@ def test_extreme_updates_and_sums_give_a_sound_outcome_and_a_bounded_step(rule, 
 def hostile_sum(rng, honest_kw, candidates):
     """Anything that words modulo 2**32 can hold, but mostly near enough to the truth to be believed."""
     draws, tail = honest_kw[: -DAY - 2].reshape(-1, DAY), honest_kw[-DAY - 2 :]
-    rows = [draws[0]] * (len(candidates) + bool(candidates[0].price) - len(draws))
+    rows = [draws[0]] * (len(candidates) - len(draws))
     summed_kw = np.concatenate([*rows, *draws, tail])
     start = rng.choice([rng.randrange(len(summed_kw)), len(summed_kw) - rng.randrange(1, DAY + 3)])
     value = rng.choice([0, 1 / 256, -1 / 256, -30, 600, 2**23, -(2**23)])

@@ -4,20 +4,16 @@ import sys
 
 import numpy as np
 import pytest
-from msgspec.structs import replace
 
 from lowmere.grid.arrays import pack, unpack
 from lowmere.grid.feeder import Feeder
-from lowmere.grid.site import DAY
 from lowmere.learning.rules import rule_named, rule_names
 from lowmere.learning.update import MAX_STEP, PARAMETERS, LocalUpdate
-from lowmere.limits.search import LastCheck
 from lowmere.protocol.merge import CheckedMerge
-from lowmere.protocol.policy import STARTING_POLICY, sum_layout
+from lowmere.protocol.policy import STARTING_POLICY
 from tests.limits.test_check import World
 
 COUNT = len(PARAMETERS)
-CHEAP = slice(80, 92)
 
 
 def learned(rule, honest_steps, liars, rounds=200):
@@ -53,34 +49,12 @@ def test_the_default_follows_clear_evidence_against_liars_and_ignores_noise():
     assert np.abs(parameters[1:]).max() < 0.1
 
 
-@pytest.mark.parametrize("rule", ["penalty", "softmax", "default"])
+@pytest.mark.parametrize("rule", ["penalty", "default"])
 def test_reward_raises_a_weight_and_violation_lowers_it(rule):
     weigh, rising = rule_named(rule).strategy.weights, np.linspace(0, 1, 20)
     by_reward, by_violation = weigh(rising, np.zeros(20)), weigh(np.zeros(20), rising)
     assert by_reward[5] < by_reward[10] and by_violation[5] > by_violation[10]
     assert by_reward.min() > 0 and by_reward.sum() <= 1 + 1e-9
-
-
-def test_switching_steps_down_where_the_sum_was_over_and_up_elsewhere():
-    spare = np.where(np.arange(DAY) < 48, -0.1, 0.2)
-    last = LastCheck(np.full(DAY, 0.5), np.zeros(DAY), spare, np.zeros(DAY))
-    (allowance,) = rule_named("switching").propose(np.zeros((4, DAY)), last).allowances
-    assert (allowance[:48] < 0.4).all()
-    assert ((allowance[48:] > 0.5) & (allowance[48:] < 0.7)).all()
-
-
-def test_the_price_rises_where_farms_plan_too_much_and_they_plan_less_there():
-    world = World(rule="default-price").run(64)
-    world.assert_safe_and_still_charging()
-    priced, outlook = world.active, world.outlook()
-    assert unpack(priced.price)[CHEAP].min() > 0 and not unpack(priced.price)[68:72].any()
-    free_kw, priced_kw = (
-        sum(farm.check_vector([policy], outlook, 0) for farm in world.farms)
-        for policy in (replace(priced, price=pack(np.zeros(DAY))), priced)
-    )
-    assert len(priced_kw) == sum_layout([priced]).length == sum_layout([STARTING_POLICY]).length + DAY
-    dearest = unpack(priced.price).argmax()
-    assert priced_kw[dearest] < free_kw[dearest]
 
 
 def test_without_the_check_plain_averaging_is_published_and_breaches():

@@ -14,9 +14,7 @@ CAP_KW, USUAL_KW, NOISE_KW = 10_000.0, 4000.0, 200.0
 def errors_after(*rises_kw: float) -> list[float]:
     state, errors, none = CheckState(), [], np.zeros(0)
     for rise_kw in rises_kw:
-        summed = CheckVector(
-            none, none, none, np.full(DAY, USUAL_KW), USUAL_KW + rise_kw, USUAL_KW, none, none
-        )
+        summed = CheckVector(none, none, np.full(DAY, USUAL_KW), USUAL_KW + rise_kw, USUAL_KW, none, none)
         state = measured(state, summed, CAP_KW, NOISE_KW)
         errors.append(state.error)
     return errors

@@ -74,7 +74,7 @@ def replay_kw(site_id: str, candidates: tuple[Policy, ...]) -> Floats:
     allowances = [candidate.allowances for candidate in candidates]
     sections = worst_case_draw(site, week, FIRST, model.claim(model.initial, site, week), allowances, CAP_KW)
     last_hour_kw = [PEAK_KW] * 4 if len(sections["bold_kw"]) else []
-    return sum_layout(candidates).pack(planned_kw=[], last_hour_kw=last_hour_kw, **sections)
+    return sum_layout(candidates).pack(last_hour_kw=last_hour_kw, **sections)
 
 
 def contribution(rng: random.Random) -> LocalUpdate:

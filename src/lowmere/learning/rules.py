@@ -6,17 +6,9 @@ from typing import NamedTuple
 from lowmere.learning.strategies.fedavg import FEDAVG, equal_weights
 from lowmere.learning.strategies.frozen import FROZEN
 from lowmere.learning.strategies.penalty import PENALTY
-from lowmere.learning.strategies.softmax import SOFTMAX
 from lowmere.learning.strategies.strategy import Strategy
 from lowmere.learning.strategies.vote import VOTE
-from lowmere.limits.search import (
-    Proposer,
-    line_search,
-    priced,
-    priced_line_search,
-    switched,
-    unrestrained,
-)
+from lowmere.limits.search import Proposer, line_search, unrestrained
 
 ENTRY_POINT_GROUP = "lowmere.rules"
 
@@ -31,15 +23,11 @@ class Rule(NamedTuple):
 _BUILT_IN = {
     "fedavg": Rule(FEDAVG, unrestrained),
     "penalty": Rule(PENALTY, unrestrained),
-    "softmax": Rule(SOFTMAX, unrestrained),
-    "price": Rule(PENALTY, priced),
-    "switching": Rule(PENALTY, switched),
     "frozen": Rule(FROZEN, line_search),
     "default": Rule(VOTE, line_search),
     # The default with one ingredient changed, to show what that ingredient adds.
     "default-equal": Rule(VOTE._replace(weights=equal_weights), line_search),
     "default-mean": Rule(PENALTY, line_search),
-    "default-price": Rule(VOTE, priced_line_search),
 }
 
 

@@ -38,7 +38,6 @@ from lowmere.limits.scales import CLOSED, OPEN
 from lowmere.limits.search import (
     BOLD_OFFSETS,
     OFFSETS,
-    LastCheck,
     Proposer,
     SearchCentre,
     highest_passing,
@@ -76,12 +75,11 @@ class CandidateSet(NamedTuple):
     candidates: tuple[Allowances, ...]  # the rule's own if any, the line search, and last no charging
     # On a metered feeder each point of the line search has a bold allowance too, from a search of its own.
     offered: int  # how many of them, from the first, the rule would publish
-    price: bytes  # per slot, a congestion price; mostly empty
     state: bytes
 
     @property
     def layout(self) -> SumLayout:
-        return check_layout(self.candidates, with_plan=bool(self.price))
+        return check_layout(self.candidates)
 
 
 class CheckDecision(NamedTuple):
@@ -116,8 +114,7 @@ class CapCheck:
         if not self._is_metered:
             known = replace(known, bold_centre=b"", live_rows=b"", reconciliation=Reconciliation())
         points = self._points(known.search_centre, known, outlook)
-        own, price = self._proposer(points, _last_check(known))
-        priced = b"" if price is None else pack(np.nan_to_num(price, posinf=0, neginf=0))
+        own = self._proposer(points)
         if earlier:
             was = unpack(earlier.firm)
             own = np.array([was, *np.minimum(was, points), np.full(DAY, CLOSED)])
@@ -130,7 +127,7 @@ class CapCheck:
             bold[_SEARCH] = map(pack, self._bold_points(before, known, outlook))
         margin = pack(demand_margin(known))
         candidates = tuple(Allowances(pack(row), margin, each) for row, each in zip(rows, bold, strict=True))
-        return CandidateSet(candidates, len(candidates) if is_search else len(own), priced, dump_state(known))
+        return CandidateSet(candidates, len(candidates) if is_search else len(own), dump_state(known))
 
     def check(
         self,
@@ -196,10 +193,6 @@ class CapCheck:
         )
         state = replace(state, search_centre=centre)
         state = measured(state, summed, outlook.nominal_cap_kw, self._noise_kw).after(limit)
-        planned_load = (summed.planned_kw + reserves_kw[-1]) / cap_kw if trial.price else np.zeros(DAY)
-        price = unpack(trial.price) if trial.price else np.zeros(DAY)
-        last = LastCheck(allowances[0], price, spare_kw[0] / self._kwh, planned_load)
-        state = replace(state, last_check=pack(last))
 
         rows = highest_passing(allowances[: trial.offered], passes[: trial.offered])
         result = _result(summed.draw_kw[rows, slots], reserves_kw[rows, slots], cap_kw, bold)
@@ -323,10 +316,6 @@ class CapCheck:
         result = _result(np.zeros(DAY), load_kw + everyone.charging_kw(unpack(limit.allowance)), cap_kw)
         result = replace(result, reason=reason, summed_kw=b"", alarms=alarms)
         return CheckDecision(None, limit, dump_state(state.after(limit)), result)
-
-
-def _last_check(state: CheckState) -> LastCheck | None:
-    return LastCheck(*unpack(state.last_check).reshape(-1, DAY)) if state.last_check else None
 
 
 def _result(

@@ -94,79 +94,16 @@ def _moved(allowance: Floats, by_kw: Floats, batteries: Group) -> Floats:
     return np.where(by_kw < 0, np.minimum(steepest, along_curve), steepest)
 
 
-class LastCheck(NamedTuple):
-    """What the last usable sum said about the rule's first choice. Arrays are per slot."""
-
-    allowance: Floats
-    price: Floats  # zero if the rule set none
-    spare: Floats  # cap less worst-case draw and reserve, in kW per kWh of battery, like an allowance
-    planned_load: Floats  # what farms plan to draw at that price, as a fraction of the cap; zero without one
+# From the line search's points (point x slot) to the allowances that a rule offers (choice x slot, first
+# choice first). Each slot publishes the highest of them that passes the check.
+Proposer = Callable[[Floats], Floats]
 
 
-class Candidates(NamedTuple):
-    """What a rule asks to have checked."""
-
-    allowances: Floats  # choice x slot, first choice first; each slot publishes the highest that passes
-    price: Floats | None = None  # per slot, as a fraction of the mean tariff; asks farms for their plans
-
-
-# (the line search's points as point x slot, the last check if there was one) -> what to check
-Proposer = Callable[[Floats, LastCheck | None], Candidates]
-
-
-def line_search(points: Floats, last: LastCheck | None) -> Candidates:
+def line_search(points: Floats) -> Floats:
     """Offers every point of the line search."""
-    return Candidates(points)
+    return points
 
 
-def unrestrained(points: Floats, last: LastCheck | None) -> Candidates:
+def unrestrained(points: Floats) -> Floats:
     """Offers one allowance that restrains nothing, so a congested feeder refuses it."""
-    return Candidates(np.full((1, DAY), OPEN))
-
-
-PRICE_RATE = 0.05
-MAX_EXCESS = 0.5  # of the cap: planners all jump at once, and one round's jump should not set the price
-MAX_PRICE = 2.0  # where load alone is over the cap, no price is high enough
-
-
-def next_price(last: LastCheck | None) -> Floats:
-    """price <- max(0, price + PRICE_RATE * (planned draw / cap - 1))"""
-    if last is None:
-        return np.zeros(DAY)
-    excess = np.clip(last.planned_load - 1, -MAX_EXCESS, MAX_EXCESS)
-    return np.clip(last.price + PRICE_RATE * excess, 0, MAX_PRICE)
-
-
-def priced(points: Floats, last: LastCheck | None) -> Candidates:
-    """Offers a congestion price alone, by damped dual ascent on what farms plan to draw.
-
-    A price is advice and bounds nothing, so a congested feeder's check refuses this.
-    """
-    return unrestrained(points, last)._replace(price=next_price(last))
-
-
-def priced_line_search(points: Floats, last: LastCheck | None) -> Candidates:
-    """Offers the line search, and a congestion price too."""
-    return Candidates(points, next_price(last))
-
-
-TOLERANCE = 0.03  # spare that a slot must keep, in the unit of an allowance
-ASCENT = 0.25  # of the spare beyond the tolerance
-LOWEST = -0.15  # a slot that must go lower than this is closed
-
-
-def switched(points: Floats, last: LastCheck | None) -> Candidates:
-    """Offers one allowance, stepped down where the last sum was too near the cap, and up elsewhere.
-
-    This is switching, after CRPO and FedSGM, with the checked sum as the constraint. There is one candidate,
-    so a single slot that fails refuses the round.
-    """
-    if last is None:
-        return Candidates(points[-1:])
-    # The draw rises by at most one unit for a unit of allowance, so neither step overshoots.
-    margin = last.spare - TOLERANCE
-    allowance = np.maximum(last.allowance, LOWEST) + np.where(margin < 0, margin, ASCENT * margin)
-    # A closed slot is checked with no margins, so its spare says little: reopen it only with the search.
-    reopened = np.where(points[-1] > LOWEST, LOWEST, CLOSED)
-    allowance = np.where(allowance < LOWEST, CLOSED, np.minimum(allowance, OPEN))
-    return Candidates(np.where(last.allowance > CLOSED, allowance, reopened)[None])
+    return np.full((1, DAY), OPEN)

@@ -28,7 +28,6 @@ class CheckState(msgspec.Struct, frozen=True):
     time_shift_margin: bytes = b""  # per slot, the fraction that a shifted routine would add to demand
     error: float = 0.0  # the fleet's demand above its forecast, as a fraction: the larger of the two below
     allowances: tuple[bytes, ...] = ()  # of the last LIMITS_IN_USE limits
-    last_check: bytes = b""  # the rows of the last `LastCheck`, for the rule
     # The highest fallback allowances of this period of FALLBACK_LIFE and of the one before.
     period: int = 0
     fallback_highs: tuple[bytes, bytes] = (_ALL_CLOSED, _ALL_CLOSED)

@@ -30,7 +30,6 @@ _KINDS = {
 class CheckVector(NamedTuple):
     """What a farm adds to the secure sum, or that sum, with half-hourly sections spread over the slots."""
 
-    planned_kw: Floats  # per slot, at a congestion price; empty without one
     draw_kw: Floats  # the worst case, candidate x slot
     variance: Floats  # kW^2 per slot, of the draw from one day to the next
     demand_kw: Floats  # per slot, the week's mean
@@ -40,7 +39,7 @@ class CheckVector(NamedTuple):
     last_hour_kw: Floats  # the real draw in each of the last four intervals; empty with no meter
 
 
-def check_layout(candidates: Sequence[Allowances], with_plan: bool) -> SumLayout:
+def check_layout(candidates: Sequence[Allowances]) -> SumLayout:
     """The sections of the secure sum. `CheckVector` says what each one means.
 
     An open slot's worst case has no sun, so no farm can prove an export there to make room for charging.
@@ -49,7 +48,6 @@ def check_layout(candidates: Sequence[Allowances], with_plan: bool) -> SumLayout
     bold_count = sum(bool(candidate.bold) for candidate in candidates)
     return SumLayout(
         {**_KINDS, "draw_kw": np.where(is_open, ValueKind.BOUND, ValueKind.NET_BOUND)},
-        planned_kw=(DAY if with_plan else 0,),
         draw_kw=(len(candidates), DAY),
         variance=(HALF_HOURS,),
         demand_kw=(HALF_HOURS,),
@@ -63,7 +61,6 @@ def check_layout(candidates: Sequence[Allowances], with_plan: bool) -> SumLayout
 def read_check_vector(sections: Mapping[str, Floats]) -> CheckVector:
     """The unpacked sections of `check_layout`, in kW and kW^2 per slot."""
     return CheckVector(
-        planned_kw=sections["planned_kw"],
         draw_kw=sections["draw_kw"],
         variance=np.repeat(sections["variance"], 2) * VARIANCE_UNIT_KW,
         demand_kw=np.interp(
@@ -79,7 +76,7 @@ def read_check_vector(sections: Mapping[str, Floats]) -> CheckVector:
 def worst_case_draw(
     site: Site, week: Week, now: int, claim_kwh: Floats, candidates: Sequence[Allowances], cap_kw: float
 ) -> dict[str, Floats]:
-    """Every section of `check_layout` but the plan and the last hour.
+    """Every section of `check_layout` but the last hour.
 
     A candidate's worst-case draw is that of the last seven days with a battery that is never full:
 

@@ -23,7 +23,7 @@ from lowmere.protocol.policy import Policy
 class Proposal(msgspec.Struct, frozen=True):
     """The policies that a round checks."""
 
-    candidates: tuple[Policy, ...]  # one for each of the `CandidateSet`'s, with the same parameters and price
+    candidates: tuple[Policy, ...]  # one for each of the `CandidateSet`'s, with the same parameters
     offered: int  # how many of them, from the first, the rule would publish
     weights: bytes  # in order of sorted site_id
     state: bytes
@@ -62,8 +62,8 @@ class CheckedMerge:
         )
         peaks = {site_id: update.peaks for site_id, update in updates.items()}
         trial = self._cap_check.propose(state, outlook, peaks, earlier.allowances if earlier else None)
-        parameters, price = (earlier.parameters, earlier.price) if earlier else (parameters, trial.price)
-        candidates = tuple(Policy(parameters, allowances, price) for allowances in trial.candidates)
+        parameters = earlier.parameters if earlier else parameters
+        candidates = tuple(Policy(parameters, allowances) for allowances in trial.candidates)
         return Proposal(candidates, trial.offered, weights, trial.state)
 
     def decide(
@@ -95,4 +95,4 @@ class CheckedMerge:
 
 def _trial(proposal: Proposal) -> CandidateSet:
     allowances = tuple(candidate.allowances for candidate in proposal.candidates)
-    return CandidateSet(allowances, proposal.offered, proposal.candidates[0].price, proposal.state)
+    return CandidateSet(allowances, proposal.offered, proposal.state)

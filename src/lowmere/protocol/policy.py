@@ -19,7 +19,7 @@ class Policy(msgspec.Struct, frozen=True):
 
     parameters: bytes  # the model's
     allowances: Allowances
-    price: bytes = b""  # per slot: a congestion price, as a fraction of the mean tariff; mostly empty
+    price: bytes = b""  # reserved, and always empty: see journal/fewer-rules.md
 
 
 # Version 0 leaves the allowance to the safety limits, and a farm that has heard none doesn't charge.
@@ -27,7 +27,5 @@ STARTING_POLICY = Policy(INITIAL_PARAMETERS, Allowances(pack(np.full(DAY, OPEN))
 
 
 def sum_layout(candidates: Sequence[Policy]) -> SumLayout:
-    """The sections of the secure sum for a check. A congestion price also asks for the farms' plans."""
-    return check_layout(
-        [candidate.allowances for candidate in candidates], with_plan=bool(candidates[0].price)
-    )
+    """The sections of the secure sum for a check."""
+    return check_layout([candidate.allowances for candidate in candidates])

@@ -78,7 +78,7 @@ def screen_round(round: int, timetable: Timetable, now_s: float) -> None:
 
 def _screen_policy(policy: Policy) -> None:
     _require(_holds(policy.parameters, len(PARAMETERS), most=1), "a policy's parameters")
-    _require(not policy.price or _holds(policy.price, DAY), "a policy's price")
+    _require(not policy.price, "a policy's price")
     _require_row("policy.allowances.firm", policy.allowances.firm, CLOSED, OPEN)
     _require_row("policy.allowances.demand_margin", policy.allowances.demand_margin, 0, MAX_DEMAND_MARGIN)
     if policy.allowances.bold:

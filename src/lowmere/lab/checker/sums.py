@@ -231,8 +231,8 @@ def candidates_in(policy: Policy, check: Check) -> NDArray[np.bool_] | None:
         [
             (unpack(each.allowances.firm) == unpack(policy.allowances.firm))
             & (
-                (each.parameters, each.allowances.demand_margin, each.price)
-                == (policy.parameters, policy.allowances.demand_margin, policy.price)
+                (each.parameters, each.allowances.demand_margin)
+                == (policy.parameters, policy.allowances.demand_margin)
             )
             for each in check.candidates
         ]

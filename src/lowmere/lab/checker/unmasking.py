@@ -43,14 +43,11 @@ class TableLayout:
 
     def __init__(self, feeder_id: str, check: Check) -> None:
         bold = DAY * sum(bool(each.allowances.bold) for each in check.candidates)
-        plan = DAY if check.candidates[0].price else 0  # A rule with a price sums the farms' plans too.
         last_hour = INTERVALS_PER_HOUR if bold else 0
-        sizes = plan, DAY * len(check.candidates), DAY // 2, DAY // 2 + 2, bold, last_hour
-        self.kinds = np.repeat(
-            np.array([DRAW, NET_BOUND, VARIANCE, DEMAND, NET_BOUND, DRAW], np.uint8), sizes
-        )
+        sizes = DAY * len(check.candidates), DAY // 2, DAY // 2 + 2, bold, last_hour
+        self.kinds = np.repeat(np.array([NET_BOUND, VARIANCE, DEMAND, NET_BOUND, DRAW], np.uint8), sizes)
         self.length = length = sum(sizes)
-        self.firm, self.metered = slice(plan, plan + sizes[1]), slice(length - bold - last_hour, length)
+        self.firm, self.metered = slice(0, sizes[0]), slice(length - bold - last_hour, length)
         is_open = unpack(b"".join(each.allowances.firm for each in check.candidates)) > CLOSED
         self.kinds[self.firm][is_open] = BOUND
         self.bold = slice(self.metered.start, length - last_hour)

@@ -18,13 +18,10 @@ from lowmere.protocol.records import Evidence
 # Each rule's "weigh" and "learn".
 RULES = {
     "default": ("penalty", "vote"),
-    "default-price": ("penalty", "vote"),
     "default-equal": ("equal", "vote"),
     "default-mean": ("penalty", "mean"),
     "fedavg": ("equal", "mean"),
     "penalty": ("penalty", "mean"),
-    "price": ("penalty", "mean"),
-    "switching": ("penalty", "mean"),
 }
 MOST_GUESSES = 256  # at which of their unanswered updates the farms had counted
 

@@ -8,7 +8,6 @@ from typing import NamedTuple, Protocol
 import numpy as np
 from msgspec.structs import replace
 
-from lowmere.control.congestion import congested
 from lowmere.control.dispatch import Forecast, above_backup_kwh, day_ahead, has_battery
 from lowmere.control.planner import BatteryParams, Plan, PlanInputs, Targets, targets_at
 from lowmere.control.step import NO_SIGNAL, Bounds, StepInputs, step
@@ -75,7 +74,7 @@ def local_update(
         return no_step
     days = [envelope_of(farm, each, now, policy, limit, False) for each in (before, week)]
     inputs = PlanInputs(
-        *congested(tariff, policy.price, now),
+        *tariff,
         np.concatenate([day.bold_limit_kw for day in days]),
         np.concatenate([day.required_discharge for day in days]),
     )
@@ -95,11 +94,8 @@ def check_vector(
     claim_kwh = farm.model.claim(unpack(first.parameters), farm.site, week)
     allowances = [candidate.allowances for candidate in candidates]
     sections = worst_case_draw(farm.site, week, outlook.now, claim_kwh, allowances, outlook.nominal_cap_kw)
-    planned_kw = _planned_kw(farm, week, first, outlook, stored_kwh) if first.price else np.empty(0)
     last_hour_kw = _last_hour_kw(farm, week, outlook.now) if len(sections["bold_kw"]) else np.empty(0)
-    return sum_layout(candidates).pack(
-        planned_kw=planned_kw, last_hour_kw=last_hour_kw * (attempt == 1), **sections
-    )
+    return sum_layout(candidates).pack(last_hour_kw=last_hour_kw * (attempt == 1), **sections)
 
 
 def _last_hour_kw(farm: LocalFarm, week: Week, now: int) -> Floats:
@@ -164,28 +160,9 @@ def _plan(
     """The plan from `interval`, with values for `steps` intervals. It counts on the live signal."""
     policy, week = active.policy, farm.history.week_before(interval)
     envelope = envelope_of(farm, week, interval, policy, active.limit, active.fallback)
-    inputs = PlanInputs(
-        *congested(tariff, policy.price, interval), envelope.bold_limit_kw, envelope.required_discharge
-    )
+    inputs = PlanInputs(*tariff, envelope.bold_limit_kw, envelope.required_discharge)
     reading = farm.history.at(interval)
     return farm.model.plan(unpack(policy.parameters), farm.site, week, reading, inputs, steps), envelope
-
-
-def _planned_kw(
-    farm: LocalFarm, week: Week, policy: Policy, outlook: RoundInputs, stored_kwh: float
-) -> Floats:
-    """The coming day's draw by slot, as the mean over the last seven days' loads.
-
-    No import limit is applied: a congestion price has to see the demand that an allowance would hide.
-    """
-    draw_kw: Floats = (week.demand_kw - week.solar_kw).mean(0)
-    if (tariff := prices(outlook, outlook.now, DAY)) is not None and has_battery(farm.site):
-        inputs = PlanInputs(
-            *congested(tariff, policy.price, outlook.now), np.full(DAY, np.inf), np.zeros(DAY)
-        )
-        plan = farm.model.plan(unpack(policy.parameters), farm.site, week, None, inputs, DAY)
-        draw_kw += day_ahead(farm.site, plan, stored_kwh).battery_kw
-    return np.roll(draw_kw, outlook.now % DAY)
 
 
 @dataclass
@@ -209,6 +186,6 @@ def warm_up() -> None:
     limit = SafetyLimits(now, pack(OPEN * ones), pack(OPEN * ones), pack(ones), pack(0 * ones))
     outlook = RoundInputs(now, now, pack(ones), pack(ones), 1.0, pack(ones))
     local_update(farm, STARTING_POLICY, limit, outlook, 1.0, np.random.default_rng(0))
-    check_vector(farm, [replace(STARTING_POLICY, price=pack(ones))], outlook, 1.0)
+    check_vector(farm, [STARTING_POLICY], outlook, 1.0)
     warm_up_proofs()
     steady_step(step_inputs(farm, now, ActiveLimits(STARTING_POLICY, limit, outlook, False)), now, 1, 0, 1)
