@@ -21,8 +21,8 @@ from lowmere.clock import INTERVAL_S, WallClock
 from lowmere.farm.config import read_farm_config
 from lowmere.farm.round_client import RoundClient
 from lowmere.grid.arrays import unpack
-from lowmere.grid.round_inputs import RoundInputs
 from lowmere.grid.site import DAY
+from lowmere.grid.tariff import RoundInputs
 from lowmere.protocol import messages
 from lowmere.protocol.codec import decode, encode
 from lowmere.protocol.outcome import Outcome

@@ -19,10 +19,11 @@ from benchmarks.operations_check.deployment import BATTERY, ENGINEER, SHARE_KW, 
 from benchmarks.operations_check.farm_claims import PROMPT_S
 from benchmarks.operations_check.farms import Farms
 from benchmarks.operations_check.record import FEEDER, UNKNOWN, Event
-from lowmere.clock import INTERVAL_S, time_at
+from lowmere.clock import INTERVAL_S
 from lowmere.errors import Unavailable, UserError
 from lowmere.farm.joining import join
 from lowmere.grid.site import DAY
+from lowmere.grid.time import time_at
 from lowmere.protocol.joining import Token
 from lowmere.provision.invitations import Inviter
 

@@ -2,15 +2,10 @@
 
 import asyncio
 import time
-from datetime import UTC, datetime
 from typing import Protocol
 
 from lowmere.grid.time import INTERVAL_S as INTERVAL_S
 from lowmere.grid.time import MAX_SKEW_S as MAX_SKEW_S
-
-
-def time_at(interval: int) -> datetime:
-    return datetime.fromtimestamp(interval * INTERVAL_S, UTC)
 
 
 def duration_in_words(seconds: float) -> str:

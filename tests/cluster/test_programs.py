@@ -13,8 +13,7 @@ import pytest
 
 from lowmere.cli.farm import import_history
 from lowmere.farm.state_file import StateFile
-from lowmere.grid.feeder import Feeder
-from lowmere.grid.site import Battery, Site
+from lowmere.grid.site import Battery, Feeder, Site
 from lowmere.lab.cluster.ports import LOOPBACK, claim_ports
 from lowmere.protocol.codec import decode
 from lowmere.protocol.outcome import Outcome

@@ -3,8 +3,7 @@
 import numpy as np
 import pytest
 
-from lowmere.grid.feeder import Feeder
-from lowmere.grid.site import DAY, Battery, Site
+from lowmere.grid.site import DAY, Battery, Feeder, Site
 from lowmere.lab.fleet.faults import Faults, SiteFaults
 from lowmere.lab.fleet.folder import Fleet
 from lowmere.lab.fleet.synthetic import generate

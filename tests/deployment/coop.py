@@ -10,8 +10,7 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
-from lowmere.grid.feeder import Feeder
-from lowmere.grid.site import Battery, Site
+from lowmere.grid.site import Battery, Feeder, Site
 from lowmere.lab.cluster.ports import LOOPBACK, claim_ports
 from lowmere.protocol.settings import Settings, Timings
 from lowmere.provision.folders import Server, write_replica

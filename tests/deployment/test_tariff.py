@@ -6,8 +6,9 @@ import pytest
 
 from lowmere.cli.remote import ask
 from lowmere.cli.tariff import load
-from lowmere.clock import INTERVAL_S, time_at
+from lowmere.clock import INTERVAL_S
 from lowmere.errors import UserError
+from lowmere.grid.time import time_at
 
 NOW = int(time.time() // 3600) * 3600 // int(INTERVAL_S)
 DAY_AHEAD = [

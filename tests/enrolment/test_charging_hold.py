@@ -17,8 +17,7 @@ from lowmere.clock import WallClock
 from lowmere.farm.config import read_farm_config
 from lowmere.farm.joining import join
 from lowmere.farm.round_client import RoundClient
-from lowmere.grid.feeder import Feeder
-from lowmere.grid.site import DAY
+from lowmere.grid.site import DAY, Feeder
 from lowmere.grid.time import INTERVAL_S
 from lowmere.lab.cluster.ports import LOOPBACK, claim_ports
 from lowmere.pki.replica_list_cache import list_as_text

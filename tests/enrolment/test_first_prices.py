@@ -9,8 +9,8 @@ import pytest
 
 from lowmere.clock import INTERVAL_S, WallClock
 from lowmere.farm.round_client import RoundClient
-from lowmere.grid.prices import prices
 from lowmere.grid.site import DAY
+from lowmere.grid.tariff import prices
 from tests.deployment.coop import eventually
 from tests.enrolment.conftest import Founded
 

@@ -10,8 +10,7 @@ from lowmere.admin.api.farms import FarmChange, change_farm
 from lowmere.admin.api.routes import Conflict, RequestContext
 from lowmere.coordinator.roster_sync import RosterSync
 from lowmere.devices.batteries.reloading import ReloadingDriver
-from lowmere.grid.feeder import Feeder
-from lowmere.grid.site import Battery, Site
+from lowmere.grid.site import Battery, Feeder, Site
 from lowmere.lab.cluster.clock import SimulatedClock
 from lowmere.protocol.farm.machine import SiteReading
 from lowmere.protocol.messages import Hello, SiteConfig, SiteConfigAck, to_farm

@@ -18,7 +18,7 @@ from lowmere.devices.batteries import DeviceSample
 from lowmere.farm import app
 from lowmere.farm.app import FarmApp
 from lowmere.farm.config import read_farm_config
-from lowmere.grid.round_inputs import RoundInputs
+from lowmere.grid.tariff import RoundInputs
 from lowmere.grid.time import INTERVAL_S
 from lowmere.meter import joining
 from lowmere.pki.authority import load_key, write_certificate

@@ -14,8 +14,8 @@ from lowmere.farm.config import read_farm_config
 from lowmere.farm.control_loop import SAMPLE_S
 from lowmere.farm.database import FarmDatabase
 from lowmere.grid.arrays import pack
-from lowmere.grid.round_inputs import RoundInputs
 from lowmere.grid.site import DAY, Battery, Site, stored_after
+from lowmere.grid.tariff import RoundInputs
 from lowmere.limits.envelope import SafetyLimits
 from lowmere.protocol.messages import Open
 from lowmere.protocol.outcome import Outcome, sign

@@ -7,8 +7,8 @@ from hypothesis import strategies as st
 
 from lowmere.grid.arrays import pack, unpack
 from lowmere.grid.history import KEPT, WEEK, MeterHistory
-from lowmere.grid.round_inputs import RoundInputs
 from lowmere.grid.site import DAY, Battery, Site
+from lowmere.grid.tariff import RoundInputs
 from lowmere.learning.update import flaw
 from lowmere.limits.envelope import SafetyLimits
 from lowmere.limits.scales import CLOSED, OPEN

@@ -19,8 +19,7 @@ from lowmere.clock import INTERVAL_S, WallClock
 from lowmere.coordinator.config import read_replica_config
 from lowmere.farm.config import read_farm_config
 from lowmere.farm.round_client import RoundClient
-from lowmere.grid.feeder import Feeder
-from lowmere.grid.site import DAY, Battery, Site
+from lowmere.grid.site import DAY, Battery, Feeder, Site
 from lowmere.lab.cluster.ports import LOOPBACK, claim_ports
 from lowmere.protocol.records import Evidence
 from lowmere.protocol.settings import Settings, Timings

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from lowmere.grid.arrays import pack, unpack
-from lowmere.grid.feeder import Feeder
+from lowmere.grid.site import Feeder
 from lowmere.learning.rules import rule_named, rule_names
 from lowmere.learning.update import MAX_STEP, PARAMETERS, LocalUpdate
 from lowmere.protocol.merge import CheckedMerge

@@ -5,9 +5,8 @@ import pytest
 from msgspec.structs import replace
 
 from lowmere.grid.arrays import pack, unpack
-from lowmere.grid.feeder import Feeder
-from lowmere.grid.round_inputs import RoundInputs
-from lowmere.grid.site import DAY, Battery, Site, stored_after
+from lowmere.grid.site import DAY, Battery, Feeder, Site, stored_after
+from lowmere.grid.tariff import RoundInputs
 from lowmere.learning.rules import rule_names
 from lowmere.learning.update import MAX_STEP, LocalUpdate
 from lowmere.limits.scales import CLOSED

@@ -5,9 +5,8 @@ import pytest
 
 from lowmere.alarms import AlarmKind
 from lowmere.grid.arrays import pack
-from lowmere.grid.feeder import Feeder
-from lowmere.grid.round_inputs import RoundInputs
-from lowmere.grid.site import DAY, Battery, Site
+from lowmere.grid.site import DAY, Battery, Feeder, Site
+from lowmere.grid.tariff import RoundInputs
 from lowmere.limits.check import CapCheck
 from lowmere.protocol.policy import STARTING_POLICY
 

@@ -4,9 +4,8 @@ import numpy as np
 import pytest
 
 from lowmere.grid.arrays import pack, unpack
-from lowmere.grid.feeder import Feeder
-from lowmere.grid.round_inputs import RoundInputs
-from lowmere.grid.site import DAY, Battery, Site
+from lowmere.grid.site import DAY, Battery, Feeder, Site
+from lowmere.grid.tariff import RoundInputs
 from lowmere.limits.check import CapCheck, CheckDecision
 from lowmere.limits.scales import CLOSED, DAY_PARTS
 from lowmere.protocol.policy import STARTING_POLICY

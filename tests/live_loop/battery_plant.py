@@ -11,8 +11,7 @@ from msgspec.structs import replace
 from lowmere.farm.control_loop import SAMPLE_S
 from lowmere.feedback.regulator import PERIOD_S, Regulator
 from lowmere.feedback.response_time import ResponseTimes
-from lowmere.grid.feeder import Feeder
-from lowmere.grid.site import stored_after
+from lowmere.grid.site import Feeder, stored_after
 from tests.farm.rig import SITE, USUAL_KW, Rig
 from tests.farm.test_signal import BOLD_KW, hear, signed, under_a_bold_version
 

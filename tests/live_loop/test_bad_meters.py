@@ -10,9 +10,8 @@ from lowmere.alarms import AlarmKind
 from lowmere.feedback.controller import FeederController
 from lowmere.feedback.reconciliation import Reconciliation
 from lowmere.grid.arrays import pack
-from lowmere.grid.feeder import Feeder
-from lowmere.grid.round_inputs import RoundInputs
-from lowmere.grid.site import DAY
+from lowmere.grid.site import DAY, Feeder
+from lowmere.grid.tariff import RoundInputs
 from lowmere.limits.state import CheckState, dump_state
 from lowmere.protocol.signal import LIFE_S
 

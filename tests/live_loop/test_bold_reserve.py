@@ -5,9 +5,8 @@ import pytest
 from msgspec.structs import replace
 
 from lowmere.grid.arrays import pack, unpack
-from lowmere.grid.feeder import Feeder
-from lowmere.grid.round_inputs import RoundInputs
-from lowmere.grid.site import DAY, Battery, Site
+from lowmere.grid.site import DAY, Battery, Feeder, Site
+from lowmere.grid.tariff import RoundInputs
 from lowmere.lab.checker.meter import SiteTraces
 from lowmere.lab.fleet.folder import HISTORY
 from lowmere.lab.fleet.synthetic import generate

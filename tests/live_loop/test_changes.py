@@ -5,9 +5,8 @@ import pytest
 
 from lowmere.feedback.controller import Broadcast, FeederController
 from lowmere.grid.arrays import pack
-from lowmere.grid.feeder import Feeder
-from lowmere.grid.round_inputs import RoundInputs
-from lowmere.grid.site import DAY
+from lowmere.grid.site import DAY, Feeder
+from lowmere.grid.tariff import RoundInputs
 from lowmere.limits.state import CheckState, dump_state
 
 CAP_KW, USUAL_KW, LOAD_KW, BOLD_KW = 1000.0, 500.0, 680.0, 480.0  # Level 1 would give 116%.

@@ -5,8 +5,8 @@ from msgspec.structs import replace
 from pytest import approx
 
 from lowmere.grid.arrays import pack
-from lowmere.grid.round_inputs import RoundInputs
 from lowmere.grid.site import DAY, Battery, Site
+from lowmere.grid.tariff import RoundInputs
 from tests.one_farm import Farm, flat_policy, read_sum
 
 NOW = 20_000 * DAY

@@ -8,8 +8,8 @@ from lowmere.alarms import AlarmKind
 from lowmere.feedback.controller import FeederController
 from lowmere.feedback.reconciliation import FarmsDraw, Reconciliation, reconciled
 from lowmere.grid.arrays import pack
-from lowmere.grid.round_inputs import RoundInputs
 from lowmere.grid.site import DAY
+from lowmere.grid.tariff import RoundInputs
 from lowmere.lab.fleet.synthetic import generate
 from lowmere.limits.check import CapCheck
 from lowmere.limits.fleet_bounds import Group, OverListing

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from lowmere.alarms import AlarmKind
 from lowmere.cli.farm_text import _now
 from lowmere.feedback.response_time import ResponseTimes
-from lowmere.grid.feeder import MAX_RESPONSE_S, Feeder
+from lowmere.grid.site import MAX_RESPONSE_S, Feeder
 from lowmere.protocol.messages import SiteConfig
 from tests.farm.rig import SITE
 from tests.farm.test_signal import hear, signed, under_a_bold_version

@@ -11,7 +11,7 @@ import pytest
 from msgspec.structs import replace
 from playwright.sync_api import Error, expect
 
-from lowmere.grid.feeder import Feeder
+from lowmere.grid.site import Feeder
 from lowmere.protocol.messages import HealthReport
 from tests.deployment.control_system import posting_readings
 from tests.deployment.coop import FEEDER, SITES, Coop, eventually, running_coop

@@ -6,8 +6,8 @@ import numpy as np
 from msgspec.structs import replace
 
 from lowmere.grid.arrays import pack
-from lowmere.grid.round_inputs import RoundInputs
 from lowmere.grid.site import DAY, Battery, Site
+from lowmere.grid.tariff import RoundInputs
 from lowmere.learning.update import flaw
 from lowmere.protocol.farm.local import StandaloneFarm, local_update
 from lowmere.protocol.messages import MaskedShare, Unmask

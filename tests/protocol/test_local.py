@@ -5,8 +5,8 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from lowmere.grid.arrays import pack, unpack
-from lowmere.grid.round_inputs import RoundInputs
 from lowmere.grid.site import DAY, Battery, Site, stored_after
+from lowmere.grid.tariff import RoundInputs
 from lowmere.learning.update import MAX_STEP, LocalUpdate, flaw
 from lowmere.limits.envelope import SafetyLimits
 from lowmere.limits.scales import CLOSED, FALLBACK_LIFE, OPEN

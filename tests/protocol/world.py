@@ -5,8 +5,7 @@ from collections.abc import Callable
 import numpy as np
 
 from lowmere.grid.arrays import pack
-from lowmere.grid.feeder import Feeder
-from lowmere.grid.site import DAY, Battery, Site
+from lowmere.grid.site import DAY, Battery, Feeder, Site
 from lowmere.protocol.codec import encode
 from lowmere.protocol.farm.machine import Clocks, FarmMachine, Identity, Saved
 from lowmere.protocol.messages import (

@@ -8,9 +8,8 @@ import numpy as np
 from lowmere.control.planner import BatteryParams, Targets
 from lowmere.control.step import Bounds, StepInputs
 from lowmere.grid.arrays import Floats, pack
-from lowmere.grid.feeder import Feeder
 from lowmere.grid.history import MeterHistory, Week
-from lowmere.grid.site import DAY, Battery, Site
+from lowmere.grid.site import DAY, Battery, Feeder, Site
 from lowmere.learning.model import ScenarioPlanner
 from lowmere.learning.update import MAX_STEP, PARAMETERS, LocalUpdate
 from lowmere.limits.scales import DAY_PARTS

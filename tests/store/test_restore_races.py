@@ -12,8 +12,7 @@ from lowmere.admin.api.routes import Conflict, RequestContext
 from lowmere.coordinator import heartbeat
 from lowmere.coordinator.placement import WorkerId
 from lowmere.errors import UserError
-from lowmere.grid.feeder import Feeder
-from lowmere.grid.site import Battery, Site
+from lowmere.grid.site import Battery, Feeder, Site
 from lowmere.lab.cluster.clock import SimulatedClock
 from lowmere.protocol.codec import encode
 from lowmere.store import layout

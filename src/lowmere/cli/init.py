@@ -59,7 +59,7 @@ def init(
     """Make a co-op's keys, a folder for each replica, and the first operator's config."""
     import msgspec
 
-    from lowmere.grid.feeder import ONE_METER_RISK, checked_id
+    from lowmere.grid.site import ONE_METER_RISK, checked_id
     from lowmere.learning.rules import rule_named
     from lowmere.protocol.settings import Settings, Timings
     from lowmere.provision.bootstrap import write_coop

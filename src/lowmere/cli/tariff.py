@@ -11,9 +11,9 @@ import typer
 
 from lowmere.cli.inputs import Insist, conclude
 from lowmere.cli.remote import OPERATOR_TOML, Json, OperatorToml, ask, order, show
-from lowmere.clock import INTERVAL_S, time_at
+from lowmere.clock import INTERVAL_S
 from lowmere.errors import UserError
-from lowmere.tariff_checks import (
+from lowmere.grid.plausibility import (
     COLUMNS,
     USUAL_PRICE,
     PriceRow,
@@ -22,6 +22,7 @@ from lowmere.tariff_checks import (
     find_swap,
     find_wrong_unit,
 )
+from lowmere.grid.time import time_at
 
 tariff = typer.Typer(name="tariff", help="Load and show prices.", no_args_is_help=True)
 

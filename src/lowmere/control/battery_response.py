@@ -5,9 +5,8 @@ from collections import deque
 
 import numpy as np
 
-from lowmere.grid.feeder import MAX_RESPONSE_S, RESPONSE_STEP_S
 from lowmere.grid.samples import DeviceSample
-from lowmere.grid.site import Site
+from lowmere.grid.site import MAX_RESPONSE_S, RESPONSE_STEP_S, Site
 
 DELAYS_S = range(RESPONSE_STEP_S, int(MAX_RESPONSE_S) + 1, RESPONSE_STEP_S)
 # Parts of the battery's kW: a move that is more than noise, and a difference from the setpoint that matters.

@@ -19,8 +19,8 @@ from lowmere.farm.renewal import keep_renewed
 from lowmere.farm.rotation import KeyRotator
 from lowmere.farm.round_client import RoundClient
 from lowmere.farm.status import ImportLimit, PlannedStep, RunningStatus, answering
-from lowmere.grid.prices import prices
 from lowmere.grid.site import DAY, Site
+from lowmere.grid.tariff import prices
 from lowmere.pki.websocket import keep_asking_for_lists
 from lowmere.protocol.farm import local
 from lowmere.protocol.messages import HealthReport

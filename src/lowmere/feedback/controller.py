@@ -16,10 +16,8 @@ from lowmere.feedback.meter_monitor import BY_COMPARISON, IMPOSSIBLE, LATE_S, Fe
 from lowmere.feedback.regulator import PERIOD_S, Regulator, margin
 from lowmere.feedback.response_time import ResponseTimes
 from lowmere.grid.arrays import Floats
-from lowmere.grid.feeder import ONE_METER_RISK, Feeder
-from lowmere.grid.prices import steep_falls
-from lowmere.grid.round_inputs import RoundInputs
-from lowmere.grid.site import DAY, INTERVALS_PER_HOUR
+from lowmere.grid.site import DAY, INTERVALS_PER_HOUR, ONE_METER_RISK, Feeder
+from lowmere.grid.tariff import RoundInputs, steep_falls
 from lowmere.grid.time import INTERVAL_S
 from lowmere.limits.bold import FeedbackInputs, Metering
 from lowmere.limits.safety_limits import caps_kw

@@ -15,7 +15,7 @@ bound on their delay is known, so of all the delays up to that, the one that ask
 import math
 from collections import deque
 
-from lowmere.grid.feeder import MAX_RESPONSE_S
+from lowmere.grid.site import MAX_RESPONSE_S
 from lowmere.grid.time import INTERVAL_S
 
 PERIOD_S = 5.0  # between levels

@@ -4,7 +4,7 @@ from collections.abc import Mapping
 
 from lowmere.alarms import Alarm, AlarmKind
 from lowmere.feedback.regulator import margin
-from lowmere.grid.feeder import MAX_RESPONSE_S, Feeder
+from lowmere.grid.site import MAX_RESPONSE_S, Feeder
 
 LEFT_OUT = 0.1  # of the batteries' kW: so few slow ones can't make the feeder swing
 SLOW_BY_S = 10.0  # beyond the operator's setting, at which the operator is told

@@ -1,1 +1,1 @@
-"""Sites, batteries, feeders, meter history and prices. No I/O."""
+"""Sites, batteries, feeders, meter history, tariffs and time. No I/O."""

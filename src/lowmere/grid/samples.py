@@ -21,4 +21,5 @@ class DeviceSample(NamedTuple):
 
     @property
     def demand_kw(self) -> float:
+        """The farm's own load, before its solar and its battery."""
         return self.grid_kw - self.battery_kw + self.solar_kw

@@ -1,4 +1,4 @@
-"""What a battery can do, and the public facts of one farm."""
+"""The public facts of farms and feeders: batteries, connections, shares and caps."""
 
 from typing import Annotated
 
@@ -12,8 +12,19 @@ UNSTATED_KW = MAX_AMOUNT  # a connection whose size has not been given, which li
 Amount = Annotated[float, msgspec.Meta(ge=0, le=MAX_AMOUNT)]
 Efficiency = Annotated[float, msgspec.Meta(gt=0, le=1)]
 
+SHARE_ROUNDING = 1e-6  # Of the cap: enough for shares that were once float32.
+MAX_RESPONSE_S = 60.0  # slower batteries can't be steered within an interval
+RESPONSE_STEP_S = 5  # Farms measure and report their response times no more finely.
+MAX_METERS = 9
+MAX_ID_BYTES = 64  # as much as a certificate's name holds
+ONE_METER_RISK = (
+    "one meter is trusted alone: if it reads low, the feeder can be over its cap for an hour or more, unseen"
+)
+
 
 class Battery(msgspec.Struct, frozen=True):
+    """A battery's size, its greatest power either way, its losses and its cost of wear."""
+
     kwh: Amount
     kw: Amount
     efficiency: Efficiency  # one way
@@ -56,3 +67,36 @@ def stored_after(battery: Battery, stored_kwh: float, power_kw: float) -> float:
         return stored_kwh
     flow_kw = power_kw * battery.efficiency if power_kw > 0 else power_kw / battery.efficiency
     return min(max(stored_kwh + flow_kw / INTERVALS_PER_HOUR, 0.0), battery.kwh)
+
+
+class Feeder(msgspec.Struct, frozen=True):
+    """One feeder as the roster lists it: its cap on the summed draw, its farms, and its meters."""
+
+    feeder_id: str
+    cap_kw: float
+    sites: tuple[Site, ...]  # sorted by site_id
+    metered: bool = False  # A meter at its head reports its draw, so it has a live signal.
+    # The least time that the live loop allows for batteries to answer a signal. Farms may report more.
+    response_s: Annotated[float, msgspec.Meta(ge=0, le=MAX_RESPONSE_S)] = 5.0
+    least_noise_kw: float = 0.0  # the highest floor in its farms' tokens; it outlasts a lowered cap
+    # Farms whose listed connection the operator holds to be right, whatever load they report beyond it.
+    overruled: tuple[str, ...] = ()
+    # How many meters it goes by. The bold allowance needs two to report, unless this is 1.
+    meters: Annotated[int, msgspec.Meta(ge=1, le=MAX_METERS)] = 2
+
+    @property
+    def trusts_one_meter(self) -> bool:
+        """Whether the operator has chosen to run ONE_METER_RISK."""
+        return self.metered and self.meters == 1
+
+
+def checked_id(text: str) -> str:
+    """The text, if it can be a farm's or a feeder's id in a certificate and a URL; else ValueError."""
+    if (
+        not text.strip(". ")
+        or not text.isprintable()
+        or {"{", "}"} & set(text)
+        or len(text.encode()) > MAX_ID_BYTES
+    ):
+        raise ValueError(f"{text[:80]!r} is not an id of 1 to {MAX_ID_BYTES} printable bytes, without braces")
+    return text

@@ -1,5 +1,12 @@
-"""The constants of time, apart from `clock`, so that code which does no I/O can import them."""
+"""Intervals and the allowed clock skew. Unlike `lowmere.clock`, this never reads the time."""
+
+from datetime import UTC, datetime
 
 INTERVAL_S = 900
 # Machines whose clocks differ by more than this don't trust each other's idea of the time of day.
 MAX_SKEW_S = 120.0
+
+
+def time_at(interval: int) -> datetime:
+    """The start of an interval, in UTC. Intervals count from the Unix epoch."""
+    return datetime.fromtimestamp(interval * INTERVAL_S, UTC)

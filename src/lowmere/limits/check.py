@@ -10,9 +10,8 @@ from msgspec.structs import replace
 from lowmere.alarms import Alarm, AlarmKind
 from lowmere.feedback.reconciliation import FarmsDraw, Reconciliation, reconciled
 from lowmere.grid.arrays import Floats, pack, unpack
-from lowmere.grid.feeder import Feeder
-from lowmere.grid.round_inputs import RoundInputs
-from lowmere.grid.site import DAY
+from lowmere.grid.site import DAY, Feeder
+from lowmere.grid.tariff import RoundInputs
 from lowmere.limits.bold import UNMEASURED, CheckedAllowance, Metering, bold_choice
 from lowmere.limits.envelope import Allowances, SafetyLimits
 from lowmere.limits.fleet_bounds import Group, Roster

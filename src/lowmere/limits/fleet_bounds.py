@@ -8,9 +8,8 @@ from numpy.typing import NDArray
 
 from lowmere.alarms import Alarm, AlarmKind
 from lowmere.grid.arrays import Floats, pack, unpack
-from lowmere.grid.feeder import Feeder
 from lowmere.grid.history import MAX_READING_KW
-from lowmere.grid.site import DAY
+from lowmere.grid.site import DAY, Feeder
 from lowmere.limits.scales import DAY_PARTS
 from lowmere.secagg.ranges import GridConnection
 

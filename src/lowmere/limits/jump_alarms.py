@@ -5,8 +5,8 @@ from msgspec.structs import replace
 
 from lowmere.alarms import Alarm, AlarmKind
 from lowmere.grid.arrays import unpack
-from lowmere.grid.round_inputs import RoundInputs
 from lowmere.grid.site import DAY, INTERVALS_PER_HOUR
+from lowmere.grid.tariff import RoundInputs
 from lowmere.limits.load_jumps import large_load_kw
 from lowmere.limits.scales import DAY_PARTS
 from lowmere.limits.state import CheckState, Jump

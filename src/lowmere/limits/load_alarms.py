@@ -16,8 +16,8 @@ from msgspec.structs import replace
 
 from lowmere.alarms import Alarm, AlarmKind
 from lowmere.grid.arrays import Floats, pack, unpack
-from lowmere.grid.round_inputs import RoundInputs
 from lowmere.grid.site import DAY
+from lowmere.grid.tariff import RoundInputs
 from lowmere.limits.safety_limits import MAX_LEVEL, caps_kw, expected_load_kw
 from lowmere.limits.scales import DAY_PARTS
 from lowmere.limits.state import CheckState

@@ -6,8 +6,8 @@ import numpy as np
 
 from lowmere.grid.arrays import Floats
 from lowmere.grid.history import Week
-from lowmere.grid.round_inputs import RoundInputs
 from lowmere.grid.site import DAY
+from lowmere.grid.tariff import RoundInputs
 from lowmere.limits.load_jumps import demand_after_jumps
 from lowmere.limits.scales import DAY_PARTS
 

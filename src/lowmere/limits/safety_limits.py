@@ -10,8 +10,8 @@ A limit lives for a day, which is as far as an outlook sees. Arrays are per slot
 import numpy as np
 
 from lowmere.grid.arrays import Floats, pack, unpack
-from lowmere.grid.round_inputs import RoundInputs
 from lowmere.grid.site import DAY, INTERVALS_PER_HOUR
+from lowmere.grid.tariff import RoundInputs
 from lowmere.limits.envelope import SafetyLimits
 from lowmere.limits.fleet_bounds import Group
 from lowmere.limits.margins import shifted

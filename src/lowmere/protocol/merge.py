@@ -7,9 +7,8 @@ import numpy as np
 from msgspec.structs import replace
 
 from lowmere.grid.arrays import Floats, pack
-from lowmere.grid.feeder import Feeder
-from lowmere.grid.round_inputs import RoundInputs
-from lowmere.grid.site import DAY
+from lowmere.grid.site import DAY, Feeder
+from lowmere.grid.tariff import RoundInputs
 from lowmere.learning.rules import rule_named
 from lowmere.learning.strategies.strategy import aggregated
 from lowmere.learning.update import LocalUpdate

@@ -6,9 +6,8 @@ from typing import Annotated, Literal, cast, get_args
 
 from msgspec import Meta, Struct
 
-from lowmere.grid.feeder import MAX_RESPONSE_S, RESPONSE_STEP_S
-from lowmere.grid.round_inputs import RoundInputs
-from lowmere.grid.site import Site
+from lowmere.grid.site import MAX_RESPONSE_S, RESPONSE_STEP_S, Site
+from lowmere.grid.tariff import RoundInputs
 from lowmere.learning.update import LocalUpdate
 from lowmere.protocol.codec import decode, encode
 from lowmere.protocol.policy import Policy

@@ -6,7 +6,7 @@ from typing import assert_never
 from msgspec import Struct
 from msgspec.structs import replace
 
-from lowmere.grid.round_inputs import RoundInputs
+from lowmere.grid.tariff import RoundInputs
 from lowmere.learning.update import LocalUpdate
 from lowmere.limits.check import CheckResult
 from lowmere.limits.envelope import SafetyLimits

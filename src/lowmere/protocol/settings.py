@@ -6,7 +6,7 @@ from typing import Annotated
 import numpy as np
 from msgspec import Meta, Struct
 
-from lowmere.grid.round_inputs import HORIZON, PRICE_HISTORY, RoundInputs
+from lowmere.grid.tariff import HORIZON, PRICE_HISTORY, RoundInputs
 from lowmere.protocol.timetable import Timetable
 
 Seconds = Annotated[float, Meta(gt=0)]

@@ -5,8 +5,8 @@ from operator import attrgetter
 
 from msgspec.structs import replace
 
-from lowmere.grid.round_inputs import RoundInputs
 from lowmere.grid.site import Site
+from lowmere.grid.tariff import RoundInputs
 from lowmere.protocol.codec import encode
 from lowmere.protocol.messages import Check, Query
 from lowmere.protocol.policy import sum_layout

@@ -8,8 +8,8 @@ import math
 
 import numpy as np
 
-from lowmere.grid.round_inputs import HORIZON, PRICE_HISTORY, RoundInputs
 from lowmere.grid.site import DAY
+from lowmere.grid.tariff import HORIZON, PRICE_HISTORY, RoundInputs
 from lowmere.grid.time import INTERVAL_S
 from lowmere.learning.update import PARAMETERS
 from lowmere.limits.scales import CLOSED, MAX_DEMAND_MARGIN, OPEN

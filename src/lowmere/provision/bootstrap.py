@@ -6,7 +6,7 @@ from pathlib import Path
 
 from lowmere.errors import UserError
 from lowmere.files import sync_folder
-from lowmere.grid.feeder import Feeder
+from lowmere.grid.site import Feeder
 from lowmere.pki.authority import write_certificate
 from lowmere.protocol.settings import Settings
 from lowmere.provision.folders import Server, write_replica

@@ -8,12 +8,21 @@ from dataclasses import dataclass, field
 from difflib import get_close_matches
 from pathlib import Path
 
-from lowmere.grid.feeder import Feeder
-from lowmere.grid.plausibility import Doubt, cap_doubts, site_doubts, temporary_cap_doubts
+from lowmere.grid.plausibility import (
+    COLUMNS,
+    USUAL_PRICE,
+    Doubt,
+    PriceRow,
+    TariffProblem,
+    cap_doubts,
+    find_swap,
+    site_doubts,
+    temporary_cap_doubts,
+)
+from lowmere.grid.site import Feeder
 from lowmere.provision import tables
 from lowmere.provision.rosters import FEEDER_COLUMNS, LIMIT_COLUMNS, METER_COLUMNS, SITE_COLUMNS, read_rosters
 from lowmere.provision.tables import BadInput, read_header, read_rows
-from lowmere.tariff_checks import COLUMNS, USUAL_PRICE, PriceRow, TariffProblem, find_swap
 
 # Every column that the formats name, whether or not it is used yet.
 KNOWN_FEEDER_COLUMNS = (*FEEDER_COLUMNS, *METER_COLUMNS, "firm_cap_kw", "uninstalled_peak_kw")

@@ -5,8 +5,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from lowmere.grid.feeder import MAX_METERS, MAX_RESPONSE_S, SHARE_ROUNDING, Feeder
-from lowmere.grid.site import MAX_AMOUNT, Battery, Site
+from lowmere.grid.site import MAX_AMOUNT, MAX_METERS, MAX_RESPONSE_S, SHARE_ROUNDING, Battery, Feeder, Site
 from lowmere.provision import tables
 from lowmere.provision.tables import bad_cell, read_rows
 

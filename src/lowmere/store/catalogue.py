@@ -5,9 +5,8 @@ from dataclasses import dataclass
 
 from msgspec import Struct
 
-from lowmere.grid.feeder import Feeder
-from lowmere.grid.round_inputs import HORIZON, PRICE_HISTORY
-from lowmere.grid.site import DAY
+from lowmere.grid.site import DAY, Feeder
+from lowmere.grid.tariff import HORIZON, PRICE_HISTORY
 from lowmere.protocol.codec import decode, encode
 from lowmere.protocol.settings import Prices, Settings, TemporaryCap
 from lowmere.store import layout

@@ -10,8 +10,7 @@ from functools import cached_property
 from msgspec import Struct
 
 from lowmere.clock import INTERVAL_S
-from lowmere.grid.feeder import Feeder
-from lowmere.grid.site import Site
+from lowmere.grid.site import Feeder, Site
 from lowmere.limits.scales import FALLBACK_LIFE
 from lowmere.protocol.codec import decode, encode
 from lowmere.store.client import Client, Get, Put, RevisionIs, revision_of, value_of

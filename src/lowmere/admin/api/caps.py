@@ -11,11 +11,11 @@ from msgspec.structs import replace
 from lowmere.admin.api.doubts import refuse_doubts
 from lowmere.admin.api.feeders import named_feeders
 from lowmere.admin.api.routes import Done, NotFound, RequestContext, Routes
-from lowmere.clock import INTERVAL_S, MAX_SKEW_S, time_at
+from lowmere.clock import INTERVAL_S, MAX_SKEW_S
 from lowmere.errors import UserError
-from lowmere.grid.feeder import Feeder
 from lowmere.grid.plausibility import temporary_cap_doubts
-from lowmere.grid.site import DAY
+from lowmere.grid.site import DAY, Feeder
+from lowmere.grid.time import time_at
 from lowmere.limits.safety_limits import FALLBACK_CAP_FRACTION
 from lowmere.protocol.codec import decode, encode
 from lowmere.protocol.settings import Settings, TemporaryCap

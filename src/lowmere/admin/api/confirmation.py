@@ -14,7 +14,7 @@ from lowmere.admin.api.replicas import offered_list
 from lowmere.admin.api.routes import Conflict, Done, RequestContext, Routes
 from lowmere.clock import INTERVAL_S
 from lowmere.coordinator.clock_guard import is_in_the_future
-from lowmere.grid.feeder import Feeder
+from lowmere.grid.site import Feeder
 from lowmere.protocol.codec import decode, encode
 from lowmere.protocol.settings import Settings
 from lowmere.store import layout

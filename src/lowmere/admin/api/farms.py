@@ -13,9 +13,8 @@ from lowmere.admin.api.doubts import refuse_doubts
 from lowmere.admin.api.feeders import find_home, home_of, read_sizes, register_of
 from lowmere.admin.api.routes import Conflict, Done, RequestContext, Routes
 from lowmere.coordinator.status_records.farm_reports import Report, read_reports
-from lowmere.grid.feeder import Feeder, checked_id
-from lowmere.grid.plausibility import cap_doubts, site_doubts
-from lowmere.grid.site import MAX_AMOUNT, Amount, Battery, Efficiency, Site
+from lowmere.grid.plausibility import USUAL_PRICE, cap_doubts, site_doubts
+from lowmere.grid.site import MAX_AMOUNT, Amount, Battery, Efficiency, Feeder, Site, checked_id
 from lowmere.protocol.codec import decode, encode
 from lowmere.protocol.settings import Settings
 from lowmere.secagg.noise import NoiseFloor
@@ -23,7 +22,6 @@ from lowmere.store import layout
 from lowmere.store.client import Get, Put, RevisionIs, unchanged
 from lowmere.store.credentials import NEW, SHARE_RELEASE_S, Enrolment, Register, put_enrolments, read_register
 from lowmere.store.feeder_log import orders_in
-from lowmere.tariff_checks import USUAL_PRICE
 
 routes = Routes(use_the_clock=True)
 

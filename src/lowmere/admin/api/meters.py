@@ -14,7 +14,7 @@ from lowmere.admin.api.enrolment import must_be_open, worker_addresses
 from lowmere.admin.api.feeders import named_feeders, register_of
 from lowmere.admin.api.meter_readings import key_of_token
 from lowmere.admin.api.routes import Conflict, Done, NotFound, RequestContext, Routes
-from lowmere.grid.feeder import MAX_METERS, MAX_RESPONSE_S, ONE_METER_RISK, Feeder
+from lowmere.grid.site import MAX_METERS, MAX_RESPONSE_S, ONE_METER_RISK, Feeder
 from lowmere.pki.authority import certificate_pem, fingerprint, offered_key
 from lowmere.protocol.codec import encode
 from lowmere.protocol.joining import METER_JOIN_PATH, MeterAdmission, MeterApplication

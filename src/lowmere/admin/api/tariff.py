@@ -9,15 +9,10 @@ from msgspec import Meta, Struct
 
 from lowmere.admin.api.doubts import HOW_TO_INSIST
 from lowmere.admin.api.routes import Done, RequestContext, Routes
-from lowmere.clock import INTERVAL_S, time_at
+from lowmere.clock import INTERVAL_S
 from lowmere.errors import UserError
 from lowmere.grid.arrays import Floats, pack, unpack
-from lowmere.grid.site import DAY
-from lowmere.protocol.codec import decode, encode
-from lowmere.protocol.settings import Prices
-from lowmere.store import layout
-from lowmere.store.client import Get, Item, Put, unchanged
-from lowmere.tariff_checks import (
+from lowmere.grid.plausibility import (
     USUAL_PRICE,
     PriceRow,
     find_all_past,
@@ -27,6 +22,12 @@ from lowmere.tariff_checks import (
     spike_warning,
     when,
 )
+from lowmere.grid.site import DAY
+from lowmere.grid.time import time_at
+from lowmere.protocol.codec import decode, encode
+from lowmere.protocol.settings import Prices
+from lowmere.store import layout
+from lowmere.store.client import Get, Item, Put, unchanged
 
 routes = Routes()
 MAX_DAYS = 1000  # as many as fit in one transaction

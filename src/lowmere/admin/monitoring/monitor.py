@@ -36,8 +36,7 @@ from lowmere.coordinator.status_records.progress import FeederProgress, MissingF
 from lowmere.etcd.member_list import current_peers
 from lowmere.etcd.status import Status, SupervisorClient
 from lowmere.grid.arrays import unpack
-from lowmere.grid.feeder import Feeder
-from lowmere.grid.site import DAY
+from lowmere.grid.site import DAY, Feeder
 from lowmere.protocol.codec import decode
 from lowmere.protocol.farm.machine import CONTACT_ROUNDS
 from lowmere.protocol.overrides import Overrides

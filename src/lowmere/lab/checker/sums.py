@@ -4,9 +4,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from lowmere.grid.arrays import Floats, unpack
-from lowmere.grid.feeder import Feeder
 from lowmere.grid.history import MAX_READING_KW
-from lowmere.grid.site import DAY
+from lowmere.grid.site import DAY, Feeder
 from lowmere.lab.checker.draws import SLACK_KW
 from lowmere.lab.checker.invariants import CheckReport, Invariant
 from lowmere.lab.checker.observations import Observations

@@ -14,9 +14,8 @@ from msgspec.structs import replace
 
 from lowmere.clock import INTERVAL_S
 from lowmere.grid.arrays import Floats
-from lowmere.grid.feeder import Feeder
-from lowmere.grid.plausibility import load_doubts
-from lowmere.grid.site import INTERVALS_PER_HOUR, MAX_AMOUNT, UNSTATED_KW, Site
+from lowmere.grid.plausibility import USUAL_PRICE, PriceRow, find_wrong_unit, load_doubts
+from lowmere.grid.site import INTERVALS_PER_HOUR, MAX_AMOUNT, UNSTATED_KW, Feeder, Site
 from lowmere.lab.fleet.traces import Mark, read_span, read_traces, write_traces
 from lowmere.provision import tables
 from lowmere.provision.review import InputReview
@@ -29,7 +28,6 @@ from lowmere.provision.rosters import (
     read_rosters,
 )
 from lowmere.provision.tables import BadInput, bad_cell, only_tariff, read_rows, time_of
-from lowmere.tariff_checks import USUAL_PRICE, PriceRow, find_wrong_unit
 
 HISTORY = 672  # The first 7 days of the traces, which farms hold at the start.
 CONNECTION_MARGIN = 1.1

@@ -8,8 +8,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from lowmere.grid.arrays import Floats
-from lowmere.grid.feeder import Feeder
-from lowmere.grid.site import DAY, INTERVALS_PER_HOUR, Battery, Site
+from lowmere.grid.site import DAY, INTERVALS_PER_HOUR, Battery, Feeder, Site
 from lowmere.lab.fleet import dairy, switched_loads
 from lowmere.lab.fleet.folder import HISTORY, Fleet, with_connections
 from lowmere.provision import tables

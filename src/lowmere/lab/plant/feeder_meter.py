@@ -10,8 +10,7 @@ from typing import NamedTuple
 import numpy as np
 
 from lowmere.grid.arrays import Floats
-from lowmere.grid.feeder import Feeder
-from lowmere.grid.site import INTERVALS_PER_HOUR
+from lowmere.grid.site import INTERVALS_PER_HOUR, Feeder
 from lowmere.grid.time import INTERVAL_S
 from lowmere.lab.fleet.faults import Faults
 from lowmere.lab.fleet.folder import Fleet

@@ -10,8 +10,7 @@ from pathlib import Path
 import numpy as np
 
 from lowmere.clock import INTERVAL_S
-from lowmere.grid.feeder import Feeder
-from lowmere.grid.site import INTERVALS_PER_HOUR
+from lowmere.grid.site import INTERVALS_PER_HOUR, Feeder
 from lowmere.lab.fleet.faults import NO_FAULTS, Faults
 from lowmere.lab.fleet.folder import Fleet
 from lowmere.lab.plant.feeder_meter import simulated_meters

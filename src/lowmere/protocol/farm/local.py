@@ -14,9 +14,8 @@ from lowmere.control.step import NO_SIGNAL, Bounds, StepInputs, step
 from lowmere.control.tracking import ControlSample, new_states
 from lowmere.grid.arrays import Floats, pack, unpack
 from lowmere.grid.history import MeterHistory, Week
-from lowmere.grid.prices import prices
-from lowmere.grid.round_inputs import RoundInputs
 from lowmere.grid.site import DAY, INTERVALS_PER_HOUR, Battery, Site
+from lowmere.grid.tariff import RoundInputs, prices
 from lowmere.grid.time import INTERVAL_S
 from lowmere.learning.model import Model, ScenarioPlanner
 from lowmere.learning.update import LocalUpdate, flaw

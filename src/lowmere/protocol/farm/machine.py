@@ -16,8 +16,8 @@ from lowmere.control.step import NO_SIGNAL, StepInputs, step
 from lowmere.control.tracking import ControlSample, new_states
 from lowmere.grid.arrays import Floats, pack, unpack
 from lowmere.grid.history import MeterHistory
-from lowmere.grid.round_inputs import RoundInputs
 from lowmere.grid.site import DAY, Site, stored_after, stricter_of
+from lowmere.grid.tariff import RoundInputs
 from lowmere.learning.model import Model, ScenarioPlanner
 from lowmere.limits.envelope import SafetyLimits
 from lowmere.limits.safety_limits import share_scale

@@ -9,8 +9,8 @@ from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
 from lowmere.feedback.controller import FeederController
-from lowmere.grid.feeder import Feeder
-from lowmere.grid.round_inputs import RoundInputs
+from lowmere.grid.site import Feeder
+from lowmere.grid.tariff import RoundInputs
 from lowmere.learning.update import LocalUpdate, flaw
 from lowmere.limits.bold import UNMEASURED, Metering
 from lowmere.protocol.messages import (

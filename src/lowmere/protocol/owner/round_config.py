@@ -4,7 +4,7 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from lowmere.grid.feeder import Feeder
+from lowmere.grid.site import Feeder
 from lowmere.protocol.merge import CheckedMerge
 from lowmere.protocol.settings import Settings
 from lowmere.secagg.noise import noise_for

@@ -1,13 +1,26 @@
-"""Prices for a plan, which looks further ahead than the tariff is known."""
+"""A round's prices and caps, and the prices for a plan that looks beyond the known tariff."""
 
+import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
 from lowmere.grid.arrays import Floats, unpack
-from lowmere.grid.round_inputs import RoundInputs
 from lowmere.grid.site import DAY
 
-STEEP = 0.1  # of the day's range of prices
+HORIZON = DAY  # intervals that a check looks ahead
+PRICE_HISTORY = DAY  # intervals of past prices that a farm needs in order to train
+STEEP = 0.1  # a fall in price that batteries wait for, as a part of the day's range of prices
+
+
+class RoundInputs(msgspec.Struct, frozen=True):
+    """A round's inputs: prices per kWh and caps in kW, by interval."""
+
+    now: int  # the round's first interval
+    first: int  # the interval of the first price
+    import_price: bytes  # NaN where unknown; may be empty
+    export_price: bytes
+    nominal_cap_kw: float
+    cap_kw: bytes  # the HORIZON intervals from now, temporary caps applied
 
 
 def prices(outlook: RoundInputs | None, first: int, count: int) -> tuple[Floats, Floats] | None:
