@@ -57,7 +57,7 @@ class Tap:
         for _, message in sends:
             if isinstance(message, Check) and message != self._check:
                 keepers = [card.site_id for group in message.keepers for card in group]
-                self._sum = MaskedSum(sum_terms(self._owner.terms.feeder.feeder_id, message), keepers)
+                self._sum = MaskedSum(sum_terms(self._owner.config.feeder.feeder_id, message), keepers)
                 self._check, self._totals = message, {}
                 self._choose_missing(message)
         return sends
@@ -117,7 +117,7 @@ def eavesdrop(fleet: Fleet, noise_kw: float | None = None, processes: int | None
         study = Study(fleet, Path(folder) / "run", StudyOptions(processes=processes), faults)
         ((feeder_id, owner),) = study._owners.items()
         set_noise(study, noise_kw)
-        seen = Seen(targets, owner.terms.noise_kw, np.full((len(by_size), fleet.rounds, 14), np.nan))
+        seen = Seen(targets, owner.config.noise_kw, np.full((len(by_size), fleet.rounds, 14), np.nan))
         study._owners[feeder_id] = Tap(owner, fleet, seen)
         study.run()
     return seen
@@ -131,5 +131,5 @@ def set_noise(study: Study, noise_kw: float | None) -> None:
         site_id: replace(identity, least_noise_kw=noise_kw) for site_id, identity in study._identities.items()
     }
     for owner in study._owners.values():
-        merge = CheckedMerge(owner.terms.feeder, noise_kw=noise_kw)
-        owner.terms = replace(owner.terms, noise_kw=noise_kw, merge=merge)
+        merge = CheckedMerge(owner.config.feeder, noise_kw=noise_kw)
+        owner.config = replace(owner.config, noise_kw=noise_kw, merge=merge)

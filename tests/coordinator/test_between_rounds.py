@@ -48,7 +48,7 @@ def share_kw(scene):  # noqa: F811
 
 
 def shown(scene):  # noqa: F811
-    return scene.owner.machine.live.status(scene.now_s())
+    return scene.owner.feedback.status(scene.now_s())
 
 
 @pytest.mark.parametrize("metered", [True, False])
@@ -98,7 +98,7 @@ async def test_the_meter_is_read_while_a_restore_holds_the_rounds(scene):  # noq
 @pytest.mark.parametrize("metered", [False])
 @in_virtual_time
 async def test_a_new_meter_is_read_at_once(scene, metered):  # noqa: F811
-    scene.put(KEYS.roster, encode(replace(scene.owner.machine.terms.feeder, metered=True)))
+    scene.put(KEYS.roster, encode(replace(scene.owner.machine.config.feeder, metered=True)))
     scene.owner.notice()
     await scene.meter(10)
     assert shown(scene).cap_kw == CAP_KW and shown(scene).mean_kw == pytest.approx(0.9 * CAP_KW, abs=1)

@@ -12,9 +12,11 @@ from lowmere.admin.api.rounds import _round
 from lowmere.admin.monitoring.metrics import exposition
 from lowmere.cli.status import _feeder_lines
 from lowmere.coordinator.status_records.live_draw import DrawRecorder
+from lowmere.feedback.interface import RoundChecked
 from lowmere.grid.arrays import pack
 from lowmere.grid.site import DAY
-from lowmere.limits.state import CheckState, dump_state
+from lowmere.limits.for_feedback import feedback_inputs
+from lowmere.limits.state import CheckState
 from lowmere.protocol.codec import encode
 from lowmere.store import layout
 from lowmere.store.client import Delete
@@ -39,7 +41,7 @@ class Substation:
 
     async def run(self, seconds, **parts_of_cap):
         for _ in range(seconds // 5):
-            live, now_s = self.scene.owner.machine.live, self.scene.clock.now_s()
+            live, now_s = self.scene.owner.feedback, self.scene.clock.now_s()
             for meter_id, part in parts_of_cap.items():
                 live.read(now_s, meter_id, now_s, part * CAP_KW + 1e-6 * (now_s % 10))
             live.tick(now_s)
@@ -186,7 +188,7 @@ async def test_a_meter_that_was_revoked_between_owners_is_not_expected(station):
 
 async def test_the_signal_and_its_room_are_shown_and_so_is_a_reading_that_is_halved(station):
     rows_kw = np.repeat([300, 400, 250, 150], DAY)  # idle, bold, beyond firm, firm
-    station.scene.owner.machine.live.follow(dump_state(CheckState(live_rows=pack(rows_kw))))
+    station.scene.owner.feedback.follow(RoundChecked(feedback_inputs(CheckState(live_rows=pack(rows_kw)))))
     await station.run(60, one=0.95, other=0.95)
     gauges = await station.gauges()
     assert (gauges["firm_room_watts"], gauges["bold_room_watts"]) == (150_000, 400_000)
@@ -205,14 +207,15 @@ async def test_the_record_goes_when_the_meter_does(station):
     await station.run(10, one=0.9)
     machine = station.scene.owner.machine
     machine.revise(replace(ROSTER, metered=False), machine.outlook)
-    machine.live.tick(station.scene.clock.now_s())
+    station.scene.owner.feedback.follow(*machine.news())
+    station.scene.owner.feedback.tick(station.scene.clock.now_s())
     await station.record()
     assert await station.live() is None
 
 
 async def test_slow_batteries_are_a_notice_and_what_the_signal_allows_for_them_is_shown(station):
     for site in ROSTER.sites:
-        station.scene.owner.machine.live.responses.report(site.site_id, 35)
+        station.scene.owner.feedback.responses.report(site.site_id, 35)
     await station.run(10, main=0.5, second=0.5)
     notices = (await station.scene.monitor.health()).notices
     assert any("batteries take up to 35 s to answer" in each.text for each in notices)

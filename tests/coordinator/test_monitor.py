@@ -82,7 +82,7 @@ class Scene:
 
     async def decide(self, round):
         self.clock.set(QUICK.start_of(round))
-        while self.owner.machine.progress()[2] < round:
+        while self.owner.machine.decided_round < round:
             await asyncio.sleep(0.001)
 
     async def feeder(self):

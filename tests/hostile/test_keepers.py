@@ -293,7 +293,7 @@ def test_keepers_that_reboot_in_mid_sum_cost_at_most_a_retry(after, count, disk)
         if disk == "empty":
             world.disks[keeper] = type(world.disks[keeper])()
         world.farms[keeper] = world.boot(keeper)
-        world.owner.attendance.left(world.now, keeper)
+        world.owner.participants.left(world.now, keeper)
         world.owner.joined(world.now, world.identities[keeper].card)
     evidence = world.play()
     assert (evidence.version, evidence.checked, evidence.named) == (1, but(world), {})
@@ -310,6 +310,6 @@ def test_keepers_whose_answers_were_lost_give_them_again_when_they_reconnect(aft
     world.deliver()
     world.behave()
     for keeper in world.keepers:
-        world.owner.attendance.left(world.now, keeper)
+        world.owner.participants.left(world.now, keeper)
         world.owner.joined(world.now, world.identities[keeper].card)
     assert replace(world.play(), rejected={}) == clean

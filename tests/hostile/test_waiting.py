@@ -36,7 +36,7 @@ def repeat_update(world: World) -> None:
 
 
 def reconnect(world: World) -> None:
-    world.owner.attendance.left(world.now, BAD)
+    world.owner.participants.left(world.now, BAD)
     world.owner.joined(world.now, world.identities[BAD].card)
 
 

@@ -8,11 +8,13 @@ from msgspec.structs import replace
 
 from lowmere.alarms import AlarmKind
 from lowmere.feedback.controller import FeederController
+from lowmere.feedback.interface import CapsInForce, RoundChecked
 from lowmere.feedback.reconciliation import Reconciliation
 from lowmere.grid.arrays import pack
 from lowmere.grid.site import DAY, Feeder
 from lowmere.grid.tariff import RoundInputs
-from lowmere.limits.state import CheckState, dump_state
+from lowmere.limits.for_feedback import feedback_inputs
+from lowmere.limits.state import CheckState
 from lowmere.protocol.signal import LIFE_S
 
 CAP_KW, IDLE_KW, FIRM_KW, BOLD_KW = 1000.0, 500.0, 200.0, 500.0  # the last two: what batteries would charge
@@ -26,7 +28,7 @@ class Plant:
     def __init__(self, reconciliation=SETTLED, load_kw=1.3 * IDLE_KW, hungry=1.0, goes_by=2):
         self.live, self.load_kw, self.hungry = FeederController(), load_kw, hungry
         outlook = RoundInputs(FIRST, FIRST, b"", b"", CAP_KW, pack(np.full(DAY, CAP_KW)))
-        self.live.begin(Feeder("f", CAP_KW, (), metered=True, meters=goes_by), outlook)
+        self.live.follow(CapsInForce(Feeder("f", CAP_KW, (), metered=True, meters=goes_by), outlook))
         self.decide(reconciliation)
         self.now_s, self.level, self.expires_s = FIRST * 900.0, None, 0.0
         self.draws_kw, self.charged_kw, self.firm_only, self.told = [], [], False, set()
@@ -35,7 +37,9 @@ class Plant:
 
     def decide(self, reconciliation):
         rows = np.outer([IDLE_KW, BOLD_KW, BOLD_KW - FIRM_KW, FIRM_KW], np.ones(DAY))
-        self.live.follow(dump_state(CheckState(live_rows=pack(rows), reconciliation=reconciliation)))
+        self.live.follow(
+            RoundChecked(feedback_inputs(CheckState(live_rows=pack(rows), reconciliation=reconciliation)))
+        )
 
     def run(self, seconds):
         for _ in range(seconds // 5):

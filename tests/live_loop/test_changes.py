@@ -4,10 +4,13 @@ import numpy as np
 import pytest
 
 from lowmere.feedback.controller import Broadcast, FeederController
+from lowmere.feedback.interface import CapsInForce, RoundChecked
 from lowmere.grid.arrays import pack
 from lowmere.grid.site import DAY, Feeder
 from lowmere.grid.tariff import RoundInputs
-from lowmere.limits.state import CheckState, dump_state
+from lowmere.limits.for_feedback import feedback_inputs
+from lowmere.limits.state import CheckState
+from lowmere.protocol.signal import LIFE_S
 
 CAP_KW, USUAL_KW, LOAD_KW, BOLD_KW = 1000.0, 500.0, 680.0, 480.0  # Level 1 would give 116%.
 FIRST = 20_000 * DAY
@@ -27,16 +30,16 @@ class Evening:
         self.set_cap(self.cap_kw)
         self.decide(self.bold_kw)
         if resumes:
-            self.live.resume(self.now_s - 5, Broadcast(self.level))
+            self.live.resume(self.now_s - 5 + LIFE_S, Broadcast(self.level))
 
     def set_cap(self, cap_kw):
         self.cap_kw, prices = cap_kw, pack(self.prices)
         outlook = RoundInputs(FIRST, FIRST, prices, prices, CAP_KW, pack(np.full(DAY, cap_kw)))
-        self.live.begin(Feeder("f", CAP_KW, (), metered=True), outlook)
+        self.live.follow(CapsInForce(Feeder("f", CAP_KW, (), metered=True), outlook))
 
-    def decide(self, bold_kw):
+    def decide(self, bold_kw, ends_fallback=False):
         self.bold_kw, rows = bold_kw, np.outer([USUAL_KW, bold_kw, bold_kw, 0], np.ones(DAY))
-        self.live.follow(dump_state(CheckState(live_rows=pack(rows))))
+        self.live.follow(RoundChecked(feedback_inputs(CheckState(live_rows=pack(rows))), ends_fallback))
 
     def renew_signal(self):
         if sent := self.live.tick(self.now_s):
@@ -113,8 +116,7 @@ def test_farms_leave_their_shares_without_all_charging_at_once():
     evening.bold_kw = 0.0  # They charge nothing, whatever the level.
     evening.run(200)
     assert evening.level == 1
-    evening.decide(BOLD_KW)
-    evening.live.expect_all_to_start()
+    evening.decide(BOLD_KW, ends_fallback=True)
     evening.renew_signal()
     draws_kw = evening.run(60)
     assert draws_kw.max() < CAP_KW and draws_kw[-1] > 0.95 * CAP_KW

@@ -13,6 +13,7 @@ from lowmere.grid.tariff import RoundInputs
 from lowmere.lab.fleet.synthetic import generate
 from lowmere.limits.check import CapCheck
 from lowmere.limits.fleet_bounds import Group, OverListing
+from lowmere.limits.for_feedback import farms_draw
 from lowmere.limits.scales import DAY_PARTS
 from lowmere.limits.state import CheckState, dump_state, load_state
 
@@ -46,7 +47,7 @@ class Feeder:
             meter_kw = gain * (checked_kw + away * absent_draw * farm_kw + other_kw(self.now % DAY // 4))
             summed_kw = checked_kw + lie_kw + self._rng.exponential(NOISE_KW, 4)
             self.now += 4
-            farms = FarmsDraw.of(summed_kw, NOISE_KW, *groups, 2 * each_kw, self.now)
+            farms = farms_draw(summed_kw, NOISE_KW, *groups, 2 * each_kw, self.now)
             self.found = reconciled(self.found, self.now, meter_kw, farms, CAP_KW)
             self.alarms += self.found.alarms(CAP_KW)
         return self.found
@@ -137,7 +138,7 @@ def test_load_that_is_no_members_is_reserved_for_at_its_time_of_day():
 def test_load_beyond_a_listing_is_not_reserved_for_a_second_time():
     checked = group(200, 50.0)
     checked.over_listing = OverListing(np.full((1, DAY_PARTS), 2050.0), np.array([50.0]))
-    farms = FarmsDraw.of(np.full(4, 5000 + NOISE_KW), NOISE_KW, checked, group(0, 50.0), 100.0, FIRST)
+    farms = farms_draw(np.full(4, 5000 + NOISE_KW), NOISE_KW, checked, group(0, 50.0), 100.0, FIRST)
     assert not reconciled(Reconciliation(), FIRST, np.full(4, 7000.0), farms, CAP_KW).other_load_kw().any()
 
 

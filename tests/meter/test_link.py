@@ -42,7 +42,7 @@ class Rig:
         self.read, self.forgotten, self.enrolments = [], [], {"main": MeterEnrolment()}
         self.loaded = asyncio.Event()
         self.loaded.set()
-        self.machine = SimpleNamespace(live=SimpleNamespace(forget=self.forgotten.append))
+        self.machine, self.feedback = object(), SimpleNamespace(forget=self.forgotten.append)
 
     def read_meter(self, meter_id, measured_s, kw):
         self.read.append((meter_id, self.worker_clock.now_s() - measured_s, kw))
@@ -132,4 +132,4 @@ async def test_revoking_cuts_off_an_idle_meter_and_the_owner_forgets_it(rig):
             await asyncio.sleep(0.01)
     assert not await rig.deliver(800)
     assert (len(rig.read), rig.forgotten) == (1, ["main"])
-    assert rig.machine.live.revoked == ("main",)
+    assert rig.feedback.revoked == ("main",)

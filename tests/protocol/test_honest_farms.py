@@ -29,7 +29,7 @@ def test_a_farm_whose_battery_gives_no_charge_reading_still_sends_a_sound_update
 def test_a_farm_that_answered_another_check_of_the_same_number_is_left_out_and_not_named():
     world = World()
     world.run(1, until=Attempted)
-    check = world.owner.progress()[1].check
+    check = world.owner.session.check
     (farm, *_) = sorted(world.sites.keys() - {card.site_id for group in check.keepers for card in group})
     assert world.tell(farm, replace(check, noise_kw=2 * check.noise_kw))  # as a cheating replica could ask
     evidence = world.play()

@@ -2,6 +2,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from lowmere.feedback.interface import RoundChecked
 from lowmere.grid.arrays import pack, unpack
 from lowmere.grid.site import DAY
 from lowmere.limits.scales import OPEN
@@ -9,7 +10,7 @@ from lowmere.protocol.messages import MaskedShare
 from lowmere.protocol.overrides import GoBack, Overrides
 from lowmere.protocol.records import Decided, Proposed
 from tests.one_farm import with_allowance
-from tests.protocol.world import World
+from tests.protocol.world import World, of_type
 
 
 def in_fallback(world: World) -> set[bool]:
@@ -105,10 +106,10 @@ def test_an_earlier_policy_that_no_longer_fits_is_cut_and_one_that_cannot_be_che
 
 
 def test_the_live_loop_is_warned_of_the_outcome_that_frees_farms_from_their_shares():
-    world, warned_in = World(), []
-    world.owner.live.expect_all_to_start = lambda: warned_in.append(world.round)
+    world = World()
     world.play(1)
     world.owner.set_overrides(Overrides(share_through=2))
     for round in 2, 3, 4:
         world.play(round)
-    assert warned_in == [3]
+    checked = of_type(world.owner.news(), RoundChecked)
+    assert [each.ends_fallback for each in checked] == [False, False, True, False]

@@ -13,7 +13,7 @@ from lowmere.protocol import signal
 from lowmere.protocol.farm import machine as farm
 from lowmere.protocol.farm.machine import Clocks, FarmMachine, Reaction
 from lowmere.protocol.messages import MaskTotal, Query, SignedOutcome, Sketch
-from lowmere.protocol.owner.round import RoundMachine
+from lowmere.protocol.owner.round import Phase, RoundMachine
 from lowmere.protocol.records import Attempted, Decided, Opened, RoundLog
 from lowmere.protocol.replica_list import ReplicaList
 from lowmere.protocol.signal import SignalReceiver
@@ -68,7 +68,7 @@ def _unawaited(kind: str) -> Callable:
 @around(RoundMachine, "advance", "P1: an outcome was sent before it was stored")
 def sends_an_outcome_as_soon_as_it_is_decided(advance, machine, now):
     if isinstance(entry := advance(machine, now), Decided):
-        machine._send(list(machine.attendance.present), entry.head.outcome)
+        machine._send(list(machine.participants.present), entry.head.outcome)
     return entry
 
 
@@ -93,7 +93,7 @@ async def a_new_owner_forgets_the_round_before(load, log):
 
 @around(RoundMachine, "_take_update", "P2: a farm was accepted twice")
 def no_deduplication(take, machine, now, site_id, update):
-    if (log := machine._log) and not machine._sealing and not log.sealed and update.round == log.opened.round:
+    if (log := machine._log) and machine.phase is Phase.COLLECTING and update.round == log.opened.round:
         log.contributions.pop(site_id, None)
     return take(machine, now, site_id, update)
 
@@ -107,7 +107,9 @@ def an_old_update_counts_in_a_new_round(take, machine, now, site_id, update):
 
 @around(RoundMachine, "_merge", "P2: not one weight for each update")
 def the_present_roster_decides_who_counts(merge, machine, log):
-    kept = {site_id: each for site_id, each in log.contributions.items() if site_id in machine.terms.site_ids}
+    kept = {
+        site_id: each for site_id, each in log.contributions.items() if site_id in machine.config.site_ids
+    }
     return merge(machine, RoundLog(log.opened, kept))
 
 
@@ -174,6 +176,7 @@ def a_farm_draws_a_level_too_low(levels, *arguments):
 
 @around(RoundMachine, "_finish_check", "P5: a round has too many checks")
 def an_owner_checks_again_and_again(finish, machine, now, log, attempt):
+    machine._abandon_session()
     return Attempted(log.opened.round, log.attempts + 1, tuple(map(tuple, attempt.groups)))
 
 
@@ -229,7 +232,7 @@ def attempts_run_out_for_good(stored, machine, now, entry):
 
 @around(RoundMachine, "_take_answer", "raised")
 def a_draw_is_assumed_to_have_a_check(take, machine, site_id, answer):
-    assert machine._attempt or isinstance(answer, Sketch | MaskTotal)
+    assert machine.session or isinstance(answer, Sketch | MaskTotal)
     return take(machine, site_id, answer)
 
 

@@ -153,7 +153,7 @@ BUGS = {
     "honest farms are named": Bug(
         "hostile farms",
         "secagg/masked_sum.py",
-        "return Verdict(",
+        "return ProofVerdict(",
         "faults = dict.fromkeys(range(len(sites)) if faults else (), OUT_OF_RANGE)",
         {Invariant.NAMED},
     ),

@@ -149,10 +149,11 @@ class MeterServer:
     def _tell_owner(self, meters: Meters) -> None:
         """Which meters are revoked, so that it forgets their readings and what they taught the check."""
         if (owner := self._owner_of(meters.feeder_id)) and owner.machine:
-            live = owner.machine.live
-            live.revoked = tuple(sorted(name for name, each in meters.enrolments.items() if each.revoked))
-            for meter_id in live.revoked:
-                live.forget(meter_id)
+            owner.feedback.revoked = tuple(
+                sorted(name for name, each in meters.enrolments.items() if each.revoked)
+            )
+            for meter_id in owner.feedback.revoked:
+                owner.feedback.forget(meter_id)
 
     def _direct(self, meter: _Meter) -> None:
         if not (view := self._view):

@@ -10,12 +10,14 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from lowmere.clock import INTERVAL_S, MAX_SKEW_S, Clock
+from lowmere.clock import INTERVAL_S, Clock
 from lowmere.coordinator.clock_guard import ClockGuard, ClockReading, is_in_the_future
 from lowmere.coordinator.gateway import PeerSocket, frame
 from lowmere.coordinator.lease import Lease
 from lowmere.coordinator.roster_sync import RosterSync
 from lowmere.coordinator.signal_sender import SignalSender, read_last_signal
+from lowmere.feedback.controller import FeederController
+from lowmere.grid.time import MAX_SKEW_S
 from lowmere.protocol.messages import (
     Ack,
     HealthReport,
@@ -28,7 +30,7 @@ from lowmere.protocol.messages import (
     SiteConfigAck,
     Welcome,
 )
-from lowmere.protocol.owner.round import RoundMachine
+from lowmere.protocol.owner.round import Phase, RoundMachine
 from lowmere.protocol.owner.round_config import RoundConfig
 from lowmere.protocol.records import Decided, Entry, Head, Opened, Summed
 from lowmere.protocol.replica_list import Credentials
@@ -80,6 +82,7 @@ class Owner:
         self.feeder_id, self.fence = feeder_id, fence
         self.fields = {"feeder": feeder_id}  # of its lines in the log
         self.machine: RoundMachine | None = None
+        self.feedback = FeederController()
         self.welcome: Welcome | None = None
         self.acknowledged: dict[str, int] = {}  # the last round, by farm; only for show
         self.new_reports: dict[str, HealthReport] = {}  # each farm's latest, until it is recorded
@@ -108,16 +111,17 @@ class Owner:
             facts = await self._facts(self._clock.now_s())
             terms, first_round = self._terms_of(facts), facts.gap.first_round
             first_round = count.first_round(first_round, entries, terms.settings, self._clock.now_s())
-            machine = RoundMachine(
-                self._now(), terms, self._own, count.head, entries, first_round, facts.gap.end
-            )
+            stored = count.head, entries, first_round, facts.gap.end
+            machine = RoundMachine(self._now(), terms, self._own, *stored, self.feedback.metering)
             await self._heed(machine)
             await self._begin(machine)
             await self._revise(machine)
-            if machine.live.is_metered:
-                machine.live.resume(*await persist(partial(read_last_signal, self._client, self.feeder_id)))
+            if self.feedback.is_metered:
+                self.feedback.resume(*await persist(partial(read_last_signal, self._client, self.feeder_id)))
             lease = Lease(self._log.confirm_fence, partial(read_clocks, self._clock))
-            self.signals = signals = SignalSender(machine, self.fence, lease, self._clock, self._connections)
+            self.signals = signals = SignalSender(
+                machine, self.feedback, self.fence, lease, self._clock, self._connections
+            )
             self.machine = machine
             self.loaded.set()
             async with asyncio.TaskGroup() as tasks:
@@ -158,7 +162,7 @@ class Owner:
                         continue
                     case HealthReport():
                         self.new_reports[site_id] = message
-                        machine.live.responses.report(site_id, message.response_s)
+                        self.feedback.responses.report(site_id, message.response_s)
                         continue
                     case Rejected():
                         machine.reject(site_id, message)
@@ -172,7 +176,7 @@ class Owner:
         finally:
             if self._connections.get(site_id) is connection:
                 del self._connections[site_id]
-                machine.attendance.left(self._now(), site_id)
+                machine.participants.left(self._now(), site_id)
                 self._stirred.set()
 
     def is_checking_with_another(self, card: SignedMaskKey) -> bool:
@@ -182,7 +186,7 @@ class Owner:
         """
         if not self.machine or self._cards.get(card.site_id, card) == card:
             return False
-        return any(log.sealed and not log.decided for log in self.machine.progress()[0][-1:])
+        return self.machine.phase not in (Phase.IDLE, Phase.COLLECTING, Phase.SEALING)
 
     def read_meter(self, meter_id: str, measured_s: float, kw: float) -> None:
         """Take a reading of the feeder's draw, import positive, dated on the feeder's clock.
@@ -205,7 +209,7 @@ class Owner:
             self._guard.heard(site_id, wall_s, time.monotonic())
 
     def in_touch(self) -> set[str]:
-        return self.machine.attendance.in_touch(self._now()) if self.machine else set()
+        return self.machine.participants.in_touch(self._now()) if self.machine else set()
 
     def notice(self) -> None:
         """The operator has changed something."""
@@ -224,7 +228,7 @@ class Owner:
         """Give the machine the operator's feeder, prices and caps as they are now, without a round."""
         first, _ = self._outlook_intervals(machine)
         tariff, caps = await persist(partial(read_prices_and_caps, self._client, self.feeder_id, first))
-        feeder = self.registrar.register.feeder if self.registrar.register else machine.terms.feeder
+        feeder = self.registrar.register.feeder if self.registrar.register else machine.config.feeder
         first, now = self._outlook_intervals(machine)
         machine.revise(feeder, outlook_at(first, feeder.cap_kw, tariff, caps, known_at=now))
         self._stir(machine)
@@ -232,7 +236,7 @@ class Owner:
     def _outlook_intervals(self, machine: RoundMachine) -> tuple[int, int]:
         """The first interval of the round that is running, or the present one if none is; and the present."""
         now_s, outlook = self._clock.now_s(), machine.outlook
-        now, is_running = int(now_s // INTERVAL_S), machine.round == machine.terms.settings.round_at(now_s)
+        now, is_running = int(now_s // INTERVAL_S), machine.round == machine.config.settings.round_at(now_s)
         return outlook.now if outlook and is_running else now, now
 
     async def _drive(self, machine: RoundMachine, signals: SignalSender) -> None:
@@ -253,13 +257,13 @@ class Owner:
                 continue
             if self._probe:
                 await self._probe(self.feeder_id, entry, False)
-            await self._log.append(entry, machine.terms.settings)
+            await self._log.append(entry, machine.config.settings)
             if self._probe:
                 await self._probe(self.feeder_id, entry, True)
             if isinstance(entry, Decided):
                 entry = replace(entry, head=(await self._count_votes(entry.head)).head or entry.head)
             if isinstance(entry, Opened):
-                for site_id in sorted(self._connections.keys() - machine.terms.site_ids):
+                for site_id in sorted(self._connections.keys() - machine.config.site_ids):
                     self._connections[site_id].close()
             machine.stored(self._now(), entry)
             self._stir(machine)
@@ -282,8 +286,7 @@ class Owner:
 
     def _log_missing_draws(self, machine: RoundMachine, round: int) -> None:
         """Name the connected farms that the check waited for in vain. They may only be slow."""
-        _, attempt, _ = machine.progress()
-        if attempt and (site_ids := sorted(attempt.missing & self._connections.keys())):
+        if machine.session and (site_ids := sorted(machine.session.missing & self._connections.keys())):
             message = "feeder %s, round %d: the check waited for connected farms that sent no draw (%d): %s"
             names, fields = ", ".join(site_ids[:MAX_NAMED]), {**self.fields, "round": round}
             log.info(message, self.feeder_id, round, len(site_ids), names, extra=fields)
@@ -291,7 +294,7 @@ class Owner:
     async def _follow_clock(self, machine: RoundMachine) -> None:
         while True:
             if not self.clock_doubt:
-                await self._clock.sleep_until(machine.terms.settings.start_of(machine.round + 1))
+                await self._clock.sleep_until(machine.config.settings.start_of(machine.round + 1))
             while self._doubts_clock(machine, read_clocks(self._clock)):
                 await asyncio.sleep(CLOCK_LOOK_S)
             await self._begin(machine)
@@ -299,7 +302,7 @@ class Owner:
 
     async def _begin(self, machine: RoundMachine) -> None:
         await self._doubt_a_jump()
-        now, settings = read_clocks(self._clock), machine.terms.settings
+        now, settings = read_clocks(self._clock), machine.config.settings
         is_held = self._doubts_clock(machine, now)
         now_s = min(now.feeder_s, settings.start_of(machine.round + 1) - 1) if is_held else now.feeder_s
         self.registrar.round = settings.round_at(now_s)
@@ -321,8 +324,8 @@ class Owner:
         if not self._guard:
             return False
         register = self.registrar.register
-        roster = register.sites.keys() if register else machine.terms.site_ids
-        doubt = self._guard.doubt(now, machine.terms.settings, machine.round, roster)
+        roster = register.sites.keys() if register else machine.config.site_ids
+        doubt = self._guard.doubt(now, machine.config.settings, machine.round, roster)
         if doubt and not self.clock_doubt:
             log.warning("the rounds of feeder %s are held: %s", self.feeder_id, doubt, extra=self.fields)
         self.clock_doubt = doubt
@@ -338,7 +341,7 @@ class Owner:
             await asyncio.sleep(CLOCK_LOOK_S)
             now = read_clocks(self._clock)
             was_set = abs(now.offset_s - self._wall_less_monotonic_s) > MAX_SKEW_S
-            if was_set and machine.idle and not guard.jumps.recent_jump_s(now, machine.terms.settings):
+            if was_set and machine.idle and not guard.jumps.recent_jump_s(now, machine.config.settings):
                 raise ClockWasSet
 
     async def _doubt_a_jump(self) -> None:
@@ -358,6 +361,7 @@ class Owner:
         return self._terms[1]
 
     def _stir(self, machine: RoundMachine) -> None:
+        self.feedback.follow(*machine.news())
         for site_ids, message in machine.outbox():
             if isinstance(message, Open):
                 # Farms judge their clocks by this, and `_now` ignores a suspend or a clock that is set right.

@@ -1,4 +1,4 @@
-"""Sends a feeder's live signal to its farms (P8). The round machine decides the level, and signs it."""
+"""Sends a feeder's live signal to its farms (P8). The feeder's controller decides the level."""
 
 import asyncio
 import math
@@ -9,11 +9,12 @@ from msgspec import Struct
 from lowmere.clock import Clock
 from lowmere.coordinator.gateway import PeerSocket, frame
 from lowmere.coordinator.lease import Lease
-from lowmere.feedback.controller import Broadcast, LiveStatus
+from lowmere.feedback.controller import Broadcast, FeederController, LiveStatus
 from lowmere.feedback.regulator import PERIOD_S
 from lowmere.protocol.codec import Malformed, decode
 from lowmere.protocol.messages import Signal
 from lowmere.protocol.owner.round import RoundMachine
+from lowmere.protocol.signal import LIFE_S
 from lowmere.store.client import Client, Get
 from lowmere.store.layout import FeederKeys
 
@@ -29,13 +30,13 @@ class _LastSignal(Struct, frozen=True):
 
 
 async def read_last_signal(client: Client, feeder_id: str, deadline_s: float) -> tuple[float, Broadcast]:
-    """When the feeder's last owner last recorded its signal, and that signal."""
+    """When the last signal that the feeder's last owner recorded expires, and that signal."""
     (items,) = (await client.txn((), [Get(FeederKeys(feeder_id).live)], deadline_s=deadline_s)).items
     try:
         record = decode(items[0].value, _LastSignal)
     except (IndexError, Malformed):
         return -math.inf, Broadcast(None)
-    return record.now_s, Broadcast(record.status.level, record.status.firm_only)
+    return record.now_s + LIFE_S, Broadcast(record.status.level, record.status.firm_only)
 
 
 class SignalSender:
@@ -44,13 +45,14 @@ class SignalSender:
     def __init__(
         self,
         machine: RoundMachine,
+        feedback: FeederController,
         fence: int,
         lease: Lease,
         clock: Clock,
         connections: Mapping[str, PeerSocket],
     ) -> None:
         self._machine, self._fence, self._lease, self._clock = machine, fence, lease, clock
-        self._connections = connections
+        self._feedback, self._connections = feedback, connections
         self._was_metered = asyncio.Event()
         self._with_battery: frozenset[str] = frozenset()
         self.last: Signal | None = None  # the last tick's signal
@@ -72,16 +74,16 @@ class SignalSender:
 
     def follow_roster(self) -> None:
         """Take up the roster of the round that has just opened, and a meter that has just been added."""
-        feeder = self._machine.terms.feeder
+        feeder = self._machine.config.feeder
         self._with_battery = frozenset(site.site_id for site in feeder.sites if site.battery.kwh)
-        if self._machine.live.is_metered:
+        if self._feedback.is_metered:
             self._was_metered.set()
 
     def read_meter(self, meter_id: str, measured_s: float, kw: float) -> None:
         """Take a reading, and tick at once if a new level is due and every meter has been heard for it."""
         now_s = self._clock.now_s()
-        self._machine.live.read(now_s, meter_id, measured_s, kw)
-        if self._machine.live.is_due(now_s) and not self._machine.live.awaits_a_reading(now_s):
+        self._feedback.read(now_s, meter_id, measured_s, kw)
+        if self._feedback.is_due(now_s) and not self._feedback.awaits_a_reading(now_s):
             self._due_s = now_s + PERIOD_S + TIE_S
             self.tick()
 
@@ -99,7 +101,8 @@ class SignalSender:
         self._awaits_lease = not self._lease.is_held()
         if self._awaits_lease:
             return
-        self.last = signal = self._machine.signal(now_s, uptime_s, self._fence)
+        sent = self._feedback.tick(now_s)
+        self.last = signal = sent and self._machine.sign_signal(sent, uptime_s, self._fence)
         self._framed = frame(signal) if signal else None
         if signal:
             for connection in self._connections.values():

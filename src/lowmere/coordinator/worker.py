@@ -287,7 +287,7 @@ class Worker:
             connection.write(frame(Redirect(self._elsewhere(hello, hello_s))))
         elif reason := refusal(owner.registrar.register, connection, card):
             connection.reject(Rejected(0, "unknown", reason))
-        elif card.site_id not in owner.machine.terms.site_ids:
+        elif card.site_id not in owner.machine.config.site_ids:
             owner.heard_clock(card.site_id, hello.wall_s)  # That round may be waiting for farms' clocks.
             if outlook := owner.machine.outlook:
                 connection.write(frame(NewRoundInputs(outlook)))

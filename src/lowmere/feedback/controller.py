@@ -12,17 +12,14 @@ import numpy as np
 from msgspec import Struct
 
 from lowmere.alarms import Alarm, AlarmKind
+from lowmere.feedback.interface import CapsInForce, FeedbackInputs, Metering, RoundNews
 from lowmere.feedback.meter_monitor import BY_COMPARISON, IMPOSSIBLE, LATE_S, FeederMeterMonitor, MeterFault
 from lowmere.feedback.regulator import PERIOD_S, Regulator, margin
 from lowmere.feedback.response_time import ResponseTimes
 from lowmere.grid.arrays import Floats
-from lowmere.grid.site import DAY, INTERVALS_PER_HOUR, ONE_METER_RISK, Feeder
-from lowmere.grid.tariff import RoundInputs, steep_falls
+from lowmere.grid.site import DAY, INTERVALS_PER_HOUR, ONE_METER_RISK
+from lowmere.grid.tariff import caps_kw, steep_falls
 from lowmere.grid.time import INTERVAL_S
-from lowmere.limits.bold import FeedbackInputs, Metering
-from lowmere.limits.safety_limits import caps_kw
-from lowmere.limits.state import load_state
-from lowmere.protocol.signal import LIFE_S
 
 COVERED = 0.8  # of an interval: with fewer readings its mean is unknown
 KEPT_INTERVALS = 2 * INTERVALS_PER_HOUR
@@ -95,9 +92,9 @@ class FeederController:
         self._firm_only = True  # as of the last tick
         self._first_read_s = math.inf  # since the last time that no meter reported
         self.cap_kw: Floats | None = None  # by slot; None with no meter
-        self._terms: FeedbackInputs | None = None
+        self._inputs: FeedbackInputs | None = None
         self.revoked: tuple[str, ...] | None = None  # the feeder's revoked meters, once they are known
-        self._guards: dict[str, FeederMeterMonitor] = {}
+        self._monitors: dict[str, FeederMeterMonitor] = {}
         self._sound_s: dict[str, float] = {}  # when each meter last had no fault
         self.intervals: dict[int, MeasuredInterval] = {}
         self._regulator: Regulator | None = None
@@ -107,7 +104,7 @@ class FeederController:
         self._sent: float | None = None
         self._needed_in = -1  # the last interval in which a signal could matter
         self._price_falls = np.zeros(DAY, bool)  # by slot: whether power turns much cheaper at its start
-        self._resumed = -math.inf, Broadcast(None)  # the last owner's signal, and its time
+        self._resumed = -math.inf, Broadcast(None)  # when the last owner's signal expires, and that signal
         self._span_kw = 0.0  # the bold allowance's, at the last tick
         self._all_start = False  # at the next tick
         self._under_cap_s = math.inf  # when the draw was last not known to be over the cap
@@ -117,24 +114,23 @@ class FeederController:
         """Whether the operator has the feeder steered by meters."""
         return self.cap_kw is not None
 
-    def begin(self, feeder: Feeder, outlook: RoundInputs) -> None:
-        """A round has opened, or the operator has changed something. These caps hold from now on."""
-        self._price_falls = steep_falls(outlook)
-        self.responses.begin(feeder)
-        self.cap_kw = caps_kw(outlook) if feeder.metered else None
-        self._usual_cap_kw, self._meters_needed = feeder.cap_kw, min(feeder.meters, 2)
+    def follow(self, *news: RoundNews) -> None:
+        """Take what the round machine has to tell, oldest first."""
+        for each in news:
+            if isinstance(each, CapsInForce):
+                feeder, outlook = each
+                self._price_falls = steep_falls(outlook)
+                self.responses.begin(feeder)
+                self.cap_kw = caps_kw(outlook) if feeder.metered else None
+                self._usual_cap_kw, self._meters_needed = feeder.cap_kw, min(feeder.meters, 2)
+            else:
+                self._inputs = each.inputs
+                # While farms kept to their shares, the level could rise without any effect on the draw.
+                self._all_start |= each.ends_fallback
 
-    def follow(self, check_state: bytes) -> None:
-        """A round has been decided, and the cap check has left this state."""
-        self._terms = FeedbackInputs.of(load_state(check_state))
-
-    def resume(self, sent_s: float, sent: Broadcast) -> None:
-        """Take the signal that the last owner was sending at `sent_s`. Call it before the first tick."""
-        self._resumed = sent_s, sent
-
-    def expect_all_to_start(self) -> None:
-        """Farms are about to leave their shares, under which the level could rise without any effect."""
-        self._all_start = True
+    def resume(self, expires_s: float, sent: Broadcast) -> None:
+        """Take the last owner's signal, which farms hold until `expires_s`. Call it before the first tick."""
+        self._resumed = expires_s, sent
 
     def inherit(self, now_s: float, intervals: dict[int, MeasuredInterval], meter_ids: Iterable[str]) -> None:
         """Take over what the last owner measured, and which meters it knew. Call it once, at any time."""
@@ -142,30 +138,30 @@ class FeederController:
             ours = self.intervals.get(interval, theirs._replace(covered_s=0.0))
             self.intervals[interval] = theirs.plus(ours)
         for meter_id in meter_ids:
-            self._guards.setdefault(meter_id, FeederMeterMonitor())
+            self._monitors.setdefault(meter_id, FeederMeterMonitor())
             self._sound_s.setdefault(meter_id, now_s)
 
     def read(self, now_s: float, meter_id: str, measured_s: float, kw: float) -> None:
         """Take a reading of the feeder's draw, import positive. One from the future counts as taken now."""
         if self.cap_kw is None:
             return
-        scale_kw = max(self._usual_cap_kw, float(self._terms.idle_kw[_slot(now_s)]) if self._terms else 0.0)
-        guard = self._guards.setdefault(meter_id, FeederMeterMonitor())
+        scale_kw = max(self._usual_cap_kw, float(self._inputs.idle_kw[_slot(now_s)]) if self._inputs else 0.0)
+        monitor = self._monitors.setdefault(meter_id, FeederMeterMonitor())
         self._sound_s.setdefault(meter_id, now_s)
         if abs(kw) > IMPOSSIBLE * self._usual_cap_kw:
-            guard.note_impossible(now_s)
+            monitor.note_impossible(now_s)
             return
-        guard.note(now_s, min(measured_s, now_s), kw, scale_kw)
-        fresh = [each for each in self._guards.values() if each.is_fresh(now_s)]
+        monitor.note(now_s, min(measured_s, now_s), kw, scale_kw)
+        fresh = [each for each in self._monitors.values() if each.is_fresh(now_s)]
         for one in fresh:
             one.compare([each for each in fresh if each is not one], scale_kw)
 
     def forget(self, meter_id: str) -> None:
         """The meter has been revoked."""
         self._sound_s.pop(meter_id, None)
-        if self._guards.pop(meter_id, None):
-            for guard in self._guards.values():
-                guard.forget_comparisons()
+        if self._monitors.pop(meter_id, None):
+            for monitor in self._monitors.values():
+                monitor.forget_comparisons()
 
     def is_due(self, now_s: float) -> bool:
         """Whether a tick would compute a new level. With none in force, the first reading is used at once."""
@@ -178,27 +174,27 @@ class FeederController:
     def tick(self, now_s: float) -> Broadcast | None:
         """What to send now; None if nothing is needed. A tick that is not due repeats the last level."""
         self._began_s, self._looked_s = min(self._began_s, now_s), now_s
-        self._sound_s |= {name: now_s for name, each in self._guards.items() if not each.fault(now_s)}
+        self._sound_s |= {name: now_s for name, each in self._monitors.items() if not each.fault(now_s)}
         reporting = self._reporting(now_s)
         firm_only = len(reporting) < self._meters_needed
         self._read_s = max(self._read_s, self._began_s) if firm_only else now_s
         self._first_read_s = min(self._first_read_s, now_s) if reporting else math.inf
         # Meters never start at the same instant, and the last owner's signal is still in force meanwhile.
         is_starting = firm_only and not self._regulator and 0 <= now_s - self._first_read_s < PERIOD_S
-        terms, guard = self._terms, None if is_starting else self._highest(reporting)
-        if guard:
-            self._count(guard)
+        inputs, monitor = self._inputs, None if is_starting else self._highest(reporting)
+        if monitor:
+            self._count(monitor)
         was_firm_only, self._firm_only = self._firm_only, firm_only
-        is_over = guard and self.cap_kw is not None and guard.kw > self.cap_kw[_slot(now_s)]
+        is_over = monitor and self.cap_kw is not None and monitor.kw > self.cap_kw[_slot(now_s)]
         self._under_cap_s = min(self._under_cap_s, now_s) if is_over else now_s
-        if not guard or not terms or not terms.is_trusted or self.cap_kw is None:
+        if not monitor or not inputs or not inputs.is_trusted or self.cap_kw is None:
             was_sent, self._sent, self._regulator = self._sent, None, None
             return None if was_sent is None else Broadcast(None)
         if self._regulator and was_firm_only and not firm_only:
-            firm_kw, bold_kw = terms.room_kw(_slot(now_s))
+            firm_kw, bold_kw = inputs.room_kw(_slot(now_s))
             self._regulator.rescale(min(max(firm_kw, 0.0) / max(bold_kw, 1.0), 1.0))
-        level = self._level(now_s, guard, terms, float(self.cap_kw[_slot(now_s)]))
-        if level < 1 or terms.beyond_firm_kw[[_slot(now_s), _slot(now_s + LOOK_AHEAD_S)]].max() > 0:
+        level = self._level(now_s, monitor, inputs, float(self.cap_kw[_slot(now_s)]))
+        if level < 1 or inputs.beyond_firm_kw[[_slot(now_s), _slot(now_s + LOOK_AHEAD_S)]].max() > 0:
             self._needed_in = int(now_s // INTERVAL_S)
         self._sent = level if self._needed_in == now_s // INTERVAL_S else None
         return None if self._sent is None else Broadcast(level, firm_only)
@@ -222,21 +218,21 @@ class FeederController:
 
     def status(self, now_s: float) -> LiveStatus:
         """The feeder's draw, the signal and the meters' faults, as of `now_s`."""
-        now, terms = int(now_s // INTERVAL_S), self._terms
-        faults = {name: each.fault(now_s) for name, each in self._guards.items()}
+        now, inputs = int(now_s // INTERVAL_S), self._inputs
+        faults = {name: each.fault(now_s) for name, each in self._monitors.items()}
         reporting = self._reporting(now_s)
-        guard = self._highest(reporting)
-        firm_kw, bold_kw = terms.room_kw(now % DAY) if terms else (None, None)
+        monitor = self._highest(reporting)
+        firm_kw, bold_kw = inputs.room_kw(now % DAY) if inputs else (None, None)
         return LiveStatus(
-            draw_kw=guard.kw if guard else None,
-            measured_s=guard.measured_s if guard else None,
+            draw_kw=monitor.kw if monitor else None,
+            measured_s=monitor.measured_s if monitor else None,
             mean_kw=self.intervals[now].mean_kw if now in self.intervals else None,
             cap_kw=0.0 if self.cap_kw is None else float(self.cap_kw[now % DAY]),
             level=self._sent,
             why_no_signal="" if self._sent is not None else self._why_no_signal(faults),
             meters=faults,
             alarms=self.alarms(now_s),
-            is_doubted=bool(guard and terms and not terms.is_trusted),
+            is_doubted=bool(monitor and inputs and not inputs.is_trusted),
             firm_room_kw=firm_kw,
             bold_room_kw=bold_kw,
             firm_only=len(reporting) < self._meters_needed,
@@ -248,13 +244,13 @@ class FeederController:
     def alarms(self, now_s: float) -> tuple[Alarm, ...]:
         """What the operator must know about the meters."""
         found = []
-        if len(self._guards) < self._meters_needed and now_s - self._began_s >= ALARM_AFTER_S:
-            heard = "only one feeder meter of the two needed has" if self._guards else "no feeder meter has"
+        if len(self._monitors) < self._meters_needed and now_s - self._began_s >= ALARM_AFTER_S:
+            heard = "only one feeder meter of the two needed has" if self._monitors else "no feeder meter has"
             text = f"{heard} sent a reading, so farms keep to their firm limits"
-            kind = AlarmKind.SECOND_METER_MISSING if self._guards else AlarmKind.METER_MISSING
+            kind = AlarmKind.SECOND_METER_MISSING if self._monitors else AlarmKind.METER_MISSING
             found.append(Alarm(kind, text))
-        for meter_id, guard in sorted(self._guards.items()):
-            if (fault := guard.fault(now_s)) and now_s - self._sound_s[meter_id] >= ALARM_AFTER_S:
+        for meter_id, monitor in sorted(self._monitors.items()):
+            if (fault := monitor.fault(now_s)) and now_s - self._sound_s[meter_id] >= ALARM_AFTER_S:
                 kind = AlarmKind.METERS_DIFFER if fault in BY_COMPARISON else AlarmKind.METER_FAULT
                 found.append(Alarm(kind, f"the feeder meter {meter_id} {_FAULTS[fault]}"))
         if self._meters_needed == 1 and self.cap_kw is not None:
@@ -262,65 +258,69 @@ class FeederController:
         return tuple(found)
 
     def _reporting(self, now_s: float) -> list[FeederMeterMonitor]:
-        return [each for each in self._guards.values() if each.is_reporting(now_s)]
+        return [each for each in self._monitors.values() if each.is_reporting(now_s)]
 
-    def _level(self, now_s: float, guard: FeederMeterMonitor, terms: FeedbackInputs, cap_kw: float) -> float:
-        slot, draw_kw, is_due = _slot(now_s), terms.correction * guard.kw, self.is_due(now_s)
-        span_kw = float((terms.firm_span_kw if self._firm_only else terms.span_kw)[slot])
+    def _level(
+        self, now_s: float, monitor: FeederMeterMonitor, inputs: FeedbackInputs, cap_kw: float
+    ) -> float:
+        slot, draw_kw, is_due = _slot(now_s), inputs.correction * monitor.kw, self.is_due(now_s)
+        span_kw = float((inputs.firm_span_kw if self._firm_only else inputs.span_kw)[slot])
         response_s = self.responses.allowed_s
         if not self._regulator:
-            above_usual = float(min(draw_kw, cap_kw) - terms.idle_kw[slot]) / max(span_kw, 1)
-            self._regulator = Regulator(response_s, self._first_level(now_s, terms, above_usual))
+            above_usual = float(min(draw_kw, cap_kw) - inputs.idle_kw[slot]) / max(span_kw, 1)
+            self._regulator = Regulator(response_s, self._first_level(now_s, inputs, above_usual))
             self._regulator.hold(1.0, now_s)
         elif not self._firm_only:
-            self._anticipate(now_s, self._regulator, terms, (1 - margin(response_s)) * cap_kw - draw_kw)
+            self._anticipate(now_s, self._regulator, inputs, (1 - margin(response_s)) * cap_kw - draw_kw)
         self._regulator.response_s = response_s
-        self._span_kw, self._all_start = float(terms.span_kw[slot]), False
+        self._span_kw, self._all_start = float(inputs.span_kw[slot]), False
         if not is_due:
             return self._regulator.level
         covered_s, mean_kw, mean_cap_kw = self.intervals.get(int(now_s // INTERVAL_S), (0.0, 0.0, cap_kw))
         mean_kw *= cap_kw / mean_cap_kw if mean_cap_kw else 1.0  # A new cap does not count backwards.
-        self._ticked_s, so_far = now_s, (covered_s, terms.correction * mean_kw)
-        reading, idle_kw = (guard.measured_s, draw_kw), float(terms.idle_kw[slot])
+        self._ticked_s, so_far = now_s, (covered_s, inputs.correction * mean_kw)
+        reading, idle_kw = (monitor.measured_s, draw_kw), float(inputs.idle_kw[slot])
         return self._regulator.next_level(now_s, reading, so_far, cap_kw, span_kw, idle_kw)
 
-    def _first_level(self, now_s: float, terms: FeedbackInputs, above_usual: float) -> float:
+    def _first_level(self, now_s: float, inputs: FeedbackInputs, above_usual: float) -> float:
         """A level that raises no charging: the last owner's while farms hold it, or else at most firm's.
 
         `above_usual` is the level at which charging would explain all draw above the usual load.
         """
-        (sent_s, sent), self._resumed = self._resumed, (-math.inf, Broadcast(None))
-        firm_level = 1.0 if self._firm_only else terms.firm_level(_slot(now_s))
-        if sent.level is None or now_s >= sent_s + LIFE_S:
+        (expires_s, sent), self._resumed = self._resumed, (-math.inf, Broadcast(None))
+        firm_level = 1.0 if self._firm_only else inputs.firm_level(_slot(now_s))
+        if sent.level is None or now_s >= expires_s:
             return min(max(above_usual, 0.0), firm_level)
         return sent.level * firm_level if sent.firm_only and sent.level > 0 else sent.level
 
-    def _anticipate(self, now_s: float, regulator: Regulator, terms: FeedbackInputs, spare_kw: float) -> None:
+    def _anticipate(
+        self, now_s: float, regulator: Regulator, inputs: FeedbackInputs, spare_kw: float
+    ) -> None:
         """Lower the level before the same level comes to release more.
 
         A higher bold allowance may add only `spare_kw`. When power turns cheap, or farms leave their shares,
         charging starts from the firm allowance: batteries may have carried load that the draw doesn't show.
         """
         slot, spare_kw = _slot(now_s), max(spare_kw, 0.0)
-        if (span_kw := float(terms.span_kw[slot])) > self._span_kw:
+        if (span_kw := float(inputs.span_kw[slot])) > self._span_kw:
             most = (max(regulator.level, 0.0) * self._span_kw + spare_kw) / span_kw
-            if (most := max(most, terms.firm_level(slot))) < regulator.level:
+            if (most := max(most, inputs.firm_level(slot))) < regulator.level:
                 regulator.hold(most, now_s + PERIOD_S)
         if self._all_start:
-            regulator.hold(terms.firm_level(slot), now_s + PERIOD_S)
+            regulator.hold(inputs.firm_level(slot), now_s + PERIOD_S)
         next_s = (now_s // INTERVAL_S + 1) * INTERVAL_S
         if next_s - now_s <= 2 * PERIOD_S and self._price_falls[coming := _slot(next_s)]:
-            regulator.hold(terms.firm_level(coming), next_s + self.responses.allowed_s)
+            regulator.hold(inputs.firm_level(coming), next_s + self.responses.allowed_s)
 
-    def _count(self, guard: FeederMeterMonitor) -> None:
+    def _count(self, monitor: FeederMeterMonitor) -> None:
         """Add a reading to its interval's mean. It stands for the time since the last one counted."""
-        seconds = guard.measured_s - self._counted_s
+        seconds = monitor.measured_s - self._counted_s
         if -LATE_S <= seconds <= 0:  # Another meter's newer reading has been counted.
             return
-        self._counted_s = guard.measured_s
+        self._counted_s = monitor.measured_s
         if seconds < 0 or self.cap_kw is None:  # The clock was set back, or the loop turned off.
             return
-        seconds, interval = min(seconds, 2 * PERIOD_S), int(guard.measured_s // INTERVAL_S)
+        seconds, interval = min(seconds, 2 * PERIOD_S), int(monitor.measured_s // INTERVAL_S)
         if interval not in self.intervals:
             self.intervals = {
                 i: each for i, each in self.intervals.items() if 0 < interval - i < KEPT_INTERVALS
@@ -329,20 +329,20 @@ class FeederController:
         so_far = self.intervals.get(interval) or MeasuredInterval(0.0, 0.0, cap_kw)
         if interval < self._looked_s // INTERVAL_S:  # A new round's cap for that slot is tomorrow's.
             cap_kw = so_far.cap_kw
-        self.intervals[interval] = so_far.plus(MeasuredInterval(seconds, guard.kw, cap_kw))
+        self.intervals[interval] = so_far.plus(MeasuredInterval(seconds, monitor.kw, cap_kw))
 
     def _why_no_signal(self, faults: dict[str, MeterFault | None]) -> str:
-        if not self._terms:
+        if not self._inputs:
             return "no round has been checked with the meter yet"
-        if not self._terms.is_trusted:
+        if not self._inputs.is_trusted:
             return "the meter reads far less than the farms say that they draw"
         if None in faults.values() or "lower" in faults.values():
             return "none is needed: the firm limits allow as much, and the draw is under the cap"
         return "no meter has a usable reading"
 
     @staticmethod
-    def _highest(guards: Iterable[FeederMeterMonitor]) -> FeederMeterMonitor | None:
-        return max(guards, key=lambda guard: guard.kw, default=None)
+    def _highest(monitors: Iterable[FeederMeterMonitor]) -> FeederMeterMonitor | None:
+        return max(monitors, key=lambda monitor: monitor.kw, default=None)
 
 
 def breach_alarm(start_s: float, mean_kw: float, cap_kw: float) -> Alarm:

@@ -21,12 +21,9 @@ from msgspec.structs import replace
 from lowmere.alarms import Alarm, AlarmKind
 from lowmere.grid.arrays import Floats, pack, unpack
 from lowmere.grid.site import DAY, INTERVALS_PER_HOUR
-from lowmere.limits.fleet_bounds import Group
-from lowmere.limits.scales import OPEN
 
 HOURS = DAY // INTERVALS_PER_HOUR
 NOISE_SIGMAS = 5.0  # the sum's noise has a long upper tail
-UNLIKE = 2.0  # Once absent farms are half of the feeder, the checked farms say nothing about them.
 # Parts of the cap.
 TOLERANCE = 0.01  # for a sound meter's own error
 CONFIRMING_DRAW = 0.1  # a smaller draw can't show that a meter is sound
@@ -52,26 +49,6 @@ class FarmsDraw(NamedTuple):
     most_kw: Floats
     noise_kw: float  # the standard deviation of each value; it is the mean of the sum's noise too
     one_farm_kw: float  # the most by which one farm can have moved the sum
-
-    @classmethod
-    def of(
-        cls, summed_kw: Floats, noise_kw: float, checked: Group, absent: Group, one_farm_kw: float, now: int
-    ) -> "FarmsDraw":
-        """From the checked farms' noisy sum for the hour before interval `now`.
-
-        A few absent farms among many draw as the checked ones do, give or take their own spread. Where one
-        farm is most of them, or they are much of the feeder, the range is all that they can draw or export.
-        Load beyond a farm's listing is not in the sum, and has a reserve of its own.
-        """
-        slots, checked_kw = np.arange(now - INTERVALS_PER_HOUR, now) % DAY, summed_kw - noise_kw
-        low_kw, high_kw = -absent.export_kw, (absent.peak_kw + absent.charging_kw(np.full(DAY, OPEN)))[slots]
-        peak_kw, checked_peak_kw = absent.peak_kw[slots].clip(1e-9), checked.peak_kw[slots].clip(1e-9)
-        likely_kw = np.clip(checked_kw * peak_kw / checked_peak_kw, low_kw, high_kw)
-        doubt = np.sqrt(absent.peak_squares[slots]) / peak_kw + UNLIKE * peak_kw / (peak_kw + checked_peak_kw)
-        unlisted_kw = checked.over_listing.excess_kw(1.0) + absent.over_listing.excess_kw(1.0)
-        least_kw = np.maximum(likely_kw - doubt * (high_kw - low_kw), low_kw)
-        most_kw = np.minimum(likely_kw + doubt * (high_kw - low_kw), high_kw) + unlisted_kw[slots]
-        return cls(checked_kw + least_kw, checked_kw + likely_kw, checked_kw + most_kw, noise_kw, one_farm_kw)
 
 
 class Reconciliation(msgspec.Struct, frozen=True):

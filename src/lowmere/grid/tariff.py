@@ -23,6 +23,11 @@ class RoundInputs(msgspec.Struct, frozen=True):
     cap_kw: bytes  # the HORIZON intervals from now, temporary caps applied
 
 
+def caps_kw(outlook: RoundInputs) -> Floats:
+    """The cap by slot. A raised cap goes unused: a silent farm would apply its allowance on later days."""
+    return np.minimum(np.roll(unpack(outlook.cap_kw), outlook.now % DAY), outlook.nominal_cap_kw)
+
+
 def prices(outlook: RoundInputs | None, first: int, count: int) -> tuple[Floats, Floats] | None:
     """Import and export prices for `count` intervals from `first`, or None if none is known.
 

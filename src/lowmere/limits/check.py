@@ -8,13 +8,15 @@ import numpy as np
 from msgspec.structs import replace
 
 from lowmere.alarms import Alarm, AlarmKind
-from lowmere.feedback.reconciliation import FarmsDraw, Reconciliation, reconciled
+from lowmere.feedback.interface import UNMEASURED, Metering
+from lowmere.feedback.reconciliation import Reconciliation, reconciled
 from lowmere.grid.arrays import Floats, pack, unpack
 from lowmere.grid.site import DAY, Feeder
-from lowmere.grid.tariff import RoundInputs
-from lowmere.limits.bold import UNMEASURED, CheckedAllowance, Metering, bold_choice
+from lowmere.grid.tariff import RoundInputs, caps_kw
+from lowmere.limits.bold import CheckedAllowance, bold_choice
 from lowmere.limits.envelope import Allowances, SafetyLimits
 from lowmere.limits.fleet_bounds import Group, Roster
+from lowmere.limits.for_feedback import farms_draw
 from lowmere.limits.jump_alarms import jump_alarms, with_peaks
 from lowmere.limits.load_alarms import (
     overload_alarms,
@@ -28,7 +30,6 @@ from lowmere.limits.margins import demand_margin, measured
 from lowmere.limits.reserve import bold_reserve_kw, over_listing_kw, reserve_kw, unchecked_load_kw
 from lowmere.limits.safety_limits import (
     FALLBACK_CAP_FRACTION,
-    caps_kw,
     checked_limit,
     expected_load_kw,
     unchecked_limit,
@@ -219,7 +220,7 @@ class CapCheck:
         if not len(summed.last_hour_kw) or not metering.is_in_the_sum:
             return state
         now, cap_kw = outlook.now, outlook.nominal_cap_kw
-        farms = FarmsDraw.of(summed.last_hour_kw, self._noise_kw, *groups, self._roster.widest_kw, now)
+        farms = farms_draw(summed.last_hour_kw, self._noise_kw, *groups, self._roster.widest_kw, now)
         found = reconciled(state.reconciliation, now, metering.measured_kw, farms, cap_kw)
         return replace(state, reconciliation=found)
 

@@ -17,8 +17,8 @@ from msgspec.structs import replace
 from lowmere.alarms import Alarm, AlarmKind
 from lowmere.grid.arrays import Floats, pack, unpack
 from lowmere.grid.site import DAY
-from lowmere.grid.tariff import RoundInputs
-from lowmere.limits.safety_limits import MAX_LEVEL, caps_kw, expected_load_kw
+from lowmere.grid.tariff import RoundInputs, caps_kw
+from lowmere.limits.safety_limits import MAX_LEVEL, expected_load_kw
 from lowmere.limits.scales import DAY_PARTS
 from lowmere.limits.state import CheckState
 from lowmere.limits.worst_case import CheckVector

@@ -11,7 +11,7 @@ import numpy as np
 
 from lowmere.grid.arrays import Floats, pack, unpack
 from lowmere.grid.site import DAY, INTERVALS_PER_HOUR
-from lowmere.grid.tariff import RoundInputs
+from lowmere.grid.tariff import RoundInputs, caps_kw
 from lowmere.limits.envelope import SafetyLimits
 from lowmere.limits.fleet_bounds import Group
 from lowmere.limits.margins import shifted
@@ -28,11 +28,6 @@ DISCHARGE_FROM = 0.98  # of the cap
 DISCHARGE_GAIN = 2.0  # times the excess is asked for, since some batteries are empty
 MAX_LEVEL = 1.25  # a higher ratio of recent to usual demand is a shifted routine, not weather
 DISCHARGEABLE_FRACTION = 0.25  # of the hearing farms' kWh: what can be counted on to discharge
-
-
-def caps_kw(outlook: RoundInputs) -> Floats:
-    """The cap by slot. A raised cap goes unused: a silent farm would apply its allowance on later days."""
-    return np.minimum(np.roll(unpack(outlook.cap_kw), outlook.now % DAY), outlook.nominal_cap_kw)
 
 
 def share_scale(outlook: RoundInputs) -> Floats:

@@ -6,13 +6,13 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
+from lowmere.feedback.interface import UNMEASURED, Metering
 from lowmere.grid.arrays import Floats, pack
 from lowmere.grid.site import DAY, Feeder
 from lowmere.grid.tariff import RoundInputs
 from lowmere.learning.rules import rule_named
 from lowmere.learning.strategies.strategy import aggregated
 from lowmere.learning.update import LocalUpdate
-from lowmere.limits.bold import UNMEASURED, Metering
 from lowmere.limits.check import CandidateSet, CapCheck, CheckResult
 from lowmere.limits.envelope import SafetyLimits
 from lowmere.limits.scales import OPEN

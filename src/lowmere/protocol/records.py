@@ -122,7 +122,6 @@ class RoundLog:
     attempts: int = 0
     summed: tuple[str, ...] = ()
     named: dict[str, str] = field(default_factory=dict)
-    decided: bool = False
 
     def apply(self, entry: Accepted | Sealed | Proposed | Attempted | Summed | Verified) -> None:
         match entry:

@@ -76,15 +76,11 @@ class ReportRecorder:
 
     async def record(self) -> None:
         owner, register = self._owner, self._owner.registrar.register
-        if (
-            not (machine := owner.machine)
-            or not register
-            or time.monotonic() < self._written_s + WRITE_EVERY_S
-        ):
+        if not owner.machine or not register or time.monotonic() < self._written_s + WRITE_EVERY_S:
             return
         if self._reports is None:
             self._reports = self._stored = await read_reports(self._client, owner.feeder_id)
-            machine.live.responses.inherit(
+            owner.feedback.responses.inherit(
                 {site_id: each.response_s for site_id, each in self._reports.items()}
             )
         if not owner.new_reports and register.revisions == self._revisions:

@@ -151,7 +151,7 @@ class DrawRecorder:
 
     async def record(self, owners: list[Owner]) -> None:
         self._inherited = {owner: each for owner, each in self._inherited.items() if owner in owners}
-        metered = [owner for owner in owners if owner.machine and owner.machine.live.is_metered]
+        metered = [owner for owner in owners if owner.machine and owner.feedback.is_metered]
         for owner in metered:
             if owner not in self._inherited:
                 await self._inherit(owner)
@@ -177,12 +177,12 @@ class DrawRecorder:
             revoked = {name for name, each in enrolments.items() if each.revoked}
             meter_ids = record.status.meters.keys() - revoked
             if owner.machine:
-                owner.machine.live.inherit(self._clock.now_s(), record.intervals, meter_ids)
+                owner.feedback.inherit(self._clock.now_s(), record.intervals, meter_ids)
 
     def _record_of(self, owner: Owner) -> DrawRecord | None:
         if not (machine := owner.machine):
             return None
         now_s, (since_s, alarms) = self._clock.now_s(), self._inherited[owner]
         inherited = alarms if self._clock.uptime_s() < since_s + RELEARN_S else ()
-        status, intervals = machine.live.status(now_s), machine.live.intervals
+        status, intervals = owner.feedback.status(now_s), owner.feedback.intervals
         return DrawRecord(owner.fence, machine.round, time.time(), now_s, status, intervals, inherited)

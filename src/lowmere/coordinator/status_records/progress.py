@@ -16,9 +16,7 @@ from msgspec import Struct
 from lowmere.coordinator.owner import Owner
 from lowmere.coordinator.status_records.farm_reports import ReportRecorder
 from lowmere.protocol.codec import Malformed, decode, encode
-from lowmere.protocol.owner.round import RoundMachine
-from lowmere.protocol.owner.secagg_session import SecAggSession
-from lowmere.protocol.records import RoundLog
+from lowmere.protocol.owner.round import Phase, RoundMachine
 from lowmere.store.client import Client, Get, Put, RevisionIs, StoreUnavailable
 from lowmere.store.layout import FeederKeys
 
@@ -28,6 +26,16 @@ EVERY_S = 1.0  # between looks. Only what has changed is written.
 REST_S = 10.0  # instead, once nothing changes between rounds, which is most of the hour
 
 RoundStep = Literal["collecting", "merging", "checking", "unmasking", "decided"]
+_STEPS: dict[Phase, RoundStep] = {  # the operator's coarser view of the phases
+    Phase.COLLECTING: "collecting",
+    Phase.SEALING: "collecting",
+    Phase.MERGING: "merging",
+    Phase.CHOOSING_KEEPERS: "checking",
+    Phase.SUMMING: "checking",
+    Phase.VERIFYING: "unmasking",
+    Phase.UNMASKING: "unmasking",
+    Phase.IDLE: "decided",
+}
 
 
 class RoundProgress(Struct, frozen=True):
@@ -92,9 +100,8 @@ class ProgressRecorder:
             self._inherited = await self._inherit(machine)
         roll = self._roll(machine, self._inherited | self._owner.acknowledged)
         acknowledged = Counter(roll.behind.values())
-        acknowledged[roll.round] += len(machine.terms.site_ids) - len(roll.behind)
-        logs, attempt, _ = machine.progress()
-        round = _round_progress(logs[-1], attempt) if logs else None
+        acknowledged[roll.round] += len(machine.config.site_ids) - len(roll.behind)
+        round = _round_progress(machine) if machine.logs else None
         progress = FeederProgress(
             round, len(roll.late), len(roll.silent), dict(acknowledged), self._owner.clock_doubt
         )
@@ -114,11 +121,11 @@ class ProgressRecorder:
         roll = MissingFarms(0)
         with contextlib.suppress(IndexError, Malformed):
             roll = decode(items[0].value, MissingFarms)
-        return dict.fromkeys(machine.terms.site_ids, roll.round) | roll.behind
+        return dict.fromkeys(machine.config.site_ids, roll.round) | roll.behind
 
     def _roll(self, machine: RoundMachine, acknowledged: dict[str, int]) -> MissingFarms:
-        roster, (logs, _, decided) = machine.terms.site_ids, machine.progress()
-        sealed = [each.contributions.keys() for each in logs if each.sealed]
+        roster, decided = machine.config.site_ids, machine.decided_round
+        sealed = [each.contributions.keys() for each in machine.logs if each.sealed]
         silent = roster - self._owner.in_touch()
         return MissingFarms(
             decided,
@@ -128,18 +135,10 @@ class ProgressRecorder:
         )
 
 
-def _round_progress(round_log: RoundLog, attempt: SecAggSession | None) -> RoundProgress:
-    step: RoundStep
-    deadline_s, draws = None, len(round_log.summed)
-    if round_log.decided:
-        step = "decided"
-    elif not round_log.sealed:
-        step, deadline_s = "collecting", round_log.opened.deadline_s
-    elif not round_log.proposal:
-        step = "merging"
-    elif not attempt:
-        step, draws = "checking", 0
-    else:
-        step = "unmasking" if attempt.closed else "checking"
-        deadline_s, draws = attempt.ends_s, len(attempt.sites)
+def _round_progress(machine: RoundMachine) -> RoundProgress:
+    round_log, step = machine.logs[-1], _STEPS[machine.phase]
+    deadline_s = round_log.opened.deadline_s if step == "collecting" else None
+    draws = len(round_log.summed) if step == "decided" else 0
+    if machine.session:
+        deadline_s, draws = machine.session.ends_s, len(machine.session.sites)
     return RoundProgress(round_log.opened.round, step, deadline_s, len(round_log.contributions), draws)

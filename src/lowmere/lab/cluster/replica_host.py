@@ -72,7 +72,7 @@ class Directed:
         for owner in self.worker.owners() if self.worker else ():
             if owner.machine and (signals := owner.signals):
                 # The operator may have said that the feeder has no meter, and then no lease is needed.
-                has_lease = signals.has_lease or not owner.machine.terms.feeder.metered
+                has_lease = signals.has_lease or not owner.machine.config.feeder.metered
                 feeders[owner.feeder_id] = Ownership(owner.fence, has_lease, signals.last)
         return Owned(feeders)
 

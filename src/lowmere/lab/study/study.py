@@ -10,6 +10,7 @@ from pathlib import Path
 import numpy as np
 
 from lowmere.clock import INTERVAL_S
+from lowmere.feedback.controller import FeederController
 from lowmere.grid.site import INTERVALS_PER_HOUR, Feeder
 from lowmere.lab.fleet.faults import NO_FAULTS, Faults
 from lowmere.lab.fleet.folder import Fleet
@@ -69,13 +70,21 @@ class Study:
         self._now = time.time()  # A wait takes no time here: it only moves this on.
         self._own, enrolment = Credentials.alone(secrets.token_bytes(32)), secrets.token_bytes(32)
         self._identities = {site_id: self._identity(site_id, enrolment) for site_id in fleet.site_ids}
+        self._feedback = {feeder.feeder_id: FeederController() for feeder in fleet.feeders}
         self._owners = {
-            feeder.feeder_id: RoundMachine(self._now, self._terms(feeder), self._own, None, ())
+            feeder.feeder_id: RoundMachine(
+                self._now,
+                self._terms(feeder),
+                self._own,
+                None,
+                (),
+                metering=self._feedback[feeder.feeder_id].metering,
+            )
             for feeder in fleet.feeders
         }
         self._metered = {
             feeder.feeder_id: MeteredFeeder(
-                len(feeder.sites), self._owners[feeder.feeder_id].live, meter, hardware(feeder)
+                len(feeder.sites), self._feedback[feeder.feeder_id], meter, hardware(feeder)
             )
             for feeder, meter in simulated_meters(fleet, faults)
         }
@@ -104,12 +113,14 @@ class Study:
             card = self._identities[site_id].card
             owner = self._owners[card.feeder_id]
             if each.cut_off:
-                owner.attendance.left(self._now, site_id)
-            elif site_id not in owner.attendance.present:
+                owner.participants.left(self._now, site_id)
+            elif site_id not in owner.participants.present:
                 owner.joined(self._now, card)
         for feeder_id, owner in self._owners.items():
             first, caps = first_interval_of(self._fleet, round), temporary_caps(self._fleet, feeder_id)
-            owner.begin(round, outlook_at(first, owner.terms.feeder.cap_kw, self._tariff, caps), owner.terms)
+            owner.begin(
+                round, outlook_at(first, owner.config.feeder.cap_kw, self._tariff, caps), owner.config
+            )
 
     def _play(self, herds: FarmBatches, round: int) -> None:
         began_s, owners = self._now, self._owners.values()
@@ -119,6 +130,7 @@ class Study:
                     if isinstance(entry, Decided):
                         entry = signed_alone(entry, self._own)
                     owner.stored(self._now, entry)
+                    self._feedback[owner.config.feeder.feeder_id].follow(*owner.news())
                     if isinstance(entry, Decided):
                         self._run.add_round(entry.evidence, began_s)
             if self._exchange(herds, round):
@@ -139,7 +151,7 @@ class Study:
                 {},
             )
             for feeder_id, metered in self._metered.items():
-                farms = [planned[site.site_id] for site in self._owners[feeder_id].terms.feeder.sites]
+                farms = [planned[site.site_id] for site in self._owners[feeder_id].config.feeder.sites]
                 *arrays, signal = metered.run_interval(interval, [farm.row for farm in farms])
                 self._run.add_signal(feeder_id, interval, signal)
                 for farm, (kw, cycled_kw, kwh) in zip(farms, np.transpose(arrays).tolist(), strict=True):
@@ -154,7 +166,7 @@ class Study:
     def _exchange(self, herds: FarmBatches, round: int) -> bool:
         """Deliver what the owners have said, and the farms' answers. False if there was nothing."""
         mail = [
-            ([site_id for site_id in site_ids if site_id in owner.attendance.present], encode(message))
+            ([site_id for site_id in site_ids if site_id in owner.participants.present], encode(message))
             for owner in self._owners.values()
             for site_ids, message in owner.outbox()
         ]

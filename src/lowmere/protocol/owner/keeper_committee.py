@@ -11,7 +11,7 @@ from lowmere.secagg.mask_keys import SignedMaskKey
 
 class KeeperCommittee:
     def __init__(self, feeder_id: str) -> None:
-        self.cards: tuple[tuple[SignedMaskKey, ...], ...] = ()  # of the groups last seated
+        self.cards: tuple[tuple[SignedMaskKey, ...], ...] = ()  # of the groups last selected
         self._feeder_id = feeder_id
         self._introduced: set[str] = set()
         self._silent: set[str] = set()  # as keepers, in this round
@@ -20,7 +20,7 @@ class KeeperCommittee:
         self._divided: deque[Sequence[str]] = deque(maxlen=GROUPS)
         self._day = 0
 
-    def seat(
+    def select(
         self, opened: Opened, eligible: Iterable[str], present: Mapping[str, SignedMaskKey]
     ) -> tuple[tuple[str, ...], ...]:
         groups = self._draw(opened, set(eligible) - self._silent, present)

@@ -7,8 +7,8 @@ import numpy as np
 from msgspec.structs import replace
 
 from lowmere.alarms import Alarm, AlarmKind
+from lowmere.feedback.interface import UNMEASURED, Metering
 from lowmere.grid.arrays import Floats, pack
-from lowmere.limits.bold import UNMEASURED, Metering
 from lowmere.limits.fleet_bounds import OVER_LISTING
 from lowmere.protocol.codec import Malformed, decode
 from lowmere.protocol.merge import Proposal
@@ -45,7 +45,7 @@ class Publisher:
         from the store by a restore or recovery."""
         self.head: Head | None = None
         self.round, self.version, self._policy = 0, 0, STARTING_POLICY  # of the last outcome
-        self.orders, self.conduct = Overrides(), RejectionLog()
+        self.orders, self.rejections = Overrides(), RejectionLog()
         self.lost: Outcome | None = None  # a version that farms hold and the store doesn't
         self._basis: SignedOutcome | None = (
             None  # the signed outcome behind `lost`, or else the active version
@@ -100,25 +100,25 @@ class Publisher:
         unsigned = Signal(self.round, self.version, fence, uptime_s, level, firm_only=firm_only)
         return sign_signal(feeder_id, unsigned, self._own.key)
 
-    def propose(self, terms: RoundConfig, log: RoundLog) -> Proposal:
+    def propose(self, config: RoundConfig, log: RoundLog) -> Proposal:
         state, back = self.head.merge_state if self.head else b"", self.orders.going_back(self.version)
         earlier = back.policy if back else None
-        return terms.merge.propose(state, self._policy, log.opened.outlook, log.contributions, earlier)
+        return config.merge.propose(state, self._policy, log.opened.outlook, log.contributions, earlier)
 
     def decide(
         self,
         now: float,
-        terms: RoundConfig,
+        config: RoundConfig,
         log: RoundLog,
         checked: tuple[str, ...],
         summed_kw: Floats | None,
         metering: Metering = UNMEASURED,
     ) -> Decided:
         assert log.sealed and log.proposal
-        opened, proposal, feeder_id = log.opened, log.proposal, terms.feeder.feeder_id
+        opened, proposal, feeder_id = log.opened, log.proposal, config.feeder.feeder_id
         if self.lost or self.first_round > max(self.round, 1):
-            proposal = terms.merge.after_gap(proposal, opened.outlook)
-        decision = terms.merge.decide(proposal, self._policy, opened.outlook, checked, summed_kw, metering)
+            proposal = config.merge.after_gap(proposal, opened.outlook)
+        decision = config.merge.decide(proposal, self._policy, opened.outlook, checked, summed_kw, metering)
         decision = self.orders.applied(decision, proposal, self.version)
         new, verdict = decision.policy, decision.verdict
         version, policy = (opened.round, new) if new else (self.version, self._policy)
@@ -136,8 +136,8 @@ class Publisher:
             decision.limit,
             may_be_superseded=version < self._gap_end,
         )
-        conduct, self.conduct = self.conduct, RejectionLog()
-        verdict = replace(verdict, alarms=verdict.alarms + _naming_alarms(terms, log, conduct))
+        rejections, self.rejections = self.rejections, RejectionLog()
+        verdict = replace(verdict, alarms=verdict.alarms + _naming_alarms(config, log, rejections))
         over_listing = dict.fromkeys(verdict.over_listing, OVER_LISTING)
         evidence = Evidence(
             feeder_id=feeder_id,
@@ -153,30 +153,30 @@ class Publisher:
             weights=proposal.weights,
             checked=checked,
             attempts=log.attempts,
-            rejected=dict(conduct.rejected),
+            rejected=dict(rejections.rejected),
             uploads_due_s=log.sealed.uploads_due_s,
             decided_s=now,
             nominal_cap_kw=opened.outlook.nominal_cap_kw,
             median_reward=float(np.median([each.reward for each in log.contributions.values()] or 0)),
-            measured_kw=pack(metering.measured_kw) if terms.feeder.metered else b"",
-            named=dict(sorted((over_listing | conduct.named | log.named).items())),
+            measured_kw=pack(metering.measured_kw) if config.feeder.metered else b"",
+            named=dict(sorted((over_listing | rejections.named | log.named).items())),
         )
         return Decided(opened.round, Head(sign(outcome), decision.state, basis=self._basis), evidence)
 
 
-def _naming_alarms(terms: RoundConfig, log: RoundLog, conduct: RejectionLog) -> tuple[Alarm, ...]:
+def _naming_alarms(config: RoundConfig, log: RoundLog, rejections: RejectionLog) -> tuple[Alarm, ...]:
     """An alarm for farms that spoilt the secure sum, and a notice for those that only sent a bad message.
 
     The first are left out of the check. A bad message is dropped, and its farm is still checked.
     """
     found = [
         (AlarmKind.FARM_NAMED, "in the secure sum", sorted(log.named)),
-        (AlarmKind.BAD_MESSAGE, "for a bad message", sorted(conduct.named.keys() - log.named.keys())),
+        (AlarmKind.BAD_MESSAGE, "for a bad message", sorted(rejections.named.keys() - log.named.keys())),
     ]
     return tuple(
         Alarm(
             kind,
-            f"round {log.opened.round} named {len(ids)} of {len(terms.feeder.sites)} farms as at fault {why} "
+            f"round {log.opened.round} named {len(ids)} of {len(config.site_ids)} farms as at fault {why} "
             f"({', '.join(ids[:MOST_TOLD])}{', ...' * (len(ids) > MOST_TOLD)})",
         )
         for kind, why, ids in found

@@ -1,0 +1,46 @@
+"""What the cap check works out for the live loop, in the types of `feedback/`."""
+
+import numpy as np
+
+from lowmere.feedback.interface import FeedbackInputs
+from lowmere.feedback.reconciliation import FarmsDraw
+from lowmere.grid.arrays import Floats, unpack
+from lowmere.grid.site import DAY, INTERVALS_PER_HOUR
+from lowmere.limits.fleet_bounds import Group
+from lowmere.limits.scales import OPEN
+from lowmere.limits.state import CheckState
+
+UNLIKE = 2.0  # Once absent farms are half of the feeder, the checked farms say nothing about them.
+
+
+def feedback_inputs(state: CheckState) -> FeedbackInputs | None:
+    """What the live loop steers by after the check that left `state`; None until one has had a meter."""
+    if not state.live_rows:
+        return None
+    idle_kw, span_kw, beyond_firm_kw, firm_span_kw = unpack(state.live_rows).reshape(-1, DAY)
+    meter = state.reconciliation
+    return FeedbackInputs(
+        idle_kw, span_kw, beyond_firm_kw, firm_span_kw, meter.correction, not meter.short_kw
+    )
+
+
+def farms_draw(
+    summed_kw: Floats, noise_kw: float, checked: Group, absent: Group, one_farm_kw: float, now: int
+) -> FarmsDraw:
+    """All farms' draw in the hour before interval `now`, from the checked farms' noisy sum for that hour.
+
+    A few absent farms among many draw as the checked ones do, give or take their own spread. Where one
+    farm is most of them, or they are much of the feeder, the range is all that they can draw or export.
+    Load beyond a farm's listing is not in the sum, and has a reserve of its own.
+    """
+    slots, checked_kw = np.arange(now - INTERVALS_PER_HOUR, now) % DAY, summed_kw - noise_kw
+    low_kw, high_kw = -absent.export_kw, (absent.peak_kw + absent.charging_kw(np.full(DAY, OPEN)))[slots]
+    peak_kw, checked_peak_kw = absent.peak_kw[slots].clip(1e-9), checked.peak_kw[slots].clip(1e-9)
+    likely_kw = np.clip(checked_kw * peak_kw / checked_peak_kw, low_kw, high_kw)
+    doubt = np.sqrt(absent.peak_squares[slots]) / peak_kw + UNLIKE * peak_kw / (peak_kw + checked_peak_kw)
+    unlisted_kw = checked.over_listing.excess_kw(1.0) + absent.over_listing.excess_kw(1.0)
+    least_kw = np.maximum(likely_kw - doubt * (high_kw - low_kw), low_kw)
+    most_kw = np.minimum(likely_kw + doubt * (high_kw - low_kw), high_kw) + unlisted_kw[slots]
+    return FarmsDraw(
+        checked_kw + least_kw, checked_kw + likely_kw, checked_kw + most_kw, noise_kw, one_farm_kw
+    )
