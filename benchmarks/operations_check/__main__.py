@@ -61,14 +61,14 @@ class Run:
     async def _load(self) -> Event:
         """Returns a backup that was taken in the thick of it."""
         coop, stop, for_s = self._coop, asyncio.Event(), self._options.rounds * self._options.round_s
-        struck = [self._workload.folder_of(site) for site in coop.sites[: 3 * RACED_FARMS]]
+        failing = [self._workload.folder_of(site) for site in coop.sites[: 3 * RACED_FARMS]]
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._workload.run(stop))
-            tasks.create_task(self._faults.strike_farms(self._farms, struck, stop))
+            tasks.create_task(self._faults.fail_farms(self._farms, failing, stop))
             backup = tasks.create_task(self._back_up(after_s=0.6 * for_s))
             if coop.recovery_epoch:
                 await self._faults.grow()
-            await self._faults.strike_replicas(for_s)
+            await self._faults.fail_replicas(for_s)
             stop.set()
         await self._wait_for_a_version()
         await self._workload.read_all(last=True)

@@ -5,7 +5,6 @@ import contextlib
 import json
 import random
 import ssl
-import sys
 import time
 from pathlib import Path
 from typing import Any
@@ -14,10 +13,9 @@ import aiohttp
 
 from benchmarks.operations_check.record import FEEDER, UNKNOWN, UNSENT, Event, Recorder
 from lowmere.lab.cluster.ports import LOOPBACK, claim_ports
-from lowmere.lab.cluster.processes import ProcessGroup
+from lowmere.lab.cluster.processes import LOWMERE, ReplicaProcess
 from lowmere.provision.operator import OperatorConfig, read_operator_config
 
-COMMAND = "benchmarks.operations_check.command"
 SHARE_KW, SPARE_KW = 50, 12  # So little is spare that racing changes of share often can't both fit.
 BATTERY = {"battery_kwh": 100, "battery_kw": 50, "efficiency": 0.95, "wear_per_kwh": 0.03, "import_kw": 500}
 ANSWER_S = 60.0
@@ -31,7 +29,7 @@ class Deployment:
         self.cap_kw = SHARE_KW * farms + SPARE_KW
         self.record = Recorder(folder / "operators.jsonl")
         self.tokens: dict[str, str] = {}
-        self.running: dict[str, ProcessGroup] = {}
+        self.running: dict[str, ReplicaProcess] = {}
         self.recovery_epoch = 0  # how often every disk has been lost
         self._random = random.Random(0)
         stack.callback(lambda: [self.kill(name) for name in list(self.running)])
@@ -66,17 +64,20 @@ class Deployment:
         return self.office / "replicas" / name / "replica.toml"
 
     def start(self, name: str) -> None:
-        log = self.folder / f"replica-{name}.log"
-        self.running[name] = ProcessGroup(COMMAND, "replica", self.config_of(name), log=log)
+        self.running[name] = ReplicaProcess.deployed(
+            self.config_of(name), self.folder / f"replica-{name}.log"
+        )
+        self.running[name].start()
 
-    def kill(self, name: str) -> None:
-        self.running.pop(name).kill()
+    def kill(self, name: str) -> ReplicaProcess:
+        (replica := self.running.pop(name)).kill()
+        return replica
 
     async def command(self, *words: object, op: str = "command", home: bool = True, **facts: Any) -> Event:
         """Recorded like a call, with the status that its exit code stands for."""
         start, config = time.time(), ["--config", self.office / "operator.toml"] if home else []
-        arguments = map(str, ["-m", COMMAND, *words, *config, "--json"])
-        process = await asyncio.create_subprocess_exec(sys.executable, *arguments, stdout=-1, stderr=-1)
+        arguments = map(str, [*words, *config, "--json"])
+        process = await asyncio.create_subprocess_exec(LOWMERE, *arguments, stdout=-1, stderr=-1)
         output, errors = await process.communicate()
         status = {0: 200, 2: 400, 4: 401}.get(process.returncode, UNKNOWN)
         answer = json.loads(output) if output else {"error": errors.decode()}

@@ -1,10 +1,8 @@
-"""What is done to the replicas and the farms, drawn from a seed."""
+"""The schedule of faults of replicas and farms, drawn from a seed. `ReplicaProcess` inflicts them."""
 
 import asyncio
 import itertools
 import random
-import shutil
-import signal
 import time
 from pathlib import Path
 
@@ -21,7 +19,7 @@ class Faults:
         self._farms_random = random.Random(f"{seed} farms")
         self._kinds = itertools.cycle(self._random.sample(KINDS, len(KINDS)))
 
-    async def strike_replicas(self, for_s: float) -> None:
+    async def fail_replicas(self, for_s: float) -> None:
         """One fault at a time, and the next soon after the replicas say that they have healed."""
         until_s = time.time() + for_s
         while time.time() < until_s:
@@ -31,30 +29,29 @@ class Faults:
                 self._random.choice(sorted(self._coop.running)),
                 time.time(),
             )
-            await self._strike(kind, name, self._random.uniform(0.2, 1.5) * self._coop.round_s)
+            await self._inject(kind, name, self._random.uniform(0.2, 1.5) * self._coop.round_s)
             await self._coop.settle()
             self._coop.record("fault", what=kind, replica=name, start=start)
 
-    async def _strike(self, kind: str, name: str, for_s: float) -> None:
-        coop, data = self._coop, self._data_of(name)
+    async def _inject(self, kind: str, name: str, for_s: float) -> None:
+        coop, replica = self._coop, self._coop.running[name]
         if kind == "pause":
-            coop.running[name].signal(signal.SIGSTOP)
+            replica.pause()
             await asyncio.sleep(for_s)
-            coop.running[name].signal(signal.SIGCONT)
+            replica.pause(False)
             return
         if kind == "old-disk":
-            coop.kill(name)
-            await asyncio.to_thread(shutil.copytree, data, data.with_name("old"))
+            await asyncio.to_thread(coop.kill(name).copy_disk, 0)
             coop.start(name)
             await coop.settle()
             await asyncio.sleep(coop.round_s)
         names = list(coop.running) if kind == "kill-all" else [name]
         for each in names:
             coop.kill(each)
-        if kind in ("wipe", "old-disk"):
-            shutil.rmtree(data)
+        if kind == "wipe":
+            replica.wipe()
         if kind == "old-disk":
-            data.with_name("old").rename(data)
+            replica.roll_back(0)
         await asyncio.sleep(for_s)
         if kind == "replace":
             await self._change("replace", coop.placed(name), says=f"replaced replica {name}")
@@ -77,7 +74,7 @@ class Faults:
             while (await self._coop.command("replicas", verb, place, op=verb, says=says)).status != 200:
                 await asyncio.sleep(0.5)
 
-    async def strike_farms(self, farms: Farms, folders: list[Path], stop: asyncio.Event) -> None:
+    async def fail_farms(self, farms: Farms, folders: list[Path], stop: asyncio.Event) -> None:
         rng, round_s = self._farms_random, self._coop.round_s
         while not stop.is_set():
             folder = rng.choice(folders)
@@ -91,8 +88,7 @@ class Faults:
         """And restore the backup, as the docs say to."""
         coop, names, start = self._coop, list(self._coop.running), time.time()
         for name in names:
-            coop.kill(name)
-            shutil.rmtree(self._data_of(name))
+            coop.kill(name).wipe()
         coop.recovery_epoch += 1
         coop.record("loss", taken=[backup.start, backup.t])
         (file := coop.folder / "backup").write_bytes(backup.raw)
@@ -104,6 +100,3 @@ class Faults:
                 await asyncio.sleep(0.5)
         await coop.settle()
         coop.record("fault", what="lose-all", replica="", start=start)
-
-    def _data_of(self, name: str) -> Path:
-        return self._coop.config_of(name).with_name("data")

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from lowmere.grid.arrays import unpack
 from lowmere.lab.checker.invariants import Invariant
 from lowmere.lab.checker.run import verify_run
+from lowmere.lab.cluster.processes import LOWMERE
 from lowmere.lab.cluster.simulation import Simulation, SimulationOptions
 from lowmere.lab.fleet.folder import read_fleet, with_connections, write_fleet
 from lowmere.lab.fleet.synthetic import generate
@@ -16,7 +17,7 @@ from lowmere.lab.run.folder import OPERATOR
 from lowmere.limits.fleet_bounds import OVER_LISTING
 from lowmere.limits.scales import CLOSED
 from tests.cluster.runs import Run
-from tests.deployment.coop import LOWMERE, eventually
+from tests.deployment.coop import eventually
 
 pytestmark = pytest.mark.cluster
 

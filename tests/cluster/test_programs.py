@@ -3,7 +3,6 @@
 import contextlib
 import json
 import os
-import secrets
 import subprocess
 import sys
 import time
@@ -14,29 +13,17 @@ import pytest
 from lowmere.cli.farm import import_history
 from lowmere.farm.state_file import StateFile
 from lowmere.grid.site import Battery, Feeder, Site
-from lowmere.lab.cluster.ports import LOOPBACK, claim_ports
 from lowmere.protocol.codec import decode
 from lowmere.protocol.outcome import Outcome
-from lowmere.protocol.settings import Settings, Timings
-from lowmere.provision.folders import Server, write_farm, write_replica
-from lowmere.provision.keys import CoopKeys
+from lowmere.protocol.settings import Timings
 from lowmere.provision.tables import time_of
-from lowmere.store.catalogue import Bootstrap
+from tests.deployment.coop import Coop, eventually
 
 pytestmark = pytest.mark.cluster
 
 
-def start(stack: contextlib.ExitStack, command: str, config: Path) -> None:
-    process = stack.enter_context(
-        subprocess.Popen([Path(sys.executable).parent / "lowmere", *command.split(), config])
-    )
-    stack.callback(process.terminate)
-
-
-def status(config: Path) -> tuple[int, dict]:
-    done = subprocess.run(
-        [Path(sys.executable).parent / "lowmere", "status", config, "--json"], capture_output=True
-    )
+def status(coop: Coop) -> tuple[int, dict]:
+    done = coop.run("status", coop.configs[0], "--json")
     return done.returncode, json.loads(done.stdout)
 
 
@@ -47,32 +34,21 @@ def saved_version(config: Path) -> int:
 
 def test_one_replica_and_eight_farms_publish_and_save_a_version(tmp_path):
     sites = tuple(Site(f"farm-{number}", 50, Battery(100, 50, 0.95, 0.03)) for number in range(8))
-    settings = Settings(time.time(), round_s=5, timings=Timings(upload_window_s=1, grace_s=2, patience_s=1))
-    keys, now = CoopKeys.create(), int(time.time() // 900)
+    timings, now = Timings(upload_window_s=1, grace_s=2, patience_s=1), int(time.time() // 900)
     rows = [f"{time_of(interval)},{20 + interval % 5},0" for interval in range(now - 700, now + 10)]
     (tmp_path / "meter.csv").write_text("\n".join(["time,demand_kw,solar_kw", *rows]))
     with contextlib.ExitStack() as stack:
-        server = Server("only", LOOPBACK, stack.enter_context(claim_ports()), workers=1)
-        founding = Bootstrap(settings, (Feeder("feeder", 400, sites),))
-        replica = write_replica(tmp_path / "only", keys, founding, server, [server], LOOPBACK)
-        code, health = status(replica)
+        coop = Coop(tmp_path, stack, 1, [Feeder("feeder", 400, sites)], round_s=5, timings=timings)
+        code, health = status(coop)
         assert (code, health["replicas"][0]["state"]) == (3, "silent")
-        start(stack, "replica", replica)
-        configs = [
-            write_farm(
-                tmp_path / site.site_id, keys, "feeder", site, [server], secrets.token_bytes(32), settings
-            )
-            for site in sites
-        ]
+        coop.start_all()
+        configs = [coop.write_farm(site) for site in sites]
         for config in configs:
             config.write_text(config.read_text() + '[driver]\nkind = "trace"\npath = "../meter.csv"\n')
             import_history(config, tmp_path / "meter.csv")
-            start(stack, "farm run", config)
-        deadline = time.monotonic() + 300
-        while not all(map(saved_version, configs)):
-            assert time.monotonic() < deadline
-            time.sleep(0.2)
-        _, health = status(replica)
+            coop.start("farm", "run", config)
+        eventually(lambda: all(map(saved_version, configs)), 300)
+        _, health = status(coop)
         assert health["running"]
         assert health["feeders"][0]["version"] >= saved_version(configs[0]) - 1 >= 0
 

@@ -1,25 +1,28 @@
 """Real replicas on the wall clock, with short rounds, and the commands that an operator would type."""
 
+import asyncio
 import contextlib
 import json
 import os
+import secrets
 import subprocess
-import sys
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import AsyncIterator, Callable, Iterator
 from pathlib import Path
 from typing import Any
 
+from lowmere.coordinator.config import read_replica_config
 from lowmere.grid.site import Battery, Feeder, Site
-from lowmere.lab.cluster.ports import LOOPBACK, claim_ports
+from lowmere.lab.cluster.local import cluster_folders
+from lowmere.lab.cluster.processes import LOWMERE, ReplicaProcess
 from lowmere.protocol.settings import Settings, Timings
-from lowmere.provision.folders import Server, write_replica
+from lowmere.provision.folders import write_farm
 from lowmere.provision.keys import CoopKeys
 from lowmere.provision.operator import write_operator
 from lowmere.store.catalogue import Bootstrap
+from lowmere.store.client import Client
 from lowmere.store.operators import new_operator
 
-LOWMERE = Path(sys.executable).parent / "lowmere"
 SITES = tuple(Site(f"farm-{number}", 50, Battery(100, 50, 0.95, 0.03)) for number in range(9))
 FEEDER = Feeder("feeder", 600, SITES)
 QUICK = Timings(upload_window_s=1, grace_s=1, patience_s=1, beat_s=0.25)
@@ -34,39 +37,46 @@ def eventually(condition: Callable[[], Any], within_s: float = 120) -> Any:
     return found
 
 
-class Coop:
-    def __init__(
-        self, folder: Path, stack: contextlib.ExitStack, replicas: int, feeders, round_s: float, timings=QUICK
-    ):
-        self.folder, self.keys, self._stack = folder, CoopKeys.create(), stack
-        self.servers = [
-            Server(f"replica-{number}", LOOPBACK, stack.enter_context(claim_ports()), workers=1)
-            for number in range(replicas)
-        ]
-        self.settings = Settings(time.time(), round_s=round_s, timings=timings)
-        operator, self.token = new_operator("engineer", "operator")
-        meters = {feeder.feeder_id: (METER_ID,) for feeder in feeders if feeder.metered}
-        founding = Bootstrap(self.settings, tuple(feeders), (operator,), meters=meters)
-        self.configs = [
-            write_replica(folder / each.name, self.keys, founding, each, self.servers, LOOPBACK)
-            for each in self.servers
-        ]
-        self.trusted = self.configs[0].with_name("replicas.crt")
-        urls = [each.api_url for each in self.servers]
-        self.operator = write_operator(folder / "operator.toml", urls, self.token, str(self.trusted))
-        self.replicas = [self.start("replica", config) for config in self.configs]
+async def until(condition: Callable[[], Any], within_s: float = 120) -> None:
+    async with asyncio.timeout(within_s):
+        while not condition():
+            await asyncio.sleep(0.05)
+
+
+@contextlib.asynccontextmanager
+async def store_of(config: Path, *deadline_s: float) -> AsyncIterator[Client]:
+    """A client of one replica's store member, with that replica's certificate."""
+    member = read_replica_config(config).member
+    client = Client(member.local_client_url, member.tls.client(), *deadline_s)
+    try:
+        yield client
+    finally:
+        await client.close()
+
+
+class CommandLine:
+    """An operator's shell in `folder`. What it starts runs until `stack` is closed."""
+
+    def __init__(self, folder: Path, stack: contextlib.ExitStack, operator: Path, log: Path | None) -> None:
+        self.folder, self._stack, self.operator, self._log = folder, stack, operator, log
+
+    def new_replica(self, config: Path) -> ReplicaProcess:
+        replica = ReplicaProcess.deployed(config, self._log)
+        self._stack.callback(replica.kill)
+        return replica
 
     def start(self, *arguments: object) -> subprocess.Popen:
-        """A program that runs until the test ends."""
-        process = self._stack.enter_context(subprocess.Popen([LOWMERE, *map(str, arguments)]))
+        """Start a farm's or a meter's program."""
+        process = self._stack.enter_context(
+            subprocess.Popen([LOWMERE, *map(str, arguments)], cwd=self.folder)
+        )
         self._stack.callback(process.terminate)
         return process
 
-    def run(self, *arguments: object) -> subprocess.CompletedProcess:
-        environment = os.environ | {"LOWMERE_OPERATOR": str(self.operator)}
-        return subprocess.run(
-            [LOWMERE, *map(str, arguments)], env=environment, cwd=self.folder, capture_output=True, text=True
-        )
+    def run(self, *arguments: object, env=None, typed: str | None = None) -> subprocess.CompletedProcess:
+        env = os.environ | {"LOWMERE_OPERATOR": str(self.operator)} | (env or {})
+        command = [LOWMERE, *map(str, arguments)]
+        return subprocess.run(command, env=env, cwd=self.folder, input=typed, capture_output=True, text=True)
 
     def ask(self, *arguments: object) -> Any:
         """The JSON of a command that must succeed."""
@@ -74,12 +84,52 @@ class Coop:
         assert done.returncode == 0, done.stderr
         return json.loads(done.stdout)
 
+    def await_quorum(self) -> None:
+        eventually(lambda: self.run("changes").returncode == 0)
+
+
+class Coop(CommandLine):
+    """A co-op whose keys and settings the test holds. Its replicas are not yet started."""
+
+    def __init__(self, folder, stack, replicas=1, feeders=(FEEDER,), round_s=3, timings=QUICK, log=None):
+        super().__init__(folder, stack, folder / "operator.toml", log)
+        self.keys, self.settings = CoopKeys.create(), Settings(time.time(), round_s=round_s, timings=timings)
+        operator, self.token = new_operator("engineer", "operator")
+        meters = {feeder.feeder_id: (METER_ID,) for feeder in feeders if feeder.metered}
+        bootstrap = Bootstrap(self.settings, tuple(feeders), (operator,), meters=meters)
+        names = [f"replica-{number}" for number in range(replicas)]
+        configs = stack.enter_context(cluster_folders(folder, self.keys, bootstrap, names))
+        self.servers, self.configs = list(configs), list(configs.values())
+        self.trusted = self.configs[0].with_name("replicas.crt")
+        write_operator(self.operator, [each.api_url for each in self.servers], self.token, str(self.trusted))
+        self.replicas = [self.new_replica(config) for config in self.configs]
+
+    def write_farm(self, site: Site, name: str = "", keys: CoopKeys | None = None) -> Path:
+        """The config of a new farm on FEEDER. Its folder is named after the site, unless `name` is given."""
+        folder, secret = self.folder / (name or site.site_id), secrets.token_bytes(32)
+        return write_farm(
+            folder, keys or self.keys, FEEDER.feeder_id, site, self.servers, secret, self.settings
+        )
+
+    def start_all(self) -> None:
+        for replica in self.replicas:
+            replica.start()
+
+    def stop_all(self) -> None:
+        """Shut down every running replica at the same moment."""
+        running = [replica for replica in self.replicas if replica.group]
+        for replica in running:
+            replica.process.terminate()
+        for replica in running:
+            replica.process.wait()
+            replica.kill()
+
 
 @contextlib.contextmanager
-def running_coop(
-    folder: Path, replicas: int = 1, feeders=(FEEDER,), round_s: float = 3, timings=QUICK
-) -> Iterator[Coop]:
+def running_coop(folder: Path, *arguments, **options) -> Iterator[Coop]:
+    """A `Coop` whose replicas have a quorum."""
     with contextlib.ExitStack() as stack:
-        coop = Coop(folder, stack, replicas, feeders, round_s, timings)
-        eventually(lambda: coop.run("changes").returncode == 0)
+        coop = Coop(folder, stack, *arguments, **options)
+        coop.start_all()
+        coop.await_quorum()
         yield coop

@@ -2,10 +2,9 @@
 
 import asyncio
 import contextlib
-import secrets
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import AsyncIterator, Iterator
 
 import numpy as np
 
@@ -16,7 +15,6 @@ from lowmere.grid.site import DAY
 from lowmere.lab.fleet.faults import Spoil
 from lowmere.lab.plant.spoiling import Spoiler
 from lowmere.protocol.farm.machine import Clocks
-from lowmere.provision.folders import write_farm
 from tests.deployment.coop import FEEDER, Coop
 
 
@@ -31,29 +29,52 @@ def spoiling(farm: RoundClient, how: Spoil) -> Spoiler:
     return spoiler
 
 
+def with_flat_history(farm: RoundClient, days: int = 8, demand_kw: float = 20.0) -> RoundClient:
+    """The same farm, having metered a constant load for `days`, and for the next two hours."""
+    first, history_kw = int(time.time() // INTERVAL_S) - days * DAY, np.full(days * DAY + 8, demand_kw)
+    farm.machine.history.record(first, history_kw, 0 * history_kw)
+    return farm
+
+
+@contextlib.asynccontextmanager
+async def connected(*farms: RoundClient) -> AsyncIterator[None]:
+    """Keep the farms' sessions running in this event loop."""
+    tasks = [asyncio.create_task(farm.link.run()) for farm in farms]
+    try:
+        yield
+    finally:
+        for task in tasks:
+            task.cancel()
+        await asyncio.wait(tasks)
+
+
 @contextlib.contextmanager
-def running_farms(coop: Coop, sites=FEEDER.sites, reports=None) -> Iterator[list[RoundClient]]:
-    farms, stop = [], threading.Event()
-    for site in sites:
-        folder, secret = coop.folder / site.site_id, secrets.token_bytes(32)
-        if not (path := folder / "farm.toml").exists():  # Otherwise it starts again, from its disk.
-            write_farm(folder, coop.keys, FEEDER.feeder_id, site, coop.servers, secret, coop.settings)
-        farms.append(RoundClient(read_farm_config(path), WallClock()))
-        if reports and site.site_id in reports:
-            farms[-1].link.report(reports[site.site_id])
-        first, demand_kw = int(time.time() // INTERVAL_S) - 8 * DAY, np.full(8 * DAY + 8, 20.0)
-        farms[-1].machine.history.record(first, demand_kw, 0 * demand_kw)
+def in_a_thread(farms: list[RoundClient]) -> Iterator[list[RoundClient]]:
+    """Keep the farms' sessions running in a thread. If one of them raises, they all end."""
 
     async def run() -> None:
-        links = [asyncio.create_task(farm.link.run()) for farm in farms]
-        await asyncio.to_thread(stop.wait)
-        for link in links:
-            link.cancel()
+        async with asyncio.TaskGroup() as tasks:
+            sessions = [tasks.create_task(farm.link.run()) for farm in farms]
+            await asyncio.to_thread(stop.wait)
+            for session in sessions:
+                session.cancel()
 
-    thread = threading.Thread(target=asyncio.run, args=(run(),))
+    stop, thread = threading.Event(), threading.Thread(target=asyncio.run, args=(run(),))
     thread.start()
     try:
         yield farms
     finally:
         stop.set()
         thread.join()
+
+
+def running_farms(coop: Coop, sites=FEEDER.sites, reports=None):
+    """A context in which the sites' farms run. One that has run before starts again from its disk."""
+    farms = []
+    for site in sites:
+        if not (path := coop.folder / site.site_id / "farm.toml").exists():
+            coop.write_farm(site)
+        farms.append(with_flat_history(RoundClient(read_farm_config(path), WallClock())))
+        if reports and site.site_id in reports:
+            farms[-1].link.report(reports[site.site_id])
+    return in_a_thread(farms)

@@ -1,8 +1,6 @@
 """Backups, restores and recoveries, with real replicas and farms that stay up throughout."""
 
-import shutil
 import time
-from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
@@ -35,21 +33,6 @@ class Watch:
         eventually(lambda: min(farm.machine.version for farm in self._farms) > version)
         eventually(lambda: in_fallback(self._farms) == {False})
         assert {len(policies) for policies in self.policies.values()} == {1}
-
-
-def data_of(coop: Coop, number: int) -> Path:
-    return coop.configs[number].with_name("data")
-
-
-def stop_all(coop: Coop) -> None:
-    for replica in coop.replicas:
-        replica.terminate()
-    for replica in coop.replicas:
-        replica.wait()
-
-
-def start_all(coop: Coop) -> None:
-    coop.replicas = [coop.start("replica", config) for config in coop.configs]
 
 
 def refused_for_lost_version(coop: Coop) -> list[dict]:
@@ -118,14 +101,14 @@ def test_farms_go_on_after_every_disk_is_lost(tmp_path):
         coop.ask("farms", "change", "farm-1", "--share-kw", 90)
         eventually(lambda: [farm.machine.site.share_kw for farm in farms[:2]] == [10, 90])
         watch.all_pass(watch.newest + 1)
-        stop_all(coop)
+        coop.stop_all()
         held, stopped_s = watch.newest, time.time()
         for number in range(3):
-            data_of(coop, number).rename(tmp_path / f"lost-{number}")
+            coop.replicas[number].disk.rename(tmp_path / f"lost-{number}")
 
         restore = ("restore", "file", "--yes", "--replica", coop.configs[0])
         assert "does not answer" in coop.run(*restore).stderr
-        start_all(coop)
+        coop.start_all()
         eventually(lambda: coop.run("status", coop.configs[0]).stdout.count("usable log") == 3)
         done = coop.ask(*restore)
         assert done["whole"]
@@ -140,10 +123,10 @@ def test_farms_go_on_after_every_disk_is_lost(tmp_path):
         assert [farm.machine.site.share_kw for farm in farms[:2]] == [10, 50]
 
         # A lost disk turns up. Its log is the longest, and must not count.
-        stop_all(coop)
-        shutil.rmtree(data_of(coop, 0))
-        (tmp_path / "lost-0").rename(data_of(coop, 0))
-        start_all(coop)
+        coop.stop_all()
+        coop.replicas[0].wipe()
+        (tmp_path / "lost-0").rename(coop.replicas[0].disk)
+        coop.start_all()
         watch.all_pass(watch.newest)
         went_back, restored = (each["what"] for each in coop.ask("changes")[:2])
         assert (went_back, restored.endswith("done")) == ("sent feeder back to version 0", True)
@@ -153,14 +136,14 @@ def test_farms_go_on_after_a_recovery_that_loses_rounds(tmp_path):
     with running_coop(tmp_path, replicas=3) as coop, running_farms(coop) as farms:
         watch = Watch(farms)
         watch.all_pass(0)
-        coop.replicas[0].terminate()
-        coop.replicas[0].wait()
+        coop.replicas[0].stop()
         watch.all_pass(watch.newest + 1)
-        stop_all(coop)
+        coop.stop_all()
         held = watch.newest
-        shutil.rmtree(data_of(coop, 1))
-        shutil.rmtree(data_of(coop, 2))
-        coop.replicas = [coop.start("replica", config) for config in coop.configs[:2]]
+        coop.replicas[1].wipe()
+        coop.replicas[2].wipe()
+        for replica in coop.replicas[:2]:
+            replica.start()
         eventually(lambda: coop.run("recover", coop.configs[0], "--yes").returncode == 0)
         recovered = coop.settings.round_at(time.time())
         watch.all_pass(held)

@@ -48,7 +48,7 @@ def test_a_cap_acts_at_once_and_outlives_the_owner(tmp_path):
             assert "cap: 300 kW, cut from 600 kW" in shown.stdout
             if not is_last:
                 owner = feeder(coop)["owner"]
-                coop.replicas[int(owner.removeprefix("replica-")[0])].kill()
+                coop.replicas[int(owner.removeprefix("replica-")[0])].process.kill()
                 eventually(lambda was=owner: feeder(coop).get("owner") not in (None, was))
         coop.ask("caps", "cancel", "feeder", coop.ask("caps", "list", "feeder")[0]["id"])
         eventually(lambda: live(coop).get("cap_kw") == 600 and shares_kw(farms) == {50}, 30)

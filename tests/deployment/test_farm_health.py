@@ -10,7 +10,6 @@ import pytest
 
 from lowmere.cli.remote import ask
 from lowmere.protocol.messages import HealthReport
-from lowmere.provision.folders import write_farm
 from tests.deployment.coop import SITES, eventually, running_coop
 from tests.deployment.farms import running_farms
 from tests.deployment.test_monitoring import get, status
@@ -23,9 +22,7 @@ def test_a_dead_meter_reaches_the_operator_and_outlives_the_owner_and_the_farm(t
     with contextlib.ExitStack() as stack:
         coop = stack.enter_context(running_coop(tmp_path, replicas=3))
         devices = stack.enter_context(MqttFarm(stack.enter_context(Broker(tmp_path))))
-        config = write_farm(
-            tmp_path / "farm", coop.keys, "feeder", SITES[0], coop.servers, bytes(32), coop.settings
-        )
+        config = coop.write_farm(SITES[0], "farm")
         config.write_bytes(config.read_bytes() + msgspec.toml.encode({"driver": devices.driver_table}))
         farm = coop.start("farm", "run", config)
         others = stack.enter_context(running_farms(coop, SITES[1:]))
@@ -58,7 +55,7 @@ def test_a_dead_meter_reaches_the_operator_and_outlives_the_owner_and_the_farm(t
         farm.kill()
         owner = status(coop)[1]["feeders"][0]["owner"]
         others[0].link._report = HealthReport("0.0.1", ())  # It goes out only with the next connection.
-        coop.replicas[int(owner.removeprefix("replica-")[0])].kill()
+        coop.replicas[int(owner.removeprefix("replica-")[0])].process.kill()
         eventually(lambda: "the software of 1 of 9 farms is not the replicas'" in coop.run("status").stdout)
         detail = status(coop, "--feeder", "feeder")[1]
         assert detail["feeder"]["owner"] != owner

@@ -66,7 +66,7 @@ def test_missing_farms_are_named_through_a_failover_and_a_lost_quorum(tmp_path):
 
         owner = eventually(lambda: status(coop)[1]["feeders"][0]["owner"])
         first = int(owner.removeprefix("replica-")[0])
-        coop.replicas[first].kill()
+        coop.replicas[first].process.kill()
         eventually(lambda: status(coop)[1]["replicas"][first]["workers"] == 0)
         code, health = eventually(lambda: (found := status(coop))[1]["running"] and found)
         assert code == 1 and health["feeders"][0]["owner"] != owner
@@ -76,7 +76,7 @@ def test_missing_farms_are_named_through_a_failover_and_a_lost_quorum(tmp_path):
         eventually(lambda: amiss(coop) == missing)
 
         second, last = (first + 1) % 3, (first + 2) % 3
-        coop.replicas[second].kill()
+        coop.replicas[second].process.kill()
         eventually(lambda: not status(coop)[1]["quorum"])
         for code, health in status(coop), status(coop, coop.configs[last]):
             assert (code, health["running"], health["answered_by"]) == (3, False, f"replica-{last}")

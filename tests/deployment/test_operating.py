@@ -1,6 +1,5 @@
 """The operator's commands and API, against real replicas and farms."""
 
-import asyncio
 import json
 import socket
 import ssl
@@ -11,15 +10,14 @@ from datetime import UTC, datetime, timedelta
 import pytest
 
 from lowmere.admin.api.server import ROUTES
-from lowmere.coordinator.config import read_replica_config
 from lowmere.grid.arrays import unpack
 from lowmere.protocol.codec import encode
 from lowmere.protocol.overrides import Overrides
 from lowmere.protocol.records import Decided
-from lowmere.store.client import Client, Put
+from lowmere.store.client import Put
 from lowmere.store.feeder_log import FeederLog, Fenced
 from lowmere.store.layout import FeederKeys
-from tests.deployment.coop import eventually, running_coop
+from tests.deployment.coop import eventually, running_coop, store_of
 from tests.deployment.farms import in_fallback, running_farms
 from tests.protocol.world import SETTINGS, World
 
@@ -49,7 +47,7 @@ def test_orders_steer_the_rounds_and_outlive_a_replica(tmp_path):
         first = eventually(lambda: (found := latest(coop))["outcome"] == "published" and found)
         coop.ask("pause")
         paused = latest(coop)
-        coop.replicas[0].terminate()
+        coop.replicas[0].process.terminate()
         eventually(lambda: "paused" in round_after(coop, paused["round"])["reason"])
         assert latest(coop)["version"] == paused["version"]
         why = coop.run("why", "feeder")
@@ -82,26 +80,20 @@ def test_orders_steer_the_rounds_and_outlive_a_replica(tmp_path):
         verbs = [each["what"].split()[0] for each in reversed(made)]
         assert verbs == ["paused", "sent", "sent", "resumed", "capped", "cancelled"]
 
-        coop.replicas[1].terminate()
-        coop.replicas[1].wait()
+        coop.replicas[1].stop()
         assert coop.run("pause").returncode == 3
 
 
-def test_an_owner_that_has_not_heard_of_an_order_can_store_no_outcome(coop):
-    async def race() -> None:
-        member, keys = read_replica_config(coop.configs[0]).member, FeederKeys("raced")
-        client = Client(member.local_client_url, member.tls.client(), 10)
+async def test_an_owner_that_has_not_heard_of_an_order_can_store_no_outcome(coop):
+    async with store_of(coop.configs[0], 10) as client:
         log = FeederLog(client, "raced", fence=0)
         decided = World().run(1, until=Decided)
         await log.orders()
-        await client.txn((), [Put(keys.orders, encode(Overrides(paused=True)))])
+        await client.txn((), [Put(FeederKeys("raced").orders, encode(Overrides(paused=True)))])
         with pytest.raises(Fenced):
             await log.append(decided, SETTINGS)
         assert (await log.orders()).paused
         await log.append(decided, SETTINGS)
-        await client.close()
-
-    asyncio.run(race())
 
 
 def test_a_tariff_is_loaded_whole_or_not_at_all(coop):

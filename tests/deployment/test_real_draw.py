@@ -45,7 +45,7 @@ def test_every_replica_shows_the_draw_and_a_meters_fault_outlives_the_owner(tmp_
 
             owner = int(health["feeders"][0]["owner"].removeprefix("replica-")[0])
             others = [each for each in range(3) if each != owner]
-            coop.replicas[owner].kill()
+            coop.replicas[owner].process.kill()
 
             def has_new_owner() -> bool:
                 feeders = status(coop)[1].get("feeders")

@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import json
-import subprocess
 from pathlib import Path
 
 import pytest
@@ -12,9 +11,10 @@ from lowmere.clock import WallClock
 from lowmere.farm.config import read_farm_config
 from lowmere.farm.round_client import RoundClient
 from lowmere.lab.cluster.ports import LOOPBACK, claim_ports
+from lowmere.lab.cluster.processes import ReplicaProcess
 from lowmere.pki.checks import expiry_s
-from tests.deployment.coop import SITES, Coop, eventually, running_coop
-from tests.deployment.farms import running_farms
+from tests.deployment.coop import SITES, Coop, eventually, running_coop, until
+from tests.deployment.farms import connected, running_farms
 from tests.store.test_damage import flip
 
 pytestmark = pytest.mark.cluster
@@ -30,16 +30,14 @@ def refused(coop: Coop, *arguments: object) -> str:
     return done.stderr
 
 
-def start(coop: Coop, name: str) -> subprocess.Popen:
-    return coop.start("replica", coop.folder / "replicas" / name / "replica.toml")
+def start(coop: Coop, name: str) -> ReplicaProcess:
+    """Start the replica whose folder `lowmere replicas` has written."""
+    replica = coop.new_replica(coop.folder / "replicas" / name / "replica.toml")
+    replica.start()
+    return replica
 
 
-def stop(process: subprocess.Popen) -> None:
-    process.terminate()
-    process.wait()
-
-
-def add(coop: Coop, name: str, port: int) -> subprocess.Popen:
+def add(coop: Coop, name: str, port: int) -> ReplicaProcess:
     replica = f"{name}={LOOPBACK}:{port}"
     assert coop.ask("replicas", "add", replica)["written"]
     if len(coop.ask("replicas", "list", "--wait=120")["replicas"]) == 1:
@@ -57,13 +55,9 @@ def await_a_version(farms: list[RoundClient]) -> None:
 
 
 async def owner_found_after_a_restart(config: Path) -> str | None:
-    link = RoundClient(read_farm_config(config), WallClock()).link
-    running = asyncio.create_task(link.run())
-    async with asyncio.timeout(120):
-        while not link.owner:
-            await asyncio.sleep(0.05)
-    running.cancel()
-    return link.owner
+    async with connected(farm := RoundClient(read_farm_config(config), WallClock())):
+        await until(lambda: farm.link.owner)
+        return farm.link.owner
 
 
 def test_one_replica_grows_to_three_and_is_then_replaced_elsewhere(tmp_path: Path) -> None:
@@ -79,10 +73,10 @@ def test_one_replica_grows_to_three_and_is_then_replaced_elsewhere(tmp_path: Pat
 
             moved = f"replica-0={LOOPBACK}:{ports[2]}"
             assert "still running" in refused(coop, "replace", moved)
-            stop(coop.replicas[0])
+            coop.replicas[0].stop()
             listed = coop.run("replicas", "list")
             assert listed.returncode == 1 and "Stop no other replica until replica-0" in listed.stdout
-            eventually(lambda: coop.run("changes").returncode == 0)
+            coop.await_quorum()
             assert "taken by third" in refused(coop, "replace", f"replica-0={LOOPBACK}:{ports[1]}")
             (folder,) = coop.ask("replicas", "replace", moved)["written"]
             assert not {"create", "founding"} & {path.name for path in Path(folder).rglob("*")}
@@ -92,8 +86,8 @@ def test_one_replica_grows_to_three_and_is_then_replaced_elsewhere(tmp_path: Pat
             # A renewal ends as an upgrade does: with a restart.
             (certificate,) = coop.ask("replicas", "renew", "second")["written"]
             assert settled(coop)["second"]["expires_s"] < expiry_s(certificate)
-            stop(second)
-            start(coop, "second")
+            second.stop()
+            second.start()
             assert settled(coop)["second"]["expires_s"] == expiry_s(certificate)
             await_a_version(farms)
 
@@ -108,10 +102,10 @@ def test_a_lost_quorum_comes_back_through_replacements_at_the_same_addresses(tmp
         coop.keys.save(tmp_path / "keys")
         settled(coop)
         coop.ask("operators", "add", "colleague")
-        copies = [each.parent / "data" / "operators" for each in coop.configs]
+        copies = [each.disk / "operators" for each in coop.replicas]
         eventually(lambda: all(each.exists() and b"colleague" in each.read_bytes() for each in copies))
-        for process in coop.replicas[1:]:
-            stop(process)
+        for replica in coop.replicas[1:]:
+            replica.stop()
         for name in ("replica-1", "replica-2"):
             done = coop.run("replicas", "replace", name, "--json")
             assert done.returncode == 1 and "missing from" in json.loads(done.stdout)["message"], done.stderr
@@ -125,12 +119,11 @@ def test_all_restart_with_a_damaged_log_and_status_names_it(tmp_path: Path) -> N
     with running_coop(tmp_path, replicas=3) as coop:
         settled(coop)
         coop.ask("operators", "add", "colleague")
-        for process in coop.replicas:
-            stop(process)
-        [log] = (coop.configs[1].parent / "data").glob("etcd/member/wal/*.wal")
+        for replica in coop.replicas:
+            replica.stop()
+        [log] = coop.replicas[1].disk.glob("etcd/member/wal/*.wal")
         flip(log, log.read_bytes().index(b"peerURLs"))
-        for config in coop.configs:
-            coop.start("replica", config)
+        coop.start_all()
         assert len(settled(coop)) == 3
         assert "colleague" in {each["name"] for each in coop.ask("operators", "list")}
         eventually(lambda: "Damaged data was set aside in" in coop.run("status").stdout)

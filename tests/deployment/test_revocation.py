@@ -25,7 +25,7 @@ from lowmere.provision.folders import write_meter
 from lowmere.store.client import Client, StoreUnavailable
 from tests.deployment.coop import FEEDER, SITES, Coop, eventually, running_coop
 from tests.deployment.farms import running_farms
-from tests.deployment.test_replicas import await_a_version, refused, settled, start, stop
+from tests.deployment.test_replicas import await_a_version, refused, settled, start
 
 pytestmark = pytest.mark.cluster
 ALL_PORTS = {"client", "peer", "supervisor"}
@@ -126,8 +126,8 @@ async def test_a_running_replica_is_removed_and_its_open_connections_are_worth_n
 
         # Two that restart need each other, and nobody else.
         for number in (1, 2):
-            stop(three.replicas[number])
-            three.start("replica", three.configs[number])
+            three.replicas[number].stop()
+            three.replicas[number].start()
         await_a_version(farms)
 
 
@@ -135,7 +135,7 @@ async def test_a_thief_at_a_replaced_replicas_address_hears_from_nobody(three: C
     stolen, old = steal(three, 2), three.servers[2]
     with running_farms(three) as farms:
         await_a_version(farms)
-    stop(three.replicas[2])
+    three.replicas[2].stop()
     farm = read_farm_config(three.folder / SITES[0].site_id / "farm.toml")
     meter_toml = write_meter(three.folder / "meter", three.keys, "feeder", FEEDER.cap_kw, "m", three.servers)
     meter, door = read_meter_config(meter_toml), f"{LOOPBACK}:{old.farm_port}"
@@ -151,7 +151,7 @@ async def test_a_thief_at_a_replaced_replicas_address_hears_from_nobody(three: C
             await until(lambda: from_farms)
             with claim_ports() as port:
                 moved = f"replica-2={LOOPBACK}:{port}"
-                await asyncio.to_thread(eventually, lambda: three.run("changes").returncode == 0)
+                await asyncio.to_thread(three.await_quorum)
                 await asyncio.to_thread(three.ask, "replicas", "replace", moved)
 
             # The thief would keep this farm for ever, but the farm asks the others.
@@ -193,9 +193,9 @@ async def test_a_thief_at_a_replaced_replicas_address_hears_from_nobody(three: C
 def test_revoked_keys_do_not_come_back_with_an_old_machine_a_recovery_or_a_restore(three: Coop) -> None:
     stolen = steal(three, 2)
     three.ask("backup", "before")
-    stop(three.replicas[1])
+    three.replicas[1].stop()
     shutil.copytree(folder := three.configs[1].parent, image := three.folder / "image")
-    three.replicas[1] = three.start("replica", three.configs[1])
+    three.replicas[1].start()
     settled(three)
     assert ports_open_to(stolen, three, 1) == ALL_PORTS
 
@@ -205,27 +205,27 @@ def test_revoked_keys_do_not_come_back_with_an_old_machine_a_recovery_or_a_resto
         three.ask("replicas", "replace", moved, "--stolen")
         new = start(three, "replica-2")
         settled(three)
-        stop(three.replicas[2])
+        three.replicas[2].stop()
 
-        stop(three.replicas[1])
+        three.replicas[1].stop()
         shutil.rmtree(folder)
         shutil.copytree(image, folder)
-        three.replicas[1] = three.start("replica", three.configs[1])
+        three.replicas[1].start()
         own, deadline_s = read_replica_config(three.configs[1]), time.monotonic() + 120
         while ports_open_to(own, three, 1) != ALL_PORTS:
             assert ports_open_to(stolen, three, 1) == set() and time.monotonic() < deadline_s
         settled(three)
         assert ports_open_to(stolen, three, 0, 1) == set()
 
-        configs = [*three.configs[:2], three.folder / "replicas" / "replica-2" / "replica.toml"]
-        processes = [*three.replicas[:2], new]
-        restore = ("restore", "before", "--replica", configs[0], "--yes")
-        for lost, command in ((configs[1:], ("recover", configs[0], "--yes")), (configs, restore)):
-            for process in processes:
-                stop(process)
-            for config in lost:
-                shutil.rmtree(config.with_name("data"))
-            processes = [three.start("replica", config) for config in configs]
+        replicas, config = [*three.replicas[:2], new], three.configs[0]
+        restore = ("restore", "before", "--replica", config, "--yes")
+        for lost, command in ((replicas[1:], ("recover", config, "--yes")), (replicas, restore)):
+            for replica in replicas:
+                replica.stop()
+            for replica in lost:
+                replica.wipe()
+            for replica in replicas:
+                replica.start()
             eventually(lambda command=command: three.run(*command).returncode == 0)
             assert len(settled(three)) == 3
             assert ports_open_to(stolen, three, 0, 1) == set()

@@ -8,10 +8,8 @@ import contextlib
 import json
 import math
 import random
-import secrets
 import time
 
-import numpy as np
 import psutil
 import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
@@ -33,18 +31,13 @@ from lowmere.protocol.messages import Pong, Signal
 from lowmere.protocol.meter_messages import FeederReading
 from lowmere.protocol.settings import Timings
 from lowmere.protocol.signal import LIFE_S, sign_signal
-from lowmere.provision.folders import write_farm, write_meter
+from lowmere.provision.folders import write_meter
 from lowmere.provision.tables import time_of
-from tests.deployment.coop import FEEDER, METER_ID, running_coop
+from tests.deployment.coop import FEEDER, METER_ID, running_coop, until
+from tests.deployment.farms import with_flat_history
 
 pytestmark = pytest.mark.cluster
 uptime_s = WallClock().uptime_s
-
-
-async def until(condition, within_s=120):
-    async with asyncio.timeout(within_s):
-        while not condition():
-            await asyncio.sleep(0.05)
 
 
 def at_the_cap():
@@ -58,8 +51,7 @@ class Farm(RoundClient):
     def __init__(self, config):
         super().__init__(config, WallClock())
         self.config, self.signals, self.pongs, self.is_withheld = config, [], [], False
-        first, demand_kw = int(time.time() // INTERVAL_S) - 8 * DAY, np.full(8 * DAY + 8, 20.0)
-        self.machine.history.record(first, demand_kw, 0 * demand_kw)
+        with_flat_history(self)
 
     def hear(self, message):
         if isinstance(message, Pong):
@@ -81,11 +73,8 @@ class Farm(RoundClient):
 
 class Scene:
     def __init__(self, coop):
-        self.coop, self.farms, self.is_metering, self.tasks = coop, [], True, []
-        for site in FEEDER.sites:
-            folder, secret = coop.folder / site.site_id, secrets.token_bytes(32)
-            path = write_farm(folder, coop.keys, "feeder", site, coop.servers, secret, coop.settings)
-            self.farms.append(Farm(read_farm_config(path)))
+        self.coop, self.is_metering, self.tasks = coop, True, []
+        self.farms = [Farm(read_farm_config(coop.write_farm(site))) for site in FEEDER.sites]
         path = write_meter(coop.folder / "meter", coop.keys, "feeder", FEEDER.cap_kw, METER_ID, coop.servers)
         self.meter = read_meter_config(path)
 
@@ -123,8 +112,8 @@ class Scene:
     def owners_processes(self):
         """The owner's worker, and the other processes of its replica."""
         port = int(self.farms[0].link.owner.rpartition(":")[2])
-        replica = psutil.Process(self.coop.replicas[[s.farm_port for s in self.coop.servers].index(port)].pid)
-        family = [replica, *replica.children(recursive=True)]
+        replica = self.coop.replicas[[server.farm_port for server in self.coop.servers].index(port)]
+        family = list(map(psutil.Process, replica.group.pids()))
         (worker,) = (p for p in family if any(c.laddr.port == port for c in p.net_connections("tcp")))
         return worker, [each for each in family if each != worker]
 

@@ -1,7 +1,7 @@
 """P7 on a real cluster: a thief with one replica's folder, and farms that learn of a newer replica list."""
 
 import asyncio
-import shutil
+import contextlib
 import time
 
 import pytest
@@ -17,11 +17,11 @@ from lowmere.protocol.records import Head
 from lowmere.protocol.replica_list import sign_list
 from lowmere.protocol.signer import Digest, signed_by
 from lowmere.store import layout
-from lowmere.store.client import Client, Delete, Get, Put, StoreUnavailable, under
+from lowmere.store.client import Delete, Get, Put, StoreUnavailable, under
 from lowmere.store.votes import votes_in
-from tests.deployment.coop import FEEDER, Coop, eventually, running_coop
+from tests.deployment.coop import FEEDER, Coop, eventually, running_coop, store_of
 from tests.deployment.farms import running_farms
-from tests.deployment.test_backup import Watch, data_of
+from tests.deployment.test_backup import Watch
 
 pytestmark = pytest.mark.cluster
 
@@ -32,14 +32,9 @@ def as_first_replica(coop: Coop, *operations):
     """What the operations read, done with that replica's certificate."""
 
     async def request():
-        member = read_replica_config(coop.configs[0]).member
-        client = Client(member.local_client_url, member.tls.client())
-        try:
-            return (await client.txn((), operations)).items
-        except StoreUnavailable:
-            return None
-        finally:
-            await client.close()
+        async with store_of(coop.configs[0]) as client:
+            with contextlib.suppress(StoreUnavailable):
+                return (await client.txn((), operations)).items
 
     return eventually(lambda: asyncio.run(request()))
 
@@ -48,9 +43,8 @@ def test_a_replica_that_missed_a_version_and_lost_its_disk_signs_no_other_in_its
     with running_coop(tmp_path, replicas=3, round_s=20) as coop, running_farms(coop) as farms:
         thief, watch = read_credentials(read_replica_config(coop.configs[0])), Watch(farms)
         watch.all_pass(0)
-        coop.replicas[2].terminate()
-        coop.replicas[2].wait()
-        shutil.rmtree(data_of(coop, 2))
+        coop.replicas[2].stop()
+        coop.replicas[2].wipe()
         watch.all_pass(coop.settings.round_at(time.time()))
         true = farms[0].machine.outcome
         fork = replace(
@@ -60,7 +54,7 @@ def test_a_replica_that_missed_a_version_and_lost_its_disk_signs_no_other_in_its
         head, votes = replace(decode(heads[0].value, Head), outcome=sign(fork)), under(KEYS.votes)
         rewrite = Put(KEYS.head, encode(head)), Put(KEYS.digest, encode(Digest.of(head)))
         as_first_replica(coop, *rewrite, Delete(votes.key, votes.end))
-        coop.replicas[2] = coop.start("replica", coop.configs[2])
+        coop.replicas[2].start()
 
         def all_votes():
             found = votes_in(as_first_replica(coop, votes)[0])

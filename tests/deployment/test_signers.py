@@ -38,7 +38,7 @@ def children_by_port(coop: Coop, number: int) -> dict[int | None, psutil.Process
     """A replica's worker, API and signer, by the port that each listens on. The signer has none."""
     return {
         next((each.laddr.port for each in child.net_connections() if each.status == "LISTEN"), None): child
-        for child in psutil.Process(coop.replicas[number].pid).children()
+        for child in psutil.Process(coop.replicas[number].process.pid).children()
         if "--multiprocessing-fork" in child.cmdline()
     }
 
@@ -55,17 +55,12 @@ def hung(process: psutil.Process):
 
 def make_unwritable(coop: Coop, number: int) -> Path:
     """Puts a folder in the place of the file in which a replica records what it has signed."""
-    record = Path(read_replica_config(coop.configs[number]).member.data_dir, "signed.json")
+    record = coop.replicas[number].disk / "signed.json"
     while not record.is_dir():
         record.unlink()
         with contextlib.suppress(FileExistsError):
             record.mkdir()
     return record
-
-
-def stop(coop: Coop, number: int) -> None:
-    coop.replicas[number].terminate()
-    coop.replicas[number].wait()
 
 
 def test_rounds_go_on_with_one_replica_down_when_anothers_worker_or_signer_hangs(tmp_path):
@@ -75,7 +70,7 @@ def test_rounds_go_on_with_one_replica_down_when_anothers_worker_or_signer_hangs
         coop.ask("replicas", "list", "--wait=120")
         children = children_by_port(coop, 1)
         with hung(children[read_replica_config(coop.configs[1]).farm_port]):
-            stop(coop, 2)
+            coop.replicas[2].stop()
             watch.all_pass(coop.settings.round_at(time.time()) + 1)
             assert not alarms(coop, "replica_not_signing")
         with hung(children[None]):
@@ -96,7 +91,7 @@ def test_a_replica_that_cant_write_what_it_signs_is_named_and_an_unsigned_round_
         assert 'lowmere_replica_signing{replica="replica-1"} 0.0' in metrics(coop)
         assert coop.run("replicas", "list").returncode == 1
 
-        stop(coop, 2)
+        coop.replicas[2].stop()
         eventually(lambda: alarms(coop, "round_unsigned"))
         (feeder,), shown = status(coop)["feeders"], coop.run("status")
         assert feeder["version"] == max(farm.machine.version for farm in farms) < feeder["last"]["round"]

@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 
-from tests.deployment.coop import LOWMERE
+from lowmere.lab.cluster.processes import LOWMERE
 
 UNITS = Path(__file__).parents[2] / "deploy" / "systemd"
 pytestmark = pytest.mark.parametrize("name", sorted(path.name for path in UNITS.glob("*.service")))

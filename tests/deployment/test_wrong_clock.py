@@ -2,8 +2,6 @@
 
 import contextlib
 import json
-import os
-import subprocess
 import time
 from collections.abc import Iterator
 from datetime import UTC, datetime, timedelta
@@ -11,7 +9,7 @@ from pathlib import Path
 
 import pytest
 
-from tests.deployment.coop import FEEDER, LOWMERE, Coop, eventually
+from tests.deployment.coop import Coop, eventually
 from tests.deployment.farms import in_fallback, running_farms
 
 pytestmark = pytest.mark.cluster
@@ -20,23 +18,14 @@ MONTH_S = 30 * 86400
 
 
 class WrongCoop(Coop):
-    def start(self, *arguments: object) -> subprocess.Popen:
-        error_file = Path(str(arguments[-1])).with_name("clock-error")
-        if not error_file.exists():
-            error_file.write_text("0")
-        return self.start_with_clock(error_file, *arguments)
+    """Three replicas, each of whose clocks is out by the seconds in its file `clock-error`."""
 
-    def start_with_clock(self, error_file: Path, *arguments: object) -> subprocess.Popen:
-        seam = {
-            "PYTHONPATH": str(Path(__file__).with_name("wrong_clock")),
-            "CLOCK_ERROR_FILE": str(error_file),
-        }
-        environment = os.environ | seam | {"LOWMERE_OPERATOR": str(self.operator)}
-        process = self._stack.enter_context(
-            subprocess.Popen([LOWMERE, *map(str, arguments)], env=environment)
-        )
-        self._stack.callback(process.terminate)
-        return process
+    def __init__(self, folder: Path, stack: contextlib.ExitStack) -> None:
+        super().__init__(folder, stack, replicas=3)
+        self.set_clocks(0)
+        seam = str(Path(__file__).with_name("wrong_clock"))
+        for replica, config in zip(self.replicas, self.configs, strict=True):
+            replica.env = {"PYTHONPATH": seam, "CLOCK_ERROR_FILE": str(config.with_name("clock-error"))}
 
     def set_clocks(self, error_s: int, configs: list[Path] | None = None) -> None:
         for config in configs or self.configs:
@@ -44,11 +33,8 @@ class WrongCoop(Coop):
             config.with_name("next").replace(config.with_name("clock-error"))
 
     def restart(self) -> None:
-        for replica in self.replicas:
-            replica.terminate()
-        for replica in self.replicas:
-            replica.wait()
-        self.replicas = [self.start("replica", config) for config in self.configs]
+        self.stop_all()
+        self.start_all()
 
     def health(self) -> dict:
         return {"running": False, "problems": []} | json.loads(self.run("status", "--json").stdout)
@@ -70,10 +56,11 @@ class WrongCoop(Coop):
 
 
 @contextlib.contextmanager
-def wrong_coop(folder: Path, replicas: int) -> Iterator[WrongCoop]:
+def wrong_coop(folder: Path) -> Iterator[WrongCoop]:
     with contextlib.ExitStack() as stack:
-        coop = WrongCoop(folder, stack, replicas, (FEEDER,), round_s=3)
-        eventually(lambda: coop.run("changes").returncode == 0)
+        coop = WrongCoop(folder, stack)
+        coop.start_all()
+        coop.await_quorum()
         yield coop
 
 
@@ -87,7 +74,7 @@ def wrong_coop(folder: Path, replicas: int) -> Iterator[WrongCoop]:
     ],
 )
 def test_the_cluster_gets_over_a_jump_of_every_replicas_clock(tmp_path, error_s, restarts, words):
-    with wrong_coop(tmp_path, replicas=3) as coop, running_farms(coop) as farms:
+    with wrong_coop(tmp_path) as coop, running_farms(coop) as farms:
         coop.await_a_version(farms)
         end = f"{datetime.now(UTC) + timedelta(days=2):%Y-%m-%dT%H:00Z}"
         coop.ask("caps", "add", "feeder", 590, "--end", end)
@@ -107,14 +94,14 @@ def test_the_cluster_gets_over_a_jump_of_every_replicas_clock(tmp_path, error_s,
 
 
 def test_a_round_from_the_future_is_flagged_and_then_withdrawn(tmp_path):
-    with wrong_coop(tmp_path, replicas=3) as coop:
+    with wrong_coop(tmp_path) as coop:
         with running_farms(coop) as farms:
             coop.await_a_version(farms)
         before, held = coop.rounds(), farms[0].machine.version
         coop.set_clocks(MONTH_S)
         coop.await_stopped("rounds are held")
         # The operator's clock is wrong too.
-        assert coop.start_with_clock(coop.configs[0].with_name("clock-error"), "confirm-clock").wait() == 0
+        assert coop.run("confirm-clock", env=coop.replicas[0].env).returncode == 0
         eventually(lambda: max(coop.rounds()) > MONTH_S / 3)
         coop.set_clocks(0)
         coop.restart()
@@ -134,11 +121,10 @@ def test_rounds_resume_by_themselves_after_a_real_outage(tmp_path, monkeypatch):
     true_time = time.time
     with contextlib.ExitStack() as stack:
         monkeypatch.setattr(time, "time", lambda: true_time() - MONTH_S)
-        monkeypatch.setattr(WrongCoop, "start", lambda *_: None)
-        coop = WrongCoop(tmp_path, stack, 3, (FEEDER,), round_s=3)
+        coop = WrongCoop(tmp_path, stack)
         monkeypatch.undo()
         coop.set_clocks(-MONTH_S)
-        coop.replicas = [coop.start("replica", config) for config in coop.configs]
+        coop.start_all()
         eventually(lambda: coop.run("changes").returncode == 0 and coop.rounds())
         coop.set_clocks(0)
         coop.restart()
@@ -148,7 +134,7 @@ def test_rounds_resume_by_themselves_after_a_real_outage(tmp_path, monkeypatch):
 
 
 def test_a_change_through_a_replica_with_a_slow_clock_is_dated_by_the_others(tmp_path):
-    with wrong_coop(tmp_path, replicas=3) as coop:
+    with wrong_coop(tmp_path) as coop:
         eventually(lambda: [each["workers"] for each in coop.health().get("replicas", [])] == [1, 1, 1])
         coop.ask("pause")
         coop.set_clocks(-600, coop.configs[:1])  # The command asks this one first.

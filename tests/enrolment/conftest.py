@@ -2,9 +2,6 @@
 
 import asyncio
 import contextlib
-import json
-import os
-import subprocess
 from pathlib import Path
 
 import pytest
@@ -19,47 +16,24 @@ from lowmere.farm.joining import join
 from lowmere.farm.round_client import RoundClient
 from lowmere.lab.cluster.ports import LOOPBACK, claim_ports
 from lowmere.protocol.messages import Hello, NewRoundInputs, Redirect, Rejected, Welcome
-from tests.deployment.coop import LOWMERE, eventually
+from tests.deployment.coop import CommandLine, until
+from tests.deployment.farms import connected
 
 SITES = "site_id,feeder_id,share_kw,battery_kwh,battery_kw,efficiency,wear_per_kwh,import_kw\n"
 
 
-class Founded:
-    """Each test has a feeder of its own, of two farms, whose shares of 50 kW fill its cap."""
+class Founded(CommandLine):
+    """A running co-op, made from the `feeders.csv` and `sites.csv` in `folder` with these `options`."""
 
-    def __init__(
-        self, folder: Path, stack: contextlib.ExitStack, replicas: int, feeders: list[str], round_s: int = 2
-    ) -> None:
-        self.folder, self.operator, self._stack = folder, folder / "coop/operator.toml", stack
-        (folder / "feeders.csv").write_text("feeder_id,cap_kw\n" + "".join(f"{f},100\n" for f in feeders))
-        rows = (
-            f"{feeder}-{number},{feeder},50,100,50,0.95,0.03,200\n" for feeder in feeders for number in (1, 2)
-        )
-        (folder / "sites.csv").write_text(SITES + "".join(rows))
-        ports = [stack.enter_context(claim_ports()) for _ in range(replicas)]
-        options = [f"--replica=r{number}={LOOPBACK}:{port}" for number, port in enumerate(ports)]
-        self.configs = self.ask("init", "coop", *options, f"--round-s={round_s}", "--operator=engineer")[
-            "replicas"
-        ]
-        self.replicas = {name: self.start("replica", config) for name, config in self.configs.items()}
-        eventually(lambda: self.run("changes").returncode == 0)
-
-    def start(self, *arguments: object) -> subprocess.Popen:
-        process = self._stack.enter_context(
-            subprocess.Popen([LOWMERE, *map(str, arguments)], cwd=self.folder)
-        )
-        self._stack.callback(process.terminate)
-        return process
-
-    def run(self, *arguments: object) -> subprocess.CompletedProcess:
-        environment = os.environ | {"LOWMERE_OPERATOR": str(self.operator)}
-        command = [LOWMERE, *map(str, arguments)]
-        return subprocess.run(command, env=environment, cwd=self.folder, capture_output=True, text=True)
-
-    def ask(self, *arguments: object):
-        done = self.run(*arguments, "--json")
-        assert done.returncode == 0, done.stderr
-        return json.loads(done.stdout)
+    def __init__(self, folder, stack, names, *options: str, log: Path | None = None) -> None:
+        super().__init__(folder, stack, folder / "coop/operator.toml", log)
+        places = [f"--replica={name}={LOOPBACK}:{stack.enter_context(claim_ports())}" for name in names]
+        written = self.ask("init", "coop", *places, *options)["replicas"]
+        self.configs = {name: folder / path for name, path in written.items()}
+        self.replicas = {name: self.new_replica(config) for name, config in self.configs.items()}
+        for replica in self.replicas.values():
+            replica.start()
+        self.await_quorum()
 
     def post(self, path: str, **body: object) -> str | None:
         """Why it was refused. It saves starting a process."""
@@ -74,7 +48,7 @@ class Founded:
         return {each["site_id"]: each for each in listed}
 
     def door_of(self, replica: str) -> str:
-        return f"{LOOPBACK}:{read_replica_config(self.folder / self.configs[replica]).farm_port}"
+        return f"{LOOPBACK}:{read_replica_config(self.configs[replica]).farm_port}"
 
     def token(self, site_id: str, *options: str) -> str:
         return self.ask("farms", "invite", site_id, *options)["token"]
@@ -108,23 +82,22 @@ class Founded:
     @staticmethod
     @contextlib.asynccontextmanager
     async def running(farm: FarmConfig):
-        controller = RoundClient(farm, WallClock())
-        link = asyncio.create_task(controller.link.run())
-        try:
-            await Founded.until(lambda: not controller.machine.rebooted)
+        async with connected(controller := RoundClient(farm, WallClock())):
+            await until(lambda: not controller.machine.rebooted)
             yield controller
-        finally:
-            link.cancel()
-            await asyncio.wait([link])
 
-    @staticmethod
-    async def until(condition) -> None:
-        async with asyncio.timeout(120):
-            while not condition():
-                await asyncio.sleep(0.05)
+
+def coop_of_pairs(folder, stack, replicas: int, feeders: list[str], round_s: int = 2, log=None) -> Founded:
+    """A co-op with a feeder for each test, of two farms whose shares of 50 kW fill its cap."""
+    (folder / "feeders.csv").write_text("feeder_id,cap_kw\n" + "".join(f"{f},100\n" for f in feeders))
+    rows = (f"{feeder}-{n},{feeder},50,100,50,0.95,0.03,200\n" for feeder in feeders for n in (1, 2))
+    (folder / "sites.csv").write_text(SITES + "".join(rows))
+    names = [f"r{number}" for number in range(replicas)]
+    return Founded(folder, stack, names, f"--round-s={round_s}", "--operator=engineer", log=log)
 
 
 @pytest.fixture(scope="module")
 def coop(request, tmp_path_factory):
     with contextlib.ExitStack() as stack:
-        yield Founded(tmp_path_factory.mktemp("coop"), stack, request.module.REPLICAS, request.module.FEEDERS)
+        module = request.module
+        yield coop_of_pairs(tmp_path_factory.mktemp("coop"), stack, module.REPLICAS, module.FEEDERS)

@@ -4,12 +4,9 @@ replaced none charges until the operator has confirmed the caps and the roster (
 import asyncio
 import contextlib
 import json
-import os
-import subprocess
 import time
 from datetime import UTC, datetime
 
-import numpy as np
 import pytest
 from msgspec.structs import replace
 
@@ -27,7 +24,8 @@ from lowmere.protocol.replica_list import sign_list
 from lowmere.provision.replicas import CoopFolder
 from lowmere.store import layout
 from lowmere.store.client import Delete, Get, Put
-from tests.deployment.coop import LOWMERE, eventually
+from tests.deployment.coop import eventually, until
+from tests.deployment.farms import connected, with_flat_history
 from tests.enrolment.conftest import SITES, Founded
 from tests.enrolment.test_stolen_replica import revoke, steal
 
@@ -40,14 +38,10 @@ class North(Founded):
     """Nine farms with batteries of 50 kW, on three replicas. Power is cheap for the next hour."""
 
     def __init__(self, folder, stack):
-        self.folder, self.operator, self._stack = folder, folder / "coop/operator.toml", stack
         (folder / "feeders.csv").write_text(f"feeder_id,cap_kw\nnorth,{CAP_KW}\n")
         rows = (f"{each},north,40,200,50,0.95,0.03,{IMPORT_KW},{BACKUP_KWH}\n" for each in FARMS)
         (folder / "sites.csv").write_text(SITES.replace("\n", ",backup_kwh\n") + "".join(rows))
-        replicas = [f"--replica=r{n}={LOOPBACK}:{stack.enter_context(claim_ports())}" for n in range(3)]
-        self.configs = self.ask("init", "coop", *replicas, "--round-s=6", "--operator=engineer")["replicas"]
-        self.replicas = {name: self.start("replica", config) for name, config in self.configs.items()}
-        eventually(lambda: self.run("changes").returncode == 0)
+        super().__init__(folder, stack, ("r0", "r1", "r2"), "--round-s=6", "--operator=engineer")
         now = int(time.time() // INTERVAL_S)
         starts = {n: datetime.fromtimestamp(INTERVAL_S * (now + n), UTC) for n in range(-2 * DAY, 2 * DAY)}
         prices = (f"{start.isoformat()},{0.05 if -4 < n < 6 else 0.4},0.02\n" for n, start in starts.items())
@@ -60,16 +54,8 @@ class North(Founded):
     async def booted(self):
         """Every farm's controller, from its disk."""
         farms = [RoundClient(read_farm_config(self.folder / n / "farm.toml"), WallClock()) for n in FARMS]
-        demand_kw = np.full(8 * DAY + 8, LOAD_KW)
-        for farm in farms:
-            farm.machine.history.record(int(time.time() // INTERVAL_S) - 8 * DAY, demand_kw, 0 * demand_kw)
-        links = [asyncio.create_task(farm.link.run()) for farm in farms]
-        try:
+        async with connected(*(with_flat_history(farm, demand_kw=LOAD_KW) for farm in farms)):
             yield farms
-        finally:
-            for link in links:
-                link.cancel()
-            await asyncio.wait(links)
 
     async def command(self, *arguments):
         return await asyncio.to_thread(lambda: eventually(lambda: self._done(*arguments)))
@@ -85,12 +71,7 @@ class North(Founded):
     async def a_version_passes(self, farms):
         """One of a round that has yet to open."""
         round = farms[0].machine._timetable.round_at(time.time())
-        await self.until(lambda: all(not f.machine.rebooted and f.machine.version > round for f in farms))
-
-    def answer_the_prompt(self, answer):
-        environment = os.environ | {"LOWMERE_OPERATOR": str(self.operator)}
-        command = [LOWMERE, "replicas", "confirm"]
-        return subprocess.run(command, env=environment, input=answer, capture_output=True, text=True)
+        await until(lambda: all(not f.machine.rebooted and f.machine.version > round for f in farms))
 
 
 def draws_kw(farms):
@@ -144,17 +125,20 @@ def north(tmp_path):
 async def test_no_farm_charges_from_a_theft_until_the_caps_and_the_roster_are_confirmed(north):
     coop = north
     async with coop.booted() as farms:
-        await coop.until(lambda: min(draws_kw(farms)) > LOAD_KW)
-        assert "nothing to confirm" in (await asyncio.to_thread(coop.answer_the_prompt, "y\n")).stderr
+        await until(lambda: min(draws_kw(farms)) > LOAD_KW)
+        assert (
+            "nothing to confirm"
+            in (await asyncio.to_thread(coop.run, "replicas", "confirm", typed="y\n")).stderr
+        )
         await rewrite_the_roster(thief := steal(coop, "r2"))
-        await coop.until(lambda: all(each.machine.listed.backup_kwh == 0 for each in farms))
-        await coop.until(lambda: sum(draws_kw(farms)) > CAP_KW)
+        await until(lambda: all(each.machine.listed.backup_kwh == 0 for each in farms))
+        await until(lambda: sum(draws_kw(farms)) > CAP_KW)
         assert max(draws_kw(farms)) <= IMPORT_KW
         assert {each.machine.site.backup_kwh for each in farms} == {BACKUP_KWH}
         await coop.command("backup", "stolen.backup")
 
         await revoke(coop, "r2")
-        await coop.until(lambda: all(each.machine.replicas.number > 1 for each in farms))
+        await until(lambda: all(each.machine.replicas.number > 1 for each in farms))
         await none_charges(coop, farms)
         assert "charging_held" in await coop.alarms()
         last = (await coop.command("rounds", "north"))[0]
@@ -166,12 +150,15 @@ async def test_no_farm_charges_from_a_theft_until_the_caps_and_the_roster_are_co
         await store.txn((), [Delete(KEYS.owner), Delete(layout.REPLICA_LIST)])
     async with coop.booted() as farms:
         await none_charges(coop, farms)
-        shown = await asyncio.to_thread(coop.answer_the_prompt, "n\n")
+        shown = await asyncio.to_thread(coop.run, "replicas", "confirm", typed="n\n")
         assert shown.returncode == 1 and "cap_kw=1200" in shown.stdout
         assert shown.stdout.count("import_kw=120") == shown.stdout.count("backup_kwh=0") == len(FARMS)
 
         async with posing_as_the_api(coop, thief) as requests:
-            assert "cap_kw=1200" in (await asyncio.to_thread(coop.answer_the_prompt, "n\n")).stdout
+            assert (
+                "cap_kw=1200"
+                in (await asyncio.to_thread(coop.run, "replicas", "confirm", typed="n\n")).stdout
+            )
         assert requests == []
 
         # What was shown is no longer what is stored, so it can't be confirmed.
@@ -184,9 +171,9 @@ async def test_no_farm_charges_from_a_theft_until_the_caps_and_the_roster_are_co
         assert "review them again" in await asyncio.to_thread(coop.post, "replicas/confirmation", **body)
         assert max(draws_kw(farms)) <= LOAD_KW and "charging_held" in await coop.alarms()
 
-        confirmed = await asyncio.to_thread(coop.answer_the_prompt, "y\n")
+        confirmed = await asyncio.to_thread(coop.run, "replicas", "confirm", typed="y\n")
         assert confirmed.returncode == 0 and f"cap_kw={CAP_KW}" in confirmed.stdout, confirmed.stderr
-        await coop.until(lambda: min(draws_kw(farms)) > LOAD_KW)
+        await until(lambda: min(draws_kw(farms)) > LOAD_KW)
         assert sum(draws_kw(farms)) <= CAP_KW and "charging_held" not in await coop.alarms()
         digest = confirmed.stdout.partition("digest: ")[2].split()[0]
         changes = [each["what"] for each in await coop.command("changes")]

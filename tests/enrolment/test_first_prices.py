@@ -11,8 +11,8 @@ from lowmere.clock import INTERVAL_S, WallClock
 from lowmere.farm.round_client import RoundClient
 from lowmere.grid.site import DAY
 from lowmere.grid.tariff import prices
-from tests.deployment.coop import eventually
-from tests.enrolment.conftest import Founded
+from tests.deployment.coop import eventually, until
+from tests.enrolment.conftest import coop_of_pairs
 
 pytestmark = pytest.mark.cluster
 
@@ -23,7 +23,7 @@ async def test_it_gets_prices_at_once_but_no_outcome(tmp_path):
     rows = "".join(f"{each.isoformat()},0.25,0.05\n" for each in times)
     (tmp_path / "tariff.csv").write_text(f"time,import_price,export_price\n{rows}")
     with contextlib.ExitStack() as stack:
-        coop = Founded(tmp_path, stack, 1, ["north"], round_s=3600)
+        coop = coop_of_pairs(tmp_path, stack, 1, ["north"], round_s=3600)
         eventually(lambda: "round 1 " in coop.run("status").stdout)
         coop.ask("tariff", "load", "tariff.csv")
         coop.ask("feeders", "set-cap", "north", 150)
@@ -32,7 +32,7 @@ async def test_it_gets_prices_at_once_but_no_outcome(tmp_path):
         farm = RoundClient(coop.join("new"), WallClock())
         link = asyncio.create_task(farm.link.run())
         stack.callback(link.cancel)
-        await coop.until(lambda: "this farm is new" in farm.link.trouble)
+        await until(lambda: "this farm is new" in farm.link.trouble)
         assert prices(farm.machine.active_limits(farm.moment()).outlook, now, 1) == (
             [0.25],
             [pytest.approx(0.05)],

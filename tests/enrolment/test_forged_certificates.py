@@ -22,7 +22,7 @@ REPLICAS, FEEDERS = 3, ["odd", "twin"]
 
 @pytest.fixture(scope="module")
 def stolen(coop) -> Authority:
-    authority = read_replica_config(coop.folder / coop.configs["r2"]).farm_authority()
+    authority = read_replica_config(coop.configs["r2"]).farm_authority()
     coop.ask("replicas", "list", "--wait", 120)
     coop.ask("replicas", "remove", "r2")
     coop.ask("replicas", "list", "--wait", 120)

@@ -1,5 +1,4 @@
 import asyncio
-import contextlib
 import csv
 import http.client
 import json
@@ -18,7 +17,6 @@ from lowmere.admin.api.server import ROUTES
 from lowmere.client.addresses import Addresses
 from lowmere.client.connection import dialler
 from lowmere.coordinator.admission import CONNECTIONS_PER_FARM
-from lowmere.coordinator.config import read_replica_config
 from lowmere.errors import UserError
 from lowmere.farm import joining
 from lowmere.farm.config import read_farm_config
@@ -31,8 +29,8 @@ from lowmere.protocol.settings import Settings
 from lowmere.provision.keys import CoopKeys
 from lowmere.provision.operator import read_operator_config
 from lowmere.secagg.mask_keys import Invitation
-from lowmere.store.client import Client
 from lowmere.store.credentials import read_register
+from tests.deployment.coop import store_of, until
 
 pytestmark = pytest.mark.cluster
 REPLICAS, FEEDERS = (
@@ -171,7 +169,7 @@ async def test_a_certificate_renews_itself_unless_the_farm_is_revoked(coop):
     addresses = Addresses(moved.replicas, None)
     addresses.learn([farm.replicas], random.Random(0))
     renewing = asyncio.create_task(keep_renewed(moved, addresses, dialler(tls), tls))
-    await coop.until(lambda: expiry(farm) > datetime.now(UTC) + timedelta(days=700))
+    await until(lambda: expiry(farm) > datetime.now(UTC) + timedelta(days=700))
     renewing.cancel()
     assert await coop.admits(farm)
     assert coop.post("farms/renew-1/revoke") is None
@@ -182,7 +180,7 @@ async def test_a_revoked_farm_is_dropped_and_its_keys_stay_out_after_it_joins_ag
     stolen = coop.join("revoke-1")
     async with coop.running(stolen) as controller:
         coop.ask("farms", "revoke", "revoke-1")
-        await coop.until(lambda: "revoked" in (controller.link.trouble or ""))
+        await until(lambda: "revoked" in (controller.link.trouble or ""))
         assert not controller.link.owner
     assert coop.farms("revoke")["revoke-1"]["share_kw"] == 50
     new = coop.join("revoke-1", "revoke-1-again")
@@ -201,7 +199,7 @@ async def test_a_farm_moves_to_another_feeder_and_its_old_keys_do_not(coop):
     )
     async with coop.running(old) as controller:
         coop.ask("farms", "remove", "move-1")
-        await coop.until(lambda: not controller.link.owner)
+        await until(lambda: not controller.link.owner)
     assert not await coop.admits(old)
     coop.ask("feeders", "add", "new/feeder", "80")
     coop.ask("farms", "add", "move-1", "--feeder=new/feeder", "--share-kw=80", "--import-kw=90")
@@ -222,10 +220,7 @@ def test_the_token_pins_the_noise_and_the_budget_and_a_lowered_cap_keeps_that_no
     assert read_farm_config(coop.folder / "floor-1/farm.toml").identity().least_noise_kw == 15
 
     async def noise_kw() -> float:
-        member = read_replica_config(coop.folder / next(iter(coop.configs.values()))).member
-        async with contextlib.AsyncExitStack() as stack:
-            store = Client(member.local_client_url, member.tls.client())
-            stack.push_async_callback(store.close)
+        async with store_of(coop.configs["r0"]) as store:
             return RoundConfig.of(Settings(0), (await read_register(store, "floor")).feeder).noise_kw
 
     for arguments, expected_kw in ((100,), 15), ((2000,), 30), ((100, "--least-noise-kw", 0), 1.5):

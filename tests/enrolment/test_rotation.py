@@ -30,9 +30,9 @@ from lowmere.protocol.messages import Check, Hello, Rejected, Renew, Rotate
 from lowmere.protocol.records import Evidence
 from lowmere.secagg.mask_keys import Invitation, mask_public_key
 from lowmere.store import layout
-from lowmere.store.client import Client, under
+from lowmere.store.client import under
 from lowmere.store.credentials import read_register
-from tests.deployment.coop import eventually
+from tests.deployment.coop import eventually, store_of, until
 
 pytestmark = pytest.mark.cluster
 REPLICAS, FEEDERS = 3, ["one", "own", "crash", "lost", "thief", "asks"]
@@ -55,7 +55,7 @@ async def running(coop, *farms, made=None):
     made = made or [parts(farm) for farm in farms]
     tasks = [asyncio.create_task(each.run()) for farm, rotator in made for each in (farm.link, rotator)]
     try:
-        await coop.until(lambda: not any(farm.machine.rebooted for farm, _ in made))
+        await until(lambda: not any(farm.machine.rebooted for farm, _ in made))
         yield [farm for farm, _ in made]
     finally:
         for task in tasks:
@@ -65,16 +65,7 @@ async def running(coop, *farms, made=None):
 
 async def hears_a_round(coop, controller):
     heard = controller.machine.heard_round
-    await coop.until(lambda: controller.link.owner and controller.machine.heard_round > heard + 1)
-
-
-@contextlib.asynccontextmanager
-async def store(coop):
-    member = read_replica_config(coop.folder / coop.configs["r0"]).member
-    async with contextlib.AsyncExitStack() as stack:
-        client = Client(member.local_client_url, member.tls.client(), 30)
-        stack.push_async_callback(client.close)
-        yield client
+    await until(lambda: controller.link.owner and controller.machine.heard_round > heard + 1)
 
 
 async def test_the_operator_rotates_one_farm_and_its_old_keys_are_refused(coop):
@@ -83,7 +74,7 @@ async def test_the_operator_rotates_one_farm_and_its_old_keys_are_refused(coop):
     coop.ask("farms", "rotate", "one-1")
     assert "yet to rotate" in coop.run("farms", "list", "--feeder=one").stdout
     async with running(coop, farm, other) as (controller, _):
-        await coop.until(lambda: not coop.farms("one")["one-1"]["must_rotate"])
+        await until(lambda: not coop.farms("one")["one-1"]["must_rotate"])
         await hears_a_round(coop, controller)
     card, changes = farm.identity().card, farm.key_files().rotations().changes
     assert card.key != old.identity().card.key and other.identity().card == others_card
@@ -114,7 +105,7 @@ async def test_a_farm_rotates_by_its_own_command_whether_or_not_it_is_running(co
     first = copy_of(coop, "own-1")
     assert coop.ask("farm", "rotate", path) == {"rotated": False}
     program = coop.start("farm", "run", path)
-    await coop.until(lambda: farm.key_files().rotations().changes)
+    await until(lambda: farm.key_files().rotations().changes)
     while await coop.admits(first):
         await asyncio.sleep(0.5)
     second = copy_of(coop, "own-1")
@@ -152,7 +143,7 @@ async def test_a_crash_after_any_write_leaves_a_farm_that_starts_and_is_admitted
 async def test_a_store_that_has_lost_rotations_learns_them_again_from_the_farm(coop):
     farm = coop.join("lost-1")
     old = copy_of(coop, "lost-1")
-    async with store(coop) as client:
+    async with store_of(coop.configs["r0"], 30) as client:
         before = await read_register(client, "lost")
         for _ in range(2):
             await parts(farm)[1]._rotate()
@@ -219,13 +210,13 @@ def joined_feeder(coop, feeder_id):
 
 
 async def publishes(coop, controllers):
-    await coop.until(lambda: all(each.link.owner for each in controllers))
+    await until(lambda: all(each.link.owner for each in controllers))
     version = max(each.machine.version for each in controllers)
-    await coop.until(lambda: all(each.machine.version > version + 1 for each in controllers))
+    await until(lambda: all(each.machine.version > version + 1 for each in controllers))
 
 
 async def named_on(coop, feeder_id):
-    async with store(coop) as client:
+    async with store_of(coop.configs["r0"], 30) as client:
         (items,) = await client.read(under(f"{layout.EVIDENCE}{feeder_id}/"))
     assert items
     return {site_id for item in items for site_id in decode(zlib.decompress(item.value), Evidence).named}
@@ -250,7 +241,7 @@ async def test_farms_that_change_keys_in_the_middle_of_a_check_are_not_blamed(co
 
         for controller, rotator in made:
             controller.hear = partial(hear, controller=controller, rotator=rotator)
-        await coop.until(lambda: not any(each.card in cards for each in controllers[1:]))
+        await until(lambda: not any(each.card in cards for each in controllers[1:]))
         await hears_a_round(coop, controllers[0])
         assert await named_on(coop, "midway") == set()
         await publishes(coop, controllers)
@@ -265,11 +256,11 @@ async def test_all_farms_rotate_while_their_owner_is_killed_and_rounds_go_on(coo
             assert await named_on(coop, "all") == set()
             owner = replica_at(coop, controllers[0].link.owner)
             asking = asyncio.create_task(asyncio.to_thread(coop.ask, "farms", "rotate", "--all"))
-            await coop.until(lambda cards=cards: any(each.card not in cards for each in controllers))
+            await until(lambda cards=cards: any(each.card not in cards for each in controllers))
             if kills:
-                coop.replicas[owner].kill()
+                coop.replicas[owner].process.kill()
             await asking
-            await coop.until(lambda cards=cards: not any(each.card in cards for each in controllers))
+            await until(lambda cards=cards: not any(each.card in cards for each in controllers))
             await publishes(coop, controllers)
             assert not any(farm["must_rotate"] for farm in coop.farms("all").values())
             assert not any([await coop.admits(each) for each in old])

@@ -6,6 +6,7 @@ import pytest
 from lowmere.clock import WallClock
 from lowmere.farm.round_client import RoundClient
 from lowmere.protocol.messages import Rejected
+from tests.deployment.coop import until
 
 pytestmark = pytest.mark.cluster
 REPLICAS, FEEDERS = 3, ["race", "live", "away", "bad", "fail"]
@@ -38,7 +39,7 @@ async def test_a_running_farm_hears_of_a_change_keeps_it_and_so_frees_its_old_sh
     farm = coop.join("live-1")
     async with coop.running(farm) as controller:
         coop.ask("farms", "change", "live-1", "--share-kw=20", "--battery-kwh=30")
-        await coop.until(lambda: not coop.farms("live")["live-1"]["held_kw"])
+        await until(lambda: not coop.farms("live")["live-1"]["held_kw"])
         assert (controller.machine.site.share_kw, controller.machine.site.battery.kwh) == (20, 30)
     assert RoundClient(farm, WallClock()).machine.site == controller.machine.site
     assert coop.post("farms/live-2", share_kw=80) is None
@@ -52,7 +53,7 @@ async def test_a_share_that_its_farm_has_not_given_up_is_not_free(coop):
     assert "old shares of away-1" in coop.run("feeders", "set-cap", "away", "70").stderr
     async with coop.running(farm) as controller:
         assert controller.machine.site.share_kw == 20  # by the time of its first outcome
-        await coop.until(lambda: not coop.farms("away")["away-1"]["held_kw"])
+        await until(lambda: not coop.farms("away")["away-1"]["held_kw"])
     assert coop.post("feeders/away/nominal-cap", cap_kw=69)
     assert coop.post("feeders/away/nominal-cap", cap_kw=70) is None
 
@@ -84,9 +85,9 @@ async def test_a_revocation_and_a_cut_outlive_the_owner_that_may_not_have_heard_
         name = next(name for name in coop.replicas if owner == coop.door_of(name))
         assert coop.post("farms/fail-1/revoke") is None
         assert coop.post("farms/fail-2", share_kw=5) is None
-        coop.replicas[name].kill()
-        await coop.until(lambda: farm.link.owner not in (None, owner))
-        await coop.until(lambda: not coop.farms("fail")["fail-2"]["held_kw"])
+        coop.replicas[name].process.kill()
+        await until(lambda: farm.link.owner not in (None, owner))
+        await until(lambda: not coop.farms("fail")["fail-2"]["held_kw"])
         assert farm.machine.site.share_kw == 5
         assert isinstance(await coop.greeting(revoked), Rejected)
         assert not thief.link.owner
@@ -110,6 +111,6 @@ async def test_a_farm_needs_a_connection_and_hears_when_that_or_its_backup_chang
     assert (farm.site.import_kw, farm.site.export_kw, farm.site.backup_kwh) == (29, 29, 8)
     async with coop.running(farm) as controller:
         coop.ask("farms", "change", "fuse-1", "--import-kw=15", "--export-kw=6", "--backup-kwh=0")
-        await coop.until(lambda: controller.machine.site.import_kw == 15)
+        await until(lambda: controller.machine.site.import_kw == 15)
         assert (controller.machine.site.export_kw, controller.machine.listed.backup_kwh) == (6, 0)
         assert controller.machine.site.backup_kwh == 8  # as it was installed

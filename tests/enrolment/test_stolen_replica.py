@@ -44,7 +44,7 @@ from lowmere.protocol.signal import sign_signal
 from lowmere.provision.keys import CoopKeys
 from lowmere.store.client import Get
 from lowmere.store.layout import FeederKeys
-from tests.deployment.coop import eventually
+from tests.deployment.coop import eventually, until
 from tests.enrolment.test_rotation import joined_feeder, publishes
 from tests.enrolment.thief import Thief, forged
 from tests.farm.rig import flat
@@ -72,7 +72,7 @@ async def running(coop, *farms):
     programs = [FarmApp(farm, lambda site: IdleBattery(), WallClock()) for farm in farms]
     tasks = [asyncio.create_task(each.run()) for each in programs]
     try:
-        await coop.until(lambda: not any(each.controller.machine.rebooted for each in programs))
+        await until(lambda: not any(each.controller.machine.rebooted for each in programs))
         yield [each.controller for each in programs]
         assert not any(task.done() for task in tasks)
     finally:
@@ -82,17 +82,16 @@ async def running(coop, *farms):
 
 
 def steal(coop, name):
-    return Thief(coop.folder / coop.configs[name], coop.folder / f"thief-{time.monotonic_ns()}")
+    return Thief(coop.configs[name], coop.folder / f"thief-{time.monotonic_ns()}")
 
 
 async def revoke(coop, name):
     """Replaces the replica at its old address, and waits for the new one. Charging is then on hold."""
 
     def replace_it():
-        coop.replicas[name].terminate()
-        coop.replicas[name].wait()
+        coop.replicas[name].stop()
         eventually(lambda: coop.run("replicas", "replace", name, "--stolen").returncode == 0)
-        coop.replicas[name] = coop.start("replica", coop.configs[name])
+        coop.replicas[name].start()
         coop.ask("replicas", "list", "--wait=120")
 
     await asyncio.to_thread(replace_it)
@@ -102,7 +101,7 @@ async def confirm(coop, controllers):
     """Ends the hold, under which every farm's allowance is closed, and so the same."""
     review = await asyncio.to_thread(coop.ask, "replicas", "confirm")
     await asyncio.to_thread(coop.ask, "replicas", "confirm", "--digest", review["digest"])
-    await coop.until(lambda: not any(each.machine.is_charging_held for each in controllers))
+    await until(lambda: not any(each.machine.is_charging_held for each in controllers))
 
 
 def send_to(thief, controller):
@@ -130,7 +129,7 @@ async def test_no_version_gets_two_policies(coop):
         borrowed = replace(alone, signatures=signatures + alone.signatures[:1])
         thief.script = lambda hello: [Welcome(None, 1.0), alone, borrowed, SiteConfig(hello.site, 0, 1)]
         send_to(thief, victim)
-        await coop.until(lambda: SiteConfigAck(1) in thief.heard)
+        await until(lambda: SiteConfigAck(1) in thief.heard)
         assert "not signed" in victim.outcome_trouble
         assert not any(isinstance(each, Ack) for each in thief.heard)
         victim.link._next = []
@@ -211,12 +210,12 @@ async def test_nothing_that_it_told_a_farm_outlasts_its_revocation(coop, monkeyp
         async with thief.listening():
             async with running(coop, asleep) as (controller,):
                 send_to(thief, controller)
-                await coop.until(lambda: controller.machine.site.share_kw == 1e6)
+                await until(lambda: controller.machine.site.share_kw == 1e6)
 
             async with running(coop, captive, misled) as victims:
                 for controller in victims:
                     send_to(thief, controller)
-                await coop.until(lambda: all(each.machine.site.share_kw == 1e6 for each in victims))
+                await until(lambda: all(each.machine.site.share_kw == 1e6 for each in victims))
                 thief.script = lambda hello: [Redirect(thief.address)]
                 send_to(thief, victims[1])
                 await asyncio.sleep(2)
@@ -234,7 +233,7 @@ async def test_nothing_that_it_told_a_farm_outlasts_its_revocation(coop, monkeyp
             thief.script, thief.heard = lies, []
             by_the_thief = replace(asleep, replicas=(thief.address,))
             alone = asyncio.create_task(FarmApp(by_the_thief, lambda _: IdleBattery(), WallClock()).run())
-            await coop.until(lambda: {Hello, Renew} <= set(map(type, thief.heard)))
+            await until(lambda: {Hello, Renew} <= set(map(type, thief.heard)))
             await asyncio.sleep(1)
             alone.cancel()
             await asyncio.wait([alone])
@@ -242,16 +241,16 @@ async def test_nothing_that_it_told_a_farm_outlasts_its_revocation(coop, monkeyp
                 await is_as_if_untouched(coop, woken, honest, farms)
                 thief.heard = []
                 send_to(thief, woken[0])
-                await coop.until(lambda: "not in replica list" in woken[0].link.trouble)
+                await until(lambda: "not in replica list" in woken[0].link.trouble)
                 assert thief.heard == []
 
 
 async def is_as_if_untouched(coop, victims, honest, farms):
-    await coop.until(lambda: all(each.machine.replicas.number > 1 for each in victims))
+    await until(lambda: all(each.machine.replicas.number > 1 for each in victims))
     await publishes(coop, [*victims, *honest])
     for victim in victims:
         machine, reference = victim.machine, honest[0].machine
-        await coop.until(
+        await until(
             lambda a=victim, b=reference: a.machine.active_limits(a.moment()) == b.active_limits(a.moment())
         )
         assert not machine.in_fallback(victim.moment()) and not victim.clock_is_wrong

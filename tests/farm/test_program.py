@@ -17,11 +17,11 @@ from lowmere.config import BadConfig
 from lowmere.farm.buffered_writer import BufferedWriter
 from lowmere.farm.control_loop import COMMAND_TIMEOUT_S
 from lowmere.grid.arrays import unpack
+from lowmere.lab.cluster.processes import LOWMERE
 from lowmere.protocol.codec import encode
 from lowmere.protocol.messages import Ping
-from lowmere.provision.folders import write_farm
 from lowmere.provision.tables import time_of
-from tests.deployment.coop import LOWMERE, SITES, eventually, running_coop
+from tests.deployment.coop import SITES, eventually, running_coop
 from tests.devices.sunspec import SunSpecFarm
 from tests.farm.rig import SITE, Rig, farm_toml
 
@@ -95,9 +95,7 @@ def status(config, *options: str):
 def test_a_real_farm_joins_in_reports_and_survives_a_kill(tmp_path, monkeypatch):
     folder, now = tmp_path / ("long" * 30), int(time.time() // 900)
     with running_coop(folder) as coop:
-        config = write_farm(
-            folder / "farm", coop.keys, "feeder", SITES[0], coop.servers, bytes(32), coop.settings
-        )
+        config = coop.write_farm(SITES[0], "farm")
         config.write_text(config.read_text() + DRIVER)
         lines = [f"{time_of(each)},{20 + np.sin(each)},0" for each in range(now - 700, now + 10)]
         (folder / "meter.csv").write_text("\n".join(["time,demand_kw,solar_kw", *lines]))

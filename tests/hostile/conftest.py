@@ -4,59 +4,43 @@ import asyncio
 import contextlib
 import re
 import secrets
-import subprocess
-import sys
-import threading
 import time
 from collections.abc import Iterator
 from pathlib import Path
 
-import numpy as np
 import psutil
 import pytest
 
-from lowmere.clock import INTERVAL_S, WallClock
+from lowmere.clock import WallClock
 from lowmere.coordinator.config import read_replica_config
 from lowmere.farm.config import read_farm_config
 from lowmere.farm.round_client import RoundClient
-from lowmere.grid.site import DAY, Battery, Feeder, Site
-from lowmere.lab.cluster.ports import LOOPBACK, claim_ports
+from lowmere.grid.site import Battery, Feeder, Site
 from lowmere.protocol.records import Evidence
-from lowmere.protocol.settings import Settings, Timings
-from lowmere.provision.folders import Server, write_farm, write_replica
+from lowmere.protocol.settings import Timings
 from lowmere.provision.keys import CoopKeys
-from lowmere.store.catalogue import Bootstrap
-from lowmere.store.client import Client
 from lowmere.store.feeder_log import persist, read_evidence
+from tests.deployment.coop import Coop, store_of
+from tests.deployment.farms import in_a_thread, with_flat_history
 
 HONEST = tuple(f"farm-{number}" for number in range(8))
 NAMING = re.compile(r"farm (\S+) misbehaved")
 TIMINGS = Timings(upload_window_s=0.3, grace_s=0.5, check_window_s=5, patience_s=2)
 
 
-class Target:
-    def __init__(self, folder: Path, port: int, stack: contextlib.ExitStack) -> None:
-        self.folder, self.keys, self.server = folder, CoopKeys.create(), Server("only", LOOPBACK, port, 1)
-        self.honest = HONEST
+class Target(Coop):
+    def __init__(self, folder: Path, stack: contextlib.ExitStack) -> None:
         # Each test that looks for a name in the log has a bad farm of its own.
         names = (*HONEST, *(f"bad-{number}" for number in range(8)))
         sites = tuple(Site(name, 50, Battery(100, 50, 0.95, 0.03)) for name in names)
-        self.settings = Settings(time.time(), 2, timings=TIMINGS)
-        founding = Bootstrap(self.settings, (Feeder("feeder", 9000, sites),))
-        path = write_replica(folder / "only", self.keys, founding, self.server, [self.server], LOOPBACK)
-        self.member = read_replica_config(path).member
-        log = stack.enter_context((folder / "log").open("wb"))
-        self._replica = stack.enter_context(
-            subprocess.Popen([Path(sys.executable).parent / "lowmere", "replica", path], stderr=log)
-        )
-        stack.callback(self._replica.terminate)
+        super().__init__(folder, stack, 1, [Feeder("feeder", 9000, sites)], 2, TIMINGS, folder / "log")
+        self.start_all()
+        self.honest, self.server = HONEST, self.servers[0]
+        self.member = read_replica_config(self.configs[0]).member
         self.farms = {site.site_id: self.enrol(site, self.keys) for site in sites}
 
     def enrol(self, site: Site, keys: CoopKeys):
-        folder, secret = self.folder / secrets.token_hex(4), secrets.token_bytes(32)
-        return read_farm_config(
-            write_farm(folder, keys, "feeder", site, [self.server], secret, self.settings)
-        )
+        return read_farm_config(self.write_farm(site, secrets.token_hex(4), keys))
 
     @property
     def log(self) -> str:
@@ -64,15 +48,12 @@ class Target:
 
     @property
     def worker(self) -> psutil.Process:
-        children = psutil.Process(self._replica.pid).children()
+        children = psutil.Process(self.replicas[0].process.pid).children()
         return next(each for each in children if "--multiprocessing-fork" in each.cmdline())
 
     async def evidence(self, first_round: int = 1) -> list[Evidence]:
-        client = Client(self.member.local_client_url, self.member.tls.client())
-        try:
+        async with store_of(self.configs[0]) as client:
             return await persist(lambda _: read_evidence(client, "feeder", first_round))
-        finally:
-            await client.close()
 
     async def next_version(self) -> Evidence:
         """Of a round that begins after now, and that counts and checks every honest farm."""
@@ -88,27 +69,13 @@ class Target:
                         return each
                 await asyncio.sleep(0.1)
 
-    async def run_honest_farms(self, stop: threading.Event) -> None:
-        controllers = [RoundClient(self.farms[name], WallClock()) for name in HONEST]
-        for controller in controllers:
-            first, demand_kw = int(time.time() // INTERVAL_S) - 7 * DAY, np.full(7 * DAY + 8, 20.0)
-            controller.machine.history.record(first, demand_kw, 0 * demand_kw)
-        async with asyncio.TaskGroup() as tasks:
-            links = [tasks.create_task(controller.link.run()) for controller in controllers]
-            await asyncio.to_thread(stop.wait)
-            for link in links:
-                link.cancel()
-
 
 @pytest.fixture(scope="module")
 def running(tmp_path_factory) -> Iterator[Target]:
     with contextlib.ExitStack() as stack:
-        target = Target(tmp_path_factory.mktemp("target"), stack.enter_context(claim_ports()), stack)
-        stop = threading.Event()
-        farms = threading.Thread(target=asyncio.run, args=(target.run_honest_farms(stop),))
-        farms.start()
-        stack.callback(farms.join)
-        stack.callback(stop.set)
+        target = Target(tmp_path_factory.mktemp("target"), stack)
+        farms = (RoundClient(target.farms[name], WallClock()) for name in HONEST)
+        stack.enter_context(in_a_thread([with_flat_history(farm, days=7) for farm in farms]))
         asyncio.run(target.next_version())
         yield target
 

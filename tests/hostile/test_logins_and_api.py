@@ -6,7 +6,6 @@ import hashlib
 import re
 import resource
 import ssl
-import subprocess
 from pathlib import Path
 
 import aiohttp
@@ -22,8 +21,8 @@ from lowmere.lab.cluster.ports import LOOPBACK
 from lowmere.protocol.messages import Hello, Ping, Pong, Welcome
 from lowmere.provision.operator import read_operator_config
 from lowmere.store.backup import unpack
-from tests.deployment.coop import LOWMERE, eventually
-from tests.enrolment.conftest import Founded
+from tests.deployment.coop import until
+from tests.enrolment.conftest import Founded, coop_of_pairs
 
 pytestmark = pytest.mark.cluster
 
@@ -37,28 +36,18 @@ ATTACKERS = 1000
 MAX_GROWTH_MIB = 150
 
 
-class Logged(Founded):
-    """Its replica's log is a file."""
-
-    def start(self, *arguments: object) -> subprocess.Popen:
-        with (self.folder / "log").open("ab") as log:
-            process = subprocess.Popen([LOWMERE, *map(str, arguments)], cwd=self.folder, stderr=log)
-        self._stack.enter_context(process)
-        self._stack.callback(process.terminate)
-        return process
-
-
 @pytest.fixture(scope="module")
 def coop(tmp_path_factory):
     with contextlib.ExitStack() as stack:
-        yield Logged(tmp_path_factory.mktemp("coop"), stack, 1, ["revoked", *ATTACKS])
+        folder = tmp_path_factory.mktemp("coop")
+        yield coop_of_pairs(folder, stack, 1, ["revoked", *ATTACKS], log=folder / "log")
 
 
 def api_of(coop: Founded) -> tuple[int, ssl.SSLContext, psutil.Process]:
-    port = read_replica_config(coop.folder / coop.configs["r0"]).api.port
+    port = read_replica_config(coop.configs["r0"]).api.port
     (process,) = (
         child
-        for child in psutil.Process(coop.replicas["r0"].pid).children()
+        for child in psutil.Process(coop.replicas["r0"].process.pid).children()
         if any(each.status == "LISTEN" and each.laddr.port == port for each in child.net_connections())
     )
     return port, ssl.create_default_context(cafile=read_operator_config(coop.operator).trusted), process
@@ -101,7 +90,7 @@ async def test_nothing_in_a_backup_or_on_a_replicas_disk_is_a_login(coop):
         assert (await statuses(token), await statuses(cookie)) == ([200, 401], [401, 200])
 
         backup = unpack(ask(coop.operator, "GET", "/api/v1/backup", into=bytes))
-        data_dir = Path(read_replica_config(coop.folder / coop.configs["r0"]).member.data_dir)
+        data_dir = Path(read_replica_config(coop.configs["r0"]).member.data_dir)
         stored = b" ".join([*backup.values.values(), (data_dir / "operators").read_bytes()])
         assert token.encode() not in stored and cookie.encode() not in stored
         digests = set(re.findall(rb"[0-9a-f]{48,64}", stored))
@@ -145,7 +134,7 @@ async def test_a_flood_of_the_api_takes_bounded_memory_and_shuts_nobody_out(coop
     most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     api_of(coop)[2].kill()  # A new process has no freed memory to reuse, which would hide its growth.
-    eventually(lambda: coop.run("changes").returncode == 0)
+    coop.await_quorum()
     port, tls, api = api_of(coop)
     before_bytes = peak_bytes = api.memory_info().rss
     sent = 0
@@ -181,9 +170,9 @@ async def test_a_flood_of_the_api_takes_bounded_memory_and_shuts_nobody_out(coop
 
     floods = [asyncio.create_task(flood(f"127.0.0.{2 + number % 4}")) for number in range(ATTACKERS)]
     try:
-        await coop.until(lambda: has_sent(ATTACKERS // 2))
+        await until(lambda: has_sent(ATTACKERS // 2))
         honest = asyncio.create_task(asyncio.to_thread(operate_and_join))
-        await coop.until(lambda: has_sent(ATTACKERS) and honest.done())
+        await until(lambda: has_sent(ATTACKERS) and honest.done())
         await honest
         assert not any(each.done() for each in floods)
     finally:

@@ -11,7 +11,6 @@ import time
 from datetime import UTC, datetime, timedelta
 
 import msgspec
-import psutil
 import pytest
 
 from lowmere.client.connection import dialler
@@ -31,7 +30,7 @@ from lowmere.provision.keys import CoopKeys
 from lowmere.provision.operator import read_operator_config
 from lowmere.store.backup import unpack
 from lowmere.store.layout import FeederKeys
-from tests.deployment.coop import eventually
+from tests.deployment.coop import eventually, until
 from tests.devices.substation import SubstationMeter, exported_watts
 from tests.enrolment.conftest import coop  # noqa: F401
 
@@ -92,7 +91,7 @@ async def test_a_meters_life_from_its_token_to_its_revocation(co):
     async with linked(meter.replicas, meter.tls) as link:
         assert await link.deliver(time.time(), 80, 60)
         assert "has no other" in co.ask("meters", "revoke", "life", "main")["message"]
-        await co.until(lambda: link.refusal and not link.owner)
+        await until(lambda: link.refusal and not link.owner)
         assert not await link.deliver(time.time(), 80, 1)
 
     token = co.ask("meters", "add", "life", "main")["token"]
@@ -244,9 +243,7 @@ async def test_readings_reach_the_next_owner(co, fault):
         assert await link.deliver(time.time(), 80, 60)
         old = link.owner
         (name,) = (name for name in co.replicas if co.door_of(name) == old)
-        processes = [parent := psutil.Process(co.replicas[name].pid), *parent.children(recursive=True)]
-        for process in processes:
-            process.send_signal(fault)
+        co.replicas[name].group.signal(fault)
         struck_s = time.monotonic()
         try:
             assert await link.deliver(time.time(), 81, 60)
@@ -255,5 +252,4 @@ async def test_readings_reach_the_next_owner(co, fault):
             )
             assert link.owner != old
         finally:
-            for process in processes if fault == signal.SIGSTOP else ():
-                process.resume()
+            co.replicas[name].pause(False)

@@ -15,7 +15,6 @@ import pytest
 
 from examples import trial
 from lowmere.farm import status
-from lowmere.lab.cluster.ports import LOOPBACK, claim_ports
 from tests.deployment.coop import eventually
 from tests.devices.mqtt import Broker, MqttFarm
 from tests.devices.substation import SubstationMeter, exported_watts
@@ -33,7 +32,6 @@ class MeteredCoop(Founded):
     """The tutorial's co-op, in its cheap hours, with a larger load at each farm."""
 
     def __init__(self, folder, stack):
-        self.folder, self.operator, self._stack = folder, folder / "coop/operator.toml", stack
         self.other_load_kw = 0.0
         trial.write(folder)
         now = int(time.time() // 900)
@@ -41,10 +39,7 @@ class MeteredCoop(Founded):
             f"{trial.stamp(i)},{DEMAND_KW + random.uniform(-3, 3):.1f},0" for i in range(now - 8 * 96, now)
         )
         (folder / "meter.csv").write_text("\n".join(["time,demand_kw,solar_kw", *rows]))
-        replicas = [f"--replica={name}={LOOPBACK}:{stack.enter_context(claim_ports())}" for name in "abc"]
-        for config in self.ask("init", "coop", *replicas, "--round-s=10")["replicas"].values():
-            self.start("replica", config)
-        eventually(lambda: self.run("changes").returncode == 0)
+        super().__init__(folder, stack, "abc", "--round-s=10")
         self.ask("tariff", "load", "tariff.csv")
         self.devices = {
             name: stack.enter_context(

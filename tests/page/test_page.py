@@ -2,11 +2,9 @@
 
 import contextlib
 import re
-import signal
 import time
 from datetime import UTC, datetime
 
-import psutil
 import pytest
 from msgspec.structs import replace
 from playwright.sync_api import Error, expect
@@ -118,12 +116,10 @@ def test_the_page_says_when_its_replica_is_silent_or_has_no_quorum(page, tmp_pat
 
 @contextlib.contextmanager
 def paused(replicas):
-    parents = [psutil.Process(each.pid) for each in replicas]
-    processes = [each for parent in parents for each in (parent, *parent.children(recursive=True))]
     with contextlib.ExitStack() as stack:
-        for process in processes:
-            process.send_signal(signal.SIGSTOP)
-            stack.callback(process.send_signal, signal.SIGCONT)
+        for replica in replicas:
+            replica.pause()
+            stack.callback(replica.pause, False)
         yield
 
 

@@ -10,8 +10,8 @@ import pytest
 from playwright.sync_api import expect
 
 from lowmere.grid.time import time_at
+from lowmere.lab.cluster.processes import LOWMERE
 from lowmere.lab.fleet.folder import read_fleet
-from tests.deployment.coop import LOWMERE
 
 pytestmark = pytest.mark.cluster
 

@@ -5,10 +5,8 @@ import contextlib
 import itertools
 import os
 import random
-import shutil
 import signal
 import socket
-import subprocess
 import sys
 from collections.abc import AsyncIterator, Callable
 from pathlib import Path
@@ -22,6 +20,7 @@ from lowmere.etcd.member_list import MemberList
 from lowmere.etcd.membership import Admin, Membership
 from lowmere.etcd.recovery import mark_new_cluster
 from lowmere.etcd.status import Status, SupervisorClient
+from lowmere.lab.cluster.processes import ReplicaProcess
 from lowmere.pki.authority import Authority, write_certificate
 from lowmere.pki.tls import TlsFiles
 from lowmere.store.client import Client, Put, RevisionIs, StoreUnavailable, under
@@ -29,11 +28,11 @@ from lowmere.store.client import Client, Put, RevisionIs, StoreUnavailable, unde
 PATIENCE_S = 60
 SPARES = 5  # addresses for replicas that come later
 SUPERVISE = """
-import asyncio, logging, sys, msgspec
+import asyncio, logging, pathlib, sys, msgspec
 from lowmere.etcd.config import MemberConfig
 from lowmere.etcd.supervisor import Supervisor
 logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s")
-asyncio.run(Supervisor(msgspec.json.decode(sys.argv[1], type=MemberConfig)).run())
+asyncio.run(Supervisor(msgspec.json.decode(pathlib.Path(sys.argv[1]).read_bytes(), type=MemberConfig)).run())
 """
 
 
@@ -60,7 +59,7 @@ class Cluster:
         ]
         self.configs = [replace(each, lineup_file=f"{each.data_dir}.lineup") for each in self.configs]
         self.root, self.all = root, range(size)
-        self.processes: dict[int, subprocess.Popen[bytes]] = {}
+        self.replicas = [self._process(i) for i in self.all]
         self.clients = [Client(peer.client_url, self.tls.client()) for peer in self.peers]
         self.admins = [Admin(client, MemberList(0, self.peers)) for client in self.clients]
         self.link = SupervisorClient(self.tls, 1.0)
@@ -76,26 +75,30 @@ class Cluster:
         peers = tuple({each.name: each for each in (*self.peers, peer)}.values())
         config = replace(self.configs[0], name=peer.name, peers=peers, is_founder=False)
         self.configs.append(replace(config, data_dir=folder, lineup_file=f"{folder}.lineup"))
+        self.replicas.append(self._process(i))
         self.peers, self.all = (*self.peers, peer), range(i + 1)
         self.clients.append(Client(peer.client_url, self.tls.client()))
         self.admins.append(Admin(self.clients[i], MemberList(0, self.peers)))
         self.writers.append(asyncio.create_task(self.load(i)))
         return i
 
+    def _process(self, i: int) -> ReplicaProcess:
+        command = Path(sys.executable), "-c", SUPERVISE, self.root / f"r{i}.json"
+        return ReplicaProcess(Path(self.configs[i].data_dir), *command, log=self.root / f"r{i}.log")
+
     def start(self, *replicas: int) -> None:
         for i in replicas:
-            command = [sys.executable, "-c", SUPERVISE, msgspec.json.encode(self.configs[i]).decode()]
-            with (self.root / f"r{i}.log").open("ab") as log:
-                self.processes[i] = subprocess.Popen(command, stderr=log, start_new_session=True)
+            (self.root / f"r{i}.json").write_bytes(msgspec.json.encode(self.configs[i]))
+            self.replicas[i].start()
 
-    def signal(self, number: int, *replicas: int) -> None:
+    def signal(self, number: signal.Signals, *replicas: int) -> None:
         for i in replicas:
-            os.killpg(self.processes[i].pid, number)
+            self.replicas[i].group.signal(number)
 
     async def pause(self, i: int) -> None:
         """Returns once every thread of the replica has stopped. SIGSTOP alone returns before that."""
         self.signal(signal.SIGSTOP, i)
-        supervisor = psutil.Process(self.processes[i].pid)
+        supervisor = psutil.Process(self.replicas[i].process.pid)
         async with asyncio.timeout(PATIENCE_S):
             while any(
                 psutil.Process(thread.id).status() != psutil.STATUS_STOPPED
@@ -107,21 +110,21 @@ class Cluster:
     def kill(self, *replicas: int) -> None:
         self.signal(signal.SIGKILL, *replicas)
         for i in replicas:
-            self.processes.pop(i).wait()
+            self.replicas[i].kill()
 
-    def copy_disk(self, i: int) -> Path:
-        """As a crash would leave it."""
-        copy = self.root / f"copy-{next(self._keys)}"
-        running = [i] if i in self.processes else []
-        self.signal(signal.SIGSTOP, *running)
-        subprocess.run(["cp", "-a", "--sparse=always", self.configs[i].data_dir, copy], check=True)
-        self.signal(signal.SIGCONT, *running)
-        return copy
+    def copy_disk(self, i: int) -> int:
+        """The label of a new copy of the disk, as a crash would leave it."""
+        self.replicas[i].pause()
+        self.replicas[i].copy_disk(label := next(self._keys))
+        self.replicas[i].pause(False)
+        return label
 
-    def swap_disk(self, i: int, copy: Path | None) -> None:
-        shutil.rmtree(self.configs[i].data_dir)
-        if copy:
-            copy.rename(self.configs[i].data_dir)
+    def swap_disk(self, i: int, copy: int | None) -> None:
+        """Give the replica a copy from `copy_disk`, or with None an empty disk."""
+        if copy is None:
+            self.replicas[i].wipe()
+        else:
+            self.replicas[i].roll_back(copy)
 
     async def until(self, wanted: Callable[[Status], object], *replicas: int) -> list[Status]:
         found: dict[str, Status] = {}
@@ -192,6 +195,7 @@ async def new_cluster(root: Path, size: int, **settings: int) -> AsyncIterator[C
         for writer in writers:
             writer.cancel()
         await asyncio.gather(*writers, return_exceptions=True)
-        cluster.kill(*cluster.processes)
+        for replica in cluster.replicas:
+            replica.kill()
         for client in cluster.clients:
             await client.close()

@@ -37,7 +37,7 @@ async def grow(cluster: Cluster) -> None:
     await cluster.check()
 
 
-def roll_back(cluster: Cluster, i: int, disk: Path) -> None:
+def roll_back(cluster: Cluster, i: int, disk: int) -> None:
     """The whole machine, so it forgets the lineup too."""
     cluster.swap_disk(i, disk)
     Path(cluster.configs[i].lineup_file).unlink()

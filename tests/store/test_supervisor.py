@@ -66,8 +66,8 @@ async def test_etcd_is_restarted_and_dies_with_its_supervisor(tmp_path: Path) ->
         await cluster.check()
         assert await member_id(cluster, 0) != old_id
 
-        cluster.processes[0].kill()
-        cluster.processes.pop(0).wait()
+        cluster.replicas[0].process.kill()
+        cluster.replicas[0].process.wait()
         command = Path(f"/proc/{after.etcd_pid}/cmdline")
         async with asyncio.timeout(PATIENCE_S):
             while command.exists() and command.read_bytes():

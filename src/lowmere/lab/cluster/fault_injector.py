@@ -61,7 +61,7 @@ class FaultInjector:
             for old in self._copies - wanted:
                 replica.forget_copy(old)
             if round in wanted:
-                await replica.copy_disk(round)
+                await replica.copy_disk_paused(round)
         self._copies = wanted & (self._copies | {round})
 
     async def strike(self, round: int, reached: FaultPoint | None, owner: Replica | None) -> None:

@@ -1,10 +1,8 @@
-"""The replicas of a simulation: their processes, disks and links, and what the store says."""
+"""A cluster on this machine: its replicas' folders, processes and links, and what its store says."""
 
 import asyncio
 import contextlib
-import shutil
-import signal
-from collections.abc import AsyncIterator, Awaitable, Callable, Collection
+from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Iterator, Sequence
 from pathlib import Path
 from typing import Literal, TypeVar
 
@@ -16,7 +14,7 @@ from lowmere.etcd.config import Peer
 from lowmere.etcd.status import Status, SupervisorClient
 from lowmere.lab.cluster.partition_proxy import PartitionProxy
 from lowmere.lab.cluster.ports import BLOCK, LOOPBACK, claim_ports
-from lowmere.lab.cluster.processes import ProcessGroup
+from lowmere.lab.cluster.processes import ReplicaProcess
 from lowmere.lab.fleet.faults import STOPPING, ReplicaAction
 from lowmere.provision.folders import Server, write_replica
 from lowmere.provision.keys import CoopKeys
@@ -35,72 +33,56 @@ _COMMAND_WORDS: dict[ReplicaPart, str] = {
 }
 
 
-class Replica:
-    def __init__(self, number: int, config: Path, director: str, logs: Path) -> None:
+class Replica(ReplicaProcess):
+    """A simulation's replica, on the clock of the runner at `address`, and a client of its store."""
+
+    def __init__(self, number: int, config: Path, address: str, logs: Path) -> None:
         self.number, self.member = number, read_replica_config(config).member
+        command = _COMMAND_WORDS["supervisor"], address, number, config
+        super().__init__(Path(self.member.data_dir), *command, log=logs / f"{self.member.name}.log")
+        self._etcd_log = logs / f"{self.member.name}-etcd.log"
         self.faults: frozenset[ReplicaAction] = frozenset()
-        self.group: ProcessGroup | None = None
-        self._arguments, self._logs = (director, number, config), logs
-        self._disk = Path(self.member.data_dir)
-        # The director goes past any proxy.
+        # The runner goes past any proxy.
         supervisor_url = f"https://{LOOPBACK}:{self.member.supervisor_port}"
         self.peer: Peer = replace(self.member.me, supervisor_url=supervisor_url)
         self.client = Client(self.member.local_client_url, self.member.tls.client())
 
     def suffer(self, faults: Collection[ReplicaAction]) -> None:
-        """From now on, these faults and no others."""
+        """Kill, start, pause or resume the replica, so that it is under these faults and no others."""
         self.faults = frozenset(faults)
         if self.faults & STOPPING:
-            self.stop()
-            return
-        self.group = self.group or ProcessGroup(
-            "lowmere.lab.cluster.replica_host", *self._arguments, log=self._logs / f"{self.member.name}.log"
-        )
-        self.group.signal(signal.SIGSTOP if "pause" in self.faults else signal.SIGCONT)
+            self.kill()
+        elif not self.group:
+            self.start()
+        self.pause("pause" in self.faults)
 
     def kill_only(self, part: ReplicaPart) -> None:
-        """The replica must start its store member or its workers again by itself."""
+        """Kill one part. The replica must start its store member or its workers again by itself."""
         if not self.group:
             return
         self.group.kill_those_with(_COMMAND_WORDS[part])
         if part == "supervisor":  # which a service manager would start again
-            self.stop()
+            self.kill()
             self.suffer(self.faults)
 
-    def stop(self) -> None:
+    def kill(self) -> None:
+        """Kill the replica, and move etcd's log off its disk, so that the log survives a wipe."""
         if self.group:
-            self.group.kill()
-            self.group = None
-            with contextlib.suppress(FileNotFoundError):  # Moved out, so that it survives a wipe.
-                with (self._logs / f"{self.member.name}-etcd.log").open("ab") as log:
-                    log.write((self._disk / "etcd.log").read_bytes())
-                (self._disk / "etcd.log").unlink()
+            super().kill()
+            with contextlib.suppress(FileNotFoundError), self._etcd_log.open("ab") as log:
+                log.write((self.disk / "etcd.log").read_bytes())
+                (self.disk / "etcd.log").unlink()
 
-    async def copy_disk(self, label: int) -> None:
-        """With the replica paused, so that the copy is what a crash would have left."""
-        if self.group:
-            self.group.signal(signal.SIGSTOP)
-        with contextlib.suppress(FileNotFoundError):
-            ignore = shutil.ignore_patterns("etcd.log*", "*.tmp")
-            await asyncio.to_thread(shutil.copytree, self._disk, self._copy(label), ignore=ignore)
+    async def copy_disk_paused(self, label: int) -> None:
+        """Copy its disk with the replica paused, so that the copy is what a crash would have left."""
+        self.pause()
+        await asyncio.to_thread(self.copy_disk, label, "etcd.log*", "*.tmp")
         self.suffer(self.faults)
-
-    def wipe(self) -> None:
-        shutil.rmtree(self._disk, ignore_errors=True)
-
-    def roll_back(self, label: int) -> None:
-        self.wipe()
-        if self._copy(label).exists():
-            shutil.copytree(self._copy(label), self._disk)
-
-    def forget_copy(self, label: int) -> None:
-        shutil.rmtree(self._copy(label), ignore_errors=True)
-
-    def _copy(self, label: int) -> Path:
-        return self._disk.with_name(f"copy-{label}")
 
 
 class LocalCluster:
+    """A simulation's replicas, and the proxy that can cut the links between their stores."""
+
     def __init__(self, servers: list[Server], replicas: list[Replica]) -> None:
         self.servers, self.replicas = servers, replicas
         self.switchboard = PartitionProxy(self._pids_of)
@@ -108,11 +90,12 @@ class LocalCluster:
 
     @property
     def sound(self) -> list[Replica]:
-        """Those that no fault is holding."""
+        """The replicas that are under no fault."""
         return [replica for replica in self.replicas if not replica.faults]
 
     @property
     def has_majority(self) -> bool:
+        """Whether more than half of the replicas are under no fault."""
         return 2 * len(self.sound) > len(self.replicas)
 
     async def voters(self) -> dict[Replica, Status]:
@@ -125,13 +108,14 @@ class LocalCluster:
         return {replica: each for replica, each in statuses.items() if each and each.state == "voting"}
 
     async def ask(self, request: Callable[[Client], Awaitable[T]]) -> T:
-        """Through the first sound replica that answers. Raises StoreUnavailable if none does."""
+        """The answer of the first sound replica that gives one. Raises StoreUnavailable if none does."""
         for replica in self.sound:
             with contextlib.suppress(StoreUnavailable):
                 return await request(replica.client)
         raise StoreUnavailable("no replica has a quorum")
 
     def failure(self) -> str | None:
+        """What to tell the user, if a replica has ended by itself."""
         return next(filter(None, (each.group.failure() for each in self.replicas if each.group)), None)
 
     def _pids_of(self, replica: int) -> list[int]:
@@ -139,28 +123,41 @@ class LocalCluster:
         return group.pids() if group else []
 
 
+@contextlib.contextmanager
+def cluster_folders(
+    folder: Path, keys: CoopKeys, bootstrap: Bootstrap, names: Sequence[str], workers: int = 1
+) -> Iterator[dict[Server, Path]]:
+    """Write a new cluster's folders, and yield each replica's config. Its ports are ours meanwhile."""
+    with contextlib.ExitStack() as stack:
+        servers = [Server(name, LOOPBACK, stack.enter_context(claim_ports()), workers) for name in names]
+        yield {
+            each: write_replica(folder / each.name, keys, bootstrap, each, servers, LOOPBACK)
+            for each in servers
+        }
+
+
 @contextlib.asynccontextmanager
 async def running_cluster(
     folder: Path,
     logs: Path,
     keys: CoopKeys,
-    founding: Bootstrap,
-    director: str,
+    bootstrap: Bootstrap,
+    address: str,
     *,
     replicas: int,
     workers: int,
     proxied: bool,
 ) -> AsyncIterator[LocalCluster]:
+    """Run a simulation's replicas under the runner at `address`. Only a `proxied` cluster can be cut."""
     async with contextlib.AsyncExitStack() as stack:
-        ports = [stack.enter_context(claim_ports()) for _ in range(replicas)]
-        servers = [Server(f"replica-{number}", LOOPBACK, port, workers) for number, port in enumerate(ports)]
-        members = []
-        for number, server in enumerate(servers):
-            config = write_replica(folder / server.name, keys, founding, server, servers, LOOPBACK)
+        names = [f"replica-{number}" for number in range(replicas)]
+        configs = stack.enter_context(cluster_folders(folder, keys, bootstrap, names, workers))
+        servers, members = list(configs), []
+        for number, (server, config) in enumerate(configs.items()):
             _serve_plain_http(config, server)
             if proxied:
                 _move_behind_proxy(config, server)
-            members.append(Replica(number, config, director, logs))
+            members.append(Replica(number, config, address, logs))
             stack.push_async_callback(members[-1].client.close)
         cluster = LocalCluster(servers, members)
         await stack.enter_async_context(cluster.link)
@@ -168,7 +165,7 @@ async def running_cluster(
         for replica, server in zip(members, servers, strict=True):
             for port in range(server.port, server.api_port) if proxied else ():
                 await cluster.switchboard.forward(replica.number, port, port + _BEHIND_PROXY)
-            stack.callback(replica.stop)
+            stack.callback(replica.kill)
             replica.suffer(())
         yield cluster
 

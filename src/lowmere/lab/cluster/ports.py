@@ -15,7 +15,7 @@ _FEWEST_BLOCKS = 64
 
 
 def blocks_below(ephemeral: int) -> range:
-    """Where a machine leaves no room below its first ephemeral port, we have to take our chance."""
+    """The first port of each block below `ephemeral`. If too few fit there, blocks above it are used too."""
     end = ephemeral if ephemeral >= _LOWEST + _FEWEST_BLOCKS * BLOCK else 2 * _LOWEST
     return range(_LOWEST, end - BLOCK, BLOCK)
 
