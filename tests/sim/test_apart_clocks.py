@@ -3,7 +3,7 @@ import time
 import pytest
 
 from lowmere.lab.cluster.control_messages import Adoption
-from lowmere.lab.cluster.remote.runner import on_our_clock
+from lowmere.lab.cluster.runner import on_our_clock
 
 
 @pytest.mark.parametrize("error_s", [-3600, 0, 3600])

@@ -28,7 +28,7 @@ class NodeRole(StrEnum):
 def direct(
     fleet: FleetFolder,
     out: OutOption,
-    listen: Annotated[str, typer.Option(help="HOST:PORT for the parts. The next port is used too.")],
+    listen: Annotated[str, typer.Option(help="HOST:PORT for the parts.")],
     replica: Annotated[list[str], typer.Option(help="HOST:PORT of each replica: its first of 4 + workers.")],
     farm_parts: Annotated[int, typer.Option(min=1, help="How many parts share the farms.")] = 1,
     farms_per_process: Annotated[int, typer.Option(min=1, help="Pack farms together.")] = 1,
@@ -48,8 +48,8 @@ def direct(
     insist: Insist = False,
 ) -> None:
     """Pace a simulation whose replicas and farms are started with `lowmere part`, on any machines."""
-    from lowmere.lab.cluster.remote.runner import Pace
-    from lowmere.lab.cluster.remote.simulation import NodeLayout, RemoteOptions, RemoteSimulation
+    from lowmere.lab.cluster.runner import Pace
+    from lowmere.lab.cluster.simulation import RemoteOptions, Simulation, SimulationOptions
     from lowmere.lab.fleet.faults import NO_FAULTS, read_faults
     from lowmere.logs import log_to_stderr
     from lowmere.protocol.settings import Timings
@@ -61,19 +61,20 @@ def direct(
         Server(f"replica-{number}", *_address(each, "--replica"), workers)
         for number, each in enumerate(replica)
     )
-    layout = NodeLayout(*_address(listen, "--listen"), servers, farm_parts, farms_per_process)
+    timings, pace = (
+        Timings(upload_window, check_window, grace, patience, beat),
+        Pace(shortest_round, longest_round),
+    )
+    remote = RemoteOptions(*_address(listen, "--listen"), servers, farm_parts, timings, pace)
     farms = reviewed_fleet(fleet, insist)
     planned = read_faults(faults, farms, len(servers)) if faults else NO_FAULTS
-    timings = Timings(upload_window, check_window, grace, patience, beat)
-    plan = RemoteOptions(
-        rounds or farms.rounds, rule, seed, history, timings, Pace(shortest_round, longest_round)
-    )
-    log_to_stderr("director")
-    direction = RemoteSimulation(farms, out, layout, plan, planned)
-    print_page(direction.folder.path)
-    with telling_what_is_left(direction.folder):
-        result = direction.run()
-    print_result(result, farms, planned, plan.rounds, out)
+    options = SimulationOptions(rounds, len(servers), rule, seed, upload_window, farms_per_process, history)
+    log_to_stderr("runner")
+    simulation = Simulation(farms, out, options, planned, remote)
+    print_page(simulation.folder.path)
+    with telling_what_is_left(simulation.folder):
+        result = simulation.run()
+    print_result(result, farms, planned, simulation.rounds, out)
 
 
 def part(
@@ -86,12 +87,12 @@ def part(
     """Run one replica, or a share of the farms, for `lowmere direct`. After a crash, run it again."""
     import asyncio
 
-    from lowmere.lab.cluster.remote.node import Node
+    from lowmere.lab.cluster.node import Node
     from lowmere.logs import log_to_stderr
 
     log_to_stderr(f"{role} {number}")
-    mine = Node(*_address(director, "--director"), number, data, records)
-    asyncio.run(mine.run_replica() if role is NodeRole.REPLICA else mine.run_farms())
+    _address(director, "--director")
+    asyncio.run(Node(director, role.value, number, data, records).run())
 
 
 def _address(text: str, option: str) -> tuple[str, int]:

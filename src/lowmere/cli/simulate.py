@@ -177,7 +177,7 @@ def _faults(result: "SimulationResult", faults: "Faults", rounds: int) -> list[t
 
     events = [
         (each.round, f"{each.do} replica {', '.join(map(str, each.replicas))} ({each.point or 'no phase'})")
-        for each in result.strikes
+        for each in result.injected
     ]
     events += [
         (each.round, f"{each.do} {_count(len(each.sites), 'farm')} for {_count(each.rounds, 'round')}")

@@ -1,4 +1,4 @@
-"""The feeder's time of day in a simulation. It stands still until the director moves it."""
+"""The feeder's time of day in a simulation. It stands still until the runner moves it."""
 
 import asyncio
 import time

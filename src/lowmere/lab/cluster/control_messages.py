@@ -1,48 +1,61 @@
-"""What the director says to farm hosts and workers, and what they answer, over TCP."""
+"""The messages between a simulation's runner and the processes that it paces, and the channel for them.
+
+Three kinds of process connect to the runner: farm hosts, replicas' workers and, on separate machines, nodes.
+Each says hello first. `now_s` is always simulated Unix time.
+"""
 
 import asyncio
+import contextlib
 from enum import IntEnum
-from typing import Self
+from typing import Self, cast
 
 from msgspec import Struct
 
-from lowmere.lab.cluster.framed import Framed
+from lowmere.grid.site import Site
 from lowmere.lab.fleet.faults import SiteFaults
+from lowmere.protocol.codec import Malformed, decode, encode
 from lowmere.protocol.farm.machine import Dispatch
 from lowmere.protocol.messages import Signal
+from lowmere.protocol.settings import Settings
+from lowmere.provision.folders import Server
+from lowmere.store.catalogue import Bootstrap
 
 
 class ControlMessage(Struct, frozen=True, array_like=True, tag=True):
-    pass
+    """The base of every message on a `Channel`."""
 
 
-# Between the director and a farm host. Tuples are in the order of the host's farms.
+# Between the runner and a farm host. Tuples are in the order of the host's farms.
 
 
 class HostHello(ControlMessage, frozen=True):
+    """A farm host's first message."""
+
     index: int
 
 
-class Brief(Struct, frozen=True):
-    """One farm's config and its own traces, as float64."""
+class HostedFarm(Struct, frozen=True):
+    """One farm's config path and its own traces, as float64, from `first_interval` on."""
 
     config: str
     first_interval: int
     demand_kw: bytes
     solar_kw: bytes
-    is_metered: bool  # its feeder
-    resume: tuple[int, float] | None = None  # in mid-run: the next interval, and the battery's charge
+    is_metered: bool  # whether its feeder is
+    resume: tuple[int, float] | None = None  # in mid-run: the next interval, and the battery's kWh
 
 
 class Assign(ControlMessage, frozen=True):
+    """The answer to `HostHello`: the farms that the host is to run."""
+
     now_s: float
     fault_seed: int
-    farms: tuple[Brief, ...]
+    farms: tuple[HostedFarm, ...]
     history: str | None  # the folder to record in
 
 
 class FarmStanding(ControlMessage, frozen=True):
-    """Sent whenever it changes."""
+    """Whether a farm is connected, and the last round whose outcome it has heard. Sent at each change."""
 
     site_id: str
     connected: bool
@@ -50,13 +63,15 @@ class FarmStanding(ControlMessage, frozen=True):
 
 
 class Begin(ControlMessage, frozen=True):
+    """The start of a round, with each farm's faults in it."""
+
     round: int
     now_s: float
     faults: tuple[SiteFaults, ...]
 
 
 class Begun(ControlMessage, frozen=True):
-    pass
+    """The answer to `Begin`."""
 
 
 class RunStep(ControlMessage, frozen=True):
@@ -68,6 +83,8 @@ class RunStep(ControlMessage, frozen=True):
 
 
 class RanStep(ControlMessage, frozen=True):
+    """The answer to `RunStep`."""
+
     battery_kw: dict[str, float]  # by feeder: the sum over this host's farms
     unheard: tuple[str, ...]  # feeders with a farm that was waited for in vain
 
@@ -79,22 +96,28 @@ class RunHour(ControlMessage, frozen=True):
 
 
 class Adoption(Struct, frozen=True, array_like=True):
+    """A version that a farm has saved, and the wall-clock time at which it did."""
+
     version: int
     policy_sha256: str
     held_s: float
 
 
 class Hour(Struct, frozen=True, array_like=True):
+    """What one farm did in an hour: a dispatch for each interval, and the versions that it saved."""
+
     site_id: str
     dispatches: tuple[Dispatch, ...]
     adoptions: tuple[Adoption, ...]
 
 
 class RanHour(ControlMessage, frozen=True):
+    """The answer to `RunHour`."""
+
     hours: tuple[Hour, ...]
 
 
-# Between the director and a worker.
+# Between the runner and a worker.
 
 
 class FaultPoint(IntEnum):
@@ -102,7 +125,7 @@ class FaultPoint(IntEnum):
 
     COLLECT = 1  # Some updates are stored.
     MERGE = 2  # The set is sealed, and nothing is proposed.
-    CHECK = 3  # The draws are in the owner's memory, and no keeper has been asked.
+    CHECK = 3  # The masked shares are in the owner's memory, and no keeper has been asked.
     BEFORE_COMMIT = 4
     AFTER_COMMIT = 5  # and before the push
 
@@ -116,22 +139,28 @@ class Breakpoint(Struct, frozen=True):
 
 
 class WorkerHello(ControlMessage, frozen=True):
+    """The first message of a replica's worker, API or signer."""
+
     replica: int
 
 
 class Tick(ControlMessage, frozen=True):
+    """The time at the start of a round, and where its owner is to be held."""
+
     now_s: float
-    trap: Breakpoint | None
-    wall_s: float | None = None  # the director's, if it may be on another machine
+    breakpoint: Breakpoint | None
+    wall_s: float | None = None  # the runner's wall clock, if it may be on another machine
 
 
 class BreakpointHit(ControlMessage, frozen=True):
+    """An owner has reached a `Breakpoint`, and waits for `Release`."""
+
     round: int
     point: FaultPoint
 
 
 class Release(ControlMessage, frozen=True):
-    pass
+    """Lets an owner go on from a `Breakpoint`."""
 
 
 class SetTime(ControlMessage, frozen=True):
@@ -141,7 +170,7 @@ class SetTime(ControlMessage, frozen=True):
 
 
 class AskSignals(ControlMessage, frozen=True):
-    pass
+    """Run the timers that are due, and report each owned feeder's latest signal."""
 
 
 class Ownership(Struct, frozen=True, array_like=True):
@@ -158,18 +187,111 @@ class Owned(ControlMessage, frozen=True):
     feeders: dict[str, Ownership]
 
 
+# Between the runner and a node. It is all data: a node writes its own configs.
+
+
+class NodeHello(ControlMessage, frozen=True):
+    """A node's first message."""
+
+    role: str  # "replica" or "farms"
+    number: int
+    disk_id: str  # new whenever the node's records start again from nothing
+
+
+class StartReplica(Struct, frozen=True, tag=True):
+    """What a node needs to run a replica."""
+
+    bootstrap: Bootstrap
+    is_new: bool  # Once the cluster runs, an empty disk must join it and not start another.
+
+
+class FarmEnrolment(Struct, frozen=True, array_like=True):
+    """What one farm's folder is written from."""
+
+    row: int  # in the fleet
+    feeder_id: str
+    site: Site
+    least_noise_kw: float
+
+
+class StartFarms(Struct, frozen=True, tag=True):
+    """What a machine needs to run the farm hosts from `first_host` up to `end_host`."""
+
+    settings: Settings
+    seed: int
+    first_host: int
+    end_host: int
+    farms: tuple[FarmEnrolment, ...]
+
+
+class StartNode(ControlMessage, frozen=True):
+    """The answer to `NodeHello`."""
+
+    run_id: int
+    keys: dict[str, bytes]  # the files of CoopKeys
+    servers: tuple[Server, ...]
+    job: StartReplica | StartFarms
+    shipped_bytes: dict[str, int] = {}  # how much the runner has of each history file on this disk
+
+
+class NodeRefusal(ControlMessage, frozen=True):
+    """The answer to the `NodeHello` of a node that the run has no use for."""
+
+    reason: str
+
+
+class Chunk(ControlMessage, frozen=True):
+    """The next bytes of one of a node's history files."""
+
+    name: str
+    data: bytes
+
+
+class End(ControlMessage, frozen=True):
+    """The run is over. A node says it back once it has sent all its history."""
+
+
 ForHost = Assign | Begin | RunStep | RunHour
 HostAnswer = Begun | RanStep | RanHour
-FromHost = HostHello | FarmStanding | HostAnswer
-AnyControlMessage = (
-    ForHost | FromHost | WorkerHello | Tick | BreakpointHit | Release | SetTime | AskSignals | Owned
-)
+_WithWorker = WorkerHello | Tick | BreakpointHit | Release | SetTime | AskSignals | Owned
+_WithNode = NodeHello | StartNode | NodeRefusal | Chunk | End
+AnyControlMessage = HostHello | FarmStanding | ForHost | HostAnswer | _WithWorker | _WithNode
 
 
-class Channel(Framed[AnyControlMessage]):
-    kinds = AnyControlMessage
+class Channel:
+    """A TCP connection that carries control messages, each after 4 bytes of length."""
+
+    def __init__(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        self._reader, self._writer = reader, writer
 
     @classmethod
     async def connect(cls, address: str) -> Self:
+        """A channel to the runner at host:port."""
         host, _, port = address.rpartition(":")
         return cls(*await asyncio.open_connection(host, int(port)))
+
+    def send(self, message: AnyControlMessage) -> None:
+        """Queue a message. It never waits, since the other end may be paused."""
+        if not self._writer.is_closing():
+            data = encode(message)
+            self._writer.write(len(data).to_bytes(4) + data)
+
+    async def drain(self) -> None:
+        """Wait until most of what is queued has been sent."""
+        await self._writer.drain()
+
+    async def receive(self) -> AnyControlMessage | None:
+        """The next message, or None once the other end has gone or has sent something else."""
+        try:
+            size = int.from_bytes(await self._reader.readexactly(4))
+            data = await self._reader.readexactly(size)
+            return decode(data, cast(type[AnyControlMessage], AnyControlMessage))
+        except (asyncio.IncompleteReadError, OSError, Malformed):
+            if self._reader.exception():  # Unless the writer's copy is taken too, asyncio may log it at exit.
+                with contextlib.suppress(OSError):
+                    await self._writer.wait_closed()
+            return None
+
+    def close(self) -> None:
+        """Hang up."""
+        self._writer.close()

@@ -1,6 +1,6 @@
 """The processes that run farms: real controllers, each with a simulated clock, meter and battery.
 
-    python -m lowmere.lab.cluster.farm_host DIRECTOR FIRST END
+    python -m lowmere.lab.cluster.farm_host RUNNER FIRST END
 
 forks hosts FIRST up to END. It has never seen the fleet, so a host holds only the readings that it is sent.
 """
@@ -25,7 +25,7 @@ from lowmere.client.connection import dialler
 from lowmere.clock import INTERVAL_S
 from lowmere.farm.config import read_farm_config
 from lowmere.farm.round_client import RoundClient
-from lowmere.lab.cluster import control_messages
+from lowmere.lab.cluster import control_messages as control
 from lowmere.lab.cluster.clock import SimulatedClock
 from lowmere.lab.cluster.crashing_disk import CrashingDisk
 from lowmere.lab.cluster.faulty_link import FaultyLink
@@ -51,28 +51,28 @@ MOST_MISSED_SIGNALS = 4  # in a row, after which a farm is not waited for; it ma
 class SimulatedFarm:
     def __init__(
         self,
-        brief: control_messages.Brief,
-        assign: control_messages.Assign,
-        director: control_messages.Channel,
+        hosted: control.HostedFarm,
+        assign: control.Assign,
+        runner: control.Channel,
         history: History,
         on_signal: Callable[[], None],
     ) -> None:
-        config = read_farm_config(Path(brief.config))
-        self.feeder_id, self.is_metered = config.feeder_id, brief.is_metered
+        config = read_farm_config(Path(hosted.config))
+        self.feeder_id, self.is_metered = config.feeder_id, hosted.is_metered
         self.missed_signals = 0  # in a row
-        self._site, self._director = config.site, director
-        traces_kw = np.frombuffer(brief.demand_kw), np.frombuffer(brief.solar_kw)
-        self._yard = SimulatedSite(config.site.battery, brief.first_interval, *traces_kw)
-        if brief.resume:
-            self._yard.resume(*brief.resume)
-        self._adoptions: list[control_messages.Adoption] = []
+        self._site, self._runner = config.site, runner
+        traces_kw = np.frombuffer(hosted.demand_kw), np.frombuffer(hosted.solar_kw)
+        self._plant = SimulatedSite(config.site.battery, hosted.first_interval, *traces_kw)
+        if hosted.resume:
+            self._plant.resume(*hosted.resume)
+        self._adoptions: list[control.Adoption] = []
         self._version = 0
         self._connected = False
         self._clock = SimulatedClock(assign.now_s)
         self._recorder = HistoryRecorder(history, config, self._clock)
         dial = self._recorder.below_faults(dialler(config.tls.client(), config.kept_list()))
         self._link = FaultyLink(config, dial, assign.fault_seed, self._on_connected, on_signal)
-        self._battery = SteppedBattery(config.site.battery, self._yard, self._recorder)
+        self._battery = SteppedBattery(config.site.battery, self._plant, self._recorder)
         seed = f"{assign.fault_seed} {config.site.site_id}"
         self._config, self._disk = config, CrashingDisk(Path(config.data_dir), seed, self._on_crash)
         self._boot()
@@ -83,7 +83,7 @@ class SimulatedFarm:
     def stop(self) -> None:
         self._task.cancel()
 
-    def begin(self, begin: control_messages.Begin, index: int) -> None:
+    def begin(self, begin: control.Begin, index: int) -> None:
         self._clock.set(begin.now_s)
         self._link.begin(begin.round, begin.faults[index])
         self._disk.begin(begin.faults[index])
@@ -107,23 +107,23 @@ class SimulatedFarm:
         self._clock.set(now_s)
         return self._battery.step(self.controller, now_s)
 
-    def run_hour(self, first_interval: int) -> control_messages.Hour | None:
+    def run_hour(self, first_interval: int) -> control.Hour | None:
         """None if its feeder is metered, and it was started too late to take the hour's steps."""
         self._disk.crash_if_due()  # The round gave it nothing to save.
         if self.is_metered:
             dispatches = self._battery.take_hour()
         else:
-            dispatches = self._yard.run_hour(first_interval, self._dispatch)
+            dispatches = self._plant.run_hour(first_interval, self._dispatch)
         if not dispatches:
             return None
         adoptions, self._adoptions = tuple(self._adoptions), []
-        return control_messages.Hour(self._site.site_id, dispatches, adoptions)
+        return control.Hour(self._site.site_id, dispatches, adoptions)
 
     def _boot(self) -> None:
         dial = self._recorder.above_faults(self._link.dial)
         self.controller = RoundClient(self._config, self._clock, dial, self._on_saved, self._disk)
         self._link.spoiler.attach(self.controller.machine)
-        self._yard.give_history(self.controller.machine.history)
+        self._plant.give_history(self.controller.machine.history)
 
     def _on_crash(self, left: FarmDisk) -> None:
         """Other farms may share the process, so the controller is dropped, and a new one reads the disk."""
@@ -147,9 +147,7 @@ class SimulatedFarm:
         held_s = time.time()
         if outcome.version != self._version:
             self._version = outcome.version
-            self._adoptions.append(
-                control_messages.Adoption(outcome.version, policy_sha256(outcome.policy), held_s)
-            )
+            self._adoptions.append(control.Adoption(outcome.version, policy_sha256(outcome.policy), held_s))
         self._report()
 
     def _on_connected(self, connected: bool) -> None:
@@ -159,7 +157,7 @@ class SimulatedFarm:
 
     def _report(self) -> None:
         heard_round = max(self.controller.machine.heard_round, self._link.unplugged_round)
-        self._director.send(control_messages.FarmStanding(self._site.site_id, self._connected, heard_round))
+        self._runner.send(control.FarmStanding(self._site.site_id, self._connected, heard_round))
 
 
 class MeteredFarms:
@@ -176,27 +174,27 @@ class MeteredFarms:
     def begin(self, now_s: float) -> None:
         self._next_s = now_s
 
-    async def step(self, cue: control_messages.RunStep) -> control_messages.RanStep:
+    async def step(self, message: control.RunStep) -> control.RanStep:
         """A host that was started in mid-hour leaves its batteries idle until the next."""
-        if cue.now_s != self._next_s:
-            return control_messages.RanStep({}, ())
-        self._next_s = cue.now_s + STEP_S
-        unheard = await self._await_signals(cue) if cue.signals else set()
+        if message.now_s != self._next_s:
+            return control.RanStep({}, ())
+        self._next_s = message.now_s + STEP_S
+        unheard = await self._await_signals(message) if message.signals else set()
         battery_kw: dict[str, float] = defaultdict(float)
         for farm in self.farms:
-            battery_kw[farm.feeder_id] += farm.step(cue.now_s)
-        return control_messages.RanStep(dict(battery_kw), tuple(unheard))
+            battery_kw[farm.feeder_id] += farm.step(message.now_s)
+        return control.RanStep(dict(battery_kw), tuple(unheard))
 
-    async def _await_signals(self, cue: control_messages.RunStep) -> set[str]:
+    async def _await_signals(self, message: control.RunStep) -> set[str]:
         """Returns the feeders of the farms that it waited for in vain."""
 
         def awaits(farm: SimulatedFarm) -> bool:
-            return (signal := cue.signals.get(farm.feeder_id)) is not None and farm.awaits(signal)
+            return (signal := message.signals.get(farm.feeder_id)) is not None and farm.awaits(signal)
 
         behind = [farm for farm in self.farms if awaits(farm)]
         if waiting := [farm for farm in behind if farm.missed_signals < MOST_MISSED_SIGNALS]:
             with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(cue.wait_s):
+                async with asyncio.timeout(message.wait_s):
                     while waiting := [farm for farm in waiting if awaits(farm)]:
                         self._news.clear()
                         await self._news.wait()
@@ -207,30 +205,30 @@ class MeteredFarms:
 
 
 async def host(address: str, index: int) -> None:
-    """Until the director goes."""
-    director = await control_messages.Channel.connect(address)
-    director.send(control_messages.HostHello(index))
-    assign = await director.receive()
-    if not isinstance(assign, control_messages.Assign):
+    """Until the runner goes."""
+    runner = await control.Channel.connect(address)
+    runner.send(control.HostHello(index))
+    assign = await runner.receive()
+    if not isinstance(assign, control.Assign):
         return
     history = History(assign.history, index)
     metered = MeteredFarms(assign.now_s)
-    farms = [SimulatedFarm(brief, assign, director, history, metered.on_signal) for brief in assign.farms]
+    farms = [SimulatedFarm(hosted, assign, runner, history, metered.on_signal) for hosted in assign.farms]
     metered.farms = [farm for farm in farms if farm.is_metered]
     async with asyncio.TaskGroup() as tasks:
         for farm in farms:
             farm.start(tasks)
-        while cue := await director.receive():
-            if isinstance(cue, control_messages.Begin):
+        while message := await runner.receive():
+            if isinstance(message, control.Begin):
                 for position, farm in enumerate(farms):
-                    farm.begin(cue, position)
-                director.send(control_messages.Begun())
-                metered.begin(cue.now_s)
-            elif isinstance(cue, control_messages.RunStep):
-                director.send(await metered.step(cue))
-            elif isinstance(cue, control_messages.RunHour):
-                hours = [farm.run_hour(cue.first_interval) for farm in farms]
-                director.send(control_messages.RanHour(tuple(hour for hour in hours if hour)))
+                    farm.begin(message, position)
+                runner.send(control.Begun())
+                metered.begin(message.now_s)
+            elif isinstance(message, control.RunStep):
+                runner.send(await metered.step(message))
+            elif isinstance(message, control.RunHour):
+                hours = [farm.run_hour(message.first_interval) for farm in farms]
+                runner.send(control.RanHour(tuple(hour for hour in hours if hour)))
         for farm in farms:
             farm.stop()
 

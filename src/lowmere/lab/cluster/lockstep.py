@@ -5,7 +5,7 @@
     meters   send their readings, and an owner that takes one broadcasts its signal
     owners   say which signal that was, so that the farms' hosts know what to wait for
 
-Only the time and those reports go through the director. Readings and signals use their real connections.
+Only the time and those reports go through the runner. Readings and signals use their real connections.
 
 While all is well, the next step follows at once, and a slow process is waited for. While a feeder has no
 sound owner that takes its readings, simulated time goes on at one step a heartbeat, so that a takeover can
@@ -25,7 +25,7 @@ from typing import NamedTuple
 from lowmere.client.meter_session import MeterSession
 from lowmere.grid.site import INTERVALS_PER_HOUR
 from lowmere.grid.time import INTERVAL_S
-from lowmere.lab.cluster import control_messages
+from lowmere.lab.cluster import control_messages as control
 from lowmere.lab.cluster.clock import SimulatedClock
 from lowmere.lab.cluster.control_server import ControlServer, WorkerProcess
 from lowmere.lab.cluster.fault_injector import FaultInjector
@@ -81,17 +81,17 @@ class Lockstep:
     """Runs the hours of a fleet's metered feeders. Their meters are connected inside `connected`."""
 
     def __init__(
-        self, run: RunFolder, faults: Faults, timings: Timings, stage: ControlServer, cluster: LocalCluster
+        self, run: RunFolder, faults: Faults, timings: Timings, server: ControlServer, cluster: LocalCluster
     ) -> None:
         self._run, self._faults, self._timings = run, faults, timings
-        self._stage, self._cluster, fleet = stage, cluster, run.fleet
+        self._server, self._cluster, fleet = server, cluster, run.fleet
         # The meters'. It moves with the workers', and never after: a reading is dated by both.
-        self.clock = SimulatedClock(stage.now_s)
+        self.clock = SimulatedClock(server.now_s)
         self._feeders: list[_Feeder] = []
         self._history = History(None, None)
         self._hosts = [
             index
-            for index, site_ids in enumerate(stage.hosts)
+            for index, site_ids in enumerate(server.hosts)
             if any(fleet.feeder_of(site_id).metered for site_id in site_ids)
         ]
 
@@ -111,7 +111,7 @@ class Lockstep:
             self._feeders.append(_Feeder(feeder_id, meters, links))
         self._history = History(history_folder if self._feeders else None, None)
         tasks = [asyncio.create_task(link.run()) for each in self._feeders for link in each.links.values()]
-        self._stage.watches.append(lambda: next(filter(None, map(_failure, tasks)), None))
+        self._server.watches.append(lambda: next(filter(None, map(_failure, tasks)), None))
         try:
             yield
         finally:
@@ -119,7 +119,7 @@ class Lockstep:
                 task.cancel()
             await asyncio.gather(*tasks, return_exceptions=True)
 
-    async def run_hour(self, round: int, strikes: FaultInjector, patience: Patience) -> list[str]:
+    async def run_hour(self, round: int, injector: FaultInjector, patience: Patience) -> list[str]:
         """Step through the round's hour. Returns the feeders that ran out of patience."""
         if not self._feeders:
             return []
@@ -128,13 +128,13 @@ class Lockstep:
         for feeder in self._feeders:
             feeder.held = None  # A signal counts only in its own round.
             feeder.troubled_s = None if patience.is_worthwhile() else time.monotonic()
-        await self._stage.ask_workers(self._stage.workers, control_messages.AskSignals(), self._wait_s())
+        await self._server.ask_workers(self._server.workers, control.AskSignals(), self._wait_s())
         self._find_owners()
         for now_s in range(start_s, end_s, STEP_S):
             began_s = time.monotonic()
-            was_struck = await strikes.strike_live(round, now_s - start_s, self._feeders[0].owner)
-            if strikes.undo_live(round, now_s - start_s) or was_struck:
-                self._doubt_struck_owners()
+            was_hit = await injector.strike_live(round, now_s - start_s, self._feeders[0].owner)
+            if injector.undo_live(round, now_s - start_s) or was_hit:
+                self._doubt_faulty_owners()
             await self._step(float(now_s), patience)
             troubled = [feeder for feeder in self._feeders if feeder.troubled_s is not None]
             if any(self._is_awaited(feeder, patience) for feeder in troubled):
@@ -144,12 +144,12 @@ class Lockstep:
 
     async def _step(self, now_s: float, patience: Patience) -> None:
         answers = await self._step_farms(now_s)
-        workers = [worker for worker in self._stage.workers if self._needs_step(worker, now_s)]
+        workers = [worker for worker in self._server.workers if self._needs_step(worker, now_s)]
         self.clock.set(now_s)
-        await self._stage.ask_workers(workers, control_messages.SetTime(now_s), self._wait_s())
+        await self._server.ask_workers(workers, control.SetTime(now_s), self._wait_s())
         sending = [self._send_readings(feeder, now_s, answers, patience) for feeder in self._feeders]
         taken = await asyncio.gather(*sending)
-        await self._stage.ask_workers(workers, control_messages.AskSignals(), self._wait_s())
+        await self._server.ask_workers(workers, control.AskSignals(), self._wait_s())
         for feeder in self._feeders:
             self._file_level(feeder, now_s)
         self._find_owners()
@@ -170,14 +170,14 @@ class Lockstep:
     def _is_well(self) -> bool:
         return all(feeder.troubled_s is None for feeder in self._feeders)
 
-    async def _step_farms(self, now_s: float) -> list[control_messages.RanStep]:
+    async def _step_farms(self, now_s: float) -> list[control.RanStep]:
         signals = {feeder.feeder_id: feeder.signal for feeder in self._feeders if feeder.signal}
-        cue = control_messages.RunStep(now_s, signals, max(self._timings.grace_s, STEP_S))
-        answers = await self._stage.tell_hosts(lambda _: cue, self._hosts)
-        return [answer for answer in answers if isinstance(answer, control_messages.RanStep)]
+        message = control.RunStep(now_s, signals, max(self._timings.grace_s, STEP_S))
+        answers = await self._server.ask_hosts(lambda _: message, self._hosts)
+        return [answer for answer in answers if isinstance(answer, control.RanStep)]
 
     async def _send_readings(
-        self, feeder: _Feeder, now_s: float, answers: list[control_messages.RanStep], patience: Patience
+        self, feeder: _Feeder, now_s: float, answers: list[control.RanStep], patience: Patience
     ) -> bool:
         """Whether an owner took what the meters had to send. A revoked meter has nothing to wait for."""
         battery_kw = sum(answer.battery_kw.get(feeder.feeder_id, 0.0) for answer in answers)
@@ -202,7 +202,7 @@ class Lockstep:
         for feeder in self._feeders:
             claims = [
                 (ownership, self._cluster.replicas[worker.replica])
-                for worker in self._stage.workers
+                for worker in self._server.workers
                 if (ownership := worker.owned.get(feeder.feeder_id))
             ]
             if not claims:
@@ -215,7 +215,7 @@ class Lockstep:
                 feeder.fence = newest.fence
                 self._history.add(OwnerSeen("", time.time(), feeder.feeder_id, newest.fence))
 
-    def _doubt_struck_owners(self) -> None:
+    def _doubt_faulty_owners(self) -> None:
         for feeder in self._feeders:
             if feeder.troubled_s is None and (feeder.owner is None or feeder.owner.faults):
                 feeder.troubled_s = time.monotonic()

@@ -1,6 +1,6 @@
-"""A real replica, which takes the time of day from the director, and whose workers can be held by it.
+"""A real replica, which takes the time of day from the runner, and whose workers can be held by it.
 
-python -m lowmere.lab.cluster.replica_host DIRECTOR NUMBER CONFIG
+python -m lowmere.lab.cluster.replica_host RUNNER NUMBER CONFIG
 """
 
 import asyncio
@@ -40,32 +40,32 @@ POINTS: dict[tuple[type[Entry], bool], FaultPoint] = {
 }
 
 
-class Directed:
-    def __init__(self, director: Channel, tick: Tick) -> None:
+class PacedProcess:
+    def __init__(self, runner: Channel, tick: Tick) -> None:
         self.clock = MachineClock(tick.now_s)
         self.worker: Worker | None = None  # unless this is the API's process or the signer's
-        self._director, self._released = director, asyncio.Event()
+        self._runner, self._released = runner, asyncio.Event()
         self._obey(tick)
 
     def _obey(self, tick: Tick) -> None:
-        self._trap = tick.trap
+        self._breakpoint = tick.breakpoint
         if tick.wall_s is not None:
             self.clock.compare(tick.wall_s)
         self.clock.set(tick.now_s)
 
     async def follow(self) -> None:
-        while cue := await self._director.receive():
-            if isinstance(cue, Tick):
-                self._obey(cue)
-            elif isinstance(cue, Release):
+        while message := await self._runner.receive():
+            if isinstance(message, Tick):
+                self._obey(message)
+            elif isinstance(message, Release):
                 self._released.set()
-            elif isinstance(cue, SetTime):
-                self.clock.set_without_waking(cue.now_s)
-                self._director.send(self._owned())
-            elif isinstance(cue, AskSignals):
+            elif isinstance(message, SetTime):
+                self.clock.set_without_waking(message.now_s)
+                self._runner.send(self._owned())
+            elif isinstance(message, AskSignals):
                 self.clock.wake_sleepers()
                 await asyncio.sleep(0)  # so that an owner that has had no reading ticks by its timer
-                self._director.send(self._owned())
+                self._runner.send(self._owned())
 
     def _owned(self) -> Owned:
         feeders = {}
@@ -77,43 +77,43 @@ class Directed:
         return Owned(feeders)
 
     async def probe(self, feeder_id: str, entry: Entry, stored: bool) -> None:
-        trap = self._trap
-        if not trap or (feeder_id, entry.round) != (trap.feeder_id, trap.round):
+        breakpoint = self._breakpoint
+        if not breakpoint or (feeder_id, entry.round) != (breakpoint.feeder_id, breakpoint.round):
             return
         point = POINTS.get((type(entry), stored))
-        if point and point >= trap.point:
+        if point and point >= breakpoint.point:
             self._released.clear()
-            self._director.send(BreakpointHit(entry.round, point))
+            self._runner.send(BreakpointHit(entry.round, point))
             await self._released.wait()
 
 
 async def work(address: str, replica: int, config: ReplicaConfig, index: int) -> None:
-    async def run(by: Directed) -> None:
-        by.worker = Worker(config, index, by.clock, by.probe)
-        await by.worker.run()
+    async def run(paced: PacedProcess) -> None:
+        paced.worker = Worker(config, index, paced.clock, paced.probe)
+        await paced.worker.run()
 
-    await _under_director(address, replica, run)
+    await _paced(address, replica, run)
 
 
 async def serve(address: str, replica: int, config: ReplicaConfig) -> None:
-    await _under_director(address, replica, lambda by: Api(config, by.clock).run())
+    await _paced(address, replica, lambda paced: Api(config, paced.clock).run())
 
 
 async def sign(address: str, replica: int, config: ReplicaConfig) -> None:
-    await _under_director(address, replica, lambda by: run_signer(config, by.clock))
+    await _paced(address, replica, lambda paced: run_signer(config, paced.clock))
 
 
-async def _under_director(
-    address: str, replica: int, body: Callable[[Directed], Coroutine[None, None, None]]
+async def _paced(
+    address: str, replica: int, body: Callable[[PacedProcess], Coroutine[None, None, None]]
 ) -> None:
-    director = await Channel.connect(address)
-    director.send(WorkerHello(replica))
-    tick = await director.receive()
+    runner = await Channel.connect(address)
+    runner.send(WorkerHello(replica))
+    tick = await runner.receive()
     if isinstance(tick, Tick):
-        directed = Directed(director, tick)
+        paced = PacedProcess(runner, tick)
         async with asyncio.TaskGroup() as tasks:
-            task = tasks.create_task(body(directed))
-            await directed.follow()
+            task = tasks.create_task(body(paced))
+            await paced.follow()
             task.cancel()
 
 

@@ -1,13 +1,18 @@
-"""`lowmere simulate`: setting up a whole co-op on this machine, running it, and taking it down."""
+"""Setting up a whole simulated co-op, running it, and taking it down.
+
+`lowmere simulate` starts every process on this machine. `lowmere direct` leaves that to nodes (node.py).
+"""
 
 import asyncio
 import contextlib
+import logging
 import math
 import os
 import resource
+import secrets
 import shutil
 import signal
-from collections.abc import Callable, Coroutine, Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -18,29 +23,35 @@ import uvloop
 from lowmere.clock import INTERVAL_S
 from lowmere.errors import UserError
 from lowmere.etcd.process import find_etcd
-from lowmere.lab.cluster import control_messages
+from lowmere.etcd.status import Status
+from lowmere.grid.site import INTERVALS_PER_HOUR, stored_after
+from lowmere.lab.cluster import control_messages as control
 from lowmere.lab.cluster.control_server import ControlServer
 from lowmere.lab.cluster.fault_injector import InjectedFault
-from lowmere.lab.cluster.local import MAX_WORKERS, running_cluster
+from lowmere.lab.cluster.local import MAX_WORKERS, LocalCluster, Replica, running_cluster
 from lowmere.lab.cluster.lockstep import meter_ids
+from lowmere.lab.cluster.node import farm_folder, start_farm_hosts, write_farms
 from lowmere.lab.cluster.ports import LOOPBACK
-from lowmere.lab.cluster.processes import ProcessGroup
-from lowmere.lab.cluster.runner import Runner
+from lowmere.lab.cluster.runner import LOOK_S, Pace, Runner
 from lowmere.lab.fleet.faults import CUTTING, NO_FAULTS, Faults
 from lowmere.lab.fleet.folder import Fleet
 from lowmere.lab.run.folder import LOGS, NODES, OPERATOR, RunFolder
 from lowmere.lab.run.history import HISTORY_FOLDER
-from lowmere.lab.run.scenario import check_request, farm_secret, first_interval_of
+from lowmere.lab.run.scenario import check_request, first_interval_of
 from lowmere.lab.run.summary import Summary, summarise
+from lowmere.pki.authority import write_certificate
 from lowmere.protocol.owner.round_config import with_noise_floor
 from lowmere.protocol.settings import Settings, Timings
-from lowmere.provision.folders import write_farm
+from lowmere.provision.folders import Server, write_replica
 from lowmere.provision.keys import CoopKeys
 from lowmere.provision.operator import write_operator
 from lowmere.secagg.noise import noise_for
 from lowmere.store.catalogue import Bootstrap
 from lowmere.store.operators import new_operator
 
+log = logging.getLogger(__name__)
+
+SIGN_OFF_S = 60.0  # for nodes to send the last of their history
 FARMS_PER_CORE = 30  # beyond which the timings stretch
 FEWEST_STEPPED_FARMS = 16  # in a process, on a metered fleet
 PROCESS_BYTES = 14 * 2**20  # a farm process's own memory, with room to spare
@@ -49,7 +60,7 @@ REPLICA_BYTES = 500 * 2**20
 
 @dataclass(frozen=True)
 class SimulationOptions:
-    """None leaves the choice to the fleet and the machine."""
+    """The options of any simulation. None leaves the choice to the fleet and the machine."""
 
     rounds: int | None = None
     replicas: int = 3
@@ -61,143 +72,268 @@ class SimulationOptions:
 
 
 @dataclass(frozen=True)
+class RemoteOptions:
+    """The further options of a simulation on separate machines."""
+
+    listen_host: str
+    port: int
+    servers: tuple[Server, ...]
+    farm_nodes: int  # how many share the farms
+    timings: Timings
+    pace: Pace
+
+
+@dataclass(frozen=True)
 class SimulationResult:
+    """A finished run's figures, its replica faults, and a note of each wait that ran out."""
+
     summary: Summary
-    strikes: list[InjectedFault]
+    injected: list[InjectedFault]
     notes: list[str]
 
 
 class Simulation:
+    """One run of a fleet on real replicas and farm controllers, with simulated time and batteries.
+
+    Creating it checks the request and begins the run folder, or raises UserError. `run` starts the processes.
+    """
+
     def __init__(
-        self, fleet: Fleet, out: Path, options: SimulationOptions, faults: Faults = NO_FAULTS
+        self,
+        fleet: Fleet,
+        out: Path,
+        options: SimulationOptions,
+        faults: Faults = NO_FAULTS,
+        remote: RemoteOptions | None = None,
     ) -> None:
-        """Raises UserError if anything is amiss. Nothing has started yet."""
-        _check(fleet, options, faults)
+        _check(fleet, options, faults, remote)
+        self._fleet, self._options, self._faults, self._remote = fleet, options, faults, remote
         self.rounds = options.rounds or fleet.rounds
-        self.timings = _timings(len(fleet.site_ids), options.upload_window_s)
-        packing = options.farms_per_process or _packing(fleet, options.replicas)
-        self.hosts = packed(fleet, packing)
-        self._fleet, self._options, self._faults = fleet, options, faults
-        self._epoch_s = first_interval_of(fleet, 1) * INTERVAL_S
+        site_ids, packing = fleet.site_ids, options.farms_per_process or _packing(fleet, options.replicas)
+        self.timings = remote.timings if remote else _timings(len(site_ids), options.upload_window_s)
+        self.hosts: Sequence[Sequence[str]] = [
+            site_ids[i : i + packing] for i in range(0, len(site_ids), packing)
+        ]
+        farm_nodes = remote.farm_nodes if remote else 1
+        self._hosts_per_node = math.ceil(len(self.hosts) / farm_nodes)
+        if self._hosts_per_node * (farm_nodes - 1) >= len(self.hosts):
+            raise UserError(
+                f"--farm-parts is {farm_nodes}, but {len(self.hosts)} farm processes leave one empty"
+            )
         manifest = {"rounds": self.rounds, "farms_per_process": packing, "timings": self.timings}
-        manifest["hostile"] = faults.hostile()
-        self.folder = self._run = RunFolder(
+        manifest |= {"hostile": faults.hostile(), "remote": remote}
+        self.folder = RunFolder(
             out.resolve(), fleet, self.rounds, msgspec.to_builtins(vars(options) | manifest)
         )
-        self._configs: dict[str, Path] = {}
+        (self.folder.path / LOGS).mkdir()
+        self._nodes, self._keys, self._run_id = (
+            self.folder.path / NODES,
+            CoopKeys.create(),
+            secrets.randbits(32),
+        )
+        operator, self._token = new_operator("simulation", "operator")
+        settings = Settings(first_interval_of(fleet, 1) * INTERVAL_S, rule=options.rule, timings=self.timings)
+        feeders = tuple(map(with_noise_floor, fleet.feeders))
+        self._bootstrap = Bootstrap(settings, feeders, (operator,), meters=meter_ids(fleet))
+        self._runner: Runner | None = None
+        if remote:
+            self._keys.save(self._nodes / "keys")
+            write_certificate(self._nodes / "replicas.crt", self._keys.replicas.certificate)
+            urls = [each.api_url for each in remote.servers]
+            write_operator(self.folder.path / OPERATOR, urls, self._token, f"{NODES}/replicas.crt")
 
     def run(self, on_round: Callable[[int], None] = lambda round: None) -> SimulationResult:
-        """`on_round` is called with 0 once all farms are connected, and then after each round.
+        """Run to the end. `on_round` is called with 0 once all farms are connected, then after each round.
 
         SIGTERM is taken as Ctrl-C: everything is stopped, and KeyboardInterrupt is raised.
         """
+        most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+        resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))  # one for each farm host
         try:
-            return run_to_end(self._run, self._direct(on_round))
+            runner = uvloop.run(self._run(on_round))
         except asyncio.CancelledError:
             raise KeyboardInterrupt from None
+        finally:
+            shutil.rmtree(self._nodes, ignore_errors=True)
+        result = SimulationResult(summarise(self.folder), runner.injector.history, runner.notes)
+        injected = [fault._asdict() for fault in result.injected]
+        self.folder.finish({"summary": vars(result.summary), "strikes": injected, "notes": result.notes})
+        return result
 
-    async def _direct(self, on_round: Callable[[int], None]) -> Runner:
-        task = asyncio.current_task()
+    def for_host(self, index: int) -> control.Assign:
+        """The farms of one host, as they stand now: on separate machines, a host may restart in mid-run."""
+        now_s, hours = self._bootstrap.settings.epoch_s - 1, None
+        if self._runner and self._runner.has_started:
+            hours = self._runner.hours_run
+            now_s = first_interval_of(self._fleet, hours + 1) * INTERVAL_S
+        farms = tuple(self._hosted_farm(site_id, hours) for site_id in self.hosts[index])
+        history = HISTORY_FOLDER if self._remote else str(self.folder.path / HISTORY_FOLDER)
+        return control.Assign(now_s, self._faults.seed, farms, history if self._options.history else None)
+
+    def for_node(self, hello: control.NodeHello) -> control.StartNode | control.NodeRefusal:
+        """The job of one node, with the keys that it needs to write its configs."""
+        if not (remote := self._remote):
+            return control.NodeRefusal("this run is on one machine; use `lowmere direct`")
+        count = len(remote.servers) if hello.role == "replica" else remote.farm_nodes
+        if not 0 <= hello.number < count:
+            return control.NodeRefusal(
+                f"the number is {hello.number}, but must be 0 to {count - 1} for {hello.role}"
+            )
+        is_new = not (self._runner and self._runner.has_started)
+        job = (
+            control.StartReplica(self._bootstrap, is_new)
+            if hello.role == "replica"
+            else self._farms_of(hello.number)
+        )
+        keys = {path.name: path.read_bytes() for path in (self._nodes / "keys").iterdir()}
+        return control.StartNode(self._run_id, keys, remote.servers, job)
+
+    async def _run(self, on_round: Callable[[int], None]) -> Runner:
+        task, remote, history = asyncio.current_task(), self._remote, self.folder.path / HISTORY_FOLDER
         assert task
         asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, task.cancel)
+        pace, answer_s = (remote.pace, remote.pace.longest_s) if remote else (None, None)
+        server = ControlServer(self, self._bootstrap.settings.epoch_s - 1, history, answer_s)
         async with contextlib.AsyncExitStack() as stack:
-            director = await self._set_up(stack)
-            await director.run(self.rounds, self._options.history, on_round)
-        return director
+            address = await self._listen(stack, server)
+            if remote:
+                cluster = await self._watch_cluster(stack, list(remote.servers))
+            else:
+                cluster = await self._start_processes(stack, server, address)
+            runner = self._runner = Runner(self.folder, self._faults, self.timings, server, cluster, pace)
+            # On separate machines owners go unrecorded, since their leases can't be timed by one wall clock.
+            owners_folder = str(history) if self._options.history and not remote else None
+            await stack.enter_async_context(runner.lockstep.connected(self._keys, owners_folder))
+            await runner.run(self.rounds, self._options.history, on_round)
+            runner.notes += [f"{name} did not sign off" for name in await server.end_nodes(SIGN_OFF_S)]
+        return runner
 
-    async def _set_up(self, stack: contextlib.AsyncExitStack) -> Runner:
-        fleet, options, keys = self._fleet, self._options, CoopKeys.create()
-        nodes, logs = self._run.path / NODES, self._run.path / LOGS
-        logs.mkdir()
-        operator, token = new_operator("simulation", "operator")
-        settings = Settings(self._epoch_s, rule=options.rule, timings=self.timings)
-        stage = ControlServer(self.hosts, self._assignment, self._epoch_s - 1)
-        server = await asyncio.start_server(stage.serve, LOOPBACK, 0, backlog=4096)
-        stack.callback(server.close)
-        address = f"{LOOPBACK}:{server.sockets[0].getsockname()[1]}"
+    async def _listen(self, stack: contextlib.AsyncExitStack, server: ControlServer) -> str:
+        host, port = (self._remote.listen_host, self._remote.port) if self._remote else (LOOPBACK, 0)
+        try:
+            listener = await asyncio.start_server(server.serve, host, port, backlog=4096)
+        except OSError as error:
+            raise UserError(f"can't listen on {host}:{port}: {error.strerror}") from None
+        stack.callback(listener.close)
+        return f"{host}:{listener.sockets[0].getsockname()[1]}"
+
+    async def _start_processes(
+        self, stack: contextlib.AsyncExitStack, server: ControlServer, address: str
+    ) -> LocalCluster:
+        logs, replicas = self.folder.path / LOGS, self._options.replicas
+        workers = _workers(len(self._fleet.feeders), replicas)
+        proxied = any(event.do in CUTTING for event in self._faults.replica_events)
         cluster = await stack.enter_async_context(
             running_cluster(
-                nodes,
+                self._nodes,
                 logs,
-                keys,
-                Bootstrap(
-                    settings,
-                    tuple(map(with_noise_floor, fleet.feeders)),
-                    (operator,),
-                    meters=meter_ids(fleet),
-                ),
+                self._keys,
+                self._bootstrap,
                 address,
-                replicas=options.replicas,
-                workers=_workers(len(fleet.feeders), options.replicas),
-                proxied=any(event.do in CUTTING for event in self._faults.replica_events),
+                replicas=replicas,
+                workers=workers,
+                proxied=proxied,
             )
         )
         urls = [f"http://{each.host}:{each.api_port}" for each in cluster.servers]
-        write_operator(self._run.path / OPERATOR, urls, token, None)
-        for row, site_id in enumerate(fleet.site_ids):
-            feeder, secret = fleet.feeder_of(site_id), farm_secret(options.seed, site_id)
-            folder, site, floor_kw = nodes / f"farm-{row}", fleet.site(site_id), noise_for(feeder.cap_kw)
-            self._configs[site_id] = write_farm(
-                folder, keys, feeder.feeder_id, site, cluster.servers, secret, settings, floor_kw
-            )
-            await asyncio.sleep(0)  # The replicas are starting, and need us meanwhile.
-        farms = ProcessGroup(
-            "lowmere.lab.cluster.farm_host", address, 0, len(self.hosts), log=logs / "farms.log"
-        )
+        write_operator(self.folder.path / OPERATOR, urls, self._token, None)
+        job = self._farms_of(0)
+        # In a thread, since the replicas are starting, and need us meanwhile.
+        await asyncio.to_thread(write_farms, self._nodes, self._keys, cluster.servers, job)
+        farms = start_farm_hosts(address, job, logs)
         stack.callback(farms.kill)
-        stage.watches += [cluster.failure, farms.failure]
-        director = Runner(self._run, self._faults, self.timings, stage, cluster)
-        await stack.enter_async_context(director.lockstep.connected(keys, self._history_folder()))
-        return director
+        server.watches += [cluster.failure, farms.failure]
+        return cluster
 
-    def _assignment(self, host: int) -> control_messages.Assign:
-        briefs = self._briefs(self.hosts[host])
-        return control_messages.Assign(self._epoch_s - 1, self._faults.seed, briefs, self._history_folder())
+    async def _watch_cluster(self, stack: contextlib.AsyncExitStack, servers: list[Server]) -> LocalCluster:
+        """Follow replicas that nodes run. Each is asked with a certificate of that replica's own name."""
+        replicas = []
+        for number, server in enumerate(servers):
+            folder = self._nodes / server.name
+            config = write_replica(folder, self._keys, self._bootstrap, server, servers, server.host)
+            replicas.append(Replica(number, config, "", self.folder.path / LOGS))
+            stack.push_async_callback(replicas[-1].client.close)
+        cluster = _WatchedCluster(servers, replicas)
+        await stack.enter_async_context(cluster.link)
+        stack.callback(asyncio.create_task(cluster.watch()).cancel)
+        return cluster
 
-    def _history_folder(self) -> str | None:
-        return str(self._run.path / HISTORY_FOLDER) if self._options.history else None
-
-    def _briefs(self, site_ids: Sequence[str]) -> tuple[control_messages.Brief, ...]:
-        fleet = self._fleet
-        return tuple(
-            control_messages.Brief(
-                str(self._configs[site_id]),
-                fleet.first_interval,
-                fleet.demand_kw[fleet.row(site_id)].tobytes(),
-                fleet.solar_kw[fleet.row(site_id)].tobytes(),
-                fleet.feeder_of(site_id).metered,
+    def _farms_of(self, node: int) -> control.StartFarms:
+        fleet, first = self._fleet, node * self._hosts_per_node
+        end = min(first + self._hosts_per_node, len(self.hosts))
+        farms = tuple(
+            control.FarmEnrolment(
+                fleet.row(each), feeder.feeder_id, fleet.site(each), noise_for(feeder.cap_kw)
             )
-            for site_id in site_ids
+            for site_ids in self.hosts[first:end]
+            for each in site_ids
+            for feeder in [fleet.feeder_of(each)]
+        )
+        return control.StartFarms(self._bootstrap.settings, self._options.seed, first, end, farms)
+
+    def _hosted_farm(self, site_id: str, hours: int | None) -> control.HostedFarm:
+        fleet, row = self._fleet, self._fleet.row(site_id)
+        return control.HostedFarm(
+            str(farm_folder(Path() if self._remote else self._nodes, row) / "farm.toml"),
+            fleet.first_interval,
+            fleet.demand_kw[row].tobytes(),
+            fleet.solar_kw[row].tobytes(),
+            fleet.feeder_of(site_id).metered,
+            None
+            if hours is None
+            else (first_interval_of(fleet, hours + 1), self._stored_kwh(site_id, hours)),
         )
 
-
-def run_to_end(run: RunFolder, directing: Coroutine[None, None, Runner]) -> SimulationResult:
-    most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
-    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))  # one for each farm host
-    try:
-        director = uvloop.run(directing)
-    finally:
-        shutil.rmtree(run.path / NODES, ignore_errors=True)
-    result = SimulationResult(summarise(run), director.strikes.history, director.notes)
-    strikes = [strike._asdict() for strike in result.strikes]
-    run.finish({"summary": vars(result.summary), "strikes": strikes, "notes": result.notes})
-    return result
+    def _stored_kwh(self, site_id: str, hours: int) -> float:
+        """A battery's charge after so many hours, from what has been filed. It starts half full."""
+        battery, run = self._fleet.site(site_id).battery, self.folder
+        stored_kwh, so_far = battery.kwh / 2, (self._fleet.row(site_id), slice(hours * INTERVALS_PER_HOUR))
+        lost_per_cycled_kw = (1 / battery.efficiency - battery.efficiency) / INTERVALS_PER_HOUR
+        for kw, cycled_kw in zip(run.battery_kw[so_far], run.cycled_kw[so_far], strict=True):
+            if not math.isnan(kw):  # An hour that is being run without this farm is not yet filed as idle.
+                stored_kwh = stored_after(battery, stored_kwh - cycled_kw * lost_per_cycled_kw, kw)
+        return float(stored_kwh)
 
 
-def packed(fleet: Fleet, per_host: int) -> list[tuple[str, ...]]:
-    """Each farm host's farms."""
-    return [fleet.site_ids[start : start + per_host] for start in range(0, len(fleet.site_ids), per_host)]
+class _WatchedCluster(LocalCluster):
+    """Replicas that we neither start nor give faults. Those that last said they were voting are sound."""
+
+    def __init__(self, servers: list[Server], replicas: list[Replica]) -> None:
+        super().__init__(servers, replicas)
+        self._voters: dict[Replica, Status] = {}
+
+    @property
+    def sound(self) -> list[Replica]:
+        return list(self._voters)
+
+    async def voters(self) -> dict[Replica, Status]:
+        return self._voters
+
+    async def watch(self) -> None:
+        members = [replica.member for replica in self.replicas]
+        while True:
+            found = await self.link.survey([member.me for member in members], members[0].cluster_id)
+            statuses = {replica: found.get(replica.member.name) for replica in self.replicas}
+            voters = {replica: each for replica, each in statuses.items() if each and each.state == "voting"}
+            if voters.keys() != self._voters.keys():
+                log.info("voting: %s", ", ".join(each.name for each in voters.values()) or "nobody")
+            self._voters = voters
+            await asyncio.sleep(LOOK_S)
 
 
-def _check(fleet: Fleet, options: SimulationOptions, faults: Faults) -> None:
+def _check(fleet: Fleet, options: SimulationOptions, faults: Faults, remote: RemoteOptions | None) -> None:
     if options.replicas not in (1, 3, 5):
-        raise UserError(f"--replicas is {options.replicas}, but a cluster has 1, 3 or 5")
+        option = "the count of --replica" if remote else "--replicas"
+        raise UserError(f"{option} is {options.replicas}, but a cluster has 1, 3 or 5")
     check_request(fleet, options.rule, options.rounds)
     if options.upload_window_s is not None and not 0 < options.upload_window_s < math.inf:
         raise UserError(f"--upload-window is {options.upload_window_s}, but must be above 0 seconds")
+    if remote and faults.replica_events:
+        raise UserError("the faults file has replica events, but `lowmere direct` can't reach other machines")
     if not fleet.feeders[0].metered and any(event.phase == "live" for event in faults.replica_events):
         raise UserError(f'the phase "live" needs a meter, but feeder {fleet.feeders[0].feeder_id} has none')
-    find_etcd()
+    if not remote:
+        find_etcd()
 
 
 def _cores() -> int:

@@ -4,7 +4,7 @@ import asyncio
 import socket
 import struct
 
-from lowmere.lab.cluster.framed import Framed
+from lowmere.lab.cluster.control_messages import Channel
 
 
 async def test_a_reset_leaves_no_exception_for_asyncio_to_log():
@@ -12,7 +12,7 @@ async def test_a_reset_leaves_no_exception_for_asyncio_to_log():
         reader, writer = await asyncio.open_connection(*listener.getsockname())
         with listener.accept()[0] as other:
             other.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
-    assert await Framed(reader, writer).receive() is None
+    assert await Channel(reader, writer).receive() is None
     assert isinstance(reader.exception(), ConnectionResetError)
     # Whether it would be logged depends on the order of garbage collection, so look at the flag itself.
     assert not writer._protocol._closed._log_traceback

@@ -1,1 +1,0 @@
-"""A simulation whose director, replicas and farms are started apart, on machines that may fail."""
