@@ -70,7 +70,9 @@ class CheatingReplicas:
         keys = public_key(KEY), REPLICA.cluster_key
         identity = Identity(card, secret, *keys, self.timetable, REPLICA.replica_list, self.floor_kw)
         farm = FarmMachine(self.fleet.site(site_id), identity, self.disks.get(site_id, Saved()))
-        farm.history.record(self.fleet.first_interval, self.demand_kw[row, :HISTORY], np.zeros(HISTORY))
+        farm.battery.history.record(
+            self.fleet.first_interval, self.demand_kw[row, :HISTORY], np.zeros(HISTORY)
+        )
         self.farms[site_id] = farm
 
     def tell(self, site_id: str, message):
@@ -87,7 +89,7 @@ class CheatingReplicas:
         self.outlook = outlook_at(self.fleet.first_interval + end, 1e9, (), ())
         for site_id, farm in self.farms.items():
             demand_kw = self.demand_kw[self.fleet.row(site_id), hour]
-            farm.history.record(self.fleet.first_interval + hour.start, demand_kw, 0 * demand_kw)
+            farm.battery.history.record(self.fleet.first_interval + hour.start, demand_kw, 0 * demand_kw)
             self.tell(site_id, Open(self.round, 0, self.outlook, 0.0, 0.0, None))
 
     def check(self, attempt: int, gain: float = 1.0, noise_kw: float | None = None) -> Check:

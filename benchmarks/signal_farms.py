@@ -45,8 +45,10 @@ class TimedFarm(RoundClient):
             self.signals, self._fence = self.signals + 1, message.fence
         if isinstance(message, Signal | Pong) and self._fence != self.resumed[0]:
             moment = self.moment()
-            is_dated = not self.machine.signal.needs_sync(moment.uptime_s)  # or the level is the last owner's
-            if is_dated and math.isfinite(self.machine.signal_level(moment)):
+            is_dated = not self.machine.battery.signal.needs_sync(
+                moment.uptime_s
+            )  # or the level is the last owner's
+            if is_dated and math.isfinite(self.machine.battery.signal_level(moment)):
                 self.resumed = self._fence, time.monotonic()
         return reply
 
@@ -67,7 +69,7 @@ def run_farms(histories: dict[Path, History], pipe: Connection) -> None:
     farms = []
     for path, history in histories.items():
         farms.append(TimedFarm(read_farm_config(path), WallClock()))
-        farms[-1].machine.history.record(*history)
+        farms[-1].machine.battery.history.record(*history)
 
     def answer() -> None:
         tcp = tcp_counters() if pipe.recv() else []

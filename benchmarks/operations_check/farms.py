@@ -87,7 +87,7 @@ class _Farm:
         )
         day = np.sin((first + np.arange(9 * DAY)) * 2 * np.pi / DAY)
         demand_kw = rng.uniform(0.7, 1.3, len(day)) * (14 + 6 * day)
-        self.controller.machine.history.record(first, demand_kw[: 8 * DAY + 1], np.zeros(8 * DAY + 1))
+        self.controller.machine.battery.history.record(first, demand_kw[: 8 * DAY + 1], np.zeros(8 * DAY + 1))
         self.note("share", kw=self.controller.machine.site.share_kw)
         self._task = asyncio.create_task(self._run())
 
@@ -119,7 +119,11 @@ class _Farm:
             state = {"version": machine.version, "round": machine.heard_round, "opened": opened}
             connected = bool(controller.link.owner) and moment.now_s > self.cut_until_s
             self.note(
-                "look", t=moment.now_s, fallback=machine.in_fallback(moment), connected=connected, **state
+                "look",
+                t=moment.now_s,
+                fallback=machine.limits.in_fallback(moment),
+                connected=connected,
+                **state,
             )
 
     @contextlib.asynccontextmanager

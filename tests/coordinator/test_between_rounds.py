@@ -43,8 +43,8 @@ async def change_owner(scene):  # noqa: F811
 
 def share_kw(scene):  # noqa: F811
     farm = scene.world.farms[ONE]
-    farm.observe(FIRST, SiteReading(20.0, 0.0, 50.0))
-    return farm.step_inputs(scene.world.moment, FIRST).bounds.share_kw
+    farm.battery.observe(FIRST, SiteReading(20.0, 0.0, 50.0))
+    return farm.battery.step_inputs(scene.world.moment, FIRST).bounds.share_kw
 
 
 def shown(scene):  # noqa: F811
@@ -112,5 +112,5 @@ async def test_new_prices_reach_farms_at_once_and_other_changes_send_nothing(sce
     await put_tariff(scene, [Prices(FIRST, pack([0.5] * DAY), pack([0.0] * DAY), 0)])
     scene.owner.notice()
     await asyncio.sleep(0.1)
-    outlook = scene.world.farms[ONE].active_limits(scene.world.moment).outlook
+    outlook = scene.world.farms[ONE].limits.active_limits(scene.world.moment).outlook
     assert unpack(outlook.import_price)[FIRST - outlook.first] == 0.5

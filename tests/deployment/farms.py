@@ -19,7 +19,7 @@ from tests.deployment.coop import FEEDER, Coop
 
 
 def in_fallback(farms: list[RoundClient]) -> set[bool]:
-    return {farm.machine.in_fallback(Clocks(time.time(), WallClock().uptime_s())) for farm in farms}
+    return {farm.machine.limits.in_fallback(Clocks(time.time(), WallClock().uptime_s())) for farm in farms}
 
 
 def spoiling(farm: RoundClient, how: Spoil) -> Spoiler:
@@ -32,7 +32,7 @@ def spoiling(farm: RoundClient, how: Spoil) -> Spoiler:
 def with_flat_history(farm: RoundClient, days: int = 8, demand_kw: float = 20.0) -> RoundClient:
     """The same farm, having metered a constant load for `days`, and for the next two hours."""
     first, history_kw = int(time.time() // INTERVAL_S) - days * DAY, np.full(days * DAY + 8, demand_kw)
-    farm.machine.history.record(first, history_kw, 0 * history_kw)
+    farm.machine.battery.history.record(first, history_kw, 0 * history_kw)
     return farm
 
 

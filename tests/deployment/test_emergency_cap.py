@@ -19,8 +19,8 @@ PATIENT = replace(QUICK, upload_window_s=60, grace_s=60)  # so that the one roun
 def shares_kw(farms) -> set[float]:
     now = int(time.time() // INTERVAL_S)
     for farm in farms:
-        farm.machine.observe(now, SiteReading(20.0, 0.0, 50.0))
-    return {farm.machine.step_inputs(farm.moment(), now).bounds.share_kw for farm in farms}
+        farm.machine.battery.observe(now, SiteReading(20.0, 0.0, 50.0))
+    return {farm.machine.battery.step_inputs(farm.moment(), now).bounds.share_kw for farm in farms}
 
 
 def feeder(coop) -> dict:
@@ -42,7 +42,9 @@ def test_a_cap_acts_at_once_and_outlives_the_owner(tmp_path):
         coop.ask("caps", "add", "feeder", 300)
         for is_last in False, True:
             eventually(lambda: live(coop).get("cap_kw") == 300 and shares_kw(farms) == {25}, 30)
-            eventually(lambda: all(farm.machine.signal_level(farm.moment()) < 0 for farm in farms), 30)
+            eventually(
+                lambda: all(farm.machine.battery.signal_level(farm.moment()) < 0 for farm in farms), 30
+            )
             shown = coop.run("status")
             assert shown.returncode == 1 and "of 300 kW, OVER the cap" in shown.stdout
             assert "cap: 300 kW, cut from 600 kW" in shown.stdout

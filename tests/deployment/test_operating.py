@@ -63,7 +63,7 @@ def test_orders_steer_the_rounds_and_outlive_a_replica(tmp_path):
 
         eventually(lambda: in_fallback(farms) == {False})
         coop.ask("to-share", "feeder")
-        eventually(lambda: all(farm.machine.is_sent_to_share for farm in farms))
+        eventually(lambda: all(farm.machine.limits.is_sent_to_share for farm in farms))
         round_after(coop, latest(coop)["round"] + 1)
         assert in_fallback(farms) == {True}
         coop.ask("resume")

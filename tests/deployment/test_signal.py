@@ -68,7 +68,7 @@ class Farm(RoundClient):
         return self.has_level()
 
     def has_level(self):
-        return math.isfinite(self.machine.signal_level(self.moment()))
+        return math.isfinite(self.machine.battery.signal_level(self.moment()))
 
 
 class Scene:
@@ -88,7 +88,7 @@ class Scene:
         """Waits until every farm holds a signal of a later owner, and returns that one's fence."""
 
         def has_one(farm):
-            is_dated = not farm.machine.signal.needs_sync(uptime_s())
+            is_dated = not farm.machine.battery.signal.needs_sync(uptime_s())
             return farm.has_level() and is_dated and farm.signals[-1].fence > after_fence
 
         await until(lambda: all(map(has_one, self.farms)))

@@ -62,7 +62,10 @@ def test_a_replica_that_missed_a_version_and_lost_its_disk_signs_no_other_in_its
 
         offered = signed_by(eventually(all_votes), body := encode(fork)).signatures
         with pytest.raises(Malformed, match="has 1 valid signatures"):
-            verify(SignedOutcome(body, (*offered, signature_of(body, thief.key))), farms[0].machine.replicas)
+            verify(
+                SignedOutcome(body, (*offered, signature_of(body, thief.key))),
+                farms[0].machine.trust.replicas,
+            )
         watch.all_pass(true.version)
 
 
@@ -72,9 +75,9 @@ def test_farms_take_up_a_newer_list_with_no_visit_and_so_does_one_that_was_cut_o
             Watch(farms).all_pass(0)
         with running_farms(coop, FEEDER.sites[1:]) as farms:
             Watch(farms).all_pass(farms[0].machine.version)
-            newer = sign_list(replace(farms[0].machine.replicas, number=3), coop.keys.signing)
+            newer = sign_list(replace(farms[0].machine.trust.replicas, number=3), coop.keys.signing)
             as_first_replica(coop, Put(layout.REPLICA_LIST, encode(newer)))
-            eventually(lambda: {farm.machine.replicas.number for farm in farms} == {3})
+            eventually(lambda: {farm.machine.trust.replicas.number for farm in farms} == {3})
             Watch(farms).all_pass(coop.settings.round_at(time.time()))
             assert tuple(farm.machine.site for farm in farms) == FEEDER.sites[1:]
         as_first_replica(coop, Put(layout.REPLICA_LIST, encode(coop.keys.first_list(["replica-0"]))))
@@ -82,4 +85,4 @@ def test_farms_take_up_a_newer_list_with_no_visit_and_so_does_one_that_was_cut_o
         assert {path.with_name("replica-list").read_bytes() for path in coop.configs} == {encode(newer)}
         with running_farms(coop) as farms:
             Watch(farms).all_pass(coop.settings.round_at(time.time()))
-            assert (farms[0].machine.replicas.number, farms[0].machine.site) == (3, FEEDER.sites[0])
+            assert (farms[0].machine.trust.replicas.number, farms[0].machine.site) == (3, FEEDER.sites[0])

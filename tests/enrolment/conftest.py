@@ -83,7 +83,7 @@ class Founded(CommandLine):
     @contextlib.asynccontextmanager
     async def running(farm: FarmConfig):
         async with connected(controller := RoundClient(farm, WallClock())):
-            await until(lambda: not controller.machine.rebooted)
+            await until(lambda: not controller.machine.trust.rebooted)
             yield controller
 
 

@@ -70,13 +70,13 @@ class North(Founded):
 
     async def a_version_passes(self, farms):
         """One of a round that has yet to open."""
-        round = farms[0].machine._timetable.round_at(time.time())
-        await until(lambda: all(not f.machine.rebooted and f.machine.version > round for f in farms))
+        round = farms[0].machine.trust.timetable.round_at(time.time())
+        await until(lambda: all(not f.machine.trust.rebooted and f.machine.version > round for f in farms))
 
 
 def draws_kw(farms):
     now, reading = int(time.time() // INTERVAL_S), SiteReading(LOAD_KW, 0.0, 35.0)
-    return [LOAD_KW + farm.machine.dispatch(farm.moment(), now, reading).battery_kw for farm in farms]
+    return [LOAD_KW + farm.machine.battery.dispatch(farm.moment(), now, reading).battery_kw for farm in farms]
 
 
 async def none_charges(coop, farms):
@@ -131,14 +131,14 @@ async def test_no_farm_charges_from_a_theft_until_the_caps_and_the_roster_are_co
             in (await asyncio.to_thread(coop.run, "replicas", "confirm", typed="y\n")).stderr
         )
         await rewrite_the_roster(thief := steal(coop, "r2"))
-        await until(lambda: all(each.machine.listed.backup_kwh == 0 for each in farms))
+        await until(lambda: all(each.machine.trust.listed.backup_kwh == 0 for each in farms))
         await until(lambda: sum(draws_kw(farms)) > CAP_KW)
         assert max(draws_kw(farms)) <= IMPORT_KW
         assert {each.machine.site.backup_kwh for each in farms} == {BACKUP_KWH}
         await coop.command("backup", "stolen.backup")
 
         await revoke(coop, "r2")
-        await until(lambda: all(each.machine.replicas.number > 1 for each in farms))
+        await until(lambda: all(each.machine.trust.replicas.number > 1 for each in farms))
         await none_charges(coop, farms)
         assert "charging_held" in await coop.alarms()
         last = (await coop.command("rounds", "north"))[0]

@@ -103,7 +103,7 @@ def test_a_listing_that_could_not_be_saved_is_saved_with_the_next_outcome():
 def test_a_new_battery_does_not_charge_under_a_limit_that_was_made_for_the_old():
     def charges() -> bool:
         interval = FIRST + 4 * (world.round - 1)
-        return world.farms[ONE].dispatch(world.moment, interval, SiteReading(20, 0, 0)).battery_kw > 0
+        return world.farms[ONE].battery.dispatch(world.moment, interval, SiteReading(20, 0, 0)).battery_kw > 0
 
     world = World()
     world.play(1)
@@ -120,7 +120,7 @@ def test_a_changed_connection_or_backup_waits_for_an_outcome_too(change):
     world = World()
     world.play(1)
     world.tell(ONE, SiteConfig(replace(world.sites[ONE], **change), 1, 1))
-    assert world.farms[ONE].dispatch(world.moment, FIRST, SiteReading(20, 0, 0)).battery_kw == 0
+    assert world.farms[ONE].battery.dispatch(world.moment, FIRST, SiteReading(20, 0, 0)).battery_kw == 0
 
 
 def installed(world: World, **figures: float) -> Site:
@@ -132,7 +132,7 @@ def installed(world: World, **figures: float) -> Site:
 
 def draw_kw(world: World) -> float:
     interval = FIRST + 4 * (world.round - 1)
-    return 20 + world.farms[ONE].dispatch(world.moment, interval, SiteReading(20, 0, 0)).battery_kw
+    return 20 + world.farms[ONE].battery.dispatch(world.moment, interval, SiteReading(20, 0, 0)).battery_kw
 
 
 def test_a_listing_lifts_no_fuse_limit_and_the_farm_stays_in_the_sum():
@@ -146,10 +146,10 @@ def test_a_listing_lifts_no_fuse_limit_and_the_farm_stays_in_the_sum():
     assert draw_kw(world) == pytest.approx(24)
     assert (world.boot(ONE).site.import_kw, world.boot(ONE).site.backup_kwh) == (24, 30)
 
-    outcome = world.farms[ONE]._saved.outcome
+    outcome = world.farms[ONE].trust.saved.outcome
     installed(world, import_kw=48)
     world.tell(ONE, outcome)
-    assert not world.farms[ONE].rebooted and draw_kw(world) == 20  # It was checked with the lower.
+    assert not world.farms[ONE].trust.rebooted and draw_kw(world) == 20  # It was checked with the lower.
     world.play(4)
     assert draw_kw(world) > 24
 

@@ -55,7 +55,7 @@ async def running(coop, *farms, made=None):
     made = made or [parts(farm) for farm in farms]
     tasks = [asyncio.create_task(each.run()) for farm, rotator in made for each in (farm.link, rotator)]
     try:
-        await until(lambda: not any(farm.machine.rebooted for farm, _ in made))
+        await until(lambda: not any(farm.machine.trust.rebooted for farm, _ in made))
         yield [farm for farm, _ in made]
     finally:
         for task in tasks:

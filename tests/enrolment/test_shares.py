@@ -112,5 +112,5 @@ async def test_a_farm_needs_a_connection_and_hears_when_that_or_its_backup_chang
     async with coop.running(farm) as controller:
         coop.ask("farms", "change", "fuse-1", "--import-kw=15", "--export-kw=6", "--backup-kwh=0")
         await until(lambda: controller.machine.site.import_kw == 15)
-        assert (controller.machine.site.export_kw, controller.machine.listed.backup_kwh) == (6, 0)
+        assert (controller.machine.site.export_kw, controller.machine.trust.listed.backup_kwh) == (6, 0)
         assert controller.machine.site.backup_kwh == 8  # as it was installed

@@ -72,7 +72,7 @@ async def running(coop, *farms):
     programs = [FarmApp(farm, lambda site: IdleBattery(), WallClock()) for farm in farms]
     tasks = [asyncio.create_task(each.run()) for each in programs]
     try:
-        await until(lambda: not any(each.controller.machine.rebooted for each in programs))
+        await until(lambda: not any(each.controller.machine.trust.rebooted for each in programs))
         yield [each.controller for each in programs]
         assert not any(task.done() for task in tasks)
     finally:
@@ -101,7 +101,7 @@ async def confirm(coop, controllers):
     """Ends the hold, under which every farm's allowance is closed, and so the same."""
     review = await asyncio.to_thread(coop.ask, "replicas", "confirm")
     await asyncio.to_thread(coop.ask, "replicas", "confirm", "--digest", review["digest"])
-    await until(lambda: not any(each.machine.is_charging_held for each in controllers))
+    await until(lambda: not any(each.machine.limits.is_charging_held for each in controllers))
 
 
 def send_to(thief, controller):
@@ -124,7 +124,7 @@ async def test_no_version_gets_two_policies(coop):
 
         # With its own key alone, offered twice, and with honest signatures of another outcome.
         victim = controllers[0]
-        true, signatures = victim.machine.outcome, victim.machine._saved.outcome.signatures
+        true, signatures = victim.machine.outcome, victim.machine.trust.saved.outcome.signatures
         alone = sign(forged(true, timetable, true.round + 20, 0.5), thief.own.key, thief.own.key)
         borrowed = replace(alone, signatures=signatures + alone.signatures[:1])
         thief.script = lambda hello: [Welcome(None, 1.0), alone, borrowed, SiteConfig(hello.site, 0, 1)]
@@ -219,7 +219,7 @@ async def test_nothing_that_it_told_a_farm_outlasts_its_revocation(coop, monkeyp
                 thief.script = lambda hello: [Redirect(thief.address)]
                 send_to(thief, victims[1])
                 await asyncio.sleep(2)
-                assert victims[0].link.owner == thief.address and victims[0].machine.is_sent_to_share
+                assert victims[0].link.owner == thief.address and victims[0].machine.limits.is_sent_to_share
                 await revoke(coop, "r1")
                 await is_as_if_untouched(coop, victims, honest, farms)
                 await confirm(coop, [*victims, *honest])
@@ -246,17 +246,19 @@ async def test_nothing_that_it_told_a_farm_outlasts_its_revocation(coop, monkeyp
 
 
 async def is_as_if_untouched(coop, victims, honest, farms):
-    await until(lambda: all(each.machine.replicas.number > 1 for each in victims))
+    await until(lambda: all(each.machine.trust.replicas.number > 1 for each in victims))
     await publishes(coop, [*victims, *honest])
     for victim in victims:
         machine, reference = victim.machine, honest[0].machine
         await until(
-            lambda a=victim, b=reference: a.machine.active_limits(a.moment()) == b.active_limits(a.moment())
+            lambda a=victim, b=reference: (
+                a.machine.limits.active_limits(a.moment()) == b.limits.active_limits(a.moment())
+            )
         )
-        assert not machine.in_fallback(victim.moment()) and not victim.clock_is_wrong
-        assert machine.site == farms[machine.site.site_id].site == machine._saved.site
-        assert max(machine._saved.kept[0], machine._saved.refitted_round) <= machine.heard_round + 1
-        assert not machine.signal._newest
+        assert not machine.limits.in_fallback(victim.moment()) and not victim.clock_is_wrong
+        assert machine.site == farms[machine.site.site_id].site == machine.trust.saved.site
+        assert max(machine.trust.saved.kept[0], machine.trust.saved.refitted_round) <= machine.heard_round + 1
+        assert not machine.battery.signal._newest
         assert set(victim.link.addresses.all()) == set(honest[0].link.addresses.all())
         assert victim.link._patience_s == honest[0].link._patience_s
 

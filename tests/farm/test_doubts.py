@@ -166,7 +166,7 @@ async def test_a_farm_that_cannot_answer_a_check_says_so_and_charges_nothing_unt
         rig.time_s += 900
         await rig.program.loop.recall()
         controller = rig.program.controller
-        about = outlook_digest(controller.machine.active_limits(controller.moment()).outlook)
+        about = outlook_digest(controller.machine.limits.active_limits(controller.moment()).outlook)
         answer = controller.hear(Check(2, attempt, 1, (STARTING_POLICY,), keepers, 200.0, about))
         await rig.run(3)
         return answer

@@ -10,7 +10,7 @@ from lowmere.cli.farm import farm
 from lowmere.control.tracking import Flows, IntervalMean
 from lowmere.errors import UserError
 from lowmere.farm import database
-from lowmere.farm.database import FarmDatabase, OutgoingMessage, SentMessage
+from lowmere.farm.database import FarmDatabase, IntervalRecord, SentMessage
 from tests.farm.rig import farm_toml
 
 DUBLIN = ZoneInfo("Europe/Dublin")
@@ -162,7 +162,7 @@ def test_a_harmless_oddity_is_accepted(load, stamp, oddity):
 
 def test_an_import_never_overwrites_what_was_measured_and_an_earlier_import_only_when_told(load):
     tallies = [IntervalMean(FIRST, 0, 900, Flows(50)), IntervalMean(FIRST + 1, 0, 60, Flows(60))]
-    load.logbook.write([OutgoingMessage(tally, 0, False) for tally in tallies], [])
+    load.logbook.write([IntervalRecord(means, 0, False) for means in tallies], [])
     assert load(rows([1, 2]))["already_measured"] == 1
     assert load(rows([1, 2]))["unchanged"] == 1
     with pytest.raises(UserError, match="--replace"):
@@ -176,7 +176,7 @@ def test_the_logbook_keeps_only_its_newest_rows(load, monkeypatch):
     monkeypatch.setattr(database, "KEPT_READINGS", 10)
     monkeypatch.setattr(database, "KEPT_MESSAGES", 3)
     entries = [
-        OutgoingMessage(IntervalMean(FIRST - back, 0, 900, Flows(1)), 0, False) for back in range(30, -1, -1)
+        IntervalRecord(IntervalMean(FIRST - back, 0, 900, Flows(1)), 0, False) for back in range(30, -1, -1)
     ]
     load.logbook.write(entries, [SentMessage(time_s, "a:1", "Ping", 1, {}) for time_s in range(9)])
     assert list(load.demand_kw()) == list(range(-9, 1))

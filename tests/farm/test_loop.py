@@ -11,7 +11,7 @@ from pytest import approx
 from lowmere.cli.farm_text import _now
 from lowmere.farm import control_loop
 from lowmere.farm import database as logbook
-from lowmere.farm.summary import give_account
+from lowmere.farm.summary import summarise_farm
 from lowmere.protocol.messages import FallBack, SiteConfig
 from tests.farm.rig import CEILING_KW, CHEAP_FIRST, NOW, SITE, USUAL_KW, Rig
 
@@ -239,7 +239,7 @@ async def test_shadow_mode_commands_nothing_and_saves_what_a_live_farm_does(tmp_
         rig.publish(prices=np.where(np.arange(96) < 1, 0.1, 0.3))
         await rig.run(1803)
         stored_kwh.append((await rig.program.describe()).stored_kwh)
-        savings.append(give_account(rig.config, rig.time_s, 1).saving.day)
+        savings.append(summarise_farm(rig.config, rig.time_s, 1).saving.day)
         assert bool(rig.commands) != shadow
     by_hand = -40 / 4 * 0.1 + 20 / 4 * (0.3 - 0.03)
     assert savings == approx([by_hand, by_hand], abs=0.02)

@@ -47,7 +47,7 @@ async def test_a_temporary_cap_cuts_it_only_if_the_last_round_did_not_know(tmp_p
     rig = await charging(tmp_path)
     machine = rig.program.controller.machine
     limit = replace(machine.outcome.limit, share_scale=flat(checked_part))
-    machine.outcome = replace(machine.outcome, limit=limit)
+    machine.trust.outcome = replace(machine.outcome, limit=limit)
     rig.open(2, cap_kw=750, prices=PRICES)
     await rig.run(30)
     assert max(rig.draws_kw) == pytest.approx(most_kw, abs=0.5)

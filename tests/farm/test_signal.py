@@ -174,7 +174,7 @@ async def test_no_mutant_of_a_signal_counts_and_nothing_an_owner_signs_outlives_
             continue
         if isinstance(message, Signal) and message != original:
             hear(rig, message)
-            assert math.isnan(controller.machine.signal_level(controller.moment()))
+            assert math.isnan(controller.machine.battery.signal_level(controller.moment()))
     for rng in tries("signed signals", 2000, record_property):
         try:
             pong = decode(encode(mutant(rng, Pong(rig.time_s, FENCE, rig.time_s + OWNER_AHEAD_S))), Pong)
@@ -182,9 +182,9 @@ async def test_no_mutant_of_a_signal_counts_and_nothing_an_owner_signs_outlives_
         except Malformed:
             continue
         controller.hear(pong), controller.hear(sign_signal("feeder", signal, KEY))
-        assert not abs(controller.machine.signal_level(controller.moment())) > 1
+        assert not abs(controller.machine.battery.signal_level(controller.moment())) > 1
         rig.time_s += LIFE_S
-        assert math.isnan(controller.machine.signal_level(controller.moment()))
+        assert math.isnan(controller.machine.battery.signal_level(controller.moment()))
 
 
 @pytest.mark.parametrize("signal_follows", [True, False])

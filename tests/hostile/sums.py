@@ -7,6 +7,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from lowmere.protocol.codec import Malformed
+from lowmere.protocol.farm.local import check_vector
 from lowmere.protocol.messages import MaskedShare, MaskTotal, Sketch
 from lowmere.protocol.records import Evidence
 from lowmere.secagg import masks
@@ -47,12 +48,11 @@ class Attacked(World):
 
     def claim_levels(self, site_id: str, change: Callable) -> None:
         """The farm proves other levels than its own, as well as it can."""
-        honest = self.farms[site_id]._levels
-        self.farms[site_id]._levels = lambda *given: change(honest(*given))
+        self.farms[site_id].round.levels_hook = lambda levels, *_: change(levels)
 
     def misdeal(self, site_id: str, *keepers: str | int, junk: bool = False) -> None:
         """Each of these keepers or seats gets its own seed, or one that doesn't open. The proof is true."""
-        keyring, wrap = self.farms[site_id]._keyring, masks._wrap
+        keyring, wrap = self.farms[site_id].trust.keyring, masks._wrap
         honest = keyring.mask
 
         def mask(levels, connection, groups, terms):
@@ -95,7 +95,9 @@ class Attacked(World):
         """Whether the last sum is that of the checked farms' vectors, to within rounding and noise."""
         check = next(each for each in reversed(self.heard[evidence.checked[0]]) if hasattr(each, "keepers"))
         farms = [self.farms[site_id] for site_id in evidence.checked]
-        true_kw = sum(f._check_vector(check.candidates, f._outlook, f._stored_kwh) for f in farms)
+        true_kw = sum(
+            check_vector(f.battery, check.candidates, f.limits.outlook, f.battery.stored_kwh) for f in farms
+        )
         excess_kw = self.sums[-1] - true_kw
         is_noise = 0.5 * check.noise_kw < excess_kw.mean() < 1.5 * check.noise_kw + 0.3 * len(farms)
         return is_noise and -1.3 * len(farms) < excess_kw.min() and excess_kw.max() < 20 * check.noise_kw

@@ -138,21 +138,29 @@ def is_same_signed_outcome(message, original: SignedOutcome) -> bool:
     return is_same and set(original.signatures) <= set(message.signatures)
 
 
+def copied(farm):
+    """A farm whose five parts are copies, and refer to one another."""
+    farm, copies = copy.copy(farm), {id(part): copy.copy(part) for part in vars(farm).values()}
+    for each in farm, *copies.values():
+        vars(each).update({name: copies.get(id(value), value) for name, value in vars(each).items()})
+    if keeping := farm.keeper._keeping:  # It totals once, so a shared one would refuse every later mutant.
+        farm.keeper._keeping = keeping[0], copy.copy(keeping[1])
+    return farm
+
+
 @pytest.mark.parametrize("kind", [Open, Check, Query, Unmask, SignedOutcome, Outcome])
 def test_nothing_that_a_coordinator_says_crashes_a_farm_or_overdrives_its_battery(kind, record_property):
     world, key = World(), Ed25519PrivateKey.from_private_bytes(SIGNING)
     world.play(1)
     keeper = next(site for site, heard in world.heard.items() if of_type(heard, Unmask))
-    ready, world.heard[keeper] = copy.copy(world.farms[keeper]), []
+    ready, world.heard[keeper] = copied(world.farms[keeper]), []
     world.play(2)
     heard = [each for each in world.heard[keeper] if isinstance(each, Instruction)]
     (original,) = of_type(heard, SignedOutcome if kind is Outcome else kind)
     for message in heard[: heard.index(original)]:
         hear(ready, message, world)
     for rng in tries(seed_name(kind), 300, record_property):
-        farm = copy.copy(ready)
-        if ready._keeping:  # A keeper totals once, so a shared one would refuse every later mutant unread.
-            farm._keeping = ready._keeping[0], copy.copy(ready._keeping[1])
+        farm = copied(ready)
         if kind is Outcome:  # from replicas that have a majority's keys
             data = encode(sign(mutant(rng, decode(original.body, Outcome)), key))
         else:
@@ -165,7 +173,9 @@ def test_nothing_that_a_coordinator_says_crashes_a_farm_or_overdrives_its_batter
                 hear(farm, of_type(heard, Check)[0], world)
             if kind is Query:
                 hear(farm, of_type(heard, Unmask)[0], world)
-        battery_kw = farm.dispatch(world.moment, FIRST + 4, SiteReading(20, 0, rng.choice([0, 50, 100])))[0]
+        battery_kw = farm.battery.dispatch(
+            world.moment, FIRST + 4, SiteReading(20, 0, rng.choice([0, 50, 100]))
+        )[0]
         assert abs(battery_kw) <= 50 + 1e-6
 
 

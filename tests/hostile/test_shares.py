@@ -119,7 +119,7 @@ def test_a_farm_whose_true_seed_only_one_keeper_has_is_left_out_and_unseats_nobo
 def test_a_farm_that_proves_against_a_larger_connection_than_the_rosters_is_left_out(connection):
     world = Attacked()
     cheat = world.farms[world.others[0]]
-    cheat.listed = replace(cheat.listed, **connection._asdict())
+    cheat.trust.listed = replace(cheat.trust.listed, **connection._asdict())
     evidence = world.play(1)
     assert evidence.checked == but(world, world.others[0]) and world.has_a_true_sum(evidence)
 

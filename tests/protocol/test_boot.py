@@ -25,17 +25,17 @@ def test_a_farm_with_an_old_disk_runs_no_version_and_does_not_charge_until_it_he
     world.play(2)
     world.disks[ONE] = old
     farm = world.farms[ONE] = world.boot(ONE)
-    assert farm.dispatch(world.moment, FIRST + 4, EMPTY) == (0.0, None, True, 0.0)
-    assert farm.active_limits(world.moment)[:2] == (STARTING_POLICY, None)
+    assert farm.battery.dispatch(world.moment, FIRST + 4, EMPTY) == (0.0, None, True, 0.0)
+    assert farm.limits.active_limits(world.moment)[:2] == (STARTING_POLICY, None)
     world.tell(ONE, world.head.outcome)
-    battery_kw, version, fallback, _ = farm.dispatch(world.moment, FIRST + 4, EMPTY)
+    battery_kw, version, fallback, _ = farm.battery.dispatch(world.moment, FIRST + 4, EMPTY)
     assert battery_kw > 0 and (version, fallback) == (2, False)
 
 
 def test_a_farm_with_no_version_still_discharges_to_keep_within_its_share():
     world = World()
     world.play(1)
-    dispatch = world.boot(ONE).dispatch(world.moment, FIRST, SiteReading(70, 0, 50))
+    dispatch = world.boot(ONE).battery.dispatch(world.moment, FIRST, SiteReading(70, 0, 50))
     assert dispatch.version is None and dispatch.battery_kw <= -20
 
 
@@ -48,7 +48,7 @@ def test_a_farm_with_an_old_disk_takes_no_outcome_from_a_store_that_is_rounds_be
     farm = world.farms[ONE] = world.boot(ONE)
     for round in (1, 3):
         assert world.tell(ONE, heads[round]) is None
-        assert (farm.running_version(world.moment), world.disks[ONE]) == (None, disks[1])
+        assert (farm.limits.running_version(world.moment), world.disks[ONE]) == (None, disks[1])
     assert world.tell(ONE, heads[6]) == Ack(6, 6)
 
 
@@ -59,7 +59,7 @@ def test_a_long_power_cut_at_every_farm_costs_no_round_after_it():
     world.farms = {site_id: world.boot(site_id) for site_id in world.sites}
     world.take_over()
     assert len(world.play(9).checked) == len(world.sites)
-    assert {farm.running_version(world.moment) for farm in world.farms.values()} == {9}
+    assert {farm.limits.running_version(world.moment) for farm in world.farms.values()} == {9}
 
 
 @pytest.mark.parametrize("victims", [1, 12])
@@ -82,4 +82,4 @@ def test_a_farm_that_lost_its_disk_takes_no_older_version_from_a_restored_store(
     world.identities = everyone
     world.take_over(first_round=3, gap_end=3)
     assert len(world.play(4).checked) == len(world.sites)
-    assert {farm.running_version(world.moment) for farm in world.farms.values()} == {4}
+    assert {farm.limits.running_version(world.moment) for farm in world.farms.values()} == {4}

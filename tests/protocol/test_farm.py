@@ -19,14 +19,14 @@ def test_fallback_comes_after_more_than_two_missed_rounds_and_not_sooner():
     world = World()
     world.play(1)
     farm = world.farms[ONE]
-    assert not farm.in_fallback(at(4.25))  # Rounds 2 and 3 are missed, and 4 may yet be heard.
-    assert farm.in_fallback(at(4.5))
+    assert not farm.limits.in_fallback(at(4.25))  # Rounds 2 and 3 are missed, and 4 may yet be heard.
+    assert farm.limits.in_fallback(at(4.5))
 
 
 def test_a_clock_set_back_does_not_put_off_fallback():
     world = World()
     world.play(1)
-    assert world.farms[ONE].in_fallback(Clocks(at(1).now_s, at(5).uptime_s))
+    assert world.farms[ONE].limits.in_fallback(Clocks(at(1).now_s, at(5).uptime_s))
 
 
 def test_a_refusal_proves_contact_but_an_old_outcome_heard_again_does_not():
@@ -34,19 +34,19 @@ def test_a_refusal_proves_contact_but_an_old_outcome_heard_again_does_not():
     world.play(1)
     world.network = lambda site, m: [] if isinstance(m, MaskedShare) else [m]
     assert world.play(4).version is None
-    assert not world.farms[ONE].in_fallback(at(6))
+    assert not world.farms[ONE].limits.in_fallback(at(6))
     world.round = 8
     world.tell(ONE, world.head.outcome)
-    assert world.farms[ONE].in_fallback(at(8))
+    assert world.farms[ONE].limits.in_fallback(at(8))
 
 
 def test_after_a_reboot_a_farm_keeps_its_version_but_is_in_fallback_until_it_hears_an_outcome():
     world = World()
     world.play(1)
     farm = world.farms[ONE] = world.boot(ONE)
-    assert (farm.version, farm.in_fallback(at(1))) == (1, True)
+    assert (farm.version, farm.limits.in_fallback(at(1))) == (1, True)
     world.tell(ONE, world.head.outcome)
-    assert not farm.in_fallback(at(1))
+    assert not farm.limits.in_fallback(at(1))
 
 
 def test_an_older_version_is_ignored_also_after_a_reboot():
@@ -102,6 +102,6 @@ def test_a_farm_that_misses_a_round_keeps_its_version_but_charges_less():
         for round in rounds:
             world.play(round)
     reading = SiteReading(demand_kw=20, solar_kw=0, stored_kwh=0)
-    full, held = (world.farms[ONE].dispatch(at(3), FIRST + 8, reading) for world in (heard, deaf))
+    full, held = (world.farms[ONE].battery.dispatch(at(3), FIRST + 8, reading) for world in (heard, deaf))
     assert (held.version, held.fallback) == (2, False)
     assert held.battery_kw < 0.5 * full.battery_kw

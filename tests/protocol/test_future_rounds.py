@@ -41,9 +41,9 @@ def after_round_one() -> World:
 
 def is_running(world: World, version: int) -> bool:
     return all(
-        farm.running_version(world.moment) == version
-        and not farm.in_fallback(world.moment)
-        and farm.active_limits(world.moment).limit
+        farm.limits.running_version(world.moment) == version
+        and not farm.limits.in_fallback(world.moment)
+        and farm.limits.active_limits(world.moment).limit
         for farm in world.farms.values()
     )
 
@@ -127,8 +127,8 @@ def test_farms_keep_a_version_that_was_published_while_every_clock_was_ahead(reb
     for round in (2, 3):
         world.play(round)
         for farm in world.farms.values():
-            assert (farm.version, farm.running_version(world.moment)) == (NEXT_MONTH, None)
-            assert farm.active_limits(world.moment).limit is None
+            assert (farm.version, farm.limits.running_version(world.moment)) == (NEXT_MONTH, None)
+            assert farm.limits.active_limits(world.moment).limit is None
     world.play(NEXT_MONTH + 1)
     world.play(NEXT_MONTH + 2)
     assert is_running(world, NEXT_MONTH + 2)
@@ -144,7 +144,7 @@ def test_farms_whose_clocks_were_ahead_with_the_replicas_get_over_it(reboots):
     world.round, (world.head, world.entries, world.evidence) = 2, stored
     if reboots:
         world.farms = {site_id: world.boot(site_id) for site_id in world.sites}
-    assert {farm.active_limits(world.moment).limit for farm in world.farms.values()} == {None}
+    assert {farm.limits.active_limits(world.moment).limit for farm in world.farms.values()} == {None}
     world.take_over()
     world.play(2)
     assert {farm.heard_round for farm in world.farms.values()} == {2}
@@ -174,9 +174,9 @@ def test_a_farm_whose_own_clock_is_set_back_keeps_its_version_and_takes_no_older
     with pytest.raises(Malformed):
         world.tell(ONE, next(each for each in of_type(world.heard[ONE], Open) if each.round == 5))
     assert world.tell(ONE, old) is None
-    assert farm.running_version(world.moment) is None
+    assert farm.limits.running_version(world.moment) is None
     world.round = 5
-    assert farm.running_version(world.moment) == 5
+    assert farm.limits.running_version(world.moment) == 5
 
 
 def test_an_impossible_outcome_on_the_disk_is_dropped_at_boot_and_the_rest_is_kept():

@@ -14,7 +14,7 @@ from tests.protocol.world import World, of_type
 
 
 def in_fallback(world: World) -> set[bool]:
-    return {farm.in_fallback(world.moment) for farm in world.farms.values()}
+    return {farm.limits.in_fallback(world.moment) for farm in world.farms.values()}
 
 
 def test_a_pause_stops_even_the_round_in_progress_but_farms_stay_in_contact():

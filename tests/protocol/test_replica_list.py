@@ -49,18 +49,18 @@ def test_the_highest_list_survives_a_boot_and_no_other_replaces_it():
     world.tell(ONE, A.replica_list)
     with pytest.raises(Malformed, match="not signed"):
         world.tell(ONE, credentials(b"x" * 32, "c", 3)[0].replica_list)
-    assert world.farms[ONE].replicas == world.boot(ONE).replicas == NEW.replicas
+    assert world.farms[ONE].trust.replicas == world.boot(ONE).trust.replicas == NEW.replicas
     assert world.farms[ONE].version == world.boot(ONE).version == 1
 
 
 def test_a_revoked_key_signs_neither_outcomes_nor_signals():
     world = signed_world()
     farm, uptime_s = world.farms[ONE], world.moment.uptime_s
-    farm.signal.synchronised(Pong(uptime_s, 1, 0.0))
+    farm.battery.signal.synchronised(Pong(uptime_s, 1, 0.0))
     world.tell(ONE, signal := sign_signal("feeder", Signal(1, 1, 1, 0.0, 1.0), THIEF.key))
-    assert farm.signal_level(world.moment) == 1
+    assert farm.battery.signal_level(world.moment) == 1
     world.tell(ONE, NEW.replica_list)
-    assert math.isnan(farm.signal_level(world.moment))
+    assert math.isnan(farm.battery.signal_level(world.moment))
     for message in signal, sign(farm.outcome, A.key, THIEF.key):
         with pytest.raises(Malformed, match="not signed"):
             world.tell(ONE, message)
@@ -77,12 +77,12 @@ def test_a_revoked_replicas_listing_order_and_outlook_are_dropped():
     world.tell(ONE, NEW.replica_list)
     for farm in world.farms[ONE], world.boot(ONE):
         assert farm.site == replace(site, share_kw=0)
-        assert farm.active_limits(world.moment).outlook is None
+        assert farm.limits.active_limits(world.moment).outlook is None
     world.tell(ONE, SiteConfig(site, 1, 2))
     vote_with(world, A, B)
     assert ONE in world.play(2).checked
-    limits = world.farms[ONE].active_limits(world.moment)
-    assert not limits.fallback and world.farms[ONE]._limit
+    limits = world.farms[ONE].limits.active_limits(world.moment)
+    assert not limits.fallback and world.farms[ONE].trust.limit
 
 
 def test_a_list_that_only_adds_a_replica_drops_nothing():
@@ -96,7 +96,7 @@ def test_an_outcome_that_only_revoked_keys_signed_is_dropped():
     world = World()
     world.play(1)
     world.tell(ONE, NEW.replica_list)
-    assert world.farms[ONE].running_version(world.moment) is None
+    assert world.farms[ONE].limits.running_version(world.moment) is None
     assert world.disks[ONE].outcome is None
 
 
@@ -135,7 +135,7 @@ def test_an_owner_takes_no_version_from_an_outcome_with_a_false_start():
 def test_after_a_theft_a_farm_charges_only_under_a_round_that_follows_the_confirmation():
     def charges() -> bool:
         interval = FIRST + 4 * (world.round - 1)
-        return world.farms[ONE].dispatch(world.moment, interval, SiteReading(20, 0, 0)).battery_kw > 0
+        return world.farms[ONE].battery.dispatch(world.moment, interval, SiteReading(20, 0, 0)).battery_kw > 0
 
     def tell_list(number: int, charge_from_s: float) -> None:
         world.tell(ONE, sign_list(replace(A.replicas, number=number, charge_from_s=charge_from_s), SIGNING))

@@ -62,7 +62,7 @@ class World:
     def boot(self, site_id: str) -> FarmMachine:
         farm = FarmMachine(self.sites[site_id], self.identities[site_id], self.disks[site_id])
         rng = np.random.default_rng(int(site_id[-2:]))
-        farm.history.record(FIRST - 7 * DAY, rng.uniform(15, 30, 7 * DAY), np.zeros(7 * DAY))
+        farm.battery.history.record(FIRST - 7 * DAY, rng.uniform(15, 30, 7 * DAY), np.zeros(7 * DAY))
         return farm
 
     def take_over(self, first_round: int = 1, gap_end: int = 0) -> None:

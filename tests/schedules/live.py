@@ -85,11 +85,11 @@ class LiveFarm(Farm):
             self.hear(self._connection, signal)
 
     def sample(self) -> None:
-        level = self._machine.signal_level(self._moment())
+        level = self._machine.battery.signal_level(self._moment())
         self._schedule.record(Sampled(self.site_id, None if math.isnan(level) else level))
 
     def _take(self, connection: Connection, message: Signal | Pong) -> None:
-        receiver, uptime_s = self._machine.signal, self._clock.uptime_s()
+        receiver, uptime_s = self._machine.battery.signal, self._clock.uptime_s()
         if isinstance(message, Pong):
             receiver.synchronised(message)
             return

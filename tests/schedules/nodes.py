@@ -181,7 +181,9 @@ class Farm:
 
     def dispatch(self) -> None:
         moment = self._moment()
-        dispatch = self._machine.dispatch(moment, int(moment.now_s // 900), SiteReading(20.0, 0.0, 50.0))
+        dispatch = self._machine.battery.dispatch(
+            moment, int(moment.now_s // 900), SiteReading(20.0, 0.0, 50.0)
+        )
         self._schedule.record(Dispatched(self.site_id, moment.now_s, dispatch))
 
     def hear(self, connection: Connection, message: ToFarm) -> None:
@@ -207,7 +209,7 @@ class Farm:
         earliest = self._schedule.settings.timetable.earliest_round(self._moment().now_s)
         if isinstance(message, Check):
             return message.round < earliest or attempt < saved.drawn[:2]
-        keeping = self._machine._keeping  # ahead of the disk, if a save failed
+        keeping = self._machine.keeper._keeping  # ahead of the disk, if a save failed
         return message.round < earliest or attempt <= max(saved.kept, keeping[0] if keeping else ())[:2]
 
     def _save(self, save: Saved) -> bool:
@@ -247,7 +249,7 @@ class Farm:
     def _dial(self) -> None:
         schedule = self._schedule
         reachable = self._faults.stopped or schedule.now_s >= self.cut_off_until_s
-        if not reachable or not (ownership := schedule.admit(self.site_id, self._machine.rebooted)):
+        if not reachable or not (ownership := schedule.admit(self.site_id, self._machine.trust.rebooted)):
             self._redial()
             return
         self._connection = Connection(schedule, ownership, self)

@@ -10,8 +10,12 @@ from msgspec.structs import replace
 from lowmere.coordinator.lease import Lease
 from lowmere.limits import check
 from lowmere.protocol import signal
-from lowmere.protocol.farm import machine as farm
+from lowmere.protocol.farm import active_limits
+from lowmere.protocol.farm.active_limits import LimitSelector
+from lowmere.protocol.farm.keeper import FarmKeeper
 from lowmere.protocol.farm.machine import Clocks, FarmMachine, Reaction
+from lowmere.protocol.farm.round import FarmRound
+from lowmere.protocol.farm.trust import Trust
 from lowmere.protocol.messages import MaskTotal, Query, SignedOutcome, Sketch
 from lowmere.protocol.owner.round import Phase, RoundMachine
 from lowmere.protocol.records import Attempted, Decided, Opened, RoundLog
@@ -132,19 +136,19 @@ def no_save_before_acknowledging(received, machine, moment, message):
     return Reaction(reply=reaction.reply)
 
 
-@around(FarmMachine, "_adopt", "P4: a farm went back")
-def a_farm_takes_any_outcome(adopt, machine, moment, signed):
-    outcome, machine.outcome = machine.outcome, None
-    reaction = adopt(machine, moment, signed)
-    machine.outcome = outcome
+@around(Trust, "adopt", "P4: a farm went back")
+def a_farm_takes_any_outcome(adopt, trust, *arguments):
+    outcome, trust.outcome = trust.outcome, None
+    reaction = adopt(trust, *arguments)
+    trust.outcome = outcome
     return reaction
 
 
-@around(FarmMachine, "running_version", "P4: a farm runs a version with no outcome since booting")
-def a_farm_runs_what_is_on_its_disk(running_version, machine, moment):
-    if machine.rebooted and machine.outcome:
-        machine._heard_uptime_s = moment.uptime_s
-    return running_version(machine, moment)
+@around(LimitSelector, "running_version", "P4: a farm runs a version with no outcome since booting")
+def a_farm_runs_what_is_on_its_disk(running_version, limits, moment):
+    if limits._trust.rebooted and limits._trust.outcome:
+        limits._trust.heard_uptime_s = moment.uptime_s
+    return running_version(limits, moment)
 
 
 @around(Schedule, "admit", "P4: a farm went back")
@@ -153,7 +157,7 @@ def a_replaced_owner_answers_a_rebooted_farm(admit, schedule, site_id, rebooted)
 
 
 PLANTED["no_fallback"] = (
-    lambda patch: patch.setattr(farm, "CONTACT_ROUNDS", math.inf),
+    lambda patch: patch.setattr(active_limits, "CONTACT_ROUNDS", math.inf),
     "P4: a cut-off farm is not in fallback",
 )
 
@@ -169,7 +173,7 @@ def no_mask(masked_share, levels, blinds, masks, commitment):
     return masked_share(levels, blinds, 0 * masks, commitment)
 
 
-@around(FarmMachine, "_levels", "P3: a draw is not its farm's values")
+@around(masks.Keyring, "levels", "P3: a draw is not its farm's values")
 def a_farm_draws_a_level_too_low(levels, *arguments):
     return (levels(*arguments) - 1).clip(0)
 
@@ -180,13 +184,11 @@ def an_owner_checks_again_and_again(finish, machine, now, log, attempt):
     return Attempted(log.opened.round, log.attempts + 1, tuple(map(tuple, attempt.groups)))
 
 
-@around(FarmMachine, "_sketch", "P5: a keeper gave two answers", hostile=True)
-def a_keeper_answers_any_challenge(sketch, machine, moment, query):
-    saved, keeping = machine._saved, machine._keeping
-    if not keeping or keeping[0][:2] != (query.round, query.attempt):
-        return sketch(machine, moment, query)
-    machine._saved, machine._keeping = replace(saved, kept=(0, 0, b"")), None
-    return sketch(machine, moment, query)
+@around(FarmKeeper, "sketch", "P5: a keeper gave two answers", hostile=True)
+def a_keeper_answers_any_challenge(sketch, keeper, moment, query):
+    if keeper._keeping and keeper._keeping[0][:2] == (query.round, query.attempt):
+        keeper._trust.saved, keeper._keeping = replace(keeper._trust.saved, kept=(0, 0, b"")), None
+    return sketch(keeper, moment, query)
 
 
 @around(KeeperSession, "total", "P5: a keeper gave two answers", hostile=True)
@@ -217,7 +219,7 @@ def a_keeper_saves_nothing(received, machine, moment, message):
     return Reaction(reply=reaction.reply) if isinstance(message, Query) else reaction
 
 
-@around(FarmMachine, "_evaluate", "P5: a farm drew before it had saved")
+@around(FarmRound, "evaluate", "P5: a farm drew before it had saved")
 def a_farm_does_not_save_its_checks(evaluate, *arguments):
     return Reaction(reply=evaluate(*arguments).reply)
 

@@ -68,7 +68,7 @@ class Schedule:
         self._loop.set_exception_handler(lambda loop, context: self._raised(context.get("exception")))
         with (
             patch("lowmere.coordinator.owner.time", self.clock),
-            patch("lowmere.protocol.farm.machine.Keyring", workload.keyring),
+            patch("lowmere.protocol.farm.trust.Keyring", workload.keyring),
         ):
             try:
                 self._loop.run_until_complete(self._play())

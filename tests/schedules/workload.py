@@ -92,6 +92,6 @@ def _week(site_id: str) -> Week:
 def make_quick(machine: FarmMachine, rng: random.Random) -> None:
     """Every week is the same, updates are random, and the battery is idle."""
     site_id = machine.site.site_id
-    machine._local_update = lambda *_: contribution(rng)
-    machine._check_vector = lambda candidates, *_: replay_kw(site_id, candidates)
-    machine._step_inputs = lambda *_: IDLE
+    machine.round._local_update = lambda *_: contribution(rng)
+    machine.round._check_vector = lambda _farm, candidates, *_: replay_kw(site_id, candidates)
+    machine.battery._step_inputs = lambda *_: IDLE

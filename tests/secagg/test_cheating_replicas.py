@@ -13,6 +13,7 @@ from lowmere.lab.fleet.synthetic import generate
 from lowmere.limits.scales import MAX_DEMAND_MARGIN, MAX_OVER_PEAK
 from lowmere.limits.worst_case import RECENT
 from lowmere.protocol.codec import Malformed
+from lowmere.protocol.farm.local import check_vector
 from lowmere.protocol.messages import Open, SiteConfig
 from lowmere.protocol.owner.round_config import RoundConfig, with_noise_floor
 from lowmere.protocol.summing import MAX_CHECKS
@@ -77,7 +78,7 @@ def test_a_rebooted_farm_answers_the_same_check_again(replicas):
 
 def test_the_largest_margin_takes_a_farm_no_higher_than_a_few_times_its_peak(replicas):
     check, peak_kw = replicas.check(1, gain=1 + MAX_DEMAND_MARGIN), replicas.demand_kw[TARGET].max()
-    values = replicas.farms[replicas.target]._check_vector(check.candidates, replicas.outlook, 0.0)
+    values = check_vector(replicas.farms[replicas.target].battery, check.candidates, replicas.outlook, 0.0)
     assert peak_kw < values[:DAY].max() <= MAX_OVER_PEAK * peak_kw * 1.0001
 
 

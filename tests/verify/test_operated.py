@@ -26,7 +26,7 @@ pytestmark = pytest.mark.cluster
 
 NO_CEILING = Bug(
     "",
-    "protocol/farm/machine.py",
+    "protocol/farm/battery_controller.py",
     "if math.isfinite(reading.stored_kwh):",
     "battery_kw = min(self.site.battery.kw, max(self.site.battery.kwh - reading.stored_kwh, 0) * 4)",
     {Invariant.CEILING, Invariant.NO_BREACH},

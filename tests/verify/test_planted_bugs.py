@@ -132,9 +132,9 @@ BUGS = {
     ),
     "a keeper saves nothing": Bug(
         "farms",
-        "protocol/farm/machine.py",
+        "protocol/farm/keeper.py",
         "return Reaction(save, Sketch(",
-        "self._saved, save = save or self._saved, None",
+        "trust.saved, save = save or trust.saved, None",
         {Invariant.SAVED_FIRST},
     ),
     "each keeper gets its own challenge": Bug(
@@ -166,14 +166,14 @@ BUGS = {
     ),
     "runs what is on its disk": Bug(
         "farms",
-        "protocol/farm/machine.py",
-        "return Dispatch(battery_kw, self.running_version(",
-        "return Dispatch(battery_kw, self.version, self.in_fallback(moment))",
+        "protocol/farm/battery_controller.py",
+        "return Dispatch(battery_kw, self._limits.running_version(",
+        "return Dispatch(battery_kw, self._trust.version, self._limits.in_fallback(moment))",
         {Invariant.RUNS_ACKNOWLEDGED},
     ),
     "no fallback": Bug(
         "farms",
-        "protocol/farm/machine.py",
+        "protocol/farm/active_limits.py",
         "return silent_s >= CONTACT_ROUNDS",
         "return False",
         {Invariant.FALLBACK},

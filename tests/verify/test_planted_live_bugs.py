@@ -79,14 +79,14 @@ BUGS = {
     ),
     "bold with no signal": Bug(
         "lost signal",
-        "protocol/farm/machine.py",
+        "protocol/farm/battery_controller.py",
         "return NO_SIGNAL if level is None else level",
         "level = 1.0 if level is None else level",
         {Invariant.FIRM_LIMIT},
     ),
     "a signal from one meter releases bold": Bug(
         "one meter",
-        "protocol/farm/machine.py",
+        "protocol/farm/battery_controller.py",
         "if self.signal.is_firm_only:",
         "return float(step(self.control_state, sample, inputs, self.signal_level(moment)))",
         {Invariant.FIRM_LIMIT},
@@ -101,7 +101,7 @@ BUGS = {
     "cycling is not reported": Bug(
         "lost signal",
         "lab/plant/stepped_battery.py",
-        "self._yard.resume(interval + 1",
+        "self._site.resume(interval + 1",
         "dispatch = dispatch._replace(cycled_kw=0.0)",
         {Invariant.MEANS},
     ),
@@ -114,7 +114,7 @@ BUGS = {
     ),
     "the level is ignored": Bug(
         "low levels",
-        "protocol/farm/machine.py",
+        "protocol/farm/battery_controller.py",
         "return NO_SIGNAL if level is None else level",
         "level = level and 1.0",
         {Invariant.LEVEL, Invariant.ASKED_DISCHARGE},
@@ -128,7 +128,7 @@ BUGS = {
     ),
     "a level above 1 is used": Bug(
         "low levels",
-        "protocol/farm/machine.py",
+        "protocol/farm/battery_controller.py",
         "return float(step(self.control_state",
         "return 1.5 * float(step(self.control_state, sample, inputs, self.signal_level(moment)))",
         {Invariant.BOLD_LIMIT},

@@ -147,8 +147,8 @@ def status(
     """Health, plan, saving, and what has left the farm. Exits 1 if it needs attention, 3 if not running."""
     from lowmere.cli.farm_text import account_text
     from lowmere.farm.config import read_farm_config
-    from lowmere.farm.summary import give_account
+    from lowmere.farm.summary import summarise_farm
 
-    account = give_account(read_farm_config(config), time.time(), None if sent else SHOWN_MESSAGES)
+    account = summarise_farm(read_farm_config(config), time.time(), None if sent else SHOWN_MESSAGES)
     show(account, json, account_text(account))
     raise typer.Exit(3 if not account.live else 1 if account.problems else 0)

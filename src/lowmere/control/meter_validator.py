@@ -17,11 +17,15 @@ PLAIN_MOVE, LEAST_MOVE_KW = 0.05, 1.5
 
 
 class MeterVerdict(NamedTuple):
+    """What is made of one sample."""
+
     trouble: str = ""  # if there is any, the sample counts as silence
     throttle: float = 1.0  # the part of the wanted power that the battery may be given
 
 
 class SiteMeterValidator:
+    """Finds impossible, wild and stuck readings of a farm's own meter."""
+
     def __init__(self) -> None:
         self._largest_kw, self._largest_s = 0.0, -math.inf  # of the figures that were believed
         self._wild_since_s = math.inf
@@ -72,5 +76,6 @@ class SiteMeterValidator:
 
 
 def below_zero(sample: DeviceSample) -> str:
+    """The sentence for a sample whose demand is negative."""
     cause = sample.trouble or "is the solar missing from [driver], or a sign the wrong way round?"
     return f"the farm exports {-sample.demand_kw:.1f} kW more than its solar and battery account for: {cause}"

@@ -61,6 +61,7 @@ class Flows(NamedTuple):
 
     @property
     def draw_kw(self) -> float:
+        """The draw at the farm's meter."""
         return self.load_kw + self.battery_kw
 
 

@@ -1,6 +1,6 @@
-"""The program on a farm's computer. Start at `program.py`, which puts it together.
+"""The program on a farm's computer. Start at `app.py`, which puts it together.
 
-`controller.py` takes part in rounds: it hears over `link/`, and saves to `disk.py` before it answers.
-`live/` runs the battery through `drivers/`, and writes to `records/`. `status.py` and `account.py` tell
-the farmer. `joining.py` and `renewal.py` get the farm its certificate.
+`round_client.py` takes part in rounds, and saves to `state_file.py` before it answers. `control_loop.py` runs
+the battery through a driver, and records its readings in `database.py`. `status.py` and `summary.py` tell the
+farmer. `joining.py`, `renewal.py` and `rotation.py` get the farm its keys and certificates.
 """

@@ -1,4 +1,4 @@
-"""A real farm, put together: the controller and its link, the live loop, the logbook and the status."""
+"""A real farm's program: its round client, control loop, database and status, put together."""
 
 import asyncio
 import math
@@ -30,19 +30,21 @@ ASK_FOR_LISTS_S = 3600.0  # the longest that a revoked replica can keep a farm t
 
 
 class FarmApp:
+    """All the tasks of one farm. `driver_for` opens the battery's driver for a site's figures."""
+
     def __init__(self, config: FarmConfig, driver_for: Callable[[Site], Driver], clock: Clock) -> None:
         self._config, self._clock = config, clock
         self._started_s = clock.uptime_s()
-        self._scribe = BufferedWriter(FarmDatabase(Path(config.data_dir)), clock)
+        self._writer = BufferedWriter(FarmDatabase(Path(config.data_dir)), clock)
         self._tls = config.tls.client()
-        self._kept = config.kept_list()
-        self._dial = self._scribe.recording(dialler(self._tls, self._kept))
-        self.controller = RoundClient(config, clock, self._dial, kept=self._kept)
+        self._list_cache = config.kept_list()
+        self._dial = self._writer.recording(dialler(self._tls, self._list_cache))
+        self.controller = RoundClient(config, clock, self._dial, list_cache=self._list_cache)
         driver = ReloadingDriver(driver_for, self.controller.machine)
-        self.loop = ControlLoop(self.controller, driver, self._scribe, clock, config.shadow)
+        self.loop = ControlLoop(self.controller, driver, self._writer, clock, config.shadow)
 
     async def run(self) -> None:
-        """Until cancelled."""
+        """Run the farm until cancelled, and then stop its battery."""
         try:
             await self.loop.resume()
             async with answering(Path(self._config.data_dir), self.describe), asyncio.TaskGroup() as tasks:
@@ -53,15 +55,18 @@ class FarmApp:
                 tasks.create_task(KeyRotator(self._config, self.controller, self._dial, self._tls).run())
                 tasks.create_task(self.loop.run())
                 addresses = self.controller.link.addresses.all
-                tasks.create_task(keep_asking_for_lists(addresses, self._tls, self._kept, ASK_FOR_LISTS_S))
+                tasks.create_task(
+                    keep_asking_for_lists(addresses, self._tls, self._list_cache, ASK_FOR_LISTS_S)
+                )
                 tasks.create_task(self.loop.keep_recalling())
-                tasks.create_task(self._scribe.keep_writing())
+                tasks.create_task(self._writer.keep_writing())
                 tasks.create_task(self.keep_reporting_health())
         finally:
             await self.loop.stop()
-            await self._scribe.write(2 * LOCK_WAIT_S)
+            await self._writer.write(2 * LOCK_WAIT_S)
 
     async def keep_reporting_health(self) -> None:
+        """Tell the co-op which parts have a lasting fault, and the battery's response time."""
         software, faults = version("lowmere"), FaultFilter()
         while True:
             await asyncio.sleep(HEALTH_EVERY_S)
@@ -71,13 +76,14 @@ class FarmApp:
                 self.controller.link.report(HealthReport(software, flags, self.loop.response.reported_s))
 
     async def describe(self) -> RunningStatus:
-        await self._scribe.write(4 * SEND_WAIT_S)  # The asker reads the saving and the messages from there.
+        """What the farm is doing now, for `lowmere farm status`."""
+        await self._writer.write(4 * SEND_WAIT_S)  # The asker reads the saving and the messages from there.
         machine, loop, limit = self.controller.machine, self.loop, self._import_limit()
         ceiling_kw = loop.bounds and (loop.bounds.bold_kw if limit.kind == "bold" else loop.bounds.firm_kw)
         return RunningStatus(
             shadow=self._config.shadow,
             connected_to=self.controller.link.owner,
-            version=machine.running_version(self.controller.moment()),
+            version=machine.limits.running_version(self.controller.moment()),
             round=machine.heard_round,
             fallback=self._why_in_fallback(),
             share_kw=machine.site.share_kw,
@@ -104,34 +110,34 @@ class FarmApp:
             return ImportLimit("firm", "it has no battery to steer")
         if not bounds:
             return ImportLimit("firm", "it can't steer the battery")
-        level = _finite(machine.signal_level(moment))
+        level = _finite(machine.battery.signal_level(moment))
         if controller.check_trouble:
             why = "it could not answer the last check"
-        elif machine.in_fallback(moment):
+        elif machine.limits.in_fallback(moment):
             why = "it is in fallback"
         elif not (machine.outcome and machine.outcome.limit.bold_allowance):
             why = "the last round allowed no more, as on a feeder with no meter"
         elif bounds.bold_kw <= bounds.firm_kw:
             why = "the bold limit is no higher at present"
-        elif level is not None and machine.signal.is_firm_only:
+        elif level is not None and machine.battery.signal.is_firm_only:
             why = "only one of the feeder's meters reports"
         elif level is not None:
             return ImportLimit("bold", "the live signal is fresh", level)
         elif controller.signal_trouble:
             why = f"it refuses the live signal: {controller.signal_trouble}"
         else:
-            why = machine.signal.why_no_level(moment.uptime_s)
+            why = machine.battery.signal.why_no_level(moment.uptime_s)
         return ImportLimit("firm", why, level)
 
     def _why_in_fallback(self) -> str | None:
         machine = self.controller.machine
-        if not machine.in_fallback(self.controller.moment()):
+        if not machine.limits.in_fallback(self.controller.moment()):
             return None
-        if machine.holds_a_future_outcome(self.controller.moment()):
+        if machine.limits.holds_a_future_outcome(self.controller.moment()):
             return f"by its clock, round {machine.heard_round}, whose outcome it saved, has not begun"
-        if machine.is_sent_to_share:
+        if machine.limits.is_sent_to_share:
             return "every farm is held to its share, by the operator or until a new cap has been checked"
-        if machine.rebooted:
+        if machine.trust.rebooted:
             return "it has heard no round's outcome since it started"
         return f"it has heard no outcome since that of round {machine.heard_round}"
 
@@ -146,40 +152,40 @@ class FarmApp:
             troubles["outcome"] = f"it refused the last one: {why}"
         if why := self.controller.save_trouble:
             troubles["disk"] = f"it can't save, so it takes up no round's outcome: {why}"
-        if self._scribe.trouble:
-            troubles["logbook"] = f"new readings and messages are only in memory: {self._scribe.trouble}"
+        if self._writer.trouble:
+            troubles["logbook"] = f"new readings and messages are only in memory: {self._writer.trouble}"
         return troubles
 
     def _troubles(self) -> dict[str, str]:
         link, machine, troubles = self.controller.link, self.controller.machine, self._faults()
         if not link.owner:
             troubles["link"] = link.trouble or "not connected yet"
-        if machine.is_charging_held:
+        if machine.limits.is_charging_held:
             troubles["charging"] = (
                 "one of the co-op's replicas was stolen, so it charges nothing until a round has followed "
                 "the operator's confirmation of the caps and rosters"
             )
-        if (listed := machine.listed) != machine.site:
+        if (listed := machine.trust.listed) != machine.site:
             troubles["listing"] = (
                 f"the co-op lists import_kw {listed.import_kw:g} and backup_kwh {listed.backup_kwh:g}, but "
                 f"it keeps to {machine.site.import_kw:g} and {machine.site.backup_kwh:g}, by farm.toml; if "
                 "the listing is right, put it in farm.toml and restart the controller"
             )
-        if (known := machine.history.metered_slots(self._interval())) < DAY:
+        if (known := machine.battery.history.metered_slots(self._interval())) < DAY:
             troubles["history"] = (
                 f"the last week has readings for {known} of the day's {DAY} quarter-hours, so the plan is "
                 "a guess; wait a day, or use `lowmere farm import`"
             )
-        outlook = machine.active_limits(self.controller.moment()).outlook
+        outlook = machine.limits.active_limits(self.controller.moment()).outlook
         if outlook and not prices(outlook, self._interval(), 1):
             troubles["prices"] = "the co-op has sent none, so there is nothing to plan for"
         return troubles
 
     def _plan(self) -> list[PlannedStep]:
         machine, now = self.controller.machine, self._interval()
-        active = machine.active_limits(self.controller.moment())
+        active = machine.limits.active_limits(self.controller.moment())
         is_planning = self.loop.bounds and not self.controller.check_trouble
-        forecast = local.forecast(machine, now, self.loop.stored_kwh, active) if is_planning else None
+        forecast = local.forecast(machine.battery, now, self.loop.stored_kwh, active) if is_planning else None
         return [
             PlannedStep(
                 (now + step) * INTERVAL_S, float(price), float(load), float(battery), _finite(ceiling)

@@ -1,4 +1,4 @@
-"""Keeps the logbook for a running controller, which neither waits on the disk nor stops when it fails.
+"""Writes a running farm's database, so that the farm neither waits on the disk nor stops when it fails.
 
 What can't be written stays in memory, and is written when it can be.
 """
@@ -13,7 +13,7 @@ import numpy as np
 
 from lowmere.client.connection import Connection, Connector
 from lowmere.clock import Clock
-from lowmere.farm.database import ENOUGH_S, FarmDatabase, OutgoingMessage, SentMessage
+from lowmere.farm.database import ENOUGH_S, FarmDatabase, IntervalRecord, SentMessage
 from lowmere.grid.arrays import Floats, unpack
 from lowmere.grid.history import KEPT
 from lowmere.learning.update import PARAMETERS
@@ -38,74 +38,79 @@ MOST_UNWRITTEN = 20_000  # entries, and messages
 
 
 class BufferedWriter:
-    def __init__(self, logbook: FarmDatabase, clock: Clock) -> None:
+    """Holds readings and sent messages in memory, and writes them to a `FarmDatabase` in a thread."""
+
+    def __init__(self, database: FarmDatabase, clock: Clock) -> None:
         self.trouble = ""  # with the last write
-        self._logbook, self._clock = logbook, clock
-        self._entries: dict[int, OutgoingMessage] = {}
+        self._database, self._clock = database, clock
+        self._entries: dict[int, IntervalRecord] = {}
         self._messages: list[SentMessage] = []
-        self._pen = asyncio.Lock()
+        self._lock = asyncio.Lock()
         self._writes: set[asyncio.Task[None]] = set()
 
-    def note(self, entry: OutgoingMessage) -> None:
-        self._entries[entry.tally.interval] = entry
+    def note(self, entry: IntervalRecord) -> None:
+        """Hold an interval's record for the next write. It replaces an earlier one of that interval."""
+        self._entries[entry.means.interval] = entry
         if len(self._entries) > MOST_UNWRITTEN:
             del self._entries[next(iter(self._entries))]
 
     async def note_sent(self, address: str, message: FromFarm) -> None:
-        """Greetings, pings and health reports can be many and hold no readings: they wait for a write."""
+        """Record a message before it is sent. Greetings, pings and health reports wait for the next write."""
         kind, size_bytes = type(message).__name__, len(encode(message))
         self._messages.append(SentMessage(self._clock.now_s(), address, kind, size_bytes, in_plain(message)))
         if not isinstance(message, Hello | Ping | HealthReport):
             await self.write(SEND_WAIT_S)
 
     async def write(self, wait_s: float | None = None) -> None:
-        """It goes on after `wait_s`, or if the caller is cancelled, so that nothing is written twice."""
+        """Write what is held. The write outlasts `wait_s` or a cancelled caller, so none is repeated."""
         task = asyncio.create_task(self._write())
         self._writes.add(task)
         task.add_done_callback(self._writes.discard)
         await asyncio.wait([task], timeout=wait_s)
 
     async def keep_writing(self) -> None:
+        """Write every WRITE_S."""
         while True:
             await asyncio.sleep(WRITE_S)
             await self.write()
 
-    async def last_entry(self, interval: int) -> OutgoingMessage | None:
+    async def last_entry(self, interval: int) -> IntervalRecord | None:
+        """The latest record up to `interval`; None if there is none, or it can't be read."""
         with contextlib.suppress(OSError):  # The next write says why.
-            return await asyncio.to_thread(self._logbook.last_entry, interval)
+            return await asyncio.to_thread(self._database.last_entry, interval)
         return None
 
     def last_change_ns(self) -> int:
-        """Of the file, by us or by an import."""
+        """When the database's file last changed, by our write or by an import; 0 if unknown."""
         with contextlib.suppress(OSError):
-            return self._logbook.path.stat().st_mtime_ns
+            return self._database.path.stat().st_mtime_ns
         return 0
 
     async def history(self, now: int) -> tuple[int, Floats, Floats]:
         """The first interval, and demand and solar from then until `now`. Raises OSError."""
         first = now - KEPT + 1
-        async with self._pen:
-            readings = await asyncio.to_thread(self._logbook.readings, first, now)
-            tallies = [entry.tally for entry in self._entries.values()]
-        readings |= {tally.interval: tally.mean[:2] for tally in tallies if tally.covered_s >= ENOUGH_S}
+        async with self._lock:
+            readings = await asyncio.to_thread(self._database.readings, first, now)
+            means = [entry.means for entry in self._entries.values()]
+        readings |= {means.interval: means.mean[:2] for means in means if means.covered_s >= ENOUGH_S}
         kw = np.array([readings.get(interval, (np.nan, np.nan)) for interval in range(first, now)])
         return first, kw[:, 0], kw[:, 1]
 
     def recording(self, dial: Connector) -> Connector:
-        """All that the link says passes through here."""
+        """A connector like `dial`, whose connections record every message that they send."""
 
         @contextlib.asynccontextmanager
         async def recorded_dial(address: str) -> AsyncIterator[Connection]:
-            async with dial(address) as wire:
-                yield _Recorded(self, wire, address)
+            async with dial(address) as connection:
+                yield _Recorded(self, connection, address)
 
         return recorded_dial
 
     async def _write(self) -> None:
-        async with self._pen:
+        async with self._lock:
             entries, messages = list(self._entries.values()), self._messages[:]
             try:
-                await asyncio.to_thread(self._logbook.write, entries, messages)
+                await asyncio.to_thread(self._database.write, entries, messages)
             except OSError as error:
                 if str(error) != self.trouble:
                     log.error("holding readings and messages in memory: %s", error)
@@ -115,24 +120,24 @@ class BufferedWriter:
             self.trouble = ""
             del self._messages[: len(messages)]
             for entry in entries:
-                if self._entries.get(entry.tally.interval) is entry:
-                    del self._entries[entry.tally.interval]
+                if self._entries.get(entry.means.interval) is entry:
+                    del self._entries[entry.means.interval]
 
 
 class _Recorded:
-    def __init__(self, scribe: BufferedWriter, wire: Connection, address: str) -> None:
-        self._scribe, self._wire, self._address = scribe, wire, address
+    def __init__(self, writer: BufferedWriter, connection: Connection, address: str) -> None:
+        self._writer, self._connection, self._address = writer, connection, address
 
     async def send(self, message: FromFarm) -> None:
-        await self._scribe.note_sent(self._address, message)
-        await self._wire.send(message)
+        await self._writer.note_sent(self._address, message)
+        await self._connection.send(message)
 
     async def receive(self) -> ToFarm:
-        return await self._wire.receive()
+        return await self._connection.receive()
 
 
 def in_plain(message: FromFarm) -> dict[str, Any]:
-    """Every field, so that a new one shows up by itself. Masked numbers look random, so only their size."""
+    """A message's fields as JSON values. Masked numbers look random, so only their size is given."""
     fields: dict[str, Any] = {name: getattr(message, name) for name in message.__struct_fields__}
     if isinstance(message, Update):
         fields |= _plain(fields.pop("contribution"))

@@ -28,6 +28,8 @@ from lowmere.secagg.mask_keys import SignedMaskKey, mask_public_key
 
 
 class FarmConfig(Struct, frozen=True, forbid_unknown_fields=True):
+    """The contents of farm.toml."""
+
     feeder_id: str
     replicas: Annotated[tuple[str, ...], Meta(min_length=1)]  # host:port
     data_dir: str
@@ -44,13 +46,14 @@ class FarmConfig(Struct, frozen=True, forbid_unknown_fields=True):
     least_noise_kw: Amount = 0.0  # from its token: it takes no part in a sum with less
     patience_s: Seconds = 5.0  # until the coordinator says otherwise
     shadow: bool = False  # compute everything, and command nothing
-    driver: dict[str, Any] | None = None  # see drivers/
+    driver: dict[str, Any] | None = None  # see devices/batteries/
 
     def key_files(self) -> KeyFiles:
+        """The farm's private keys on disk."""
         return KeyFiles(self.secret, self.tls)
 
     def kept_list(self) -> ReplicaListCache:
-        """Beside its certificates, so that an old or empty data folder brings back no revoked replica."""
+        """The cached replica list. It is not in the data folder: an old one must not undo a revocation."""
         path = Path(self.tls.trusted).with_name("replica-list")
         return ReplicaListCache(bytes.fromhex(self.cluster_key), path, self._first_list())
 
@@ -58,6 +61,7 @@ class FarmConfig(Struct, frozen=True, forbid_unknown_fields=True):
         return decode(bytes.fromhex(self.replica_list), SignedReplicaList)
 
     def identity(self) -> Identity:
+        """The farm's present keys, read from disk."""
         secret = Path(self.secret).read_bytes()
         signature = self.key_files().rotations().card_signature or bytes.fromhex(self.card_signature)
         card = SignedMaskKey(self.site.site_id, self.feeder_id, mask_public_key(secret), signature)
@@ -67,6 +71,7 @@ class FarmConfig(Struct, frozen=True, forbid_unknown_fields=True):
 
 
 def read_farm_config(path: Path) -> FarmConfig:
+    """The config at `path`, with its paths made absolute. Raises BadConfig."""
     config, folder = read_config(path, FarmConfig), path.resolve().parent
     with naming(path):
         _refuse_nul("", to_builtins(config))
@@ -88,7 +93,7 @@ def _refuse_nul(key: str, value: object) -> None:
 
 
 def check_farm(path: Path, config: FarmConfig) -> None:
-    """All that could stop a controller later, or mislead it. It finishes an interrupted rotation."""
+    """Raise BadConfig for all that could stop or mislead a controller. Finishes an interrupted rotation."""
     with naming(path):
         _check_site(tomllib.loads(path.read_text())["site"])
         for address in config.replicas:
@@ -97,7 +102,7 @@ def check_farm(path: Path, config: FarmConfig) -> None:
                 raise BadConfig(f"`replicas`: {address!r} is not host:port")
         for key in ("enrolment_key", "cluster_key"):
             if len(getattr(config, key)) != 64:
-                raise BadConfig(f"`{key}` must be 64 hex digits")
+                raise BadConfig(f"`{key}` must be 64 hex digits, but has {len(getattr(config, key))}")
         for key, least, most in (("epoch_s", 0, 2**40), ("round_s", 0.001, 2**40)):
             if not least <= (value := getattr(config, key)) <= most:
                 raise BadConfig(f"`{key}` is {value}, but must be between {least} and {most}")
@@ -135,6 +140,7 @@ def _check_site(table: dict[str, Any]) -> None:
 
 
 def driver_of(path: Path, config: FarmConfig, clock: Clock, site: Site) -> Driver:
+    """The driver that the config's [driver] table describes. `path` names the file in errors."""
     with naming(path):
         if config.driver is None:
             raise BadConfig(

@@ -1,4 +1,4 @@
-"""The live loop: every few seconds, read the meter, decide, and command the battery for a little longer."""
+"""A real farm's control loop: every few seconds it reads the meter, decides, and commands the battery."""
 
 import asyncio
 import contextlib
@@ -13,7 +13,7 @@ from lowmere.control.step import Bounds
 from lowmere.control.tracking import Flows
 from lowmere.devices.batteries import DeviceSample, Driver
 from lowmere.farm.buffered_writer import BufferedWriter
-from lowmere.farm.database import OutgoingMessage
+from lowmere.farm.database import IntervalRecord
 from lowmere.farm.round_client import RoundClient
 from lowmere.grid.history import MAX_READING_KW
 from lowmere.grid.site import stored_after
@@ -26,8 +26,10 @@ COMMAND_TIMEOUT_S = 15.0  # after which the battery stops by itself, if we have 
 
 
 class ControlLoop:
+    """Joins the battery controller to a driver. In `shadow` mode it commands nothing."""
+
     def __init__(
-        self, controller: RoundClient, driver: Driver, scribe: BufferedWriter, clock: Clock, shadow: bool
+        self, controller: RoundClient, driver: Driver, writer: BufferedWriter, clock: Clock, shadow: bool
     ) -> None:
         self.troubles: dict[str, str] = {}  # by part, in the last turn
         self.turned_s: float | None = None  # the uptime at which that turn ended
@@ -39,20 +41,20 @@ class ControlLoop:
         self.response = BatteryResponse()
         self.stored_kwh = controller.machine.site.battery.kwh / 2  # make-believe in shadow mode
         self._controller, self._machine = controller, controller.machine
-        self._driver, self._scribe, self._clock, self._shadow = driver, scribe, clock, shadow
+        self._driver, self._writer, self._clock, self._shadow = driver, writer, clock, shadow
         self._commanded_s = clock.uptime_s()
         self._ends_s = math.inf  # the uptime by which this turn's command must have run out
-        self._judge = SiteMeterValidator()
+        self._validator = SiteMeterValidator()
         self._recalled: tuple[int, int] | None = None
 
     async def resume(self) -> None:
         """Take up the readings, and the interval in progress, from before a restart."""
         interval, into_s = divmod(self._clock.now_s(), INTERVAL_S)
-        if last := await self._scribe.last_entry(int(interval)):
-            if last.tally.interval == interval and last.tally.covered_s <= into_s:
-                idle = last.tally._replace(mean=last.tally.mean._replace(battery_kw=0.0), saving=0.0)
+        if last := await self._writer.last_entry(int(interval)):
+            if last.means.interval == interval and last.means.covered_s <= into_s:
+                idle = last.means._replace(mean=last.means.mean._replace(battery_kw=0.0), saving=0.0)
                 tracking.resume(
-                    self._machine.control_state, last.tally if last.shadow == self._shadow else idle
+                    self._machine.battery.control_state, last.means if last.shadow == self._shadow else idle
                 )
             self.stored_kwh = last.stored_kwh
         await self.recall()
@@ -60,18 +62,20 @@ class ControlLoop:
     async def recall(self) -> None:
         """Give the planner the logbook's readings, if an import or the clock may have changed them."""
         now = int(self._clock.now_s() // INTERVAL_S)
-        if (state := (now, self._scribe.last_change_ns())) != self._recalled:
+        if (state := (now, self._writer.last_change_ns())) != self._recalled:
             with contextlib.suppress(OSError):  # The planner keeps what it has, and we try again.
-                history = await self._scribe.history(now)
-                self._machine.history.record(*history)
+                history = await self._writer.history(now)
+                self._machine.battery.history.record(*history)
                 self._recalled = state
 
     async def keep_recalling(self) -> None:
+        """Call `recall` every few seconds."""
         while True:
             await asyncio.sleep(SAMPLE_S)
             await self.recall()
 
     async def run(self) -> None:
+        """Take a turn every SAMPLE_S, and at once when the limits or the signal change."""
         while True:
             self._controller.news.clear()
             await self.turn()
@@ -81,13 +85,14 @@ class ControlLoop:
                     await self._controller.news.wait()
 
     async def stop(self) -> None:
-        """The driver zeroes the battery. If it can't, the last command runs out by itself."""
+        """Close the driver, which zeroes the battery. If it can't, the last command runs out by itself."""
         try:
             await self._driver.close()
         except Exception as error:
             log.error("the battery may run for up to %g s more: %s", COMMAND_TIMEOUT_S, error)
 
     async def turn(self) -> None:
+        """Read one sample, decide, and command the battery."""
         sample = await self._read()
         await self._controller.await_due_signal()
         troubles, verdict = self._troubles_in(sample), MeterVerdict()
@@ -95,7 +100,9 @@ class ControlLoop:
         if is_judged := self.battery_kw is not None and not self._shadow:
             self.response.sampled(self._clock.uptime_s(), sample, self._machine.site)
         if not troubles.keys() & {"meter", "battery"}:
-            verdict = self._judge.judge(self._clock.uptime_s(), sample, self._machine.site, not self._shadow)
+            verdict = self._validator.judge(
+                self._clock.uptime_s(), sample, self._machine.site, not self._shadow
+            )
         self.flows, self.bounds, doubt, battery_kw = None, None, verdict.trouble, 0.0
         if not troubles and not doubt:
             self.flows = self._flows_in(sample)
@@ -162,19 +169,19 @@ class ControlLoop:
         sample = tracking.ControlSample(
             *map(float, (moment.now_s, *flows, self.setpoint_kw, self.stored_kwh))
         )
-        mean, load_kw = tracking.with_sample(machine.control_state, sample)
+        mean, load_kw = tracking.with_sample(machine.battery.control_state, sample)
         # The mean can be under 0 early in an interval, while a late figure has yet to show a step.
         demand_kw = mean.demand_kw if mean.demand_kw > 0 else load_kw + flows.solar_kw
         battery_kw = 0.0 if self._shadow else mean.battery_kw
-        machine.observe(interval, SiteReading(demand_kw, mean.solar_kw, self.stored_kwh, battery_kw))
-        inputs = machine.step_inputs(moment, interval, self._controller.open_wait_s)
+        machine.battery.observe(interval, SiteReading(demand_kw, mean.solar_kw, self.stored_kwh, battery_kw))
+        inputs = machine.battery.step_inputs(moment, interval, self._controller.open_wait_s)
         if self._controller.check_trouble:  # The check that its limits rest on was made without this farm.
             inputs = inputs._replace(bounds=inputs.bounds._replace(firm_kw=-math.inf, bold_kw=-math.inf))
-        machine.control_state["response_s"] = 0.0 if self._shadow else self.response.assumed_s
-        setpoint_kw = machine.step(moment, sample, inputs)
-        if not math.isnan(machine.signal_level(moment)):
-            self._ends_s = machine.signal.commands_end_s
-        for each in tracking.interval_means(machine.control_state):
-            self._scribe.note(OutgoingMessage(each, self.stored_kwh, self._shadow))
-        self.bounds = None if math.isnan(machine.history.at(interval)[0]) else inputs.bounds
+        machine.battery.control_state["response_s"] = 0.0 if self._shadow else self.response.assumed_s
+        setpoint_kw = machine.battery.step(moment, sample, inputs)
+        if not math.isnan(machine.battery.signal_level(moment)):
+            self._ends_s = machine.battery.signal.commands_end_s
+        for each in tracking.interval_means(machine.battery.control_state):
+            self._writer.note(IntervalRecord(each, self.stored_kwh, self._shadow))
+        self.bounds = None if math.isnan(machine.battery.history.at(interval)[0]) else inputs.bounds
         return setpoint_kw

@@ -1,4 +1,4 @@
-"""What a farm writes down: its readings, and every message that it sends. One SQLite file, which stays there.
+"""A farm's logbook: its readings, and every message that it sends, in one SQLite file that stays there.
 
 Imported readings have a table of their own, so an import can't touch what was measured.
 """
@@ -44,13 +44,17 @@ INSERT OR REPLACE INTO measured SELECT ?1, ?2, ?3, ?4, ?5, ?6, ?7, ?8, ?9 WHERE 
 """
 
 
-class OutgoingMessage(NamedTuple):
-    tally: IntervalMean
+class IntervalRecord(NamedTuple):
+    """One interval's measured means, and the battery's charge at its last sample."""
+
+    means: IntervalMean
     stored_kwh: float
     shadow: bool  # The battery's part in it is make-believe.
 
 
 class SentMessage(msgspec.Struct, frozen=True):
+    """A message that the farm sent, with its fields in plain form."""
+
     time_s: float
     address: str
     kind: str
@@ -59,6 +63,8 @@ class SentMessage(msgspec.Struct, frozen=True):
 
 
 class Total(msgspec.Struct, frozen=True):
+    """How much the farm has sent of one kind of message."""
+
     kind: str
     messages: int
     size_bytes: int
@@ -66,7 +72,7 @@ class Total(msgspec.Struct, frozen=True):
 
 
 class Imported(msgspec.Struct, frozen=True):
-    """Counts of intervals."""
+    """What an import did, in counts of intervals."""
 
     added: int
     replaced: int
@@ -75,12 +81,13 @@ class Imported(msgspec.Struct, frozen=True):
 
 
 class FarmDatabase:
-    """Every method raises OSError if the file is full, locked or damaged. Each is one transaction."""
+    """The logbook's file. Each method is one transaction; OSError means it is full, locked or damaged."""
 
     def __init__(self, folder: Path) -> None:
         self.path = folder / "logbook.sqlite"
 
-    def write(self, entries: Iterable[OutgoingMessage], messages: Iterable[SentMessage]) -> None:
+    def write(self, entries: Iterable[IntervalRecord], messages: Iterable[SentMessage]) -> None:
+        """Add measured intervals and sent messages, and drop the oldest beyond what is kept."""
         with self._open(write=True) as database:
             for (interval, began_s, covered_s, mean, saving), *rest in entries:
                 database.execute(_MEASURE, (interval, began_s, covered_s, *mean, saving, *rest))
@@ -94,6 +101,7 @@ class FarmDatabase:
             )
 
     def add_history(self, readings: Mapping[int, tuple[float, float]], replace: bool) -> Imported:
+        """Import demand and solar kW by interval. Only with `replace` may they differ from earlier ones."""
         with self._open(write=True) as database:
             span = min(readings), max(readings) + 1
             measured, earlier = _measured(database, *span), _imported(database, *span)
@@ -111,23 +119,25 @@ class FarmDatabase:
         return Imported(len(new) - len(again), differing, len(again) - differing, len(readings) - len(new))
 
     def readings(self, first: int, end: int) -> Readings:
+        """Demand and solar kW from interval `first` until before `end`: as measured, or else imported."""
         with self._open() as database:
             return _imported(database, first, end) | _measured(database, first, end)
 
-    def last_entry(self, interval: int) -> OutgoingMessage | None:
-        """Of this interval or an earlier one."""
+    def last_entry(self, interval: int) -> IntervalRecord | None:
+        """The latest record of this interval or an earlier one."""
         with self._open() as database:
             query = "SELECT * FROM measured WHERE interval <= ? ORDER BY interval DESC LIMIT 1"
             row = database.execute(query, [interval]).fetchone()
-        return row and OutgoingMessage(IntervalMean(*row[:3], Flows(*row[3:6]), row[6]), row[7], bool(row[8]))  # type: ignore[call-arg]
+        return row and IntervalRecord(IntervalMean(*row[:3], Flows(*row[3:6]), row[6]), row[7], bool(row[8]))  # type: ignore[call-arg]
 
     def saving(self, first: int, shadow: bool) -> float:
+        """The money saved from interval `first` on, in shadow mode or out of it."""
         with self._open() as database:
             query = "SELECT total(saving) FROM measured WHERE interval >= ? AND shadow = ?"
             return float(database.execute(query, [first, shadow]).fetchone()[0])
 
     def messages(self, count: int | None) -> list[SentMessage]:
-        """The last `count` other than pings, or if None every one; oldest first."""
+        """The last `count` sent messages other than pings, or if None every one; oldest first."""
         with self._open() as database:
             query = "SELECT * FROM sent WHERE ?1 IS NULL OR kind != 'Ping' ORDER BY number DESC"
             rows = database.execute(f"{query} LIMIT coalesce(?1, -1)", [count]).fetchall()
@@ -137,6 +147,7 @@ class FarmDatabase:
         ]
 
     def totals(self) -> list[Total]:
+        """What has been sent, by kind of message."""
         with self._open() as database:
             query = "SELECT kind, count(*), sum(size_bytes), min(time_s) FROM sent GROUP BY kind"
             return [Total(*row) for row in database.execute(query)]

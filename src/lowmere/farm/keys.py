@@ -26,6 +26,8 @@ class Rotations(Struct, frozen=True):
 
 
 class NewKeys(Struct, frozen=True):
+    """A whole set of rotated keys, as it is first written to one file."""
+
     secret: bytes
     tls_key: bytes  # PEM
     certificate: bytes  # PEM
@@ -42,6 +44,7 @@ class KeyFiles:
         self._new_keys = self._secret.with_name("rotating")
 
     def rotations(self) -> Rotations:
+        """The record of recent rotations. Raises BadConfig if it is damaged."""
         try:
             return decode(self._rotations.read_bytes(), Rotations)
         except FileNotFoundError:
@@ -50,7 +53,7 @@ class KeyFiles:
             raise BadConfig(f"can't read {self._rotations}: {error}") from None
 
     def replace(self, keys: NewKeys) -> None:
-        """After an OSError, call `finish` before the keys are read."""
+        """Replace the keys on disk. After an OSError, call `finish` before they are read."""
         write_atomically(self._new_keys, encode(keys), 0o600)
         self.finish()
 

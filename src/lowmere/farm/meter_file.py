@@ -29,6 +29,8 @@ _GAPS = ("", "-", "nan", "na", "n/a", "null")
 
 
 class FileLayout(NamedTuple):
+    """How a meter's CSV file is laid out, as the options of `lowmere farm import` give it."""
+
     time_column: str = "time"
     demand_column: str = "demand_kw"
     solar_column: str | None = None  # solar_kw if there is one
@@ -39,6 +41,8 @@ class FileLayout(NamedTuple):
 
 
 class MeterFile(NamedTuple):
+    """A file's quarter-hour means, and the time between its rows."""
+
     readings: Readings
     step_s: float
     has_solar: bool
@@ -55,7 +59,7 @@ class _Bad(Exception):
 
 
 def read_meter_file(path: Path, layout: FileLayout, peak_kw: float) -> MeterFile:
-    """A row above `peak_kw` is taken for a mistake."""
+    """The readings in a CSV file. Raises UserError for anything doubtful, such as a row above `peak_kw`."""
     try:
         header, delimiter, body = _table(_lines(path), layout.time_column)
         solar = layout.solar_column or ("solar_kw" if "solar_kw" in map(str.lower, header) else None)

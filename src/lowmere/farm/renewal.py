@@ -26,7 +26,7 @@ ANSWER_S = 30.0
 async def keep_renewed(
     config: FarmConfig, addresses: Addresses, dial: Connector, tls: ssl.SSLContext
 ) -> NoReturn:
-    """`tls` is behind `dial`."""
+    """Renew the certificate when it is due, and load it into `tls`, the context that `dial` uses."""
     while True:
         replicas = addresses.all()
         for address in random.sample(replicas, len(replicas)):
@@ -43,9 +43,9 @@ async def ask_for_certificate(
     card: SignedMaskKey, dial: Connector, address: str, tls_key: bytes = b""
 ) -> bytes:
     """A worker's certificate for `tls_key`, or else for the key that we connect with. It is not checked."""
-    async with asyncio.timeout(ANSWER_S), dial(address) as wire:
-        await wire.send(Renew(card, tls_key))
-        answer = await wire.receive()
+    async with asyncio.timeout(ANSWER_S), dial(address) as connection:
+        await connection.send(Renew(card, tls_key))
+        answer = await connection.receive()
     if not isinstance(answer, Renewed):
         raise ConnectionRefusedError(answer.detail if isinstance(answer, Rejected) else "it has no quorum")
     return answer.certificate

@@ -50,6 +50,7 @@ class KeyRotator:
         self._may_be_unfinished = False
 
     async def run(self) -> NoReturn:
+        """Rotate whenever it is asked to, and retry until that has worked."""
         wait_s = LOOK_S
         while True:
             await asyncio.sleep(random.uniform(0.5, 1) * wait_s)  # so that farms don't all ask at once

@@ -1,4 +1,4 @@
-"""The farm controller: the farm machine, joined to its disk, its link and its clock."""
+"""A farm's `FarmMachine`, joined to its disk, its connection and its clock."""
 
 import asyncio
 import logging
@@ -44,6 +44,8 @@ OPEN_WAIT_S = 30.0  # for a round's `Open`: enough for a slow network, or a chan
 
 
 class RoundClient:
+    """Takes part in rounds: gives each message to the machine, and saves before it answers."""
+
     def __init__(
         self,
         config: FarmConfig,
@@ -51,10 +53,10 @@ class RoundClient:
         dial: Connector | None = None,
         on_saved: Callable[[Outcome], None] = lambda outcome: None,
         disk: StateFile | None = None,
-        kept: ReplicaListCache | None = None,
+        list_cache: ReplicaListCache | None = None,
     ) -> None:
-        """`kept` is the replica list that `dial` goes by."""
-        self._kept = kept or config.kept_list()
+        """`list_cache` is the replica list that `dial` goes by."""
+        self._list_cache = list_cache or config.kept_list()
         self._clock, self._on_saved = clock, on_saved
         self._identity = config.identity()
         self._key_changes = config.key_files().rotations().changes
@@ -64,7 +66,7 @@ class RoundClient:
         self._log_discarded()
         self.link = Session(
             config.replicas,
-            dial or dialler(config.tls.client(), self._kept),
+            dial or dialler(config.tls.client(), self._list_cache),
             self,
             config.patience_s,
             Path(config.data_dir),
@@ -80,12 +82,12 @@ class RoundClient:
         self._missed_by_clock = False  # An outcome may have gone unused because the clocks differed.
         self.save_trouble = ""  # with the last save
         self.news = asyncio.Event()  # set when what the battery must obey may have changed
-        self._kept.on_change.add(self._take_list)
+        self._list_cache.on_change.add(self._take_list)
         self._take_list()
 
     @property
     def skew_s(self) -> float:
-        """From the coordinator's clock when it last spoke, and by as much as ours has been set since."""
+        """By how much our clock is ahead of the coordinator's, counting any setting of it since."""
         return 0.0 if self._true_boot_s is None else _boot_s() - self._true_boot_s
 
     @property
@@ -95,10 +97,12 @@ class RoundClient:
 
     @property
     def clock_is_wrong(self) -> bool:
+        """Whether our clock is too far from the coordinator's for the battery to run."""
         return abs(self.skew_s) > MAX_SKEW_S
 
     @property
     def card(self) -> SignedMaskKey:
+        """The farm's signed mask key."""
         return self._identity.card
 
     @property
@@ -109,23 +113,30 @@ class RoundClient:
     def use_keys(self, identity: Identity, key_changes: tuple[KeyChange, ...]) -> None:
         """Go by rotated keys, and connect again. The link's TLS context must already hold the new key."""
         self._identity, self._key_changes, self.is_asked_to_rotate = identity, key_changes, False
-        self.machine.use_keys(identity)
+        self.machine.trust.use_keys(identity)
         self.link.hang_up()
 
     def dispatch(self, interval: int, reading: SiteReading) -> Dispatch:
+        """Run the battery through one interval of steady load."""
         if self.clock_is_wrong:
             # An allowance is for a time of day, and a reading filed under the wrong one spoils later checks.
             reading = SiteReading(math.nan, math.nan, reading.stored_kwh)
-        return self.machine.dispatch(self.moment(), interval, reading)
+        return self.machine.battery.dispatch(self.moment(), interval, reading)
 
     def hello(self, lost: str | None) -> Hello:
-        self._kept.refresh()
+        """The first message on a connection. `lost` is the owner that it has just lost."""
+        self._list_cache.refresh()
         self.is_asked_to_rotate = False  # An owner that wants it asks again.
         machine = self.machine
-        return Hello(self.card, machine.rebooted, lost, machine.listed, time.time(), self._key_changes)
+        return Hello(
+            self.card, machine.trust.rebooted, lost, machine.trust.listed, time.time(), self._key_changes
+        )
 
     def hear(self, message: ToFarm) -> FromFarm | None:
-        """Raises ConnectionResetError once a wrong clock is right, so the owner repeats what was missed."""
+        """The answer to a message, if any.
+
+        Raises ConnectionResetError once a wrong clock is right, so that the owner repeats what was missed.
+        """
         if self._missed_by_clock and not self.clock_is_wrong:
             self._missed_by_clock = False
             raise ConnectionResetError("connecting again, now that the clocks agree")
@@ -151,7 +162,7 @@ class RoundClient:
         return reply
 
     async def await_due_signal(self) -> None:
-        """Returns at once, unless a new outcome has just ended a signal; its own follows it on the wire.
+        """Returns at once, unless a new outcome has just ended a signal; its own follows it at once.
 
         A command between the two would take every battery on the feeder to its firm limit and back.
         """
@@ -160,17 +171,18 @@ class RoundClient:
 
     def _take_list(self) -> None:
         """Gives the machine a newer replica list, and has the owner say everything again."""
-        if self._kept.signed and self._kept.replicas.number > self.machine.replicas.number:
-            log.info("now going by replica list %d", self._kept.replicas.number)
-            self._react(self._kept.signed)
+        if self._list_cache.signed and self._list_cache.replicas.number > self.machine.trust.replicas.number:
+            log.info("now going by replica list %d", self._list_cache.replicas.number)
+            self._react(self._list_cache.signed)
             self._open = self._true_boot_s = None  # One replica alone gave us these.
             self.link.forget_owner()
             self.news.set()
 
     def _has_signal(self) -> bool:
-        return self.machine.signal.level(self._clock.uptime_s(), self.machine.outcome) is not None
+        return self.machine.battery.signal.level(self._clock.uptime_s(), self.machine.outcome) is not None
 
     def is_owed_a_message(self) -> bool:
+        """Whether the owner should be sending something now, so that silence means it has failed."""
         if self._open is None:
             return False
         if self._open.round <= self.machine.heard_round:
@@ -179,7 +191,7 @@ class RoundClient:
 
     def _take_signal(self, message: Signal | Pong) -> Ping | None:
         """Wakes the live loop if the level has changed. Only a signal is answered, so pings can't loop."""
-        receiver, uptime_s = self.machine.signal, self._clock.uptime_s()
+        receiver, uptime_s = self.machine.battery.signal, self._clock.uptime_s()
         was = receiver.level(uptime_s, self.machine.outcome), receiver.is_firm_only
         if isinstance(message, Pong):
             receiver.synchronised(message)
@@ -232,11 +244,12 @@ class RoundClient:
         return reply
 
     def _log_discarded(self) -> None:
-        if self.machine.discarded:
-            log.error("discarding %s", self.machine.discarded)
-            self.machine.discarded = ""
+        if self.machine.trust.discarded:
+            log.error("discarding %s", self.machine.trust.discarded)
+            self.machine.trust.discarded = ""
 
     def moment(self) -> Clocks:
+        """The present time, by both clocks."""
         return Clocks(self._clock.now_s(), self._clock.uptime_s())
 
 

@@ -31,13 +31,15 @@ class _Slot(NamedTuple):
 
 
 class StateFile:
+    """The file `saved` in a farm's data folder."""
+
     def __init__(self, folder: Path) -> None:
         folder.mkdir(parents=True, exist_ok=True)
         self._path = folder / "saved"
         self._is_synced = False  # Until we have synced the file, what we read may not be on the disk.
 
     def check_format(self) -> None:
-        """Before a controller starts: it would take a later Lowmere's file for damage, and overwrite it."""
+        """Raise BadConfig for a later Lowmere's file, which a controller would take for damage."""
         try:
             if newest := self._newest():
                 decode(newest.data, Saved)
@@ -47,7 +49,7 @@ class StateFile:
             return
 
     def load(self) -> Saved:
-        """A damaged file counts as an old or empty disk: all of it can be heard again."""
+        """The saved state. A damaged file counts as an empty disk: all of it can be heard again."""
         try:
             if newest := self._newest():
                 return decode(newest.data, Saved)
@@ -58,6 +60,7 @@ class StateFile:
         return Saved()
 
     def save(self, saved: Saved) -> None:
+        """Write and sync the state. Raises OSError, leaving the last one in place."""
         newest, data = self._newest(), encode(saved)
         slot = _slot_bytes(newest.number + 1 if newest else 0, data)
         if len(slot) > SLOT_BYTES:
@@ -90,6 +93,7 @@ class StateFile:
 
 
 def offset_after(newest: _Slot | None) -> int:
+    """The offset in bytes of the slot that the next save overwrites."""
     return SLOT_BYTES - newest.offset if newest else 0
 
 

@@ -1,4 +1,4 @@
-"""What a running controller says of itself, on a Unix socket in its data folder. That spares the disk."""
+"""A running farm's status. It is served on a Unix socket in the data folder, to spare the disk."""
 
 import asyncio
 import contextlib
@@ -41,6 +41,8 @@ class ImportLimit(Struct, frozen=True):
 
 
 class RunningStatus(Struct, frozen=True):
+    """What a running farm says of itself."""
+
     shadow: bool
     connected_to: str | None
     version: int | None  # that it runs
@@ -62,7 +64,7 @@ class RunningStatus(Struct, frozen=True):
 
 
 def claim(folder: Path) -> int:
-    """The folder is this process's for as long as the returned file descriptor is open."""
+    """Lock a data folder for as long as the returned file descriptor is open. Raises UserError."""
     folder.mkdir(mode=0o700, parents=True, exist_ok=True)
     descriptor = os.open(folder, os.O_RDONLY)
     for _ in range(10):  # `is_claimed` holds the lock for an instant.
@@ -75,6 +77,7 @@ def claim(folder: Path) -> int:
 
 
 def is_claimed(folder: Path) -> bool:
+    """Whether a controller is running on this data folder."""
     try:
         with _opened(folder) as descriptor:
             fcntl.flock(descriptor, fcntl.LOCK_SH | fcntl.LOCK_NB)
@@ -87,7 +90,7 @@ def is_claimed(folder: Path) -> bool:
 
 @contextlib.asynccontextmanager
 async def answering(folder: Path, describe: Callable[[], Awaitable[RunningStatus]]) -> AsyncIterator[None]:
-    """It reads nothing from whoever connects. If it can't listen, the farm runs without it."""
+    """Send the status to whoever connects, reading nothing. If it can't listen, the farm runs without it."""
 
     async def answer(_: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         with contextlib.closing(writer):
@@ -109,6 +112,7 @@ async def answering(folder: Path, describe: Callable[[], Awaitable[RunningStatus
 
 
 def ask(folder: Path) -> RunningStatus | None:
+    """The status of the controller on this data folder; None if none answers."""
     try:
         with _opened(folder) as descriptor, socket.socket(socket.AF_UNIX) as client:
             client.settimeout(ANSWER_S)

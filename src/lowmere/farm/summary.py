@@ -1,4 +1,4 @@
-"""The farmer's account of their farm: what it is doing, what it has saved, and what it has sent."""
+"""A summary for the farmer: what the farm is doing, what it has saved, and what it has sent."""
 
 from pathlib import Path
 from typing import Literal
@@ -13,7 +13,7 @@ from lowmere.grid.site import DAY
 
 
 class Saving(Struct, frozen=True):
-    """Against an idle battery, after wear. Energy that is still stored counts as a cost."""
+    """Money saved against an idle battery, after wear. Energy that is still stored counts as a cost."""
 
     day: float
     week: float
@@ -21,6 +21,8 @@ class Saving(Struct, frozen=True):
 
 
 class FarmSummary(Struct, frozen=True):
+    """What `lowmere farm status` shows."""
+
     site_id: str
     feeder_id: str
     state: Literal["running", "not answering", "stopped"]
@@ -32,8 +34,8 @@ class FarmSummary(Struct, frozen=True):
     sent: list[SentMessage]
 
 
-def give_account(config: FarmConfig, now_s: float, messages: int | None) -> FarmSummary:
-    """With the last `messages` other than pings; or if None, every one that is kept."""
+def summarise_farm(config: FarmConfig, now_s: float, messages: int | None) -> FarmSummary:
+    """A farm's summary, with its last `messages` other than pings; or if None, every one that is kept."""
     folder = Path(config.data_dir)
     live, logbook, now = ask(folder), FarmDatabase(folder), int(now_s // INTERVAL_S)
     shadow, troubles = (live.shadow, dict(live.troubles)) if live else (config.shadow, {})

@@ -38,7 +38,7 @@ from lowmere.etcd.status import Status, SupervisorClient
 from lowmere.grid.arrays import unpack
 from lowmere.grid.site import DAY, Feeder
 from lowmere.protocol.codec import decode
-from lowmere.protocol.farm.machine import CONTACT_ROUNDS
+from lowmere.protocol.farm.active_limits import CONTACT_ROUNDS
 from lowmere.protocol.overrides import Overrides
 from lowmere.protocol.records import Head
 from lowmere.protocol.settings import Prices, Settings, TemporaryCap, cap_in_force_kw

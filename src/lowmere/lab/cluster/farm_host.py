@@ -99,7 +99,7 @@ class SimulatedFarm:
             signal.round,
         ):
             return True
-        return self.controller.machine.signal.needs_sync(self._clock.uptime_s())
+        return self.controller.machine.battery.signal.needs_sync(self._clock.uptime_s())
 
     def step(self, now_s: float) -> float:
         """On a metered feeder: its battery's kW for the next 5 s."""
@@ -123,7 +123,7 @@ class SimulatedFarm:
         dial = self._recorder.above_faults(self._link.dial)
         self.controller = RoundClient(self._config, self._clock, dial, self._on_saved, self._disk)
         self._link.spoiler.attach(self.controller.machine)
-        self._plant.give_history(self.controller.machine.history)
+        self._plant.give_history(self.controller.machine.battery.history)
 
     def _on_crash(self, left: FarmDisk) -> None:
         """Other farms may share the process, so the controller is dropped, and a new one reads the disk."""

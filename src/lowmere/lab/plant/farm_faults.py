@@ -15,6 +15,8 @@ FALSE_PEAKS = 15  # times the true ones
 
 
 class FarmFaults:
+    """One farm's injected faults: which of its messages are late, repeated, false or lost."""
+
     def __init__(self, site_id: str, seed: int) -> None:
         self.stray_pick: float | None = None  # chooses another replica for a repeated message
         self.spoiler = Spoiler()
@@ -26,6 +28,7 @@ class FarmFaults:
         self._doomed = (0, 0)  # the round and attempt in which this keeper vanishes
 
     def begin(self, round: int, faults: SiteFaults) -> None:
+        """Take a round's faults, and draw the messages that they hit."""
         self._round, self._faults = round, faults
         self.spoiler.how = faults.spoil
         self._drop_at = self._repeat = None
@@ -60,6 +63,7 @@ class FarmFaults:
         return None
 
     def repeats(self, message: FromFarm) -> bool:
+        """Whether this message is sent twice."""
         due = type(message) is self._repeat
         self._repeat = None if due else self._repeat
         return due

@@ -38,10 +38,7 @@ class SteppedInterval(NamedTuple):
 
 
 class Hardware:
-    """A feeder's loads and batteries within an interval: here steady, and prompt. Arrays are by farm.
-
-    `benchmarks/live_loop` replaces it with loads that switch and batteries that answer late.
-    """
+    """A feeder's loads and batteries within an interval: here steady, and prompt. Arrays are by farm."""
 
     def demand_kw(self, now_s: float, mean_kw: Floats) -> Floats:
         """The demand during the step from `now_s`, given the interval's mean."""

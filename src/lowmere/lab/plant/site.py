@@ -12,6 +12,8 @@ from lowmere.protocol.farm.machine import Dispatch, SiteReading
 
 
 class SimulatedSite:
+    """A farm's traces, in kW by interval from `first_interval`, and its battery's charge."""
+
     def __init__(self, battery: Battery, first_interval: int, demand_kw: Floats, solar_kw: Floats) -> None:
         self._battery, self._first_interval = battery, first_interval
         self._demand_kw, self._solar_kw = demand_kw, solar_kw
@@ -19,9 +21,11 @@ class SimulatedSite:
         self._columns_metered = HISTORY
 
     def resume(self, interval: int, stored_kwh: float) -> None:
+        """Move to the start of `interval`, with this charge."""
         self._columns_metered, self._stored_kwh = interval - self._first_interval, stored_kwh
 
     def give_history(self, history: MeterHistory) -> None:
+        """Record the readings so far in a controller's history."""
         span = slice(max(self._columns_metered - KEPT, 0), self._columns_metered)
         first = self._first_interval + span.start
         history.record(first, self._demand_kw[span].copy(), self._solar_kw[span].copy())

@@ -4,7 +4,6 @@ import zlib
 
 import numpy as np
 
-from lowmere.grid.arrays import Floats
 from lowmere.lab.fleet.faults import Spoil
 from lowmere.protocol.farm.machine import FarmMachine
 from lowmere.secagg.field import P
@@ -24,17 +23,10 @@ class Spoiler:
         self.how: Spoil | None = None
 
     def attach(self, machine: FarmMachine) -> None:
-        """Call it again after a reboot, with the new machine."""
-        honest = machine._levels
-
-        def levels(values: Floats, connection: GridConnection, terms: SumContext) -> Integers:
-            true_levels = honest(values, connection, terms)
-            if not self.how:
-                return true_levels
-            assert machine._outlook
-            return spoilt_levels(self.how, true_levels, connection, terms, machine._outlook.nominal_cap_kw)
-
-        machine._levels = levels  # type: ignore[method-assign]
+        """Take the machine's hook for fault injection. Call it again after a reboot, with the new one."""
+        machine.round.levels_hook = lambda levels, *rest: (
+            spoilt_levels(self.how, levels, *rest) if self.how else levels
+        )
 
 
 def spoilt_levels(

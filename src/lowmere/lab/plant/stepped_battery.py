@@ -20,8 +20,8 @@ class SteppedBattery:
     the interval's start, and again only if its limits change.
     """
 
-    def __init__(self, battery: Battery, yard: SimulatedSite, recorder: HistoryRecorder) -> None:
-        self._battery, self._yard, self._recorder = battery, yard, recorder
+    def __init__(self, battery: Battery, site: SimulatedSite, recorder: HistoryRecorder) -> None:
+        self._battery, self._site, self._recorder = battery, site, recorder
         self._hour: list[Dispatch] = []
         self._reading = SiteReading(math.nan, math.nan, 0.0)  # at the start of the interval
         self._inputs: StepInputs | None = None  # None while the battery must be idle
@@ -37,8 +37,8 @@ class SteppedBattery:
         if not into_s:
             self._begin(interval)
         if self._battery.kwh or not into_s:
-            heard = machine.outcome, machine.new_outlook, machine.site
-            limits = (machine, *heard, machine.rebooted, machine.is_sent_to_share)
+            heard = machine.outcome, machine.limits.new_outlook, machine.site
+            limits = (machine, *heard, machine.trust.rebooted, machine.limits.is_sent_to_share)
             if limits != self._planned_for:
                 self._planned_for = limits
                 self._plan(controller, interval)
@@ -57,27 +57,27 @@ class SteppedBattery:
         return hour if len(hour) == INTERVALS_PER_HOUR else None
 
     def _begin(self, interval: int) -> None:
-        self._reading = self._yard.reading(interval)
+        self._reading = self._site.reading(interval)
         self._stored_kwh, self._in_kw, self._out_kw = self._reading.stored_kwh, 0.0, 0.0
         self._planned_for, self._running = (), (None, True)
 
     def _plan(self, controller: RoundClient, interval: int) -> None:
         machine, moment, reading = controller.machine, controller.moment(), self._believed(controller)
-        machine.observe(interval, reading)
-        inputs = machine.step_inputs(moment, interval)
+        machine.battery.observe(interval, reading)
+        inputs = machine.battery.step_inputs(moment, interval)
         self._inputs = inputs if inputs.battery.kw and math.isfinite(sum(reading)) else None
         if not self._inputs:
             self._power_kw = 0.0
         # An interval counts as in fallback only if all of it was.
-        if not (is_in_fallback := machine.in_fallback(moment)) or self._running[1]:
-            self._running = machine.running_version(moment), is_in_fallback
+        if not (is_in_fallback := machine.limits.in_fallback(moment)) or self._running[1]:
+            self._running = machine.limits.running_version(moment), is_in_fallback
 
     def _run(self, controller: RoundClient, moment: Clocks, inputs: StepInputs) -> None:
         battery, (demand_kw, solar_kw, _, _) = self._battery, self._reading
         sample = ControlSample(
             moment.now_s, demand_kw, solar_kw, self._power_kw, self._power_kw, self._stored_kwh
         )
-        setpoint_kw = controller.machine.step(moment, sample, inputs)
+        setpoint_kw = controller.machine.battery.step(moment, sample, inputs)
         self._power_kw, self._stored_kwh = run_battery(
             setpoint_kw, demand_kw - solar_kw, self._stored_kwh, battery.kwh, battery.efficiency, STEP_S
         )
@@ -89,9 +89,9 @@ class SteppedBattery:
     def _end(self, controller: RoundClient, interval: int) -> None:
         in_kw, out_kw = self._in_kw / STEPS, self._out_kw / STEPS
         dispatch = Dispatch(in_kw - out_kw, *self._running, cycled_kw=min(in_kw, out_kw))
-        self._yard.resume(interval + 1, self._stored_kwh)
+        self._site.resume(interval + 1, self._stored_kwh)
         reading = self._believed(controller)._replace(battery_kw=dispatch.battery_kw)
-        controller.machine.observe(interval, reading)
+        controller.machine.battery.observe(interval, reading)
         self._hour.append(self._recorder.dispatched(interval, self._reading, dispatch))
 
     def _believed(self, controller: RoundClient) -> SiteReading:

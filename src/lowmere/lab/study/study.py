@@ -25,7 +25,7 @@ from lowmere.lab.run.scenario import (
     temporary_caps,
 )
 from lowmere.lab.run.summary import Summary, summarise
-from lowmere.lab.study.farms import FarmBatch, FarmBatches, forked_herds
+from lowmere.lab.study.farms import FarmBatch, FarmBatches, forked_batches
 from lowmere.protocol.codec import encode
 from lowmere.protocol.farm.machine import Dispatch, Identity
 from lowmere.protocol.merge import CheckedMerge
@@ -42,6 +42,8 @@ from lowmere.secagg.noise import noise_for
 
 @dataclass(frozen=True)
 class StudyOptions:
+    """The options of `lowmere study`."""
+
     rounds: int | None = None
     rule: str = "default"
     seed: int = 0
@@ -50,6 +52,8 @@ class StudyOptions:
 
 
 class Study:
+    """One study of a fleet, which is written to the run folder `out`."""
+
     def __init__(
         self,
         fleet: Fleet,
@@ -90,25 +94,26 @@ class Study:
         }
 
     def run(self, on_round: Callable[[int], None] = lambda round: None) -> Summary:
+        """Play every round, calling `on_round` with 0 and then after each, and return the summary."""
         identities = list(self._identities.values())
         processes = self._options.processes or _processes(len(identities))
-        with forked_herds(self._fleet, identities, self._faults.seed, processes) as herds:
+        with forked_batches(self._fleet, identities, self._faults.seed, processes) as batches:
             on_round(0)
             for round in range(1, self.rounds + 1):
-                self._begin(herds, round)
-                self._play(herds, round)
-                for site_id, hour in herds.call(FarmBatch.run_hour, first_interval_of(self._fleet, round)):
+                self._begin(batches, round)
+                self._play(batches, round)
+                for site_id, hour in batches.call(FarmBatch.run_hour, first_interval_of(self._fleet, round)):
                     self._run.add_hour(site_id, round, hour)
                 if self._metered:
-                    self._run_metered_hour(herds, round)
+                    self._run_metered_hour(batches, round)
                 on_round(round)
         summary = summarise(self._run)
         self._run.finish({"summary": vars(summary)})
         return summary
 
-    def _begin(self, herds: FarmBatches, round: int) -> None:
+    def _begin(self, batches: FarmBatches, round: int) -> None:
         faults = {site_id: self._faults.for_site(site_id, round) for site_id in self._identities}
-        herds.call(FarmBatch.begin, round, faults)
+        batches.call(FarmBatch.begin, round, faults)
         for site_id, each in faults.items():
             card = self._identities[site_id].card
             owner = self._owners[card.feeder_id]
@@ -122,7 +127,7 @@ class Study:
                 round, outlook_at(first, owner.config.feeder.cap_kw, self._tariff, caps), owner.config
             )
 
-    def _play(self, herds: FarmBatches, round: int) -> None:
+    def _play(self, batches: FarmBatches, round: int) -> None:
         began_s, owners = self._now, self._owners.values()
         while True:
             for owner in owners:
@@ -133,13 +138,13 @@ class Study:
                     self._feedback[owner.config.feeder.feeder_id].follow(*owner.news())
                     if isinstance(entry, Decided):
                         self._run.add_round(entry.evidence, began_s)
-            if self._exchange(herds, round):
+            if self._exchange(batches, round):
                 continue
             if all(owner.idle for owner in owners):
                 return
             self._now = min(owner.wake_s for owner in owners)
 
-    def _run_metered_hour(self, herds: FarmBatches, round: int) -> None:
+    def _run_metered_hour(self, batches: FarmBatches, round: int) -> None:
         """Farms plan each interval in their own processes, and are then stepped together in this one."""
         first, rounds = first_interval_of(self._fleet, round), dict.fromkeys(self._metered, round)
         hours: dict[str, list[Dispatch]] = {}
@@ -147,7 +152,7 @@ class Study:
             metered.renew_signal(first * INTERVAL_S)
         for interval in range(first, first + INTERVALS_PER_HOUR):
             planned, results = (
-                {each.site_id: each for each in herds.call(FarmBatch.plan, interval, rounds)},
+                {each.site_id: each for each in batches.call(FarmBatch.plan, interval, rounds)},
                 {},
             )
             for feeder_id, metered in self._metered.items():
@@ -159,11 +164,11 @@ class Study:
                     hours.setdefault(farm.site_id, []).append(
                         Dispatch(kw, farm.version, farm.fallback, cycled_kw)
                     )
-            herds.call(FarmBatch.ran, interval, results)
+            batches.call(FarmBatch.ran, interval, results)
         for site_id, hour in hours.items():
             self._run.add_hour(site_id, round, hour)
 
-    def _exchange(self, herds: FarmBatches, round: int) -> bool:
+    def _exchange(self, batches: FarmBatches, round: int) -> bool:
         """Deliver what the owners have said, and the farms' answers. False if there was nothing."""
         mail = [
             ([site_id for site_id in site_ids if site_id in owner.participants.present], encode(message))
@@ -171,7 +176,7 @@ class Study:
             for site_ids, message in owner.outbox()
         ]
         now_s = first_interval_of(self._fleet, round) * INTERVAL_S
-        for site_id, messages, reconnects in herds.call(FarmBatch.deliver, now_s, mail) if mail else ():
+        for site_id, messages, reconnects in batches.call(FarmBatch.deliver, now_s, mail) if mail else ():
             card = self._identities[site_id].card
             owner = self._owners[card.feeder_id]
             for message in map(from_farm, messages):

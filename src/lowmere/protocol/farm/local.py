@@ -40,11 +40,14 @@ class ActiveLimits(NamedTuple):
 
 
 class LocalFarm(Protocol):
-    """What these functions need of a farm. `FarmMachine` is one."""
+    """What these functions need of a farm. `BatteryController` is one."""
 
-    site: Site
     history: MeterHistory
     model: Model
+
+    @property
+    def site(self) -> Site:
+        """Its battery, share and connection."""
 
 
 def envelope_of(
@@ -174,6 +177,7 @@ class StandaloneFarm:
 
     @classmethod
     def of(cls, site: Site) -> "StandaloneFarm":
+        """A farm with no readings yet."""
         return cls(site, MeterHistory.of(site), ScenarioPlanner())
 
 

@@ -1,0 +1,87 @@
+"""Which limits bind a farm at each moment: its version's, or those of fallback (P4)."""
+
+import numpy as np
+from msgspec.structs import replace
+
+from lowmere.grid.arrays import pack, unpack
+from lowmere.grid.site import DAY
+from lowmere.grid.tariff import RoundInputs
+from lowmere.limits.safety_limits import share_scale
+from lowmere.limits.scales import CLOSED
+from lowmere.protocol.farm.local import ActiveLimits
+from lowmere.protocol.farm.state import Clocks
+from lowmere.protocol.farm.trust import Trust
+from lowmere.protocol.policy import STARTING_POLICY
+
+# From the start of the last round heard: that round, two missed ones, and half of a third to be sure of it.
+CONTACT_ROUNDS = 3.5
+
+
+class LimitSelector:
+    """Chooses a farm's `ActiveLimits`, from its outcome, its clocks and what the owner has said since."""
+
+    def __init__(self, trust: Trust) -> None:
+        self._trust = trust
+        self.open_round = 0  # the last that it heard open
+        self.outlook = trust.saved.outlook  # that round's tariff and caps
+        self.new_outlook: RoundInputs | None = None  # heard since the last `Open`
+        self.held_through = -1  # the last round that the operator wants spent in fallback
+
+    @property
+    def is_sent_to_share(self) -> bool:
+        """Whether the operator has ordered it into fallback."""
+        return self._trust.heard_round <= self.held_through
+
+    @property
+    def is_charging_held(self) -> bool:
+        """Whether a replica was stolen, and it has no outcome from after the operator's confirmation."""
+        if not (outcome := self._trust.outcome):
+            return self._trust.replicas.holds_charging
+        return outcome.start_s + outcome.length_s / 2 < self._trust.replicas.charge_from_s
+
+    def holds_a_future_outcome(self, moment: Clocks) -> bool:
+        """Whether its outcome is of a round that, by its clock, has not begun."""
+        outcome = self._trust.outcome
+        return outcome is not None and outcome.round > self._trust.timetable.latest_round(moment.now_s)
+
+    def running_version(self, moment: Clocks) -> int | None:
+        """The version that steers. None from a boot until an outcome is heard: the disk may be an old one."""
+        return None if self._trust.rebooted or self.holds_a_future_outcome(moment) else self._trust.version
+
+    def in_fallback(self, moment: Clocks) -> bool:
+        """Whether it must keep to its share. Either clock is enough, since one may have been set back."""
+        if self.running_version(moment) is None or self.is_sent_to_share:
+            return True
+        outcome, heard_uptime_s = self._trust.outcome, self._trust.heard_uptime_s
+        assert outcome and heard_uptime_s is not None
+        silent_s = max(moment.now_s - outcome.start_s, moment.uptime_s - heard_uptime_s)
+        return silent_s >= CONTACT_ROUNDS * outcome.length_s
+
+    def active_limits(self, moment: Clocks, open_wait_s: float = 0.0) -> ActiveLimits:
+        """What it must obey. For `open_wait_s` after a round's start, it waits to hear that round open.
+
+        Only a caller that asks again every few seconds may wait.
+        """
+        outlook = self.new_outlook or self.outlook
+        if self.running_version(moment) is None:  # Neutral parameters, and with no limit it doesn't charge.
+            return ActiveLimits(STARTING_POLICY, None, outlook, fallback=True)
+        limit = self._trust.limit
+        if limit and self._has_missed_this_round(moment, open_wait_s):
+            # The round may have brought a lower cap. The version stays, but within fallback's allowance.
+            limit = replace(limit, allowance=limit.fallback_allowance, bold_allowance=b"")
+        if limit and self.is_charging_held:
+            closed = pack(np.full(DAY, CLOSED))
+            limit = replace(limit, allowance=closed, fallback_allowance=closed, bold_allowance=b"")
+        return ActiveLimits(self._trust.policy, limit, outlook, self.in_fallback(moment))
+
+    def _has_missed_this_round(self, moment: Clocks, open_wait_s: float) -> bool:
+        """An outcome takes a few minutes, so a round that has just opened with no lower cap is not missed."""
+        outcome = self._trust.outcome
+        assert outcome
+        late_s = moment.now_s - outcome.start_s - outcome.length_s
+        if late_s >= outcome.length_s / 4:
+            return True
+        if self.open_round != outcome.round + 1 or not self.outlook:
+            return late_s >= open_wait_s
+        slot = self.outlook.now % DAY
+        return bool(np.float32(share_scale(self.outlook)[slot]) < unpack(outcome.limit.share_scale)[slot])

@@ -1,0 +1,118 @@
+"""A farm's part in a round of federated learning: it trains, and adds its masked draw to the check."""
+
+import hashlib
+from collections.abc import Callable
+
+import numpy as np
+from msgspec.structs import replace
+
+from lowmere.grid.tariff import RoundInputs
+from lowmere.protocol.codec import encode
+from lowmere.protocol.farm import local
+from lowmere.protocol.farm.active_limits import LimitSelector
+from lowmere.protocol.farm.battery_controller import BatteryController
+from lowmere.protocol.farm.state import LAST_ATTEMPT, Clocks, Reaction
+from lowmere.protocol.farm.trust import Trust
+from lowmere.protocol.messages import (
+    Check,
+    MaskedShare,
+    NewerVersion,
+    Open,
+    Update,
+)
+from lowmere.protocol.summing import enforce_privacy_budget, outlook_digest, refuse_if_outgrown, sum_terms
+from lowmere.protocol.validation import (
+    screen_check,
+)
+from lowmere.secagg.masks import Refusal, SumContext
+from lowmere.secagg.ranges import GridConnection, Integers
+
+# Takes a farm's clipped levels, its connection, the sum's terms and the feeder's cap in kW.
+LevelsHook = Callable[[Integers, GridConnection, SumContext, float], Integers]
+
+
+class FarmRound:
+    """Answers `Open` and `Check`. A retry gets the first answer again: another would leak more."""
+
+    # What it computes from its site, history and model. A test of the protocol alone can replace these.
+    _local_update = staticmethod(local.local_update)
+    _check_vector = staticmethod(local.check_vector)
+
+    def __init__(self, trust: Trust, limits: LimitSelector, battery: BatteryController) -> None:
+        self._trust, self._limits, self._battery = trust, limits, battery
+        self.levels_hook: LevelsHook | None = None  # for fault injection: replaces what is masked and proved
+        self._update: Update | None = None
+        self._draw: MaskedShare | None = None
+        self._drawn = trust.saved.drawn  # the check that `_draw` is for
+
+    def train(self, opened: Open) -> Reaction:
+        """Its update for a round that has opened, or its outcome if the owner is behind."""
+        trust, limits, battery = self._trust, self._limits, self._battery
+        if opened.round < max(limits.open_round, trust.heard_round):
+            return Reaction()
+        limits.open_round, limits.outlook, limits.new_outlook = opened.round, opened.outlook, None
+        is_undecided = opened.round > trust.heard_round
+        if trust.saved.outcome and is_undecided and opened.base_version < trust.version:
+            return Reaction(reply=NewerVersion(opened.round, trust.saved.outcome))
+        if opened.seconds_left is None or not is_undecided or opened.base_version != trust.version:
+            return Reaction()
+        if not self._update or self._update.round != opened.round:
+            # Unpredictable to others, yet repeatable, so that a simulation can be run twice.
+            seed = hashlib.sha256(trust.identity.secret + encode(("train", opened.round))).digest()
+            rng = np.random.default_rng(int.from_bytes(seed))
+            step = self._local_update(
+                battery, trust.policy, trust.limit, opened.outlook, battery.stored_kwh, rng
+            )
+            self._update = Update(opened.round, opened.base_version, step)
+        return Reaction(reply=self._update)
+
+    def evaluate(self, moment: Clocks, check: Check) -> Reaction:
+        """Its masked draw under each of a check's candidates."""
+        trust, outlook = self._trust, self._limits.outlook
+        screen_check(check)
+        # A farm that is behind takes part: the candidates are whole policies, and it may be waiting for one.
+        if (
+            not trust.heard_round < check.round == self._limits.open_round
+            or check.base_version < trust.version
+        ):
+            return Reaction()
+        if trust.saved.drawn[:2] == (check.round, LAST_ATTEMPT):  # Its record was cut back to this round.
+            return Reaction()
+        assert outlook
+        answered = (self._draw.round, self._draw.attempt) if self._draw else (0, 0)
+        if (check.round, check.attempt) < answered or check.outlook_sha256 != outlook_digest(outlook):
+            return Reaction()
+        drawn = check.round, check.attempt, hashlib.sha256(encode(check)).digest()
+        if (check.round, check.attempt) > answered:
+            enforce_privacy_budget(check, trust.timetable, moment.now_s, trust.identity.least_noise_kw)
+            refuse_if_outgrown(trust.listed, trust.installed)
+            if drawn != trust.saved.drawn and drawn[:2] <= trust.saved.drawn[:2]:
+                raise Refusal(f"round {check.round}, attempt {check.attempt} is past, or had another check")
+            self._draw, self._drawn = self._masked_draw(check, outlook), drawn
+        if drawn != self._drawn:  # The draw would fail that check's proof, and get this farm named.
+            return Reaction()
+        # Saved first, so that a reboot does not renew the round's budget.
+        save = None if trust.saved.drawn == drawn else replace(trust.saved, drawn=drawn, drawn_as=trust.site)
+        return Reaction(save, self._draw)
+
+    def forget_open_round(self) -> None:
+        """Drop the round that it heard open, and its update for it."""
+        self._limits.open_round, self._update = 0, None
+
+    def discard_rounds_after(self, latest: int) -> None:
+        """Drop its answers in a later round, and cut its record of them back to the end of `latest`."""
+        if self._limits.open_round > latest:
+            self._limits.open_round, self._update, self._draw = 0, None, None
+        if self._trust.saved.drawn[0] > latest:
+            self._trust.saved = replace(self._trust.saved, drawn=(latest, LAST_ATTEMPT, b""))
+
+    def _masked_draw(self, check: Check, outlook: RoundInputs) -> MaskedShare:
+        trust, battery, terms = self._trust, self._battery, sum_terms(self._trust.feeder_id, check)
+        # As listed, or a load between the two connections would be clipped, and not reserved for.
+        connection = GridConnection.of(trust.listed).on_feeder(outlook.nominal_cap_kw)
+        values = self._check_vector(battery, check.candidates, outlook, battery.stored_kwh, check.attempt)
+        levels = trust.keyring.levels(values, connection, terms)  # clipped, so no reading keeps it out
+        if self.levels_hook:
+            levels = self.levels_hook(levels, connection, terms, outlook.nominal_cap_kw)
+        masked, seeds = trust.keyring.mask(levels, connection, check.keepers, terms)
+        return MaskedShare(check.round, check.attempt, masked, seeds, connection)

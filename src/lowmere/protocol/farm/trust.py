@@ -1,0 +1,164 @@
+"""What a farm believes, and on whose signature: the replica list, its own listing and the last outcome."""
+
+from msgspec.structs import replace
+
+from lowmere.grid.site import Site, stricter_of
+from lowmere.grid.tariff import RoundInputs
+from lowmere.limits.envelope import SafetyLimits
+from lowmere.protocol.codec import Malformed
+from lowmere.protocol.farm.state import LAST_ATTEMPT, Clocks, Identity, Reaction, Saved
+from lowmere.protocol.messages import (
+    Ack,
+    SignedOutcome,
+    SignedReplicaList,
+    SiteConfig,
+    SiteConfigAck,
+)
+from lowmere.protocol.outcome import Outcome, verify, verify_earlier
+from lowmere.protocol.policy import STARTING_POLICY, Policy
+from lowmere.protocol.replica_list import highest_list, verify_list
+from lowmere.protocol.validation import (
+    screen_outcome,
+    screen_round,
+)
+from lowmere.secagg.masks import Keyring
+
+
+class Trust:
+    """A farm's verified state, and the `Saved` that keeps it on disk."""
+
+    def __init__(self, installed: Site, identity: Identity, saved: Saved) -> None:
+        self.installed = installed  # as the installer last confirmed it
+        self._list_as(saved.site or installed)
+        if saved.drawn_as and _is_refitted(saved.drawn_as, self.site):  # The installer has changed it.
+            saved = replace(saved, refitted_round=max(saved.refitted_round, saved.drawn[0]))
+        self.saved = saved  # what is on disk, and whatever must be part of the next save
+        self.use_keys(identity)
+        self.feeder_id, self.timetable = identity.card.feeder_id, identity.timetable
+        self._list = highest_list(identity.cluster_key, identity.replica_list, saved.replica_list)
+        self.replicas = verify_list(self._list, identity.cluster_key)
+        self.outcome: Outcome | None = None
+        self.being_saved: Outcome | None = None  # verified, and adopted once `on_saved` is called
+        self.heard_uptime_s: float | None = None  # when it adopted `outcome`; None if before this boot
+        self.discarded = ""  # a saved outcome that it has given up, and why, until that is logged
+        self.verify_saved_outcome()
+
+    @property
+    def version(self) -> int:
+        """The version that it has saved. `LimitSelector.running_version` is the one that steers."""
+        return self.outcome.version if self.outcome else 0
+
+    @property
+    def heard_round(self) -> int:
+        """The round of the outcome that it has saved, or 0."""
+        return self.outcome.round if self.outcome else 0
+
+    @property
+    def rebooted(self) -> bool:
+        """Whether it has adopted no outcome since it started."""
+        return self.heard_uptime_s is None
+
+    @property
+    def policy(self) -> Policy:
+        """The saved outcome's policy, or the starting one."""
+        return self.outcome.policy if self.outcome else STARTING_POLICY
+
+    @property
+    def limit(self) -> SafetyLimits | None:
+        """The saved outcome's limits. They are per kWh, so None if they were checked for another battery."""
+        is_ours = self.outcome and self.outcome.round > self.saved.refitted_round
+        return self.outcome.limit if self.outcome and is_ours else None
+
+    def use_keys(self, identity: Identity) -> None:
+        """Go by these keys: the first, or rotated ones."""
+        self.identity = identity
+        self.keyring = Keyring(identity.secret, identity.card, identity.enrolment_key)
+
+    def adopt(self, moment: Clocks, signed: SignedOutcome, outlook: RoundInputs | None) -> Reaction:
+        """Verify an outcome. If it is newer, ask for it to be saved with `outlook`, and then acknowledged."""
+        outcome = self._screened(verify(signed, self.replicas))
+        screen_round(outcome.round, self.timetable, moment.now_s)
+        is_old = outcome.round < self.timetable.earliest_round(moment.now_s) - 1
+        if self.rebooted and (is_old or outcome.may_be_superseded):
+            return Reaction()  # A disk that it has lost may have held a later version.
+        if outcome.round < self.heard_round or outcome.version < self.version:
+            return Reaction()
+        ack = Ack(outcome.round, outcome.version)
+        if outcome.round == self.heard_round and not self.rebooted:
+            return Reaction(reply=ack)  # Hearing it again is no new proof of contact.
+        self.being_saved = outcome
+        signed = replace(signed, replica_list=self._list)
+        return Reaction(replace(self.saved, outcome=signed, outlook=outlook), ack)
+
+    def on_saved(self, moment: Clocks, saved: Saved) -> None:
+        """The last reaction's `save` is on disk."""
+        self.saved = saved
+        if self.being_saved:
+            self.outcome, self.heard_uptime_s = self.being_saved, moment.uptime_s
+
+    def take_listing(self, listing: SiteConfig) -> Reaction:
+        """Take the site's figures from the roster. They hold at once, and are part of every later save."""
+        if listing.site.site_id != self.site.site_id:
+            raise Malformed(f"the listing is for farm {listing.site.site_id}, not {self.site.site_id}")
+        if _is_refitted(self.listed, listing.site):  # The check knew the old figures.
+            self.saved = replace(self.saved, refitted_round=listing.round)
+        self._list_as(listing.site)
+        self.saved = replace(self.saved, site=listing.site)
+        return Reaction(self.saved, SiteConfigAck(listing.edition))
+
+    def take_list(self, signed: SignedReplicaList) -> bool:
+        """Whether a replica list is newer. If so it holds at once, and is part of every later save."""
+        new = verify_list(signed, self.identity.cluster_key)
+        if is_newer := new.number > self.replicas.number:
+            self._list, self.replicas, self.saved = signed, new, replace(self.saved, replica_list=signed)
+        return is_newer
+
+    def forget_unsigned(self, moment: Clocks) -> None:
+        """Drop what a revoked replica alone may have said. The owner says it again when the farm connects.
+
+        Until then the farm has no share, since the one that it joined with may have gone to another.
+        """
+        site, round = replace(self.installed, share_kw=0.0), self.timetable.round_at(moment.now_s)
+        is_refitted = _is_refitted(self.listed, site)
+        self.saved = replace(
+            self.saved,
+            site=site,
+            outlook=None,
+            refitted_round=max(round if is_refitted else min(self.saved.refitted_round, round), 0),
+            kept=min(self.saved.kept, (max(self.timetable.latest_round(moment.now_s), 0), LAST_ATTEMPT, b"")),
+        )
+        self._list_as(site)
+
+    def discard_rounds_after(self, latest: int) -> None:
+        """Give up a later round's outcome, unless it carries a later version (P4)."""
+        if self.heard_round > latest >= self.version:
+            self._discard(f"the outcome of round {self.heard_round}: no round after {latest} has begun")
+        self.saved = replace(self.saved, refitted_round=min(self.saved.refitted_round, latest))
+
+    def verify_saved_outcome(self) -> None:
+        """Run the outcome on disk only if a majority of replicas that are not revoked signed it."""
+        try:
+            if signed := self.saved.outcome:
+                earlier = verify_earlier(signed, self.identity.cluster_key, self.replicas)
+                self.outcome = self._screened(earlier)
+        except Malformed as error:
+            self._discard(f"the outcome on its disk: {error}")
+
+    def _list_as(self, listed: Site) -> None:
+        """`listed` is what the replicas know it by, and `site` what it trains, checks and steers by."""
+        self.listed, self.site = listed, stricter_of(listed, self.installed)
+
+    def _discard(self, what: str) -> None:
+        self.discarded, self.saved = what, replace(self.saved, outcome=None)
+        self.outcome = self.heard_uptime_s = None
+
+    def _screened(self, outcome: Outcome) -> Outcome:
+        if outcome.feeder_id != self.feeder_id:
+            raise Malformed(f"the outcome is for feeder {outcome.feeder_id}, not {self.feeder_id}")
+        screen_outcome(outcome, self.timetable)
+        return outcome
+
+
+def _is_refitted(was: Site, now: Site) -> bool:
+    """Whether anything but the share differs."""
+    return replace(now, share_kw=was.share_kw) != was
