@@ -11,13 +11,13 @@ from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime
 from pathlib import Path
 
-from benchmarks.operations_check.checker import check
 from benchmarks.operations_check.deployment import ENGINEER, SHARE_KW, Deployment
 from benchmarks.operations_check.farms import Farms
 from benchmarks.operations_check.faults import Faults
-from benchmarks.operations_check.record import Event, Record, is_in_doubt
 from benchmarks.operations_check.workload import RACED_FARMS, READS, Workload
 from lowmere.clock import INTERVAL_S
+from tests.operations_check.checker import check
+from tests.operations_check.record import Event, Record, is_in_doubt
 
 CALM_ROUNDS = 8  # for cuts to end, and for a version to be published and reach every farm
 

@@ -11,10 +11,10 @@ from typing import Any
 
 import aiohttp
 
-from benchmarks.operations_check.record import FEEDER, UNKNOWN, UNSENT, Event, Recorder
 from lowmere.lab.cluster.ports import LOOPBACK, claim_ports
 from lowmere.lab.cluster.processes import LOWMERE, ReplicaProcess
 from lowmere.provision.operator import OperatorConfig, read_operator_config
+from tests.operations_check.record import FEEDER, UNKNOWN, UNSENT, Event, Recorder
 
 SHARE_KW, SPARE_KW = 50, 12  # So little is spare that racing changes of share often can't both fit.
 BATTERY = {"battery_kwh": 100, "battery_kw": 50, "efficiency": 0.95, "wear_per_kwh": 0.03, "import_kw": 500}

@@ -15,7 +15,6 @@ from typing import Any
 import numpy as np
 import uvloop
 
-from benchmarks.operations_check.record import Recorder
 from lowmere.client.connection import Connection, dialler
 from lowmere.clock import INTERVAL_S, WallClock
 from lowmere.farm.config import read_farm_config
@@ -26,6 +25,7 @@ from lowmere.grid.tariff import RoundInputs
 from lowmere.protocol import messages
 from lowmere.protocol.codec import decode, encode
 from lowmere.protocol.outcome import Outcome
+from tests.operations_check.record import Recorder
 
 LOOK_S = 1.0
 

@@ -8,7 +8,7 @@ from pathlib import Path
 
 from benchmarks.operations_check.deployment import Deployment
 from benchmarks.operations_check.farms import Farms
-from benchmarks.operations_check.record import Event
+from tests.operations_check.record import Event
 
 KINDS = ("kill", "pause", "wipe", "pause", "old-disk", "replace", "kill-all", "kill")
 
@@ -54,7 +54,7 @@ class Faults:
             replica.roll_back(0)
         await asyncio.sleep(for_s)
         if kind == "replace":
-            await self._change("replace", coop.placed(name), says=f"replaced replica {name}")
+            await self._change("replace", name, coop.placed(name))
         for each in names:
             coop.start(each)
 
@@ -64,14 +64,15 @@ class Faults:
             place, start = self._coop.placed(name), time.time()
             await self._coop.command("replicas", "add", place)
             self._coop.start(name)
-            await self._change("add", place, says=f"added replica {name}")
+            await self._change("add", name, place)
             await self._coop.settle()
             self._coop.record("fault", what="add", replica=name, start=start)
 
-    async def _change(self, verb: str, place: str, says: str) -> None:
+    async def _change(self, verb: str, name: str, place: str) -> None:
         """It is refused until the old replica is seen to be silent, or the new one to be waiting."""
+        audit = ["replica", name]
         async with asyncio.timeout(120):
-            while (await self._coop.command("replicas", verb, place, op=verb, says=says)).status != 200:
+            while (await self._coop.command("replicas", verb, place, op=verb, audit=audit)).status != 200:
                 await asyncio.sleep(0.5)
 
     async def fail_farms(self, farms: Farms, folders: list[Path], stop: asyncio.Event) -> None:

@@ -1,6 +1,7 @@
 """Operators who all work at once, each under a login of their own. A method is one turn of one of them.
 
-`says` is what the record of changes must say of a call. `sets` is what it writes, as key and value.
+`audit` is the kind, target and value that the audit log must have for a call.
+`sets` is what it writes, as key and value.
 """
 
 import asyncio
@@ -16,9 +17,7 @@ from msgspec import to_builtins
 from msgspec.structs import replace
 
 from benchmarks.operations_check.deployment import BATTERY, ENGINEER, SHARE_KW, Deployment
-from benchmarks.operations_check.farm_claims import PROMPT_S
 from benchmarks.operations_check.farms import Farms
-from benchmarks.operations_check.record import FEEDER, UNKNOWN, Event
 from lowmere.clock import INTERVAL_S
 from lowmere.errors import Unavailable, UserError
 from lowmere.farm.joining import join
@@ -26,6 +25,8 @@ from lowmere.grid.site import DAY
 from lowmere.grid.time import time_at
 from lowmere.protocol.joining import Token
 from lowmere.provision.invitations import Inviter
+from tests.operations_check.farm_claims import PROMPT_S
+from tests.operations_check.record import FEEDER, UNKNOWN, Event
 
 AT = f"/feeders/{FEEDER}"
 RACED_FARMS = 6  # whose shares are changed
@@ -64,10 +65,14 @@ class Workload:
         prices = [
             _price(i, 0.25 + 0.15 * math.sin(i * 2 * math.pi / DAY)) for i in range(now - DAY, now + 2 * DAY)
         ]
-        await coop.insist(ENGINEER, "load", "POST /tariff", prices, says="loaded")
+        await coop.insist(ENGINEER, "load", "POST /tariff", prices, audit=["tariff"])
         await self._load_price(ENGINEER)
         await coop.insist(
-            ENGINEER, "feeder", "POST /feeders", {"feeder_id": "south", "cap_kw": 99}, says="south"
+            ENGINEER,
+            "feeder",
+            "POST /feeders",
+            {"feeder_id": "south", "cap_kw": 99},
+            audit=["feeder", "south"],
         )
         tokens, gate = await self._invite(ENGINEER, coop.sites), asyncio.Semaphore(6)
 
@@ -111,7 +116,9 @@ class Workload:
         await self._rounds(1)
 
     async def resume(self, who: str) -> None:
-        await self._coop.insist(who, "resume", "POST /resume", {"feeder_id": FEEDER}, says="resumed")
+        await self._coop.insist(
+            who, "resume", "POST /resume", {"feeder_id": FEEDER}, audit=["resume", FEEDER]
+        )
 
     async def _rounds(self, count: float) -> None:
         await asyncio.sleep(count * self._coop.round_s)
@@ -137,14 +144,16 @@ class Workload:
         await self.resume(who)
 
     async def _give(self, who: str, order: str) -> None:
-        says = "paused publishing" if order == "pause" else "to their shares"
-        await self._coop.insist(who, order, f"POST /{order}", {"feeder_id": FEEDER}, says=says)
+        audit = [order.replace("-", "_"), FEEDER]
+        await self._coop.insist(who, order, f"POST /{order}", {"feeder_id": FEEDER}, audit=audit)
 
     async def _go_back(self, who: str, choose: Callable[[list[int]], int], pause: bool) -> None:
         rounds = (await self._coop.insist(who, "rounds", f"GET {READS['rounds']}")).answer
         version = choose([each["version"] for each in rounds if each["version"]] or [0])
         body = {"version": version, "pause": pause}
-        await self._coop.insist(who, "go-back", f"POST {AT}/go-back", body, says=f"back to version {version}")
+        await self._coop.insist(
+            who, "go-back", f"POST {AT}/go-back", body, audit=["go_back", FEEDER, version]
+        )
 
     async def _share(self, who: str, rng: random.Random) -> None:
         coop, mark = self._coop, next(self._numbers) % 1000 / 1000
@@ -155,21 +164,22 @@ class Workload:
                 rng.choice(coop.sites[:RACED_FARMS]),
                 round(SHARE_KW + rng.randrange(-15, 25) + mark, 3),
             )
-            facts = {"says": f"{site}: share_kw {kw:g}", "sets": {f"share/{site}": kw}}
+            facts = {"audit": ["farm_changed", site, kw], "sets": {f"share/{site}": kw}}
             await coop.call(who, "share", f"POST /farms/{site}", {"share_kw": kw}, **facts)
         await self._rounds(rng.uniform(0, 0.1))
 
     async def _set_cap(self, who: str, kw: float) -> None:
-        facts = {"says": f"{FEEDER} to {kw:g} kW", "sets": {"cap": kw}}
+        facts = {"audit": ["nominal_cap", FEEDER, kw], "sets": {"cap": kw}}
         await self._coop.call(who, "set-cap", f"POST {AT}/nominal-cap", {"cap_kw": kw}, **facts)
 
     async def _add_cap(self, who: str, kw: float, start: str | None) -> None:
-        facts = {"says": f"at {kw:g} kW", "sets": {f"temporary/{float(kw)}": True}}
+        facts = {"audit": ["cap", FEEDER, kw], "sets": {f"temporary/{float(kw)}": True}}
         await self._coop.call(who, "add-cap", f"POST {AT}/caps", {"cap_kw": kw, "start": start}, **facts)
 
     async def _cancel_caps(self, who: str) -> None:
         for cap in (await self._coop.insist(who, "caps", f"GET {AT}/caps")).answer:
-            facts = {"says": f"of {cap['cap_kw']:g} kW", "sets": {f"temporary/{cap['cap_kw']}": None}}
+            kw = cap["cap_kw"]
+            facts = {"audit": ["cap_cancelled", FEEDER, kw], "sets": {f"temporary/{kw}": None}}
             await self._coop.insist(who, "cancel-cap", f"DELETE {AT}/caps/{cap['id']}", **facts)
 
     async def _plan(self, who: str, rng: random.Random) -> None:
@@ -182,7 +192,7 @@ class Workload:
         await self._rounds(rng.uniform(2, 3))
         if backup and backup.status == 200:
             await coop.insist(
-                who, "restore", "POST /restore", backup.raw, says=": done", taken=[backup.start, backup.t]
+                who, "restore", "POST /restore", backup.raw, audit=["restore"], taken=[backup.start, backup.t]
             )
             await self._rounds(2)
         await self._cancel_caps(who)
@@ -194,7 +204,7 @@ class Workload:
         intervals = [*range(self._marked, self._marked + MARKED_INTERVALS), self._marked + DAY]
         body = [_price(interval, price) for interval in intervals]
         await self._coop.insist(
-            who, "load", "POST /tariff?allow_gaps=true", body, says="loaded", sets={"price": price}
+            who, "load", "POST /tariff?allow_gaps=true", body, audit=["tariff"], sets={"price": price}
         )
 
     async def _login(self, who: str, rng: random.Random) -> None:
@@ -203,13 +213,13 @@ class Workload:
         # This changes nothing, and is answered with 404 only after the login has passed.
         probe = (name, "probe", "POST /pause", {"feeder_id": "nowhere"})
         await asyncio.gather(*(coop.call(*probe) for _ in range(3 * has_token)))
-        facts = {"says": f"login of {name}", "sets": {f"login/{name}": None}}
+        facts = {"audit": ["login_removed", name], "sets": {f"login/{name}": None}}
         await coop.insist(who, "remove-login", f"DELETE /operators/{name}", **facts)
         await asyncio.gather(*(coop.call(*probe) for _ in range(3 * has_token)))
         await self._rounds(0.3)
 
     async def _add_login(self, who: str, name: str, role: str) -> bool:
-        facts = {"says": f"added {name} as", "sets": {f"login/{name}": role}}
+        facts = {"audit": ["login", name], "sets": {f"login/{name}": role}}
         call = await self._coop.insist(
             who, "add-login", "POST /operators", {"name": name, "role": role}, **facts
         )
@@ -233,7 +243,7 @@ class Workload:
         if ending == "revoke":
             token = (await self._invite(who, [site]))[site]
             await coop.insist(
-                who, "revoke", f"POST /farms/{site}/revoke", says=f"revoked farm {site}", site=site
+                who, "revoke", f"POST /farms/{site}/revoke", audit=["revocation", site], site=site
             )
             await self._join(site, f"{site}-late", token, dead=True)
         elif ending == "rejoin":
@@ -243,21 +253,21 @@ class Workload:
 
     async def _add_farm(self, who: str, site: str, feeder: str) -> Event:
         body = {"site_id": site, "feeder_id": feeder, "share_kw": 0, **BATTERY}
-        facts = {"says": f"added farm {site} to feeder {feeder}", "site": site}
+        facts = {"audit": ["farm_added", f"{feeder}/{site}"], "site": site}
         sets = {f"share/{site}": 0} if feeder == FEEDER else {}
         await asyncio.sleep(0 if sets else 0.01)  # It is a race still, but the farm mostly has a life.
         return await self._coop.call(who, "add-farm", "POST /farms", body, sets=sets, **facts)
 
     async def _remove(self, who: str, site: str) -> None:
-        facts = {"says": f"removed farm {site}", "site": site, "sets": {f"share/{site}": None}}
+        facts = {"audit": ["farm_removed", site], "site": site, "sets": {f"share/{site}": None}}
         await self._coop.insist(who, "remove-farm", f"DELETE /farms/{site}", **facts)
 
     async def _invite(self, who: str, sites: list[str]) -> dict[str, str]:
         inviter = Inviter(self._coop.office / "keys", self._coop.operator())
         tokens, keys = inviter.invite(FEEDER, sites, 0.0, self._coop.round_s)
         body = to_builtins({"enrolment_key": inviter.public_key, "keys": keys, "life_s": 3600})
-        says = f"invited farm {sites[0]} " if len(sites) == 1 else "invited"
-        await self._coop.insist(who, "invite", f"POST {AT}/invitations", body, says=says)
+        audit = ["invitation", sites[0] if len(sites) == 1 else ""]
+        await self._coop.insist(who, "invite", f"POST {AT}/invitations", body, audit=audit)
         return tokens
 
     async def _race(self, site: str, label: str, token: str) -> None:
@@ -274,7 +284,7 @@ class Workload:
             await asyncio.to_thread(join, token.text(), self.folder_of(farm))
         except (Unavailable, UserError) as failure:
             status, error = UNKNOWN if isinstance(failure, Unavailable) else 409, str(failure)
-        facts = {"site": site, "farm": farm, "token": hash(text), "dead": dead, "says": "joined"}
+        facts = {"site": site, "farm": farm, "token": hash(text), "dead": dead, "audit": ["join", site]}
         return self._coop.note(f"farm {site}", "join", start, status, {"error": error}, **facts)
 
 

@@ -4,8 +4,8 @@ from datetime import UTC, datetime
 
 import pytest
 
-from benchmarks.operations_check.checker import check
-from benchmarks.operations_check.record import UNKNOWN, Record
+from tests.operations_check.checker import check
+from tests.operations_check.record import UNKNOWN, Record
 
 MARKED = 100
 
@@ -57,7 +57,7 @@ def join(name, t, status, token, dead=False):
     return call("join", t, status=status, site="c", farm=name, token=token, dead=dead)
 
 
-CHANGE = {"time": iso(10.95), "who": "ann", "what": "changed a to 40"}
+CHANGE = {"time": iso(10.95), "who": "ann", "kind": "farm_changed", "target": "a", "value": 40}
 
 
 def honest():
@@ -77,7 +77,7 @@ def honest():
         "rounds": call("rounds", 7, rounds()),
         "tariff": call("tariff", 8, prices(0.3, 0.3)),
         "probe": call("probe", 8, status=403, who="eve"),
-        "lower": call("share", 11, says="a to 40", sets={"share/a": 40}),
+        "lower": call("share", 11, audit=["farm_changed", "a", 40], sets={"share/a": 40}),
         "farms": call("farms", 12, listing(40, held_kw=50)),
         "changes": call("changes", 13, [CHANGE], last=True),
         "winner": join("c", 14, 200, token=1),

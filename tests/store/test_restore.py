@@ -11,7 +11,7 @@ from lowmere.protocol.codec import encode
 from lowmere.store import backup as backing_up
 from lowmere.store import layout
 from lowmere.store import restore as restoring
-from lowmere.store.audit import change
+from lowmere.store.audit import AuditEvent, change
 from lowmere.store.backup import Backup, read_store
 from lowmere.store.client import (
     MAX_OPERATIONS,
@@ -69,7 +69,7 @@ def heads() -> dict[int, bytes]:
 async def fill(client: Client, head: bytes) -> Backup:
     values = {layout.SETTINGS: encode(SETTINGS), layout.FEEDERS: encode({"feeder": 12}), KEYS.head: head}
     values |= dict.fromkeys((KEYS.roster, KEYS.caps, KEYS.version(1), layout.ROOT + "a later kind"), b"old")
-    await change(client, "someone", "began", [], [Put(*pair) for pair in values.items()])
+    await change(client, "someone", AuditEvent("began"), [], [Put(*pair) for pair in values.items()])
     return Backup("test", SETTINGS.start_of(2), await read_store(client))
 
 
@@ -87,7 +87,7 @@ async def test_a_backup_is_of_one_moment(client, heads, monkeypatch):
     before, numbers = await read_store(client), itertools.count(6)
 
     async def go_on() -> None:
-        await change(client, "someone", "more", [], [Put(KEYS.version(next(numbers)), b"new")])
+        await change(client, "someone", AuditEvent("more"), [], [Put(KEYS.version(next(numbers)), b"new")])
         await client.txn((), [Put(KEYS.head, heads[2])])
 
     monkeypatch.setattr(backing_up, "PAGE_KEYS", 2)
@@ -125,7 +125,7 @@ async def test_a_restore_that_is_killed_anywhere_holds_the_rounds_and_can_be_run
 async def test_a_restore_fences_owners_and_keeps_what_is_newer(client, heads):
     backup = await fill(client, heads[1])
     newer = {KEYS.head: heads[2], KEYS.roster: b"new", KEYS.version(2): b"new", layout.tariff(9): b"new"}
-    await change(client, "someone", "later", [], [Put(*pair) for pair in newer.items()])
+    await change(client, "someone", AuditEvent("later"), [], [Put(*pair) for pair in newer.items()])
     fence = (await client.txn((), [Put(KEYS.owner, b"seat"), Put(KEYS.caps, b"new")])).revision
     done = await restore(client, backup, "someone", SETTINGS.start_of(10) - 200, force=False)
     assert done.first_round == 11  # An owner whose clock is fast may have begun round 10.
@@ -136,7 +136,7 @@ async def test_a_restore_fences_owners_and_keeps_what_is_newer(client, heads):
 async def test_changes_that_only_the_store_has_are_not_undone_unasked(client, heads):
     backup = await fill(client, heads[1])
     await wipe(client)
-    await change(client, "someone", "revoked a farm", [], [Put(KEYS.roster, b"new")])
+    await change(client, "someone", AuditEvent("revoked a farm"), [], [Put(KEYS.roster, b"new")])
     before = await read_store(client)
     with pytest.raises(UserError, match="revoked a farm"):
         await restore(client, backup, "someone", NOW_S, force=False)

@@ -88,9 +88,7 @@ def test_orders_are_judged_in_full(tmp_path):
 
     back, pause, to_share, resume = stored_operations(run.path)
     assert [each.round for each in (back, pause, to_share, resume)] == [4, 6, 7, 9]
-    other = replace(
-        back, change=replace(back.change, what=back.change.what.replace("version 1", "version 2"))
-    )
+    other = replace(back, change=replace(back.change, value=2))
     # Round 4 carries it out, or is held back for round 5 to do so.
     for wrong in ([], [other], [replace(back, round=6)], [replace(back, round=2)]):
         assert broken_with(run.path, [*wrong, to_share, resume]) == {Invariant.MERGE}

@@ -12,7 +12,7 @@ from lowmere.coordinator.gateway import PeerSocket, frame
 from lowmere.protocol.key_changes import leads_to
 from lowmere.protocol.messages import Hello, Rotate, SiteConfig, SiteConfigAck
 from lowmere.secagg.mask_keys import SignedMaskKey
-from lowmere.store.audit import change
+from lowmere.store.audit import AuditEvent, AuditKind, change
 from lowmere.store.client import Client
 from lowmere.store.credentials import Enrolment, Register, read_register
 from lowmere.store.feeder_log import persist
@@ -141,7 +141,9 @@ class RosterSync:
                 f"farm {', '.join(sorted(rotated))}" if len(rotated) <= MAX_NAMED else f"{len(rotated)} farms"
             )
             writes = [register.put(rotated)]
-            is_stored = await change(self._client, who, "rotated keys", register.unchanged(), writes)
+            is_stored = await change(
+                self._client, who, AuditEvent("rotated keys"), register.unchanged(), writes
+            )
             await self.refresh()
             if not is_stored:
                 return
@@ -176,9 +178,8 @@ class RosterSync:
     async def _free(self, register: Register, site_ids: list[str], wait_s: float) -> None:
         freed = {each: replace(register.of(each), held_kw=0.0, held_until_s=0.0) for each in site_ids}
         who = f"farm {', '.join(site_ids)}"
-        await change(
-            self._client, who, "confirmed a lower share", register.unchanged(), [register.put(freed)]
-        )
+        what = AuditEvent("confirmed a lower share", AuditKind.SHARE_FREED)
+        await change(self._client, who, what, register.unchanged(), [register.put(freed)])
 
     def _tell(self, register: Register, connection: PeerSocket) -> None:
         site = register.sites[connection.site_id]

@@ -4,6 +4,8 @@ import asyncio
 import secrets
 import time
 from collections.abc import Sequence
+from enum import StrEnum, auto
+from typing import NamedTuple
 
 from msgspec import Struct
 
@@ -27,10 +29,52 @@ DEADLINE_S = 4.0
 BEAT_LOOKS, BEAT_LOOK_S = 8, 0.25  # for fresh beats, when the stored ones outvote this machine's clock
 
 
+class AuditKind(StrEnum):
+    """The type of a change. Programs go by this, and never by an entry's words."""
+
+    FARM_ADDED = auto()  # Its target is FEEDER/FARM.
+    FARM_CHANGED = auto()
+    FARM_REMOVED = auto()
+    FEEDER = auto()
+    NOMINAL_CAP = auto()
+    CAP = auto()
+    CAP_CANCELLED = auto()
+    TARIFF = auto()
+    PAUSE = auto()
+    TO_SHARE = auto()
+    RESUME = auto()
+    GO_BACK = auto()
+    INVITATION = auto()
+    JOIN = auto()
+    REVOCATION = auto()
+    LOGIN = auto()
+    LOGIN_REMOVED = auto()
+    REPLICA = auto()
+    SHARE_FREED = auto()
+    RESTORE_BEGUN = auto()
+    RESTORE = auto()
+    RECOVERY = auto()
+    OTHER = auto()
+
+
+class AuditEvent(NamedTuple):
+    """A change, as its maker describes it. The fields are those of `AuditEntry`."""
+
+    what: str
+    kind: AuditKind = AuditKind.OTHER
+    target: str = ""
+    value: float | None = None
+
+
 class AuditEntry(Struct, frozen=True):
+    """One stored entry of the audit log."""
+
     time_s: float
     who: str
-    what: str
+    what: str  # in words, for people
+    kind: AuditKind = AuditKind.OTHER
+    target: str = ""  # the feeder, farm, login or replica; empty if it is all of them, or several
+    value: float | None = None  # a cap or share in kW, or the version to go back to
 
 
 class _BeatTime(Struct, frozen=True):
@@ -40,7 +84,7 @@ class _BeatTime(Struct, frozen=True):
 
 
 async def change(
-    client: Client, who: str, what: str, conditions: Sequence[Condition], writes: Sequence[Operation]
+    client: Client, who: str, what: AuditEvent, conditions: Sequence[Condition], writes: Sequence[Operation]
 ) -> bool:
     """False if a condition failed. After StoreUnavailable it may or may not have been made."""
     key, tries_left = "", TRIES
@@ -48,7 +92,7 @@ async def change(
         try:
             if not key:
                 key, time_s = await _next_key_and_time(client)
-            recorded = [Put(key, encode(AuditEntry(time_s, who, what))), Put(layout.NOTICE, b"")]
+            recorded = [Put(key, encode(AuditEntry(time_s, who, *what))), Put(layout.NOTICE, b"")]
             result = await client.txn(
                 [RevisionIs(key, 0), *conditions], [*writes, *recorded], [Get(key)], DEADLINE_S
             )

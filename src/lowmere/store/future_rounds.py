@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from lowmere.limits.state import dump_state, load_state
 from lowmere.protocol.codec import encode
 from lowmere.protocol.records import Head
-from lowmere.store.audit import change
+from lowmere.store.audit import AuditEvent, change
 from lowmere.store.client import Client, Delete, Get, Operation, Put, RevisionIs, unchanged, value_of
 from lowmere.store.feeder_log import Fenced, Tip, last_outcome
 from lowmere.store.layout import LAST, FeederKeys
@@ -34,6 +34,6 @@ async def withdraw_future_rounds(client: Client, feeder_id: str, fence: int, fir
         writes.append(Put(keys.head, encode(replace(head, merge_state=state, withdrawn_from=first_round))))
     what = f"withdrew the rounds of {feeder_id} from {first_round} to {tip.round}, which were in the future"
     conditions = [RevisionIs(keys.owner, fence), unchanged(keys.tip, tips)]
-    if not await change(client, f"the owner of {feeder_id}", what, conditions, writes):
+    if not await change(client, f"the owner of {feeder_id}", AuditEvent(what), conditions, writes):
         raise Fenced
     return True

@@ -10,7 +10,7 @@ from lowmere.clock import MAX_SKEW_S
 from lowmere.protocol.codec import encode
 from lowmere.protocol.settings import Settings
 from lowmere.store import layout
-from lowmere.store.audit import change
+from lowmere.store.audit import AuditEvent, AuditKind, change
 from lowmere.store.client import (
     Client,
     Delete,
@@ -23,8 +23,6 @@ from lowmere.store.client import (
     value_of,
 )
 from lowmere.store.credentials import SHARE_RELEASE_S
-
-RECOVERY = "recovery"  # begins the record of one
 
 
 class RecoveryMarker(Struct, frozen=True):
@@ -67,5 +65,5 @@ async def mark_recovery(client: Client, recovery_epoch: int, settings: Settings,
             return
         first_round = max(last.first_round, first_unused_round(settings, now_s))
         gap = RecoveryMarker(first_round, recovery_epoch, last.restore_id, now_s + SHARE_RELEASE_S)
-        what = f"{RECOVERY} from the log that was left"
+        what = AuditEvent("recovery from the log that was left", AuditKind.RECOVERY)
         await change(client, "lowmere recover", what, [unchanged(layout.GAP, items)], gap.writes())

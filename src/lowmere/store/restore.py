@@ -13,14 +13,14 @@ from msgspec import Struct
 from lowmere.errors import Unavailable, UserError
 from lowmere.protocol.codec import decode, encode
 from lowmere.store import layout
-from lowmere.store.audit import AuditEntry, change
+from lowmere.store.audit import AuditEntry, AuditEvent, AuditKind, change
 from lowmere.store.backup import DEADLINE_S, HISTORY, Backup, read_span, read_store
 from lowmere.store.client import Client, Delete, Get, Put, StoreUnavailable, ValueIs, unchanged, under
 from lowmere.store.credentials import SHARE_RELEASE_S
 from lowmere.store.feeder_log import last_outcome
-from lowmere.store.recovery_marker import RECOVERY, RecoveryMarker, first_unused_round, gap_in
+from lowmere.store.recovery_marker import RecoveryMarker, first_unused_round, gap_in
 
-RESTORE = "restore"  # begins the record of one
+NOT_CHANGES = (AuditKind.RESTORE_BEGUN, AuditKind.RESTORE, AuditKind.RECOVERY)  # A backup can't undo these.
 # All that goes back in a store that has lost nothing. The rest is who may come in, what farms have been
 # promised and what has been stopped: none of that is safe to forget.
 TURNED_BACK = (layout.TARIFF, layout.CAPS)
@@ -61,11 +61,12 @@ async def restore(
     )
     ours = [ValueIs(layout.GAP, encode(hold))]
     taken = datetime.fromtimestamp(int(backup.taken_s), UTC)
-    what = f"{RESTORE} of the backup of {taken:%Y-%m-%d %H:%M:%S}Z"
+    what = f"restore of the backup of {taken:%Y-%m-%d %H:%M:%S}Z"
     try:
         # Once the hold is stored no change is taken, and one that slips in before it must not be undone.
         quiet = [unchanged(layout.NOTICE, notices)] if has_lost and not force else []
-        if not await change(client, who, f"{what}: begun", quiet, hold.writes()):
+        begun = AuditEvent(f"{what}: begun", AuditKind.RESTORE_BEGUN)
+        if not await change(client, who, begun, quiet, hold.writes()):
             raise UserError("the store was changed just now, so nothing was restored; run the restore again")
         live = await read_store(client)
         writes, whole = plan(live, backup.values), _is_behind(live, backup.values)
@@ -74,7 +75,7 @@ async def restore(
         gap = RecoveryMarker(
             first_unused_round(backup.settings, lost_s), hold.recovery_epoch, "", no_rises_until_s
         )
-        if not await change(client, who, f"{what}: done", ours, gap.writes()):
+        if not await change(client, who, AuditEvent(f"{what}: done", AuditKind.RESTORE), ours, gap.writes()):
             raise _overtaken()
     except StoreUnavailable as error:
         raise Unavailable(
@@ -121,7 +122,7 @@ def _changes_only_in(these: Values, others: Values) -> list[AuditEntry]:
         for key in these
         if key.startswith(layout.CHANGES) and key not in others
     ]
-    return [each for each in only if not each.what.startswith((RESTORE, RECOVERY))]
+    return [each for each in only if each.kind not in NOT_CHANGES]
 
 
 def _check_nothing_is_undone(live: Values, saved: Values) -> None:

@@ -20,6 +20,7 @@ from lowmere.limits.safety_limits import FALLBACK_CAP_FRACTION
 from lowmere.protocol.codec import decode, encode
 from lowmere.protocol.settings import Settings, TemporaryCap
 from lowmere.store import layout
+from lowmere.store.audit import AuditEvent, AuditKind
 from lowmere.store.client import Get, Item, Put, unchanged, value_of
 from lowmere.store.feeder_log import orders_in
 
@@ -77,7 +78,8 @@ async def add_cap(call: RequestContext, feeder_id: str, body: NewTemporaryCap, i
             message += (
                 " Warning: so deep a cut at under a day's notice holds only once farms have heard of it."
             )
-        if await call.change(f"capped {feeder_id} at {words}", conditions, writes):
+        what = AuditEvent(f"capped {feeder_id} at {words}", AuditKind.CAP, feeder_id, cap.cap_kw)
+        if await call.change(what, conditions, writes):
             return Done(message)
 
 
@@ -91,7 +93,8 @@ async def cancel_cap(call: RequestContext, feeder_id: str, id: str) -> Done:
         caps = _caps_in(stored, int(call.clock.now_s() // INTERVAL_S))
         if not (cap := next((each for each in caps if _shown(each).id == id), None)):
             raise NotFound(f"{feeder_id} has no cap {id}; see `lowmere caps list`")
-        what = f"cancelled the cap on {feeder_id} of {_in_words(cap)}"
+        words = f"cancelled the cap on {feeder_id} of {_in_words(cap)}"
+        what = AuditEvent(words, AuditKind.CAP_CANCELLED, feeder_id, cap.cap_kw)
         others = Put(key, encode([each for each in caps if _shown(each).id != id]))
         if await call.change(what, [unchanged(key, stored)], [others]):
             return Done(f"The cap of {_in_words(cap)} is cancelled. Farms' limits rise with the next round.")

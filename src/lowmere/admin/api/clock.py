@@ -14,6 +14,7 @@ from lowmere.protocol.codec import decode
 from lowmere.protocol.overrides import Overrides
 from lowmere.protocol.settings import Settings
 from lowmere.store import layout
+from lowmere.store.audit import AuditKind
 from lowmere.store.client import Client, Get, under
 from lowmere.store.feeder_log import Tip
 from lowmere.store.recovery_marker import gap_in
@@ -35,7 +36,7 @@ async def confirm_clock(call: RequestContext, body: ClockConfirmation) -> Done:
             f"yours, and may differ by {MAX_SKEW_S:.0f} s at most; set the wrong one right"
         )
     what = f"confirmed that the time is {datetime.fromtimestamp(now_s, UTC):%Y-%m-%d %H:%M} UTC"
-    await store_orders(call, FeederSelection(), what, clock_confirmed_s=now_s)
+    await store_orders(call, FeederSelection(), what, AuditKind.OTHER, clock_confirmed_s=now_s)
     return Done(f"You have {what}. `lowmere status` shows whether rounds go on.")
 
 

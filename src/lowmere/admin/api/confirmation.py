@@ -18,6 +18,7 @@ from lowmere.grid.site import Feeder
 from lowmere.protocol.codec import decode, encode
 from lowmere.protocol.settings import Settings
 from lowmere.store import layout
+from lowmere.store.audit import AuditEvent
 from lowmere.store.client import Client, Condition, Get, Put, unchanged, value_of
 from lowmere.store.feeder_log import Tip, last_outcome
 from lowmere.store.recovery_marker import first_unused_round
@@ -78,7 +79,7 @@ async def confirm(call: RequestContext, body: RosterConfirmation) -> Done:
             )
         farms = sum(len(each.roster.sites) for each in found.feeders)
         what = f"confirmed the caps and rosters with digest {found.digest} ({farms} farms)"
-        if await call.change(what, conditions, [Put(layout.REPLICA_LIST, encode(signed))]):
+        if await call.change(AuditEvent(what), conditions, [Put(layout.REPLICA_LIST, encode(signed))]):
             kept.offer(signed)
             round = found.settings.round_at(listed.charge_from_s + found.settings.round_s / 2)
             return Done(f"Confirmed. Farms charge again from the outcome of round {round}.")

@@ -24,6 +24,7 @@ from lowmere.protocol.settings import Settings
 from lowmere.secagg.mask_keys import Key
 from lowmere.secagg.noise import NoiseFloor
 from lowmere.store import layout
+from lowmere.store.audit import AuditEvent, AuditKind
 from lowmere.store.client import Get, Put, StoreUnavailable, under
 from lowmere.store.credentials import Enrolment, Register
 from lowmere.store.meters import MeterEnrolment
@@ -74,7 +75,9 @@ async def invite_farms(call: RequestContext, feeder_id: str, body: Invitations) 
         if body.least_noise_kw > register.feeder.least_noise_kw:
             feeder = replace(register.feeder, least_noise_kw=body.least_noise_kw)
             puts.append(Put(layout.FeederKeys(feeder_id).roster, encode(feeder)))
-        if await call.change(f"invited {whom} of feeder {feeder_id}", register.unchanged(), puts):
+        target = next(iter(invited)) if len(invited) == 1 else ""
+        what = AuditEvent(f"invited {whom} of feeder {feeder_id}", AuditKind.INVITATION, target)
+        if await call.change(what, register.unchanged(), puts):
             return Done(f"Invited {whom}.")
 
 
@@ -102,7 +105,8 @@ async def join(call: RequestContext, body: Application) -> Admission:
         joined = replace(
             enrolment, key=key, mask_key=card.key, revoked=False, invited_until_s=0.0, must_rotate=False
         )
-        if await _store(call, f"farm {site_id}", "joined", register, {site_id: joined}):
+        what = AuditEvent("joined", AuditKind.JOIN, site_id)
+        if await _store(call, f"farm {site_id}", what, register, {site_id: joined}):
             break
     gaps, (stored,) = await call.client.read(Get(layout.GAP), Get(layout.SETTINGS))
     site, settings = register.sites[site_id], decode(stored.value, Settings)
@@ -126,7 +130,8 @@ async def revoke_farm(call: RequestContext, site_id: str) -> Done:
     while True:
         register = await home_of(call, site_id)
         revoked = replace(register.of(site_id), revoked=True, invitation_key=b"", invited_until_s=0.0)
-        if await _store(call, call.who, f"revoked farm {site_id}", register, {site_id: revoked}):
+        what = AuditEvent(f"revoked farm {site_id}", AuditKind.REVOCATION, site_id)
+        if await _store(call, call.who, what, register, {site_id: revoked}):
             return Done(
                 f"{site_id} is shut out. It keeps its share, and can be invited to join with new keys."
             )
@@ -139,7 +144,8 @@ async def rotate_farm(call: RequestContext, site_id: str) -> Done:
         register = await home_of(call, site_id)
         if not (asked := _asked_to_rotate(register, [site_id])):
             raise Conflict(f"{site_id} has not joined by token, or is revoked, so it has no keys to rotate")
-        if await _store(call, call.who, f"asked farm {site_id} to rotate its keys", register, asked):
+        what = AuditEvent(f"asked farm {site_id} to rotate its keys")
+        if await _store(call, call.who, what, register, asked):
             return Done(f"{site_id} is asked to rotate its keys. `lowmere farms list` shows until it has.")
 
 
@@ -153,7 +159,7 @@ async def rotate_farms(call: RequestContext, body: EveryFarm) -> Done:
     count = 0
     for feeder_id in await named_feeders(call.client, None):
         while asked := _asked_to_rotate(register := await register_of(call, feeder_id), register.sites):
-            what = f"asked {len(asked)} farm(s) of feeder {feeder_id} to rotate their keys"
+            what = AuditEvent(f"asked {len(asked)} farm(s) of feeder {feeder_id} to rotate their keys")
             if await _store(call, call.who, what, register, asked):
                 count += len(asked)
                 break
@@ -193,7 +199,7 @@ async def worker_addresses(call: RequestContext, site_id: str) -> tuple[str, ...
 
 
 async def _store(
-    call: RequestContext, who: str, what: str, register: Register, changed: dict[str, Enrolment]
+    call: RequestContext, who: str, what: AuditEvent, register: Register, changed: dict[str, Enrolment]
 ) -> bool:
     return await dataclasses.replace(call, who=who).change(
         what, register.unchanged(), [register.put(changed)]

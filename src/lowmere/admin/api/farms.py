@@ -19,6 +19,7 @@ from lowmere.protocol.codec import decode, encode
 from lowmere.protocol.settings import Settings
 from lowmere.secagg.noise import NoiseFloor
 from lowmere.store import layout
+from lowmere.store.audit import AuditEvent, AuditKind
 from lowmere.store.client import Get, Put, RevisionIs, unchanged
 from lowmere.store.credentials import NEW, SHARE_RELEASE_S, Enrolment, Register, put_enrolments, read_register
 from lowmere.store.feeder_log import orders_in
@@ -128,6 +129,7 @@ async def list_farms(call: RequestContext, feeder_id: str = "", site_id: str = "
 async def add_farm(call: RequestContext, body: NewFarm, insist: bool = False) -> Done:
     """Put a farm on a feeder's roster. It is reserved for from the next round, and joins by invitation."""
     what = f"added farm {body.site_id} to feeder {body.feeder_id}, with a share of {body.share_kw:g} kW"
+    event = AuditEvent(what, AuditKind.FARM_ADDED, f"{body.feeder_id}/{body.site_id}")
     while True:
         sizes, same_sizes = await read_sizes(call.client)  # This is what keeps an id to one feeder.
         if home := await find_home(call, body.site_id):
@@ -136,7 +138,7 @@ async def add_farm(call: RequestContext, body: NewFarm, insist: bool = False) ->
         after = _with(register, body.site(), NEW)
         _must_fit(call, register, after)
         refuse_doubts(site_doubts(body.site(), register.feeder.cap_kw, USUAL_PRICE), insist)
-        if await _store(call, what, after, [same_sizes], [_resized(sizes, after.feeder)]):
+        if await _store(call, event, after, [same_sizes], [_resized(sizes, after.feeder)]):
             return Done(f"{body.site_id} is on the roster. Next: `lowmere farms invite {body.site_id}`.")
 
 
@@ -160,7 +162,7 @@ async def change_farm(call: RequestContext, site_id: str, body: FarmChange, insi
             each.field for each in site_doubts(register.sites[site_id], register.feeder.cap_kw, USUAL_PRICE)
         }
         refuse_doubts((each for each in doubts if each.field not in accepted - body.given().keys()), insist)
-        if await _store(call, what, after):
+        if await _store(call, AuditEvent(what, AuditKind.FARM_CHANGED, site_id, body.share_kw), after):
             held = (
                 f" Its old {held_kw:g} kW stay taken until it confirms, or for 25 hours." if is_held else ""
             )
@@ -188,7 +190,7 @@ async def overrule_farm(call: RequestContext, site_id: str, body: Overruling) ->
                 f"From the next round, nothing is reserved for {site_id} beyond {listed}. If it really "
                 f"draws more, the cap can be breached. `lowmere farms overrule {site_id} --undo` undoes this."
             )
-        if await _store(call, what, Register(feeder, register.enrolments, register.revisions)):
+        if await _store(call, AuditEvent(what), Register(feeder, register.enrolments, register.revisions)):
             return Done(done)
 
 
@@ -204,7 +206,8 @@ async def remove_farm(call: RequestContext, site_id: str) -> Done:
         feeder = _with_overruling(feeder, site_id, False)
         enrolments = {each: enrolment for each, enrolment in register.enrolments.items() if each != site_id}
         after = Register(feeder, enrolments, register.revisions)
-        if await _store(call, f"removed farm {site_id}", after, [same_sizes], [_resized(sizes, feeder)]):
+        event = AuditEvent(f"removed farm {site_id}", AuditKind.FARM_REMOVED, site_id)
+        if await _store(call, event, after, [same_sizes], [_resized(sizes, feeder)]):
             return Done(f"{site_id} is off the roster, and its share is free.")
 
 
@@ -214,13 +217,14 @@ async def add_feeder(call: RequestContext, body: NewFeeder, insist: bool = False
     feeder = Feeder(body.feeder_id, body.cap_kw, ())
     refuse_doubts(cap_doubts(feeder), insist)
     what = f"added feeder {feeder.feeder_id}, with a cap of {feeder.cap_kw:g} kW"
+    event = AuditEvent(what, AuditKind.FEEDER, feeder.feeder_id)
     while True:
         sizes, same_sizes = await read_sizes(call.client)
         if feeder.feeder_id in sizes:
             raise Conflict(f"there is already a feeder {feeder.feeder_id}")
         undone = await read_register(call.client, feeder.feeder_id)  # by a forced restore
         empty = Register(feeder, {}, undone.revisions if undone else (0, 0))
-        if await _store(call, what, empty, [same_sizes], [_resized(sizes, feeder)]):
+        if await _store(call, event, empty, [same_sizes], [_resized(sizes, feeder)]):
             return Done(f"Feeder {feeder.feeder_id} is added. Next: `lowmere farms add`.")
 
 
@@ -247,7 +251,8 @@ async def set_nominal_cap(call: RequestContext, feeder_id: str, body: NewCap, in
             writes.append(Put(orders_key, encode(replace(orders_in(orders), share_through=blind))))
             message += f" Farms go to their shares now, until round {blind + 1} has been checked against it."
         what = f"set the cap of feeder {feeder_id} to {body.cap_kw:g} kW"
-        if await _store(call, what, after, [unchanged(orders_key, orders)], writes):
+        event = AuditEvent(what, AuditKind.NOMINAL_CAP, feeder_id, body.cap_kw)
+        if await _store(call, event, after, [unchanged(orders_key, orders)], writes):
             return Done(message)
 
 
@@ -287,7 +292,7 @@ def _must_fit(call: RequestContext, before: Register, register: Register) -> Non
 
 async def _store(
     call: RequestContext,
-    what: str,
+    what: AuditEvent,
     after: Register,
     conditions: Sequence[RevisionIs] = (),
     writes: Sequence[Put] = (),

@@ -18,6 +18,7 @@ from lowmere.grid.site import MAX_METERS, MAX_RESPONSE_S, ONE_METER_RISK, Feeder
 from lowmere.pki.authority import certificate_pem, fingerprint, offered_key
 from lowmere.protocol.codec import encode
 from lowmere.protocol.joining import METER_JOIN_PATH, MeterAdmission, MeterApplication
+from lowmere.store.audit import AuditEvent, AuditKind
 from lowmere.store.client import Put
 from lowmere.store.layout import FeederKeys
 from lowmere.store.meters import MeterEnrolment, read_meters
@@ -100,7 +101,7 @@ async def add_meter(call: RequestContext, feeder_id: str, body: NewMeter) -> Met
         what += ", to post to the API" * body.posts_to_api + ", and made the feeder metered" * turns_on
         writes = [meters.put({meter_id: added})]
         writes += [_put_roster(replace(register.feeder, metered=True))] if turns_on else []
-        if await call.change(what, [meters.unchanged(), *register.unchanged()], writes):
+        if await call.change(AuditEvent(what), [meters.unchanged(), *register.unchanged()], writes):
             is_alone = all(each.revoked for name, each in meters.enrolments.items() if name != meter_id)
             return MeterAdded(secret, turns_on, is_alone and register.feeder.meters > 1)
 
@@ -120,7 +121,7 @@ async def join_meter(call: RequestContext, body: MeterApplication) -> MeterAdmis
         must_be_open("meter", enrolment, key, call.clock.now_s())
         joined = meters.put({meter_id: replace(enrolment, key=key, revoked=False, invited_until_s=0.0)})
         as_meter = dataclasses.replace(call, who=f"meter {meter_id}")
-        if await as_meter.change(f"joined feeder {feeder_id}", [meters.unchanged()], [joined]):
+        if await as_meter.change(AuditEvent(f"joined feeder {feeder_id}"), [meters.unchanged()], [joined]):
             break
     return MeterAdmission(
         cap_kw=(await register_of(call, feeder_id)).feeder.cap_kw,
@@ -141,7 +142,7 @@ async def revoke_meter(call: RequestContext, feeder_id: str, meter_id: str) -> D
             raise NotFound(f"there is no meter {meter_id} on feeder {feeder_id}")
         revoked = {meter_id: replace(enrolment, revoked=True, invitation_sha256="", invited_until_s=0.0)}
         what = f"revoked meter {meter_id} of feeder {feeder_id}"
-        if await call.change(what, [meters.unchanged()], [meters.put(revoked)]):
+        if await call.change(AuditEvent(what), [meters.unchanged()], [meters.put(revoked)]):
             break
     left = sum(not each.revoked for each in (meters.enrolments | revoked).values())
     if register.feeder.metered and left == 1 and register.feeder.meters > 1:
@@ -172,9 +173,8 @@ async def set_loop(call: RequestContext, feeder_id: str, body: LoopChange) -> Do
         )
         state += f", going by {feeder.meters} meter(s)" if body.meters else ""
         risk = f" Note that {ONE_METER_RISK}." if feeder.trusts_one_meter else ""
-        if await call.change(
-            f"set feeder {feeder_id} to {state}", register.unchanged(), [_put_roster(feeder)]
-        ):
+        what = AuditEvent(f"set feeder {feeder_id} to {state}", AuditKind.FEEDER, feeder_id)
+        if await call.change(what, register.unchanged(), [_put_roster(feeder)]):
             return Done(f"Feeder {feeder_id} is now {state}.{risk}")
 
 

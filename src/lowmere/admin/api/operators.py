@@ -4,11 +4,12 @@ from datetime import UTC, datetime
 from typing import Annotated
 
 from msgspec import Meta, Struct
+from msgspec.structs import astuple
 
 from lowmere.admin.api.routes import Conflict, Done, NotFound, RequestContext, Routes
 from lowmere.protocol.codec import encode
 from lowmere.store import layout
-from lowmere.store.audit import read_changes
+from lowmere.store.audit import AuditEvent, AuditKind, read_changes
 from lowmere.store.client import Put, RevisionIs
 from lowmere.store.operators import Operator, Role, new_operator, read_operators
 
@@ -31,6 +32,9 @@ class ListedAuditEntry(Struct, frozen=True):
     time: datetime
     who: str
     what: str
+    kind: AuditKind
+    target: str
+    value: float | None
 
 
 @routes.get("/api/v1/changes", role="viewer")
@@ -40,7 +44,7 @@ async def list_changes(
     """Every change, with who made it. The newest comes first."""
     changes = await read_changes(call.client, limit)
     return [
-        ListedAuditEntry(datetime.fromtimestamp(each.time_s, UTC), each.who, each.what) for each in changes
+        ListedAuditEntry(datetime.fromtimestamp(each.time_s, UTC), *astuple(each)[1:]) for each in changes
     ]
 
 
@@ -59,7 +63,8 @@ async def add_operator(call: RequestContext, body: OperatorAccount) -> NewToken:
         if any(each.name == body.name for each in operators):
             raise Conflict(f"{body.name} already has a token; remove it first")
         added, token = new_operator(body.name, body.role)
-        if await _replace(call, f"added {body.name} as {body.role}", [*operators, added], revision):
+        what = AuditEvent(f"added {body.name} as {body.role}", AuditKind.LOGIN, body.name)
+        if await _replace(call, what, [*operators, added], revision):
             return NewToken(body.name, token)
 
 
@@ -73,10 +78,11 @@ async def remove_operator(call: RequestContext, name: str) -> Done:
             raise NotFound(f"nobody is called {name}")
         if not any(each.role == "operator" for each in others):
             raise Conflict(f"{name} is the last operator; add another first")
-        if await _replace(call, f"removed the login of {name}", others, revision):
+        what = AuditEvent(f"removed the login of {name}", AuditKind.LOGIN_REMOVED, name)
+        if await _replace(call, what, others, revision):
             return Done(f"{name} can no longer log in.")
 
 
-async def _replace(call: RequestContext, what: str, operators: list[Operator], revision: int) -> bool:
+async def _replace(call: RequestContext, what: AuditEvent, operators: list[Operator], revision: int) -> bool:
     unchanged, put = RevisionIs(layout.OPERATORS, revision), Put(layout.OPERATORS, encode(operators))
     return await call.change(what, [unchanged], [put])

@@ -11,6 +11,7 @@ from lowmere.protocol.messages import Number
 from lowmere.protocol.overrides import GoBack
 from lowmere.protocol.policy import STARTING_POLICY
 from lowmere.store import layout
+from lowmere.store.audit import AuditEvent, AuditKind
 from lowmere.store.client import Get, Put, unchanged
 from lowmere.store.feeder_log import last_outcome, orders_in
 from lowmere.store.layout import FeederKeys
@@ -34,21 +35,23 @@ class EarlierVersion(Struct, frozen=True, forbid_unknown_fields=True):
 @routes.post("/api/v1/pause", role="operator")
 async def pause(call: RequestContext, body: FeederSelection) -> Done:
     """Publish no more versions. Rounds are still checked, and can still tighten the active one."""
-    await store_orders(call, body, f"paused publishing on {body}", paused=True)
+    await store_orders(call, body, f"paused publishing on {body}", AuditKind.PAUSE, paused=True)
     return Done(f"Publishing is paused on {body}. `lowmere resume` undoes this.")
 
 
 @routes.post("/api/v1/to-share", role="operator")
 async def to_share(call: RequestContext, body: FeederSelection) -> Done:
     """Put every farm in fallback, inside its share, without waiting for a round."""
-    await store_orders(call, body, f"sent the farms of {body} to their shares", to_share=True)
+    await store_orders(
+        call, body, f"sent the farms of {body} to their shares", AuditKind.TO_SHARE, to_share=True
+    )
     return Done(f"The farms of {body} are being sent to their shares. `lowmere resume` undoes this.")
 
 
 @routes.post("/api/v1/resume", role="operator")
 async def resume(call: RequestContext, body: FeederSelection) -> Done:
     """End a pause, and let farms leave their shares."""
-    await store_orders(call, body, f"resumed {body}", paused=False, to_share=False)
+    await store_orders(call, body, f"resumed {body}", AuditKind.RESUME, paused=False, to_share=False)
     return Done(f"From the next outcome, {body} runs as usual.")
 
 
@@ -64,6 +67,7 @@ async def go_back(call: RequestContext, feeder_id: str, body: EarlierVersion) ->
     if not policy:
         raise NotFound(f"round {version} was refused, so there is no version {version}")
     what = f"sent {feeder_id} back to version {version}" + " and paused it" * body.pause
+    event = AuditEvent(what, AuditKind.GO_BACK, feeder_id, version)
     while True:
         stored, heads, gaps = await call.client.read(Get(keys.orders), Get(keys.head), Get(layout.GAP))
         orders, gap = orders_in(stored), gap_in(gaps)
@@ -75,17 +79,19 @@ async def go_back(call: RequestContext, feeder_id: str, body: EarlierVersion) ->
             unchanged(keys.head, heads),
             unchanged(layout.GAP, gaps),
         ]
-        if await call.change(what, conditions, [Put(keys.orders, encode(orders))]):
+        if await call.change(event, conditions, [Put(keys.orders, encode(orders))]):
             then = "It will stay until `lowmere resume`." if orders.paused else "Learning goes on from there."
             return Done(f"The next version of {feeder_id} will be version {version}, checked afresh. {then}")
 
 
-async def store_orders(call: RequestContext, feeders: FeederSelection, what: str, **changed: float) -> None:
+async def store_orders(
+    call: RequestContext, feeders: FeederSelection, what: str, kind: AuditKind, **changed: float
+) -> None:
     """Change these fields of the feeders' orders, and keep the rest."""
     keys = [FeederKeys(each).orders for each in await named_feeders(call.client, feeders.feeder_id)]
     while True:
         found = dict(zip(keys, await call.client.read(*map(Get, keys)), strict=True))
         conditions = [unchanged(key, found[key]) for key in keys]
         writes = [Put(key, encode(replace(orders_in(found[key]), **changed))) for key in keys]
-        if await call.change(what, conditions, writes):
+        if await call.change(AuditEvent(what, kind, feeders.feeder_id or ""), conditions, writes):
             return

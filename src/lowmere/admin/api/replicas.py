@@ -19,6 +19,7 @@ from lowmere.protocol.codec import Malformed, encode
 from lowmere.protocol.messages import SignedReplicaList
 from lowmere.protocol.replica_list import ReplicaList, verify_list
 from lowmere.store import layout
+from lowmere.store.audit import AuditEvent, AuditKind
 from lowmere.store.client import Put, StoreUnavailable
 
 routes = Routes()
@@ -123,7 +124,7 @@ async def record_renewal(call: RequestContext, name: str) -> Done:
     """Record that a replica was given a new certificate. Only the operator holds the key that signs one."""
     if not read_lineup(call.config.member).named(name):
         raise NotFound(f"there is no replica called {name}")
-    while not await call.change(f"renewed the certificate of replica {name}", [], []):
+    while not await call.change(AuditEvent(f"renewed the certificate of replica {name}"), [], []):
         continue
     return Done("The renewal is recorded.")
 
@@ -170,7 +171,8 @@ async def _change(
         changed = lineup.without(peer.name) if is_removal else lineup.with_peer(peer)
         _check_follows(listed, kept.refresh(), changed, peer.name)
         conditions, writes = membership.change_to(changed, peer.name if is_newcomer else "")
-        if await call.change(what, conditions, [*writes, Put(layout.REPLICA_LIST, encode(signed))]):
+        event = AuditEvent(what, AuditKind.REPLICA, peer.name)
+        if await call.change(event, conditions, [*writes, Put(layout.REPLICA_LIST, encode(signed))]):
             kept.offer(signed)
             async with SupervisorClient(member.tls, 2 * member.deadline_s, kept) as link:
                 await link.announce(changed, but=peer.name)

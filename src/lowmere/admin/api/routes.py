@@ -15,7 +15,7 @@ from lowmere.clock import Clock
 from lowmere.coordinator.config import ReplicaConfig
 from lowmere.errors import UserError
 from lowmere.store import layout
-from lowmere.store.audit import change
+from lowmere.store.audit import AuditEvent, change
 from lowmere.store.client import Client, Condition, Get, Operation, unchanged
 from lowmere.store.operators import Role
 from lowmere.store.recovery_marker import gap_in
@@ -55,7 +55,9 @@ class RequestContext:
     clock: Clock
     request: web.Request
 
-    async def change(self, what: str, conditions: Sequence[Condition], writes: Sequence[Operation]) -> bool:
+    async def change(
+        self, what: AuditEvent, conditions: Sequence[Condition], writes: Sequence[Operation]
+    ) -> bool:
         """In the caller's name. False if a condition failed: then read again, and decide again."""
         (gaps,) = await self.client.read(Get(layout.GAP))
         if gap_in(gaps).is_restoring:

@@ -27,6 +27,7 @@ from lowmere.grid.time import time_at
 from lowmere.protocol.codec import decode, encode
 from lowmere.protocol.settings import Prices
 from lowmere.store import layout
+from lowmere.store.audit import AuditEvent, AuditKind
 from lowmere.store.client import Get, Item, Put, unchanged
 
 routes = Routes()
@@ -91,7 +92,7 @@ async def load_tariff(
         writes = [
             Put(key, encode(_over(day, days[day], found[key]))) for key, day in zip(keys, days, strict=True)
         ]
-        if await call.change(what, conditions, writes):
+        if await call.change(AuditEvent(what, AuditKind.TARIFF), conditions, writes):
             done = f"{what[0].upper()}{what[1:]}. Farms get them now."
             return Done(f"{done} {spike_warning(rows, usual_price)}".rstrip())
 

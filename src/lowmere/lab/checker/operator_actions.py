@@ -1,7 +1,6 @@
 """What an operator's changes allow on one feeder, and from which round.
 
-Orders are read from the words of the record of changes, since one order overwrites another in the store.
-Words that are not understood allow nothing.
+Orders are read from the audit log, since one order overwrites another in the store.
 """
 
 import math
@@ -10,6 +9,7 @@ from typing import NamedTuple
 
 from lowmere.lab.checker.invariants import CheckReport, Invariant
 from lowmere.lab.run.operations import OperatorAction, OperatorActionLog
+from lowmere.store.audit import AuditKind
 
 # The claims that take a fact from the fleet folder.
 ON_THE_CAP = (
@@ -64,25 +64,25 @@ class OperatorActions:
             self._read(operation)
 
     def _read(self, operation: OperatorAction) -> None:
-        feeder_id, round, what = self._feeder_id, operation.round, operation.change.what
-        named = feeder_id, "every feeder"
+        feeder_id, round, change = self._feeder_id, operation.round, operation.change
         if feeder_id in operation.rosters:
             self._roster_from = min(self._roster_from, round)
-        if what.startswith(f"capped {feeder_id} at "):
-            self._capped_from = min(self._capped_from, round)
-            if through := operation.share_through[feeder_id]:
-                self._to_share.append(SentToShare(round, through))
-        elif what.startswith(f"set the cap of feeder {feeder_id} to "):
-            self._to_share.append(SentToShare(round, operation.share_through[feeder_id]))
-        elif what.startswith(f"cancelled the cap on {feeder_id} of "):
-            self._cancelled_from = min(self._cancelled_from, round)
-        elif what.startswith(back := f"sent {feeder_id} back to version "):
-            self.sent_back.append(SentBack(round, int(what.removeprefix(back).split()[0])))
-        elif what in [f"sent the farms of {each} to their shares" for each in named]:
-            self._to_share.append(SentToShare(round, math.inf))
-        elif what in [f"resumed {each}" for each in named]:
-            for order in self._to_share:
-                order.through = round if order.through == math.inf else order.through
+        match change.kind if change.target in (feeder_id, "") else None:
+            case AuditKind.CAP:
+                self._capped_from = min(self._capped_from, round)
+                if through := operation.share_through[feeder_id]:
+                    self._to_share.append(SentToShare(round, through))
+            case AuditKind.NOMINAL_CAP:
+                self._to_share.append(SentToShare(round, operation.share_through[feeder_id]))
+            case AuditKind.CAP_CANCELLED:
+                self._cancelled_from = min(self._cancelled_from, round)
+            case AuditKind.GO_BACK if change.value is not None:
+                self.sent_back.append(SentBack(round, int(change.value)))
+            case AuditKind.TO_SHARE:
+                self._to_share.append(SentToShare(round, math.inf))
+            case AuditKind.RESUME:
+                for order in self._to_share:
+                    order.through = round if order.through == math.inf else order.through
 
     def allows_fallback(self, round: int, held_round: int) -> bool:
         return any(each.round <= round and held_round <= each.through for each in self._to_share)

@@ -2,9 +2,9 @@
 
 from typing import Any, NamedTuple
 
-from benchmarks.operations_check import farm_claims, operator_claims
-from benchmarks.operations_check.record import Record
-from benchmarks.operations_check.values import Values
+from tests.operations_check import farm_claims, operator_claims
+from tests.operations_check.record import Record
+from tests.operations_check.values import Values
 
 
 class Result(NamedTuple):

@@ -4,7 +4,7 @@ import math
 from collections import defaultdict
 from typing import Any, NamedTuple
 
-from benchmarks.operations_check.record import Event, Record, is_in_doubt
+from tests.operations_check.record import Event, Record, is_in_doubt
 
 LATE_S = 15.0  # A change that is in doubt may still be stored for so long after its call has failed.
 TURNED_BACK = ("price", "temporary/")  # by a restore into a running cluster

@@ -4,9 +4,9 @@ import math
 from collections import defaultdict
 from collections.abc import Iterator
 
-from benchmarks.operations_check.operator_claims import ROUNDING_KW, Cases
-from benchmarks.operations_check.record import Event, Record
-from benchmarks.operations_check.values import Values, latest_effect, may_have_worked
+from tests.operations_check.operator_claims import ROUNDING_KW, Cases
+from tests.operations_check.record import Event, Record
+from tests.operations_check.values import Values, latest_effect, may_have_worked
 
 CONTACT_ROUNDS = 3.5
 PROMPT_S = 5.0  # for "a second or so" and "a few seconds", on a busy machine

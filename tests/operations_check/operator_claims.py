@@ -8,13 +8,14 @@ from collections.abc import Iterator
 from datetime import datetime
 from typing import Any
 
-from benchmarks.operations_check.record import Event, Record, is_in_doubt
-from benchmarks.operations_check.values import LATE_S, Values, latest_effect, may_have_worked
 from lowmere.clock import INTERVAL_S
+from lowmere.store.audit import AuditKind
+from tests.operations_check.record import Event, Record, is_in_doubt
+from tests.operations_check.values import LATE_S, Values, latest_effect, may_have_worked
 
 Cases = Iterator[tuple[bool, Any]]
 ROUNDING_KW = 0.01
-BY_THE_SYSTEM = ("confirmed a lower share", ": begun")
+BY_THE_SYSTEM = (AuditKind.SHARE_FREED, AuditKind.RESTORE_BEGUN)
 
 
 def _seconds(text: str) -> float:
@@ -72,7 +73,8 @@ def listed_shares_fit(record: Record, values: Values) -> Cases:
 
 
 def _tells_of(change: dict[str, str], call: Event) -> bool:
-    return call.says in change["what"] and call.start <= _seconds(change["time"]) <= latest_effect(call)
+    is_same = [change["kind"], change["target"], change["value"]][: len(call.audit)] == call.audit
+    return is_same and call.start <= _seconds(change["time"]) <= latest_effect(call)
 
 
 def _changes_by_who(read: Event) -> dict[str, list[dict[str, str]]]:
@@ -93,7 +95,7 @@ def _kept_until(record: Record, read: Event, call: Event) -> tuple[float, float]
 
 def changes_are_recorded(record: Record, values: Values) -> Cases:
     """Every confirmed change is in the record of changes, with who made it, from then on"""
-    calls = [call for call in record["call"] if call.status == 200 and hasattr(call, "says")]
+    calls = [call for call in record["call"] if call.status == 200 and hasattr(call, "audit")]
     reads = record.confirmed("changes")
     for read in [*reads[::10], *(each for each in reads if each.who == "engineer")]:
         changes = _changes_by_who(read)
@@ -107,11 +109,11 @@ def records_are_true(record: Record, values: Values) -> Cases:
     for read in (read for read in record.confirmed("changes") if hasattr(read, "last")):
         calls = defaultdict(list)
         for call in sorted(record["call"], key=latest_effect):
-            if hasattr(call, "says") and may_have_worked(call):
+            if hasattr(call, "audit") and may_have_worked(call):
                 calls[call.who].append(call)
         for who, changes in _changes_by_who(read).items():
             for change in changes:
-                if not who.startswith("replica ") and not change["what"].endswith(BY_THE_SYSTEM):
+                if not who.startswith("replica ") and change["kind"] not in BY_THE_SYSTEM:
                     call = next((call for call in calls[who] if _tells_of(change, call)), None)
                     calls[who] = [other for other in calls[who] if other is not call]
                     yield call is not None, change
