@@ -61,9 +61,9 @@ def test_a_rival_that_breaches_is_not_called_safe(run):
 
 def test_the_page_stands_alone_and_gives_refusals_and_alarms(run):
     table = pq.read_table(run / "rounds.parquet")
-    rows = [row | {"outcome": "published", "alarms": []} for row in table.to_pylist()]
+    rows = [row | {"outcome": "published", "alarms": [], "alarm_kinds": []} for row in table.to_pylist()]
     for row, kw in zip(rows, (612, 1640), strict=False):
-        row.update(outcome="refused", reason=f"over the cap: {kw} kW", alarms=["<script>"])
+        row.update(outcome="refused", reason=f"over the cap: {kw} kW", alarms=["<script>"], alarm_kinds=["x"])
     pq.write_table(pa.Table.from_pylist(rows[:-1], table.schema), run / "rounds.parquet")
     assert "45 of 48. 2 refused, 1 missed, 2 with an alarm" in lowmere("report", run)
     page = (run / "report.html").read_text()

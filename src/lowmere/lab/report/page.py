@@ -1,6 +1,5 @@
 """The report: one HTML page that needs nothing else."""
 
-import re
 from collections.abc import Callable, Iterable, Sequence
 from html import escape
 from importlib.resources import files
@@ -282,23 +281,29 @@ def _rounds_section(found: Findings) -> Iterable[str]:
     )
     yield _figure(plots.rounds, found, 2.6)
     in_order = sorted(found.run.rounds, key=lambda row: row["round"])
-    refusals = [(row["reason"], row) for row in in_order if row["outcome"] == "refused"]
-    alarms = [(alarm, row) for row in in_order for alarm in row["alarms"]]
-    notices = [(notice, row) for row in in_order for notice in row["notices"]]
-    for thing, events in (("refusal", refusals), ("alarm", alarms), ("notice", notices)):
+    for thing in ("refusal", "alarm", "notice"):
+        events = [(kind, text, row) for row in in_order for kind, text in _kinds_and_texts(thing, row)]
         yield f"<h3>{_count(len(events), thing)}</h3>" if events else f"<p>There were no {thing}s.</p>"
         if events:
             columns = ["Reason, as first given", "Times", "Feeders", "First round", "Last round"]
             yield _table(columns, _by_kind(events))
-            rows = [(text, row["feeder_id"], row["round"], row["sites_checked"]) for text, row in events]
+            rows = [(text, row["feeder_id"], row["round"], row["sites_checked"]) for _, text, row in events]
             yield _folded(f"Every {thing}", ["Reason", "Feeder", "Round", "Farms checked"], rows)
 
 
-def _by_kind(events: Sequence[tuple[str, dict[str, Any]]]) -> Iterable[Sequence[object]]:
-    """Reasons that differ only in their numbers, or in a list of farms, are of one kind."""
-    kinds: dict[str, list[tuple[str, dict[str, Any]]]] = {}
-    for text, row in events:
-        kinds.setdefault(re.sub(r"\(.*\)|-?\d[\d.,]*", "", text), []).append((text, row))
+def _kinds_and_texts(thing: str, row: dict[str, Any]) -> Iterable[tuple[object, str]]:
+    """A round's refusal, alarms or notices. A refusal has no sum, a sum over the cap, or one under it."""
+    if thing != "refusal":
+        return zip(row[f"{thing}_kinds"], row[f"{thing}s"], strict=True)
+    kind = row["checked_peak_kw"] > row["cap_kw"] if row["sites_checked"] else None
+    return [(kind, row["reason"])] if row["outcome"] == "refused" else []
+
+
+def _by_kind(events: Sequence[tuple[object, str, dict[str, Any]]]) -> Iterable[Sequence[object]]:
+    """One table row for each kind of event, the commonest first."""
+    kinds: dict[object, list[tuple[str, dict[str, Any]]]] = {}
+    for key, text, row in events:
+        kinds.setdefault(key, []).append((text, row))
     for kind in sorted(kinds.values(), key=len, reverse=True):
         (text, first), (_, last) = kind[0], kind[-1]
         yield text, len(kind), len({row["feeder_id"] for _, row in kind}), first["round"], last["round"]

@@ -76,6 +76,8 @@ _ROUNDS = pa.schema(
         "attempts": pa.int64(),
         "alarms": pa.list_(pa.string()),  # what would page the operator
         "notices": pa.list_(pa.string()),
+        "alarm_kinds": pa.list_(pa.string()),  # each one's `AlarmKind`, in the same order
+        "notice_kinds": pa.list_(pa.string()),
         "messages_rejected": pa.int64(),
         "decided_s": pa.float64(),
         "length_s": pa.float64(),  # real seconds, from the clock's reaching the round until its decision
@@ -272,6 +274,8 @@ def _row(evidence: Evidence, began_s: float) -> dict[str, object]:
         "attempts": evidence.attempts,
         "alarms": [each.text for each in only_alarms(verdict.alarms)],
         "notices": [each.text for each in only_notices(verdict.alarms)],
+        "alarm_kinds": [each.kind.value for each in only_alarms(verdict.alarms)],
+        "notice_kinds": [each.kind.value for each in only_notices(verdict.alarms)],
         "messages_rejected": sum(evidence.rejected.values()),
         "decided_s": evidence.decided_s,
         "length_s": evidence.decided_s - began_s,
