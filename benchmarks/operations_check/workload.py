@@ -24,7 +24,7 @@ from lowmere.farm.joining import join
 from lowmere.grid.site import DAY
 from lowmere.grid.time import time_at
 from lowmere.protocol.joining import Token
-from lowmere.provision.invitations import Inviter
+from lowmere.provision.operator import Inviter
 from tests.operations_check.farm_claims import PROMPT_S
 from tests.operations_check.record import FEEDER, UNKNOWN, Event
 

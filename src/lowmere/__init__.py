@@ -1,4 +1,4 @@
-"""Lowmere: farms on one feeder learn together how to run their batteries, under a checked cap."""
+"""Lowmere: federated learning for farms' batteries, under a checked cap on their feeder."""
 
 from lowmere.compile_cache import make_cache_optional
 

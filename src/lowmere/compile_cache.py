@@ -24,7 +24,10 @@ def has_cache_folder() -> bool:
 
 
 def make_cache_optional() -> None:
-    """Call before any compiled function is defined. It loads numba, which is slow, only if it must."""
+    """Has numba compile in memory if it can write no cache folder.
+
+    Call it before any compiled function is defined. It loads numba, which is slow, only if it must.
+    """
     if has_cache_folder():
         return
     from numba.core.dispatcher import Dispatcher

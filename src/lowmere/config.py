@@ -16,10 +16,11 @@ Hex = Annotated[str, msgspec.Meta(pattern="^([0-9a-f]{64})+$")]
 
 
 class BadConfig(UserError):
-    """The message names the file and the key."""
+    """A config that can't be used. The message names the file and the key."""
 
 
 def read_config(path: Path, kind: type[T]) -> T:
+    """A TOML file, decoded as `kind`. Raises BadConfig."""
     try:
         return msgspec.toml.decode(path.read_bytes(), type=kind)
     except PermissionError as error:
@@ -53,7 +54,7 @@ def _choices(kind: Type, keys: list[str]) -> list[object]:
 
 @contextlib.contextmanager
 def naming(path: Path) -> Iterator[None]:
-    """Checks of a config name the key; this adds the file."""
+    """Adds the file's path to any BadConfig that is raised in the block."""
     try:
         yield
     except BadConfig as error:
@@ -61,10 +62,12 @@ def naming(path: Path) -> Iterator[None]:
 
 
 def write_config(path: Path, config: object) -> None:
+    """Writes a config as TOML."""
     path.write_bytes(config_bytes(config))
 
 
 def config_bytes(config: object) -> bytes:
+    """A config as TOML, without the keys that are None."""
     return msgspec.toml.encode(_without_none(msgspec.to_builtins(config)))
 
 

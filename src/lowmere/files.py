@@ -1,11 +1,25 @@
 """Writing small files so that a crash leaves the old contents or the new."""
 
+import contextlib
 import os
+from collections.abc import Iterator
 from functools import partial
 from pathlib import Path
 
+from lowmere.errors import UserError
+
+
+@contextlib.contextmanager
+def writing(path: Path) -> Iterator[None]:
+    """Turns an OSError in the block into a UserError that names `path`."""
+    try:
+        yield
+    except OSError as error:
+        raise UserError(f"can't write {path}: {error.strerror}") from None
+
 
 def write_atomically(path: Path, data: bytes, mode: int = 0o666) -> None:
+    """Replaces a file's contents, and returns once they are on the disk."""
     with open(path.with_suffix(".new"), "wb", opener=partial(os.open, mode=mode)) as file:
         file.write(data)
         file.flush()
@@ -15,6 +29,7 @@ def write_atomically(path: Path, data: bytes, mode: int = 0o666) -> None:
 
 
 def sync_folder(folder: Path) -> None:
+    """Flushes a folder's entries to the disk, so that a rename in it survives a power cut."""
     descriptor = os.open(folder, os.O_RDONLY)
     try:
         os.fsync(descriptor)

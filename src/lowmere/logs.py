@@ -9,6 +9,7 @@ FIELDS = ("feeder", "round", "version", "farm")  # that a call may add with `ext
 
 
 def log_to_stderr(process: str, level: int = logging.INFO) -> None:
+    """Sends this process's log to stderr, with `process` as its name in each line."""
     handler = logging.StreamHandler()
     plain = logging.Formatter(f"%(asctime)s %(levelname)s {process} %(message)s")
     handler.setFormatter(plain if sys.stderr.isatty() else _JsonLines(process))

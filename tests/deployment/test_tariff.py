@@ -4,7 +4,7 @@ import time
 
 import pytest
 
-from lowmere.cli.remote import ask
+from lowmere.cli.remote import ApiClient, ask
 from lowmere.cli.tariff import load
 from lowmere.clock import INTERVAL_S
 from lowmere.errors import UserError
@@ -49,7 +49,7 @@ def write(folder, prices, hours=None, export_price=0.05):
 @pytest.fixture
 def sent(monkeypatch):
     bodies = []
-    monkeypatch.setattr("lowmere.cli.tariff.order", lambda *arguments: bodies.append(arguments[-1]))
+    monkeypatch.setattr(ApiClient, "change", lambda *arguments: bodies.append(arguments[-1]))
     return bodies
 
 
@@ -69,7 +69,7 @@ def sent(monkeypatch):
 )
 def test_the_command_names_the_row_and_the_likely_cause(tmp_path, sent, file, words):
     with pytest.raises(UserError, match=f"tariff.csv, {words}"):
-        load(write(tmp_path, *file))
+        load(ApiClient(), write(tmp_path, *file))
     assert not sent
 
 
@@ -85,25 +85,25 @@ def test_the_command_names_the_row_and_the_likely_cause(tmp_path, sent, file, wo
     ids=["a sunny day", "the market's floor", "a crisis", "a spike each evening", "one corrected price"],
 )
 def test_real_prices_load(tmp_path, sent, prices):
-    load(write(tmp_path, prices))
+    load(ApiClient(), write(tmp_path, prices))
     assert {each["import_price"] for each in sent[0]} == set(prices)
 
 
 def test_a_feed_in_tariff_and_old_prices_load_if_the_operator_insists(tmp_path, sent):
-    load(write(tmp_path, [0.05] * 2, [-49, -48], 0.3), insist=True)
+    load(ApiClient(), write(tmp_path, [0.05] * 2, [-49, -48], 0.3), insist=True)
     assert len(sent) == 1
 
 
 def test_a_date_in_another_format_is_named_with_the_one_expected(tmp_path):
     (tmp_path / "t.csv").write_text("time,import_price,export_price\n03/01/2027,0.3,0.05\n")
     with pytest.raises(UserError, match="row 2, column time: '03/01/2027' is not a time like 2025-03-03"):
-        load(tmp_path / "t.csv")
+        load(ApiClient(), tmp_path / "t.csv")
 
 
 def test_a_larger_usual_price_moves_the_limits_and_keeps_them(tmp_path, sent):
-    load(write(tmp_path, [31] * 24), usual_price=30)
+    load(ApiClient(), write(tmp_path, [31] * 24), usual_price=30)
     with pytest.raises(UserError, match="per MWh"):
-        load(write(tmp_path, [31_000] * 24), usual_price=30)
+        load(ApiClient(), write(tmp_path, [31_000] * 24), usual_price=30)
     assert len(sent) == 1
 
 

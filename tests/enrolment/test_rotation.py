@@ -13,6 +13,7 @@ import pytest
 from msgspec.structs import replace
 
 from lowmere.cli.farms import _invite
+from lowmere.cli.remote import ApiClient
 from lowmere.client.connection import dialler
 from lowmere.clock import WallClock
 from lowmere.coordinator.config import read_replica_config
@@ -204,7 +205,9 @@ def joined_feeder(coop, feeder_id):
     for site_id in site_ids:
         assert coop.post("farms", site_id=site_id, **figures) is None
     listed = list(coop.farms(feeder_id).values())
-    for site_id, token in _invite(coop.operator, coop.operator.with_name("keys"), 1, listed).items():
+    for site_id, token in _invite(
+        ApiClient(coop.operator), coop.operator.with_name("keys"), 1, listed
+    ).items():
         join(token, coop.folder / site_id)
     return {site_id: read_farm_config(coop.folder / site_id / "farm.toml") for site_id in site_ids}
 

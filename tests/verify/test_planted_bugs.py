@@ -104,7 +104,7 @@ BUGS = {
         "old disk",
         "etcd/start_policy.py",
         "step = _decide(seen)",
-        "if seen.me.state == 'waiting' and seen.me.log: return Step(Action.START, 'Starting.')",
+        "if seen.me.state == 'waiting' and seen.me.log: return NextStep(Action.START, 'Starting.')",
         {Invariant.BASE},
         stalls=True,
     ),

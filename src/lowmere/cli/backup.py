@@ -1,55 +1,58 @@
-"""`lowmere backup` and `lowmere restore`."""
+"""`lowmere backup`, `lowmere restore` and `lowmere recover`."""
 
+import asyncio
 import os
 import tempfile
+import time
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from lowmere.cli.remote import OPERATOR_TOML, Json, OperatorToml, ask, show
+from lowmere.cli.remote import ApiClient, Json, ReplicaToml, show
 from lowmere.errors import Unavailable, UserError
-from lowmere.files import sync_folder
+from lowmere.files import sync_folder, writing
 
 if TYPE_CHECKING:
     from lowmere.store.backup import Backup
     from lowmere.store.restore import Restored
 
 File = Annotated[Path, typer.Argument(help="The backup.", dir_okay=False)]
+Yes = Annotated[bool, typer.Option("--yes", help="Don't ask first.")]
 
 
-def backup(file: File, config: OperatorToml = OPERATOR_TOML, json: Json = False) -> None:
+def backup(api: ApiClient, file: File) -> None:
     """Copy the store to a file, while rounds go on. An earlier backup there is replaced."""
     from lowmere.store.backup import MAGIC, unpack
 
-    try:
+    with writing(file):
         if file.exists():
             with file.open("rb") as old:
                 if not MAGIC.startswith(old.read(len(MAGIC))):
                     raise UserError(f"{file} is not a backup, so it was not replaced")
-        data = ask(config, "GET", "/api/v1/backup", into=bytes)
+        data = api.ask("GET", "backup", into=bytes)
         taken = unpack(data)
         _save(file, data)
-    except OSError as error:
-        raise UserError(f"can't write {file}: {error.strerror}") from None
-    facts = {"file": str(file), "cluster_id": taken.cluster_id, "keys": len(taken.values), "bytes": len(data)}
-    show(facts, json, f"Backed up cluster {taken.cluster_id} to {file} ({len(data):,} bytes).")
+    result = {
+        "file": str(file),
+        "cluster_id": taken.cluster_id,
+        "keys": len(taken.values),
+        "bytes": len(data),
+    }
+    api.show(result, f"Backed up cluster {taken.cluster_id} to {file} ({len(data):,} bytes).")
 
 
 def restore(
+    api: ApiClient,
     file: File,
     replica: Annotated[
         Path | None,
         typer.Option(help="This machine's replica.toml, when all disks are lost and nobody can log in."),
     ] = None,
     force: Annotated[bool, typer.Option("--force", help="Even if it undoes later changes.")] = False,
-    yes: Annotated[bool, typer.Option("--yes", help="Don't ask first.")] = False,
-    config: OperatorToml = OPERATOR_TOML,
-    json: Json = False,
+    yes: Yes = False,
 ) -> None:
     """Put back a backup's tariffs and caps, and whatever the store has lost. If interrupted, run it again."""
-    import asyncio
-
     from lowmere.store.backup import unpack
     from lowmere.store.restore import Restored
 
@@ -65,23 +68,34 @@ def restore(
     if replica:
         done = asyncio.run(_restore_here(replica, saved, force))
     else:
-        done = ask(config, "POST", f"/api/v1/restore?force={force}", data, into=Restored)
+        done = api.ask("POST", f"restore?force={force}", data, into=Restored)
     what = (
         "Restored everything as of {}. Make any later changes again: farms, revocations, logins and caps."
         if done.whole
-        else "Restored the tariffs and caps as of {}. Farms, logins and orders stay as they were just now."
+        else "Restored the tariffs and caps as of {}. Farms, logins and overrides stay as they were just now."
     ).format(f"{done.taken:%Y-%m-%d %H:%M:%S}Z")
-    show(
-        done,
-        json,
-        f"{what}\nRounds go on with round {done.first_round}, at {done.resumes:%Y-%m-%d %H:%M:%S}Z.",
-    )
+    resumes = f"Rounds go on with round {done.first_round}, at {done.resumes:%Y-%m-%d %H:%M:%S}Z."
+    api.show(done, f"{what}\n{resumes}")
+
+
+def recover(config: ReplicaToml, yes: Yes = False, json: Json = False) -> None:
+    """Go on from the most advanced log that is left, when a needed replica is gone for good."""
+    from lowmere.coordinator.config import read_replica_config
+    from lowmere.etcd import recovery
+
+    member = read_replica_config(config).member
+    if not yes:
+        typer.confirm(
+            "Whatever only the silent or damaged replicas hold will be lost. Are they gone for good?",
+            abort=True,
+            err=True,
+        )
+    source = asyncio.run(recovery.recover(member))
+    show({"source": source}, json, f"Going on from the log of {source}.")
 
 
 async def _restore_here(path: Path, saved: "Backup", force: bool) -> "Restored":
-    """The replica's own certificate stands in for a login."""
-    import time
-
+    """Restores through this machine's replica, whose certificate stands in for a login."""
     from lowmere.coordinator.config import read_replica_config
     from lowmere.coordinator.heartbeat import check_clock
     from lowmere.etcd.member_list import current_peers
@@ -105,7 +119,7 @@ async def _restore_here(path: Path, saved: "Backup", force: bool) -> "Restored":
 
 
 def _save(file: Path, data: bytes) -> None:
-    """A crash leaves the earlier backup or the new one. Only its owner can read it."""
+    """Writes a file that only its owner can read. A crash leaves the earlier backup or the new one."""
     with tempfile.TemporaryDirectory(prefix=f".{file.name}.", dir=file.parent) as folder:
         descriptor, draft = tempfile.mkstemp(dir=folder)
         with os.fdopen(descriptor, "wb") as opened:

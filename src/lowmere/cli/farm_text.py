@@ -33,10 +33,12 @@ _MEANINGS = {
 
 
 def moment(unix_s: float, form: str = "%Y-%m-%d %H:%M %Z") -> str:
+    """A Unix time as text, in this machine's time zone."""
     return time.strftime(form, time.localtime(unix_s))
 
 
 def account_text(account: FarmSummary) -> str:
+    """A farm's summary as the text that `lowmere farm status` prints."""
     lines = [f"{account.site_id} on {account.feeder_id}: {_STATES[account.state]}"]
     if account.shadow:
         lines.append(

@@ -62,7 +62,7 @@ def init(
     from lowmere.grid.site import ONE_METER_RISK, checked_id
     from lowmere.learning.rules import rule_named
     from lowmere.protocol.settings import Settings, Timings
-    from lowmere.provision.bootstrap import write_coop
+    from lowmere.provision.folders import write_coop
     from lowmere.provision.review import InputReview
     from lowmere.provision.rosters import read_rosters
     from lowmere.secagg.keepers import MIN_SUM

@@ -14,11 +14,6 @@ Insist = Annotated[
 ]
 
 
-def insisting(path: str, insist: bool) -> str:
-    """The API's path, with the query that `--insist` stands for."""
-    return f"{path}?insist=true" if insist else path
-
-
 def conclude(review: "InputReview", insist: bool) -> None:
     """Refuses the review's doubts unless the user insists, and prints its warnings."""
     for warning in review.conclude(insist):
@@ -26,6 +21,7 @@ def conclude(review: "InputReview", insist: bool) -> None:
 
 
 def reviewed_fleet(folder: Path, insist: bool) -> "Fleet":
+    """Reads a fleet folder, and refuses its likely mistakes unless the user insists."""
     from lowmere.lab.fleet.folder import read_fleet, review_fleet
 
     fleet = read_fleet(folder)

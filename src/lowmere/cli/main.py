@@ -8,17 +8,16 @@ from collections.abc import Callable
 import typer
 
 from lowmere.cli.apart import direct, part
-from lowmere.cli.backup import backup, restore
-from lowmere.cli.caps import caps
+from lowmere.cli.backup import backup, recover, restore
 from lowmere.cli.farm import farm
-from lowmere.cli.farms import farms, feeders
+from lowmere.cli.farms import farms
+from lowmere.cli.feeders import caps, feeders, meters
 from lowmere.cli.fleet import fleet
 from lowmere.cli.init import init
 from lowmere.cli.meter import meter
-from lowmere.cli.meters import meters
 from lowmere.cli.operators import changes, operators
-from lowmere.cli.replica import recover, replica
-from lowmere.cli.replicas import replicas
+from lowmere.cli.remote import with_api_options
+from lowmere.cli.replicas import replica, replicas
 from lowmere.cli.report import compare, report
 from lowmere.cli.rounds import confirm_clock, go_back, pause, resume, rounds, to_share, why
 from lowmere.cli.simulate import simulate, study
@@ -42,9 +41,11 @@ PANELS: dict[str, list[Callable[..., None] | typer.Typer]] = {
 for panel, commands in PANELS.items():
     for command in commands:
         if isinstance(command, typer.Typer):
+            for each in command.registered_commands:
+                each.callback = each.callback and with_api_options(each.callback)
             app.add_typer(command, rich_help_panel=panel)
         else:
-            app.command(rich_help_panel=panel)(command)
+            app.command(rich_help_panel=panel)(with_api_options(command))
 
 EXTRAS = {"prometheus_client": "server"} | dict.fromkeys(
     ("highspy", "matplotlib", "psutil", "pyarrow"), "sim"
@@ -52,6 +53,7 @@ EXTRAS = {"prometheus_client": "server"} | dict.fromkeys(
 
 
 def main() -> None:
+    """Runs the command line. A UserError is printed as one sentence, and sets the exit code."""
     # Arrays here are small, and processes many: a pool of threads in each would only get in the way.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     try:

@@ -1,9 +1,12 @@
 """How commands reach the operator's API, and print what it says."""
 
 import contextlib
+import functools
 import http.client
+import inspect
 import ssl
-from collections.abc import Collection
+from collections.abc import Callable, Collection
+from dataclasses import dataclass
 from pathlib import Path
 from typing import Annotated, Any, TypeVar
 from urllib.parse import quote, urlsplit
@@ -15,14 +18,50 @@ from lowmere.errors import Denied, Unavailable, UserError
 
 T = TypeVar("T")
 
-OPERATOR_TOML = Path("operator.toml")
 OperatorToml = Annotated[
     Path, typer.Option("--config", envvar="LOWMERE_OPERATOR", help="Your operator.toml.", dir_okay=False)
 ]
+ReplicaToml = Annotated[Path, typer.Argument(help="A replica's config.", dir_okay=False)]
 Json = Annotated[bool, typer.Option("--json", help="Print JSON, for programs.")]
 CONNECT_S = 3.0
 ANSWER_S = 40.0  # A replica that has lost power closes nothing.
 WHOLE_STORE_S = 600.0  # for a backup or a restore
+
+
+@dataclass(frozen=True)
+class ApiClient:
+    """The operator's API, as one command uses it. Paths start after `/api/v1/`."""
+
+    config: Path = Path("operator.toml")
+    json: bool = False
+
+    def ask(self, method: str, path: str, body: object = None, into: Any = Any, **choice: Any) -> Any:
+        """The decoded answer. `choice` is the `shun` or the `listed` of the function `ask`."""
+        return ask(self.config, method, f"/api/v1/{path}", body, into=into, **choice)
+
+    def show(self, result: Any, text: str) -> None:
+        """Prints the result as JSON if that was asked for, and else the text."""
+        show(result, self.json, text)
+
+    def change(self, method: str, path: str, body: object = None, insist: bool = False) -> None:
+        """Makes a change, and prints the sentence that the API answers with."""
+        done = self.ask(method, f"{path}?insist=true" if insist else path, body)
+        self.show(done, done["message"])
+
+
+def with_api_options(command: Callable[..., None]) -> Callable[..., None]:
+    """The command with the options --config and --json in place of its first parameter, if that is `api`."""
+    if "api" not in (own := inspect.signature(command).parameters):
+        return command
+
+    def run(*, config: OperatorToml = ApiClient.config, json: Json = False, **given: Any) -> None:
+        command(ApiClient(config, json), **given)
+
+    parameters = [*list(own.values())[1:], *list(inspect.signature(run).parameters.values())[:2]]
+    functools.update_wrapper(run, command)
+    vars(run)["__signature__"] = inspect.Signature(parameters)
+    run.__annotations__ = {each.name: each.annotation for each in parameters}
+    return run
 
 
 def ask(
@@ -35,7 +74,9 @@ def ask(
     shun: str = "",
     listed: Collection[bytes] | None = None,
 ) -> T:
-    """`into=bytes` gives the answer as it came. A body of bytes is sent as it is, and any other as JSON.
+    """The answer of the first replica that can give one. Raises UserError, Denied or Unavailable.
+
+    `into=bytes` gives the answer as it came. A body of bytes is sent as it is, and any other as JSON.
 
     The replica called `shun` is not asked, and is not shown the token. Nor, given the TLS keys that are
     `listed`, is any replica whose keys were revoked.
@@ -78,17 +119,13 @@ def segment(name: str) -> str:
 
 
 def feeder_path(feeder: str) -> str:
-    return f"/api/v1/feeders/{segment(feeder)}"
+    """The API's path to one feeder."""
+    return f"feeders/{segment(feeder)}"
 
 
 def show(result: Any, json: bool, text: str) -> None:
+    """Prints the result as JSON if `json` is set, and else the text."""
     typer.echo(msgspec.json.encode(result) if json else text)
-
-
-def order(config: Path, json: bool, method: str, path: str, body: object = None) -> None:
-    """Make a change whose answer is one sentence."""
-    done = ask(config, method, path, body, into=dict[str, Any])
-    show(done, json, done["message"])
 
 
 def _connect(url: str, tls: ssl.SSLContext) -> http.client.HTTPConnection:
@@ -135,7 +172,7 @@ def _exchange(
     data: bytes | None,
     headers: dict[str, str],
 ) -> tuple[int, bytes]:
-    """A change that was sent is never sent again, since it may have been made."""
+    """One request's status and answer. A change is never sent again, since it may have been made."""
     unknown = "the change may or may not have been made; see `lowmere changes`"
     try:
         connection.request(method, path, data, headers)

@@ -1,14 +1,15 @@
-"""`lowmere replicas`: see docs/replicas.md."""
+"""`lowmere replica`, which runs one, and `lowmere replicas`, which changes the set: see docs/replicas.md."""
 
+import json
 import time
+from collections.abc import Iterator
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Any
 
 import msgspec
 import typer
 
-from lowmere.cli.remote import OPERATOR_TOML, Json, OperatorToml, ask, segment, show
-from lowmere.cli.review_text import review_text
+from lowmere.cli.remote import ApiClient, ReplicaToml, segment
 from lowmere.errors import Unavailable, UserError
 
 if TYPE_CHECKING:
@@ -20,7 +21,7 @@ replicas = typer.Typer(
     name="replicas", help="Add, replace, remove and upgrade replicas, one at a time.", no_args_is_help=True
 )
 
-PATH = "/api/v1/replicas"
+PATH = "replicas"
 Workers = Annotated[int, typer.Option(min=1, max=64, help="On this replica.")]
 Stolen = Annotated[
     bool,
@@ -31,17 +32,31 @@ Stolen = Annotated[
 NOT_RECORDED = "The cluster has no quorum or can't be reached, so this is missing from `lowmere changes`."
 
 
+def replica(config: ReplicaToml) -> None:
+    """Run one replica: an etcd member, its supervisor, and coordinator workers."""
+    from lowmere.admin.replica import run_replica
+    from lowmere.config import naming
+    from lowmere.coordinator.config import read_replica_config
+    from lowmere.coordinator.preflight import check_replica
+    from lowmere.logs import log_to_stderr
+
+    parsed = read_replica_config(config)
+    with naming(config):
+        check_replica(parsed)
+    log_to_stderr(parsed.member.name)
+    run_replica(parsed)
+
+
 @replicas.command("list")
 def list_replicas(
+    api: ApiClient,
     wait: Annotated[int, typer.Option(min=0, metavar="SECONDS", help="For all to be at work.")] = 0,
-    config: OperatorToml = OPERATOR_TOML,
-    json: Json = False,
 ) -> None:
     """Show each replica's state and software. Exits with 0 only if all vote, sign and have a worker."""
     until_s = time.monotonic() + wait
     while True:
         try:
-            listed = _ask_list(config)
+            listed = api.ask("GET", PATH)
         except Unavailable:
             if time.monotonic() >= until_s:
                 raise
@@ -51,64 +66,62 @@ def list_replicas(
         time.sleep(0.5)
     urls = {each["name"]: each["peer_url"].removeprefix("https://") for each in listed["addresses"]}
     lines = [_line(each, urls.get(each["name"], "")) for each in listed["replicas"]]
-    show(listed, json, "\n".join([*lines, listed["advice"]]))
+    api.show(listed, "\n".join([*lines, listed["advice"]]))
     raise typer.Exit(0 if listed["settled"] else 1)
 
 
 @replicas.command()
 def add(
+    api: ApiClient,
     replica: Annotated[str, typer.Argument(metavar="NAME=HOST[:PORT]")],
     workers: Workers = 1,
     no_old_images: Annotated[
         bool, typer.Option("--no-old-images", help="To grow from one: no copy of it will ever be started.")
     ] = False,
-    config: OperatorToml = OPERATOR_TOML,
-    json: Json = False,
 ) -> None:
     """Write a new replica's folder. Once that runs on its machine, the same command admits it."""
     from lowmere.etcd.reconfigure import MOST_REPLICAS
     from lowmere.provision.folders import Server
     from lowmere.provision.replicas import CoopFolder
 
-    server, coop = Server.parse(replica, workers), CoopFolder(config)
-    peers = _peers(_catch_up(coop, config))
+    server, coop = Server.parse(replica, workers), CoopFolder(api.config)
+    peers = _peers(_catch_up(coop, api))
     if server.name in peers:
         raise UserError(f"{server.name} is a replica already; to move it, use `lowmere replicas replace`")
     if len(peers) >= MOST_REPLICAS:
         raise UserError(f"a cluster has at most {MOST_REPLICAS} replicas")
     if not coop.has_folder_for(server):
         folder = coop.write_folder(server, list(peers.values()), coop.lists.take_number())
-        _say(f"Copy {folder} to {server.host} and start it there. Then run this again.", [folder], json)
+        _say(api, f"Copy {folder} to {server.host} and start it there. Then run this again.", folder)
         return
     signed = coop.lists.draft(server.name, coop.since_of(server.name))
-    note = _post(config, f"?no_old_images={no_old_images}", server.peer(), signed)
+    note = _post(api, f"?no_old_images={no_old_images}", server.peer(), signed)
     coop.adopt(signed)
     coop.point_at(server)
-    _say(note, [], json)
+    _say(api, note)
 
 
 @replicas.command()
 def replace(
+    api: ApiClient,
     replica: Annotated[
         str, typer.Argument(metavar="NAME[=HOST[:PORT]]", help="Without a host, it stays put.")
     ],
     workers: Workers = 1,
     stolen: Stolen = False,
-    config: OperatorToml = OPERATOR_TOML,
-    json: Json = False,
 ) -> None:
     """Write the folder of a new machine for a replica that has stopped for good, and revoke its old keys."""
     from lowmere.provision.folders import Server
     from lowmere.provision.replicas import CoopFolder, server_of
 
-    coop, name = CoopFolder(config), replica.partition("=")[0]
-    listed = _catch_up(coop, config, shun=name)
+    coop, name = CoopFolder(api.config), replica.partition("=")[0]
+    listed = _catch_up(coop, api, shun=name)
     peers = _peers(listed)
     old = server_of(_named(name, peers), workers)
     server = Server.parse(replica, workers) if "=" in replica else old
     signed = coop.lists.draft(name, since := coop.lists.take_number(), is_stolen=stolen)
     try:
-        note = _post(config, f"/replacements?stolen={stolen}", server.peer(), signed)
+        note = _post(api, f"/replacements?stolen={stolen}", server.peer(), signed)
     except Unavailable:
         # A lost quorum comes back only through replacements, and one at the old address needs no change.
         # It brings the new list with it.
@@ -124,34 +137,31 @@ def replace(
         if stolen and note == NOT_RECORDED
         else ""
     )
-    _say(f"{note} Copy {folder} to {server.host} and start it there.{held}", [folder], json)
+    _say(api, f"{note} Copy {folder} to {server.host} and start it there.{held}", folder)
     raise typer.Exit(int(note == NOT_RECORDED))
 
 
 @replicas.command()
-def remove(
-    name: str, stolen: Stolen = False, config: OperatorToml = OPERATOR_TOML, json: Json = False
-) -> None:
+def remove(api: ApiClient, name: str, stolen: Stolen = False) -> None:
     """Take a replica out of the cluster, running or not, and revoke its keys."""
     from lowmere.provision.replicas import CoopFolder, server_of
 
-    coop = CoopFolder(config)
-    peer = _named(name, _peers(_catch_up(coop, config, shun=name)))
+    coop = CoopFolder(api.config)
+    peer = _named(name, _peers(_catch_up(coop, api, shun=name)))
     signed = coop.lists.draft(name, None, is_stolen=stolen)
-    note = _post(config, f"/removals?stolen={stolen}", peer, signed)
+    note = _post(api, f"/removals?stolen={stolen}", peer, signed)
     coop.adopt(signed)
     coop.retire(name)
     coop.point_at(None, instead_of=server_of(peer, 1))
-    _say(note, [], json)
+    _say(api, note)
 
 
 @replicas.command()
 def confirm(
+    api: ApiClient,
     digest: Annotated[
         str, typer.Option(help="Of caps and rosters that you have already reviewed; it then asks nothing.")
     ] = "",
-    config: OperatorToml = OPERATOR_TOML,
-    json: Json = False,
 ) -> None:
     """After a theft: show the caps and rosters, and if you confirm them, let farms charge again.
 
@@ -160,22 +170,20 @@ def confirm(
     from lowmere.pki.replica_list_cache import list_as_text, list_from_text
     from lowmere.provision.replicas import CoopFolder
 
-    coop, path = CoopFolder(config), f"{PATH}/confirmation"
+    coop, path = CoopFolder(api.config), f"{PATH}/confirmation"
 
-    def ask_listed(method: str, path: str, body: object = None) -> dict[str, Any]:
+    def ask_listed(method: str, path: str, body: object = None) -> Any:
         """The thief must neither show the review nor be handed the list that ends the hold."""
         keys = {each.tls_key for each in coop.lists.kept.replicas.replicas}
-        return ask(
-            config, method, path, body, into=dict[str, Any], listed=keys or None
-        )  # None: no list is kept yet
+        return api.ask(method, path, body, listed=keys or None)  # None: no list is kept yet
 
     coop.adopt(list_from_text(ask_listed("GET", PATH)["replica_list"]))
     review = ask_listed("GET", path)
     if not review["is_due"]:
         raise UserError("charging is not on hold, so there is nothing to confirm")
     if not digest:
-        show(review, json, review_text(review))
-        if json:
+        api.show(review, "\n".join(_review_lines(review)))
+        if api.json:
             return
         typer.confirm("Does all of this agree with your own records?", abort=True)
         digest = review["digest"]
@@ -189,57 +197,52 @@ def confirm(
     body = {"digest": digest, "replica_list": list_as_text(signed)}
     note = ask_listed("POST", path, body)["message"]
     coop.adopt(signed)
-    _say(note, [], json)
+    _say(api, note)
 
 
 @replicas.command()
 def renew(
+    api: ApiClient,
     replica: Annotated[
         str, typer.Argument(metavar="NAME[=HOST]", help="Give the host if no replica can be reached.")
     ],
-    config: OperatorToml = OPERATOR_TOML,
-    json: Json = False,
 ) -> None:
     """Write a new certificate for a replica. For new keys, replace it."""
     from lowmere.provision.folders import Server
     from lowmere.provision.replicas import CoopFolder, server_of
 
-    coop, name = CoopFolder(config), replica.partition("=")[0]
+    coop, name = CoopFolder(api.config), replica.partition("=")[0]
     if "=" in replica:
         host = Server.parse(replica, 1).host
     else:
-        host = server_of(_named(name, _peers(_catch_up(coop, config))), 1).host
+        host = server_of(_named(name, _peers(_catch_up(coop, api))), 1).host
     try:
-        note = ask(config, "POST", f"{PATH}/{segment(name)}/renewals", into=dict[str, str])["message"]
+        note = api.ask("POST", f"{PATH}/{segment(name)}/renewals")["message"]
     except Unavailable:  # as when every certificate has expired
         note = NOT_RECORDED
     file = coop.renew(name, host)
-    _say(f"{note} Copy {file} over the one on {host}, and restart it.", [file], json)
+    _say(api, f"{note} Copy {file} over the one on {host}, and restart it.", file)
     raise typer.Exit(int(note == NOT_RECORDED))
 
 
-def _ask_list(config: Path, shun: str = "") -> dict[str, Any]:
-    return ask(config, "GET", PATH, into=dict[str, Any], shun=shun)
-
-
-def _catch_up(coop: "CoopFolder", config: Path, shun: str = "") -> dict[str, Any]:
+def _catch_up(coop: "CoopFolder", api: ApiClient, shun: str = "") -> Any:
     """The cluster's replicas. Its list is kept, since this copy of the co-op's folder may be an old one."""
     from lowmere.pki.replica_list_cache import list_from_text
     from lowmere.protocol.codec import Malformed
 
-    listed = _ask_list(config, shun)
+    listed = api.ask("GET", PATH, shun=shun)
     try:
         coop.adopt(list_from_text(listed["replica_list"]))
     except Malformed as error:
-        raise UserError(f"the folder `keys` beside {config} is not this cluster's: {error}") from None
+        raise UserError(f"the folder `keys` beside {api.config} is not this cluster's: {error}") from None
     return listed
 
 
-def _post(config: Path, path: str, peer: "Peer", signed: "SignedReplicaList") -> str:
+def _post(api: ApiClient, path: str, peer: "Peer", signed: "SignedReplicaList") -> str:
     from lowmere.pki.replica_list_cache import list_as_text
 
     body = {"peer": peer, "replica_list": list_as_text(signed)}
-    return ask(config, "POST", PATH + path, body, into=dict[str, str], shun=peer.name)["message"]
+    return str(api.ask("POST", PATH + path, body, shun=peer.name)["message"])
 
 
 def _peers(listed: dict[str, Any]) -> dict[str, "Peer"]:
@@ -255,12 +258,37 @@ def _named(name: str, peers: dict[str, "Peer"]) -> "Peer":
 
 
 def _line(replica: dict[str, Any], address: str) -> str:
-    facts = [replica["name"], address]
+    parts = [replica["name"], address]
     if replica["software"]:
         until = time.strftime("%Y-%m-%d", time.gmtime(replica["expires_s"]))
-        facts += [f"Lowmere {replica['software']}", f"certificate until {until}"]
-    return "  ".join([*facts, replica["sentence"]])
+        parts += [f"Lowmere {replica['software']}", f"certificate until {until}"]
+    return "  ".join([*parts, replica["sentence"]])
 
 
-def _say(message: str, written: list[Path], json: bool) -> None:
-    show({"message": message, "written": list(map(str, written))}, json, message)
+def _say(api: ApiClient, message: str, *written: Path) -> None:
+    api.show({"message": message, "written": list(map(str, written))}, message)
+
+
+def _review_lines(review: dict[str, Any]) -> Iterator[str]:
+    """The caps and rosters that `confirm` shows. Every stored field is printed."""
+    yield f"settings: {_fields(review['settings'])}"
+    for feeder in review["feeders"]:
+        roster = dict(feeder["roster"])
+        feeder_id, sites = roster.pop("feeder_id"), roster.pop("sites")
+        yield f"feeder {_value(feeder_id)}, with {len(sites)} farms: {_fields(roster)}"
+        caps = [f"  temporary cap: {_fields(cap)}" for cap in feeder["temporary_caps"]]
+        yield from caps or ["  no temporary cap"]
+        yield from (f"  {_fields(site)}" for site in sites)
+    yield f"digest: {review['digest']}"
+
+
+def _fields(fields: dict[str, Any], prefix: str = "") -> str:
+    return "  ".join(
+        _fields(value, f"{name}.") if isinstance(value, dict) else f"{prefix}{name}={_value(value)}"
+        for name, value in fields.items()
+    )
+
+
+def _value(value: Any) -> str:
+    """As JSON, so that a name that a thief stored can't hide lines or move the cursor."""
+    return json.dumps(int(value) if isinstance(value, float) and value.is_integer() else value)

@@ -7,6 +7,7 @@ import typer
 
 from lowmere.cli.inputs import Insist, reviewed_fleet
 from lowmere.errors import UserError
+from lowmere.files import writing
 
 
 def report(
@@ -25,11 +26,9 @@ def report(
     from lowmere.lab.report.run import read_run
 
     found = examine(read_run(run, read_fleet(fleet) if fleet else None))
-    try:
+    with writing(run):
         (run / "report.html").write_text(page(found, run.resolve().name), encoding="utf-8")
         write_picture(found, run / "report.png")
-    except OSError as error:
-        raise UserError(f"{run} can't be written: {error.strerror}") from None
     for each in answers(found):
         typer.echo(f"{each.question:<24}{each.answer}. {each.detail}")
     typer.echo(f"{'Report':<24}{run / 'report.html'}")
@@ -55,10 +54,8 @@ def compare(
         raise UserError(f"--seeds takes whole numbers with commas between, such as 0,1,2, not {seeds!r}")
     for folder in fleets:
         reviewed_fleet(folder, insist)
-    try:
+    with writing(out):
         out.mkdir(parents=True, exist_ok=True)
-    except OSError as error:
-        raise UserError(f"{out} can't be written: {error.strerror}") from None
 
     def on_trial(done: int, total: int) -> None:
         if done % max(total // 8, 1) == 0:

@@ -1,4 +1,4 @@
-"""`lowmere rounds` and `lowmere why`, and the orders that steer rounds."""
+"""`lowmere rounds` and `lowmere why`, and the operator's overrides: pause, to-share, resume and go-back."""
 
 import time
 from datetime import UTC, datetime
@@ -6,7 +6,7 @@ from typing import Annotated, Any
 
 import typer
 
-from lowmere.cli.remote import OPERATOR_TOML, Json, OperatorToml, ask, feeder_path, order, show
+from lowmere.cli.remote import ApiClient, feeder_path
 from lowmere.errors import UserError
 
 OneOrAll = Annotated[str | None, typer.Argument(help="Every feeder, if left out.", show_default=False)]
@@ -14,13 +14,10 @@ WORST_SLOTS = 8
 
 
 def rounds(
-    feeder: str,
-    last: Annotated[int, typer.Option(min=1, help="How many to show.")] = 24,
-    config: OperatorToml = OPERATOR_TOML,
-    json: Json = False,
+    api: ApiClient, feeder: str, last: Annotated[int, typer.Option(min=1, help="How many to show.")] = 24
 ) -> None:
     """Show how a feeder's latest rounds ended, newest first."""
-    found = ask(config, "GET", f"{feeder_path(feeder)}/rounds?limit={last}", into=list[dict[str, Any]])
+    found = api.ask("GET", f"{feeder_path(feeder)}/rounds?limit={last}")
     lines = [
         f"{each['round']:>6}  {each['start'][:19]}Z  {each['outcome']:<9}  {each['version']:>7}  "
         f"{each['updates_counted']:>7}  {each['sites_checked']:>7}  {each['named_farms']:>5}  "
@@ -28,23 +25,22 @@ def rounds(
         for each in found
     ]
     heading = f"{'round':>6}  {'start':<20}  outcome    version  updates  checked  named  reason"
-    show(found, json, "\n".join([heading, *lines]) if found else "No round has been decided yet.")
+    api.show(found, "\n".join([heading, *lines]) if found else "No round has been decided yet.")
 
 
 def why(
+    api: ApiClient,
     feeder: str,
     round: Annotated[int | None, typer.Argument(help="The latest, if left out.", show_default=False)] = None,
-    config: OperatorToml = OPERATOR_TOML,
-    json: Json = False,
 ) -> None:
     """Explain how a round ended. Exits with 1 if it was refused."""
     if round is None:
-        latest = ask(config, "GET", f"{feeder_path(feeder)}/rounds?limit=1", into=list[dict[str, Any]])
+        latest = api.ask("GET", f"{feeder_path(feeder)}/rounds?limit=1")
         if not latest:
             raise UserError(f"no round of {feeder} has been decided yet")
         round = latest[0]["round"]
-    found = ask(config, "GET", f"{feeder_path(feeder)}/rounds/{round}", into=dict[str, Any])
-    show(found, json, "\n".join(_explanation(found)))
+    found = api.ask("GET", f"{feeder_path(feeder)}/rounds/{round}")
+    api.show(found, "\n".join(_explanation(found)))
     raise typer.Exit(int(found["outcome"] == "refused"))
 
 
@@ -68,33 +64,32 @@ def _explanation(found: dict[str, Any]) -> list[str]:
     return lines
 
 
-def pause(feeder: OneOrAll = None, config: OperatorToml = OPERATOR_TOML, json: Json = False) -> None:
+def pause(api: ApiClient, feeder: OneOrAll = None) -> None:
     """Publish no more versions. Rounds are still checked, and can still tighten the active one."""
-    order(config, json, "POST", "/api/v1/pause", {"feeder_id": feeder})
+    api.change("POST", "pause", {"feeder_id": feeder})
 
 
-def to_share(feeder: OneOrAll = None, config: OperatorToml = OPERATOR_TOML, json: Json = False) -> None:
+def to_share(api: ApiClient, feeder: OneOrAll = None) -> None:
     """Send every farm to its share, at once."""
-    order(config, json, "POST", "/api/v1/to-share", {"feeder_id": feeder})
+    api.change("POST", "to-share", {"feeder_id": feeder})
 
 
-def resume(feeder: OneOrAll = None, config: OperatorToml = OPERATOR_TOML, json: Json = False) -> None:
+def resume(api: ApiClient, feeder: OneOrAll = None) -> None:
     """Undo `pause` and `to-share`."""
-    order(config, json, "POST", "/api/v1/resume", {"feeder_id": feeder})
+    api.change("POST", "resume", {"feeder_id": feeder})
 
 
-def confirm_clock(config: OperatorToml = OPERATOR_TOML, json: Json = False) -> None:
+def confirm_clock(api: ApiClient) -> None:
     """Vouch for the replicas' clocks, if rounds are held for them. They must agree with this machine's."""
     now = datetime.fromtimestamp(time.time(), UTC)
-    order(config, json, "POST", "/api/v1/confirm-clock", {"now": now.isoformat()})
+    api.change("POST", "confirm-clock", {"now": now.isoformat()})
 
 
 def go_back(
+    api: ApiClient,
     feeder: str,
     version: int,
     pause: Annotated[bool, typer.Option("--pause", help="Publish nothing after it.")] = False,
-    config: OperatorToml = OPERATOR_TOML,
-    json: Json = False,
 ) -> None:
     """Make an earlier policy the next version, through the check."""
-    order(config, json, "POST", f"{feeder_path(feeder)}/go-back", {"version": version, "pause": pause})
+    api.change("POST", f"{feeder_path(feeder)}/go-back", {"version": version, "pause": pause})

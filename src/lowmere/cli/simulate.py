@@ -155,10 +155,7 @@ def telling_what_is_left(folder: "RunFolder") -> Iterator[None]:
 
 def _figures(summary: "Summary", fleet: "Fleet") -> list[tuple[str, str]]:
     lines = [
-        (
-            "RoundsOption",
-            f"{summary.published} published, {summary.refused} refused, {summary.missed} missed",
-        ),
+        ("Rounds", f"{summary.published} published, {summary.refused} refused, {summary.missed} missed"),
         ("Feeder", f"peak {summary.peak_over_cap:.1%} of the cap, breaches: {summary.breaches}"),
         (
             "Saving",

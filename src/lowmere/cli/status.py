@@ -5,11 +5,11 @@ import contextlib
 from collections.abc import Iterator
 from datetime import UTC, datetime
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated
+from typing import TYPE_CHECKING, Annotated, Any
 
 import typer
 
-from lowmere.cli.remote import OPERATOR_TOML, Json, OperatorToml, ask, feeder_path, show
+from lowmere.cli.remote import ApiClient, feeder_path
 from lowmere.clock import MAX_SKEW_S, duration_in_words
 from lowmere.errors import Unavailable, UserError
 
@@ -24,12 +24,11 @@ OptionalReplicaToml = Annotated[
 
 
 def status(
+    api: ApiClient,
     replica: OptionalReplicaToml = None,
     feeder: Annotated[
         str | None, typer.Option(help="Name this feeder's late, missing and faulty farms.")
     ] = None,
-    config: OperatorToml = OPERATOR_TOML,
-    json: Json = False,
 ) -> None:
     """Say whether rounds are running, and if not, why and what to do.
 
@@ -40,24 +39,24 @@ def status(
 
     if feeder and replica:
         raise UserError("--feeder asks the API, so give it no replica's config")
-    health = asyncio.run(_examine(replica)) if replica else _ask(config)
+    health = asyncio.run(_examine(replica)) if replica else _ask(api)
     if feeder:
-        detail = ask(config, "GET", feeder_path(feeder), into=FeederDetail)
-        show(detail, json, "\n".join(_detail_lines(detail)))
+        detail = api.ask("GET", feeder_path(feeder), into=FeederDetail)
+        api.show(detail, "\n".join(_detail_lines(detail)))
     else:
-        show(health, json, "\n".join(_lines(health)))
+        api.show(health, "\n".join(_lines(health)))
     needs_attention = health.alarms or any(each.is_over_cap for each in health.feeders)
     raise typer.Exit(3 if not health.running else 1 if needs_attention else 0)
 
 
-def _ask(config: Path) -> "Health":
-    """A replica that is cut off sees no quorum though the others have one, so its word comes last."""
+def _ask(api: ApiClient) -> Any:
+    """The cluster's `Health`. A replica that is cut off sees no quorum, so its answer is the last resort."""
     from lowmere.admin.monitoring.health import Health
 
     with contextlib.suppress(Unavailable):
-        return ask(config, "GET", "/api/v1/status?need_quorum=true", into=Health)
+        return api.ask("GET", "status?need_quorum=true", into=Health)
     try:
-        return ask(config, "GET", "/api/v1/status", into=Health)
+        return api.ask("GET", "status", into=Health)
     except Unavailable as error:
         raise Unavailable(f"{error}\nOn a replica's machine, try `lowmere status replica.toml`.") from None
 

@@ -4,19 +4,18 @@ import math
 import time
 from itertools import pairwise
 from pathlib import Path
-from typing import Annotated, Any
+from typing import Annotated
 from urllib.parse import urlencode
 
 import typer
 
 from lowmere.cli.inputs import Insist, conclude
-from lowmere.cli.remote import OPERATOR_TOML, Json, OperatorToml, ask, order, show
+from lowmere.cli.remote import ApiClient
 from lowmere.clock import INTERVAL_S
 from lowmere.errors import UserError
 from lowmere.grid.plausibility import (
     COLUMNS,
     USUAL_PRICE,
-    PriceRow,
     find_all_past,
     find_gap,
     find_swap,
@@ -29,6 +28,7 @@ tariff = typer.Typer(name="tariff", help="Load and show prices.", no_args_is_hel
 
 @tariff.command()
 def load(
+    api: ApiClient,
     file: Annotated[
         Path, typer.Argument(help="CSV: time, import_price, export_price.", exists=True, dir_okay=False)
     ],
@@ -41,15 +41,15 @@ def load(
     ] = USUAL_PRICE,
     allow_gaps: Annotated[bool, typer.Option("--allow-gaps", help="Load prices that leave a gap.")] = False,
     insist: Insist = False,
-    config: OperatorToml = OPERATOR_TOML,
-    json: Json = False,
 ) -> None:
     """Load prices per kWh, all or none. Rows are 15, 30 or 60 minutes apart, in UTC or with an offset."""
     from lowmere.provision.review import KNOWN_TARIFF_COLUMNS, InputReview
+    from lowmere.provision.tariff_file import read_tariff
 
     if not 0 < usual_price < math.inf:
         raise UserError(f"--usual-price is {usual_price:g}, but must be a number above 0")
-    given = sorted(_read(file))
+    if not (given := sorted(read_tariff(file).rows.values())):
+        raise UserError(f"{file} holds no prices")
     step = min((b.interval - a.interval for a, b in pairwise(given)), default=1)
     length = step if step in (2, 4) else 1
     rows = [row._replace(interval=row.interval + n) for row in given for n in range(length)]
@@ -62,30 +62,13 @@ def load(
     conclude(review, insist)
     prices = [{"time": time_at(row.interval)} | {key: getattr(row, key) for key in COLUMNS} for row in rows]
     query = urlencode({"usual_price": usual_price, "allow_gaps": allow_gaps, "insist": insist}).lower()
-    order(config, json, "POST", f"/api/v1/tariff?{query}", prices)
+    api.change("POST", f"tariff?{query}", prices)
 
 
 @tariff.command("show")
-def show_tariff(
-    days: Annotated[int, typer.Option(min=1)] = 2, config: OperatorToml = OPERATOR_TOML, json: Json = False
-) -> None:
+def show_tariff(api: ApiClient, days: Annotated[int, typer.Option(min=1)] = 2) -> None:
     """Print the known prices from today on, as CSV."""
-    found = ask(config, "GET", f"/api/v1/tariff?days={days}", into=list[dict[str, Any]])
+    found = api.ask("GET", f"tariff?days={days}")
     columns = ("time", *COLUMNS)
     lines = [",".join(str(price[column]) for column in columns) for price in found]
-    show(found, json, "\n".join([",".join(columns), *lines]))
-
-
-def _read(path: Path) -> list[PriceRow]:
-    from lowmere.provision import tables
-
-    rows: dict[int, PriceRow] = {}
-    tariff_ids: set[str] = set()
-    for row in tables.read_rows(path, ("time", *COLUMNS)):
-        tables.only_tariff(row, tariff_ids)
-        if (interval := row.get("time", tables.interval)) in rows:
-            raise row.bad("time", f"{row.cells['time']} comes twice, here and in row {rows[interval].row}")
-        rows[interval] = PriceRow(interval, row.number, *(row.get(key, tables.finite) for key in COLUMNS))
-    if not rows:
-        raise UserError(f"{path} holds no prices")
-    return list(rows.values())
+    api.show(found, "\n".join([",".join(columns), *lines]))

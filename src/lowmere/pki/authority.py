@@ -38,11 +38,14 @@ SIGNS_CERTIFICATES = x509.KeyUsage(
 
 @dataclass(frozen=True)
 class Authority:
+    """A certificate authority: its private key and its certificate."""
+
     key: ec.EllipticCurvePrivateKey
     certificate: x509.Certificate
 
     @classmethod
     def create(cls, name: str, levels_below: int = 0) -> Self:
+        """A new self-signed authority, which may have `levels_below` levels of authorities under it."""
         key = new_key()
         builder = _authority(name, _name(name), key.public_key(), levels_below)
         return cls(key, builder.sign(key, hashes.SHA256()))
@@ -56,11 +59,11 @@ class Authority:
 
     @classmethod
     def load(cls, stem: Path) -> Self:
-        return cls(
-            load_key(Path(f"{stem}.key")), x509.load_pem_x509_certificate(Path(f"{stem}.crt").read_bytes())
-        )
+        """The authority in `stem`.key and `stem`.crt."""
+        return cls(load_key(Path(f"{stem}.key")), read_certificate(f"{stem}.crt"))
 
     def save(self, stem: Path) -> None:
+        """Writes the authority to `stem`.key and `stem`.crt."""
         write_key(Path(f"{stem}.key"), self.key)
         write_certificate(Path(f"{stem}.crt"), self.certificate)
 
@@ -95,6 +98,7 @@ class Authority:
 
 
 def replica_authority_name(name: str, since: int) -> str:
+    """The name of the authority that a replica has had from replica list number `since`."""
     return f"{REPLICA_AUTHORITY}{name} {since}"
 
 
@@ -111,30 +115,42 @@ def trust_anchor(name: str, compressed_key: bytes) -> x509.Certificate:
 
 
 def compressed(key: ec.EllipticCurvePublicKey) -> bytes:
+    """A public key as a compressed curve point, of 33 bytes."""
     return key.public_bytes(serialization.Encoding.X962, serialization.PublicFormat.CompressedPoint)
 
 
 def new_key() -> ec.EllipticCurvePrivateKey:
+    """A new P-256 private key."""
     return ec.generate_private_key(ec.SECP256R1())
 
 
+def read_certificate(path: str) -> x509.Certificate:
+    """The first certificate in a PEM file."""
+    return x509.load_pem_x509_certificate(Path(path).read_bytes())
+
+
 def write_certificate(path: Path, certificate: x509.Certificate) -> None:
+    """Writes a certificate as PEM."""
     path.write_bytes(certificate_pem(certificate))
 
 
 def certificate_pem(certificate: x509.Certificate) -> bytes:
+    """A certificate as PEM."""
     return certificate.public_bytes(serialization.Encoding.PEM)
 
 
 def public_der(key: PublicKeyTypes) -> bytes:
+    """A public key as DER (SubjectPublicKeyInfo)."""
     return key.public_bytes(serialization.Encoding.DER, serialization.PublicFormat.SubjectPublicKeyInfo)
 
 
 def fingerprint(key: PublicKeyTypes) -> bytes:
+    """The SHA-256 of a public key's DER, by which the store and the replica list name it."""
     return hashlib.sha256(public_der(key)).digest()
 
 
 def load_key(path: Path) -> ec.EllipticCurvePrivateKey:
+    """The elliptic-curve private key in a PEM file."""
     key = serialization.load_pem_private_key(path.read_bytes(), None)
     if not isinstance(key, ec.EllipticCurvePrivateKey):
         raise ValueError(f"{path} is not a P-256 key")
@@ -142,17 +158,19 @@ def load_key(path: Path) -> ec.EllipticCurvePrivateKey:
 
 
 def write_key(path: Path, key: ec.EllipticCurvePrivateKey) -> None:
+    """Writes a private key as PEM, for its owner alone to read."""
     write_secret(path, key_pem(key))
 
 
 def key_pem(key: ec.EllipticCurvePrivateKey) -> bytes:
+    """A private key as unencrypted PEM (PKCS #8)."""
     return key.private_bytes(
         serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
     )
 
 
 def write_secret(path: Path, secret: bytes) -> None:
-    """The file is never readable by others, not even for a moment."""
+    """Writes a new file that only its owner can read, from the moment that it exists."""
     with os.fdopen(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600), "wb") as file:
         file.write(secret)
 
@@ -195,7 +213,7 @@ def _builder(
 
 
 def offered_key(der: bytes) -> ec.EllipticCurvePublicKey:
-    """The key in an application."""
+    """The P-256 public key that a joining farm or meter sent as DER. Raises UserError."""
     try:
         key = load_der_public_key(der)
     except (ValueError, UnsupportedAlgorithm):

@@ -31,11 +31,12 @@ HEADER = "Lowmere-Replica-List"
 
 
 def list_as_text(signed: SignedReplicaList) -> str:
+    """A signed replica list in base64, for a header or for JSON."""
     return base64.b64encode(encode(signed)).decode()
 
 
 def list_from_text(text: str) -> SignedReplicaList:
-    """Raises Malformed. The signature is not checked."""
+    """The signed replica list in base64 text, with its signature unchecked. Raises Malformed."""
     try:
         return decode(base64.b64decode(text, validate=True), SignedReplicaList)
     except ValueError as error:
@@ -82,6 +83,7 @@ class ReplicaListCache:
             log.error("can't save replica list %d: %s", self.replicas.number, error)
 
     def headers(self) -> dict[str, str]:
+        """The HTTP headers that pass our list to a peer."""
         self.refresh()
         return {HEADER: self._text}
 
@@ -114,6 +116,7 @@ class KeyedResponse(aiohttp.ClientResponse):
     transport: asyncio.Transport | None = None
 
     async def start(self, connection: Connection) -> Self:
+        """Notes the server's key, and then reads the response's headers."""
         if (transport := connection.transport) and transport.get_extra_info("ssl_object"):
             self.server_key, self.transport = fingerprint(peer_key(transport)), transport
         await super().start(connection)

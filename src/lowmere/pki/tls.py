@@ -18,13 +18,15 @@ class TlsFiles(Struct, frozen=True, forbid_unknown_fields=True):
     trusted: str
 
     def within(self, folder: Path) -> "TlsFiles":
-        """With relative paths starting from `folder`."""
+        """The same files, with relative paths starting from `folder`."""
         return TlsFiles(str(folder / self.certificate), str(folder / self.key), str(folder / self.trusted))
 
     def client(self) -> ssl.SSLContext:
+        """A TLS 1.3 context for opening connections."""
         return self._context(ssl.PROTOCOL_TLS_CLIENT)
 
     def server(self) -> ssl.SSLContext:
+        """A TLS 1.3 context for accepting connections, which demands a client's certificate."""
         context = self._context(ssl.PROTOCOL_TLS_SERVER)
         context.num_tickets = 0  # Nobody resumes a session, and each ticket costs CPU.
         return context

@@ -65,7 +65,10 @@ def _only_while_listed(response: KeyedResponse, kept: ReplicaListCache) -> Itera
 async def keep_asking_for_lists(
     addresses: Callable[[], Iterable[str]], tls: ssl.SSLContext, kept: ReplicaListCache, every_s: float
 ) -> NoReturn:
-    """Open and close a connection to each address, since a revoked replica would never pass on the news."""
+    """Fetches every address's replica list now and then, by opening a connection to it.
+
+    The replica in use can't be relied on for this: a revoked one would never pass on the news.
+    """
 
     async def ask(address: str) -> None:
         with contextlib.suppress(OSError):

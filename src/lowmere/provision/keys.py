@@ -40,18 +40,22 @@ class ReplicaKeys:
 
 @dataclass(frozen=True)
 class CoopKeys:
+    """The co-op's private keys: two certificate authorities, and two signing keys."""
+
     replicas: Authority
     farms: Authority
-    enrolment: bytes  # signs farms' cards
+    enrolment: bytes  # signs farms' mask keys
     signing: bytes  # the cluster key, which signs the replica list
 
     @classmethod
     def create(cls) -> Self:
+        """New random keys."""
         authorities = Authority.create("Lowmere replicas", levels_below=1), Authority.create("Lowmere farms")
         return cls(*authorities, secrets.token_bytes(32), secrets.token_bytes(32))
 
     @classmethod
     def load(cls, folder: Path) -> Self:
+        """The keys that `save` wrote in a folder."""
         authorities = Authority.load(folder / "replicas"), Authority.load(folder / "farms")
         return cls(
             *authorities, (folder / "enrolment.key").read_bytes(), (folder / "signing.key").read_bytes()
@@ -81,6 +85,7 @@ class CoopKeys:
         return sign_list(ReplicaList(1, founders), self.signing)
 
     def save(self, folder: Path) -> None:
+        """Writes the keys in a new folder, which only its owner can read."""
         folder.mkdir(mode=0o700, parents=True)
         self.replicas.save(folder / "replicas")
         self.farms.save(folder / "farms")

@@ -1,28 +1,71 @@
-"""An operator's config: where the replicas' APIs are, and who is asking."""
+"""An operator's config, and the farms' invitations, which only the operator's machine has the key to make."""
 
-from collections.abc import Sequence
+import secrets
+from collections.abc import Iterable, Sequence
 from pathlib import Path
 from typing import Annotated
 
 import msgspec
+from cryptography import x509
+from cryptography.hazmat.primitives.serialization import Encoding
 from msgspec import Meta, Struct
 from msgspec.structs import replace
 
 from lowmere.config import read_config
+from lowmere.errors import UserError
 from lowmere.files import write_atomically
+from lowmere.protocol.joining import Token
+from lowmere.secagg.mask_keys import Invitation, public_key
 
 
 class OperatorConfig(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+    """The contents of operator.toml: where the replicas' APIs are, and the token to show them."""
+
     replicas: Annotated[tuple[Annotated[str, Meta(pattern="^https?://[^/]+$")], ...], Meta(min_length=1)]
     token: Annotated[str, Meta(pattern="^[0-9a-f]+$")]
     trusted: str | None = None  # path of the authority behind the replicas' certificates; else the system's
 
 
 def write_operator(path: Path, urls: Sequence[str], token: str, trusted: str | None) -> Path:
+    """Writes an operator.toml that only its owner can read, and returns its path."""
     write_atomically(path, msgspec.toml.encode(OperatorConfig(tuple(urls), token, trusted)), mode=0o600)
     return path
 
 
 def read_operator_config(path: Path) -> OperatorConfig:
+    """The config in an operator.toml, with `trusted` as an absolute path."""
     config = read_config(path, OperatorConfig)
     return replace(config, trusted=config.trusted and str(path.resolve().parent / config.trusted))
+
+
+def trusted_der(operator: OperatorConfig) -> bytes:
+    """The authorities that the operator trusts, as a token holds them."""
+    trusted = x509.load_pem_x509_certificates(Path(operator.trusted).read_bytes()) if operator.trusted else []
+    return b"".join(each.public_bytes(Encoding.DER) for each in trusted)
+
+
+class Inviter:
+    """Makes farms' tokens. They tell farms to reach and trust the replicas as the operator does."""
+
+    def __init__(self, keys: Path, operator: OperatorConfig) -> None:
+        try:
+            self._enrolment_key = (keys / "enrolment.key").read_bytes()
+            self.public_key = public_key(self._enrolment_key)
+            self._cluster_key = public_key((keys / "signing.key").read_bytes())
+        except (OSError, ValueError):
+            raise UserError(
+                f"{keys} holds no enrolment.key and signing.key; give --keys the folder that `init` made"
+            ) from None
+        self._urls, self._trusted = operator.replicas, trusted_der(operator)
+
+    def invite(
+        self, feeder_id: str, site_ids: Iterable[str], least_noise_kw: float, round_s: float
+    ) -> tuple[dict[str, str], dict[str, bytes]]:
+        """Each farm's token, and the public key by which the cluster will know it."""
+        tokens, public_keys = {}, {}
+        for site_id in site_ids:
+            invitation = Invitation.create(self._enrolment_key, site_id, feeder_id, secrets.token_bytes(32))
+            token = Token(invitation, self._urls, self._trusted, self._cluster_key, least_noise_kw, round_s)
+            tokens[site_id] = token.text()
+            public_keys[site_id] = public_key(invitation.private_key)
+        return tokens, public_keys

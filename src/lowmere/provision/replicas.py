@@ -1,4 +1,4 @@
-"""The operator's files for replicas that come after the founding: folders, certificates, operator.toml."""
+"""Changing a running co-op's replicas, on the operator's machine: the next replica list, and new folders."""
 
 import contextlib
 import tempfile
@@ -11,15 +11,54 @@ from lowmere.config import read_config
 from lowmere.coordinator.config import ReplicaConfig
 from lowmere.errors import UserError
 from lowmere.etcd.config import Peer
+from lowmere.files import write_atomically, writing
 from lowmere.pki.replica_list_cache import ReplicaListCache
 from lowmere.protocol.messages import SignedReplicaList
-from lowmere.provision.folders import Server, write_later_replica
+from lowmere.protocol.replica_list import UNTIL_CONFIRMED, ListedReplica, ReplicaList, sign_list
+from lowmere.provision.folders import Server, write_replica_files
 from lowmere.provision.keys import CoopKeys
-from lowmere.provision.lists import ListIssuer
 from lowmere.provision.operator import OperatorConfig, write_operator
 from lowmere.secagg.mask_keys import public_key
 
-WAITING = "not-yet-listed"  # in a new replica's folder, until it is admitted
+WAITING = "not-yet-listed"  # a file in a new replica's folder, until it is admitted
+
+
+class ListIssuer:
+    """Signs replica lists. Two files beside the keys hold the list in force and the last number used."""
+
+    def __init__(self, keys: CoopKeys, folder: Path) -> None:
+        self._keys, self._counter = keys, folder / "last-list-number"
+        self.kept = ReplicaListCache(public_key(keys.signing), folder / "replica-list")
+
+    def entry_of(self, name: str) -> ListedReplica | None:
+        """A replica's entry in the list that is in force, if it has one."""
+        return next((each for each in self.kept.replicas.replicas if each.name == name), None)
+
+    def take_number(self) -> int:
+        """A list number that was never used, even by a list that a replica saw and refused."""
+        try:
+            used = int(self._counter.read_text()) if self._counter.exists() else 0
+            number = max(used, self.kept.replicas.number) + 1
+            write_atomically(self._counter, b"%d\n" % number)
+        except (OSError, ValueError) as error:
+            raise UserError(f"{self._counter}: {error}") from None
+        return number
+
+    def draft(self, name: str, since: int | None, *, is_stolen: bool = False) -> SignedReplicaList:
+        """The next list: with the keys of number `since` for `name`, or without `name`.
+
+        After a theft it holds all charging, and so does each later list, until `confirmation`.
+        """
+        entries = [each for each in self.kept.replicas.replicas if each.name != name]
+        entries += [self._keys.of_replica(name, since).listed] if since else []
+        entries.sort(key=lambda each: each.name)
+        charge_from_s = UNTIL_CONFIRMED if is_stolen else self.kept.replicas.charge_from_s
+        return sign_list(ReplicaList(self.take_number(), tuple(entries), charge_from_s), self._keys.signing)
+
+    def confirmation(self, charge_from_s: float) -> SignedReplicaList:
+        """The next list: the same replicas, and farms may charge again from the round that starts then."""
+        listed = ReplicaList(self.take_number(), self.kept.replicas.replicas, charge_from_s)
+        return sign_list(listed, self._keys.signing)
 
 
 class CoopFolder:
@@ -36,23 +75,26 @@ class CoopFolder:
         self.lists = ListIssuer(self._keys, self._root / "keys")
 
     def folder_of(self, name: str) -> Path:
+        """The path of a replica's folder."""
         return self._root / "replicas" / name
 
     def has_folder_for(self, server: Server) -> bool:
-        """One that `write_folder` made for this machine, with keys that no list has had yet."""
+        """Whether `write_folder` has made this machine a folder that is yet to be admitted."""
         path = self.folder_of(server.name) / "replica.toml"
         is_waiting = path.exists() and path.with_name(WAITING).exists()
         return is_waiting and read_config(path, ReplicaConfig).member.me == server.peer()
 
     def since_of(self, name: str) -> int:
-        """The number behind the keys in a waiting replica's folder."""
+        """The list number that the keys in a waiting replica's folder were derived from."""
         return int((self.folder_of(name) / WAITING).read_text())
 
     def write_folder(self, server: Server, peers: Sequence[Peer], since: int) -> Path:
+        """Writes a later replica's folder, with the keys of list `since`, and returns its path."""
         folder, signed = self.folder_of(server.name), self.lists.kept.signed
         assert signed
         with self._draft() as draft:
-            write_later_replica(draft, self._keys, server, peers, signed, since)
+            peers = [*(peer for peer in peers if peer.name != server.name), server.peer()]
+            write_replica_files(draft, self._keys, server, peers, server.listen_host, None, signed, since)
             if not self.lists.entry_of(server.name):
                 (draft / WAITING).write_text(str(since))
             self.retire(server.name)
@@ -75,7 +117,7 @@ class CoopFolder:
                 path.with_name(WAITING).unlink(missing_ok=True)
 
     def renew(self, name: str, host: str) -> Path:
-        """Returns the new certificate, which is for the key that the replica list has."""
+        """Writes a new certificate for a replica's listed key, and returns its path."""
         folder, entry = self.folder_of(name), self.lists.entry_of(name)
         if not entry and self.lists.kept.signed:
             raise UserError(f"there is no replica called {name} in the replica list")
@@ -85,6 +127,7 @@ class CoopFolder:
             return draft.replace(folder / "replica.crt")
 
     def point_at(self, server: Server | None, instead_of: Server | None = None) -> None:
+        """Rewrites operator.toml to name the API of `server`, and no longer that of `instead_of`."""
         config = read_config(self._operator_toml, OperatorConfig)
         urls = [url for url in config.replicas if not instead_of or url != instead_of.api_url]
         urls += [server.api_url] if server else []
@@ -94,14 +137,13 @@ class CoopFolder:
 
     @contextlib.contextmanager
     def _draft(self) -> Iterator[Path]:
-        try:
+        with writing(self._root):
             (self._root / "replicas").mkdir(mode=0o700, exist_ok=True)
             with tempfile.TemporaryDirectory(prefix=".lowmere-", dir=self._root) as scratch:
                 yield Path(scratch) / "draft"
-        except OSError as error:
-            raise UserError(f"{self._root} can't be written ({error.strerror})") from None
 
 
 def server_of(peer: Peer, workers: int) -> Server:
+    """The machine of a replica that the store knows as `peer`."""
     url = urlsplit(peer.peer_url)
     return Server(peer.name, url.hostname or "", url.port or 0, workers)

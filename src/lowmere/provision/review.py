@@ -9,10 +9,8 @@ from difflib import get_close_matches
 from pathlib import Path
 
 from lowmere.grid.plausibility import (
-    COLUMNS,
     USUAL_PRICE,
     Doubt,
-    PriceRow,
     TariffProblem,
     cap_doubts,
     find_swap,
@@ -23,12 +21,13 @@ from lowmere.grid.site import Feeder
 from lowmere.provision import tables
 from lowmere.provision.rosters import FEEDER_COLUMNS, LIMIT_COLUMNS, METER_COLUMNS, SITE_COLUMNS, read_rosters
 from lowmere.provision.tables import BadInput, read_header, read_rows
+from lowmere.provision.tariff_file import TARIFF_COLUMNS, read_tariff
 
 # Every column that the formats name, whether or not it is used yet.
 KNOWN_FEEDER_COLUMNS = (*FEEDER_COLUMNS, *METER_COLUMNS, "firm_cap_kw", "uninstalled_peak_kw")
 KNOWN_SITE_COLUMNS = (*SITE_COLUMNS, *LIMIT_COLUMNS, "installed", "tariff_id")
-KNOWN_TARIFF_COLUMNS = ("time", *COLUMNS, "usual_price", "currency", "tariff_id")
-KNOWN_CAP_COLUMNS = ("feeder_id", "start", "end", "cap_kw", "announced")
+KNOWN_TARIFF_COLUMNS = (*TARIFF_COLUMNS, "usual_price", "currency", "tariff_id")
+CAP_COLUMNS = ("feeder_id", "start", "end", "cap_kw", "announced")
 
 NEAR_MISS = 0.75  # difflib's likeness, which `backup` just has to `backup_kwh`
 SHOWN_DOUBTS = 5
@@ -51,27 +50,27 @@ class InputReview:
         return [*shown, *self.warnings]
 
     def add(self, place: str, doubts: Iterable[Doubt]) -> None:
+        """Records doubts about a place, such as a file's row."""
         self.doubts += [f"{place}, column {each.field}: {each.sentence}" for each in doubts]
 
     def add_prices(self, path: Path, *problems: TariffProblem | None) -> None:
+        """Records a tariff file's problems as doubts."""
         for each in filter(None, problems):
             self.add(f"{path}, row {each.row}", [Doubt(each.column, each.sentence)])
 
     def columns(self, path: Path, known: Sequence[str]) -> None:
         """Warns of unknown columns, and doubts those that resemble a known one which the file lacks."""
-        header = read_header(path)
+        header, place = read_header(path), f"{path}, row 1"
         lacking = [name for name in known if name not in header]
         for number, name in enumerate(header):
             if name in known:
                 if name in header[:number]:
-                    self.add(
-                        f"{path}, row 1", [Doubt(name, "it appears twice, and only the last would count.")]
-                    )
+                    self.add(place, [Doubt(name, "it appears twice, and only the last would count.")])
             elif near := get_close_matches(name.lower(), lacking, 2, NEAR_MISS):
                 sentence = f"this column is unknown, and would be ignored. Is it {' or '.join(near)}?"
-                self.add(f"{path}, row 1", [Doubt(name, sentence)])
+                self.add(place, [Doubt(name, sentence)])
             elif name:
-                self.warnings.append(f"{path}, row 1, column {name}: this column is unknown, and is ignored.")
+                self.warnings.append(f"{place}, column {name}: this column is unknown, and is ignored.")
 
     def rosters(
         self,
@@ -80,7 +79,7 @@ class InputReview:
         usual_price: float = USUAL_PRICE,
         peaks_kw: Mapping[str, float] | None = None,
     ) -> None:
-        """`peaks_kw` has each site's highest reading, if there are any."""
+        """Reviews feeders.csv and sites.csv. `peaks_kw` has each site's highest reading, if any."""
         _, feeders = read_rosters(feeders_path, sites_path)  # as they are written, with nothing filled in
         self.columns(feeders_path, KNOWN_FEEDER_COLUMNS)
         self.columns(sites_path, KNOWN_SITE_COLUMNS)
@@ -93,21 +92,17 @@ class InputReview:
                 self.add(f"{sites_path}, row {site_rows[site.site_id]}", doubts)
 
     def tariff(self, path: Path) -> float:
-        """Returns the usual price of a kWh, which the file may state."""
+        """Reviews a tariff file, and returns the usual price of a kWh, which the file may state."""
         self.columns(path, KNOWN_TARIFF_COLUMNS)
-        prices, usual_price = [], USUAL_PRICE
-        for row in read_rows(path, ("time", *COLUMNS)):
-            bought, sold = (row.get(column, tables.finite) for column in COLUMNS)
-            prices.append(PriceRow(row.get("time", tables.interval), row.number, bought, sold))
-            if row.cells.get("usual_price"):
-                usual_price = row.get("usual_price", tables.positive)
-        self.add_prices(path, find_swap(prices))
+        rows, usual_price, _ = read_tariff(path)
+        self.add_prices(path, find_swap(list(rows.values())))
         return usual_price
 
     def temporary_caps(self, path: Path, feeders: Sequence[Feeder]) -> None:
-        self.columns(path, KNOWN_CAP_COLUMNS)
+        """Reviews caps.csv against the feeders' usual caps."""
+        self.columns(path, CAP_COLUMNS)
         usual_kw = {feeder.feeder_id: feeder.cap_kw for feeder in feeders}
-        for row in read_rows(path, KNOWN_CAP_COLUMNS):
+        for row in read_rows(path, CAP_COLUMNS):
             if (feeder_id := row.cells["feeder_id"]) in usual_kw:
                 doubts = temporary_cap_doubts(row.get("cap_kw", tables.finite), usual_kw[feeder_id])
                 self.add(f"{path}, row {row.number}", doubts)

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Mapping
 from pathlib import Path
+from typing import Any
 
 from msgspec.structs import replace
 
@@ -13,6 +14,7 @@ FEEDER_COLUMNS = ("feeder_id", "cap_kw")
 METER_COLUMNS = ("metered", "response_s", "meters")  # of feeders.csv; they may be left out, or empty
 SITE_COLUMNS = ("site_id", "feeder_id", "share_kw", "battery_kwh", "battery_kw", "efficiency", "wear_per_kwh")
 LIMIT_COLUMNS = ("import_kw", "export_kw", "backup_kwh")  # of sites.csv; they may be left out, or empty
+_amount = tables.between(0, MAX_AMOUNT)
 
 
 def read_rosters(
@@ -27,18 +29,18 @@ def read_rosters(
 
 def _read_feeders(path: Path, parse_id: Callable[[str], str]) -> dict[str, Feeder]:
     feeders: dict[str, Feeder] = {}
+    parsers: dict[str, Any] = {
+        "metered": _flag,
+        "response_s": tables.between(0, MAX_RESPONSE_S),
+        "meters": _meters,
+    }
     for row in read_rows(path, FEEDER_COLUMNS):
         feeder_id = row.get("feeder_id", parse_id)
         if feeder_id in feeders:
             raise row.bad("feeder_id", f"{feeder_id!r} is listed twice")
-        feeder = Feeder(feeder_id, row.get("cap_kw", tables.positive), ())
-        if row.cells.get("metered"):
-            feeder = replace(feeder, metered=row.get("metered", _flag))
-        if row.cells.get("response_s"):
-            feeder = replace(feeder, response_s=row.get("response_s", _response_s))
-        if row.cells.get("meters"):
-            feeder = replace(feeder, meters=row.get("meters", _meters))
-        feeders[feeder_id] = feeder
+        cap_kw = row.get("cap_kw", tables.positive)
+        given = {name: row.get(name, parse) for name, parse in parsers.items() if row.cells.get(name)}
+        feeders[feeder_id] = Feeder(feeder_id, cap_kw, (), **given)
     if not feeders:
         raise bad_cell(path, 2, "feeder_id", "the file lists no feeder")
     return feeders
@@ -93,6 +95,7 @@ def _site(row: tables.Row, parse_id: Callable[[str], str], is_real: bool) -> Sit
 
 
 def known_feeder(row: tables.Row, caps_kw: Mapping[str, float]) -> str:
+    """The row's feeder_id, which must be one of those in `caps_kw`."""
     feeder_id = row.cells["feeder_id"]
     if feeder_id not in caps_kw:
         raise row.bad("feeder_id", f"{feeder_id!r} is not in feeders.csv")
@@ -106,18 +109,6 @@ def _flag(text: str) -> bool:
 
 
 def _meters(text: str) -> int:
-    if (value := tables.non_negative(text)) not in range(1, MAX_METERS + 1):
+    if (value := tables.finite(text)) not in range(1, MAX_METERS + 1):
         raise ValueError(f"found {text}; expected a whole number from 1 to {MAX_METERS}")
     return int(value)
-
-
-def _response_s(text: str) -> float:
-    if (value := tables.non_negative(text)) > MAX_RESPONSE_S:
-        raise ValueError(f"found {text}; expected at most {MAX_RESPONSE_S:g} seconds")
-    return value
-
-
-def _amount(text: str) -> float:
-    if (value := tables.non_negative(text)) > MAX_AMOUNT:
-        raise ValueError(f"{text} is too large")
-    return value

@@ -23,26 +23,32 @@ class BadInput(UserError):
 
 
 def bad_cell(path: Path, row: int, column: str, problem: object) -> BadInput:
+    """The error for one cell, which names its file, row and column."""
     return BadInput(f"{path}, row {row}, column {column}: {problem}")
 
 
 @dataclass(frozen=True)
 class Row:
+    """One row of a CSV file, which knows where it came from."""
+
     path: Path
     number: int  # As an editor counts lines: the header is row 1.
     cells: dict[str, str]
 
     def get(self, column: str, parse: Callable[[str], T]) -> T:
+        """A cell, parsed. A ValueError from `parse` becomes a BadInput that names the cell."""
         try:
             return parse(self.cells[column])
         except ValueError as error:
             raise self.bad(column, error) from None
 
     def bad(self, column: str, problem: object) -> BadInput:
+        """The error for one of this row's cells."""
         return bad_cell(self.path, self.number, column, problem)
 
 
 def read_text(path: Path) -> str:
+    """A UTF-8 file's text. Raises BadInput."""
     try:
         data = path.read_bytes()
     except OSError as error:
@@ -81,6 +87,7 @@ def read_header(path: Path) -> list[str]:
 
 
 def require_columns(where: str, header: list[str], columns: Sequence[str]) -> None:
+    """Raises BadInput unless the header has each of these columns exactly once."""
     for column in columns:
         if header.count(column) != 1:
             problem = "appears more than once" if column in header else "is missing"
@@ -90,21 +97,15 @@ def require_columns(where: str, header: list[str], columns: Sequence[str]) -> No
             raise BadInput(f"{where}, column {column}: the column {problem}")
 
 
-def only_tariff(row: Row, seen_ids: set[str]) -> None:
-    """Refuses a tariff's row whose `tariff_id` differs from the earlier rows', which `seen_ids` collects."""
-    seen_ids.add(row.cells.get("tariff_id", ""))
-    if len(seen_ids) > 1:
-        found = " and ".join(map(repr, sorted(seen_ids)))
-        raise row.bad("tariff_id", f"found {found}; expected one. Several tariffs are not supported yet.")
-
-
 def identifier(text: str) -> str:
+    """An id, which must not be empty."""
     if not text:
         raise ValueError("the id is empty")
     return text
 
 
 def finite(text: str) -> float:
+    """A number that is neither NaN nor infinite."""
     try:
         value = float(text)
     except ValueError:
@@ -114,26 +115,34 @@ def finite(text: str) -> float:
     return value
 
 
-def non_negative(text: str) -> float:
-    if (value := finite(text)) < 0:
-        raise ValueError(f"{text} is negative")
-    return value
+def between(least: float, most: float = math.inf) -> Callable[[str], float]:
+    """A parser of finite numbers from `least` to `most`, both included."""
+
+    def parse(text: str) -> float:
+        if not least <= (value := finite(text)) <= most:
+            bound = f"at least {least:g}" if value < least else f"at most {most:g}"
+            raise ValueError(f"found {text}; expected {bound}")
+        return value
+
+    return parse
 
 
 def positive(text: str) -> float:
+    """A finite number above 0."""
     if (value := finite(text)) <= 0:
-        raise ValueError(f"{text} is not above 0")
+        raise ValueError(f"found {text}; expected more than 0")
     return value
 
 
 def efficiency(text: str) -> float:
+    """A number above 0, and at most 1."""
     if (value := positive(text)) > 1:
-        raise ValueError(f"{text} is above 1")
+        raise ValueError(f"found {text}; expected at most 1")
     return value
 
 
 def unix_s(text: str) -> float:
-    """An ISO 8601 time; one without an offset is UTC."""
+    """The Unix time of an ISO 8601 time. One without an offset is UTC."""
     try:
         moment = datetime.fromisoformat(text.strip())
     except ValueError:
@@ -142,6 +151,7 @@ def unix_s(text: str) -> float:
 
 
 def interval(text: str) -> int:
+    """The interval that starts at an ISO 8601 time."""
     whole, rest = divmod(unix_s(text), INTERVAL_S)
     if rest:
         raise ValueError(f"{text} is not the start of a quarter of an hour")
@@ -149,4 +159,5 @@ def interval(text: str) -> int:
 
 
 def time_of(interval: int) -> str:
+    """The start of an interval, as ISO 8601 text in UTC."""
     return str(time_at(interval))

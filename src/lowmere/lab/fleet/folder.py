@@ -14,11 +14,11 @@ from msgspec.structs import replace
 
 from lowmere.clock import INTERVAL_S
 from lowmere.grid.arrays import Floats
-from lowmere.grid.plausibility import USUAL_PRICE, PriceRow, find_wrong_unit, load_doubts
+from lowmere.grid.plausibility import find_wrong_unit, load_doubts
 from lowmere.grid.site import INTERVALS_PER_HOUR, MAX_AMOUNT, UNSTATED_KW, Feeder, Site
 from lowmere.lab.fleet.traces import Mark, read_span, read_traces, write_traces
 from lowmere.provision import tables
-from lowmere.provision.review import InputReview
+from lowmere.provision.review import CAP_COLUMNS, InputReview
 from lowmere.provision.rosters import (
     FEEDER_COLUMNS,
     LIMIT_COLUMNS,
@@ -27,13 +27,11 @@ from lowmere.provision.rosters import (
     known_feeder,
     read_rosters,
 )
-from lowmere.provision.tables import BadInput, bad_cell, only_tariff, read_rows, time_of
+from lowmere.provision.tables import BadInput, bad_cell, read_rows, time_of
+from lowmere.provision.tariff_file import TARIFF_COLUMNS, read_tariff
 
 HISTORY = 672  # The first 7 days of the traces, which farms hold at the start.
 CONNECTION_MARGIN = 1.1
-
-_TARIFF = ("time", "import_price", "export_price")
-_CAPS = ("feeder_id", "start", "end", "cap_kw", "announced")
 
 
 class CapChange(Struct, frozen=True):
@@ -115,9 +113,7 @@ def read_fleet(path: Path | str) -> Fleet:
 def review_fleet(fleet: Fleet, folder: Path) -> InputReview:
     """What looks wrong in a fleet that was read from this folder."""
     review = InputReview()
-    demand_kw, solar_kw = (
-        np.fmax.reduce(kw, axis=1, initial=0.0) for kw in (fleet.demand_kw, fleet.solar_kw)
-    )
+    demand_kw, solar_kw = _peaks_kw(fleet)
     peaks_kw = dict(zip(fleet.site_ids, np.maximum(demand_kw, solar_kw).tolist(), strict=True))
     usual_price = review.tariff(folder / "tariff.csv")
     for feeder in fleet.feeders:
@@ -137,9 +133,7 @@ def with_connections(fleet: Fleet) -> Fleet:
 
     import_kw = 1.1 * highest demand + battery kW,    export_kw = 1.1 * highest solar
     """
-    demand_kw, solar_kw = (
-        np.fmax.reduce(kw, axis=1, initial=0.0) for kw in (fleet.demand_kw, fleet.solar_kw)
-    )
+    demand_kw, solar_kw = _peaks_kw(fleet)
 
     def sized(site: Site) -> Site:
         row = fleet.row(site.site_id)
@@ -169,9 +163,11 @@ def write_fleet(fleet: Fleet, path: Path | str) -> None:
     )
     times = [time_of(fleet.first_interval + offset) for offset in range(len(fleet.import_price))]
     prices = zip(times, fleet.import_price, fleet.export_price, strict=True)
-    _write_csv(folder / "tariff.csv", (*_TARIFF, "currency"), ((*row, fleet.currency) for row in prices))
+    _write_csv(
+        folder / "tariff.csv", (*TARIFF_COLUMNS, "currency"), ((*row, fleet.currency) for row in prices)
+    )
     if fleet.caps:
-        _write_csv(folder / "caps.csv", _CAPS, map(_cap_cells, fleet.caps))
+        _write_csv(folder / "caps.csv", CAP_COLUMNS, map(_cap_cells, fleet.caps))
     else:
         (folder / "caps.csv").unlink(missing_ok=True)
     write_traces(
@@ -179,14 +175,19 @@ def write_fleet(fleet: Fleet, path: Path | str) -> None:
     )
 
 
+def _peaks_kw(fleet: Fleet) -> list[Floats]:
+    """Each site's highest demand, and each site's highest solar."""
+    return [np.fmax.reduce(kw, axis=1, initial=0.0) for kw in (fleet.demand_kw, fleet.solar_kw)]
+
+
 def _read_caps(path: Path, caps_kw: Mapping[str, float]) -> list[CapChange]:
     changes = []
-    for row in read_rows(path, _CAPS):
+    for row in read_rows(path, CAP_COLUMNS):
         change = CapChange(
             feeder_id=known_feeder(row, caps_kw),
             start=row.get("start", tables.interval),
             end=row.get("end", tables.interval),
-            cap_kw=row.get("cap_kw", tables.non_negative),
+            cap_kw=row.get("cap_kw", tables.between(0)),
             # Rounded up, so that nothing is known before it was announced.
             announced=math.ceil(row.get("announced", tables.unix_s) / INTERVAL_S),
         )
@@ -198,23 +199,7 @@ def _read_caps(path: Path, caps_kw: Mapping[str, float]) -> list[CapChange]:
 
 def _read_tariff(path: Path, first: Mark, last: Mark) -> tuple[tuple[Floats, Floats], str]:
     """The import and export prices from `first` on, and their currency."""
-    prices: dict[int, tuple[float, float]] = {}
-    row_numbers: dict[int, int] = {}
-    usual_price, currency = USUAL_PRICE, ""
-    tariff_ids: set[str] = set()
-    for row in read_rows(path, _TARIFF):
-        only_tariff(row, tariff_ids)
-        interval = row.get("time", tables.interval)
-        if interval in prices:
-            raise row.bad("time", f"row {row_numbers[interval]} already has this time")
-        prices[interval] = row.get("import_price", tables.finite), row.get("export_price", tables.finite)
-        row_numbers[interval] = row.number
-        if row.cells.get("usual_price"):
-            usual_price = row.get("usual_price", tables.positive)
-        if named := row.cells.get("currency"):
-            if currency not in ("", named):
-                raise row.bad("currency", f"{named!r} differs from the {currency!r} of earlier rows")
-            currency = named
+    prices, usual_price, currency = read_tariff(path)
     end = first.interval
     while end in prices:
         end += 1
@@ -224,12 +209,14 @@ def _read_tariff(path: Path, first: Mark, last: Mark) -> tuple[tuple[Floats, Flo
             f"(its row {first.row}) to {time_of(last.interval)} (its row {last.row}). "
             "Every quarter-hour needs a row, even where the price is hourly or doesn't change."
         )
-        raise bad_cell(path, row_numbers.get(end - 1, 1) + 1, "time", problem)
-    rows = [PriceRow(each, row_numbers[each], *prices[each]) for each in range(first.interval, end)]
+        raise bad_cell(path, prices[end - 1].row + 1 if end - 1 in prices else 2, "time", problem)
+    rows = [prices[each] for each in range(first.interval, end)]
     if wrong := find_wrong_unit(rows, usual_price, "say what is usual in a column usual_price"):
         raise bad_cell(path, *wrong)
-    known = np.array([prices[interval] for interval in range(first.interval, end)])
-    return (known[:, 0].copy(), known[:, 1].copy()), currency
+    return (
+        np.array([row.import_price for row in rows]),
+        np.array([row.export_price for row in rows]),
+    ), currency
 
 
 def _site_cells(fleet: Fleet, site_id: str) -> tuple[object, ...]:

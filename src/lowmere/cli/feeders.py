@@ -1,0 +1,162 @@
+"""`lowmere feeders`, `lowmere caps` and `lowmere meters`: feeders, their temporary caps and their meters."""
+
+import math
+from datetime import UTC, datetime
+from typing import Annotated
+
+import typer
+
+from lowmere.cli.inputs import Insist
+from lowmere.cli.remote import ApiClient, feeder_path, segment
+from lowmere.errors import UserError
+
+feeders = typer.Typer(
+    name="feeders", help="Feeders, their permanent caps and their live loops.", no_args_is_help=True
+)
+meters = typer.Typer(name="meters", help="The meters at the feeders' heads.", no_args_is_help=True)
+caps = typer.Typer(name="caps", help="Set, schedule and cancel temporary caps.", no_args_is_help=True)
+
+
+MeterId = Annotated[str, typer.Argument(metavar="METER", help="Its name on that feeder, such as `main`.")]
+
+
+@feeders.command("add")
+def add_feeder(api: ApiClient, feeder: str, cap_kw: float, insist: Insist = False) -> None:
+    """Add a feeder with no farms."""
+    api.change("POST", "feeders", {"feeder_id": feeder, "cap_kw": cap_kw}, insist)
+
+
+@feeders.command()
+def set_cap(
+    api: ApiClient,
+    feeder: str,
+    cap_kw: float,
+    least_noise_kw: Annotated[
+        float | None,
+        typer.Option(help="Reset the noise floor. Farms that pinned a higher one refuse checks."),
+    ] = None,
+    insist: Insist = False,
+) -> None:
+    """Change a feeder's cap for good, at once, if its shares fit. For a temporary cap, see `lowmere caps`."""
+    body = {"cap_kw": cap_kw, "least_noise_kw": least_noise_kw}
+    api.change("POST", f"{feeder_path(feeder)}/nominal-cap", body, insist)
+
+
+@feeders.command()
+def set_loop(
+    api: ApiClient,
+    feeder: str,
+    metered: Annotated[
+        bool | None, typer.Option("--metered/--not-metered", help="Whether to steer by the feeder's meters.")
+    ] = None,
+    meters: Annotated[
+        int | None,
+        typer.Option(
+            help="How many meters it goes by: 2, or 1 to trust one alone and risk an unseen breach."
+        ),
+    ] = None,
+    response_s: Annotated[
+        float | None, typer.Option(help="From a signal's being sent until the batteries have answered it.")
+    ] = None,
+) -> None:
+    """Turn a feeder's live loop on or off, or set its meters or its batteries' delay."""
+    if response_s is not None and not math.isfinite(response_s):
+        raise UserError(f"--response-s is {response_s}, but must be a finite number")
+    body = {"metered": metered, "meters": meters, "response_s": response_s}
+    api.change("POST", f"{feeder_path(feeder)}/loop", body)
+
+
+@caps.command("add")
+def add_cap(
+    api: ApiClient,
+    feeder: str,
+    kw: float,
+    start: Annotated[str | None, typer.Option(help="Such as 2027-06-01T17:00Z. Now, if left out.")] = None,
+    end: Annotated[str | None, typer.Option(help="Until it is cancelled, if left out.")] = None,
+    insist: Insist = False,
+) -> None:
+    """Lower a feeder's cap, now or later. Shares scale with it. Times without an offset are UTC."""
+    cap = {"cap_kw": kw, "start": _time(start, "--start"), "end": _time(end, "--end")}
+    api.change("POST", f"{feeder_path(feeder)}/caps", cap, insist)
+
+
+@caps.command("list")
+def list_caps(api: ApiClient, feeder: str) -> None:
+    """Show the temporary caps that are in force or to come."""
+    found = api.ask("GET", f"{feeder_path(feeder)}/caps")
+    lines = [
+        f"{cap['id']}  {cap['cap_kw']:g} kW from {cap['start']} until {cap['end'] or 'further notice'}"
+        for cap in found
+    ]
+    api.show(found, "\n".join(lines) or "There are no temporary caps.")
+
+
+@caps.command()
+def cancel(api: ApiClient, feeder: str, id: str) -> None:
+    """Cancel a temporary cap, by the id that `list` shows."""
+    api.change("DELETE", f"{feeder_path(feeder)}/caps/{segment(id)}")
+
+
+def _time(text: str | None, option: str) -> datetime | None:
+    if text is None:
+        return None
+    try:
+        time = datetime.fromisoformat(text)
+    except ValueError:
+        raise UserError(f"{option}: {text!r} is not a time such as 2027-06-01T17:00Z") from None
+    return time.replace(tzinfo=time.tzinfo or UTC)
+
+
+@meters.command("add")
+def add_meter(
+    api: ApiClient,
+    feeder: str,
+    meter_id: MeterId,
+    posts_to_api: Annotated[
+        bool, typer.Option("--api", help="For a control system: print a token that can only post readings.")
+    ] = False,
+    days: Annotated[float, typer.Option(help="How long a token for joining is good for.")] = 14,
+) -> None:
+    """Print a token for `lowmere meter join`. A feeder's first meter turns its live loop on."""
+    from lowmere.protocol.joining import MeterToken
+    from lowmere.provision.operator import read_operator_config, trusted_der
+
+    path = f"{feeder_path(feeder)}/meters"
+    body = {"meter_id": meter_id, "posts_to_api": posts_to_api, "life_s": days * 86400}
+    added, operator = api.ask("POST", path, body), read_operator_config(api.config)
+    made = {"feeder_id": feeder, "meter_id": meter_id, "turned_on": added["turned_on"]}
+    if added["turned_on"]:
+        typer.echo(f"Feeder {feeder} is now metered.", err=True)
+    if added["is_too_few"]:
+        typer.echo("Add a second meter: with one, farms keep to their firm limits.", err=True)
+    if posts_to_api:
+        made["token"] = added["secret"]
+        made["urls"] = [f"{url}/api/v1/{path}/{segment(meter_id)}/readings" for url in operator.replicas]
+        typer.echo("Post readings with this token to any of:\n  " + "\n  ".join(made["urls"]), err=True)
+    else:
+        token = MeterToken(feeder, meter_id, added["secret"], operator.replicas, trusted_der(operator))
+        made["token"] = token.text()
+    api.show(made, made["token"])
+
+
+@meters.command("list")
+def list_meters(
+    api: ApiClient, feeder: Annotated[str, typer.Option(help="Only this feeder's.")] = ""
+) -> None:
+    """Show each feeder's loop settings, and its meters' standing. For their readings, see `status`."""
+    listed = api.ask("GET", f"meters?feeder_id={segment(feeder)}")
+    lines = []
+    for each in listed:
+        loop = f"metered, response {each['response_s']:g} s, goes by {each['goes_by']} meter(s)"
+        state = loop if each["metered"] else "not metered"
+        lines.append(f"{each['feeder_id']}  {state}{'' if each['meters'] else '  (no meters)'}")
+        for meter in each["meters"]:
+            until = f" until {meter['invited_until']}" if meter["invited_until"] else ""
+            lines.append(f"  {meter['meter_id']}  {meter['standing']}{until}")
+    api.show(listed, "\n".join(lines))
+
+
+@meters.command()
+def revoke(api: ApiClient, feeder: str, meter_id: MeterId) -> None:
+    """Shut a meter's key or token out for good, and cut its connections."""
+    api.change("POST", f"{feeder_path(feeder)}/meters/{segment(meter_id)}/revoke")
