@@ -121,9 +121,30 @@ def test_order_extra_columns_and_a_byte_order_mark_do_not_matter(folder):
     edit_csv(folder / "tariff.csv", lambda rows: [rows[0], *rows[:0:-1], []])
     edit_csv(folder / "sites.csv", lambda rows: [["", *row[::-1]] for row in rows])
     (folder / "feeders.csv").write_bytes(
-        b"\xef\xbb\xbf" + (folder / "feeders.csv").read_bytes() + b"bare,5,0,5,2\n"
+        b"\xef\xbb\xbf" + (folder / "feeders.csv").read_bytes() + b"bare,5,0,5,2,,,,,\n"
     )
     assert_same(read_fleet(folder), FLEET)
+
+
+def test_the_checks_settings_and_uninstalled_sites_are_read_back(tmp_path):
+    first, *others = FLEET.feeders
+    sites = (msgspec.structs.replace(first.sites[0], installed=False), *first.sites[1:])
+    settings = {"safety": 1.5, "design_rise": 0.3, "design_shift_h": 0.25, "uninstalled_peak_kw": 7.0}
+    fleet = replace(
+        FLEET, feeders=(msgspec.structs.replace(first, sites=sites, firm_cap_kw=9.0, **settings), *others)
+    )
+    write_fleet(fleet, tmp_path)
+    assert_same(read_fleet(tmp_path), fleet)
+
+
+@pytest.mark.parametrize(
+    ("column", "text"),
+    [("safety", "0"), ("design_rise", "20"), ("design_shift_h", "0.3"), ("firm_cap_kw", "1e8")],
+)
+def test_a_setting_out_of_its_range_is_refused(folder, column, text):
+    set_cell(folder / "feeders.csv", 2, column, text)
+    with pytest.raises(BadInput, match=f"row 2, column {column}: found"):
+        read_fleet(folder)
 
 
 def test_missing_rows_a_silent_site_and_traces_inside_a_longer_tariff(folder):

@@ -21,6 +21,9 @@ WEAR = typer.Option(help="The cost of each kWh discharged.")
 IMPORT = typer.Option(help="The most that its grid connection may take. Charging never goes above it.")
 EXPORT = typer.Option(help="The most that its grid connection may give. A new farm's default is --import-kw.")
 BACKUP = typer.Option(help="Kept for a power cut: the battery never discharges below this.")
+INSTALLED = typer.Option(
+    "--installed/--not-installed", help="Whether it has a controller. Joining marks it as installed."
+)
 
 
 @farms.command("list")
@@ -43,13 +46,16 @@ def add(
     efficiency: Annotated[float, EFFICIENCY] = 0.95,
     wear_per_kwh: Annotated[float, WEAR] = 0,
     backup_kwh: Annotated[float, BACKUP] = 0,
+    installed: Annotated[bool, INSTALLED] = True,
     insist: Insist = False,
 ) -> None:
     """Put a farm on a feeder's roster, if its share fits under the cap."""
     figures = _figures(
         share_kw, battery_kwh, battery_kw, efficiency, wear_per_kwh, import_kw, export_kw, backup_kwh
     )
-    api.change("POST", "farms", {"site_id": site_id, "feeder_id": feeder, **figures}, insist)
+    api.change(
+        "POST", "farms", {"site_id": site_id, "feeder_id": feeder, "installed": installed, **figures}, insist
+    )
 
 
 @farms.command()
@@ -64,13 +70,14 @@ def change(
     efficiency: Annotated[float | None, EFFICIENCY] = None,
     wear_per_kwh: Annotated[float | None, WEAR] = None,
     backup_kwh: Annotated[float | None, BACKUP] = None,
+    installed: Annotated[bool | None, INSTALLED] = None,
     insist: Insist = False,
 ) -> None:
     """Change a farm's share, battery, connection or backup. A running farm hears of it by itself."""
     figures = _figures(
         share_kw, battery_kwh, battery_kw, efficiency, wear_per_kwh, import_kw, export_kw, backup_kwh
     )
-    api.change("POST", f"farms/{segment(site_id)}", figures, insist)
+    api.change("POST", f"farms/{segment(site_id)}", {"installed": installed, **figures}, insist)
 
 
 @farms.command()
@@ -188,6 +195,7 @@ def _line(farm: dict[str, Any]) -> str:
     line += "  battery {battery_kwh:g} kWh, {battery_kw:g} kW"
     line += ", backup {backup_kwh:g} kWh" if farm["backup_kwh"] else ""
     line += "  connection {import_kw:g} kW in, {export_kw:g} kW out"
+    line += "" if farm["installed"] else "  (not installed)"
     line += "  (reports beyond that are overruled)" if farm["overruled"] else ""
     line += "  (yet to give up {held_kw:g} kW)" if farm["held_kw"] else ""
     line += "  (yet to rotate its keys)" if farm["must_rotate"] else ""

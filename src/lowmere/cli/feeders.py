@@ -11,7 +11,7 @@ from lowmere.cli.remote import ApiClient, feeder_path, segment
 from lowmere.errors import UserError
 
 feeders = typer.Typer(
-    name="feeders", help="Feeders, their permanent caps and their live loops.", no_args_is_help=True
+    name="feeders", help="Feeders: their permanent caps, cap checks and live loops.", no_args_is_help=True
 )
 meters = typer.Typer(name="meters", help="The meters at the feeders' heads.", no_args_is_help=True)
 caps = typer.Typer(name="caps", help="Set, schedule and cancel temporary caps.", no_args_is_help=True)
@@ -64,6 +64,50 @@ def set_loop(
         raise UserError(f"--response-s is {response_s}, but must be a finite number")
     body = {"metered": metered, "meters": meters, "response_s": response_s}
     api.change("POST", f"{feeder_path(feeder)}/loop", body)
+
+
+@feeders.command()
+def set_check(
+    api: ApiClient,
+    feeder: str,
+    safety: Annotated[
+        float | None, typer.Option(help="Multiplies the check's margin: 0.5 to 3. Higher saves less.")
+    ] = None,
+    design_rise: Annotated[
+        float | None, typer.Option(help="The sudden rise in demand to withstand, as a fraction: 0 to 1.")
+    ] = None,
+    design_shift_h: Annotated[
+        float | None, typer.Option(help="The sudden shift of all routines to withstand: 0 to 2 hours.")
+    ] = None,
+    firm_cap_kw: Annotated[
+        float | None, typer.Option(help="The network operator's word that no temporary cap is lower.")
+    ] = None,
+    uninstalled_peak_kw: Annotated[
+        float | None, typer.Option(help="The highest summed load of the sites that are not installed.")
+    ] = None,
+    insist: Insist = False,
+) -> None:
+    """Set what a feeder's cap check must withstand, and what it may assume. It holds from the next round."""
+    body = {"safety": safety, "design_rise": design_rise, "design_shift_h": design_shift_h}
+    body |= {"firm_cap_kw": firm_cap_kw, "uninstalled_peak_kw": uninstalled_peak_kw}
+    for name, value in body.items():
+        if value is not None and not math.isfinite(value):  # JSON would make it null: "no change".
+            raise UserError(f"--{name.replace('_', '-')} is {value}, but must be a finite number")
+    api.change("POST", f"{feeder_path(feeder)}/check-settings", body, insist)
+
+
+@feeders.command()
+def show_check(api: ApiClient, feeder: str) -> None:
+    """Show the settings of a feeder's cap check."""
+    found = api.ask("GET", f"{feeder_path(feeder)}/check-settings")
+    lines = [
+        "safety: {safety:g} times the margin",
+        "design event: demand rises by {design_rise:.0%}, and routines move by {design_shift_h:g} h",
+        "firm cap: {firm_cap_kw:g} kW" + ("" if found["is_firm_cap_stated"] else ", by assumption"),
+        "not installed: {uninstalled_sites} site(s), which draw at most {uninstalled_peak_kw:g} kW"
+        + (", by their shares" if found["uninstalled_sites"] and not found["is_peak_stated"] else ""),
+    ]
+    api.show(found, "\n".join(lines).format_map(found))
 
 
 @caps.command("add")

@@ -36,13 +36,17 @@ def init(
         ),
     ],
     feeders: Annotated[
-        Path, typer.Option(help="feeder_id, cap_kw; and if wanted metered (0 or 1), meters, response_s")
+        Path,
+        typer.Option(
+            help="feeder_id, cap_kw; and if wanted metered (0 or 1), meters, response_s, "
+            "safety, design_rise, design_shift_h, firm_cap_kw, uninstalled_peak_kw"
+        ),
     ] = Path("feeders.csv"),
     sites: Annotated[
         Path,
         typer.Option(
             help="site_id, feeder_id, share_kw, battery_kwh, battery_kw, efficiency, wear_per_kwh, "
-            "import_kw; and if wanted export_kw, backup_kwh"
+            "import_kw; and if wanted export_kw, backup_kwh, installed (0 or 1)"
         ),
     ] = Path("sites.csv"),
     workers: Annotated[int, typer.Option(min=1, max=64, help="On each replica. A feeder uses one.")] = 1,

@@ -18,7 +18,7 @@ class Forecast(NamedTuple):
 
 def has_battery(site: Site) -> bool:
     """Whether the site has any battery to run above its backup."""
-    return site.usable_kwh > 0 and site.battery.kw > 0
+    return site.installed and site.usable_kwh > 0 and site.battery.kw > 0
 
 
 def above_backup_kwh(site: Site, stored_kwh: float) -> float:

@@ -81,6 +81,20 @@ def cap_doubts(feeder: Feeder) -> Iterator[Doubt]:
         yield Doubt("cap_kw", f"{found}. {_WATTS}")
 
 
+def check_setting_doubts(feeder: Feeder) -> Iterator[Doubt]:
+    """Doubts about a firm cap, or a peak of the uninstalled sites, that is far from the feeder's size."""
+    for doubt in temporary_cap_doubts(feeder.firm_cap_kw or 0.0, feeder.cap_kw):
+        yield doubt._replace(field="firm_cap_kw")
+    shares_kw = sum(site.share_kw for site in feeder.sites if not site.installed)
+    if (peak_kw := feeder.uninstalled_peak_kw) is None:
+        return
+    if peak_kw > TIMES_CAP * feeder.cap_kw:
+        yield _above("uninstalled_peak_kw", peak_kw, feeder.cap_kw, "on this feeder", _WATTS)
+    elif peak_kw < shares_kw / DEEPEST_CUT:
+        found = f"found {peak_kw:g}; expected at least {shares_kw / DEEPEST_CUT:g} for sites whose shares"
+        yield Doubt("uninstalled_peak_kw", f"{found} add up to {shares_kw:g} kW. Is it in MW, not kW?")
+
+
 def temporary_cap_doubts(cap_kw: float, usual_kw: float) -> Iterator[Doubt]:
     """A doubt about a temporary cap that is far from the feeder's usual one."""
     basis = f"on a feeder whose usual cap is {usual_kw:g} kW"

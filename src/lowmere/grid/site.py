@@ -21,6 +21,15 @@ ONE_METER_RISK = (
     "one meter is trusted alone: if it reads low, the feeder can be over its cap for an hour or more, unseen"
 )
 
+# The operator's settings for a feeder's cap check: their ranges, and where it is not `Feeder`'s, the default.
+SAFETY_RANGE = 0.5, 3.0
+MAX_DESIGN_RISE = 1.0
+MAX_DESIGN_SHIFT_H = 2.0
+ASSUMED_FIRM_CAP = 0.5  # of the cap, where the network operator has given no word
+Safety = Annotated[float, msgspec.Meta(ge=SAFETY_RANGE[0], le=SAFETY_RANGE[1])]
+DesignRise = Annotated[float, msgspec.Meta(ge=0, le=MAX_DESIGN_RISE)]
+DesignShift = Annotated[float, msgspec.Meta(ge=0, le=MAX_DESIGN_SHIFT_H, multiple_of=1 / INTERVALS_PER_HOUR)]
+
 
 class Battery(msgspec.Struct, frozen=True):
     """A battery's size, its greatest power either way, its losses and its cost of wear."""
@@ -40,6 +49,7 @@ class Site(msgspec.Struct, frozen=True):
     import_kw: Amount = UNSTATED_KW  # the most that its connection to the grid may take
     export_kw: Amount = UNSTATED_KW  # and give
     backup_kwh: Amount = 0.0  # kept for a power cut: the battery never discharges below this
+    installed: bool = True  # False: it draws from the feeder, but has no controller yet
 
     @property
     def usable_kwh(self) -> float:
@@ -83,6 +93,31 @@ class Feeder(msgspec.Struct, frozen=True):
     overruled: tuple[str, ...] = ()
     # How many meters it goes by. The bold allowance needs two to report, unless this is 1.
     meters: Annotated[int, msgspec.Meta(ge=1, le=MAX_METERS)] = 2
+    safety: Safety = 1.0  # multiplies the check's margin
+    # The design event, which the firm allowance must withstand with no warning: all farms' demand rises by
+    # this fraction, and their routines move by this many hours, either way.
+    design_rise: DesignRise = 0.2
+    design_shift_h: DesignShift = 1.0
+    firm_cap_kw: Amount | None = None  # the network operator's word that no temporary cap is lower
+    uninstalled_peak_kw: Amount | None = None  # the highest summed load of the sites that are not installed
+
+    @property
+    def lowest_cap_kw(self) -> float:
+        """The lowest temporary cap that may come while a farm can't hear of it."""
+        firm_kw = ASSUMED_FIRM_CAP * self.cap_kw if self.firm_cap_kw is None else self.firm_cap_kw
+        return min(firm_kw, self.cap_kw)
+
+    @property
+    def installed_sites(self) -> tuple[Site, ...]:
+        return tuple(site for site in self.sites if site.installed)
+
+    @property
+    def uninstalled_kw(self) -> float:
+        """The most that the uninstalled sites draw together: the operator's figure, or else their shares."""
+        shares_kw = [site.share_kw for site in self.sites if not site.installed]
+        return (
+            sum(shares_kw) if self.uninstalled_peak_kw is None or not shares_kw else self.uninstalled_peak_kw
+        )
 
     @property
     def trusts_one_meter(self) -> bool:

@@ -13,19 +13,28 @@ from lowmere.grid.plausibility import (
     Doubt,
     TariffProblem,
     cap_doubts,
+    check_setting_doubts,
     find_swap,
     site_doubts,
     temporary_cap_doubts,
 )
 from lowmere.grid.site import Feeder
 from lowmere.provision import tables
-from lowmere.provision.rosters import FEEDER_COLUMNS, LIMIT_COLUMNS, METER_COLUMNS, SITE_COLUMNS, read_rosters
+from lowmere.provision.rosters import (
+    CHECK_COLUMNS,
+    FEEDER_COLUMNS,
+    INSTALLED,
+    LIMIT_COLUMNS,
+    METER_COLUMNS,
+    SITE_COLUMNS,
+    read_rosters,
+)
 from lowmere.provision.tables import BadInput, read_header, read_rows
 from lowmere.provision.tariff_file import TARIFF_COLUMNS, read_tariff
 
 # Every column that the formats name, whether or not it is used yet.
-KNOWN_FEEDER_COLUMNS = (*FEEDER_COLUMNS, *METER_COLUMNS, "firm_cap_kw", "uninstalled_peak_kw")
-KNOWN_SITE_COLUMNS = (*SITE_COLUMNS, *LIMIT_COLUMNS, "installed", "tariff_id")
+KNOWN_FEEDER_COLUMNS = (*FEEDER_COLUMNS, *METER_COLUMNS, *CHECK_COLUMNS)
+KNOWN_SITE_COLUMNS = (*SITE_COLUMNS, *LIMIT_COLUMNS, INSTALLED, "tariff_id")
 KNOWN_TARIFF_COLUMNS = (*TARIFF_COLUMNS, "usual_price", "currency", "tariff_id")
 CAP_COLUMNS = ("feeder_id", "start", "end", "cap_kw", "announced")
 
@@ -85,7 +94,8 @@ class InputReview:
         self.columns(sites_path, KNOWN_SITE_COLUMNS)
         feeder_rows, site_rows = _row_numbers(feeders_path, "feeder_id"), _row_numbers(sites_path, "site_id")
         for feeder in feeders:
-            self.add(f"{feeders_path}, row {feeder_rows[feeder.feeder_id]}", cap_doubts(feeder))
+            place = f"{feeders_path}, row {feeder_rows[feeder.feeder_id]}"
+            self.add(place, [*cap_doubts(feeder), *check_setting_doubts(feeder)])
             for site in feeder.sites:
                 peak_kw = peaks_kw[site.site_id] if peaks_kw else 0.0
                 doubts = site_doubts(site, feeder.cap_kw, usual_price, peak_kw)

@@ -6,14 +6,28 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from lowmere.grid.site import MAX_AMOUNT, MAX_METERS, MAX_RESPONSE_S, SHARE_ROUNDING, Battery, Feeder, Site
+from lowmere.grid.site import (
+    INTERVALS_PER_HOUR,
+    MAX_AMOUNT,
+    MAX_DESIGN_RISE,
+    MAX_DESIGN_SHIFT_H,
+    MAX_METERS,
+    MAX_RESPONSE_S,
+    SAFETY_RANGE,
+    SHARE_ROUNDING,
+    Battery,
+    Feeder,
+    Site,
+)
 from lowmere.provision import tables
 from lowmere.provision.tables import bad_cell, read_rows
 
 FEEDER_COLUMNS = ("feeder_id", "cap_kw")
 METER_COLUMNS = ("metered", "response_s", "meters")  # of feeders.csv; they may be left out, or empty
+CHECK_COLUMNS = ("safety", "design_rise", "design_shift_h", "firm_cap_kw", "uninstalled_peak_kw")  # likewise
 SITE_COLUMNS = ("site_id", "feeder_id", "share_kw", "battery_kwh", "battery_kw", "efficiency", "wear_per_kwh")
 LIMIT_COLUMNS = ("import_kw", "export_kw", "backup_kwh")  # of sites.csv; they may be left out, or empty
+INSTALLED = "installed"  # likewise
 _amount = tables.between(0, MAX_AMOUNT)
 
 
@@ -33,6 +47,11 @@ def _read_feeders(path: Path, parse_id: Callable[[str], str]) -> dict[str, Feede
         "metered": _flag,
         "response_s": tables.between(0, MAX_RESPONSE_S),
         "meters": _meters,
+        "safety": tables.between(*SAFETY_RANGE),
+        "design_rise": tables.between(0, MAX_DESIGN_RISE),
+        "design_shift_h": _design_shift_h,
+        "firm_cap_kw": _amount,
+        "uninstalled_peak_kw": _amount,
     }
     for row in read_rows(path, FEEDER_COLUMNS):
         feeder_id = row.get("feeder_id", parse_id)
@@ -40,6 +59,10 @@ def _read_feeders(path: Path, parse_id: Callable[[str], str]) -> dict[str, Feede
             raise row.bad("feeder_id", f"{feeder_id!r} is listed twice")
         cap_kw = row.get("cap_kw", tables.positive)
         given = {name: row.get(name, parse) for name, parse in parsers.items() if row.cells.get(name)}
+        if given.get("firm_cap_kw", 0) > cap_kw:
+            raise row.bad(
+                "firm_cap_kw", f"found {given['firm_cap_kw']:g}; expected at most the cap of {cap_kw:g}"
+            )
         feeders[feeder_id] = Feeder(feeder_id, cap_kw, (), **given)
     if not feeders:
         raise bad_cell(path, 2, "feeder_id", "the file lists no feeder")
@@ -88,7 +111,10 @@ def _site(row: tables.Row, parse_id: Callable[[str], str], is_real: bool) -> Sit
         given.setdefault("export_kw", given["import_kw"])
     if not battery.kwh and not is_real:  # A study may take a site's battery away, and leave its backup.
         given.pop("backup_kwh", None)
-    site = Site(row.get("site_id", parse_id), row.get("share_kw", _amount), battery, **given)
+    installed = row.get(INSTALLED, _flag) if row.cells.get(INSTALLED) else True
+    site = Site(
+        row.get("site_id", parse_id), row.get("share_kw", _amount), battery, installed=installed, **given
+    )
     if site.backup_kwh > battery.kwh:
         raise row.bad("backup_kwh", f"{site.backup_kwh:g} is above the battery_kwh of {battery.kwh:g}")
     return site
@@ -106,6 +132,12 @@ def _flag(text: str) -> bool:
     if text.strip() not in ("0", "1", "0.0", "1.0"):
         raise ValueError(f"found {text!r}; expected 0 or 1")
     return float(text) == 1
+
+
+def _design_shift_h(text: str) -> float:
+    if (value := tables.between(0, MAX_DESIGN_SHIFT_H)(text)) * INTERVALS_PER_HOUR % 1:
+        raise ValueError(f"found {text}; expected whole quarters of an hour, such as 0.75")
+    return value
 
 
 def _meters(text: str) -> int:

@@ -14,9 +14,8 @@ from lowmere.admin.api.routes import Done, NotFound, RequestContext, Routes
 from lowmere.clock import INTERVAL_S, MAX_SKEW_S
 from lowmere.errors import UserError
 from lowmere.grid.plausibility import temporary_cap_doubts
-from lowmere.grid.site import DAY, Feeder
+from lowmere.grid.site import Feeder
 from lowmere.grid.time import time_at
-from lowmere.limits.safety_limits import FALLBACK_CAP_FRACTION
 from lowmere.protocol.codec import decode, encode
 from lowmere.protocol.settings import Settings, TemporaryCap
 from lowmere.store import layout
@@ -64,9 +63,9 @@ async def add_cap(call: RequestContext, feeder_id: str, body: NewTemporaryCap, i
         (settings,), (roster,), stored, stored_orders = await call.client.read(
             Get(layout.SETTINGS), Get(keys.roster), Get(keys.caps), Get(keys.orders)
         )
-        now_s, nominal_kw = call.clock.now_s(), decode(roster.value, Feeder).cap_kw
-        cap = _checked(body, now_s, nominal_kw)
-        refuse_doubts(temporary_cap_doubts(cap.cap_kw, nominal_kw), insist)
+        now_s, feeder = call.clock.now_s(), decode(roster.value, Feeder)
+        cap = _checked(body, now_s, feeder.cap_kw)
+        refuse_doubts(temporary_cap_doubts(cap.cap_kw, feeder.cap_kw), insist)
         caps, orders = _caps_in(stored, cap.announced), orders_in(stored_orders)
         conditions = [unchanged(keys.caps, stored), unchanged(keys.orders, stored_orders)]
         writes, words = [Put(keys.caps, encode([*caps, cap]))], _in_words(cap)
@@ -74,9 +73,10 @@ async def add_cap(call: RequestContext, feeder_id: str, body: NewTemporaryCap, i
         if blind := last_blind_round(cap.start * INTERVAL_S, decode(settings.value, Settings), now_s):
             writes.append(Put(keys.orders, encode(replace(orders, share_through=blind))))
             message += f" Farms go to their shares now, until round {blind + 1} has been checked against it."
-        if cap.cap_kw < FALLBACK_CAP_FRACTION * nominal_kw and cap.start < cap.announced + DAY:
+        if cap.cap_kw < feeder.lowest_cap_kw:
             message += (
-                " Warning: so deep a cut at under a day's notice holds only once farms have heard of it."
+                f" Warning: a cut below the firm cap of {feeder.lowest_cap_kw:g} kW holds only once farms "
+                "have heard of it."
             )
         what = AuditEvent(f"capped {feeder_id} at {words}", AuditKind.CAP, feeder_id, cap.cap_kw)
         if await call.change(what, conditions, writes):

@@ -83,7 +83,7 @@ async def invite_farms(call: RequestContext, feeder_id: str, body: Invitations) 
 
 @routes.post(JOIN_PATH, role=None)
 async def join(call: RequestContext, body: Application) -> Admission:
-    """Use up an invitation, and get the farm's certificate. The same keys may ask again."""
+    """Use up an invitation, get a certificate, and count as installed. The same keys may ask again."""
     card, enrolment_key = body.card, bytes.fromhex(call.config.enrolment_key)
     if not card.is_signed_by(enrolment_key) or not card.claims(body.tls_key, body.claim):
         raise UserError("this token was not made by this co-op")
@@ -106,10 +106,11 @@ async def join(call: RequestContext, body: Application) -> Admission:
             enrolment, key=key, mask_key=card.key, revoked=False, invited_until_s=0.0, must_rotate=False
         )
         what = AuditEvent("joined", AuditKind.JOIN, site_id)
-        if await _store(call, f"farm {site_id}", what, register, {site_id: joined}):
+        writes = [register.put({site_id: joined}), *_marked_as_installed(register, site_id)]
+        if await dataclasses.replace(call, who=f"farm {site_id}").change(what, register.unchanged(), writes):
             break
     gaps, (stored,) = await call.client.read(Get(layout.GAP), Get(layout.SETTINGS))
-    site, settings = register.sites[site_id], decode(stored.value, Settings)
+    site, settings = replace(register.sites[site_id], installed=True), decode(stored.value, Settings)
     own = read_credentials(call.config)
     return Admission(
         site=site if call.clock.now_s() >= gap_in(gaps).no_rises_until_s else replace(site, share_kw=0.0),
@@ -164,6 +165,15 @@ async def rotate_farms(call: RequestContext, body: EveryFarm) -> Done:
                 count += len(asked)
                 break
     return Done(f"{count} farm(s) are asked to rotate their keys. `lowmere farms list` shows which have not.")
+
+
+def _marked_as_installed(register: Register, site_id: str) -> list[Put]:
+    """The roster in which this farm is installed, if that is a change."""
+    if register.sites[site_id].installed:
+        return []
+    feeder = register.feeder
+    sites = tuple(replace(site, installed=site.installed or site.site_id == site_id) for site in feeder.sites)
+    return [Put(layout.FeederKeys(feeder.feeder_id).roster, encode(replace(feeder, sites=sites)))]
 
 
 def _asked_to_rotate(register: Register, site_ids: Iterable[str]) -> dict[str, Enrolment]:

@@ -48,6 +48,7 @@ class NewFarm(Struct, frozen=True, forbid_unknown_fields=True):
     import_kw: CapKw  # of its grid connection
     export_kw: Amount | None = None  # by default, import_kw
     backup_kwh: Amount = 0.0
+    installed: bool = True  # False: it draws, but has no controller yet. Joining makes it true.
 
     def __post_init__(self) -> None:
         checked_id(self.site_id)
@@ -59,7 +60,9 @@ class NewFarm(Struct, frozen=True, forbid_unknown_fields=True):
                 f"backup_kwh would be {self.backup_kwh:g}, above the battery_kwh of {battery.kwh:g}"
             )
         export_kw = self.import_kw if self.export_kw is None else self.export_kw
-        return Site(self.site_id, self.share_kw, battery, self.import_kw, export_kw, self.backup_kwh)
+        return Site(
+            self.site_id, self.share_kw, battery, self.import_kw, export_kw, self.backup_kwh, self.installed
+        )
 
 
 class ListedFarm(NewFarm, frozen=True, kw_only=True):
@@ -83,6 +86,7 @@ class FarmChange(Struct, frozen=True, forbid_unknown_fields=True):
     import_kw: CapKw | None = None
     export_kw: Amount | None = None
     backup_kwh: Amount | None = None
+    installed: bool | None = None
 
     def __post_init__(self) -> None:
         if not self.given():
@@ -139,12 +143,15 @@ async def add_farm(call: RequestContext, body: NewFarm, insist: bool = False) ->
         _must_fit(call, register, after)
         refuse_doubts(site_doubts(body.site(), register.feeder.cap_kw, USUAL_PRICE), insist)
         if await _store(call, event, after, [same_sizes], [_resized(sizes, after.feeder)]):
-            return Done(f"{body.site_id} is on the roster. Next: `lowmere farms invite {body.site_id}`.")
+            raised = _raised_peak_in_words(register.feeder, after.feeder)
+            return Done(
+                f"{body.site_id} is on the roster.{raised} Next: `lowmere farms invite {body.site_id}`."
+            )
 
 
 @routes.post("/api/v1/farms/{site_id}", role="operator")
 async def change_farm(call: RequestContext, site_id: str, body: FarmChange, insist: bool = False) -> Done:
-    """Change a farm's share, battery, connection or backup.
+    """Change a farm's share, battery, connection or backup, or whether it is installed.
 
     A lowered share is free for others once the farm has confirmed it, or after 25 hours.
     """
@@ -153,6 +160,8 @@ async def change_farm(call: RequestContext, site_id: str, body: FarmChange, insi
         register, now_s = await home_of(call, site_id), call.clock.now_s()
         site = replace(_listed(call, register, site_id), **body.given()).site()
         enrolment, taken_kw = register.of(site_id), register.taken_kw(site_id, now_s)
+        if body.installed is False and enrolment.key != NEW.key and not enrolment.revoked:
+            raise Conflict(f"{site_id} has a controller that may charge. If that is gone, revoke it first")
         is_held = site.share_kw < taken_kw and enrolment.key != NEW.key
         held_kw, until_s = (taken_kw, now_s + SHARE_RELEASE_S) if is_held else (0.0, 0.0)
         after = _with(register, site, replace(enrolment, held_kw=held_kw, held_until_s=until_s))
@@ -168,7 +177,8 @@ async def change_farm(call: RequestContext, site_id: str, body: FarmChange, insi
             )
             was = register.sites[site_id]
             is_looser = site.import_kw > was.import_kw or site.backup_kwh < was.backup_kwh
-            return Done(f"{site_id} is changed.{held}{NEEDS_THE_INSTALLER * is_looser}")
+            raised = _raised_peak_in_words(register.feeder, after.feeder)
+            return Done(f"{site_id} is changed.{held}{raised}{NEEDS_THE_INSTALLER * is_looser}")
 
 
 @routes.post("/api/v1/farms/{site_id}/overrule", role="operator")
@@ -269,7 +279,20 @@ def _with(register: Register, site: Site, enrolment: Enrolment) -> Register:
     feeder = replace(register.feeder, sites=tuple(sites[each] for each in sorted(sites)))
     if site.import_kw != register.sites.get(site.site_id, site).import_kw:
         feeder = _with_overruling(feeder, site.site_id, False)  # The order was about the old figure.
+    was = register.sites.get(site.site_id)
+    if not site.installed and (not was or was.installed) and feeder.uninstalled_peak_kw is not None:
+        # The operator's figure was for the other sites.
+        feeder = replace(feeder, uninstalled_peak_kw=register.feeder.uninstalled_kw + site.share_kw)
     return Register(feeder, register.enrolments | {site.site_id: enrolment}, register.revisions)
+
+
+def _raised_peak_in_words(before: Feeder, after: Feeder) -> str:
+    if after.uninstalled_peak_kw == before.uninstalled_peak_kw:
+        return ""
+    return (
+        f" With its share, the uninstalled sites' peak is taken as {after.uninstalled_peak_kw:g} kW: "
+        f"correct that with `lowmere feeders set-check {after.feeder_id} --uninstalled-peak-kw`."
+    )
 
 
 def _with_overruling(feeder: Feeder, site_id: str, is_overruled: bool) -> Feeder:
@@ -319,6 +342,7 @@ def _listed(call: RequestContext, register: Register, site_id: str) -> ListedFar
         site.import_kw,
         site.export_kw,
         site.backup_kwh,
+        site.installed,
         standing="revoked" if enrolment.revoked else unjoined if enrolment.key == NEW.key else "joined",
         invited_until=datetime.fromtimestamp(int(enrolment.invited_until_s), UTC) if is_invited else None,
         held_kw=enrolment.held_at(now_s),

@@ -13,6 +13,7 @@ from aiohttp.http import HttpProcessingError
 from lowmere.admin.api import (
     backup,
     caps,
+    check_settings,
     clock,
     confirmation,
     dashboard,
@@ -49,6 +50,7 @@ ROUTES = [
     *enrolment.routes,
     *farms.routes,
     *meters.routes,
+    *check_settings.routes,
     *meter_readings.routes,
     *operators.routes,
     *overrides.routes,

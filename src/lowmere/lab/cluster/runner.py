@@ -152,7 +152,7 @@ class Runner:
     async def _begin(self, round: int) -> set[str]:
         """Returns the farms that have their link in this round."""
         self._round, now_s = round, first_interval_of(self._fleet, round) * INTERVAL_S
-        faults = {site_id: self._faults.for_site(site_id, round) for site_id in self._fleet.site_ids}
+        faults = self._faults.for_fleet(self._fleet, round)
         await self._server.ask_hosts(
             lambda sites: control.Begin(round, now_s, tuple(faults[site_id] for site_id in sites))
         )

@@ -120,6 +120,15 @@ class Faults(Struct, frozen=True):
         events = (each for each in self.meter_events if each.all or meter == 0)
         return next((each.how for each in events if each.round <= round < each.round + each.rounds), None)
 
+    def for_fleet(self, fleet: Fleet, round: int) -> dict[str, SiteFaults]:
+        """Every site's faults in a round. One that is not installed has no controller, so it never answers."""
+        return {
+            site_id: self.for_site(site_id, round)
+            if fleet.site(site_id).installed
+            else SiteFaults(cut_off=True)
+            for site_id in fleet.site_ids
+        }
+
     def for_site(self, site_id: str, round: int) -> SiteFaults:
         late, reconnect, duplicate, stale_base = _draws(f"chance {self.seed} {round} {site_id}")
         events = [

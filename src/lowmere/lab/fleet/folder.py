@@ -20,7 +20,9 @@ from lowmere.lab.fleet.traces import Mark, read_span, read_traces, write_traces
 from lowmere.provision import tables
 from lowmere.provision.review import CAP_COLUMNS, InputReview
 from lowmere.provision.rosters import (
+    CHECK_COLUMNS,
     FEEDER_COLUMNS,
+    INSTALLED,
     LIMIT_COLUMNS,
     METER_COLUMNS,
     SITE_COLUMNS,
@@ -152,13 +154,20 @@ def write_fleet(fleet: Fleet, path: Path | str) -> None:
     folder = Path(path)
     folder.mkdir(parents=True, exist_ok=True)
     feeders = (
-        (each.feeder_id, each.cap_kw, int(each.metered), each.response_s, each.meters)
+        (
+            each.feeder_id,
+            each.cap_kw,
+            int(each.metered),
+            each.response_s,
+            each.meters,
+            *(getattr(each, column) for column in CHECK_COLUMNS),
+        )
         for each in fleet.feeders
     )
-    _write_csv(folder / "feeders.csv", FEEDER_COLUMNS + METER_COLUMNS, feeders)
+    _write_csv(folder / "feeders.csv", FEEDER_COLUMNS + METER_COLUMNS + CHECK_COLUMNS, feeders)
     _write_csv(
         folder / "sites.csv",
-        SITE_COLUMNS + LIMIT_COLUMNS,
+        (*SITE_COLUMNS, *LIMIT_COLUMNS, INSTALLED),
         (_site_cells(fleet, site_id) for site_id in fleet.site_ids),
     )
     times = [time_of(fleet.first_interval + offset) for offset in range(len(fleet.import_price))]
@@ -223,7 +232,7 @@ def _site_cells(fleet: Fleet, site_id: str) -> tuple[object, ...]:
     site = fleet.site(site_id)
     battery = site.battery.kwh, site.battery.kw, site.battery.efficiency, site.battery.wear_per_kwh
     limits = site.import_kw, site.export_kw, site.backup_kwh
-    return site_id, fleet.feeder_of(site_id).feeder_id, site.share_kw, *battery, *limits
+    return site_id, fleet.feeder_of(site_id).feeder_id, site.share_kw, *battery, *limits, int(site.installed)
 
 
 def _cap_cells(cap: CapChange) -> tuple[object, ...]:

@@ -112,7 +112,7 @@ class Study:
         return summary
 
     def _begin(self, batches: FarmBatches, round: int) -> None:
-        faults = {site_id: self._faults.for_site(site_id, round) for site_id in self._identities}
+        faults = self._faults.for_fleet(self._fleet, round)
         batches.call(FarmBatch.begin, round, faults)
         for site_id, each in faults.items():
             card = self._identities[site_id].card

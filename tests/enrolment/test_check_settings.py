@@ -1,0 +1,53 @@
+"""The operator's settings for the cap check, and farms that are listed before they are installed."""
+
+import pytest
+
+pytestmark = pytest.mark.cluster
+REPLICAS, FEEDERS = 1, ["north", "south"]
+
+
+def test_settings_are_stored_shown_and_recorded(coop):
+    before = coop.ask("feeders", "show-check", "north")
+    assert (before["firm_cap_kw"], before["is_firm_cap_stated"]) == (50, False)
+    coop.ask("feeders", "set-check", "north", "--safety=1.25", "--design-shift-h=0.75", "--firm-cap-kw=80")
+    changed = {"safety": 1.25, "design_shift_h": 0.75, "firm_cap_kw": 80, "is_firm_cap_stated": True}
+    assert coop.ask("feeders", "show-check", "north") == before | changed
+    assert "safety 1.25, design_shift_h 0.75, firm_cap_kw 80" in coop.run("changes").stdout
+    assert "firm cap: 80 kW\n" in coop.run("feeders", "show-check", "north").stdout
+    assert "below the firm cap of 80 kW" in coop.run("caps", "add", "north", "79").stdout
+    assert "firm cap" not in coop.run("caps", "add", "north", "80").stdout
+
+
+@pytest.mark.parametrize(
+    ("body", "words"),
+    [
+        ({}, "at least one"),
+        ({"safety": 0.4}, "safety"),
+        ({"design_rise": 20}, "design_rise"),
+        ({"design_shift_h": 0.3}, "design_shift_h"),
+        ({"firm_cap_kw": 101}, "expected at most the cap of 100"),
+        ({"firm_cap_kw": 0.07}, "Is it in MW"),
+        ({"uninstalled_peak_kw": 60_000}, "Is it in W"),
+    ],
+)
+def test_a_wrong_setting_changes_nothing(coop, body, words):
+    before = coop.ask("feeders", "show-check", "north")
+    assert words in coop.post("feeders/north/check-settings", **body)
+    assert coop.ask("feeders", "show-check", "north") == before
+
+
+def test_a_farm_is_uninstalled_until_it_joins_and_its_load_is_never_left_out(coop):
+    def uninstalled():
+        found = coop.ask("feeders", "show-check", "south")
+        return found["uninstalled_sites"], found["uninstalled_peak_kw"]
+
+    coop.ask("farms", "change", "south-1", "--not-installed")
+    assert uninstalled() == (1, 50)
+    coop.ask("feeders", "set-check", "south", "--uninstalled-peak-kw=30")
+    assert "taken as 80 kW" in coop.run("farms", "change", "south-2", "--not-installed").stdout
+    assert coop.run("farms", "list", "--feeder=south").stdout.count("(not installed)") == 2
+    assert coop.join("south-1").site.installed and coop.farms("south")["south-1"]["installed"]
+    assert uninstalled() == (1, 80)
+    assert "revoke it first" in coop.post("farms/south-1", installed=False)
+    coop.join("south-2")
+    assert uninstalled() == (0, 0)
