@@ -5,8 +5,10 @@ import sys
 from pathlib import Path
 
 import numpy as np
-import round as lowmere_round
 from matplotlib.figure import Figure
+
+from benchmarks import round as lowmere_round
+from benchmarks.arguments import parser_for
 
 PLOT = Path(__file__).resolve().parent.parent / "docs" / "images" / "cost.png"
 FEWEST_FARMS = 12  # What the workers hold for so few is taken as what they hold for none.
@@ -64,9 +66,7 @@ def plot(sizes: list[int], table: list[list[float]], given: argparse.Namespace) 
 
 
 def parse() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(
-        "benchmarks/cost", description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
-    )
+    parser = parser_for("cost", __doc__)
     parser.add_argument("sizes", type=int, nargs="*", default=[100, 300, 900, 3000, 10000], help="in farms")
     parser.add_argument("--rounds", type=int, default=3, help="at each size")
     parser.add_argument("--seed", type=int, default=0, help="of the fleets, the faults and the farms")

@@ -7,6 +7,7 @@ from pathlib import Path
 
 import pyarrow.parquet as pq
 
+from benchmarks.arguments import parser_for
 from lowmere.lab.cluster.simulation import Simulation, SimulationOptions
 from lowmere.lab.fleet.faults import NO_FAULTS, Chances, Faults, ReplicaEvent
 from lowmere.lab.fleet.synthetic import generate
@@ -21,9 +22,7 @@ CHOICES = {
 
 
 def parse() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(
-        "benchmarks/failover", description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
-    )
+    parser = parser_for("failover", __doc__)
     parser.add_argument("farms", type=int, nargs="?", default=900, help="on one feeder")
     for name, choices in CHOICES.items():
         parser.add_argument(f"--{name}", nargs="+", choices=choices, default=choices, help="a round for each")

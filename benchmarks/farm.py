@@ -5,11 +5,7 @@ import asyncio
 import contextlib
 import dataclasses
 import multiprocessing
-import os
-import resource
 import secrets
-import subprocess
-import sys
 import tempfile
 import time
 from pathlib import Path
@@ -18,28 +14,30 @@ import numpy as np
 import psutil
 from msgspec.structs import replace
 
+from benchmarks.arguments import parser_for
 from lowmere.clock import INTERVAL_S, WallClock
 from lowmere.config import write_config
-from lowmere.coordinator.config import read_replica_config
 from lowmere.farm.app import FarmApp
 from lowmere.farm.config import driver_of, read_farm_config
 from lowmere.farm.database import FarmDatabase
+from lowmere.files import raise_open_file_limit
 from lowmere.grid.site import DAY
-from lowmere.lab.cluster.ports import LOOPBACK, claim_ports
+from lowmere.lab.cluster.local import cluster_folders
+from lowmere.lab.cluster.ports import LOOPBACK
+from lowmere.lab.cluster.processes import LOWMERE, ProcessGroup, ReplicaProcess
 from lowmere.lab.fleet.folder import Fleet
 from lowmere.lab.fleet.synthetic import generate
 from lowmere.lab.run.scenario import tariff_days
 from lowmere.protocol.farm.local import warm_up
 from lowmere.protocol.settings import Settings, Timings
-from lowmere.provision.folders import Server, write_farm, write_replica
+from lowmere.provision.folders import Server, write_farm
 from lowmere.provision.keys import CoopKeys
 from lowmere.provision.tables import time_of
 from lowmere.secagg.keepers import draw_keepers
 from lowmere.store.catalogue import Bootstrap, put_tariff
-from lowmere.store.client import Client
 from lowmere.store.feeder_log import persist, read_evidence
+from tests.deployment.coop import store_of
 
-LOWMERE = Path(sys.executable).parent / "lowmere"
 HISTORY_DAYS = 14
 WRITE_S = 0.05  # for each farm's folder, which names the epoch
 START_S = 20  # for the first start to compile, and everyone to connect
@@ -69,7 +67,10 @@ class Watched:
         stack.callback(server.close)
         address = f"{LOOPBACK}:{server.sockets[0].getsockname()[1]}"
         write_config(self._config, replace(read_farm_config(self._config), replicas=(address,)))
-        self._process = psutil.Process(start(stack, "farm run", self._config, self._environment))
+        log = self._config.with_name("log")
+        program = ProcessGroup(LOWMERE, "farm", "run", self._config, log=log, env=self._environment)
+        stack.callback(program.kill)
+        self._process = psutil.Process(program.leader.pid)
 
     async def _copy(self, source: asyncio.StreamReader, sink: asyncio.StreamWriter, *, sent: bool) -> None:
         with contextlib.closing(sink):
@@ -97,14 +98,6 @@ class Watched:
             f"{self.role:<12}{now_mb:>10.0f}{peak_mb:>9.0f}{cpu_s:>11.3f}{rounds[0][0]:>11.3f}"
             f"{idle[0] * 3600 / IDLE_S:>13.3f}{sent_bytes / 1e3:>9.1f}{received_bytes / 1e3:>13.1f}"
         )
-
-
-def start(stack: contextlib.AsyncExitStack, command: str, config: Path, environment: dict[str, str]) -> int:
-    log = stack.enter_context(config.with_name("log").open("w"))
-    process = subprocess.Popen([LOWMERE, *command.split(), config], stderr=log, env=os.environ | environment)
-    stack.enter_context(process)
-    stack.callback(process.terminate)
-    return process.pid
 
 
 def run_crowd(paths: list[Path]) -> None:
@@ -157,17 +150,17 @@ async def measure(folder: Path, stack: contextlib.AsyncExitStack, given: argpars
     fleet = dataclasses.replace(
         fleet, first_interval=int(time.time() // INTERVAL_S // DAY - HISTORY_DAYS) * DAY
     )
-    keys, server = CoopKeys.create(), Server("only", LOOPBACK, stack.enter_context(claim_ports()), workers=1)
     timings = Timings(upload_window_s=given.round_s / 3, grace_s=given.round_s / 4)
     settings = Settings(
         time.time() + WRITE_S * given.farms + START_S + IDLE_S, given.round_s, timings=timings
     )
+    keys, bootstrap = CoopKeys.create(), Bootstrap(settings, fleet.feeders)
+    ((server, config),) = stack.enter_context(cluster_folders(folder, keys, bootstrap, ["only"])).items()
     configs = write_farms(folder, fleet, keys, server, settings)
     watched = choose(fleet, configs, folder / "cache")
-    replica = write_replica(
-        folder / "only", keys, Bootstrap(settings, fleet.feeders), server, [server], LOOPBACK
-    )
-    start(stack, "replica", replica, {})
+    replica = ReplicaProcess.deployed(config, folder / "replica.log")
+    stack.callback(replica.kill)
+    replica.start()
     for index in range(CROWD_PROCESSES):
         share = list(configs.values())[index::CROWD_PROCESSES]
         crowd = multiprocessing.get_context("spawn").Process(target=run_crowd, args=[share], daemon=True)
@@ -175,9 +168,7 @@ async def measure(folder: Path, stack: contextlib.AsyncExitStack, given: argpars
         stack.callback(crowd.kill)
     for farm in watched:
         await farm.start(stack, server.farm_port)
-    member = read_replica_config(replica).member
-    store = Client(member.local_client_url, member.tls.client())
-    stack.push_async_callback(store.close)
+    store = await stack.enter_async_context(store_of(config))
     await persist(lambda _: put_tariff(store, tariff_days(fleet)))
     while time.time() < settings.epoch_s - IDLE_S - 0.5:
         for farm in watched:
@@ -196,17 +187,14 @@ async def measure(folder: Path, stack: contextlib.AsyncExitStack, given: argpars
 
 
 async def main(given: argparse.Namespace) -> None:
-    most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
-    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+    raise_open_file_limit()
     warm_up()  # Fills the cache for all but the farm that is given an empty one.
     async with contextlib.AsyncExitStack() as stack:
         await measure(Path(stack.enter_context(tempfile.TemporaryDirectory())), stack, given)
 
 
 def parse() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(
-        "benchmarks/farm", description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
-    )
+    parser = parser_for("farm", __doc__)
     parser.add_argument("farms", type=int, nargs="?", default=900, help="on the feeder; at least 12")
     parser.add_argument("--rounds", type=int, default=5, help="at least 3, since the first is not ordinary")
     parser.add_argument("--round-s", type=float, default=5.0, help="longer on a machine with few cores")

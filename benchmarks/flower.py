@@ -12,7 +12,9 @@ import venv
 from pathlib import Path
 
 import numpy as np
-import round as lowmere_round
+
+from benchmarks import round as lowmere_round
+from benchmarks.arguments import parser_for
 
 HERE = Path(__file__).resolve().parent
 REQUIREMENT = "flwr==1.42.0"
@@ -69,9 +71,7 @@ def secagg_row(given: argparse.Namespace) -> str:
 
 
 def parse() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(
-        "benchmarks/flower", description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
-    )
+    parser = parser_for("flower", __doc__)
     parser.add_argument("farms", type=int, nargs="?", default=900, help="and as many Flower clients")
     parser.add_argument("--rounds", type=int, default=24, help="of Lowmere and of plain Flower")
     parser.add_argument("--threads", type=int, default=16, help="in which Flower's server awaits clients")

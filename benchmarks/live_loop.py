@@ -22,9 +22,10 @@ from unittest.mock import patch
 
 import numpy as np
 import pyarrow.parquet as pq
-from live_meter import by_sample
 from msgspec.structs import replace
 
+from benchmarks.arguments import parser_for
+from benchmarks.live_meter import by_sample
 from lowmere.feedback.regulator import Regulator
 from lowmere.grid.arrays import Floats
 from lowmere.grid.site import DAY, INTERVALS_PER_HOUR, UNSTATED_KW
@@ -200,9 +201,7 @@ def main(given: argparse.Namespace) -> bool:
 
 
 if __name__ == "__main__":
-    parser = argparse.ArgumentParser(
-        "benchmarks/live_loop", description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
-    )
+    parser = parser_for("live_loop", __doc__)
     for option, names in {
         "--fleets": ["spiky", "window"],
         "--shocks": ["none", "late-and-cold", "jump"],

@@ -10,6 +10,7 @@ from functools import partial
 
 import numpy as np
 
+from benchmarks.arguments import parser_for
 from lowmere.control import step as realtime
 from lowmere.control import tracking
 from lowmere.farm.control_loop import SAMPLE_S
@@ -106,9 +107,7 @@ def main(given: argparse.Namespace) -> None:
 
 
 if __name__ == "__main__":
-    parser = argparse.ArgumentParser(
-        "benchmarks/live_meter", description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
-    )
+    parser = parser_for("live_meter", __doc__)
     parser.add_argument("--farms", type=int, default=12)
     parser.add_argument("--days", type=int, default=2)
     parser.add_argument("--allowance", type=float, default=0.1, help="kW for each kWh of need")

@@ -11,11 +11,8 @@ import dataclasses
 import multiprocessing
 import os
 import random
-import resource
 import secrets
 import signal
-import subprocess
-import sys
 import tempfile
 import time
 from pathlib import Path
@@ -23,16 +20,19 @@ from pathlib import Path
 import numpy as np
 import psutil
 from msgspec.structs import replace
-from signal_farms import Counts, run_farms
 
+from benchmarks.arguments import parser_for
+from benchmarks.signal_farms import Counts, run_farms
 from lowmere.client.meter_session import MeterSession
 from lowmere.clock import INTERVAL_S, WallClock
 from lowmere.coordinator.config import read_replica_config
 from lowmere.coordinator.placement import WorkerId
 from lowmere.etcd.status import SupervisorClient
 from lowmere.feedback.regulator import PERIOD_S
+from lowmere.files import raise_open_file_limit
 from lowmere.grid.site import DAY
-from lowmere.lab.cluster.ports import LOOPBACK, claim_ports
+from lowmere.lab.cluster.local import cluster_folders
+from lowmere.lab.cluster.processes import ReplicaProcess
 from lowmere.lab.fleet.folder import Fleet
 from lowmere.lab.fleet.synthetic import generate
 from lowmere.lab.run.scenario import tariff_days
@@ -40,14 +40,13 @@ from lowmere.meter.config import read_meter_config
 from lowmere.protocol.codec import decode
 from lowmere.protocol.settings import Settings, Timings
 from lowmere.protocol.signal import RESYNC_S
-from lowmere.provision.folders import Server, write_farm, write_meter, write_replica
+from lowmere.provision.folders import write_farm, write_meter
 from lowmere.provision.keys import CoopKeys
 from lowmere.store.catalogue import Bootstrap, put_tariff
 from lowmere.store.client import Client, Get, StoreUnavailable
 from lowmere.store.feeder_log import persist, read_evidence
 from lowmere.store.layout import FeederKeys
 
-LOWMERE = Path(sys.executable).parent / "lowmere"
 FAULTS = ("kill-worker", "kill-replica", "pause-replica")
 HISTORY_DAYS = 8
 START_S, START_S_PER_FARM = 25.0, 0.02  # before round 1, to write the folders and connect
@@ -58,53 +57,26 @@ HEADER_BYTES = {"IPv4": 52, "IPv6": 72}  # IP, and TCP with timestamps
 SEGMENT_BYTES = 1428  # Loopback's segments are larger than a real line's.
 
 
-class Replica:
-    """A `lowmere replica`, in a process group of its own."""
-
-    def __init__(self, config: Path, stack: contextlib.AsyncExitStack) -> None:
-        self._config, self.member = config, read_replica_config(config).member
-        self._log = stack.enter_context(config.with_name("log").open("a"))
-        self.store = Client(self.member.local_client_url, self.member.tls.client())
-        stack.push_async_callback(self.store.close)
-        stack.callback(self.send, signal.SIGKILL)
-        self._start()
-
-    def _start(self) -> None:
-        command = [LOWMERE, "replica", self._config]
-        self._process = subprocess.Popen(command, stderr=self._log, start_new_session=True)
-
-    def send(self, number: signal.Signals) -> None:
-        with contextlib.suppress(ProcessLookupError):
-            os.killpg(self._process.pid, number)
-
-    def worker(self, port: int) -> psutil.Process:
-        children = psutil.Process(self._process.pid).children()
-        return next(
-            each for each in children if any(c.laddr.port == port for c in each.net_connections("tcp"))
-        )
-
-    def mend(self) -> None:
-        self.send(signal.SIGCONT)
-        if self._process.poll() is not None:
-            self._start()
-
-
 class Coop:
     """The replicas, the meter and the farms."""
 
     def __init__(self, folder: Path, stack: contextlib.AsyncExitStack, fleet: Fleet, processes: int) -> None:
         keys, self.feeder = CoopKeys.create(), replace(fleet.feeders[0], metered=True, meters=1)
         feeder_id, self.farms = self.feeder.feeder_id, len(fleet.site_ids)
-        servers = [Server(name, LOOPBACK, stack.enter_context(claim_ports()), 1) for name in "abc"]
         epoch_s = time.time() + START_S + START_S_PER_FARM * self.farms
         self.settings = Settings(epoch_s, ROUND_S, timings=Timings(upload_window_s=BUSY_S / 2))
-        founding = Bootstrap(self.settings, (self.feeder,), meters={feeder_id: ("head",)})
-        self.replicas = {
-            each.name: Replica(
-                write_replica(folder / each.name, keys, founding, each, servers, LOOPBACK), stack
+        bootstrap = Bootstrap(self.settings, (self.feeder,), meters={feeder_id: ("head",)})
+        configs = stack.enter_context(cluster_folders(folder, keys, bootstrap, "abc"))
+        servers, self.replicas, self.stores = list(configs), {}, {}
+        for server, config in configs.items():
+            self.replicas[server.name] = replica = ReplicaProcess.deployed(config, config.with_name("log"))
+            self._member = read_replica_config(config).member
+            self.stores[server.name] = store = Client(
+                self._member.local_client_url, self._member.tls.client()
             )
-            for each in servers
-        }
+            stack.push_async_callback(store.close)
+            stack.callback(replica.kill)
+            replica.start()
         meter = read_meter_config(write_meter(folder / "meter", keys, feeder_id, 1.0, "head", servers))
         self.meter = MeterSession(meter.replicas, meter.tls.client(), WallClock())
         histories = {}
@@ -136,7 +108,7 @@ class Coop:
 
     async def leader(self) -> str:
         """Waits until every replica votes, and returns the name of the store's leader."""
-        member = self.replicas["a"].member
+        member = self._member
         async with SupervisorClient(member.tls, 2.0) as link:
             while True:
                 found = (await link.survey(member.peers, member.cluster_id)).values()
@@ -148,15 +120,15 @@ class Coop:
     async def make_leader(self, name: str) -> None:
         while (leader := await self.leader()) != name:
             with contextlib.suppress(StoreUnavailable):
-                status = await self.replicas[name].store.call("maintenance/status", {}, dict)
+                status = await self.stores[name].call("maintenance/status", {}, dict)
                 request = {"targetID": status["header"]["member_id"]}
-                await self.replicas[leader].store.call("maintenance/transfer-leadership", request, dict)
+                await self.stores[leader].call("maintenance/transfer-leadership", request, dict)
             await asyncio.sleep(1.0)
 
     async def owner(self) -> tuple[WorkerId, int]:
         """The owner, and its fence."""
         get = Get(FeederKeys(self.feeder.feeder_id).owner)
-        ((item,),) = await persist(lambda _: self.replicas["a"].store.read(get))
+        ((item,),) = await persist(lambda _: self.stores["a"].read(get))
         return decode(item.value, WorkerId), item.revision
 
     async def resumed_s(self, least_fence: int) -> np.ndarray:
@@ -187,7 +159,7 @@ async def measure_traffic(coop: Coop) -> None:
     each_round[1] += 2 * each_round[0] / SEGMENT_BYTES  # each with its acknowledgement
     as_keeper = busiest[2] - busiest[1]  # beyond a usual farm's round
     as_keeper[1] += 2 * as_keeper[0] / SEGMENT_BYTES
-    evidence = await read_evidence(coop.replicas["a"].store, coop.feeder.feeder_id)
+    evidence = await read_evidence(coop.stores["a"], coop.feeder.feeder_id)
     print(f"{coop.farms} farms, {with_battery} with batteries; checked: {[len(e.checked) for e in evidence]}")
     print(f"a signal each {period_s:.2f} s: {each_signal[0]:.0f} B of TLS in {each_signal[1]:.2f} segments")
     for name, header_bytes in HEADER_BYTES.items():
@@ -208,28 +180,32 @@ async def measure_fault(coop: Coop, fault: str, as_leader: bool) -> None:
     if as_leader:
         await coop.make_leader((await coop.owner())[0].replica)
     await asyncio.sleep(PERIOD_S + random.uniform(0, PERIOD_S))  # to settle, and for any phase of the signal
-    leader, (seat, fence) = await coop.leader(), await coop.owner()
-    replica = coop.replicas[seat.replica]
-    worker = replica.worker(int(seat.address.rpartition(":")[2]))
+    leader, (owner, fence) = await coop.leader(), await coop.owner()
+    replica = coop.replicas[owner.replica]
+    port, processes = int(owner.address.rpartition(":")[2]), map(psutil.Process, replica.group.pids())
+    worker = next(
+        each for each in processes if any(c.laddr.port == port for c in each.net_connections("tcp"))
+    )
     await coop.resumed_s(fence)
     into_round_s, failed_s = (time.time() - coop.settings.epoch_s) % ROUND_S, time.monotonic()
     if fault == "kill-worker":
         worker.kill()
     else:
-        replica.send(signal.SIGKILL if fault == "kill-replica" else signal.SIGSTOP)
+        replica.group.signal(signal.SIGKILL if fault == "kill-replica" else signal.SIGSTOP)
     waits_s = await coop.resumed_s(fence + 1) - failed_s
     first_s, median_s, p99_s, last_s = np.quantile(waits_s, [0, 0.5, 0.99, 1], method="higher")
     print(
         f"{fault:15}{first_s:7.2f}{median_s:7.2f}{p99_s:7.2f}{last_s:7.2f}"
-        f"{'yes' if leader == seat.replica else 'no':>8}{into_round_s:12.0f}{os.getloadavg()[0]:6.0f}",
+        f"{'yes' if leader == owner.replica else 'no':>8}{into_round_s:12.0f}{os.getloadavg()[0]:6.0f}",
         flush=True,
     )
-    replica.mend()
+    replica.pause(False)
+    if fault == "kill-replica":
+        replica.start()
 
 
 async def main(given: argparse.Namespace) -> None:
-    most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
-    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+    raise_open_file_limit()
     first_interval = int(time.time() // INTERVAL_S // DAY - HISTORY_DAYS) * DAY
     fleet = generate(given.farms, 1, days=HISTORY_DAYS + 3, seed=given.seed)
     async with contextlib.AsyncExitStack() as stack:
@@ -238,7 +214,7 @@ async def main(given: argparse.Namespace) -> None:
         coop = Coop(folder, stack, fleet, given.processes)
         for task in map(asyncio.create_task, (coop.meter.run(), coop.keep_metering())):
             stack.callback(task.cancel)
-        await persist(lambda _: put_tariff(coop.replicas["a"].store, tariff_days(fleet)))
+        await persist(lambda _: put_tariff(coop.stores["a"], tariff_days(fleet)))
         if given.traffic:
             await measure_traffic(coop)
         await WallClock().sleep_until(coop.settings.epoch_s + BUSY_S / 3)
@@ -249,9 +225,7 @@ async def main(given: argparse.Namespace) -> None:
 
 
 def parse() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(
-        "benchmarks/signal", description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
-    )
+    parser = parser_for("signal", __doc__)
     parser.add_argument("farms", type=int, nargs="?", default=900, help="on the feeder")
     parser.add_argument("--faults", nargs="*", choices=FAULTS, default=list(FAULTS), help="of the owner")
     parser.add_argument("--repeats", type=int, default=3, help="of each fault")

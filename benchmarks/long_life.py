@@ -1,6 +1,5 @@
 """Run a small fleet on the real cluster for a year of rounds, and print what grows."""
 
-import argparse
 import asyncio
 import json
 import ssl
@@ -12,8 +11,9 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pyarrow.parquet as pq
-from round import MIB, family, workers_and_apis
 
+from benchmarks.arguments import parser_for
+from benchmarks.round import MIB, family, workers_and_apis
 from lowmere.coordinator.config import read_replica_config
 from lowmere.etcd.config import MemberConfig
 from lowmere.lab.cluster.simulation import Simulation, SimulationOptions
@@ -21,7 +21,8 @@ from lowmere.lab.fleet.faults import Chances, Faults
 from lowmere.lab.fleet.synthetic import generate
 from lowmere.lab.run.folder import NODES
 from lowmere.store import layout
-from lowmere.store.client import Client, Item, under
+from lowmere.store.client import Item, under
+from tests.deployment.coop import store_of
 
 
 def memory_mib(run: Path) -> dict[str, float]:
@@ -55,12 +56,9 @@ def etcd_mib(member: MemberConfig, tls: ssl.SSLContext) -> dict[str, float]:
     }
 
 
-async def everything(member: MemberConfig) -> list[Item]:
-    client = Client(member.local_client_url, member.tls.client())
-    try:
+async def everything(config: Path) -> list[Item]:
+    async with store_of(config) as client:
         return (await client.txn((), [under(layout.ROOT)], deadline_s=60)).items[0]
-    finally:
-        await client.close()
 
 
 class Gauge:
@@ -72,9 +70,9 @@ class Gauge:
     def on_round(self, round: int) -> None:
         if round % self._every and round != self._rounds:
             return
-        member = read_replica_config(next((self._run / NODES / "replica-0").glob("*.toml"))).member
-        with ThreadPoolExecutor(1) as pool:  # We are called inside the director's event loop.
-            self.items = pool.submit(asyncio.run, everything(member)).result()
+        member = read_replica_config(config := self._run / NODES / "replica-0/replica.toml").member
+        with ThreadPoolExecutor(1) as pool:  # We are called inside the runner's event loop.
+            self.items = pool.submit(asyncio.run, everything(config)).result()
         live_mib = sum(len(item.key) + len(item.value) for item in self.items) / MIB
         sizes = memory_mib(self._run) | etcd_mib(member, member.tls.client()) | {"live keys": live_mib}
         if round == 0:
@@ -106,9 +104,7 @@ def forgotten_versions(run: Path, items: list[Item]) -> list[int]:
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(
-        "benchmarks/long_life", description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
-    )
+    parser = parser_for("long_life", __doc__)
     parser.add_argument("--farms", type=int, default=10, help="on one feeder")
     parser.add_argument("--rounds", type=int, default=8760, help="hours")
     parser.add_argument("--samples", type=int, default=24, help="rows to print")

@@ -73,8 +73,8 @@ def main() -> None:
     print("Variance of a missing farm's draw recovered, of what the total leaves: in all, and day to day")
     for farms in options.farms:
         fleet = generate(farms, days=HISTORY_DAYS + options.days, seed=options.seed)
-        ledger, cap_kw = Accounting(fleet, options.days * DAY), fleet.feeders[0].cap_kw
-        draw_kw, rng = ledger.load_kw + planning_alone(ledger), np.random.default_rng(options.seed)
+        accounting, cap_kw = Accounting(fleet, options.days * DAY), fleet.feeders[0].cap_kw
+        draw_kw, rng = accounting.load_kw + planning_alone(accounting), np.random.default_rng(options.seed)
         by_size = draw_kw.std(1).argsort()
         print(f"\n{farms} farms, noise of {noise_for(cap_kw):.1f} kW")
         for name, farm in ("middling", by_size[farms // 2]), ("largest", by_size[-1]):

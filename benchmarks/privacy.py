@@ -6,14 +6,14 @@ from pathlib import Path
 
 import numpy as np
 
-from benchmarks.eavesdrop import Seen, eavesdrop, set_noise
-from benchmarks.rebuild import Attacker
 from lowmere.grid.site import INTERVALS_PER_HOUR
 from lowmere.lab.fleet.folder import Fleet
 from lowmere.lab.fleet.synthetic import HISTORY_DAYS, generate
 from lowmere.lab.report.baselines import planning_alone
 from lowmere.lab.run.accounting import Accounting
 from lowmere.lab.study.study import Study, StudyOptions
+from tests.secagg.eavesdrop import Seen, eavesdrop, set_noise
+from tests.secagg.rebuild import Attacker
 
 ATTACKS = ("draws", "sums", "retries", "scalars", "peaks")
 SAMPLE = 60  # farms whose median is the typical one
@@ -45,8 +45,8 @@ def print_attacks(fleet: Fleet, seen: Seen) -> None:
 
 def print_cost(fleet: Fleet, noise_kw: float, processes: int | None) -> None:
     """With no checks missed, so that the noise is the only difference."""
-    ledger = Accounting(fleet, fleet.rounds * INTERVALS_PER_HOUR)
-    cells = [f"planning alone {ledger.savings(planning_alone(ledger)).sum():.0f}"]
+    accounting = Accounting(fleet, fleet.rounds * INTERVALS_PER_HOUR)
+    cells = [f"planning alone {accounting.savings(planning_alone(accounting)).sum():.0f}"]
     for each_kw in (0.0, noise_kw):
         with tempfile.TemporaryDirectory() as folder:
             study = Study(fleet, Path(folder) / "run", StudyOptions(processes=processes))

@@ -11,6 +11,7 @@ import numpy as np
 import psutil
 import pyarrow.parquet as pq
 
+from benchmarks.arguments import parser_for
 from lowmere.lab.cluster.simulation import Simulation, SimulationOptions
 from lowmere.lab.fleet.faults import Chances, Faults
 from lowmere.lab.fleet.synthetic import generate
@@ -61,16 +62,14 @@ class Meter:
             self.spent_s[name] += sign * sum(sum(process.cpu_times()[:2]) for process in processes)
         if round == self._rounds:
             workers, apis = workers_and_apis(self._run)
-            for name, processes in (parts | {"apis": apis, "director": [psutil.Process()]}).items():
+            for name, processes in (parts | {"apis": apis, "runner": [psutil.Process()]}).items():
                 self.memory_mib[name] = sum(process.memory_full_info().pss for process in processes) / MIB
             # Resident, since a proportional size would fall as more farm processes shared the libraries.
             self.memory_mib["workers"] = sum(worker.memory_info().rss for worker in workers) / MIB
 
 
 def parse(words: list[str] | None = None) -> argparse.Namespace:
-    parser = argparse.ArgumentParser(
-        "benchmarks/round", description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
-    )
+    parser = parser_for("round", __doc__)
     parser.add_argument("farms", type=int, nargs="?", default=900, help="the fleet's size")
     parser.add_argument("--feeders", type=int, default=1, help="of uneven sizes")
     parser.add_argument("--rounds", type=int, default=24, help="at least 2")
@@ -124,7 +123,7 @@ def measure(given: argparse.Namespace) -> Measured:
         f"farm CPU         {each_ms['farms'] / given.farms:.1f} ms a round each\n"
         f"memory (PSS)     replicas {memory['replicas']:.0f} MiB ({memory['etcd']:.0f} in etcd, "
         f"{memory['apis']:.0f} in the APIs), farms {memory['farms']:.0f} MiB, "
-        f"director {memory['director']:.0f} MiB"
+        f"runner {memory['runner']:.0f} MiB"
     )
     if summary.turnaround_p50_s is not None:
         report += (

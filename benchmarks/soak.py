@@ -10,6 +10,7 @@ from pathlib import Path
 
 import pyarrow.parquet as pq
 
+from benchmarks.arguments import parser_for
 from lowmere.lab.cluster.simulation import Simulation, SimulationOptions
 from lowmere.lab.fleet.faults import read_faults
 from lowmere.lab.fleet.folder import read_fleet, write_fleet
@@ -18,9 +19,7 @@ from lowmere.lab.fleet.synthetic import generate
 
 
 def parse() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(
-        "benchmarks/soak", description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
-    )
+    parser = parser_for("soak", __doc__)
     parser.add_argument("out", type=Path, help="gets fleet/, faults.json and run/")
     parser.add_argument("--farms", type=int, default=900, help="on one feeder")
     parser.add_argument("--rounds", type=int, default=64, help="about half of them bring a fault")

@@ -55,8 +55,8 @@ class Run:
         )
         first = {f"share/{site}": SHARE_KW for site in coop.sites}
         first |= {"cap": coop.cap_kw, f"login/{ENGINEER}": "operator"}
-        facts = {"sites": coop.sites, "first": first, "marked": self._marked}
-        coop.record("setup", epoch_s=epoch_s, round_s=coop.round_s, **facts)
+        fields = {"sites": coop.sites, "first": first, "marked": self._marked}
+        coop.record("setup", epoch_s=epoch_s, round_s=coop.round_s, **fields)
 
     async def _load(self) -> Event:
         """Returns a backup that was taken in the thick of it."""

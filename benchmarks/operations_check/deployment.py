@@ -73,7 +73,7 @@ class Deployment:
         (replica := self.running.pop(name)).kill()
         return replica
 
-    async def command(self, *words: object, op: str = "command", home: bool = True, **facts: Any) -> Event:
+    async def command(self, *words: object, op: str = "command", home: bool = True, **fields: Any) -> Event:
         """Recorded like a call, with the status that its exit code stands for."""
         start, config = time.time(), ["--config", self.office / "operator.toml"] if home else []
         arguments = map(str, [*words, *config, "--json"])
@@ -81,11 +81,11 @@ class Deployment:
         output, errors = await process.communicate()
         status = {0: 200, 2: 400, 4: 401}.get(process.returncode, UNKNOWN)
         answer = json.loads(output) if output else {"error": errors.decode()}
-        facts |= {"words": list(map(str, words)), "code": process.returncode}
-        return self.note(ENGINEER, op, start, status, answer, **facts)
+        fields |= {"words": list(map(str, words)), "code": process.returncode}
+        return self.note(ENGINEER, op, start, status, answer, **fields)
 
-    async def call(self, who: str, op: str, request: str, body: Any = None, **facts: Any) -> Event:
-        """One request to one replica, chosen blindly. `facts` are for the checker."""
+    async def call(self, who: str, op: str, request: str, body: Any = None, **fields: Any) -> Event:
+        """One request to one replica, chosen blindly. `fields` are for the checker."""
         (method, path), url = request.split(), self._random.choice(self.operator().replicas)
         data = body if body is None or isinstance(body, bytes) else json.dumps(body)
         headers, start, raw = {"Authorization": f"Bearer {self.tokens[who]}"}, time.time(), b""
@@ -100,18 +100,18 @@ class Deployment:
         except (aiohttp.ClientError, OSError) as error:
             status, answer = UNKNOWN, {"error": repr(error)}
         sent = None if isinstance(body, bytes) else body
-        call = self.note(who, op, start, status, answer, url=url, request=request, body=sent, **facts)
+        call = self.note(who, op, start, status, answer, url=url, request=request, body=sent, **fields)
         call.raw = raw
         return call
 
-    async def insist(self, who: str, op: str, request: str, body: Any = None, **facts: Any) -> Event:
+    async def insist(self, who: str, op: str, request: str, body: Any = None, **fields: Any) -> Event:
         """Until a replica says yes or no."""
         async with asyncio.timeout(4 * ANSWER_S):
-            while not 200 <= (call := await self.call(who, op, request, body, **facts)).status < 500:
+            while not 200 <= (call := await self.call(who, op, request, body, **fields)).status < 500:
                 await asyncio.sleep(0.2)
         return call
 
-    def note(self, who: str, op: str, start: float, status: int, answer: Any, **facts: Any) -> Event:
+    def note(self, who: str, op: str, start: float, status: int, answer: Any, **fields: Any) -> Event:
         return self.record(
             "call",
             recovery_epoch=self.recovery_epoch,
@@ -120,7 +120,7 @@ class Deployment:
             start=start,
             status=status,
             answer=answer,
-            **facts,
+            **fields,
         )
 
     async def settle(self) -> None:

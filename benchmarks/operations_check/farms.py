@@ -5,7 +5,6 @@ import contextlib
 import hashlib
 import logging
 import multiprocessing
-import resource
 import time
 import zlib
 from collections.abc import AsyncIterator
@@ -19,6 +18,7 @@ from lowmere.client.connection import Connection, dialler
 from lowmere.clock import INTERVAL_S, WallClock
 from lowmere.farm.config import read_farm_config
 from lowmere.farm.round_client import RoundClient
+from lowmere.files import raise_open_file_limit
 from lowmere.grid.arrays import unpack
 from lowmere.grid.site import DAY
 from lowmere.grid.tariff import RoundInputs
@@ -53,8 +53,7 @@ class Farms:
 
 
 def _host(stem: Path, queue: Any, marked: int) -> None:
-    most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
-    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+    raise_open_file_limit()
     logging.basicConfig(filename=stem.with_suffix(".log"), format="%(created).2f %(message)s")
 
     async def serve() -> None:

@@ -94,9 +94,9 @@ class Workload:
             for who in self._turns:
                 tasks.create_task(work(who))
 
-    async def read_all(self, **facts: Any) -> None:
+    async def read_all(self, **fields: Any) -> None:
         for op, path in READS.items():
-            await self._coop.insist(ENGINEER, op, f"GET {path}", **facts)
+            await self._coop.insist(ENGINEER, op, f"GET {path}", **fields)
 
     async def lower_the_cap_past_a_temporary_one(self) -> None:
         usual_kw = self._coop.cap_kw
@@ -164,23 +164,23 @@ class Workload:
                 rng.choice(coop.sites[:RACED_FARMS]),
                 round(SHARE_KW + rng.randrange(-15, 25) + mark, 3),
             )
-            facts = {"audit": ["farm_changed", site, kw], "sets": {f"share/{site}": kw}}
-            await coop.call(who, "share", f"POST /farms/{site}", {"share_kw": kw}, **facts)
+            fields = {"audit": ["farm_changed", site, kw], "sets": {f"share/{site}": kw}}
+            await coop.call(who, "share", f"POST /farms/{site}", {"share_kw": kw}, **fields)
         await self._rounds(rng.uniform(0, 0.1))
 
     async def _set_cap(self, who: str, kw: float) -> None:
-        facts = {"audit": ["nominal_cap", FEEDER, kw], "sets": {"cap": kw}}
-        await self._coop.call(who, "set-cap", f"POST {AT}/nominal-cap", {"cap_kw": kw}, **facts)
+        fields = {"audit": ["nominal_cap", FEEDER, kw], "sets": {"cap": kw}}
+        await self._coop.call(who, "set-cap", f"POST {AT}/nominal-cap", {"cap_kw": kw}, **fields)
 
     async def _add_cap(self, who: str, kw: float, start: str | None) -> None:
-        facts = {"audit": ["cap", FEEDER, kw], "sets": {f"temporary/{float(kw)}": True}}
-        await self._coop.call(who, "add-cap", f"POST {AT}/caps", {"cap_kw": kw, "start": start}, **facts)
+        fields = {"audit": ["cap", FEEDER, kw], "sets": {f"temporary/{float(kw)}": True}}
+        await self._coop.call(who, "add-cap", f"POST {AT}/caps", {"cap_kw": kw, "start": start}, **fields)
 
     async def _cancel_caps(self, who: str) -> None:
         for cap in (await self._coop.insist(who, "caps", f"GET {AT}/caps")).answer:
             kw = cap["cap_kw"]
-            facts = {"audit": ["cap_cancelled", FEEDER, kw], "sets": {f"temporary/{kw}": None}}
-            await self._coop.insist(who, "cancel-cap", f"DELETE {AT}/caps/{cap['id']}", **facts)
+            fields = {"audit": ["cap_cancelled", FEEDER, kw], "sets": {f"temporary/{kw}": None}}
+            await self._coop.insist(who, "cancel-cap", f"DELETE {AT}/caps/{cap['id']}", **fields)
 
     async def _plan(self, who: str, rng: random.Random) -> None:
         """Caps and prices, and sometimes a restore of the running cluster, which must undo just those."""
@@ -213,15 +213,15 @@ class Workload:
         # This changes nothing, and is answered with 404 only after the login has passed.
         probe = (name, "probe", "POST /pause", {"feeder_id": "nowhere"})
         await asyncio.gather(*(coop.call(*probe) for _ in range(3 * has_token)))
-        facts = {"audit": ["login_removed", name], "sets": {f"login/{name}": None}}
-        await coop.insist(who, "remove-login", f"DELETE /operators/{name}", **facts)
+        fields = {"audit": ["login_removed", name], "sets": {f"login/{name}": None}}
+        await coop.insist(who, "remove-login", f"DELETE /operators/{name}", **fields)
         await asyncio.gather(*(coop.call(*probe) for _ in range(3 * has_token)))
         await self._rounds(0.3)
 
     async def _add_login(self, who: str, name: str, role: str) -> bool:
-        facts = {"audit": ["login", name], "sets": {f"login/{name}": role}}
+        fields = {"audit": ["login", name], "sets": {f"login/{name}": role}}
         call = await self._coop.insist(
-            who, "add-login", "POST /operators", {"name": name, "role": role}, **facts
+            who, "add-login", "POST /operators", {"name": name, "role": role}, **fields
         )
         if call.status == 200:
             self._coop.tokens[name] = call.answer["token"]
@@ -253,14 +253,14 @@ class Workload:
 
     async def _add_farm(self, who: str, site: str, feeder: str) -> Event:
         body = {"site_id": site, "feeder_id": feeder, "share_kw": 0, **BATTERY}
-        facts = {"audit": ["farm_added", f"{feeder}/{site}"], "site": site}
+        fields = {"audit": ["farm_added", f"{feeder}/{site}"], "site": site}
         sets = {f"share/{site}": 0} if feeder == FEEDER else {}
         await asyncio.sleep(0 if sets else 0.01)  # It is a race still, but the farm mostly has a life.
-        return await self._coop.call(who, "add-farm", "POST /farms", body, sets=sets, **facts)
+        return await self._coop.call(who, "add-farm", "POST /farms", body, sets=sets, **fields)
 
     async def _remove(self, who: str, site: str) -> None:
-        facts = {"audit": ["farm_removed", site], "site": site, "sets": {f"share/{site}": None}}
-        await self._coop.insist(who, "remove-farm", f"DELETE /farms/{site}", **facts)
+        fields = {"audit": ["farm_removed", site], "site": site, "sets": {f"share/{site}": None}}
+        await self._coop.insist(who, "remove-farm", f"DELETE /farms/{site}", **fields)
 
     async def _invite(self, who: str, sites: list[str]) -> dict[str, str]:
         inviter = Inviter(self._coop.office / "keys", self._coop.operator())
@@ -284,8 +284,8 @@ class Workload:
             await asyncio.to_thread(join, token.text(), self.folder_of(farm))
         except (Unavailable, UserError) as failure:
             status, error = UNKNOWN if isinstance(failure, Unavailable) else 409, str(failure)
-        facts = {"site": site, "farm": farm, "token": hash(text), "dead": dead, "audit": ["join", site]}
-        return self._coop.note(f"farm {site}", "join", start, status, {"error": error}, **facts)
+        fields = {"site": site, "farm": farm, "token": hash(text), "dead": dead, "audit": ["join", site]}
+        return self._coop.note(f"farm {site}", "join", start, status, {"error": error}, **fields)
 
 
 def _price(interval: int, price: float) -> dict[str, Any]:

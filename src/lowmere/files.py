@@ -1,7 +1,8 @@
-"""Writing small files so that a crash leaves the old contents or the new."""
+"""Writing small files so that a crash leaves the old contents or the new, and the limit on open files."""
 
 import contextlib
 import os
+import resource
 from collections.abc import Iterator
 from functools import partial
 from pathlib import Path
@@ -26,6 +27,12 @@ def write_atomically(path: Path, data: bytes, mode: int = 0o666) -> None:
         os.fsync(file.fileno())
     path.with_suffix(".new").replace(path)
     sync_folder(path.parent)
+
+
+def raise_open_file_limit() -> None:
+    """Let this process open as many files and sockets as the system allows: one for each farm, say."""
+    most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
 
 
 def sync_folder(folder: Path) -> None:

@@ -1,7 +1,6 @@
 """`lowmere replica` and `lowmere farm run` as a deployment runs them: on the wall clock, no simulator."""
 
 import contextlib
-import json
 import os
 import subprocess
 import sys
@@ -22,11 +21,6 @@ from tests.deployment.coop import Coop, eventually
 pytestmark = pytest.mark.cluster
 
 
-def status(coop: Coop) -> tuple[int, dict]:
-    done = coop.run("status", coop.configs[0], "--json")
-    return done.returncode, json.loads(done.stdout)
-
-
 def saved_version(config: Path) -> int:
     saved = StateFile(config.parent / "data").load()
     return decode(saved.outcome.body, Outcome).version if saved.outcome else 0
@@ -39,7 +33,7 @@ def test_one_replica_and_eight_farms_publish_and_save_a_version(tmp_path):
     (tmp_path / "meter.csv").write_text("\n".join(["time,demand_kw,solar_kw", *rows]))
     with contextlib.ExitStack() as stack:
         coop = Coop(tmp_path, stack, 1, [Feeder("feeder", 400, sites)], round_s=5, timings=timings)
-        code, health = status(coop)
+        code, health = coop.status(coop.configs[0])
         assert (code, health["replicas"][0]["state"]) == (3, "silent")
         coop.start_all()
         configs = [coop.write_farm(site) for site in sites]
@@ -48,7 +42,7 @@ def test_one_replica_and_eight_farms_publish_and_save_a_version(tmp_path):
             import_history(config, tmp_path / "meter.csv")
             coop.start("farm", "run", config)
         eventually(lambda: all(map(saved_version, configs)), 300)
-        _, health = status(coop)
+        _, health = coop.status(coop.configs[0])
         assert health["running"]
         assert health["feeders"][0]["version"] >= saved_version(configs[0]) - 1 >= 0
 

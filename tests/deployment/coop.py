@@ -5,9 +5,12 @@ import contextlib
 import json
 import os
 import secrets
+import ssl
 import subprocess
 import time
-from collections.abc import AsyncIterator, Callable, Iterator
+import urllib.error
+import urllib.request
+from collections.abc import AsyncIterator, Callable, Coroutine, Iterator
 from pathlib import Path
 from typing import Any
 
@@ -19,6 +22,7 @@ from lowmere.protocol.settings import Settings, Timings
 from lowmere.provision.folders import write_farm
 from lowmere.provision.keys import CoopKeys
 from lowmere.provision.operator import write_operator
+from lowmere.provision.tables import time_of
 from lowmere.store.catalogue import Bootstrap
 from lowmere.store.client import Client
 from lowmere.store.operators import new_operator
@@ -41,6 +45,18 @@ async def until(condition: Callable[[], Any], within_s: float = 120) -> None:
     async with asyncio.timeout(within_s):
         while not condition():
             await asyncio.sleep(0.05)
+
+
+@contextlib.asynccontextmanager
+async def in_background(*coroutines: Coroutine) -> AsyncIterator[list[asyncio.Task]]:
+    """Run these as tasks, and cancel them on leaving."""
+    tasks = [asyncio.create_task(each) for each in coroutines]
+    try:
+        yield tasks
+    finally:
+        for task in tasks:
+            task.cancel()
+        await asyncio.wait(tasks)
 
 
 @contextlib.asynccontextmanager
@@ -84,6 +100,17 @@ class CommandLine:
         assert done.returncode == 0, done.stderr
         return json.loads(done.stdout)
 
+    def status(self, *arguments: object) -> tuple[int, Any]:
+        """The exit code and the JSON of `lowmere status`."""
+        done = self.run("status", *arguments, "--json")
+        return done.returncode, json.loads(done.stdout)
+
+    def load_tariff(self, import_prices: dict[int, float], export_price: float) -> None:
+        """Load prices, given by the interval in which each starts."""
+        rows = (f"{time_of(interval)},{price},{export_price}" for interval, price in import_prices.items())
+        (self.folder / "tariff.csv").write_text("\n".join(["time,import_price,export_price", *rows]))
+        self.ask("tariff", "load", "tariff.csv")
+
     def await_quorum(self) -> None:
         eventually(lambda: self.run("changes").returncode == 0)
 
@@ -110,6 +137,23 @@ class Coop(CommandLine):
         return write_farm(
             folder, keys or self.keys, FEEDER.feeder_id, site, self.servers, secret, self.settings
         )
+
+    def request(self, method: str, path: str, token: str = "", body=None, replica=0) -> tuple[int, bytes]:
+        """The status and the body of one replica's answer."""
+        headers = {"Authorization": f"Bearer {token}"} if token else {}
+        asked = urllib.request.Request(self.servers[replica].api_url + path, body, headers, method=method)
+        try:
+            with urllib.request.urlopen(
+                asked, context=ssl.create_default_context(cafile=self.trusted)
+            ) as got:
+                return got.status, got.read()
+        except urllib.error.HTTPError as error:
+            return error.code, error.read()
+
+    def metrics(self, replica: int = 0) -> str:
+        status, body = self.request("GET", "/metrics", self.token, replica=replica)
+        assert status == 200, body
+        return body.decode()
 
     def start_all(self) -> None:
         for replica in self.replicas:

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import threading
 import time
-from collections.abc import AsyncIterator, Iterator
+from collections.abc import Iterator
 
 import numpy as np
 
@@ -15,7 +15,7 @@ from lowmere.grid.site import DAY
 from lowmere.lab.fleet.faults import Spoil
 from lowmere.lab.plant.spoiling import Spoiler
 from lowmere.protocol.farm.machine import Clocks
-from tests.deployment.coop import FEEDER, Coop
+from tests.deployment.coop import FEEDER, Coop, in_background
 
 
 def in_fallback(farms: list[RoundClient]) -> set[bool]:
@@ -36,16 +36,9 @@ def with_flat_history(farm: RoundClient, days: int = 8, demand_kw: float = 20.0)
     return farm
 
 
-@contextlib.asynccontextmanager
-async def connected(*farms: RoundClient) -> AsyncIterator[None]:
-    """Keep the farms' sessions running in this event loop."""
-    tasks = [asyncio.create_task(farm.link.run()) for farm in farms]
-    try:
-        yield
-    finally:
-        for task in tasks:
-            task.cancel()
-        await asyncio.wait(tasks)
+def connected(*farms: RoundClient):
+    """An asynchronous context in which the farms' sessions run."""
+    return in_background(*(farm.link.run() for farm in farms))
 
 
 @contextlib.contextmanager

@@ -9,7 +9,6 @@ from lowmere.protocol.outcome import policy_sha256
 from lowmere.store.backup import pack, unpack
 from tests.deployment.coop import Coop, eventually, running_coop
 from tests.deployment.farms import in_fallback, running_farms
-from tests.deployment.test_operating import request
 
 pytestmark = pytest.mark.cluster
 
@@ -61,7 +60,7 @@ def test_a_running_cluster_gets_its_caps_back_and_forgets_nothing_else(coop):
         assert coop.ask("caps", "list", "feeder") == caps
         assert coop.ask("changes")[2:] == changes
         assert coop.ask("why", "feeder", held)["outcome"] == "published"
-        assert request(coop, "GET", "/api/v1/changes", token)[0] == 401
+        assert coop.request("GET", "/api/v1/changes", token)[0] == 401
         assert farms[8].machine.heard_round == shut_out
 
 
@@ -78,7 +77,7 @@ def test_a_bad_file_changes_nothing(coop):
         "members/leaving": pack(replace(backup, values=backup.values | {"/lowmere/members/leaving": b"1"})),
     }
     for words, data in bad.items():
-        status, answer = request(coop, "POST", "/api/v1/restore", coop.token, data)
+        status, answer = coop.request("POST", "/api/v1/restore", coop.token, data)
         assert (status, words in answer.decode()) == (400, True)
     (coop.folder / "foreign").write_bytes(bad["is of cluster"])
     assert coop.run("restore", "foreign", "--yes", "--replica", coop.configs[0]).returncode == 2
@@ -86,7 +85,7 @@ def test_a_bad_file_changes_nothing(coop):
     assert coop.ask("changes") == []
 
     viewer = coop.ask("operators", "add", "onlooker", "--viewer")["token"]
-    assert request(coop, "GET", "/api/v1/backup", viewer)[0] == 403
+    assert coop.request("GET", "/api/v1/backup", viewer)[0] == 403
     assert coop.run("backup", coop.operator).returncode == 2  # which the next command needs intact
     assert "can't write" in coop.run("backup", "no/such/folder").stderr
 

@@ -10,7 +10,6 @@ from lowmere.protocol.farm.machine import SiteReading
 from tests.deployment.control_system import posting_readings
 from tests.deployment.coop import FEEDER, QUICK, eventually, running_coop
 from tests.deployment.farms import in_fallback, running_farms
-from tests.deployment.test_monitoring import status
 
 pytestmark = pytest.mark.cluster
 PATIENT = replace(QUICK, upload_window_s=60, grace_s=60)  # so that the one round waits for the farms
@@ -24,7 +23,7 @@ def shares_kw(farms) -> set[float]:
 
 
 def feeder(coop) -> dict:
-    return (status(coop)[1].get("feeders") or [{}])[0]
+    return (coop.status()[1].get("feeders") or [{}])[0]
 
 
 def live(coop) -> dict:

@@ -12,7 +12,6 @@ from lowmere.cli.remote import ask
 from lowmere.protocol.messages import HealthReport
 from tests.deployment.coop import SITES, eventually, running_coop
 from tests.deployment.farms import running_farms
-from tests.deployment.test_monitoring import get, status
 from tests.devices.mqtt import Broker, MqttFarm
 
 pytestmark = [pytest.mark.cluster, pytest.mark.tools]
@@ -27,9 +26,7 @@ def test_a_dead_meter_reaches_the_operator_and_outlives_the_owner_and_the_farm(t
         farm = coop.start("farm", "run", config)
         others = stack.enter_context(running_farms(coop, SITES[1:]))
         now = int(time.time() // 900)
-        rows = (f"{time.strftime('%FT%T', time.gmtime(900 * (now + n)))},0.2,0.1" for n in range(96))
-        (tmp_path / "tariff.csv").write_text("\n".join(["time,import_price,export_price", *rows]))
-        coop.ask("tariff", "load", "tariff.csv")
+        coop.load_tariff(dict.fromkeys(range(now, now + 96), 0.2), 0.1)
 
         def reported() -> tuple:
             time.sleep(0.4)
@@ -38,7 +35,7 @@ def test_a_dead_meter_reaches_the_operator_and_outlives_the_owner_and_the_farm(t
 
         ours = version("lowmere")
         eventually(lambda: reported() == (ours,), 300)
-        eventually(lambda: status(coop)[0] == 0)
+        eventually(lambda: coop.status()[0] == 0)
 
         devices.silent = {"meter"}
         eventually(lambda: reported() == (ours, "meter"))
@@ -46,18 +43,18 @@ def test_a_dead_meter_reaches_the_operator_and_outlives_the_owner_and_the_farm(t
         done = coop.run("status", "--feeder", "feeder")
         assert done.returncode == 1 and "faults: farm-0 (meter)" in done.stdout
         assert f"software {ours}  FAULT: meter" in coop.run("farms", "list").stdout
-        metrics = get(coop, "/metrics", token=coop.token)[1]
+        metrics = coop.metrics()
         assert 'lowmere_feeder_farms_by_fault{fault="meter",feeder="feeder"} 1.0' in metrics
         assert f'lowmere_feeder_farms_by_software{{feeder="feeder",software="{ours}"}} 1.0' in metrics
         sent = coop.run("farm", "status", config, "--sent").stdout
         assert re.search(rf"bytes: \(software {re.escape(ours)}, faults \(meter\), response_s \w+\)", sent)
 
         farm.kill()
-        owner = status(coop)[1]["feeders"][0]["owner"]
+        owner = coop.status()[1]["feeders"][0]["owner"]
         others[0].link._report = HealthReport("0.0.1", ())  # It goes out only with the next connection.
         coop.replicas[int(owner.removeprefix("replica-")[0])].process.kill()
         eventually(lambda: "the software of 1 of 9 farms is not the replicas'" in coop.run("status").stdout)
-        detail = status(coop, "--feeder", "feeder")[1]
+        detail = coop.status("--feeder", "feeder")[1]
         assert detail["feeder"]["owner"] != owner
         assert (detail["faults"], detail["other_software"]) == ({"farm-0": ["meter"]}, {"farm-1": "0.0.1"})
 

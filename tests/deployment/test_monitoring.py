@@ -1,13 +1,9 @@
 """What an operator and Prometheus are told by real replicas, while farms and replicas fail."""
 
 import contextlib
-import json
 import re
-import ssl
 import subprocess
 import time
-import urllib.error
-import urllib.request
 from datetime import UTC, datetime
 from pathlib import Path
 
@@ -26,23 +22,13 @@ ALERTS = Path(__file__).parents[2] / "deploy/prometheus/alerts.yml"
 LEAVER, STRANGER = replace(SITES[0], site_id="leaver"), replace(SITES[0], site_id="stranger")
 
 
-def get(coop, path, replica=0, token=None) -> tuple[int, str]:
-    headers = {"Authorization": f"Bearer {token}"} if token else {}
-    request = urllib.request.Request(coop.servers[replica].api_url + path, headers=headers)
-    try:
-        with urllib.request.urlopen(request, context=ssl.create_default_context(cafile=coop.trusted)) as got:
-            return got.status, got.read().decode()
-    except urllib.error.HTTPError as error:
-        return error.code, error.read().decode()
-
-
-def status(coop, *arguments):
-    done = coop.run("status", *arguments, "--json")
-    return done.returncode, json.loads(done.stdout)
+def get(coop, path, replica=0, token="") -> tuple[int, str]:
+    status, body = coop.request("GET", path, token, replica=replica)
+    return status, body.decode()
 
 
 def amiss(coop) -> list:
-    detail = status(coop, "--feeder", "feeder")[1]
+    detail = coop.status("--feeder", "feeder")[1]
     return [detail.get(each) for each in ("late", "silent", "in_fallback")]
 
 
@@ -64,21 +50,21 @@ def test_missing_farms_are_named_through_a_failover_and_a_lost_quorum(tmp_path):
         eventually(lambda: in_fallback(farms) == {False})
         eventually(lambda: all(get(coop, "/readyz", number)[0] == 200 for number in range(3)))
 
-        owner = eventually(lambda: status(coop)[1]["feeders"][0]["owner"])
+        owner = eventually(lambda: coop.status()[1]["feeders"][0]["owner"])
         first = int(owner.removeprefix("replica-")[0])
         coop.replicas[first].process.kill()
-        eventually(lambda: status(coop)[1]["replicas"][first]["workers"] == 0)
-        code, health = eventually(lambda: (found := status(coop))[1]["running"] and found)
+        eventually(lambda: coop.status()[1]["replicas"][first]["workers"] == 0)
+        code, health = eventually(lambda: (found := coop.status())[1]["running"] and found)
         assert code == 1 and health["feeders"][0]["owner"] != owner
         assert health["replicas"][first]["state"] == "silent"
         assert any(problem.startswith(f"replica-{first}: No answer") for problem in health["problems"])
-        eventually(lambda: status(coop)[1]["feeders"][0]["last"]["round"] > health["round"])
+        eventually(lambda: coop.status()[1]["feeders"][0]["last"]["round"] > health["round"])
         eventually(lambda: amiss(coop) == missing)
 
         second, last = (first + 1) % 3, (first + 2) % 3
         coop.replicas[second].process.kill()
-        eventually(lambda: not status(coop)[1]["quorum"])
-        for code, health in status(coop), status(coop, coop.configs[last]):
+        eventually(lambda: not coop.status()[1]["quorum"])
+        for code, health in coop.status(), coop.status(coop.configs[last]):
             assert (code, health["running"], health["answered_by"]) == (3, False, f"replica-{last}")
             assert [each["state"] for each in health["replicas"]].count("silent") == 2
         assert (get(coop, "/healthz", last)[0], get(coop, "/readyz", last)[0]) == (200, 503)
@@ -87,7 +73,7 @@ def test_missing_farms_are_named_through_a_failover_and_a_lost_quorum(tmp_path):
 
 def test_a_named_farm_is_in_status_why_and_the_metrics_until_it_is_mended(coop):
     def troubles() -> list[str]:
-        return [each for each in status(coop)[1]["problems"] if "as at fault" in each]
+        return [each for each in coop.status()[1]["problems"] if "as at fault" in each]
 
     with running_farms(coop) as farms:
         spoiler = spoiling(farms[3], "garbage")
@@ -112,15 +98,15 @@ def test_a_viewer_scrapes_every_metric_that_an_alert_names(coop):
     with running_farms(coop):
         assert "There are no prices for now" in coop.run("status").stdout
         coop.ask("tariff", "load", "tariff.csv")
-        _, health = eventually(lambda: (found := status(coop))[1]["tariff_until_s"] and found)
+        _, health = eventually(lambda: (found := coop.status())[1]["tariff_until_s"] and found)
         assert health["tariff_until_s"] == (now + 30) * 3600
-        eventually(lambda: status(coop)[1]["feeders"][0]["last"])
+        eventually(lambda: coop.status()[1]["feeders"][0]["last"])
         assert get(coop, "/metrics")[0] == 401
         code, text = get(coop, "/metrics", token=token)
         assert get(coop, "/api/v1/feeders/other", token=token)[0] == 404
         coop.ask("pause")
-        eventually(lambda: status(coop)[1]["feeders"][0]["refusals"] >= 2)
-        assert status(coop)[0] == 0
+        eventually(lambda: coop.status()[1]["feeders"][0]["refusals"] >= 2)
+        assert coop.status()[0] == 0
         assert 'lowmere_notices{feeder="feeder",kind="paused"} 1.0' in get(coop, "/metrics", token=token)[1]
         assert "feeder: publishing is paused" in coop.run("status").stdout
     lint = subprocess.run(["promtool", "check", "metrics"], input=text, capture_output=True, text=True)

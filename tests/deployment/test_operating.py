@@ -3,8 +3,6 @@
 import json
 import socket
 import ssl
-import urllib.error
-import urllib.request
 from datetime import UTC, datetime, timedelta
 
 import pytest
@@ -22,16 +20,6 @@ from tests.deployment.farms import in_fallback, running_farms
 from tests.protocol.world import SETTINGS, World
 
 pytestmark = pytest.mark.cluster
-
-
-def request(coop, method: str, path: str, token: str = "", body: bytes | None = None) -> tuple[int, bytes]:
-    headers = {"Authorization": f"Bearer {token}"} if token else {}
-    asked = urllib.request.Request(coop.servers[0].api_url + path, body, headers, method=method)
-    try:
-        with urllib.request.urlopen(asked, context=ssl.create_default_context(cafile=coop.trusted)) as answer:
-            return answer.status, answer.read()
-    except urllib.error.HTTPError as error:
-        return error.code, error.read()
 
 
 def latest(coop) -> dict:
@@ -155,21 +143,21 @@ def test_a_stranger_cannot_fill_the_log(tmp_path, capfd):
 
 def test_every_route_is_described_and_guarded_and_survives_garbage(coop):
     viewer = coop.ask("operators", "add", "ann", "--viewer")["token"]
-    described = json.loads(request(coop, "GET", "/api/v1/openapi.json")[1])["paths"]
+    described = json.loads(coop.request("GET", "/api/v1/openapi.json")[1])["paths"]
     for route in ROUTES:
         assert described[route.path][route.method.lower()]["summary"]
         path = "/".join("feeder" if "{" in part else part for part in route.path.split("/"))
         if route.role:
-            assert request(coop, route.method, path)[0] == 401
-            assert request(coop, route.method, path, "0" * 48)[0] == 401
+            assert coop.request(route.method, path)[0] == 401
+            assert coop.request(route.method, path, "0" * 48)[0] == 401
         if route.role == "operator":
-            assert request(coop, route.method, path, viewer)[0] == 403
+            assert coop.request(route.method, path, viewer)[0] == 403
         if route.method == "POST" and route.role != "viewer":  # Logging in takes no body.
             for garbage in b"\xff", b"[" * 9999, b'{"feeder": 1e999}', b"7":
-                assert 400 <= request(coop, "POST", path, coop.token, garbage)[0] < 500, (path, garbage)
-    assert request(coop, "GET", "/api/v1/changes", viewer)[0] == 200
+                assert 400 <= coop.request("POST", path, coop.token, garbage)[0] < 500, (path, garbage)
+    assert coop.request("GET", "/api/v1/changes", viewer)[0] == 200
     coop.ask("operators", "remove", "ann")
-    assert request(coop, "GET", "/api/v1/changes", viewer)[0] == 401
+    assert coop.request("GET", "/api/v1/changes", viewer)[0] == 401
     assert len(coop.ask("changes")) == 2
     coop.operator.write_text(coop.operator.read_text().replace(coop.token, viewer))
     assert coop.run("pause").returncode == 4

@@ -8,7 +8,7 @@ from prometheus_client.parser import text_string_to_metric_families
 from tests.deployment.control_system import posting_readings
 from tests.deployment.coop import eventually, running_coop
 from tests.deployment.farms import running_farms
-from tests.deployment.test_monitoring import get, status
+from tests.deployment.test_monitoring import get
 
 pytestmark = pytest.mark.cluster
 
@@ -40,7 +40,7 @@ def test_every_replica_shows_the_draw_and_a_meters_fault_outlives_the_owner(tmp_
             posting.kw = None
             eventually(lambda: drawn_kw(coop, range(3)) == {None})
             eventually(lambda: gauges(coop, 0).get("meter_alarms"))
-            code, health = eventually(lambda: (found := status(coop))[1]["running"] and found)
+            code, health = eventually(lambda: (found := coop.status())[1]["running"] and found)
             assert code == 1 and any("meter scada has sent no reading" in each for each in health["problems"])
 
             owner = int(health["feeders"][0]["owner"].removeprefix("replica-")[0])
@@ -48,7 +48,7 @@ def test_every_replica_shows_the_draw_and_a_meters_fault_outlives_the_owner(tmp_
             coop.replicas[owner].process.kill()
 
             def has_new_owner() -> bool:
-                feeders = status(coop)[1].get("feeders")
+                feeders = coop.status()[1].get("feeders")
                 assert not feeders or feeders[0]["live"]["alarms"]
                 return feeders and feeders[0]["live"]["now"] and feeders[0]["owner"] != f"replica-{owner}/0"
 

@@ -103,9 +103,7 @@ class Scene:
         FarmDatabase(folder / "data").add_history({each: kw[each] for each in kw if each < now}, False)
         rows = (f"{time_of(interval)},{demand_kw},0" for interval, (demand_kw, _) in kw.items())
         (folder / "meter.csv").write_text("\n".join(["time,demand_kw,solar_kw", *rows]))
-        prices = (f"{time_of(interval)},0.2,0.1" for interval in range(now, now + DAY))
-        (folder / "tariff.csv").write_text("\n".join(["time,import_price,export_price", *prices]))
-        self.coop.ask("tariff", "load", folder / "tariff.csv")
+        self.coop.load_tariff(dict.fromkeys(range(now, now + DAY), 0.2), 0.1)
         self.coop.start("farm", "run", config)
         return config
 

@@ -1,12 +1,9 @@
 """Three real replicas: one is down, and another has a hung process or can't write what it has signed (P6)."""
 
 import contextlib
-import ssl
 import time
-import urllib.request
 from pathlib import Path
 
-import msgspec
 import psutil
 import pytest
 
@@ -18,20 +15,8 @@ from tests.deployment.test_backup import Watch
 pytestmark = pytest.mark.cluster
 
 
-def status(coop: Coop) -> dict:
-    return msgspec.json.decode(coop.run("status", "--json").stdout)
-
-
 def alarms(coop: Coop, kind: str) -> list[str]:
-    return [each["text"] for each in status(coop)["alarms"] if each["kind"] == kind]
-
-
-def metrics(coop: Coop) -> str:
-    request = urllib.request.Request(
-        f"{coop.servers[0].api_url}/metrics", headers={"Authorization": f"Bearer {coop.token}"}
-    )
-    with urllib.request.urlopen(request, context=ssl.create_default_context(cafile=coop.trusted)) as answer:
-        return answer.read().decode()
+    return [each["text"] for each in coop.status()[1]["alarms"] if each["kind"] == kind]
 
 
 def children_by_port(coop: Coop, number: int) -> dict[int | None, psutil.Process]:
@@ -83,22 +68,22 @@ def test_a_replica_that_cant_write_what_it_signs_is_named_and_an_unsigned_round_
         watch = Watch(farms)
         watch.all_pass(0)
         coop.ask("replicas", "list", "--wait=120")
-        assert [each["is_signing"] for each in status(coop)["replicas"]] == [True] * 3
+        assert [each["is_signing"] for each in coop.status()[1]["replicas"]] == [True] * 3
         record = make_unwritable(coop, 1)
         watch.all_pass(coop.settings.round_at(time.time()))
         (alarm,) = eventually(lambda: alarms(coop, "replica_not_signing"))
-        assert alarm.startswith("replica-1:") and status(coop)["running"]
-        assert 'lowmere_replica_signing{replica="replica-1"} 0.0' in metrics(coop)
+        assert alarm.startswith("replica-1:") and coop.status()[1]["running"]
+        assert 'lowmere_replica_signing{replica="replica-1"} 0.0' in coop.metrics()
         assert coop.run("replicas", "list").returncode == 1
 
         coop.replicas[2].stop()
         eventually(lambda: alarms(coop, "round_unsigned"))
-        (feeder,), shown = status(coop)["feeders"], coop.run("status")
+        (feeder,), shown = coop.status()[1]["feeders"], coop.run("status")
         assert feeder["version"] == max(farm.machine.version for farm in farms) < feeder["last"]["round"]
         assert not feeder["last"]["published"] and not feeder["last"]["is_signed"]
         assert shown.returncode == 3 and "was left UNSIGNED" in shown.stdout
-        assert 'lowmere_feeder_lacks_signers{feeder="feeder"} 1.0' in metrics(coop)
+        assert 'lowmere_feeder_lacks_signers{feeder="feeder"} 1.0' in coop.metrics()
 
         record.rmdir()
         watch.all_pass(feeder["last"]["round"])
-        eventually(lambda: status(coop)["running"] and not alarms(coop, "replica_not_signing"))
+        eventually(lambda: coop.status()[1]["running"] and not alarms(coop, "replica_not_signing"))

@@ -1,7 +1,6 @@
 """Real replicas whose wall clocks are wrong, while the farms' and the operator's are right."""
 
 import contextlib
-import json
 import time
 from collections.abc import Iterator
 from datetime import UTC, datetime, timedelta
@@ -37,7 +36,7 @@ class WrongCoop(Coop):
         self.start_all()
 
     def health(self) -> dict:
-        return {"running": False, "problems": []} | json.loads(self.run("status", "--json").stdout)
+        return {"running": False, "problems": []} | self.status()[1]
 
     def await_stopped(self, words: str) -> None:
         health = eventually(lambda: words in " ".join((found := self.health())["problems"]) and found)

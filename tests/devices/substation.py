@@ -1,16 +1,13 @@
 """A substation's power meter that is not SunSpec: a few Modbus registers on a pymodbus server."""
 
 import asyncio
-import contextlib
 import struct
-import threading
-from functools import partial
 
 from pymodbus.constants import ExcCodes
-from pymodbus.server import ModbusTcpServer
 from pymodbus.simulator import DataType, SimData, SimDevice
 
-from lowmere.lab.cluster.ports import LOOPBACK, claim_ports
+from lowmere.lab.cluster.ports import LOOPBACK
+from tests.devices.modbus import ModbusServer
 
 ADDRESS, UNIT = 3060, 7
 READ_INPUT_REGISTERS = 4
@@ -21,29 +18,14 @@ def exported_watts(draw_kw):
     return struct.unpack("<2H", struct.pack("<i", round(-1e3 * draw_kw)))
 
 
-class SubstationMeter:
+class SubstationMeter(ModbusServer):
     """`with SubstationMeter(words) as meter:` serves `words()` as input registers, from a thread."""
 
     def __init__(self, words):
         self.words = words
         self.delay_s = 0.0  # between measuring and answering
 
-    def __enter__(self):
-        self._claim, listening = contextlib.ExitStack(), threading.Event()
-        self.port = self._claim.enter_context(claim_ports())
-        self._thread = threading.Thread(target=asyncio.run, args=(self._serve(listening),), daemon=True)
-        self._thread.start()
-        assert listening.wait(30), "the Modbus server did not start"
-        return self
-
-    def __exit__(self, *error):
-        with self._claim:
-            self.unplug()
-
-    def unplug(self):
-        if self._thread.is_alive():
-            self._end()
-            self._thread.join()
+    unplug = ModbusServer.stop
 
     @property
     def source_table(self):
@@ -57,15 +39,9 @@ class SubstationMeter:
             "sign": -1,
         }
 
-    async def _serve(self, listening):
-        ended = asyncio.Event()
-        self._end = partial(asyncio.get_running_loop().call_soon_threadsafe, ended.set)
+    def devices(self):
         data = SimData(ADDRESS, values=[0] * 4, datatype=DataType.REGISTERS)
-        server = ModbusTcpServer(SimDevice(UNIT, data, action=self._answer), address=(LOOPBACK, self.port))
-        await server.serve_forever(background=True)
-        listening.set()
-        await ended.wait()
-        await server.shutdown()
+        return SimDevice(UNIT, data, action=self._answer)
 
     async def _answer(self, function_code, start, address, count, registers, values):
         if function_code != READ_INPUT_REGISTERS:

@@ -5,7 +5,6 @@ Nothing here comes from the driver, so a wrong offset or type there fails a test
 """
 
 import asyncio
-import contextlib
 import math
 import struct
 import threading
@@ -13,16 +12,16 @@ import time
 from functools import partial
 
 from pymodbus.constants import ExcCodes
-from pymodbus.server import ModbusTcpServer
 from pymodbus.simulator import DataType, SimData, SimDevice
 from sunspec2.device import Model
 
-from lowmere.lab.cluster.ports import LOOPBACK, claim_ports
+from lowmere.lab.cluster.ports import LOOPBACK
+from tests.devices.modbus import ModbusServer
 
 BATTERY, METER, SOLAR = 1, 2, 3
 
 
-class SunSpecFarm:
+class SunSpecFarm(ModbusServer):
     """`with SunSpecFarm() as farm:` serves from a thread. Set the public attributes at any time.
 
     `timer` is "works", "missing" (not implemented) or "stuck" (takes a time, and never counts it down).
@@ -45,27 +44,6 @@ class SunSpecFarm:
         self.controls.set_dict(left if timer == "missing" else {**left, "WSetRvrtTms": 0, "WSetRvrtRem": 0})
         self._lock = threading.RLock()
 
-    def __enter__(self):
-        self._claim = contextlib.ExitStack()
-        self.port = self._claim.enter_context(claim_ports())
-        self.start()
-        return self
-
-    def __exit__(self, *error):
-        with self._claim:
-            self.stop()
-
-    def start(self):
-        listening = threading.Event()
-        self._thread = threading.Thread(target=asyncio.run, args=(self._serve(listening),), daemon=True)
-        self._thread.start()
-        assert listening.wait(30), "the Modbus server did not start"
-
-    def stop(self):
-        if self._thread.is_alive():
-            self._end()
-            self._thread.join()
-
     @property
     def driver_table(self):
         """The [driver] table of a farm's config."""
@@ -84,10 +62,8 @@ class SunSpecFarm:
     def reverts_in_s(self):
         return self._reverts_s - time.monotonic()
 
-    async def _serve(self, listening):
-        ended = asyncio.Event()
-        self._end = partial(asyncio.get_running_loop().call_soon_threadsafe, ended.set)
-        devices = [
+    def devices(self):
+        return [
             SimDevice(
                 unit,
                 SimData(self._base, values=self._registers(unit), datatype=DataType.REGISTERS),
@@ -95,11 +71,6 @@ class SunSpecFarm:
             )
             for unit in self.chains
         ]
-        server = ModbusTcpServer(devices, address=(LOOPBACK, self.port))
-        await server.serve_forever(background=True)
-        listening.set()
-        await ended.wait()
-        await server.shutdown()
 
     async def _on_request(self, unit, function_code, start, address, count, registers, values):
         if unit in self.silent:

@@ -22,7 +22,7 @@ from tests.deployment.farms import connected
 SITES = "site_id,feeder_id,share_kw,battery_kwh,battery_kw,efficiency,wear_per_kwh,import_kw\n"
 
 
-class Founded(CommandLine):
+class InitialisedCoop(CommandLine):
     """A running co-op, made from the `feeders.csv` and `sites.csv` in `folder` with these `options`."""
 
     def __init__(self, folder, stack, names, *options: str, log: Path | None = None) -> None:
@@ -47,7 +47,7 @@ class Founded(CommandLine):
         listed = ask(self.operator, "GET", f"/api/v1/farms?feeder_id={feeder_id}", into=list)
         return {each["site_id"]: each for each in listed}
 
-    def door_of(self, replica: str) -> str:
+    def farm_address(self, replica: str) -> str:
         return f"{LOOPBACK}:{read_replica_config(self.configs[replica]).farm_port}"
 
     def token(self, site_id: str, *options: str) -> str:
@@ -87,13 +87,15 @@ class Founded(CommandLine):
             yield controller
 
 
-def coop_of_pairs(folder, stack, replicas: int, feeders: list[str], round_s: int = 2, log=None) -> Founded:
+def coop_of_pairs(
+    folder, stack, replicas: int, feeders: list[str], round_s: int = 2, log=None
+) -> InitialisedCoop:
     """A co-op with a feeder for each test, of two farms whose shares of 50 kW fill its cap."""
     (folder / "feeders.csv").write_text("feeder_id,cap_kw\n" + "".join(f"{f},100\n" for f in feeders))
     rows = (f"{feeder}-{n},{feeder},50,100,50,0.95,0.03,200\n" for feeder in feeders for n in (1, 2))
     (folder / "sites.csv").write_text(SITES + "".join(rows))
     names = [f"r{number}" for number in range(replicas)]
-    return Founded(folder, stack, names, f"--round-s={round_s}", "--operator=engineer", log=log)
+    return InitialisedCoop(folder, stack, names, f"--round-s={round_s}", "--operator=engineer", log=log)
 
 
 @pytest.fixture(scope="module")

@@ -5,7 +5,6 @@ import asyncio
 import contextlib
 import json
 import time
-from datetime import UTC, datetime
 
 import pytest
 from msgspec.structs import replace
@@ -26,7 +25,7 @@ from lowmere.store import layout
 from lowmere.store.client import Delete, Get, Put
 from tests.deployment.coop import eventually, until
 from tests.deployment.farms import connected, with_flat_history
-from tests.enrolment.conftest import SITES, Founded
+from tests.enrolment.conftest import SITES, InitialisedCoop
 from tests.enrolment.test_stolen_replica import revoke, steal
 
 pytestmark = pytest.mark.cluster
@@ -34,7 +33,7 @@ FARMS, KEYS = [f"farm-{number}" for number in range(9)], layout.FeederKeys("nort
 LOAD_KW, CAP_KW, IMPORT_KW, BACKUP_KWH = 20.0, 360, 60, 30
 
 
-class North(Founded):
+class North(InitialisedCoop):
     """Nine farms with batteries of 50 kW, on three replicas. Power is cheap for the next hour."""
 
     def __init__(self, folder, stack):
@@ -43,10 +42,7 @@ class North(Founded):
         (folder / "sites.csv").write_text(SITES.replace("\n", ",backup_kwh\n") + "".join(rows))
         super().__init__(folder, stack, ("r0", "r1", "r2"), "--round-s=6", "--operator=engineer")
         now = int(time.time() // INTERVAL_S)
-        starts = {n: datetime.fromtimestamp(INTERVAL_S * (now + n), UTC) for n in range(-2 * DAY, 2 * DAY)}
-        prices = (f"{start.isoformat()},{0.05 if -4 < n < 6 else 0.4},0.02\n" for n, start in starts.items())
-        (folder / "tariff.csv").write_text("time,import_price,export_price\n" + "".join(prices))
-        self.ask("tariff", "load", "tariff.csv")
+        self.load_tariff({now + n: 0.05 if -4 < n < 6 else 0.4 for n in range(-2 * DAY, 2 * DAY)}, 0.02)
         for site_id in FARMS:
             join(self.token(site_id), folder / site_id)
 

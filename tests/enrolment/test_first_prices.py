@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import time
-from datetime import UTC, datetime
 
 import pytest
 
@@ -19,13 +18,10 @@ pytestmark = pytest.mark.cluster
 
 async def test_it_gets_prices_at_once_but_no_outcome(tmp_path):
     now = int(time.time() // INTERVAL_S)
-    times = (datetime.fromtimestamp(each * INTERVAL_S, UTC) for each in range(now - DAY, now + DAY))
-    rows = "".join(f"{each.isoformat()},0.25,0.05\n" for each in times)
-    (tmp_path / "tariff.csv").write_text(f"time,import_price,export_price\n{rows}")
     with contextlib.ExitStack() as stack:
         coop = coop_of_pairs(tmp_path, stack, 1, ["north"], round_s=3600)
         eventually(lambda: "round 1 " in coop.run("status").stdout)
-        coop.ask("tariff", "load", "tariff.csv")
+        coop.load_tariff(dict.fromkeys(range(now - DAY, now + DAY), 0.25), 0.05)
         coop.ask("feeders", "set-cap", "north", 150)
         battery = {"battery_kwh": 100, "battery_kw": 50, "efficiency": 0.95, "wear_per_kwh": 0.03}
         assert not coop.post("farms", site_id="new", feeder_id="north", share_kw=50, import_kw=200, **battery)

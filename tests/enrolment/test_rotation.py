@@ -33,7 +33,7 @@ from lowmere.secagg.mask_keys import Invitation, mask_public_key
 from lowmere.store import layout
 from lowmere.store.client import under
 from lowmere.store.credentials import read_register
-from tests.deployment.coop import eventually, store_of, until
+from tests.deployment.coop import eventually, in_background, store_of, until
 
 pytestmark = pytest.mark.cluster
 REPLICAS, FEEDERS = 3, ["one", "own", "crash", "lost", "thief", "asks"]
@@ -54,14 +54,9 @@ def parts(farm):
 @contextlib.asynccontextmanager
 async def running(coop, *farms, made=None):
     made = made or [parts(farm) for farm in farms]
-    tasks = [asyncio.create_task(each.run()) for farm, rotator in made for each in (farm.link, rotator)]
-    try:
+    async with in_background(*(each.run() for farm, rotator in made for each in (farm.link, rotator))):
         await until(lambda: not any(farm.machine.trust.rebooted for farm, _ in made))
         yield [farm for farm, _ in made]
-    finally:
-        for task in tasks:
-            task.cancel()
-        await asyncio.wait(tasks)
 
 
 async def hears_a_round(coop, controller):

@@ -82,7 +82,7 @@ async def test_a_revocation_and_a_cut_outlive_the_owner_that_may_not_have_heard_
     revoked, kept = coop.join("fail-1"), coop.join("fail-2")
     async with coop.running(revoked) as thief, coop.running(kept) as farm:
         owner = farm.link.owner
-        name = next(name for name in coop.replicas if owner == coop.door_of(name))
+        name = next(name for name in coop.replicas if owner == coop.farm_address(name))
         assert coop.post("farms/fail-1/revoke") is None
         assert coop.post("farms/fail-2", share_kw=5) is None
         coop.replicas[name].process.kill()

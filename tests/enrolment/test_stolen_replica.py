@@ -44,7 +44,7 @@ from lowmere.protocol.signal import sign_signal
 from lowmere.provision.keys import CoopKeys
 from lowmere.store.client import Get
 from lowmere.store.layout import FeederKeys
-from tests.deployment.coop import eventually, until
+from tests.deployment.coop import eventually, in_background, until
 from tests.enrolment.test_rotation import joined_feeder, publishes
 from tests.enrolment.thief import Thief, forged
 from tests.farm.rig import flat
@@ -70,15 +70,10 @@ class IdleBattery:
 async def running(coop, *farms):
     """Whole farm programs. Yields their controllers."""
     programs = [FarmApp(farm, lambda site: IdleBattery(), WallClock()) for farm in farms]
-    tasks = [asyncio.create_task(each.run()) for each in programs]
-    try:
+    async with in_background(*(each.run() for each in programs)) as tasks:
         await until(lambda: not any(each.controller.machine.trust.rebooted for each in programs))
         yield [each.controller for each in programs]
         assert not any(task.done() for task in tasks)
-    finally:
-        for task in tasks:
-            task.cancel()
-        await asyncio.wait(tasks)
 
 
 def steal(coop, name):

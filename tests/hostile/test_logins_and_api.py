@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import hashlib
 import re
-import resource
 import ssl
 from pathlib import Path
 
@@ -17,12 +16,13 @@ from lowmere.cli.remote import ask
 from lowmere.client.connection import dialler
 from lowmere.coordinator.admission import CONNECTIONS_PER_FARM
 from lowmere.coordinator.config import read_replica_config
+from lowmere.files import raise_open_file_limit
 from lowmere.lab.cluster.ports import LOOPBACK
 from lowmere.protocol.messages import Hello, Ping, Pong, Welcome
 from lowmere.provision.operator import read_operator_config
 from lowmere.store.backup import unpack
 from tests.deployment.coop import until
-from tests.enrolment.conftest import Founded, coop_of_pairs
+from tests.enrolment.conftest import InitialisedCoop, coop_of_pairs
 
 pytestmark = pytest.mark.cluster
 
@@ -43,7 +43,7 @@ def coop(tmp_path_factory):
         yield coop_of_pairs(folder, stack, 1, ["revoked", *ATTACKS], log=folder / "log")
 
 
-def api_of(coop: Founded) -> tuple[int, ssl.SSLContext, psutil.Process]:
+def api_of(coop: InitialisedCoop) -> tuple[int, ssl.SSLContext, psutil.Process]:
     port = read_replica_config(coop.configs["r0"]).api.port
     (process,) = (
         child
@@ -131,8 +131,7 @@ async def test_a_login_lifts_the_limits_on_time_and_bytes_but_not_on_connections
 
 @pytest.mark.parametrize("attack", ATTACKS)
 async def test_a_flood_of_the_api_takes_bounded_memory_and_shuts_nobody_out(coop, attack, record_property):
-    most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
-    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+    raise_open_file_limit()
     api_of(coop)[2].kill()  # A new process has no freed memory to reuse, which would hide its growth.
     coop.await_quorum()
     port, tls, api = api_of(coop)

@@ -30,7 +30,7 @@ from lowmere.provision.keys import CoopKeys
 from lowmere.provision.operator import read_operator_config
 from lowmere.store.backup import unpack
 from lowmere.store.layout import FeederKeys
-from tests.deployment.coop import eventually, until
+from tests.deployment.coop import eventually, in_background, until
 from tests.devices.substation import SubstationMeter, exported_watts
 from tests.enrolment.conftest import coop  # noqa: F401
 
@@ -56,12 +56,8 @@ def listed(co, feeder_id):
 @contextlib.asynccontextmanager
 async def linked(replicas, tls):
     link = MeterSession(replicas, tls.client(), WallClock())
-    task = asyncio.create_task(link.run())
-    try:
+    async with in_background(link.run()):
         yield link
-    finally:
-        task.cancel()
-        await asyncio.wait([task])
 
 
 async def refusal(replicas, tls):
@@ -242,7 +238,7 @@ async def test_readings_reach_the_next_owner(co, fault):
     async with linked(meter.replicas, meter.tls) as link:
         assert await link.deliver(time.time(), 80, 60)
         old = link.owner
-        (name,) = (name for name in co.replicas if co.door_of(name) == old)
+        (name,) = (name for name in co.replicas if co.farm_address(name) == old)
         co.replicas[name].group.signal(fault)
         struck_s = time.monotonic()
         try:

@@ -19,7 +19,7 @@ from tests.deployment.coop import eventually
 from tests.devices.mqtt import Broker, MqttFarm
 from tests.devices.substation import SubstationMeter, exported_watts
 from tests.devices.sunspec import SunSpecFarm
-from tests.enrolment.conftest import Founded
+from tests.enrolment.conftest import InitialisedCoop
 
 pytestmark = [pytest.mark.cluster, pytest.mark.timeout(1200)]
 
@@ -28,7 +28,7 @@ PROMISED_S = 30  # docs/guarantees.md
 WATCHED_S = 45
 
 
-class MeteredCoop(Founded):
+class MeteredCoop(InitialisedCoop):
     """The tutorial's co-op, in its cheap hours, with a larger load at each farm."""
 
     def __init__(self, folder, stack):

@@ -3,7 +3,6 @@
 import contextlib
 import re
 import time
-from datetime import UTC, datetime
 
 import pytest
 from msgspec.structs import replace
@@ -14,7 +13,7 @@ from lowmere.protocol.messages import HealthReport
 from tests.deployment.control_system import posting_readings
 from tests.deployment.coop import FEEDER, SITES, Coop, eventually, running_coop
 from tests.deployment.farms import running_farms, spoiling
-from tests.deployment.test_monitoring import get, status
+from tests.deployment.test_monitoring import get
 from tests.deployment.test_signers import make_unwritable
 
 pytestmark = pytest.mark.cluster
@@ -178,14 +177,12 @@ def test_a_new_coop_raises_nothing_before_or_after_its_farms_start(page, tmp_pat
     """Shares fill the cap, so what is assumed of farms that have not reported is well over it."""
     with running_coop(tmp_path, replicas=3, feeders=[replace(FEEDER, cap_kw=450)]) as coop:
         hours = range(int(time.time() // 3600) - 24, int(time.time() // 3600) + 48)
-        rows = [f"{datetime.fromtimestamp(hour * 3600, UTC).isoformat()},0.2,0.1" for hour in hours]
-        (tmp_path / "tariff.csv").write_text("\n".join(["time,import_price,export_price", *rows]))
-        coop.ask("tariff", "load", "tariff.csv")
-        eventually(lambda: [each["workers"] for each in status(coop)[1]["replicas"]] == [1, 1, 1])
+        coop.load_tariff({4 * hour: 0.2 for hour in hours}, 0.1)
+        eventually(lambda: [each["workers"] for each in coop.status()[1]["replicas"]] == [1, 1, 1])
         log_in(page, coop, coop.token)
 
         def feeder() -> dict:
-            return status(coop)[1]["feeders"][0]
+            return coop.status()[1]["feeders"][0]
 
         def expect_green(words: str) -> None:
             health = coop.ask("status")

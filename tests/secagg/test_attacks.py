@@ -3,11 +3,11 @@
 import numpy as np
 import pytest
 
-from benchmarks.eavesdrop import eavesdrop
-from benchmarks.rebuild import Attacker
 from lowmere.lab.fleet.synthetic import generate
 from lowmere.limits import peaks
 from lowmere.secagg import keeper, masks
+from tests.secagg.eavesdrop import eavesdrop
+from tests.secagg.rebuild import Attacker
 
 
 def attack(noise_kw=None):

@@ -6,7 +6,6 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from benchmarks.cheating_replicas import CheatingReplicas
 from lowmere.grid.site import DAY, UNSTATED_KW
 from lowmere.lab.fleet.folder import HISTORY, with_connections
 from lowmere.lab.fleet.synthetic import generate
@@ -18,6 +17,7 @@ from lowmere.protocol.messages import Open, SiteConfig
 from lowmere.protocol.owner.round_config import RoundConfig, with_noise_floor
 from lowmere.protocol.summing import MAX_CHECKS
 from tests.protocol.world import SETTINGS, World
+from tests.secagg.cheating_replicas import CheatingReplicas
 
 FLEET = with_connections(generate(40, days=9))
 BY_SIZE = np.argsort(np.nanmean(FLEET.demand_kw, 1)).tolist()

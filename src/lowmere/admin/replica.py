@@ -5,7 +5,6 @@ import contextlib
 import logging
 import multiprocessing
 import os
-import resource
 import signal
 import socket
 import time
@@ -22,6 +21,7 @@ from lowmere.coordinator.config import ReplicaConfig
 from lowmere.coordinator.signing import run_signer
 from lowmere.coordinator.worker import Worker
 from lowmere.etcd.supervisor import Supervisor
+from lowmere.files import raise_open_file_limit
 from lowmere.logs import log_to_stderr
 from lowmere.protocol.codec import NewerFormat
 
@@ -60,8 +60,7 @@ def run_replica(
     sign: Serve = sign_on_wall_clock,
 ) -> None:
     """Until SIGTERM or SIGINT."""
-    most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
-    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))  # one for each farm
+    raise_open_file_limit()
     with contextlib.suppress(asyncio.CancelledError, KeyboardInterrupt):
         asyncio.run(_replica(config, work, serve, sign))
 

@@ -8,7 +8,6 @@ import contextlib
 import logging
 import math
 import os
-import resource
 import secrets
 import shutil
 import signal
@@ -24,6 +23,7 @@ from lowmere.clock import INTERVAL_S
 from lowmere.errors import UserError
 from lowmere.etcd.process import find_etcd
 from lowmere.etcd.status import Status
+from lowmere.files import raise_open_file_limit
 from lowmere.grid.site import INTERVALS_PER_HOUR, stored_after
 from lowmere.lab.cluster import control_messages as control
 from lowmere.lab.cluster.control_server import ControlServer
@@ -147,8 +147,7 @@ class Simulation:
 
         SIGTERM is taken as Ctrl-C: everything is stopped, and KeyboardInterrupt is raised.
         """
-        most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
-        resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))  # one for each farm host
+        raise_open_file_limit()
         try:
             runner = uvloop.run(self._run(on_round))
         except asyncio.CancelledError:

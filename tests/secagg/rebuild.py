@@ -2,12 +2,12 @@
 
 import numpy as np
 
-from benchmarks.eavesdrop import Seen
 from lowmere.grid.history import WEEK_DAYS
 from lowmere.grid.site import DAY
 from lowmere.lab.fleet.folder import HISTORY, Fleet
 from lowmere.limits.scales import DAY_PARTS
 from lowmere.limits.worst_case import HALF_HOURS
+from tests.secagg.eavesdrop import Seen
 
 # Where things lie in a draw or a sum, under the default rule.
 OPEN_ROWS, CLOSED_ROW = slice(0, 4 * DAY), slice(4 * DAY, 5 * DAY)

@@ -1,0 +1,9 @@
+"""The command line that the benchmarks have in common."""
+
+from argparse import ArgumentDefaultsHelpFormatter, ArgumentParser
+
+
+def parser_for(name: str, description: str) -> ArgumentParser:
+    """A parser for `benchmarks/NAME`, whose help shows the defaults."""
+    formatter = ArgumentDefaultsHelpFormatter
+    return ArgumentParser(f"benchmarks/{name}", description=description, formatter_class=formatter)
