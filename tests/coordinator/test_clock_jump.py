@@ -15,12 +15,11 @@ from lowmere.coordinator.placement import WorkerId
 from lowmere.coordinator.signing import run_signer
 from lowmere.coordinator.worker import Worker
 from lowmere.lab.cluster.clock import SimulatedClock
-from lowmere.lab.cluster.ports import LOOPBACK, claim_ports
+from lowmere.lab.cluster.local import cluster_folders
 from lowmere.protocol.codec import encode
 from lowmere.protocol.overrides import Overrides
 from lowmere.protocol.records import Opened
 from lowmere.protocol.settings import Timings
-from lowmere.provision.folders import Server, write_replica
 from lowmere.provision.keys import CoopKeys
 from lowmere.store import layout
 from lowmere.store.catalogue import Bootstrap
@@ -89,9 +88,8 @@ def test_a_round_opens_after_a_jump_only_if_other_clocks_agree_and_the_time_is_v
         with contextlib.suppress(asyncio.CancelledError):
             await worker
 
-    with claim_ports() as port:
-        server = Server("a", LOOPBACK, port, 1)
-        founding = Bootstrap(SETTINGS, (workload.roster(random.Random(0)),))
-        path = write_replica(tmp_path / "a", CoopKeys.create(), founding, server, [server], LOOPBACK)
+    bootstrap = Bootstrap(SETTINGS, (workload.roster(random.Random(0)),))
+    with cluster_folders(tmp_path, CoopKeys.create(), bootstrap, "a") as configs:
+        (path,) = configs.values()
         asyncio.run(asyncio.wait_for(jump(read_replica_config(path)), 60))
     assert opened == ([1, 1 + hours] if others_jump_too and is_confirmed else [1])

@@ -7,10 +7,9 @@ from lowmere.coordinator.config import read_replica_config
 from lowmere.coordinator.signing import run_signer
 from lowmere.coordinator.worker import Worker
 from lowmere.lab.cluster.clock import SimulatedClock
-from lowmere.lab.cluster.ports import LOOPBACK, claim_ports
+from lowmere.lab.cluster.local import cluster_folders
 from lowmere.protocol.records import Decided
 from lowmere.protocol.settings import Timings
-from lowmere.provision.folders import Server, write_replica
 from lowmere.provision.keys import CoopKeys
 from lowmere.store.catalogue import Bootstrap
 from tests.coordinator.test_clock_jump import SETTINGS, Store
@@ -23,7 +22,7 @@ async def test_an_error_in_one_feeder_does_not_stop_the_workers_other_feeders(mo
     monkeypatch.setattr("lowmere.coordinator.signing.Client", lambda *_: store)
     roster = workload.roster(random.Random(0))
     settings = replace(SETTINGS, timings=Timings(upload_window_s=0.2, grace_s=0.1, beat_s=0.01))
-    founding = Bootstrap(settings, (replace(roster, feeder_id="bad"), replace(roster, feeder_id="good")))
+    bootstrap = Bootstrap(settings, (replace(roster, feeder_id="bad"), replace(roster, feeder_id="good")))
 
     async def probe(feeder_id, entry, stored):
         if feeder_id == "bad":
@@ -31,9 +30,8 @@ async def test_an_error_in_one_feeder_does_not_stop_the_workers_other_feeders(mo
         if stored and isinstance(entry, Decided):
             decided.set()
 
-    with claim_ports() as port:
-        server = Server("a", LOOPBACK, port, 1)
-        path = write_replica(tmp_path / "a", CoopKeys.create(), founding, server, [server], LOOPBACK)
+    with cluster_folders(tmp_path, CoopKeys.create(), bootstrap, "a") as configs:
+        (path,) = configs.values()
         config, clock = read_replica_config(path), SimulatedClock(settings.epoch_s)
         replica = asyncio.gather(Worker(config, 0, clock, probe).run(), run_signer(config, clock))
         tasks = [replica, asyncio.create_task(decided.wait())]

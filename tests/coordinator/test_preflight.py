@@ -12,10 +12,10 @@ import pytest
 from lowmere.config import BadConfig
 from lowmere.coordinator.config import read_replica_config
 from lowmere.coordinator.preflight import check_replica
-from lowmere.lab.cluster.ports import LOOPBACK, claim_ports
+from lowmere.lab.cluster.local import cluster_folders
+from lowmere.lab.cluster.ports import LOOPBACK
 from lowmere.pki.authority import load_key, new_key, write_certificate, write_key
 from lowmere.protocol.settings import Settings
-from lowmere.provision.folders import Server, write_replica
 from lowmere.provision.keys import CoopKeys
 from lowmere.store.catalogue import Bootstrap
 
@@ -25,9 +25,8 @@ Spoil = Callable[[Path], object]
 
 @pytest.fixture
 def config(tmp_path: Path) -> Iterator[Path]:
-    with claim_ports() as port:
-        server = Server("north", LOOPBACK, port, workers=2)
-        path = write_replica(tmp_path / "north", KEYS, Bootstrap(Settings(0), ()), server, [server], LOOPBACK)
+    with cluster_folders(tmp_path, KEYS, Bootstrap(Settings(0), ()), ["north"], workers=2) as configs:
+        (path,) = configs.values()
         check_replica(read_replica_config(path))
         yield path
 

@@ -7,9 +7,8 @@ from lowmere.coordinator.config import read_replica_config
 from lowmere.coordinator.placement import WorkerId
 from lowmere.coordinator.worker import Worker
 from lowmere.lab.cluster.clock import SimulatedClock
-from lowmere.lab.cluster.ports import LOOPBACK, claim_ports
+from lowmere.lab.cluster.local import cluster_folders
 from lowmere.protocol.codec import decode
-from lowmere.provision.folders import Server, write_replica
 from lowmere.provision.keys import CoopKeys
 from lowmere.store.catalogue import Bootstrap
 from lowmere.store.client import StoreUnavailable
@@ -44,7 +43,7 @@ class Member:
 
 async def test_an_owner_that_hears_no_answers_is_replaced_and_later_takes_its_turn(monkeypatch, tmp_path):
     etcd, keys = Etcd(), CoopKeys.create()
-    founding = Bootstrap(SETTINGS, (workload.roster(random.Random(0)),))
+    bootstrap = Bootstrap(SETTINGS, (workload.roster(random.Random(0)),))
     members = {name: Member(etcd) for name in "abc"}
 
     async def owner_among(names) -> str:
@@ -56,11 +55,9 @@ async def test_an_owner_that_hears_no_answers_is_replaced_and_later_takes_its_tu
                 await asyncio.sleep(0.01)
         return decode(etcd.items[OWNER_KEY].value, WorkerId).replica
 
-    with claim_ports() as port:
-        servers = [Server(name, LOOPBACK, port + 5 * number, 1) for number, name in enumerate(members)]
+    with cluster_folders(tmp_path, keys, bootstrap, list(members)) as configs:
         workers = []
-        for server in servers:
-            path = write_replica(tmp_path / server.name, keys, founding, server, servers, LOOPBACK)
+        for server, path in configs.items():
             monkeypatch.setattr(
                 "lowmere.coordinator.worker.Client", lambda *_, name=server.name: members[name]
             )
