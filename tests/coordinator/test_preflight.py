@@ -74,7 +74,7 @@ def overlap(path: Path) -> None:
         (write("founding", b"\x01junk"), "`founding`.*can't be read"),
         (write("founding", b"\x02"), "`founding`.*format 2.*upgrade"),
         (write("data/owner.json", b'{"format": 2}'), "`member.data_dir`.*format 2.*upgrade"),
-        (write("lineup.json", b'{"format": 2}'), "`member.lineup_file`.*format 2.*upgrade"),
+        (write("member-list.json", b'{"format": 2}'), "`member.member_list_file`.*format 2.*upgrade"),
     ],
 )
 def test_it_names_the_key(config: Path, spoil: Spoil, said: str) -> None:

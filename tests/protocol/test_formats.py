@@ -45,7 +45,7 @@ UNIONS = [
     for union in (FromFarm, ToFarm, FromMeter, ToMeter, Entry, SupervisorCommand)
     for kind in typing.get_args(union)
 ]
-# With all that they hold: Founding has the settings, rosters and operators, and Status has the lineup.
+# With all that they hold: Founding has the settings, rosters and operators, and Status has the member list.
 RECORDS = [
     Backup,
     Heartbeat,

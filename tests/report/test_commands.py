@@ -14,10 +14,9 @@ from lowmere.errors import UserError
 from lowmere.lab.fleet.folder import read_fleet, write_fleet
 from lowmere.lab.fleet.synthetic import generate
 from lowmere.lab.report.baselines import planning_alone, uncoordinated
-from lowmere.lab.report.findings import examine
 from lowmere.lab.report.page import answers
 from lowmere.lab.report.run import read_run
-from lowmere.lab.report.score import score
+from lowmere.lab.report.score import examine, score
 from lowmere.lab.study.study import Study, StudyOptions
 
 PNG = b"\x89PNG"
@@ -55,7 +54,7 @@ def test_a_rival_that_breaches_is_not_called_safe(run):
     found = examine(read_run(run))
     assert found.fixed.breaches == 0
     assert "Safe fixed limits would save" in str(answers(found))
-    breaching = replace(found, fixed=score(found.ledger, uncoordinated(found.ledger)))
+    breaching = replace(found, fixed=score(found.accounts, uncoordinated(found.accounts)))
     assert "safe" not in str(answers(breaching)).lower()
 
 
@@ -99,7 +98,7 @@ def test_compare_scores_what_a_study_and_its_report_would(made, tmp_path):
     found = examine(read_run(made / "run"))
     assert float(rows[0]["of_optimum"]) == pytest.approx(found.lowmere.of_optimum, abs=1e-3)
     assert float(rows[2]["of_optimum"]) == pytest.approx(
-        score(found.ledger, planning_alone(found.ledger)).of_optimum
+        score(found.accounts, planning_alone(found.accounts)).of_optimum
     )
     assert (tmp_path / "compare.md").read_text() in printed
     assert (tmp_path / "compare.png").read_bytes().startswith(PNG)

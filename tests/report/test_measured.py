@@ -12,9 +12,8 @@ import pytest
 from lowmere.lab.fleet.faults import NO_FAULTS, Faults, MeterEvent
 from lowmere.lab.fleet.folder import read_fleet, write_fleet
 from lowmere.lab.fleet.synthetic import generate
-from lowmere.lab.report.findings import examine
-from lowmere.lab.report.measured import Measured, MeterTotals, totals
-from lowmere.lab.report.run import read_run
+from lowmere.lab.report.run import Measured, MeterTotals, read_run, totals
+from lowmere.lab.report.score import examine
 from lowmere.lab.study.study import Study, StudyOptions
 from tests.report.test_commands import lowmere
 
@@ -49,14 +48,14 @@ def test_a_metered_run_shows_its_meter_and_counts_its_cycling(tmp_path):
     found, summary = examine(read_run(run)), json.loads((run / "run.json").read_text())["summary"]
     assert found.run.cycled_kw.any()
     saving = found.lowmere.saving_by_farm.sum()
-    assert found.ledger.savings(found.run.battery_kw).sum() > saving == pytest.approx(summary["saving"])
+    assert found.accounts.savings(found.run.battery_kw).sum() > saving == pytest.approx(summary["saving"])
     metered_kw, unmetered_kw = found.run.measured.draw_kw
-    assert metered_kw == pytest.approx(found.lowmere.draw_kw[0], abs=0.05 * found.ledger.cap_kw[0, 0])
+    assert metered_kw == pytest.approx(found.lowmere.draw_kw[0], abs=0.05 * found.accounts.cap_kw[0, 0])
     assert np.isnan(unmetered_kw).all()
 
     table = pq.read_table(run / "signal.parquet")
     rows = [row | {"measured_kw": 0.0} for row in table.to_pylist()]
-    rows[5]["measured_kw"], rows[6]["measured_kw"] = 1.25 * found.ledger.cap_kw[0, 5], np.nan
+    rows[5]["measured_kw"], rows[6]["measured_kw"] = 1.25 * found.accounts.cap_kw[0, 5], np.nan
     pq.write_table(pa.Table.from_pylist(rows, table.schema), run / "signal.parquet")
     printed = lowmere("report", run)
     assert "Peak 125.0% of the cap. 1 interval over the cap." in printed

@@ -40,22 +40,22 @@ def test_the_optimum_moves_what_the_cap_and_the_batteries_have_room_for(cap_kw, 
     ],
 )
 def test_the_optimum_keeps_to_the_connections_and_the_backups(limits, cheap, moved_kwh):
-    ledger, span = two_farms(100, **limits), slice(0, 8)
-    ledger.import_price = np.roll(ledger.import_price, 4 * cheap)  # which of the two hours is cheap
-    _, pooled = _pooled(ledger, [np.arange(2)], np.full((2, 2), 2.0), span, np.full(8, 80.0))
-    for best in optimum(ledger, np.zeros((2, 8)), span), pooled:
+    accounts, span = two_farms(100, **limits), slice(0, 8)
+    accounts.import_price = np.roll(accounts.import_price, 4 * cheap)  # which of the two hours is cheap
+    _, pooled = _pooled(accounts, [np.arange(2)], np.full((2, 2), 2.0), span, np.full(8, 80.0))
+    for best in optimum(accounts, np.zeros((2, 8)), span), pooled:
         assert best.sum() == pytest.approx(moved_kwh * (0.5 - 0.1 - 0.05), abs=1e-4)
 
 
 @pytest.mark.parametrize("yardstick", [planning_alone, uncoordinated])
 def test_so_do_the_yardsticks(yardstick):
-    ledger = Accounting(generate(30, days=10, seed=1), 3 * DAY)
-    ledger.import_kw = 0.9 * ledger.load_kw.max(1)
-    ledger.backup_kwh = ledger.batteries[:, 0] * np.tile([0.2, 0.7], 15)
-    power_kw = yardstick(ledger)
-    stored_kwh = np.column_stack([ledger.stored_kwh(power_kw, after + 1) for after in range(3 * DAY)])
-    assert (ledger.load_kw + power_kw - ledger.import_kw[:, None])[power_kw > 0].max() == pytest.approx(0)
-    assert (stored_kwh - ledger.backup_kwh[:, None])[power_kw < 0].min() == pytest.approx(0, abs=1e-9)
+    accounts = Accounting(generate(30, days=10, seed=1), 3 * DAY)
+    accounts.import_kw = 0.9 * accounts.load_kw.max(1)
+    accounts.backup_kwh = accounts.batteries[:, 0] * np.tile([0.2, 0.7], 15)
+    power_kw = yardstick(accounts)
+    stored_kwh = np.column_stack([accounts.stored_kwh(power_kw, after + 1) for after in range(3 * DAY)])
+    assert (accounts.load_kw + power_kw - accounts.import_kw[:, None])[power_kw > 0].max() == pytest.approx(0)
+    assert (stored_kwh - accounts.backup_kwh[:, None])[power_kw < 0].min() == pytest.approx(0, abs=1e-9)
 
 
 def test_a_dispatch_is_scored_between_its_own_first_and_last_charge():
@@ -67,12 +67,12 @@ def test_a_dispatch_is_scored_between_its_own_first_and_last_charge():
 
 
 def test_power_that_goes_in_and_out_within_an_interval_costs_wear_and_losses():
-    ledger, idle_kw, cycled_kw = two_farms(100), np.zeros((2, 8)), np.array([[2.0] * 8, [0.0] * 8])
-    ledger.batteries[:, 2] = 0.8
-    assert score(ledger, idle_kw, cycled_kw).saving_by_farm == pytest.approx([-4 * 0.05, 0])
-    assert ledger.stored_kwh(idle_kw, 8, cycled_kw) == pytest.approx([2 + 4 * 0.8 - 4 / 0.8, 2])
+    accounts, idle_kw, cycled_kw = two_farms(100), np.zeros((2, 8)), np.array([[2.0] * 8, [0.0] * 8])
+    accounts.batteries[:, 2] = 0.8
+    assert score(accounts, idle_kw, cycled_kw).saving_by_farm == pytest.approx([-4 * 0.05, 0])
+    assert accounts.stored_kwh(idle_kw, 8, cycled_kw) == pytest.approx([2 + 4 * 0.8 - 4 / 0.8, 2])
     # The optimum may end as empty as the batteries did, so it has more to sell.
-    assert score(ledger, idle_kw, cycled_kw).optimum.sum() > score(ledger, idle_kw).optimum.sum()
+    assert score(accounts, idle_kw, cycled_kw).optimum.sum() > score(accounts, idle_kw).optimum.sum()
 
 
 def test_a_last_charge_that_only_a_breach_could_reach_still_has_an_optimum():
@@ -83,53 +83,53 @@ def test_a_last_charge_that_only_a_breach_could_reach_still_has_an_optimum():
 
 def test_a_breach_is_what_batteries_add_over_the_cap_in_force():
     start = FIRST_INTERVAL + HISTORY
-    ledger = two_farms(25, (CapChange("f", start + 4, start + 8, 16, start),))
-    got = score(ledger, np.array([[5, 6, 0, 0, 0, -1, 1, 0], [0.0] * 8]))
+    accounts = two_farms(25, (CapChange("f", start + 4, start + 8, 16, start),))
+    got = score(accounts, np.array([[5, 6, 0, 0, 0, -1, 1, 0], [0.0] * 8]))
     assert (got.breaches, got.peak_over_cap) == (2, 21 / 16)
 
 
 def test_a_farm_that_buys_dear_is_worse_off():
-    ledger = two_farms(100)
-    ledger.batteries[:, 0] = 40
-    assert score(ledger, np.array([[0.0] * 4 + [4.0] * 4, [0.0] * 8])).farms_worse_off == 1
+    accounts = two_farms(100)
+    accounts.batteries[:, 0] = 40
+    assert score(accounts, np.array([[0.0] * 4 + [4.0] * 4, [0.0] * 8])).farms_worse_off == 1
 
 
 @pytest.mark.parametrize("market", [False, True])
 def test_the_bound_is_just_above_the_whole_programmes_optimum(market):
     fleet = generate(30, days=9, seed=3, market=market)
     (feeder,) = fleet.feeders
-    ledger = Accounting(replace(fleet, feeders=(Feeder("f", 0.6 * feeder.cap_kw, feeder.sites),)), 2 * DAY)
+    accounts = Accounting(replace(fleet, feeders=(Feeder("f", 0.6 * feeder.cap_kw, feeder.sites),)), 2 * DAY)
     idle_kw, span = np.zeros((30, 2 * DAY)), slice(0, 2 * DAY)
-    each_alone = [np.array([row]) for row in np.flatnonzero(ledger.batteries[:, 0])]
-    headroom_kw = (ledger.cap_kw - ledger.idle_kw)[0].clip(min=0)
-    toll, exact = _pooled(ledger, each_alone, np.tile(ledger.batteries[:, :1] / 2, 2), span, headroom_kw)
+    each_alone = [np.array([row]) for row in np.flatnonzero(accounts.batteries[:, 0])]
+    headroom_kw = (accounts.cap_kw - accounts.idle_kw)[0].clip(min=0)
+    toll, exact = _pooled(accounts, each_alone, np.tile(accounts.batteries[:, :1] / 2, 2), span, headroom_kw)
     assert toll.max() > 0.01
-    assert optimum(ledger, idle_kw, span, pools=30).sum() == pytest.approx(exact.sum(), rel=1e-5)
-    assert 1 - 1e-6 <= optimum(ledger, idle_kw, span).sum() / exact.sum() < 1.005
+    assert optimum(accounts, idle_kw, span, pools=30).sum() == pytest.approx(exact.sum(), rel=1e-5)
+    assert 1 - 1e-6 <= optimum(accounts, idle_kw, span).sum() / exact.sum() < 1.005
 
 
 def test_the_yardsticks_obey_physics_and_only_shares_keep_the_cap():
-    ledger = Accounting(generate(30, days=10, seed=1), 3 * DAY)
-    ledger.metered[:, 80:84] = False
-    alone_kw, free_kw = planning_alone(ledger), uncoordinated(ledger)
-    kwh, kw, efficiency, _ = ledger.batteries.T[:, :, None]
+    accounts = Accounting(generate(30, days=10, seed=1), 3 * DAY)
+    accounts.metered[:, 80:84] = False
+    alone_kw, free_kw = planning_alone(accounts), uncoordinated(accounts)
+    kwh, kw, efficiency, _ = accounts.batteries.T[:, :, None]
     for power_kw in (alone_kw, free_kw):
         stored_kwh = (
             kwh / 2 + np.where(power_kw > 0, power_kw * efficiency, power_kw / efficiency).cumsum(1) / 4
         )
         assert ((stored_kwh > -1e-6) & (stored_kwh < kwh + 1e-6) & (abs(power_kw) <= kw)).all()
-        assert (ledger.load_kw + power_kw)[power_kw < 0].min() > -1e-9
-        assert not power_kw[~ledger.metered].any()
-    assert (ledger.load_kw + alone_kw)[alone_kw > 0].max() < 50 + 1e-9
-    assert ledger.breaches(ledger.draw_kw(free_kw)) > ledger.breaches(ledger.draw_kw(alone_kw))
-    assert 0.5 < score(ledger, alone_kw).of_optimum < 1
+        assert (accounts.load_kw + power_kw)[power_kw < 0].min() > -1e-9
+        assert not power_kw[~accounts.metered].any()
+    assert (accounts.load_kw + alone_kw)[alone_kw > 0].max() < 50 + 1e-9
+    assert accounts.breaches(accounts.draw_kw(free_kw)) > accounts.breaches(accounts.draw_kw(alone_kw))
+    assert 0.5 < score(accounts, alone_kw).of_optimum < 1
 
 
 def test_the_safe_part_of_the_shares_has_no_breach_where_whole_shares_have():
     fleet = generate(16, seed=1, spiky=True)
-    ledger, part = Accounting(fleet, 14 * DAY), safe_part(fleet)
+    accounts, part = Accounting(fleet, 14 * DAY), safe_part(fleet)
     breaches = [
-        ledger.breaches(ledger.draw_kw(planning_alone(ledger, each))) for each in (part, part + 0.02, 1)
+        accounts.breaches(accounts.draw_kw(planning_alone(accounts, each))) for each in (part, part + 0.02, 1)
     ]
     assert part > 0
     assert breaches[0] == 0 < min(breaches[1:])

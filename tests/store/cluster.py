@@ -57,7 +57,9 @@ class Cluster:
             MemberConfig(peer.name, "test", str(root / peer.name), self.peers, self.tls, host, **settings)
             for peer in self.peers
         ]
-        self.configs = [replace(each, lineup_file=f"{each.data_dir}.lineup") for each in self.configs]
+        self.configs = [
+            replace(each, member_list_file=f"{each.data_dir}.member list") for each in self.configs
+        ]
         self.root, self.all = root, range(size)
         self.replicas = [self._process(i) for i in self.all]
         self.clients = [Client(peer.client_url, self.tls.client()) for peer in self.peers]
@@ -74,7 +76,7 @@ class Cluster:
         folder = str(self.root / f"r{i}")
         peers = tuple({each.name: each for each in (*self.peers, peer)}.values())
         config = replace(self.configs[0], name=peer.name, peers=peers, is_founder=False)
-        self.configs.append(replace(config, data_dir=folder, lineup_file=f"{folder}.lineup"))
+        self.configs.append(replace(config, data_dir=folder, member_list_file=f"{folder}.member list"))
         self.replicas.append(self._process(i))
         self.peers, self.all = (*self.peers, peer), range(i + 1)
         self.clients.append(Client(peer.client_url, self.tls.client()))

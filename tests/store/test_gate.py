@@ -170,7 +170,7 @@ def test_a_stalled_rejoin_is_undone_sooner_if_its_replica_is_silent() -> None:
     assert with_quorum(learning, blocked_s=STUCK_PATIENCE_S, others=answers).action is Action.WAIT
     assert with_quorum(learning, blocked_s=STUCK_PATIENCE_S).member.name == "e"
     assert with_quorum(learning, blocked_s=COPYING_PATIENCE_S, others=answers).member.name == "e"
-    assert with_quorum(membership("abcd"), blocked_s=STUCK_PATIENCE_S).action is Action.HOLD_SEAT
+    assert with_quorum(membership("abcd"), blocked_s=STUCK_PATIENCE_S).action is Action.ADD_PLACEHOLDER
 
 
 def test_no_voter_is_ever_marked_to_leave_while_another_replica_is_outside() -> None:
@@ -211,24 +211,24 @@ def test_while_a_fourth_voter_is_undecided_only_the_latest_logs_start(indexes: t
     assert doing(Action.START, *undecided) == starters
 
 
-def test_among_four_no_seat_is_held() -> None:
+def test_among_four_no_placeholder_is_added() -> None:
     assert with_quorum(membership("abc"), names=tuple("abcd"), blocked_s=1e6).action is Action.WAIT
 
 
 def test_a_newcomer_joins_only_once_every_other_knows_of_it() -> None:
-    lineup = MemberList(1, tuple(Peer(name, *[f"https://{name}:1"] * 3) for name in NAMES))
-    aware = {name: replica(name, 9, 4, lineup=lineup) for name in "bcde"}
-    unaware = aware | {"e": replica("e", 9, 4, lineup=MemberList(0, lineup.peers[1:]))}
+    member_list = MemberList(1, tuple(Peer(name, *[f"https://{name}:1"] * 3) for name in NAMES))
+    aware = {name: replica(name, 9, 4, member_list=member_list) for name in "bcde"}
+    unaware = aware | {"e": replica("e", 9, 4, member_list=MemberList(0, member_list.peers[1:]))}
     members = replace(membership("bcde"), newcomer="a")
     assert with_quorum(members, others=aware).action is Action.SETTLE_IN
     for others in (unaware, {name: aware[name] for name in "bcd"}):
         assert with_quorum(members, others=others).sentence.startswith("Waiting for e to learn")
 
 
-def test_a_replica_outside_the_lineup_runs_nothing() -> None:
-    assert with_quorum(membership("bcde"), is_in_lineup=False).action is Action.WAIT
+def test_a_replica_outside_the_member_list_runs_nothing() -> None:
+    assert with_quorum(membership("bcde"), is_in_member_list=False).action is Action.WAIT
     voting = replica("a", 9, 5, state="voting")
-    assert with_quorum(membership("abcde"), voting, is_in_lineup=False).action is Action.STOP
+    assert with_quorum(membership("abcde"), voting, is_in_member_list=False).action is Action.STOP
 
 
 def test_a_learner_left_by_a_replaced_machine_is_removed() -> None:
@@ -245,7 +245,7 @@ def test_one_other_replica_is_not_enough_to_rejoin_on() -> None:
 
 def test_a_removed_replicas_member_goes_before_any_other_may_leave() -> None:
     peers = tuple(Peer(name, *(f"https://{name}:{port}" for port in (1, 2, 3))) for name in NAMES)
-    lineup = MemberList(0, peers).without("b")
-    step = with_quorum(replace(membership(NAMES), lineup=lineup), names=tuple("acde"))
+    member_list = MemberList(0, peers).without("b")
+    step = with_quorum(replace(membership(NAMES), member_list=member_list), names=tuple("acde"))
     assert (step.action, step.member.name) == (Action.MARK_LEAVING, "b")
-    assert lineup.with_peer(peers[1]).placeholder_url("e") == MemberList(0, peers).placeholder_url("e")
+    assert member_list.with_peer(peers[1]).placeholder_url("e") == MemberList(0, peers).placeholder_url("e")

@@ -20,10 +20,10 @@ def report(
 ) -> None:
     """Score a run, and write it up as one HTML page and a picture."""
     from lowmere.lab.fleet.folder import read_fleet
-    from lowmere.lab.report.findings import examine
     from lowmere.lab.report.page import answers, page
     from lowmere.lab.report.plots import write_picture
     from lowmere.lab.report.run import read_run
+    from lowmere.lab.report.score import examine
 
     found = examine(read_run(run, read_fleet(fleet) if fleet else None))
     with writing(run):
@@ -46,8 +46,7 @@ def compare(
     insist: Insist = False,
 ) -> None:
     """Study several rules and seeds, with and without the check, into one table and one plot."""
-    from lowmere.lab.report.sweep import compare as run_trials
-    from lowmere.lab.report.sweep_output import markdown, write_comparison
+    from lowmere.lab.report import sweep
     from lowmere.learning.rules import rule_names
 
     if not all(seed.isdecimal() for seed in _listed(seeds)):
@@ -57,14 +56,14 @@ def compare(
     with writing(out):
         out.mkdir(parents=True, exist_ok=True)
 
-    def on_trial(done: int, total: int) -> None:
+    def on_run(done: int, total: int) -> None:
         if done % max(total // 8, 1) == 0:
             typer.echo(f"Scored {done} of {total}", err=True)
 
     names = _listed(rules) if rules else rule_names()
-    trials = run_trials(fleets, names, [int(seed) for seed in _listed(seeds)], faults, processes, on_trial)
-    write_comparison(trials, out)
-    typer.echo(markdown(trials))
+    runs = sweep.compare(fleets, names, [int(seed) for seed in _listed(seeds)], faults, processes, on_run)
+    sweep.write_comparison(runs, out)
+    typer.echo(sweep.markdown(runs))
     typer.echo(f"The table and the plot are in {out}.")
 
 

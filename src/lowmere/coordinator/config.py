@@ -77,7 +77,7 @@ def read_replica_config(path: Path) -> ReplicaConfig:
         member=replace(
             member,
             data_dir=str(folder / member.data_dir),
-            lineup_file=str(folder / member.lineup_file),
+            member_list_file=str(folder / member.member_list_file),
             tls=member.tls.within(folder),
             cluster_key=config.cluster_key,
             replica_list=str(folder / config.replica_list),

@@ -10,7 +10,7 @@ from lowmere.coordinator.config import ReplicaConfig
 from lowmere.coordinator.signing import read_credentials
 from lowmere.etcd.config import MemberConfig, SetupError
 from lowmere.etcd.disk import MemberDisk
-from lowmere.etcd.member_list import read_lineup
+from lowmere.etcd.member_list import read_member_list
 from lowmere.etcd.process import find_etcd
 from lowmere.pki.checks import (
     check_file,
@@ -69,11 +69,11 @@ def _check_host(key: str, host: str, certificate: str) -> None:
 
 def _check_store(member: MemberConfig) -> None:
     check_folder("member.data_dir", member.data_dir)
-    check_folder("member.lineup_file", Path(member.lineup_file).parent)
+    check_folder("member.member_list_file", Path(member.member_list_file).parent)
     for key, check in (
         ("member.etcd", lambda: find_etcd(member.etcd)),
         ("member.data_dir", MemberDisk(member).recovery_epoch),
-        ("member.lineup_file", lambda: read_lineup(member)),
+        ("member.member_list_file", lambda: read_member_list(member)),
     ):
         try:
             check()

@@ -1,1 +1,1 @@
-"""This replica's etcd member, and the supervisor that gates every start of it."""
+"""This replica's etcd member, and the supervisor that decides when it may start and vote."""

@@ -30,14 +30,16 @@ class Peer(Struct, frozen=True, forbid_unknown_fields=True):
 
 
 class MemberConfig(Struct, frozen=True, forbid_unknown_fields=True):
+    """The `member` table of replica.toml: this replica's etcd member, and its first peers."""
+
     name: str
     cluster_id: str
     data_dir: str
-    peers: tuple[Peer, ...]  # when this replica was set up, itself too; see lineup.py for later changes
+    peers: tuple[Peer, ...]  # when this replica was set up, itself too; see member_list.py for later changes
     tls: TlsFiles
     listen_host: str
     is_founder: bool = True  # False for a replica that was added later, or replaces another
-    lineup_file: str = "lineup.json"
+    member_list_file: str = "member-list.json"
     listen_peer_port: int | None = None  # each defaults to the port of this replica's URL in `peers`
     etcd: str | None = None
     listen_client_port: int | None = None
@@ -64,26 +66,32 @@ class MemberConfig(Struct, frozen=True, forbid_unknown_fields=True):
 
     @property
     def me(self) -> Peer:
+        """This replica's own entry in `peers`."""
         return self.peer(self.name)
 
     def kept_list(self) -> ReplicaListCache | None:
+        """The replica list on this machine's disk; None if the config names none."""
         if not self.cluster_key or not self.replica_list:
             return None
         return ReplicaListCache(bytes.fromhex(self.cluster_key), Path(self.replica_list))
 
     def peer(self, name: str) -> Peer:
+        """The entry in `peers` with this name."""
         return next(peer for peer in self.peers if peer.name == name)
 
     @property
     def peer_port(self) -> int:
+        """The port that etcd listens on for other members."""
         return self.listen_peer_port or _port(self.me.peer_url)
 
     @property
     def client_port(self) -> int:
+        """The port that etcd listens on for clients."""
         return self.listen_client_port or _port(self.me.client_url)
 
     @property
     def supervisor_port(self) -> int:
+        """The port that the supervisor listens on."""
         return self.listen_supervisor_port or _port(self.me.supervisor_url)
 
     @property
@@ -93,7 +101,7 @@ class MemberConfig(Struct, frozen=True, forbid_unknown_fields=True):
 
     @property
     def deadline_s(self) -> float:
-        """For one request to another replica."""
+        """The time allowed for one request to another replica."""
         return 2 * self.election_ms / 1000
 
 

@@ -31,16 +31,13 @@ LEAST_FREE_BYTES = 200 * 10**6  # etcd sets aside two log files of 64 MB before 
 class _Owner(Struct, frozen=True):
     cluster_id: str
     name: str
-    recovery_epoch: (
-        int  # how many recoveries the data has been through; logs of different epochs can't be compared
-    )
+    recovery_epoch: int  # counts the data's recoveries; logs of different epochs can't be compared
     checksum: int
 
     @staticmethod
     def of(cluster_id: str, name: str, recovery_epoch: int) -> "_Owner":
-        return _Owner(
-            cluster_id, name, recovery_epoch, zlib.crc32(f"{cluster_id} {name} {recovery_epoch}".encode())
-        )
+        checksum = zlib.crc32(f"{cluster_id} {name} {recovery_epoch}".encode())
+        return _Owner(cluster_id, name, recovery_epoch, checksum)
 
 
 class Contents(Struct, frozen=True):
@@ -51,6 +48,8 @@ class Contents(Struct, frozen=True):
 
 
 class MemberDisk:
+    """A replica's data folder: checks etcd's files, and sets them aside before a rejoin."""
+
     def __init__(self, config: MemberConfig) -> None:
         self._config = config
         self.root = Path(config.data_dir)
@@ -72,7 +71,7 @@ class MemberDisk:
         return owner if owner == _Owner.of(owner.cluster_id, owner.name, owner.recovery_epoch) else None
 
     def recovery_epoch(self) -> int:
-        """Raises SetupError if the disk is another replica's, or a later Lowmere's."""
+        """The data's recovery epoch. Raises SetupError for another replica's or a later format."""
         if (owner := self._read_owner()) is None:
             return 0
         if (owner.cluster_id, owner.name) != (self._config.cluster_id, self._config.name):
@@ -83,6 +82,7 @@ class MemberDisk:
         return owner.recovery_epoch
 
     def set_recovery_epoch(self, recovery_epoch: int) -> None:
+        """Durably records that the disk is this replica's, in this recovery epoch."""
         self._write(
             self._owner, encode_json(_Owner.of(self._config.cluster_id, self._config.name, recovery_epoch))
         )
@@ -114,11 +114,11 @@ class MemberDisk:
         return Contents(log)
 
     def forget_log(self) -> None:
-        """File times are too coarse to show the last writes of a member that has just stopped."""
+        """Drops the cached contents. File times are too coarse to show a member's last writes."""
         self._cached = (None, Contents())
 
     def lack_of_room(self) -> str | None:
-        """For the operator, since etcd can't write its own complaint to a full disk."""
+        """A sentence for the operator if the disk is nearly full, which etcd can't then log."""
         with contextlib.suppress(OSError):
             if (free_bytes := shutil.disk_usage(self.root).free) < LEAST_FREE_BYTES:
                 return (
@@ -128,18 +128,20 @@ class MemberDisk:
         return None
 
     def is_new(self, log: wal.Log | None) -> bool:
-        """Marked by the operator, and never part of an election. A new member's log starts in term 1."""
+        """Whether the disk is marked for a new cluster, and its log has seen no election (term 1)."""
         if not self._mark.exists():
             return False
         return max(log.term, log.last_term) <= 1 if log else not wal.segments(self.wal_dir)
 
     def mark_new(self) -> None:
+        """Marks an empty disk as one that may found the cluster. Raises SetupError if it has data."""
         if self.etcd_dir.exists():
             raise SetupError(f"{self.root} already holds a member's data, so no cluster was created.")
         self.set_recovery_epoch(self.recovery_epoch())
         self._write(self._mark, b"")
 
     def unmark(self) -> None:
+        """Removes the mark of a new cluster."""
         self._mark.unlink(missing_ok=True)
 
     def set_aside(self, new_recovery_epoch: int) -> None:

@@ -22,11 +22,13 @@ from lowmere.store.client import (
 # The id of the only member that may be removed. etcd can't make a removal conditional, so this key does:
 # it changes only once that member is gone, and ids are never reused, so a delayed removal does nothing.
 LEAVING_KEY = "/lowmere/members/leaving"
-LINEUP_KEY = "/lowmere/members/lineup"  # absent until the first change
+MEMBER_LIST_KEY = "/lowmere/members/list"  # absent until the first change
 NEWCOMER_KEY = "/lowmere/members/newcomer"  # the replica that was just added, until all the others know of it
 
 
 class Member(Struct, frozen=True):
+    """One etcd member, with the name of the replica that it belongs to."""
+
     id: int
     name: str
     is_learner: bool
@@ -35,24 +37,33 @@ class Member(Struct, frozen=True):
 
 
 class Membership(Struct, frozen=True):
+    """etcd's members, and which of them may be removed, as a quorum confirmed them."""
+
     members: tuple[Member, ...]
     leaving: int
     leaving_revision: int
-    lineup: MemberList | None = None  # that the members are named after
+    member_list: MemberList | None = None  # that the members are named after
     newcomer: str = ""
 
     def named(self, name: str) -> Member | None:
+        """The member of the replica with this name, if it has one."""
         return next((member for member in self.members if member.name == name), None)
 
     def left_over(self) -> Member | None:
         """A member whose replica has been removed."""
-        return next((each for each in self.members if self.lineup and not self.lineup.named(each.name)), None)
+        return next(
+            (each for each in self.members if self.member_list and not self.member_list.named(each.name)),
+            None,
+        )
 
-    def change_to(self, lineup: MemberList, newcomer: str) -> tuple[list[Condition], list[Operation]]:
-        """It moves the leaving key's revision, so no change and no departure can rest on the same view."""
+    def change_to(self, member_list: MemberList, newcomer: str) -> tuple[list[Condition], list[Operation]]:
+        """The conditions and writes of a transaction that stores a new member list.
+
+        It moves the leaving key's revision, so no change and no departure can rest on the same view.
+        """
         return [RevisionIs(LEAVING_KEY, self.leaving_revision)], [
             Put(LEAVING_KEY, b"%d" % self.leaving),
-            Put(LINEUP_KEY, encode(lineup)),
+            Put(MEMBER_LIST_KEY, encode(member_list)),
             *([Put(NEWCOMER_KEY, newcomer.encode())] if newcomer else []),
         ]
 
@@ -82,31 +93,38 @@ class _Members(Struct):
 
 
 class Admin:
-    def __init__(self, client: Client, lineup: MemberList) -> None:
-        self.client, self._lineup = client, lineup
+    """etcd's membership and maintenance calls, through one member."""
+
+    def __init__(self, client: Client, member_list: MemberList) -> None:
+        self.client, self._member_list = client, member_list
 
     async def progress(self, deadline_s: float | None = None) -> RaftProgress:
+        """How far this member has committed and applied the log."""
         return await self.client.call("maintenance/status", {}, RaftProgress, deadline_s)
 
-    async def lineup(self) -> MemberList:
-        """The stored one, unless ours is newer. It needs a quorum."""
-        [stored] = await self.client.read(Get(LINEUP_KEY))
+    async def member_list(self) -> MemberList:
+        """The stored member list, unless ours is newer. It needs a quorum."""
+        [stored] = await self.client.read(Get(MEMBER_LIST_KEY))
         return self._newest(stored)
 
     async def membership(self) -> Membership:
+        """The cluster's members now. It needs a quorum."""
         # The key first: any removal that the list misses has changed its revision, or is the one it names.
-        items, stored, newcomers = await self.client.read(*map(Get, (LEAVING_KEY, LINEUP_KEY, NEWCOMER_KEY)))
-        lineup = self._newest(stored)
-        members = await self._members("list", {"linearizable": True}, lineup)
+        items, stored, newcomers = await self.client.read(
+            *map(Get, (LEAVING_KEY, MEMBER_LIST_KEY, NEWCOMER_KEY))
+        )
+        member_list = self._newest(stored)
+        members = await self._members("list", {"linearizable": True}, member_list)
         leaving = int(items[0].value) if items else 0
         newcomer = newcomers[0].value.decode() if newcomers else ""
-        return Membership(members, leaving, revision_of(items), lineup, newcomer)
+        return Membership(members, leaving, revision_of(items), member_list, newcomer)
 
     async def settle_in(self, newcomer: str) -> None:
+        """Records that all the other replicas know of this new one."""
         await self.client.txn([ValueIs(NEWCOMER_KEY, newcomer.encode())], [Delete(NEWCOMER_KEY)])
 
     async def mark_leaving(self, member_id: int, seen: Membership) -> None:
-        """Does nothing if another supervisor got there first."""
+        """Names the one member that may be removed, unless that has changed since `seen`."""
         unchanged = RevisionIs(LEAVING_KEY, seen.leaving_revision)
         await self.client.txn([unchanged], [Put(LEAVING_KEY, b"%d" % member_id)])
 
@@ -122,30 +140,32 @@ class Admin:
         return True
 
     async def remove(self, member_id: int) -> None:
+        """Removes a member from etcd."""
         await self._members("remove", {"ID": member_id})
 
     async def add(self, peer: Peer, as_learner: bool) -> tuple[Member, ...]:
+        """Adds a member at this replica's address, and returns all the members."""
         return await self._members("add", {"peerURLs": [peer.peer_url], "isLearner": as_learner})
 
     async def promote(self, member_id: int) -> None:
+        """Makes a learner a voter."""
         await self._members("promote", {"ID": member_id})
 
     def _newest(self, stored: list[Item]) -> MemberList:
-        return newest(self._lineup, *(decode(item.value, MemberList) for item in stored))
+        return newest(self._member_list, *(decode(item.value, MemberList) for item in stored))
 
     async def _members(
-        self, verb: str, request: object, lineup: MemberList | None = None
+        self, verb: str, request: object, member_list: MemberList | None = None
     ) -> tuple[Member, ...]:
         """Those at former addresses come first, so that a replica with two members removes that one."""
-        lineup = lineup or self._lineup
-        peers = {peer.peer_url: peer for peer in (*lineup.former, *lineup.peers)}
-        peers |= {lineup.placeholder_url(peer.name): peer for peer in (*lineup.former, *lineup.peers)}
+        member_list = member_list or self._member_list
+        peers = {peer.peer_url: peer for peer in (*member_list.former, *member_list.peers)}
+        peers |= {
+            member_list.placeholder_url(peer.name): peer for peer in (*member_list.former, *member_list.peers)
+        }
         members = []
         for each in (await self.client.call(f"cluster/member/{verb}", request, _Members)).members:
-            if (peer := peers.get(each.peer_urls[0])) is None:
-                raise StoreUnavailable(
-                    f"the cluster has a member at {each.peer_urls[0]}, which is not in peers"
-                )
-            url = each.peer_urls[0]
-            members.append(Member(each.id, peer.name, each.is_learner, url, peer in lineup.former))
+            if (peer := peers.get(url := each.peer_urls[0])) is None:
+                raise StoreUnavailable(f"the cluster has a member at {url}, which is not in peers")
+            members.append(Member(each.id, peer.name, each.is_learner, url, peer in member_list.former))
         return tuple(sorted(members, key=lambda member: not member.is_former))

@@ -53,7 +53,7 @@ def _flaw(program: str) -> str | None:
 
 
 class Etcd:
-    """Start it from a thread that outlives it: the kernel kills it when that thread ends."""
+    """A running etcd process. Start it from a thread that outlives it: it is killed when that ends."""
 
     def __init__(
         self, program: str, config: MemberConfig, disk: MemberDisk, peer_urls: Iterable[str], is_new: bool
@@ -82,15 +82,17 @@ class Etcd:
         self.pid = self._process.pid
 
     def exit_code(self) -> int | None:
+        """The exit code, negative for a signal; None while it runs."""
         return self._process.poll()
 
     def trim_log(self) -> None:
+        """Moves etcd.log's contents to etcd.log.1 once they pass MAX_LOG_BYTES."""
         if self.log_path.stat().st_size > MAX_LOG_BYTES:
             shutil.copyfile(self.log_path, f"{self.log_path}.1")
             os.truncate(self.log_path, 0)
 
     async def stop(self, grace_s: float) -> None:
-        """With time to spare, a leader hands over before it goes."""
+        """Stops etcd, and kills it after `grace_s`. Given the time, a leader hands over first."""
         self._process.terminate()
         try:
             for _ in range(int(grace_s / 0.02)):
@@ -137,7 +139,7 @@ def _flags(
         "experimental-peer-skip-client-san-verification": "true",
         "heartbeat-interval": config.heartbeat_ms,
         "election-timeout": config.election_ms,
-        # etcd's own check refuses any change while a member is down. The gate's rule takes its place.
+        # etcd's own check refuses any change while a member is down. `start_policy` takes its place.
         "strict-reconfig-check": "false",
         "auto-compaction-mode": "periodic",
         "auto-compaction-retention": f"{config.compaction_s}s",

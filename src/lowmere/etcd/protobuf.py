@@ -22,9 +22,11 @@ class ProtobufMessage:
             raise ValueError(f"a message has {len(data)} bytes; expected {at}")
 
     def number(self, field: int) -> int:
+        """A varint field's last value; 0 if it is absent."""
         return self.numbers.get(field, [0])[-1]
 
     def blob(self, field: int) -> bytes:
+        """A bytes field's value; empty if it is absent."""
         return self.blobs.get(field, b"")
 
 

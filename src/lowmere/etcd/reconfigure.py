@@ -11,44 +11,51 @@ MOST_REPLICAS = 5
 
 
 def against_adding(
-    peer: Peer, lineup: MemberList, membership: Membership, found: Mapping[str, Status]
+    peer: Peer, member_list: MemberList, membership: Membership, found: Mapping[str, Status]
 ) -> str | None:
-    """The newcomer becomes the one replica outside the voters, so no other may be outside, or leaving."""
-    if lineup.named(peer.name):
+    """The objection to adding a replica, or None. `found` has the supervisors that answered.
+
+    The newcomer becomes the one replica outside the voters, so no other may be outside, or leaving.
+    """
+    if member_list.named(peer.name):
         return f"{peer.name} is a replica already; to move it, use `lowmere replicas replace`"
-    if len(lineup.peers) >= MOST_REPLICAS:
+    if len(member_list.peers) >= MOST_REPLICAS:
         return f"a cluster has at most {MOST_REPLICAS} replicas"
     settled = _settled(membership)
-    for name in (each.name for each in lineup.peers):
+    for name in (each.name for each in member_list.peers):
         if name not in settled or name not in found or found[name].state != "voting":
             return f"{name} is not voting, and a replica is added only while all the others are"
-    if len(membership.members) != len(lineup.peers):
+    if len(membership.members) != len(member_list.peers):
         return "a replaced replica still has a member in the store; restart its replacement"
     if peer.name not in found:
         return f"{peer.name} does not answer at {peer.supervisor_url}; start it there, and try again"
     if found[peer.name].is_new:
         return f"{peer.name} is marked as the founder of a new cluster; start it from the folder made for it"
-    return _taken(peer, lineup, membership)
+    return _taken(peer, member_list, membership)
 
 
 def against_replacing(
-    peer: Peer, lineup: MemberList, membership: Membership, found: Mapping[str, Status]
+    peer: Peer, member_list: MemberList, membership: Membership, found: Mapping[str, Status]
 ) -> str | None:
-    if not lineup.named(peer.name):
+    """The objection to moving a replica to a new machine, or None."""
+    if not member_list.named(peer.name):
         return f"there is no replica called {peer.name}"
     if peer.name in found:
         return f"{peer.name} is still running; stop it for good first, or add --stolen if you can't"
-    return _taken(peer, lineup, membership)
+    return _taken(peer, member_list, membership)
 
 
 def against_removing(
-    peer: Peer, lineup: MemberList, membership: Membership, found: Mapping[str, Status]
+    peer: Peer, member_list: MemberList, membership: Membership, found: Mapping[str, Status]
 ) -> str | None:
-    """It is shut out before its member goes, so the others must be a majority while it still counts."""
-    if not lineup.named(peer.name):
+    """The objection to removing a replica, or None.
+
+    It is shut out before its member goes, so the others must be a majority while it still counts.
+    """
+    if not member_list.named(peer.name):
         return f"there is no replica called {peer.name}"
-    others = [each.name for each in lineup.peers if each.name != peer.name]
-    if len(others) < (majority := len(lineup.peers) // 2 + 1):
+    others = [each.name for each in member_list.peers if each.name != peer.name]
+    if len(others) < (majority := len(member_list.peers) // 2 + 1):
         return f"without {peer.name} there would be no majority; use `lowmere replicas replace`"
     if left_over := membership.left_over():
         return f"the removal of {left_over.name} has not finished; try again"
@@ -68,8 +75,8 @@ def _settled(membership: Membership) -> set[str]:
     }
 
 
-def _taken(peer: Peer, lineup: MemberList, membership: Membership) -> str | None:
-    users = [each.name for each in lineup.peers if _urls(each) & _urls(peer)]
+def _taken(peer: Peer, member_list: MemberList, membership: Membership) -> str | None:
+    users = [each.name for each in member_list.peers if _urls(each) & _urls(peer)]
     users += [member.name for member in membership.members if member.peer_url == peer.peer_url]
     return next((f"that address is taken by {name}" for name in users if name != peer.name), None)
 

@@ -11,7 +11,7 @@ from msgspec import Struct
 from lowmere.errors import Unavailable
 from lowmere.etcd.config import MemberConfig, Peer, SetupError
 from lowmere.etcd.disk import MemberDisk
-from lowmere.etcd.member_list import MemberList, PushMemberList, read_lineup
+from lowmere.etcd.member_list import MemberList, PushMemberList, read_member_list
 from lowmere.etcd.start_policy import is_ahead, rank
 from lowmere.etcd.status import Status, SupervisorClient
 from lowmere.store.client import StoreUnavailable
@@ -22,11 +22,11 @@ HALT_S = STEP_DEADLINE_S + START_DEADLINE_S  # after which a supervisor takes a 
 
 
 class Halt(Struct, frozen=True, tag=True):
-    """Stop etcd, and keep it stopped."""
+    """A command to a supervisor: stop etcd, and keep it stopped."""
 
 
 class Lead(Struct, frozen=True, tag=True):
-    """Start with your log, among these new voters."""
+    """A command to a supervisor: start with your log, among these new voters."""
 
     recovery_epoch: int
     term: int
@@ -34,14 +34,14 @@ class Lead(Struct, frozen=True, tag=True):
 
 
 class Follow(Struct, frozen=True, tag=True):
-    """Keep your data aside, and start empty as one of the new voters."""
+    """A command to a supervisor: set your data aside, and start empty as one of the new voters."""
 
     recovery_epoch: int
     peer_urls: tuple[str, ...] = ()  # of all the voters
 
 
 class Found(Struct, frozen=True, tag=True):
-    """You have no log, nor has anyone: be one of the founders of an empty store."""
+    """A command to a supervisor, when no replica has a log: be one of the founders of an empty store."""
 
     recovery_epoch: int
 
@@ -50,7 +50,7 @@ SupervisorCommand = Halt | Lead | Follow | Found | PushMemberList
 
 
 def mark_new_cluster(config: MemberConfig) -> None:
-    """Do this once on every replica. The cluster is founded when all are marked and running."""
+    """Marks a replica's disk for a new cluster, which is founded once all are marked and run."""
     MemberDisk(config).mark_new()
 
 
@@ -61,24 +61,26 @@ async def recover(config: MemberConfig) -> str:
     without data: that keeps the old cluster from living on. If it is interrupted, run it again.
     """
     async with SupervisorClient.of(config, 2 * config.deadline_s) as link:
-        lineup, found = await link.survey_lineup(read_lineup(config), config.cluster_id)
-    _check(lineup, list(found.values()))
+        member_list, found = await link.survey_member_list(read_member_list(config), config.cluster_id)
+    _check(member_list, list(found.values()))
     async with SupervisorClient.of(config, STEP_DEADLINE_S) as link:
         try:
-            return await _recover(link, lineup, [peer for peer in lineup.peers if peer.name in found])
+            return await _recover(
+                link, member_list, [peer for peer in member_list.peers if peer.name in found]
+            )
         except StoreUnavailable as error:
             raise Unavailable(f"The recovery was interrupted: {error}. Run it again.") from None
 
 
-async def _recover(link: SupervisorClient, lineup: MemberList, answering: list[Peer]) -> str:
+async def _recover(link: SupervisorClient, member_list: MemberList, answering: list[Peer]) -> str:
     halted = await _halt(link, answering)
     name = _source(halted).name
     source = next(peer for peer in answering if peer.name == name)
     recovery_epoch = max(status.recovery_epoch for status in halted) + 1
     term = max(status.log.term for status in halted if status.log) + 1
     peer_urls = {
-        secrets.randbits(63): peer.peer_url if peer in answering else lineup.placeholder_url(peer.name)
-        for peer in lineup.peers
+        secrets.randbits(63): peer.peer_url if peer in answering else member_list.placeholder_url(peer.name)
+        for peer in member_list.peers
         if peer != source
     }
     await link.ask(source, Lead(recovery_epoch, term, peer_urls))
@@ -89,7 +91,7 @@ async def _recover(link: SupervisorClient, lineup: MemberList, answering: list[P
         await _halt(link, followers)  # again, so that no halt runs out however long the steps take
         started.append(peer := followers.pop(0))
         await link.ask(peer, Follow(recovery_epoch, (source.peer_url, *peer_urls.values())))
-        if len(started) <= len(lineup.peers) // 2:
+        if len(started) <= len(member_list.peers) // 2:
             await _await_members(link, peer, set(peer_urls))
         else:
             await _await_voting(link, started)
@@ -106,9 +108,9 @@ async def found_again(config: MemberConfig) -> int:
     Workers put nothing in it, since its epoch is not the first. If it is interrupted, run it again.
     """
     async with SupervisorClient.of(config, 2 * config.deadline_s) as link:
-        lineup, found = await link.survey_lineup(read_lineup(config), config.cluster_id)
+        member_list, found = await link.survey_member_list(read_member_list(config), config.cluster_id)
         if not any(status.log or status.state != "waiting" for status in found.values()):
-            await _mark_all(link, lineup, found)
+            await _mark_all(link, member_list, found)
         deadline_s = time.monotonic() + STEP_DEADLINE_S
         while (mine := await link.ask(config.me)).state != "voting":
             if time.monotonic() > deadline_s:
@@ -117,27 +119,29 @@ async def found_again(config: MemberConfig) -> int:
     return mine.recovery_epoch
 
 
-async def _mark_all(link: SupervisorClient, lineup: MemberList, found: dict[str, Status]) -> None:
-    if silent := [peer.name for peer in lineup.peers if peer.name not in found]:
+async def _mark_all(link: SupervisorClient, member_list: MemberList, found: dict[str, Status]) -> None:
+    if silent := [peer.name for peer in member_list.peers if peer.name not in found]:
         raise SetupError(f"{silent[0]} does not answer. Start every replica; its disk may be empty.")
     if all(status.is_new for status in found.values()):
         return
     # The lost disks' epoch is unknown, and one that turns up must count for less than this store.
     recovery_epoch = max(int(time.time()), *(status.recovery_epoch + 1 for status in found.values()))
     # They begin as soon as all are marked, so those with an earlier mark must have the new epoch first.
-    for peer in sorted(lineup.peers, key=lambda peer: not found[peer.name].is_new):
+    for peer in sorted(member_list.peers, key=lambda peer: not found[peer.name].is_new):
         await link.ask(peer, Found(recovery_epoch))
 
 
-def _check(lineup: MemberList, found: list[Status]) -> None:
+def _check(member_list: MemberList, found: list[Status]) -> None:
     if any(status.state == "voting" for status in found):
         raise SetupError("The store has a quorum, so it needs no recovery.")
-    if len(found) <= len(lineup.peers) // 2:
+    if len(found) <= len(member_list.peers) // 2:
         raise SetupError(
-            f"Only {len(found)} of {len(lineup.peers)} replicas answer, and recovery needs a majority. "
+            f"Only {len(found)} of {len(member_list.peers)} replicas answer, and recovery needs a majority. "
             "Start replacements for the lost ones; their disks may be empty."
         )
-    if behind := [each.name for each in found if each.lineup and each.lineup.number != lineup.number]:
+    if behind := [
+        each.name for each in found if each.member_list and each.member_list.number != member_list.number
+    ]:
         raise SetupError(f"{behind[0]} has not yet heard of the last change of replicas. Try again.")
     _source(found)
 
@@ -163,7 +167,10 @@ def _source(found: list[Status]) -> Status:
 
 
 async def _await_voting(link: SupervisorClient, peers: list[Peer]) -> None:
-    """While a member replays the log it lists past members, and the next could take its id from those."""
+    """Waits until these replicas vote.
+
+    While a member replays the log it lists past members, and the next could take its id from those.
+    """
     deadline_s = time.monotonic() + START_DEADLINE_S
     for peer in peers:
         while (status := await link.ask(peer)).state != "voting":
@@ -180,7 +187,7 @@ class _Listed(Struct):
 
 
 async def _await_members(link: SupervisorClient, peer: Peer, ids: set[int]) -> None:
-    """An empty member takes its id from this list, so the list must be the new one first."""
+    """Waits until a member lists these ids, since an empty member takes its own from that list."""
     with contextlib.suppress(TimeoutError):
         async with asyncio.timeout(START_DEADLINE_S):
             while not ids <= await _listed_ids(link, peer):

@@ -1,18 +1,80 @@
-"""A supervisor's port: its status and its orders, for the listed replicas only."""
+"""A supervisor's port, and keeping it and its etcd to the keys in the highest replica list.
 
-from collections.abc import Awaitable, Callable
-from typing import cast
+Each replica's certificates come from an authority of its own, and etcd is told to trust only those of the
+listed replicas. Its revocation lists would not do: they are checked only for connections that come in, and a
+member gets the leader's messages on connections that it opens itself.
+"""
+
+import asyncio
+from collections.abc import Awaitable, Callable, Collection, Iterable
+from pathlib import Path
+from typing import NoReturn, cast
 
 from aiohttp import web
 from aiohttp.typedefs import Handler
+from msgspec.structs import replace
 
-from lowmere.etcd.config import MemberConfig, SetupError
-from lowmere.etcd.listed_keys import ListedKeys
+from lowmere.etcd.config import MemberConfig, Peer, SetupError
 from lowmere.etcd.recovery import SupervisorCommand
-from lowmere.etcd.status import Status
-from lowmere.pki.authority import fingerprint
+from lowmere.etcd.status import Status, SupervisorClient
+from lowmere.files import write_atomically
+from lowmere.pki.authority import certificate_pem, fingerprint, replica_authority_name, trust_anchor
+from lowmere.pki.checks import key_fingerprint
 from lowmere.pki.tls import peer_key
 from lowmere.protocol.codec import Malformed, decode_json, encode_json
+
+SPREAD_S = 1.0
+
+
+class ListedKeys:
+    """One supervisor's view of the replica list. Without a list, all of the authority's keys count."""
+
+    def __init__(self, config: MemberConfig) -> None:
+        self._config, self.kept = config, config.kept_list()
+        if self.kept and not self.kept.signed:
+            raise SetupError(f"{config.replica_list} is not this cluster's replica list; copy another's")
+        self.own_key = key_fingerprint(config.tls.certificate)
+        self.for_etcd = config.tls
+        self.has_asked = self.is_informed = self.kept is None  # all the others once; enough have answered
+        self._number = 0  # of the list behind `for_etcd`
+
+    def is_outdated(self) -> bool:
+        """Whether there is a higher replica list than the one that etcd was started with."""
+        return self.kept is not None and self.kept.refresh().number > self._number
+
+    def update(self) -> int:
+        """Write the listed replicas' authorities for etcd's next start, and return the list's number."""
+        assert self.kept
+        replicas, path = self.kept.replicas, Path(self._config.member_list_file).with_name("listed.crt")
+        anchors = [
+            trust_anchor(replica_authority_name(each.name, each.since), each.authority_key)
+            for each in replicas.replicas
+        ]
+        write_atomically(path, b"".join(map(certificate_pem, anchors)))
+        self.for_etcd, self._number = replace(self._config.tls, trusted=str(path)), replicas.number
+        return self._number
+
+    def is_listed(self) -> bool:
+        """Whether this replica's own key is in the list, under its name."""
+        return self.kept is None or self.kept.name_of(self.own_key) == self._config.name
+
+    def heard_from(self, others: Collection[str]) -> None:
+        """Notes which other replicas answered, and sets `is_informed` once enough have.
+
+        A quorum without this replica takes this many others, and one revoked replica is too few.
+        """
+        if self.kept:
+            count = len(self.kept.replicas.replicas)
+            self.is_informed |= len(others) >= min((count + 1) // 2, count - 1)
+
+    async def spread(self, link: SupervisorClient, peers: Callable[[], Iterable[Peer]]) -> NoReturn:
+        """Exchange lists with the others directly, since a stolen key could hide it in the store."""
+        while True:
+            if self._number > 1 or not self.has_asked:
+                others = [peer for peer in peers() if peer.name != self._config.name]
+                await link.survey(others, self._config.cluster_id)
+                self.has_asked = True
+            await asyncio.sleep(SPREAD_S)
 
 
 async def serve(
@@ -21,7 +83,10 @@ async def serve(
     status: Callable[[], Status],
     obey: Callable[[SupervisorCommand], Awaitable[None]],
 ) -> web.AppRunner:
-    """The running server. Each request is checked, so a connection that is already open gains nothing."""
+    """Starts serving the supervisor's status and taking its commands, for listed replicas only.
+
+    Each request is checked, so a connection that was open before a revocation gains nothing.
+    """
 
     def is_admitted(request: web.Request) -> bool:
         if not keys.kept or not request.transport:

@@ -1,6 +1,6 @@
 """Whether and how this replica's etcd member may run. Observations in, one action and a sentence out.
 
-An old disk looks like an honest restart, and a member that votes with one can undo a confirmed write. So
+etcd can't tell a stale disk from a normal restart, and a stale voter can undo a confirmed write. So
 no disk is trusted, and a stopped member has only three ways in:
 
 - The others have a quorum: leave, come back empty as a learner with a new id, catch up, be promoted.
@@ -32,6 +32,8 @@ RECOVER = "run the recovery (`lowmere recover`), which goes on from the most adv
 
 
 class Action(Enum):
+    """What a supervisor can do in one turn."""
+
     WAIT = auto()
     FOUND = auto()
     START = auto()  # with the disk as it is
@@ -42,17 +44,21 @@ class Action(Enum):
     JOIN = auto()  # be added as a learner, set the disk aside and start empty
     PROMOTE = auto()
     SETTLE_IN = auto()  # record that all the others know of this new replica
-    HOLD_SEAT = auto()  # add a voter that never starts, in an absent replica's name
+    ADD_PLACEHOLDER = auto()  # add a voter that never starts, in an absent replica's name
 
 
 class NextStep(Struct, frozen=True):
+    """The action for one turn, and the sentence that tells the operator why."""
+
     action: Action
     sentence: str
     member: Member | None = None
-    name: str = ""  # whose seat to hold
+    name: str = ""  # the replica to add a placeholder for
 
 
 class Observation(Struct, frozen=True):
+    """All that a supervisor has seen in one turn: its own state, the others' and the membership."""
+
     names: tuple[str, ...]  # of all the replicas
     me: Status
     others: Mapping[str, Status]  # those that answered just now
@@ -61,16 +67,15 @@ class Observation(Struct, frozen=True):
     learner_id: int = 0  # the id that our running member joined with
     caught_up: bool = False  # it has applied all that was committed when it joined
     is_mute: bool = False  # it has never answered a client, and has not been restarted for that yet
-    is_in_lineup: bool = True  # under this name and at this address, and with these keys
+    is_in_member_list: bool = True  # under this name and at this address, and with these keys
     is_informed: bool = True  # Since it started, enough others have answered to tell it of any revocation.
 
 
 def decide(seen: Observation) -> NextStep:
+    """The next step for this replica's member, by the rules at the top of this module."""
     step = _decide(seen)
     if seen.me.state == "waiting" and step.action is not Action.WAIT and not seen.is_informed:
-        step = NextStep(
-            Action.WAIT, "Waiting for more replicas to answer, in case one's keys have been revoked."
-        )
+        step = _wait("Waiting for more replicas to answer, in case one's keys have been revoked.")
     if seen.me.damage:
         damage = f"This replica's data is damaged ({seen.me.damage}), so it counts as an empty disk."
         return replace(step, sentence=f"{damage} {step.sentence}")
@@ -78,14 +83,14 @@ def decide(seen: Observation) -> NextStep:
 
 
 def _decide(seen: Observation) -> NextStep:
-    if not seen.is_in_lineup:
+    if not seen.is_in_member_list:
         return NextStep(
             Action.WAIT if seen.me.state == "waiting" else Action.STOP,
             "Not known to be one of the cluster's replicas. A new one waits for `lowmere replicas add`, "
             "or to reach the others; one that has been replaced or removed can be switched off.",
         )
     if seen.me.state == "voting":
-        return NextStep(Action.WAIT, "Voting.")
+        return _wait("Voting.")
     if seen.membership is None:
         return _without_quorum(seen)
     if seen.me.state == "waiting":
@@ -110,11 +115,8 @@ def is_ahead(status: Status, other: Status) -> bool:
 
 
 def _position(status: Status) -> tuple[int, int, int]:
-    return (
-        (status.recovery_epoch, status.log.last_term, status.log.last_index)
-        if status.log
-        else (status.recovery_epoch, 0, 0)
-    )
+    term, index = (status.log.last_term, status.log.last_index) if status.log else (0, 0)
+    return status.recovery_epoch, term, index
 
 
 def _rejoin(seen: Observation, membership: Membership) -> NextStep:
@@ -140,9 +142,13 @@ def _rejoin(seen: Observation, membership: Membership) -> NextStep:
 
 def _settle_in(seen: Observation) -> NextStep:
     """A replica that had not heard of us could restart the store without asking for our log."""
-    aware = {name for name, each in seen.others.items() if each.lineup and each.lineup.named(seen.me.name)}
+    aware = {
+        name
+        for name, each in seen.others.items()
+        if each.member_list and each.member_list.named(seen.me.name)
+    }
     if unaware := set(seen.names) - aware - {seen.me.name}:
-        return NextStep(Action.WAIT, f"Waiting for {_list(unaware)} to learn of this new replica.")
+        return _wait(f"Waiting for {_list(unaware)} to learn of this new replica.")
     return NextStep(Action.SETTLE_IN, "All the others know of this new replica.")
 
 
@@ -155,10 +161,10 @@ def _make_room(seen: Observation, name: str, learner: Member | None) -> NextStep
     may_be_copying = name in seen.others and not seen.others[name].is_failing
     patience_s = COPYING_PATIENCE_S if may_be_copying else STUCK_PATIENCE_S
     if seen.blocked_s < patience_s or len(seen.names) % 2 == 0:
-        return NextStep(Action.WAIT, f"Waiting for {name} to finish rejoining, as only one may at a time.")
+        return _wait(f"Waiting for {name} to finish rejoining, as only one may at a time.")
     if learner:
         return NextStep(Action.MARK_LEAVING, f"Ending the stalled rejoin of {name}.", learner)
-    return NextStep(Action.HOLD_SEAT, f"Holding a seat among the voters for {name}.", name=name)
+    return NextStep(Action.ADD_PLACEHOLDER, f"Adding a placeholder voter for {name}.", name=name)
 
 
 def _catch_up(seen: Observation, membership: Membership) -> NextStep:
@@ -167,39 +173,33 @@ def _catch_up(seen: Observation, membership: Membership) -> NextStep:
     if mine is None or my_id not in (0, mine.id):
         return NextStep(Action.STOP, "This member has been removed from the cluster; stopping it to rejoin.")
     if not mine.is_learner:
-        return NextStep(Action.WAIT, "The others have a quorum. If this lasts, check the peer links.")
+        return _wait("The others have a quorum. If this lasts, check the peer links.")
     if seen.caught_up:
         return NextStep(Action.PROMOTE, "Caught up; becoming a voter.", mine)
     # etcd serves nobody until it has applied its own announcement. If the snapshot that it was sent
     # already holds that, it notices only after 6 s.
     if seen.is_mute and seen.me.log and mine.id in seen.me.log.learners:
         return NextStep(Action.RESTART, "The learner has its snapshot but does not answer; restarting it.")
-    return NextStep(
-        Action.WAIT, "Catching up as a learner. If this lasts, check the peer links and the disk."
-    )
+    return _wait("Catching up as a learner. If this lasts, check the peer links and the disk.")
 
 
 def _without_quorum(seen: Observation) -> NextStep:
     everyone = [seen.me, *seen.others.values()]
     if voting := [status.name for status in everyone if status.state == "voting"]:
-        return NextStep(
-            Action.WAIT, f"Can't confirm the quorum of {_list(voting)}. If this lasts, check links."
-        )
+        return _wait(f"Can't confirm the quorum of {_list(voting)}. If this lasts, check links.")
     if silent := set(seen.names) - {status.name for status in everyone}:
         if all(status.is_new for status in everyone):
-            return NextStep(
-                Action.WAIT,
+            return _wait(
                 f"New, and no answer from {_list(silent)}. A cluster is founded once all its replicas run.",
             )
-        return NextStep(
-            Action.WAIT,
+        return _wait(
             f"No quorum, and no answer from {_list(silent)}, where the latest writes may be. "
             f"Start or reconnect {_list(silent)}. Only if that can never be done, {RECOVER}.",
         )
     if all(status.is_new for status in everyone):
         if seen.me.state == "waiting":
             return NextStep(Action.FOUND, "Founding the cluster.")
-        return NextStep(Action.WAIT, "Waiting for the new cluster's first election.")
+        return _wait("Waiting for the new cluster's first election.")
     return _restart(seen.me, everyone)
 
 
@@ -207,8 +207,7 @@ def _restart(me: Status, everyone: list[Status]) -> NextStep:
     """Every replica answers, and none has a quorum."""
     best = max(everyone, key=rank)
     if best.log is None:
-        return NextStep(
-            Action.WAIT,
+        return _wait(
             "No replica has a usable log. For a new cluster, create it on every replica; "
             "otherwise put the disks back, or restore a backup (`lowmere restore FILE --replica CONFIG`).",
         )
@@ -224,35 +223,30 @@ def _restart(me: Status, everyone: list[Status]) -> NextStep:
     sure = [status for status in sure if not status.is_failing and _is_harmless(status, best, majority)]
     if len(sure) < majority:
         lost = _list(status.name for status in everyone if status not in sure)
-        return NextStep(Action.WAIT, f"No quorum, and no working voter on {lost}. Repair that, or {RECOVER}.")
+        return _wait(f"No quorum, and no working voter on {lost}. Repair that, or {RECOVER}.")
     if is_ahead(maybe[0], sure[0]):
         if maybe[0].is_failing:
-            return NextStep(
-                Action.WAIT,
+            return _wait(
                 f"The latest log is on {maybe[0].name}, where etcd keeps failing. See its etcd.log. "
                 "If its disk is beyond repair, move its data folder away.",
             )
-        return NextStep(Action.WAIT, f"The latest log is on {maybe[0].name}, which may not vote: {RECOVER}.")
+        return _wait(f"The latest log is on {maybe[0].name}, which may not vote: {RECOVER}.")
     return _fill_majority(me, everyone, sure, majority)
 
 
 def _fill_majority(me: Status, everyone: list[Status], voters: list[Status], majority: int) -> NextStep:
     running = [status for status in everyone if status.state != "waiting"]
     if sum(status in voters for status in running) >= majority:
-        return NextStep(
-            Action.WAIT, "A majority is running but has no leader. If this lasts, check peer links."
-        )
+        return _wait("A majority is running but has no leader. If this lasts, check peer links.")
     # One more running member could make a quorum that leaves out the most advanced log.
     if extra := [status for status in running if status not in voters]:
         if me in extra and (me.log or me.damage):
             return NextStep(Action.STOP, "Stopping until the voters have a quorum again.")
-        return NextStep(Action.WAIT, f"Waiting for {_list(status.name for status in extra)} to stop.")
+        return _wait(f"Waiting for {_list(status.name for status in extra)} to stop.")
     chosen = [status for status in voters if status not in running][: majority - len(running)]
     if me in chosen:
         return NextStep(Action.START, "No quorum, and this log is among the most advanced: starting with it.")
-    return NextStep(
-        Action.WAIT, f"Waiting for {_list(status.name for status in chosen)} to restore the quorum."
-    )
+    return _wait(f"Waiting for {_list(status.name for status in chosen)} to restore the quorum.")
 
 
 def _is_harmless(status: Status, best: Status, majority: int) -> bool:
@@ -274,6 +268,10 @@ def _holders(everyone: list[Status], recovery_epoch: int, ids: frozenset[int]) -
         if status.recovery_epoch == recovery_epoch and status.log and status.log.member_id in ids
     ]
     return sorted(holders, key=rank, reverse=True)
+
+
+def _wait(sentence: str) -> NextStep:
+    return NextStep(Action.WAIT, sentence)
 
 
 def _list(names: Iterable[str]) -> str:

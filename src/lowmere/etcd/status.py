@@ -25,6 +25,8 @@ MemberState = Literal["waiting", "catching_up", "no_quorum", "voting"]
 
 
 class Status(Struct, frozen=True):
+    """One supervisor's report on its replica's etcd member and disk."""
+
     name: str
     cluster_id: str
     state: MemberState
@@ -36,7 +38,7 @@ class Status(Struct, frozen=True):
     is_failing: bool = False  # etcd keeps exiting, so nobody should count on it
     recovery_epoch: int = 0
     log: Log | None = None  # not read while voting
-    lineup: MemberList | None = None  # the newest that it has saved
+    member_list: MemberList | None = None  # the newest that it has saved
     software: str = ""
     expires_s: float = 0.0  # its certificate
     damage: str = ""  # which of etcd's files failed its check; there is then no `log`
@@ -50,7 +52,7 @@ def _complain(sentence: str) -> None:
 
 
 class SupervisorClient:
-    """Requests to supervisors."""
+    """Makes requests to replicas' supervisors. Use it as an async context manager."""
 
     def __init__(
         self,
@@ -69,6 +71,7 @@ class SupervisorClient:
 
     @classmethod
     def of(cls, config: MemberConfig, deadline_s: float) -> Self:
+        """A client with this replica's certificate and its replica list."""
         return cls(config.tls, deadline_s, config.kept_list())
 
     async def __aenter__(self) -> Self:
@@ -97,6 +100,7 @@ class SupervisorClient:
         return answer
 
     async def ask(self, peer: Peer, order: Struct | None = None) -> Status:
+        """A supervisor's status, after it has obeyed `order`, if any. Raises StoreUnavailable."""
         url = f"{peer.supervisor_url}/{'status' if order is None else 'order'}"
         answer = await self.fetch(url, order, peer.name)
         try:
@@ -108,7 +112,7 @@ class SupervisorClient:
             raise StoreUnavailable(f"{peer.supervisor_url} is not a supervisor: {error}") from None
 
     async def survey(self, peers: Iterable[Peer], cluster_id: str) -> dict[str, Status]:
-        """By name, of those that answer and are who they should be."""
+        """The status, by name, of each peer that answers and is who it should be."""
         found: dict[str, Status] = {}
         peers, number = list(peers), self._number()
 
@@ -127,21 +131,24 @@ class SupervisorClient:
     def _number(self) -> int:
         return self._kept.refresh().number if self._kept else 0
 
-    async def teach(self, peer: Peer, lineup: MemberList) -> None:
+    async def teach(self, peer: Peer, member_list: MemberList) -> None:
+        """Pushes the member list to a peer that has an older one, if it answers."""
         with contextlib.suppress(StoreUnavailable):
-            if (known := (await self.ask(peer)).lineup) and known.number < lineup.number:
-                await self.ask(peer, PushMemberList(lineup))
+            if (known := (await self.ask(peer)).member_list) and known.number < member_list.number:
+                await self.ask(peer, PushMemberList(member_list))
 
-    async def announce(self, lineup: MemberList, but: str) -> None:
+    async def announce(self, member_list: MemberList, but: str) -> None:
         """Have a stored change saved at once. If all restarted first, they'd wait for one that is gone."""
-        await asyncio.gather(*(self.teach(peer, lineup) for peer in lineup.peers if peer.name != but))
+        await asyncio.gather(
+            *(self.teach(peer, member_list) for peer in member_list.peers if peer.name != but)
+        )
 
-    async def survey_lineup(
-        self, lineup: MemberList, cluster_id: str
+    async def survey_member_list(
+        self, member_list: MemberList, cluster_id: str
     ) -> tuple[MemberList, dict[str, Status]]:
-        """The newest lineup that can be found from this one, and a survey of it."""
+        """The newest member list that can be found from this one, and a survey of it."""
         while True:
-            found = await self.survey(lineup.peers, cluster_id)
-            if (newer := newest(lineup, *(each.lineup for each in found.values()))) is lineup:
-                return lineup, found
-            lineup = newer
+            found = await self.survey(member_list.peers, cluster_id)
+            if (newer := newest(member_list, *(each.member_list for each in found.values()))) is member_list:
+                return member_list, found
+            member_list = newer

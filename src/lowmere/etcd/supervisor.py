@@ -1,4 +1,4 @@
-"""The loop around the gate: observe, decide, act, say why. Nothing else starts this replica's etcd member."""
+"""The loop that observes, asks `start_policy`, acts and says why. Nothing else starts the etcd member."""
 
 import asyncio
 import contextlib
@@ -13,12 +13,18 @@ from msgspec.structs import replace
 from lowmere.etcd import wal
 from lowmere.etcd.config import MemberConfig, Peer, SetupError
 from lowmere.etcd.disk import MemberDisk
-from lowmere.etcd.listed_keys import ListedKeys
-from lowmere.etcd.member_list import UNKNOWN, MemberList, PushMemberList, newest, read_lineup, save_lineup
+from lowmere.etcd.member_list import (
+    UNKNOWN,
+    MemberList,
+    PushMemberList,
+    newest,
+    read_member_list,
+    save_member_list,
+)
 from lowmere.etcd.membership import Admin, Membership
 from lowmere.etcd.process import Etcd, find_etcd
 from lowmere.etcd.recovery import HALT_S, Follow, Found, Halt, Lead, SupervisorCommand
-from lowmere.etcd.server import serve
+from lowmere.etcd.server import ListedKeys, serve
 from lowmere.etcd.start_policy import Action, NextStep, Observation, blocker, decide
 from lowmere.etcd.status import MemberState, Status, SupervisorClient
 from lowmere.pki.checks import expiry_s
@@ -44,25 +50,27 @@ class _Learner:
 
 
 class Supervisor:
+    """Runs one replica's etcd member, and lets it vote only with a log that is known to be current."""
+
     def __init__(self, config: MemberConfig) -> None:
         """Raises SetupError if there is no good etcd, or if the disk is another replica's."""
         self._config = config
         self._program = find_etcd(config.etcd)
         self._disk = MemberDisk(config)
-        self._lineup = read_lineup(config)
+        self._member_list = read_member_list(config)
         self.status = Status(
             config.name,
             config.cluster_id,
             "waiting",
             "Starting.",
             recovery_epoch=self._disk.recovery_epoch(),
-            lineup=self._lineup,
+            member_list=self._member_list,
             software=version("lowmere"),
             expires_s=expiry_s(config.tls.certificate),
         )
         self._turn_lock = asyncio.Lock()
         self._keys = ListedKeys(config)
-        self._swept = 0  # the last lineup found to have no member of a removed replica
+        self._swept = 0  # the last member list found to have no member of a removed replica
         self._clients: dict[str, Client] = {}  # by URL
         self._etcd: Etcd | None = None
         self._sponsor = ""  # the replica through which we last reached a quorum
@@ -75,7 +83,7 @@ class Supervisor:
         self._halted_until_s = self._listens_until_s = 0.0
 
     async def run(self) -> None:
-        """Until cancelled. etcd stops with it, and dies with this process."""
+        """Supervises until it is cancelled. etcd stops with it, and dies with this process."""
         config = self._config
         async with contextlib.AsyncExitStack() as stack:
             link = await stack.enter_async_context(
@@ -87,7 +95,9 @@ class Supervisor:
             stack.push_async_callback(server.cleanup)
             stack.push_async_callback(self._stop, grace_s=1.0)
             stack.callback(asyncio.create_task(self._teach_the_first(link)).cancel)
-            stack.callback(asyncio.create_task(self._keys.spread(link, lambda: self._lineup.peers)).cancel)
+            stack.callback(
+                asyncio.create_task(self._keys.spread(link, lambda: self._member_list.peers)).cancel
+            )
             self._listens_until_s = time.monotonic() + LISTEN_ALONE_S
             while True:
                 async with self._turn_lock:
@@ -95,10 +105,17 @@ class Supervisor:
                 await asyncio.sleep(pause_s)
 
     async def _teach_the_first(self, link: SupervisorClient) -> None:
-        """Put back to when it was the only replica, it would ask nobody, and run the store alone."""
+        """Keeps pushing the member list to the first replica.
+
+        If its machine were put back to when it was the only one, it would ask nobody, and run the store
+        alone.
+        """
         while True:
-            if self._lineup.number > 0 and (first := self._lineup.peers[0]).name != self._config.name:
-                await link.teach(first, self._lineup)
+            if (
+                self._member_list.number > 0
+                and (first := self._member_list.peers[0]).name != self._config.name
+            ):
+                await link.teach(first, self._member_list)
             await asyncio.sleep(TEACH_S)
 
     async def _turn(self, link: SupervisorClient) -> float:
@@ -110,8 +127,10 @@ class Supervisor:
                 return WAITING_TURN_S
             began_s = time.monotonic()
             seen = await self._observe(link)
-            stored = seen.membership.lineup if seen.membership else None
-            if self._adopt(newest(self._lineup, stored, *(each.lineup for each in seen.others.values()))):
+            stored = seen.membership.member_list if seen.membership else None
+            if self._adopt(
+                newest(self._member_list, stored, *(each.member_list for each in seen.others.values()))
+            ):
                 return 0.0  # We have asked the wrong replicas.
             if time.monotonic() - began_s > 10 * self._config.deadline_s or self._keys.is_outdated():
                 return 0.0  # We were paused, or keys were revoked, and what we saw may no longer hold.
@@ -129,7 +148,9 @@ class Supervisor:
         return 0.0
 
     async def _follow_list(self) -> None:
-        """etcd reads whom to trust only when it starts, and would keep a revoked key's connections open.
+        """Restarts etcd when the replica list has changed.
+
+        etcd reads whom to trust only when it starts, and would keep a revoked key's connections open.
 
         It goes on with the disk that it had a moment ago, which can't be an old one, so it need not rejoin.
         """
@@ -148,30 +169,34 @@ class Supervisor:
         url = config.local_client_url if name == config.name else self._peer(name).client_url
         if url not in self._clients:
             self._clients[url] = Client(url, self._keys.for_etcd.client(), config.deadline_s)
-        return Admin(self._clients[url], self._lineup)
+        return Admin(self._clients[url], self._member_list)
 
     async def _close_clients(self) -> None:
         while self._clients:
             await self._clients.popitem()[1].close()
 
     def _peer(self, name: str) -> Peer:
-        return next(peer for peer in self._lineup.peers if peer.name == name)
+        return next(peer for peer in self._member_list.peers if peer.name == name)
 
-    def _adopt(self, lineup: MemberList) -> bool:
-        """Says whether it was news. The others rely on our having saved whatever we report."""
-        if lineup.number <= self._lineup.number:
+    def _adopt(self, member_list: MemberList) -> bool:
+        """Saves a member list if it is newer, and says whether it was. We report only saved lists."""
+        if member_list.number <= self._member_list.number:
             return False
-        save_lineup(self._config, lineup)
-        self._lineup, self._sponsor, self.status = lineup, "", replace(self.status, lineup=lineup)
+        save_member_list(self._config, member_list)
+        self._member_list, self._sponsor, self.status = (
+            member_list,
+            "",
+            replace(self.status, member_list=member_list),
+        )
         logger.info(
-            "%s: the replicas are %s", self._config.name, ", ".join(peer.name for peer in lineup.peers)
+            "%s: the replicas are %s", self._config.name, ", ".join(peer.name for peer in member_list.peers)
         )
         return True
 
     def _reason_to_hold(self) -> str | None:
         if time.monotonic() < self._halted_until_s:
             return "Halted for the operator's recovery."
-        is_alone = len(self._lineup.peers) == 1 and not self.status.is_new
+        is_alone = len(self._member_list.peers) == 1 and not self.status.is_new
         if self._etcd is None and is_alone and time.monotonic() < self._listens_until_s:
             return "Listening for other replicas before starting alone."
         if self._etcd is None and time.monotonic() < self._retry_s:
@@ -214,11 +239,11 @@ class Supervisor:
         with contextlib.suppress(OSError):
             etcd.trim_log()
         try:
-            lineup = await own.lineup()  # A learner refuses this.
+            member_list = await own.member_list()  # A learner refuses this.
             progress = await own.progress()
         except StoreUnavailable:
             return False
-        self._adopt(lineup)
+        self._adopt(member_list)
         if self.status.state != "voting":
             self._disk.unmark()
         self._failures, self._learner = 0, None
@@ -252,14 +277,18 @@ class Supervisor:
         self._say(sentence)
 
     async def _observe(self, link: SupervisorClient) -> Observation:
-        config, peers = self._config, self._lineup.peers
-        is_in_lineup = (
-            self._lineup.number != UNKNOWN and self._lineup.includes(config.me) and self._keys.is_listed()
+        config, peers = self._config, self._member_list.peers
+        is_in_member_list = (
+            self._member_list.number != UNKNOWN
+            and self._member_list.includes(config.me)
+            and self._keys.is_listed()
         )
-        seen = Observation(tuple(peer.name for peer in peers), self.status, {}, is_in_lineup=is_in_lineup)
+        seen = Observation(
+            tuple(peer.name for peer in peers), self.status, {}, is_in_member_list=is_in_member_list
+        )
         if self.status.state == "voting":
             self._sponsor = self._blocker = ""
-            if self._lineup.order and self._swept < (number := self._lineup.number):
+            if self._member_list.order and self._swept < (number := self._member_list.number):
                 self._swept = 0 if await self._admin(config.name).remove_left_over() else number
             return seen
         # A survey waits for the slowest replica, so skip it while the way is clear.
@@ -323,7 +352,7 @@ class Supervisor:
             await self._change_membership(step, seen, self._admin(self._sponsor))
 
     async def _change_membership(self, step: NextStep, seen: Observation, sponsor: Admin) -> None:
-        if step.action is Action.HOLD_SEAT:
+        if step.action is Action.ADD_PLACEHOLDER:
             await sponsor.add(self._peer(step.name), as_learner=False)
         elif step.action is Action.SETTLE_IN:
             await sponsor.settle_in(self._config.name)
@@ -345,7 +374,7 @@ class Supervisor:
         self._learner = _Learner(my_id, catch_up_index)
 
     def _start(self, peer_urls: Iterable[str] = (), is_new: bool = False) -> None:
-        peer_urls = peer_urls or [peer.peer_url for peer in self._lineup.peers]
+        peer_urls = peer_urls or [peer.peer_url for peer in self._member_list.peers]
         self._etcd = Etcd(
             self._program, replace(self._config, tls=self._keys.for_etcd), self._disk, peer_urls, is_new
         )
@@ -368,9 +397,9 @@ class Supervisor:
         await self._follow_list()
         if isinstance(order, PushMemberList):
             # A third replica is added only after we have saved the second, so this disk is from the past.
-            if len(self._lineup.peers) == 1 and len(order.lineup.peers) > 2:
+            if len(self._member_list.peers) == 1 and len(order.member_list.peers) > 2:
                 await self._stop()
-            self._adopt(order.lineup)
+            self._adopt(order.member_list)
             return
         if isinstance(order, Halt):
             self._failures = self._failures if self._has_failed() else 0

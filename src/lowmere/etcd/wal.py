@@ -28,6 +28,8 @@ _ADD_VOTER, _REMOVE, _ADD_LEARNER = 0, 1, 3  # raftpb.ConfChange.Type
 
 
 class Log(Struct, frozen=True):
+    """A summary of one member's Raft log: how far it goes, and whom it takes for members."""
+
     member_id: int
     term: int  # the latest that the member has heard of
     last_term: int
@@ -40,13 +42,15 @@ class Log(Struct, frozen=True):
 
 
 def segments(wal_dir: Path) -> list[Path]:
+    """The log's files, oldest first."""
     return sorted(wal_dir.glob("*.wal"))
 
 
 def read_log(wal_dir: Path, check_all: bool = True) -> Log | None:
-    """None if there is no log. Raises Damaged for any bad record but one of an unfinished last write.
+    """The summary of the log in a folder, or None if there is none.
 
-    Without `check_all`, the files from before the last snapshot are not read.
+    Raises Damaged for any bad record but one of an unfinished last write. Without `check_all`, the files from
+    before the last snapshot are not read.
     """
     if not (files := segments(wal_dir)):
         return None

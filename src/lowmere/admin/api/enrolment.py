@@ -188,10 +188,10 @@ def must_be_open(what: str, enrolment: Enrolment | MeterEnrolment, key: bytes, n
 async def worker_addresses(call: RequestContext, site_id: str) -> tuple[str, ...]:
     """One worker of each replica that has ever run, chosen so that farms spread over them."""
     (beats,) = await call.client.read(under(layout.WORKERS))
-    lineup = {peer.name for peer in current_peers(call.config.member)}
+    member_list = {peer.name for peer in current_peers(call.config.member)}
     addresses: defaultdict[str, list[str]] = defaultdict(list)
     for seat in sorted(decode(item.value, Heartbeat).seat for item in beats):
-        if seat.replica in lineup:
+        if seat.replica in member_list:
             addresses[seat.replica].append(seat.address)
     if not addresses:
         raise StoreUnavailable("no worker has started yet")

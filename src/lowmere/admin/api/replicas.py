@@ -10,7 +10,7 @@ from lowmere.admin.api.status import get_status
 from lowmere.admin.monitoring.health import CHARGING_HELD, ReplicaHealth
 from lowmere.errors import UserError
 from lowmere.etcd.config import MemberConfig, Peer
-from lowmere.etcd.member_list import MemberList, read_lineup
+from lowmere.etcd.member_list import MemberList, read_member_list
 from lowmere.etcd.membership import Admin, Membership
 from lowmere.etcd.reconfigure import against_adding, against_removing, against_replacing
 from lowmere.etcd.status import Status, SupervisorClient
@@ -45,20 +45,24 @@ async def list_replicas(call: RequestContext) -> Replicas:
     """Each replica's state, software and address, and whether one of them may be stopped now."""
     member, replicas = call.config.member, (await get_status(call)).replicas
     # Asked again, since the status may be from just before a replica was stopped or added.
-    lineup = read_lineup(member)
+    member_list = read_member_list(member)
     with contextlib.suppress(StoreUnavailable):
-        lineup = await Admin(call.client, lineup).lineup()
-    found, kept = await _survey(member, lineup.peers), call.config.kept_list()
-    replicas = tuple(each for each in replicas if lineup.named(each.name))
+        member_list = await Admin(call.client, member_list).member_list()
+    found, kept = await _survey(member, member_list.peers), call.config.kept_list()
+    replicas = tuple(each for each in replicas if member_list.named(each.name))
     working = {each.name for each in replicas if each.workers and each.is_signing}
     voting = {
         name
         for name, each in found.items()
         if (each.state, each.list_number) == ("voting", kept.replicas.number)
     }
-    unready = [peer.name for peer in lineup.peers if peer.name not in working & voting]
+    unready = [peer.name for peer in member_list.peers if peer.name not in working & voting]
     return Replicas(
-        not unready, _advice(unready, len(lineup.peers)), replicas, lineup.peers, kept.headers()[HEADER]
+        not unready,
+        _advice(unready, len(member_list.peers)),
+        replicas,
+        member_list.peers,
+        kept.headers()[HEADER],
     )
 
 
@@ -83,14 +87,14 @@ async def add_replica(call: RequestContext, body: ReplicaChange, no_old_images: 
 
     A lone replica gets company only with `no_old_images`: your word that no copy of it will ever be started.
     """
-    if len(read_lineup(call.config.member).peers) == 1 and not no_old_images:
+    if len(read_member_list(call.config.member).peers) == 1 and not no_old_images:
         raise Conflict(
             "a copy of a lone replica's folder or machine, if ever started, would not know to ask the others "
             "and could run rounds by itself. Destroy any such copy, then add --no-old-images"
         )
     peer = body.peer
-    lineup = await _change(call, body, against_adding, f"added replica {peer.name} at {peer.peer_url}")
-    return Done(f"{peer.name} is added, and will vote once it has caught up.{_if_even(lineup)}")
+    member_list = await _change(call, body, against_adding, f"added replica {peer.name} at {peer.peer_url}")
+    return Done(f"{peer.name} is added, and will vote once it has caught up.{_if_even(member_list)}")
 
 
 @routes.post("/api/v1/replicas/replacements", role="operator")
@@ -114,23 +118,23 @@ async def remove_replica(call: RequestContext, body: ReplicaChange, stolen: bool
     """
     name = body.peer.name
     what = f"removed replica {name}{_AS_STOLEN * stolen}"
-    lineup = await _change(call, body, against_removing, what, is_removal=True, is_stolen=stolen)
-    done = f"{name} is removed, and its keys are revoked.{_if_even(lineup)}"
+    member_list = await _change(call, body, against_removing, what, is_removal=True, is_stolen=stolen)
+    done = f"{name} is removed, and its keys are revoked.{_if_even(member_list)}"
     return Done(done + f" {CHARGING_HELD}" * stolen)
 
 
 @routes.post("/api/v1/replicas/{name}/renewals", role="operator")
 async def record_renewal(call: RequestContext, name: str) -> Done:
     """Record that a replica was given a new certificate. Only the operator holds the key that signs one."""
-    if not read_lineup(call.config.member).named(name):
+    if not read_member_list(call.config.member).named(name):
         raise NotFound(f"there is no replica called {name}")
     while not await call.change(AuditEvent(f"renewed the certificate of replica {name}"), [], []):
         continue
     return Done("The renewal is recorded.")
 
 
-def _if_even(lineup: MemberList) -> str:
-    count = len(lineup.peers)
+def _if_even(member_list: MemberList) -> str:
+    count = len(member_list.peers)
     return "" if count % 2 else f" {count} replicas ride out no more than {count - 1} do, so add another."
 
 
@@ -152,23 +156,23 @@ async def _change(
     is_removal: bool = False,
     is_stolen: bool = False,
 ) -> MemberList:
-    """Store the next lineup and the next replica list together."""
+    """Store the next member list and the next replica list together."""
     member, peer, kept = call.config.member, body.peer, call.config.kept_list()
     signed, listed = offered_list(call, body.replica_list)
     if is_stolen and not listed.holds_charging:
         raise UserError("`replica_list` lets farms charge, but after a theft it must hold all charging")
     key = next((each.tls_key for each in listed.replicas if each.name == peer.name), None)
     while True:
-        membership = await Admin(call.client, read_lineup(member)).membership()
-        lineup = membership.lineup
-        assert lineup
-        is_newcomer = not lineup.named(peer.name)
-        found = await _survey(member, [*lineup.peers, peer] if is_newcomer else lineup.peers, key)
+        membership = await Admin(call.client, read_member_list(member)).membership()
+        member_list = membership.member_list
+        assert member_list
+        is_newcomer = not member_list.named(peer.name)
+        found = await _survey(member, [*member_list.peers, peer] if is_newcomer else member_list.peers, key)
         if is_stolen and not is_removal:
             found.pop(peer.name, None)
-        if objection := rule(peer, lineup, membership, found):
+        if objection := rule(peer, member_list, membership, found):
             raise Conflict(objection)
-        changed = lineup.without(peer.name) if is_removal else lineup.with_peer(peer)
+        changed = member_list.without(peer.name) if is_removal else member_list.with_peer(peer)
         _check_follows(listed, kept.refresh(), changed, peer.name)
         conditions, writes = membership.change_to(changed, peer.name if is_newcomer else "")
         event = AuditEvent(what, AuditKind.REPLICA, peer.name)
@@ -179,8 +183,8 @@ async def _change(
             return changed
 
 
-def _check_follows(listed: ReplicaList, last: ReplicaList, lineup: MemberList, name: str) -> None:
-    """The list must be of the next lineup, with new keys for `name` and no keys that were revoked.
+def _check_follows(listed: ReplicaList, last: ReplicaList, member_list: MemberList, name: str) -> None:
+    """The list must be of the next member list, with new keys for `name` and no keys that were revoked.
 
     Only a confirmation may end a hold on charging.
     """
@@ -188,7 +192,7 @@ def _check_follows(listed: ReplicaList, last: ReplicaList, lineup: MemberList, n
     is_behind = listed.charge_from_s < last.charge_from_s or any(
         since[each.name] < each.since + (each.name == name) for each in last.replicas if each.name in since
     )
-    if listed.number <= last.number or is_behind or since.keys() != {peer.name for peer in lineup.peers}:
+    if listed.number <= last.number or is_behind or since.keys() != {peer.name for peer in member_list.peers}:
         raise Conflict(
             f"replica list {listed.number} does not follow the cluster's, {last.number}; try again"
         )

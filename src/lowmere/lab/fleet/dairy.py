@@ -19,7 +19,10 @@ BASE_KWH = 0.35  # Lights, scrapers, drinking water.
 
 
 def demand_kw_per_cow(rng: np.random.Generator, farms: int, delay_h: Floats) -> Floats:
-    """`delay_h` says, for each day, how much later than usual evening milking starts."""
+    """Demand in kW per cow, as farm x interval, for as many days as `delay_h` has.
+
+    `delay_h` says, for each day, how much later than usual evening milking starts.
+    """
     days = len(delay_h)
 
     def habit(mean: float, spread: float) -> Floats:

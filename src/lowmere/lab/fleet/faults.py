@@ -39,7 +39,7 @@ OLD_DISK_ROUNDS = 3  # the age of the disk that a rollback or a crash brings bac
 
 
 class Chances(Struct, frozen=True, forbid_unknown_fields=True):
-    """For each site in each round."""
+    """The chance of each kind of misbehaviour, for each site in each round."""
 
     late: Fraction = 0.0
     reconnect: Fraction = 0.0
@@ -81,6 +81,8 @@ class ReplicaEvent(Struct, frozen=True):
 
 
 class SiteEvent(Struct, frozen=True):
+    """A fault that hits some sites from `round`, for `rounds` rounds."""
+
     round: int
     do: SiteAction
     sites: frozenset[str]
@@ -90,6 +92,8 @@ class SiteEvent(Struct, frozen=True):
 
 
 class SiteFaults(Struct, frozen=True):
+    """All that befalls one site in one round."""
+
     late: bool = False
     reconnect: bool = False
     duplicate: bool = False
@@ -104,6 +108,8 @@ class SiteFaults(Struct, frozen=True):
 
 
 class Faults(Struct, frozen=True):
+    """A faults file, checked against its fleet."""
+
     seed: int = 0
     chances: Chances = Chances()
     site_events: tuple[SiteEvent, ...] = ()
@@ -121,6 +127,7 @@ class Faults(Struct, frozen=True):
         return next((each.how for each in events if each.round <= round < each.round + each.rounds), None)
 
     def for_site(self, site_id: str, round: int) -> SiteFaults:
+        """What befalls a site in a round."""
         late, reconnect, duplicate, stale_base = _draws(f"chance {self.seed} {round} {site_id}")
         events = [
             event
@@ -150,12 +157,12 @@ NO_FAULTS = Faults()
 
 
 def copy_round(event: ReplicaEvent | SiteEvent) -> int:
-    """An old disk is the one from the start of this round."""
+    """The round at whose start the disk is copied, for this event to bring back as an old one."""
     return max(event.round - OLD_DISK_ROUNDS, 1)
 
 
 def lie(contribution: LocalUpdate, site_id: str, round: int) -> LocalUpdate:
-    """A huge reward, no violation, and a step that is huge, NaN or sign-flipped, a third of the time each."""
+    """A hostile farm's update: a huge reward, no violation, and a huge, NaN or sign-flipped step."""
     step = np.frombuffer(contribution.step, "<f4")
     # Huge, yet finite, so that it gets past a check for finite values and tests the merge itself.
     hostile_steps = (np.where(step > 0, -1e30, 1e30), np.full(len(step), np.nan), -step)
@@ -190,7 +197,7 @@ class _File(Struct, forbid_unknown_fields=True):
 
 
 def read_faults(path: Path | str, fleet: Fleet, replicas: int | None) -> Faults:
-    """Raises BadInput. `replicas` is None where replica faults are ignored, and any number will do."""
+    """The faults in a file. Raises BadInput. `replicas` is None where their faults are ignored."""
     file = _parse(Path(path))
     site_events, replica_events, meter_events = [], [], []
     for index, entry in enumerate(file.events):
@@ -198,17 +205,15 @@ def read_faults(path: Path | str, fleet: Fleet, replicas: int | None) -> Faults:
         _check_options(where, entry)
         if entry.do == "meter":
             meter_events.append(_meter_event(where, entry))
-        elif entry.do == "cut_off" or entry.do == "lie" or entry.do == "crash" or entry.do == "lose_keepers":
+        elif entry.do in get_args(SiteAction):
             sites = _sites(where, entry, fleet, f"sites {file.seed} {index}")
-            site_events.append(SiteEvent(entry.round, entry.do, sites, entry.rounds, entry.disk or "kept"))
-        elif entry.do == "spoil":
-            sites, how = _sites(where, entry, fleet, f"sites {file.seed} {index}"), _spoil(where, entry)
-            site_events.append(SiteEvent(entry.round, entry.do, sites, entry.rounds, how=how))
+            do, how = cast(SiteAction, entry.do), cast(Spoil | None, entry.how)
+            site_events.append(SiteEvent(entry.round, do, sites, entry.rounds, entry.disk or "kept", how))
         else:
-            replica = _replica(where, entry, replicas)
+            action, replica = cast(ReplicaAction, entry.do), _replica(where, entry, replicas)
             options = entry.committed, entry.mid_rejoin, entry.by_snapshot, entry.at_s, entry.for_s
             replica_events.append(
-                ReplicaEvent(entry.round, entry.do, replica, entry.phase, entry.rounds, *options)
+                ReplicaEvent(entry.round, action, replica, entry.phase, entry.rounds, *options)
             )
     replica_events.sort(key=lambda event: event.round)
     events = tuple(site_events), tuple(replica_events)
@@ -228,7 +233,10 @@ def _parse(path: Path) -> _File:
 def _check_options(where: str, entry: _Entry) -> None:
     if entry.disk and entry.do != "crash":
         raise BadInput(f"{where}.disk: only a crash takes a disk")
-    if entry.how and entry.do not in ("meter", "spoil"):
+    hows = {"meter": get_args(MeterFailure), "spoil": get_args(Spoil)}.get(entry.do)
+    if hows and entry.how not in hows:
+        raise BadInput(f"{where}.how: it is {entry.how!r}, but {entry.do} needs one of {', '.join(hows)}")
+    if entry.how and not hows:
         raise BadInput(f"{where}.how: only a meter's failure or a spoil takes a how")
     if entry.all and entry.do != "meter":
         raise BadInput(f'{where}.all: only for "meter", but the event is "{entry.do}"')
@@ -245,18 +253,7 @@ def _check_options(where: str, entry: _Entry) -> None:
 def _meter_event(where: str, entry: _Entry) -> MeterEvent:
     if entry.replica is not None or entry.sites is not None:
         raise BadInput(f"{where}: meter hits every feeder's meter, not a replica or sites")
-    if entry.how not in get_args(MeterFailure):
-        known = ", ".join(get_args(MeterFailure))
-        raise BadInput(f"{where}.how: it is {entry.how!r}, but meter needs one of {known}")
     return MeterEvent(entry.round, cast(MeterFailure, entry.how), entry.rounds, entry.all)
-
-
-def _spoil(where: str, entry: _Entry) -> Spoil:
-    if entry.how not in get_args(Spoil):
-        raise BadInput(
-            f"{where}.how: it is {entry.how!r}, but spoil needs one of {', '.join(get_args(Spoil))}"
-        )
-    return cast(Spoil, entry.how)
 
 
 def _replica(where: str, entry: _Entry, replicas: int | None) -> ReplicaSelector:

@@ -46,6 +46,8 @@ class CapChange(Struct, frozen=True):
 
 @dataclass(frozen=True, eq=False)
 class Fleet:
+    """The feeders, sites, traces, prices and temporary caps that a simulation or a study runs on."""
+
     feeders: tuple[Feeder, ...]  # In file order. A feeder without sites has no rounds, and is left out.
     site_ids: tuple[str, ...]  # In the order of the traces' rows.
     first_interval: int
@@ -67,9 +69,11 @@ class Fleet:
         return f"{round(amount):,} {self.currency}".rstrip()
 
     def site(self, site_id: str) -> Site:
+        """The site with this id."""
         return self._homes[site_id][1]
 
     def feeder_of(self, site_id: str) -> Feeder:
+        """The feeder that a site is on."""
         return self._homes[site_id][0]
 
     def row(self, site_id: str) -> int:
@@ -86,7 +90,7 @@ class Fleet:
 
 
 def read_fleet(path: Path | str) -> Fleet:
-    """Raises BadInput for the first thing that is wrong."""
+    """The fleet in a folder. Raises BadInput for the first thing that is wrong."""
     folder = Path(path)
     if not folder.is_dir():
         raise BadInput(f"{folder}: is not a fleet folder; `lowmere fleet` makes one")
@@ -149,6 +153,7 @@ def with_connections(fleet: Fleet) -> Fleet:
 
 
 def write_fleet(fleet: Fleet, path: Path | str) -> None:
+    """Writes a fleet folder, over any that is there."""
     folder = Path(path)
     folder.mkdir(parents=True, exist_ok=True)
     feeders = (
@@ -156,11 +161,8 @@ def write_fleet(fleet: Fleet, path: Path | str) -> None:
         for each in fleet.feeders
     )
     _write_csv(folder / "feeders.csv", FEEDER_COLUMNS + METER_COLUMNS, feeders)
-    _write_csv(
-        folder / "sites.csv",
-        SITE_COLUMNS + LIMIT_COLUMNS,
-        (_site_cells(fleet, site_id) for site_id in fleet.site_ids),
-    )
+    sites = (_site_cells(fleet, site_id) for site_id in fleet.site_ids)
+    _write_csv(folder / "sites.csv", SITE_COLUMNS + LIMIT_COLUMNS, sites)
     times = [time_of(fleet.first_interval + offset) for offset in range(len(fleet.import_price))]
     prices = zip(times, fleet.import_price, fleet.export_price, strict=True)
     _write_csv(
@@ -192,7 +194,7 @@ def _read_caps(path: Path, caps_kw: Mapping[str, float]) -> list[CapChange]:
             announced=math.ceil(row.get("announced", tables.unix_s) / INTERVAL_S),
         )
         if change.end <= change.start:
-            raise row.bad("end", "the end is not after the start")
+            raise row.bad("end", f"found {row.cells['end']}; expected a time after {row.cells['start']}")
         changes.append(change)
     return changes
 

@@ -126,6 +126,6 @@ def _hostile_events(seed: int, last: int) -> Iterator[EventFields]:
 
 
 def _shuffles(draw: random.Random, items: list[T]) -> Iterator[T]:
-    """So that even a short run meets most kinds."""
+    """The items for ever, in one shuffled pass after another, so that a short run meets most kinds."""
     while True:
         yield from draw.sample(items, len(items))

@@ -59,6 +59,7 @@ def read_traces(path: Path, site_ids: Sequence[str], span: range) -> tuple[Float
 def write_traces(
     path: Path, site_ids: Sequence[str], first_interval: int, demand_kw: Floats, solar_kw: Floats
 ) -> None:
+    """Writes demand and solar in kW, each as site x interval."""
     length = demand_kw.shape[1]
     times_ms = (first_interval + np.arange(length)) * INTERVAL_S * 1000
     types = [pa.string(), pa.timestamp("ms", "UTC"), pa.float64(), pa.float64()]

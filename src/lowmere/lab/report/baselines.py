@@ -17,18 +17,18 @@ AHEAD = DAY + REPLAN
 PART_STEPS = 50
 
 
-def planning_alone(ledger: Accounting, part: float = 1.0) -> Floats:
+def planning_alone(accounts: Accounting, part: float = 1.0) -> Floats:
     """Battery kW by site and interval, with each farm inside its share as far as its battery can keep it.
 
     With a `part` below 1, a farm also charges only while its draw is under that part of its share.
     """
-    fleet, share_kw = ledger.fleet, np.empty(ledger.load_kw.shape)
-    for feeder, rows, cap_kw in zip(fleet.feeders, ledger.rows, ledger.cap_kw, strict=True):
+    fleet, share_kw = accounts.fleet, np.empty(accounts.load_kw.shape)
+    for feeder, rows, cap_kw in zip(fleet.feeders, accounts.rows, accounts.cap_kw, strict=True):
         share_kw[rows] = np.outer([site.share_kw for site in feeder.sites], cap_kw / feeder.cap_kw)
     if part == 1:
-        return _dispatch(ledger, share_kw, ledger.import_kw)
+        return _dispatch(accounts, share_kw, accounts.import_kw)
     nominal_kw = np.array([fleet.site(site_id).share_kw for site_id in fleet.site_ids])
-    return _dispatch(ledger, share_kw, np.minimum(ledger.import_kw, part * nominal_kw))
+    return _dispatch(accounts, share_kw, np.minimum(accounts.import_kw, part * nominal_kw))
 
 
 def safe_part(fleet: Fleet) -> float:
@@ -38,10 +38,10 @@ def safe_part(fleet: Fleet) -> float:
     A fixed limit is set once, so it must hold to the end of the fleet's traces, however short the run. Only
     hindsight can know the part, which favours this rival. It is 0 if no other that was tried is safe.
     """
-    ledger = Accounting(fleet, fleet.rounds * INTERVALS_PER_HOUR)
+    accounts = Accounting(fleet, fleet.rounds * INTERVALS_PER_HOUR)
 
     def is_safe(steps: int) -> bool:
-        return not ledger.breaches(ledger.draw_kw(planning_alone(ledger, steps / PART_STEPS)))
+        return not accounts.breaches(accounts.draw_kw(planning_alone(accounts, steps / PART_STEPS)))
 
     safe, unsafe = (PART_STEPS, PART_STEPS + 1) if is_safe(PART_STEPS) else (0, PART_STEPS)
     while unsafe - safe > 1:
@@ -50,24 +50,24 @@ def safe_part(fleet: Fleet) -> float:
     return safe / PART_STEPS
 
 
-def uncoordinated(ledger: Accounting) -> Floats:
-    """Likewise, with each farm minding nothing but its bill, its connection and its backup."""
-    return _dispatch(ledger, np.full(ledger.load_kw.shape, np.inf), ledger.import_kw)
+def uncoordinated(accounts: Accounting) -> Floats:
+    """Battery kW by site and interval, if each farm minds only its bill, connection and backup."""
+    return _dispatch(accounts, np.full(accounts.load_kw.shape, np.inf), accounts.import_kw)
 
 
-def _dispatch(ledger: Accounting, ceiling_kw: Floats, import_kw: Floats) -> Floats:
-    fleet, battery_kw = ledger.fleet, np.zeros(ledger.load_kw.shape)
-    batteries, stored_kwh = ledger.batteries.copy(), ledger.batteries[:, 0] / 2 - ledger.backup_kwh
-    batteries[:, 0] -= ledger.backup_kwh
-    for now in range(0, ledger.intervals, REPLAN):
+def _dispatch(accounts: Accounting, ceiling_kw: Floats, import_kw: Floats) -> Floats:
+    fleet, battery_kw = accounts.fleet, np.zeros(accounts.load_kw.shape)
+    batteries, stored_kwh = accounts.batteries.copy(), accounts.batteries[:, 0] / 2 - accounts.backup_kwh
+    batteries[:, 0] -= accounts.backup_kwh
+    for now in range(0, accounts.intervals, REPLAN):
         ahead, span = np.arange(AHEAD), slice(now, now + REPLAN)
-        usual_kw = ledger.traced_kw[:, now : now + HISTORY].reshape(len(stored_kwh), -1, DAY).mean(1)
+        usual_kw = accounts.traced_kw[:, now : now + HISTORY].reshape(len(stored_kwh), -1, DAY).mean(1)
         priced_until = ((fleet.first_interval + HISTORY + now + NOTICE) // DAY + 1) * DAY
         unknown = min(priced_until - fleet.first_interval, len(fleet.import_price))
         # A price that is not known yet is the last known one at that time of day.
         times = np.minimum(HISTORY + now + ahead, unknown - DAY + (HISTORY + now + ahead - unknown) % DAY)
         forecast = usual_kw[:, ahead % DAY], fleet.import_price[times], fleet.export_price[times]
         ceilings_kw = ceiling_kw.take(now + ahead, axis=1, mode="clip")
-        readings_kw = np.where(ledger.metered[:, span], ledger.load_kw[:, span], np.nan)
+        readings_kw = np.where(accounts.metered[:, span], accounts.load_kw[:, span], np.nan)
         battery_kw[:, span] = follow(*forecast, ceilings_kw, import_kw, readings_kw, batteries, stored_kwh)
     return battery_kw

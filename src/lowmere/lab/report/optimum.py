@@ -26,65 +26,64 @@ _ROUNDING_KWH = 1e-6
 
 
 def optimum(
-    ledger: Accounting, battery_kw: Floats, span: slice, pools: int = POOLS, cycled_kw: Floats | None = None
+    accounts: Accounting, battery_kw: Floats, span: slice, pools: int = POOLS, cycled_kw: Floats | None = None
 ) -> Floats:
     """Saving in each interval of `span`, between this dispatch's own first and last charge.
 
     The sum is the bound. How it falls over time is the pooled plan's.
     """
     ends_kwh = np.column_stack(
-        [ledger.stored_kwh(battery_kw, after, cycled_kw) for after in (span.start, span.stop)]
+        [accounts.stored_kwh(battery_kw, after, cycled_kw) for after in (span.start, span.stop)]
     )
-    added_kw = (ledger.draw_kw(battery_kw) - ledger.idle_kw)[:, span]
-    feeders = range(len(ledger.rows))
+    added_kw = (accounts.draw_kw(battery_kw) - accounts.idle_kw)[:, span]
+
+    def of_feeder(feeder: int) -> Floats:
+        return _feeder_optimum(accounts, feeder, ends_kwh, added_kw[feeder], span, pools)
+
     with ThreadPoolExecutor(min(cpu_count() or 1, 8)) as threads:
-        return sum(
-            threads.map(
-                lambda feeder: _feeder_optimum(ledger, feeder, ends_kwh, added_kw[feeder], span, pools),
-                feeders,
-            ),
-            np.zeros(span.stop - span.start),
-        )
+        return sum(threads.map(of_feeder, range(len(accounts.rows))), np.zeros(span.stop - span.start))
 
 
 def _feeder_optimum(
-    ledger: Accounting, feeder: int, ends_kwh: Floats, added_kw: Floats, span: slice, pools: int
+    accounts: Accounting, feeder: int, ends_kwh: Floats, added_kw: Floats, span: slice, pools: int
 ) -> Floats:
-    rows = ledger.rows[feeder]
-    rows = rows[(ledger.batteries[rows, :2] > 0).all(1)]
-    headroom_kw = (ledger.cap_kw[feeder] - ledger.idle_kw[feeder])[span].clip(min=0)
+    rows = accounts.rows[feeder]
+    rows = rows[(accounts.batteries[rows, :2] > 0).all(1)]
+    headroom_kw = (accounts.cap_kw[feeder] - accounts.idle_kw[feeder])[span].clip(min=0)
     if not len(rows):
         return np.zeros(len(headroom_kw))
-    pooled = partial(_pooled, ledger, _pools(ledger, rows, pools), ends_kwh, span)
+    pooled = partial(_pooled, accounts, _pools(accounts, rows, pools), ends_kwh, span)
     if (solved := pooled(headroom_kw)) is None:
         # Only by breaching the cap could the last charge be reached, so the optimum gets the same room.
         headroom_kw = np.maximum(headroom_kw, added_kw)
         solved = pooled(headroom_kw)
     toll, saving = solved or np.zeros((2, len(headroom_kw)))  # No tolls at all still give a bound.
-    prices = ledger.import_price[span] + toll, ledger.export_price[span] + toll
+    prices = accounts.import_price[span] + toll, accounts.export_price[span] + toll
     no_ceiling = np.full(len(toll), np.inf)
     bound = float(toll @ headroom_kw) / INTERVALS_PER_HOUR
-    for row, floor_kwh in zip(rows, _floors_kwh(ledger, rows, ends_kwh), strict=True):
-        battery = ledger.batteries[row] - [floor_kwh, 0, 0, 0]
-        limits_kw = no_ceiling, ledger.import_kw[row]
-        bound += plan(ledger.load_kw[row, span], *prices, *limits_kw, battery, *ends_kwh[row] - floor_kwh)[0]
+    for row, floor_kwh in zip(rows, _floors_kwh(accounts, rows, ends_kwh), strict=True):
+        battery = accounts.batteries[row] - [floor_kwh, 0, 0, 0]
+        limits_kw = no_ceiling, accounts.import_kw[row]
+        bound += plan(accounts.load_kw[row, span], *prices, *limits_kw, battery, *ends_kwh[row] - floor_kwh)[
+            0
+        ]
     return saving + (bound - float(saving.sum())) / len(saving)
 
 
-def _floors_kwh(ledger: Accounting, rows: NDArray[np.int64], ends_kwh: Floats) -> Floats:
+def _floors_kwh(accounts: Accounting, rows: NDArray[np.int64], ends_kwh: Floats) -> Floats:
     """The least that each battery may hold: its backup, unless the dispatch began or ended below that."""
-    floors_kwh: Floats = np.minimum(ledger.backup_kwh[rows], ends_kwh[rows].min(1))
+    floors_kwh: Floats = np.minimum(accounts.backup_kwh[rows], ends_kwh[rows].min(1))
     return floors_kwh
 
 
-def _pools(ledger: Accounting, rows: NDArray[np.int64], pools: int) -> list[NDArray[np.int64]]:
+def _pools(accounts: Accounting, rows: NDArray[np.int64], pools: int) -> list[NDArray[np.int64]]:
     """Like with like: by how many hours of its own farm's imports a battery holds."""
-    hours = ledger.batteries[rows, 0] / (ledger.load_kw[rows].clip(min=0).mean(1) + 1e-9)
+    hours = accounts.batteries[rows, 0] / (accounts.load_kw[rows].clip(min=0).mean(1) + 1e-9)
     return np.array_split(rows[hours.argsort()], min(pools, len(rows)))
 
 
 def _pooled(
-    ledger: Accounting, pools: list[NDArray[np.int64]], ends_kwh: Floats, span: slice, headroom_kw: Floats
+    accounts: Accounting, pools: list[NDArray[np.int64]], ends_kwh: Floats, span: slice, headroom_kw: Floats
 ) -> tuple[Floats, Floats] | None:
     """The toll per kWh and the saving, by interval, if there is a solution. The first rows are the cap's."""
     steps, highs = len(headroom_kw), highspy.Highs()
@@ -92,7 +91,7 @@ def _pooled(
     highs.setOptionValue("solver", "ipm")
     highs.setOptionValue("run_crossover", "off")
     _add_rows(highs, np.full(steps, -np.inf), headroom_kw)
-    costs = np.concatenate([_add_pool(highs, ledger, rows, ends_kwh, span) for rows in pools])
+    costs = np.concatenate([_add_pool(highs, accounts, rows, ends_kwh, span) for rows in pools])
     highs.run()
     if highs.getModelStatus() != highspy.HighsModelStatus.kOptimal:
         return None
@@ -102,20 +101,20 @@ def _pooled(
 
 
 def _add_pool(
-    highs: highspy.Highs, ledger: Accounting, rows: NDArray[np.int64], ends_kwh: Floats, span: slice
+    highs: highspy.Highs, accounts: Accounting, rows: NDArray[np.int64], ends_kwh: Floats, span: slice
 ) -> Floats:
     """Columns per interval: kW from surplus, kW from the grid, kW discharged, kWh stored. Returns the costs.
 
     stored(t) - stored(t-1) = (surplus + grid) * efficiency / 4 - discharged / efficiency / 4
     """
-    load_kw, (kwh, kw, efficiencies, wears) = ledger.load_kw[rows, span], ledger.batteries[rows].T
+    load_kw, (kwh, kw, efficiencies, wears) = accounts.load_kw[rows, span], accounts.batteries[rows].T
     efficiency, wear = np.average(efficiencies, weights=kwh), np.average(wears, weights=kwh)
-    bought, sold, steps = ledger.import_price[span], ledger.export_price[span], load_kw.shape[1]
-    room_kw = (ledger.import_kw[rows, None] - load_kw).clip(0, kw[:, None]).sum(0)
+    bought, sold, steps = accounts.import_price[span], accounts.export_price[span], load_kw.shape[1]
+    room_kw = (accounts.import_kw[rows, None] - load_kw).clip(0, kw[:, None]).sum(0)
     surplus_kw, load_kw = (-load_kw).clip(0, kw[:, None]).sum(0), load_kw.clip(0, kw[:, None]).sum(0)
     first_kwh, last_kwh = ends_kwh[rows].sum(0)
     start, none = np.zeros(steps), np.zeros(steps)
-    floor_kwh = np.full(steps, _floors_kwh(ledger, rows, ends_kwh).sum())
+    floor_kwh = np.full(steps, _floors_kwh(accounts, rows, ends_kwh).sum())
     start[0], floor_kwh[-1] = first_kwh, max(last_kwh - _ROUNDING_KWH, 0)
     cap, balance = np.arange(steps), highs.getNumRow() + np.arange(steps)
     # One more row takes the last interval's stored energy, and is free.

@@ -4,6 +4,7 @@ from collections.abc import Callable, Iterable, Sequence
 from html import escape
 from importlib.resources import files
 from statistics import fmean
+from string import Template
 from typing import Any, NamedTuple
 
 from matplotlib.axes import Axes
@@ -11,35 +12,16 @@ from matplotlib.figure import Figure
 
 from lowmere.grid.site import DAY, INTERVALS_PER_HOUR
 from lowmere.lab.report import plots
-from lowmere.lab.report.findings import Findings
-from lowmere.lab.report.measured import MeterTotals
-from lowmere.lab.report.score import WORSE_OFF, scored
-from lowmere.lab.report.style import styled, svg
+from lowmere.lab.report.plots import styled, svg
+from lowmere.lab.report.run import MeterTotals
+from lowmere.lab.report.score import WORSE_OFF, Findings, scored
 
 MOST_ROWS = 1000  # in a folded table; the run folder has the rest
 
-_TERMS = {
-    "Breach": "A 15-minute interval in which a feeder was over its cap and the batteries caused that or made "
-    "it worse. Load that is over the cap by itself is not a breach.",
-    "Saving": "The bill with an idle battery, less the real bill and the battery's wear, in the tariff's "
-    "currency. Energy left in a battery at the end is not counted, which matters in a run of a day or two.",
-    "Optimum": "The most that could have been saved under the cap, knowing every load and price beforehand, "
-    "and starting and ending with the same charge as the batteries being scored. It is an upper bound.",
-    "Uncoordinated batteries": "Each farm plans on its last week, and minds only its own bill.",
-    "Planning alone": "The same, inside the farm's fixed share of the cap. That can still breach the cap, "
-    "because a farm with an empty battery draws what it must while the others charge.",
-    "Safe fixed limits": "Planning alone, but charging only up to a part of the share: the largest part that "
-    "has no breach on any day of the fleet's traces. Nobody could know that part beforehand.",
-    "Live signal": "On a metered feeder, one number that is sent to all farms every few seconds while it can "
-    "matter. At 1 they may charge up to the bold allowance, at 0 not at all, and below 0 they discharge. "
-    "With no signal they keep to the firm allowance.",
-    "Unused headroom": "The cap less the measured draw. It costs saving only while batteries would like to "
-    "charge more, which is when the signal holds them back.",
-    "Fallback": "A farm that can't reach the coordinator keeps inside its share until it can.",
-}
-
 
 class Headline(NamedTuple):
+    """One of the questions at the top of the report, with its answer."""
+
     question: str
     answer: str
     detail: str
@@ -47,16 +29,17 @@ class Headline(NamedTuple):
 
 
 def answers(found: Findings) -> list[Headline]:
+    """The report's headlines: the cap, the meter, the saving, the farms and the rounds."""
     answered = _cap_answer, _meter_answer, _saving_answer, _farms_answer, _rounds_answer
     return [answer(found) for answer in answered]
 
 
 def _cap_answer(found: Findings) -> Headline:
-    ours, others = found.lowmere, found.ledger.over_cap(found.uncoordinated_kw).max()
+    ours, others = found.lowmere, found.accounts.over_cap(found.uncoordinated_kw).max()
     detail = (
         f"The peak was {ours.peak_over_cap:.1%} of the cap. Uncoordinated batteries would reach {others:.0%}"
     )
-    hours = found.ledger.breaches(found.uncoordinated_kw) / INTERVALS_PER_HOUR
+    hours = found.accounts.breaches(found.uncoordinated_kw) / INTERVALS_PER_HOUR
     detail += f", and be in breach for {hours:,g} h." if hours else "."
     if ours.breaches:
         return Headline("Did the cap hold?", _count(ours.breaches, "breach", "breaches"), detail, "bad")
@@ -94,16 +77,16 @@ def _saving_answer(found: Findings) -> Headline:
     saving, fixed_saving = ours.saving_by_farm.sum(), fixed.saving_by_farm.sum()
     detail = f"By all farms, against idle batteries. {found.fixed_name} would save {money(fixed_saving)}."
     if ours.of_optimum is not None:
-        when = " in the run's second half" if scored(found.ledger.intervals).start else ""
+        when = " in the run's second half" if scored(found.accounts.intervals).start else ""
         detail += f" Lowmere got {ours.of_optimum:.0%} of the optimum{when}."
-    if found.ledger.intervals < DAY:
+    if found.accounts.intervals < DAY:
         detail += " Less than a day says little."
     tone = "good" if saving > max(0 if fixed.breaches else fixed_saving, 0) else "watch"
     return Headline("How much was saved?", money(saving), detail, tone)
 
 
 def _farms_answer(found: Findings) -> Headline:
-    ours, owners = found.lowmere, (found.ledger.batteries[:, :2] > 0).all(1)
+    ours, owners = found.lowmere, (found.accounts.batteries[:, :2] > 0).all(1)
     gains = ours.saving_by_farm - found.fixed.saving_by_farm
     more, less = int((-gains < WORSE_OFF).sum()), int((gains < WORSE_OFF).sum())
     detail = (
@@ -112,7 +95,7 @@ def _farms_answer(found: Findings) -> Headline:
     )
     if not ours.farms_worse_off:
         return Headline("Is any farm worse off?", "None", detail, "good")
-    if found.ledger.intervals <= 2 * DAY:
+    if found.accounts.intervals <= 2 * DAY:
         detail += " In so short a run, the charge left at the end can explain a loss."
     return Headline("Is any farm worse off?", _count(ours.farms_worse_off, "farm"), detail, "watch")
 
@@ -128,25 +111,21 @@ def _rounds_answer(found: Findings) -> Headline:
 
 
 def page(found: Findings, name: str) -> str:
+    """The whole report as HTML, from page.html and page.css. `name` is for its title."""
     cards = "".join(
         f'<div class="answer {each.tone}">{each.question}<b>{each.answer}</b>{each.detail}</div>'
         for each in answers(found)
     )
-    terms = "".join(f"<dt>{term}</dt><dd>{meaning}</dd>" for term, meaning in _TERMS.items())
-    return "\n".join(
-        [
-            '<!doctype html><html lang="en"><meta charset="utf-8">',
-            '<meta name="viewport" content="width=device-width, initial-scale=1">',
-            f"<title>Lowmere report: {escape(name)}</title>",
-            f"<style>{files('lowmere.lab.report').joinpath('page.css').read_text()}</style>",
-            f'<h1>Lowmere report: {escape(name)}</h1><p class="about">{_about(found)}</p>',
-            f'<div class="answers">{cards}</div>',
-            *_cap_section(found),
-            *_meter_section(found),
-            *_saving_section(found),
-            *_rounds_section(found),
-            f"<h2>What the words mean</h2><dl>{terms}</dl></html>",
-        ]
+    folder = files("lowmere.lab.report")
+    return Template(folder.joinpath("page.html").read_text()).substitute(
+        name=escape(name),
+        style=folder.joinpath("page.css").read_text(),
+        about=_about(found),
+        answers=cards,
+        cap="\n".join(_cap_section(found)),
+        meter="\n".join(_meter_section(found)),
+        saving="\n".join(_saving_section(found)),
+        rounds="\n".join(_rounds_section(found)),
     )
 
 
@@ -162,32 +141,31 @@ def _about(found: Findings) -> str:
 
 
 def _cap_section(found: Findings) -> Iterable[str]:
-    ledger, many = found.ledger, len(found.ledger.rows) > 1
-    yield "<h2>Draw against the cap</h2>"
+    accounts, many = found.accounts, len(found.accounts.rows) > 1
     if many:
         yield _figure(plots.feeder_peaks, found, 3.2)
         yield "<p>Below is the feeder whose cap was pressed hardest.</p>"
     yield _figure(plots.whole_run, found)
-    if ledger.intervals > 2 * DAY:
+    if accounts.intervals > 2 * DAY:
         yield _figure(plots.tightest_day, found)
     draws_kw = {
         "Lowmere": found.lowmere.draw_kw,
         f"{found.fixed_name} ({found.fixed_part:.0%} of each share)": found.fixed.draw_kw,
         "Planning alone in whole shares": found.alone_kw,
         "Uncoordinated batteries": found.uncoordinated_kw,
-        "Idle batteries": ledger.idle_kw,
+        "Idle batteries": accounts.idle_kw,
     }
     rows = [
-        (name, f"{ledger.over_cap(draw_kw).max():.1%}", f"{ledger.breaches(draw_kw):,}", f"{hours:,g}")
+        (name, f"{accounts.over_cap(draw_kw).max():.1%}", f"{accounts.breaches(draw_kw):,}", f"{hours:,g}")
         for name, draw_kw in draws_kw.items()
-        for hours in [(ledger.over_cap(draw_kw).round(4) > 1).sum() / INTERVALS_PER_HOUR]
+        for hours in [(accounts.over_cap(draw_kw).round(4) > 1).sum() / INTERVALS_PER_HOUR]
     ]
     yield _table(["All feeders" if many else "", "Peak, of the cap", "Breaches", "Hours over the cap"], rows)
     if many:
         yield _feeder_table(found)
-    if gaps := int((~ledger.metered).sum()):
+    if gaps := int((~accounts.metered).sum()):
         yield (
-            f"<p>{gaps:,} of {ledger.metered.size:,} meter readings were missing. A gap hides real load, "
+            f"<p>{gaps:,} of {accounts.metered.size:,} meter readings were missing. A gap hides real load, "
             "so it is filled from the readings on either side.</p>"
         )
     if found.run.fleet.caps:
@@ -195,8 +173,8 @@ def _cap_section(found: Findings) -> Iterable[str]:
 
 
 def _feeder_table(found: Findings) -> str:
-    feeders, peaks = found.run.fleet.feeders, found.ledger.over_cap(found.lowmere.draw_kw).max(1)
-    savings = [found.lowmere.saving_by_farm[rows].sum() for rows in found.ledger.rows]
+    feeders, peaks = found.run.fleet.feeders, found.accounts.over_cap(found.lowmere.draw_kw).max(1)
+    savings = [found.lowmere.saving_by_farm[rows].sum() for rows in found.accounts.rows]
     rows = [
         (each.feeder_id, len(each.sites), f"{each.cap_kw:,.0f}", f"{peak:.1%}", f"{saving:,.0f}")
         for each, peak, saving in sorted(zip(feeders, peaks, savings, strict=True), key=lambda row: -row[1])
@@ -206,7 +184,6 @@ def _feeder_table(found: Findings) -> str:
 
 
 def _meter_section(found: Findings) -> Iterable[str]:
-    yield "<h2>The meter and the live signal</h2>"
     if not found.meters:
         yield (
             "<p>No feeder has a meter, so the draw is not measured, and no live signal is sent. The farms "
@@ -241,7 +218,7 @@ def _meter_section(found: Findings) -> Iterable[str]:
     else:
         yield _folded("Every metered feeder", ["Feeder", *cells], rows)
     cycled_kwh = found.run.cycled_kw.sum(1) / INTERVALS_PER_HOUR
-    wear = found.run.fleet.money(cycled_kwh @ found.ledger.batteries[:, 3])
+    wear = found.run.fleet.money(cycled_kwh @ found.accounts.batteries[:, 3])
     yield (
         f"<p>Following the signal, batteries took in and gave back {cycled_kwh.sum():,.0f} kWh within single "
         f"intervals. The savings below count its losses, and its wear of {wear}.</p>"
@@ -250,19 +227,13 @@ def _meter_section(found: Findings) -> Iterable[str]:
 
 def _saving_section(found: Findings) -> Iterable[str]:
     fleet, ours, fixed = found.run.fleet, found.lowmere.saving_by_farm, found.fixed.saving_by_farm
-    yield "<h2>Saving</h2>"
-    yield (
-        "<p>Against idle batteries. A line dips when batteries charge, and rises when they deliver. The "
-        "dotted line is the optimum. Each percentage compares a line with an optimum whose batteries start "
-        "and end as full as its own.</p>"
-    )
-    if scored(found.ledger.intervals).start:
+    if scored(found.accounts.intervals).start:
         yield "<p>The first plot leaves out the run's first half, in which the farms learn.</p>"
     else:
         yield "<p>Batteries start half full. In so short a run, that is a large part of every saving.</p>"
     yield _figure(plots.saving_over_time, found)
     yield _figure(plots.saving_by_farm, found)
-    batteries_kwh = found.ledger.batteries[:, 0]
+    batteries_kwh = found.accounts.batteries[:, 0]
     rows = [
         (fleet.site_ids[row], f"{batteries_kwh[row]:,.0f}", f"{ours[row]:,.2f}", f"{fixed[row]:,.2f}")
         for row in ours.argsort()
@@ -273,12 +244,6 @@ def _saving_section(found: Findings) -> Iterable[str]:
 
 
 def _rounds_section(found: Findings) -> Iterable[str]:
-    yield "<h2>Refusals, alarms and notices</h2>"
-    yield (
-        "<p>A round is refused when its new policy can't be shown to keep under the cap. The farms then keep "
-        "the last version, with tighter limits if need be. An alarm would page the operator, and a notice "
-        "can wait for office hours.</p>"
-    )
     yield _figure(plots.rounds, found, 2.6)
     in_order = sorted(found.run.rounds, key=lambda row: row["round"])
     for thing in ("refusal", "alarm", "notice"):

@@ -1,7 +1,11 @@
-"""The plots of one run. Each draws on the axes that it is given."""
+"""The plots of one run, and the one look that they share. Each draws on the axes that it is given."""
 
+import io
+from contextlib import AbstractContextManager
 from pathlib import Path
+from typing import Any
 
+import matplotlib.style
 import numpy as np
 from matplotlib.axes import Axes
 from matplotlib.figure import Figure
@@ -10,22 +14,67 @@ from matplotlib.ticker import MaxNLocator, PercentFormatter, StrMethodFormatter
 
 from lowmere.grid.arrays import Floats
 from lowmere.grid.site import DAY, INTERVALS_PER_HOUR
-from lowmere.lab.report.findings import Findings
-from lowmere.lab.report.score import Score, scored
-from lowmere.lab.report.style import ALONE, IDLE, INK, LOWMERE, RED, UNCOORDINATED, head, styled
+from lowmere.lab.report.score import Findings, Score, scored
+
+# Colour-blind readers can tell these apart.
+LOWMERE, ALONE, UNCOORDINATED = "#0072b2", "#009e73", "#e69f00"
+IDLE, INK, RED = "#c5cad1", "#1c2430", "#c1272d"
+
+_STYLE: dict[str, Any] = {
+    "font.size": 10,
+    "text.color": INK,
+    "axes.spines.top": False,
+    "axes.spines.right": False,
+    "axes.edgecolor": "#8a929c",
+    "axes.grid": True,
+    "axes.grid.axis": "y",
+    "axes.axisbelow": True,
+    "axes.titlelocation": "left",
+    "axes.titleweight": "bold",
+    "axes.titlesize": 11,
+    "axes.titlepad": 26,  # The legend goes under the title.
+    "grid.color": "#e8eaed",
+    "legend.frameon": False,
+    "legend.fontsize": 9,
+    "figure.constrained_layout.use": True,
+    "date.converter": "concise",
+    "text.parse_math": False,  # An id may hold a dollar sign.
+}
+
+
+def styled() -> AbstractContextManager[None]:
+    """A context in which new figures get the report's look."""
+    return matplotlib.style.context(_STYLE)
+
+
+def head(axes: Axes, title: str) -> None:
+    """Gives the axes a title, with the legend under it."""
+    axes.set_title(title)
+    if axes.get_legend_handles_labels()[0]:
+        spacing = {"borderaxespad": 0.1, "borderpad": 0.2, "columnspacing": 1.2, "handlelength": 1.4}
+        axes.legend(loc="lower left", bbox_to_anchor=(0, 1), ncols=6, **spacing)
+
+
+def svg(figure: Figure) -> str:
+    """A figure as an SVG element, for use inside a page."""
+    text = io.StringIO()
+    figure.savefig(text, format="svg", metadata=dict.fromkeys(["Creator", "Date", "Format", "Type"]))
+    return "<svg" + text.getvalue().partition("<svg")[2]
 
 
 def whole_run(axes: Axes, found: Findings) -> None:
-    _draw(axes, found, slice(0, found.ledger.intervals), "")
+    """Draws the most strained feeder's draw against its cap, over the whole run."""
+    _draw(axes, found, slice(0, found.accounts.intervals), "")
 
 
 def tightest_day(axes: Axes, found: Findings) -> None:
+    """Draws that feeder's draw for the day around its tightest interval."""
     _draw(axes, found, _days_around(found, found.tightest[1], 1), ": its tightest day")
 
 
 def _days_around(found: Findings, interval: int, days: int) -> slice:
-    start = max(min(interval - days * DAY // 2, found.ledger.intervals - days * DAY), 0)
-    return slice(start, min(start + days * DAY, found.ledger.intervals))
+    start = max(min(interval - days * DAY // 2, found.accounts.intervals - days * DAY), 0)
+    return slice(start, min(start + days * DAY, found.accounts.intervals))
 
 
 def _unit(cap_kw: Floats) -> tuple[str, int]:
@@ -40,10 +89,10 @@ def _steps(values: Floats, span: slice) -> Floats:
 def measured_draw(axes: Axes, found: Findings) -> None:
     """Draws the meter's means and the headroom left unused, for two days around their peak."""
     feeder, peak = found.tightest_metered
-    span, (unit, kw) = _days_around(found, peak, 2), _unit(found.ledger.cap_kw[feeder])
+    span, (unit, kw) = _days_around(found, peak, 2), _unit(found.accounts.cap_kw[feeder])
     times = found.times[span.start : span.stop + 1]
     draw, cap = (
-        _steps(each[feeder], span) / kw for each in (found.run.measured.draw_kw, found.ledger.cap_kw)
+        _steps(each[feeder], span) / kw for each in (found.run.measured.draw_kw, found.accounts.cap_kw)
     )
     axes.step(times, draw, where="post", color=LOWMERE, lw=1.8, zorder=3, label="Measured draw")
     unused = np.maximum(np.where(np.isfinite(draw), cap - draw, 0), 0)
@@ -54,7 +103,7 @@ def measured_draw(axes: Axes, found: Findings) -> None:
     if (unknown := np.isnan(draw)).any():
         axes.fill_between(times, cap * unknown, step="post", color=IDLE, lw=0, label="Not measured")
     axes.set(ylabel=f"Draw, {unit}", xlim=times[[0, -1]])
-    name = found.run.fleet.feeders[feeder].feeder_id if len(found.ledger.rows) > 1 else "the feeder"
+    name = found.run.fleet.feeders[feeder].feeder_id if len(found.accounts.rows) > 1 else "the feeder"
     head(axes, f"Measured draw on {name}, around its peak")
 
 
@@ -73,15 +122,15 @@ def signal_level(axes: Axes, found: Findings) -> None:
 
 
 def _draw(axes: Axes, found: Findings, span: slice, when: str) -> None:
-    ledger, (feeder, _) = found.ledger, found.tightest
+    accounts, (feeder, _) = found.accounts, found.tightest
     times = found.times[span.start : span.stop + 1]
-    unit, kw = _unit(ledger.cap_kw[feeder])
+    unit, kw = _unit(accounts.cap_kw[feeder])
     width = 1.8 if len(times) <= 3 * DAY else 1.0
 
     def steps(feeders_kw: Floats) -> Floats:
         return _steps(feeders_kw[feeder], span) / kw
 
-    idle, cap, draw = steps(ledger.idle_kw), steps(ledger.cap_kw), steps(found.lowmere.draw_kw)
+    idle, cap, draw = steps(accounts.idle_kw), steps(accounts.cap_kw), steps(found.lowmere.draw_kw)
     axes.step(times, draw, where="post", color=LOWMERE, lw=width, zorder=3, label="Lowmere")
     others = steps(found.uncoordinated_kw)
     axes.step(
@@ -91,21 +140,22 @@ def _draw(axes: Axes, found: Findings, span: slice, when: str) -> None:
     axes.step(times, cap, where="post", color=INK, lw=1.2, ls="--", zorder=4, label="Cap")
     allowed = np.minimum(others, np.maximum(cap, idle))
     axes.fill_between(times, allowed, others, step="post", color=UNCOORDINATED, alpha=0.3, lw=0)
-    if (breached := ledger.breached(found.lowmere.draw_kw)[feeder, span]).any():
+    if (breached := accounts.breached(found.lowmere.draw_kw)[feeder, span]).any():
         axes.plot(times[:-1][breached], draw[:-1][breached], "o", color=RED, ms=4, zorder=5, label="Breach")
     axes.set(ylabel=f"Draw, {unit}", xlim=times[[0, -1]])
-    name = found.run.fleet.feeders[feeder].feeder_id if len(ledger.rows) > 1 else "the feeder"
+    name = found.run.fleet.feeders[feeder].feeder_id if len(accounts.rows) > 1 else "the feeder"
     head(axes, f"Draw on {name}{when}")
 
 
 def feeder_peaks(axes: Axes, found: Findings) -> None:
-    ledger = found.ledger
-    peaks = ledger.over_cap(found.lowmere.draw_kw).max(1)
+    """Draws each feeder's peak draw as a part of its cap."""
+    accounts = found.accounts
+    peaks = accounts.over_cap(found.lowmere.draw_kw).max(1)
     order, places = (-peaks).argsort(), np.arange(1, len(peaks) + 1)
     axes.plot(places, peaks[order], "o", color=LOWMERE, ms=4, zorder=3, label="Lowmere")
-    others = ledger.over_cap(found.uncoordinated_kw).max(1)[order]
+    others = accounts.over_cap(found.uncoordinated_kw).max(1)[order]
     axes.plot(places, others, "o", color=UNCOORDINATED, ms=4, label="Uncoordinated batteries")
-    axes.bar(places, ledger.over_cap(ledger.idle_kw).max(1)[order], color=IDLE, label="Idle batteries")
+    axes.bar(places, accounts.over_cap(accounts.idle_kw).max(1)[order], color=IDLE, label="Idle batteries")
     axes.axhline(1, color=INK, lw=1.2, ls="--", label="Cap")
     axes.set(
         xlabel="Feeders, highest peak first", ylabel="Peak draw, of the cap", xlim=(0.3, len(peaks) + 0.7)
@@ -117,7 +167,8 @@ def feeder_peaks(axes: Axes, found: Findings) -> None:
 
 
 def saving_over_time(axes: Axes, found: Findings) -> None:
-    start = scored(found.ledger.intervals).start
+    """Draws the running total of the saving, the rival's and the optimum."""
+    start = scored(found.accounts.intervals).start
     times = found.times[start:]
 
     def line(saving: Floats, colour: str, style: str, label: str) -> None:
@@ -139,7 +190,8 @@ def _in_currency(label: str, found: Findings) -> str:
 
 
 def saving_by_farm(axes: Axes, found: Findings) -> None:
-    owners = (found.ledger.batteries[:, :2] > 0).all(1)
+    """Draws each farm's saving, beside what fixed limits would give it."""
+    owners = (found.accounts.batteries[:, :2] > 0).all(1)
     ours, fixed = found.lowmere.saving_by_farm[owners], found.fixed.saving_by_farm[owners]
     order, edges = (-ours).argsort(), np.arange(len(ours) + 1) + 0.5
     axes.stairs(
@@ -155,12 +207,13 @@ def saving_by_farm(axes: Axes, found: Findings) -> None:
 
 
 def rounds(axes: Axes, found: Findings) -> None:
+    """Draws how each hour's rounds ended, and the part of the farms in fallback."""
     run, below = found.run, np.zeros(found.run.hours + 1)
     times = found.times[::INTERVALS_PER_HOUR]
     for outcome, colour in (("refused", UNCOORDINATED), ("published", "#cfe3f1")):
         hours = [row["round"] - 1 for row in run.rounds if row["outcome"] == outcome]
         above = below + np.bincount(np.array(hours, int), minlength=len(below))[: len(below)] / len(
-            found.ledger.rows
+            found.accounts.rows
         )
         axes.fill_between(times, below, above, step="post", color=colour, lw=0, label=outcome.capitalize())
         below = above
@@ -183,11 +236,11 @@ def _headline(found: Findings) -> str:
 
 
 def write_picture(found: Findings, path: Path) -> None:
-    """The report at a glance."""
+    """Writes the report's main plots as one PNG."""
     with styled():
         figure = Figure(figsize=(12, 7.4), layout=ConstrainedLayoutEngine(w_pad=0.15, h_pad=0.12))
         axes = figure.subplot_mosaic([["draw", "draw"], ["time", "farms"]])
-        (tightest_day if found.ledger.intervals > 4 * DAY else whole_run)(axes["draw"], found)
+        (tightest_day if found.accounts.intervals > 4 * DAY else whole_run)(axes["draw"], found)
         saving_over_time(axes["time"], found)
         saving_by_farm(axes["farms"], found)
         figure.suptitle(_headline(found), x=0.012, ha="left", size=14, weight="bold")

@@ -1,11 +1,21 @@
-"""A dispatch's score. Breaches and savings count over the whole run, and the optimum over `scored`."""
+"""Scores of a run and of its rivals: all that a report says.
+
+Breaches and savings count over the whole run, and the optimum over the span that `scored` gives.
+"""
 
 from dataclasses import dataclass
 
+import numpy as np
+from numpy.typing import NDArray
+
+from lowmere.clock import INTERVAL_S
 from lowmere.grid.arrays import Floats
 from lowmere.grid.site import DAY
+from lowmere.lab.report.baselines import planning_alone, safe_part, uncoordinated
 from lowmere.lab.report.optimum import optimum
+from lowmere.lab.report.run import MeterTotals, Run, totals
 from lowmere.lab.run.accounting import Accounting
+from lowmere.lab.run.scenario import first_interval_of
 
 WORSE_OFF = -1.0  # a smaller loss is rounding
 SHORT_RUN = 4 * DAY  # intervals
@@ -13,6 +23,8 @@ SHORT_RUN = 4 * DAY  # intervals
 
 @dataclass(frozen=True, eq=False)
 class Score:
+    """One dispatch's peak, breaches and savings, and the optimum to set them against."""
+
     draw_kw: Floats  # feeder x interval
     peak_over_cap: float
     breaches: int
@@ -22,11 +34,12 @@ class Score:
 
     @property
     def farms_worse_off(self) -> int:
+        """How many farms paid more than they would have with an idle battery."""
         return int((self.saving_by_farm < WORSE_OFF).sum())
 
     @property
     def of_optimum(self) -> float | None:
-        """None where there was nothing to save, as in a few hours spent charging."""
+        """The saving as a part of the optimum; None where there was nothing to save."""
         best = float(self.optimum.sum())
         return float(self.saving.sum()) / best if best > -WORSE_OFF else None
 
@@ -40,18 +53,74 @@ def scored(intervals: int) -> slice:
 
 
 def score(
-    ledger: Accounting, battery_kw: Floats, cycled_kw: Floats | None = None, *, span: slice | None = None
+    accounts: Accounting, battery_kw: Floats, cycled_kw: Floats | None = None, *, span: slice | None = None
 ) -> Score:
-    draw_kw, savings, late = (
-        ledger.draw_kw(battery_kw),
-        ledger.savings(battery_kw, cycled_kw),
-        span or scored(ledger.intervals),
-    )
+    """The score of battery kW (site x interval). `span` is what to set against the optimum."""
+    draw_kw, savings = accounts.draw_kw(battery_kw), accounts.savings(battery_kw, cycled_kw)
+    late = span or scored(accounts.intervals)
     return Score(
         draw_kw=draw_kw,
-        peak_over_cap=float(ledger.over_cap(draw_kw).max()),
-        breaches=ledger.breaches(draw_kw),
+        peak_over_cap=float(accounts.over_cap(draw_kw).max()),
+        breaches=accounts.breaches(draw_kw),
         saving_by_farm=savings.sum(1),
         saving=savings[:, late].sum(0),
-        optimum=optimum(ledger, battery_kw, late, cycled_kw=cycled_kw),
+        optimum=optimum(accounts, battery_kw, late, cycled_kw=cycled_kw),
     )
+
+
+@dataclass(frozen=True, eq=False)
+class Findings:
+    """A run, with its own score and those of the rivals that need no coordinator."""
+
+    run: Run
+    accounts: Accounting
+    lowmere: Score
+    fixed: Score  # of farms that plan alone, and charge within `fixed_part` of their shares
+    fixed_part: float
+    alone_kw: Floats  # feeder x interval, with whole shares
+    uncoordinated_kw: Floats  # likewise
+
+    @property
+    def times(self) -> NDArray[np.datetime64]:
+        """The start of each interval, and the end of the last."""
+        intervals = first_interval_of(self.run.fleet, 1) + np.arange(self.accounts.intervals + 1)
+        return (intervals * INTERVAL_S).astype("datetime64[s]")
+
+    @property
+    def fixed_name(self) -> str:
+        """What to call the rival, which is called safe only if it had no breach."""
+        return "Fixed limits that breach the cap" if self.fixed.breaches else "Safe fixed limits"
+
+    @property
+    def tightest(self) -> tuple[int, int]:
+        """The feeder and interval of the worst breach, or else where draw or load pressed the cap hardest."""
+        accounts, draw_kw = self.accounts, self.lowmere.draw_kw
+        strain, breached = (
+            accounts.over_cap(np.maximum(draw_kw, accounts.idle_kw)),
+            accounts.breached(draw_kw),
+        )
+        return divmod(int((strain * breached if breached.any() else strain).argmax()), accounts.intervals)
+
+    @property
+    def meters(self) -> dict[int, MeterTotals]:
+        """The totals of each metered feeder, by its number in the fleet."""
+        numbers = [number for number, feeder in enumerate(self.run.fleet.feeders) if feeder.metered]
+        return {each: totals(self.run.measured, each, self.accounts.cap_kw[each]) for each in numbers}
+
+    @property
+    def tightest_metered(self) -> tuple[int, int]:
+        """The metered feeder and the interval in which the measured draw was the largest part of the cap."""
+        strain = np.nan_to_num(self.accounts.over_cap(self.run.measured.draw_kw), nan=-1e9)
+        feeder = max(self.meters, key=lambda each: strain[each].max())
+        return feeder, int(strain[feeder].argmax())
+
+
+def examine(run: Run) -> Findings:
+    """Scores a run and its rivals."""
+    accounts = Accounting(run.fleet, run.battery_kw.shape[1])
+    lowmere, part = score(accounts, run.battery_kw, run.cycled_kw), safe_part(run.fleet)
+    alone_kw, uncoordinated_kw = (
+        accounts.draw_kw(each(accounts)) for each in (planning_alone, uncoordinated)
+    )
+    fixed = score(accounts, planning_alone(accounts, part))
+    return Findings(run, accounts, lowmere, fixed, part, alone_kw, uncoordinated_kw)

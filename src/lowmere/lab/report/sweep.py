@@ -1,19 +1,26 @@
-"""Several rules and seeds, with and without the check, on several fleets: one study to a core."""
+"""Several rules and seeds, with and without the check, on several fleets, as one table and one plot."""
 
+import csv
 import multiprocessing
 import os
 import tempfile
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from concurrent.futures import ProcessPoolExecutor, as_completed
-from dataclasses import dataclass
+from dataclasses import astuple, dataclass, fields
 from functools import lru_cache
 from itertools import product
 from pathlib import Path
+from statistics import fmean
+
+from matplotlib.axes import Axes
+from matplotlib.figure import Figure
+from matplotlib.ticker import PercentFormatter
 
 from lowmere.errors import UserError
 from lowmere.grid.site import INTERVALS_PER_HOUR
 from lowmere.lab.fleet.faults import NO_FAULTS, Faults, read_faults
 from lowmere.lab.fleet.folder import Fleet, read_fleet
+from lowmere.lab.report import plots
 from lowmere.lab.report.baselines import planning_alone
 from lowmere.lab.report.run import read_run
 from lowmere.lab.report.score import score
@@ -22,6 +29,13 @@ from lowmere.lab.run.scenario import check_request
 from lowmere.lab.study.study import Study, StudyOptions
 
 ALONE = "planning alone"
+_COLUMNS = "fleet", "rule", "check", "of optimum", "peak/cap", "breaches", "rounds refused", "farms worse off"
+_CHECK = {True: "on", False: "off", None: ""}
+_MARKS = {
+    True: (plots.LOWMERE, "o", -0.14, "With the check"),
+    False: (plots.UNCOORDINATED, "D", 0.14, "Without the check"),
+    None: (plots.ALONE, "s", 0.0, "Planning alone"),
+}
 
 
 @dataclass(frozen=True)
@@ -45,9 +59,9 @@ def compare(
     seeds: Sequence[int],
     faults: Path | None = None,
     processes: int | None = None,
-    on_trial: Callable[[int, int], None] = lambda done, total: None,
+    on_run: Callable[[int, int], None] = lambda done, total: None,
 ) -> list[SweepRun]:
-    """Raises UserError, before any study starts, if anything is amiss."""
+    """The score of every study, run one to a core. Raises UserError before any starts, if one is amiss."""
     named = _named(folders)
     for folder, rule in product(folders, rules):
         check_request(_inputs(folder, faults)[0], rule, None)
@@ -59,14 +73,14 @@ def compare(
     # Not forked: this process may already have a solver's or a reader's threads.
     with ProcessPoolExecutor(cores, multiprocessing.get_context("spawn")) as pool:
         jobs = [
-            pool.submit(_trial, name, folder, faults, options)
+            pool.submit(_scored, name, folder, faults, options)
             for name, folder in named.items()
             for options in (*studies, None)
         ]
         try:
             for done, job in enumerate(as_completed(jobs), 1):
                 job.result()
-                on_trial(done, len(jobs))
+                on_run(done, len(jobs))
         finally:
             pool.shutdown(cancel_futures=True)
     return [job.result() for job in jobs]
@@ -85,17 +99,76 @@ def _inputs(folder: Path, faults: Path | None) -> tuple[Fleet, Faults]:
     return fleet, read_faults(faults, fleet, None) if faults else NO_FAULTS
 
 
-def _trial(name: str, folder: Path, faults: Path | None, options: StudyOptions | None) -> SweepRun:
+def _scored(name: str, folder: Path, faults: Path | None, options: StudyOptions | None) -> SweepRun:
     fleet, planned = _inputs(folder, faults)
-    ledger, refused = Accounting(fleet, fleet.rounds * INTERVALS_PER_HOUR), None
+    accounts, refused = Accounting(fleet, fleet.rounds * INTERVALS_PER_HOUR), None
     if options is None:
-        got = score(ledger, planning_alone(ledger))
+        got = score(accounts, planning_alone(accounts))
     else:
         with tempfile.TemporaryDirectory(prefix="lowmere-") as out:
             refused = Study(fleet, Path(out), options, planned).run().refused
             run = read_run(Path(out), fleet)
-        got = score(ledger, run.battery_kw, run.cycled_kw)
+        got = score(accounts, run.battery_kw, run.cycled_kw)
     rule, check, seed = (options.rule, options.check, options.seed) if options else (ALONE, None, None)
     return SweepRun(
         name, rule, check, seed, got.of_optimum, got.peak_over_cap, got.breaches, refused, got.farms_worse_off
     )
+
+
+def write_comparison(runs: Sequence[SweepRun], out: Path) -> None:
+    """Writes compare.csv, which has a row for every seed, compare.md and compare.png."""
+    with (out / "compare.csv").open("w", newline="", encoding="utf-8") as file:
+        csv.writer(file).writerows([[field.name for field in fields(SweepRun)], *map(astuple, runs)])
+    (out / "compare.md").write_text(markdown(runs), encoding="utf-8")
+    with plots.styled():
+        _plot(runs).savefig(out / "compare.png", dpi=130)
+
+
+def markdown(runs: Sequence[SweepRun]) -> str:
+    """The scores as a table, with one row for all the seeds of a fleet, a rule and a check."""
+    groups: dict[tuple[str, str, str], list[SweepRun]] = {}
+    for run in runs:
+        groups.setdefault((run.fleet, run.rule, _CHECK[run.check]), []).append(run)
+    rows: list[Sequence[str]] = [_COLUMNS, *((*key, *_cells(seeds)) for key, seeds in groups.items())]
+    widths = [max(map(len, column)) for column in zip(*rows, strict=True)]
+    rows.insert(1, ["-" * width for width in widths])
+    lines = ["| " + " | ".join(map(str.ljust, row, widths)) + " |" for row in rows]
+    if (seeds := max(map(len, groups.values()))) > 1:
+        lines += ["", f"Of optimum: the mean of {seeds} seeds ± half their range. The rest: the worst seed."]
+    return "\n".join(lines) + "\n"
+
+
+def _cells(seeds: Sequence[SweepRun]) -> Iterable[str]:
+    scores = [each.of_optimum for each in seeds if each.of_optimum is not None]
+    spread = f" ± {(max(scores) - min(scores)) / 2:.3f}" if len(scores) > 1 else ""
+    yield f"{fmean(scores):.3f}{spread}" if scores else ""
+    yield f"{max(each.peak_over_cap for each in seeds):.3f}"
+    yield str(max(each.breaches for each in seeds))
+    yield str(max((each.rounds_refused for each in seeds if each.rounds_refused is not None), default=""))
+    yield str(max(each.farms_worse_off for each in seeds))
+
+
+def _plot(runs: Sequence[SweepRun]) -> Figure:
+    fleets = list(dict.fromkeys(run.fleet for run in runs))
+    rules = list(dict.fromkeys(run.rule for run in runs))
+    figure = Figure(figsize=(10, 0.5 + len(fleets) * (1.0 + 0.27 * len(rules))))
+    grid = figure.subplots(len(fleets), 2, sharey=True, squeeze=False, gridspec_kw={"hspace": 0.08})
+    for fleet, (saving, peak) in zip(fleets, grid, strict=True):
+        own = [run for run in runs if run.fleet == fleet]
+        _dots(saving, own, rules, "of_optimum", f"{fleet}: saving, of the optimum")
+        _dots(peak, own, rules, "peak_over_cap", f"{fleet}: peak draw, of the cap")
+        peak.axvline(1, color=plots.INK, lw=1.2, ls="--", label="Cap")
+    figure.legend(*grid[0, 1].get_legend_handles_labels(), loc="outside upper center", ncols=4)
+    return figure
+
+
+def _dots(axes: Axes, runs: Sequence[SweepRun], rules: Sequence[str], figure: str, title: str) -> None:
+    for check, (colour, marker, offset, label) in _MARKS.items():
+        shown = [run for run in runs if run.check is check and getattr(run, figure) is not None]
+        places = [rules.index(run.rule) + offset for run in shown]
+        values = [getattr(run, figure) for run in shown]
+        axes.plot(values, places, marker, color=colour, ms=5, alpha=0.85, label=label)
+    axes.set_yticks(range(len(rules)), rules)
+    axes.set_ylim(len(rules) - 0.5, -0.5)
+    axes.xaxis.set_major_formatter(PercentFormatter(1))
+    axes.set_title(title, pad=6)

@@ -15,19 +15,21 @@ pytestmark = pytest.mark.cluster
 async def attempt(cluster: Cluster, i: int, rule: Callable, through: int) -> str | None:
     """What the API does. Returns the objection."""
     membership, peer = await cluster.membership(through), cluster.peers[i]
-    lineup = membership.lineup
-    is_newcomer = not lineup.named(peer.name)
-    found = await cluster.link.survey([*lineup.peers, peer] if is_newcomer else lineup.peers, "test")
-    if objection := rule(peer, lineup, membership, found):
+    member_list = membership.member_list
+    is_newcomer = not member_list.named(peer.name)
+    found = await cluster.link.survey(
+        [*member_list.peers, peer] if is_newcomer else member_list.peers, "test"
+    )
+    if objection := rule(peer, member_list, membership, found):
         return objection
-    change = membership.change_to(lineup.with_peer(peer), peer.name if is_newcomer else "")
+    change = membership.change_to(member_list.with_peer(peer), peer.name if is_newcomer else "")
     assert (await cluster.clients[through].txn(*change, deadline_s=PATIENCE_S)).succeeded
     return None
 
 
 async def waiting_newcomer(cluster: Cluster) -> int:
     cluster.start(i := cluster.prepare())
-    await cluster.until(lambda status: status.lineup.number >= 0, i)
+    await cluster.until(lambda status: status.member_list.number >= 0, i)
     return i
 
 
@@ -38,9 +40,9 @@ async def grow(cluster: Cluster) -> None:
 
 
 def roll_back(cluster: Cluster, i: int, disk: int) -> None:
-    """The whole machine, so it forgets the lineup too."""
+    """The whole machine, so it forgets the member list too."""
     cluster.swap_disk(i, disk)
-    Path(cluster.configs[i].lineup_file).unlink()
+    Path(cluster.configs[i].member_list_file).unlink()
 
 
 async def test_one_grows_to_five_and_restarts_at_every_size(tmp_path: Path) -> None:
@@ -98,7 +100,7 @@ async def test_a_whole_machine_from_when_it_was_alone_is_told_better(
             cluster.signal(signal.SIGCONT, 1, 2)
         else:
             cluster.start(0)
-        await cluster.until(lambda status: len(status.lineup.peers) == 3 and status.state == "voting", 0)
+        await cluster.until(lambda status: len(status.member_list.peers) == 3 and status.state == "voting", 0)
         await cluster.check()
 
 
@@ -131,7 +133,7 @@ async def test_an_addition_is_interrupted_by_the_death_of_all(tmp_path: Path) ->
         assert "does not answer" in await attempt(cluster, first, against_adding, through=0)
 
         # It dies just after it was checked.
-        change = membership.change_to(membership.lineup.with_peer(cluster.peers[first]), "r3")
+        change = membership.change_to(membership.member_list.with_peer(cluster.peers[first]), "r3")
         assert (await cluster.clients[0].txn(*change, deadline_s=PATIENCE_S)).succeeded
         assert "r3 is not voting" in await attempt(cluster, second, against_adding, through=0)
         await cluster.admins[0].mark_leaving(membership.named("r1").id, membership)
@@ -166,12 +168,12 @@ async def test_a_replica_moves_and_its_old_machine_comes_back(tmp_path: Path) ->
 async def remove(cluster: Cluster, i: int, through: int) -> str | None:
     """What the API does. Returns the objection."""
     membership, peer = await cluster.membership(through), cluster.peers[i]
-    found = await cluster.link.survey(membership.lineup.peers, "test")
-    if objection := against_removing(peer, membership.lineup, membership, found):
+    found = await cluster.link.survey(membership.member_list.peers, "test")
+    if objection := against_removing(peer, membership.member_list, membership, found):
         return objection
-    change = membership.change_to(lineup := membership.lineup.without(peer.name), "")
+    change = membership.change_to(member_list := membership.member_list.without(peer.name), "")
     assert (await cluster.clients[through].txn(*change, deadline_s=PATIENCE_S)).succeeded
-    await cluster.link.announce(lineup, but=peer.name)
+    await cluster.link.announce(member_list, but=peer.name)
     return None
 
 
