@@ -18,6 +18,7 @@ class AlarmKind(StrEnum):
     pages: bool
 
     def __new__(cls, name: str, pages: bool) -> Self:
+        """A kind with its stored name, and whether it pages someone."""
         kind = str.__new__(cls, name)
         kind._value_, kind.pages = name, pages
         return kind
@@ -58,7 +59,7 @@ class AlarmKind(StrEnum):
     LOAD_JUMPED = "load_jumped", NOTICE
     ROUNDS_REFUSED = "rounds_refused", NOTICE
 
-    # The operator's orders
+    # The operator's overrides
     PAUSED = "paused", NOTICE
     HELD_TO_SHARES = "held_to_shares", NOTICE
 

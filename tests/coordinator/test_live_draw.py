@@ -20,8 +20,8 @@ from lowmere.limits.state import CheckState
 from lowmere.protocol.codec import encode
 from lowmere.store import layout
 from lowmere.store.client import Delete
+from lowmere.store.credentials import MeterEnrolment
 from lowmere.store.feeder_log import read_evidence
-from lowmere.store.meters import MeterEnrolment
 from tests.coordinator.test_clock_jump import OWNER_KEY
 from tests.coordinator.test_monitor import QUICK, ROSTER, SEATS, scene  # noqa: F401
 

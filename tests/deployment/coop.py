@@ -25,7 +25,7 @@ from lowmere.provision.operator import write_operator
 from lowmere.provision.tables import time_of
 from lowmere.store.catalogue import Bootstrap
 from lowmere.store.client import Client
-from lowmere.store.operators import new_operator
+from lowmere.store.credentials import new_operator
 
 SITES = tuple(Site(f"farm-{number}", 50, Battery(100, 50, 0.95, 0.03)) for number in range(9))
 FEEDER = Feeder("feeder", 600, SITES)

@@ -16,7 +16,7 @@ from lowmere.pki.authority import write_certificate
 from lowmere.pki.tls import TlsFiles
 from lowmere.provision.folders import Server, write_meter
 from lowmere.provision.keys import CoopKeys
-from lowmere.store.meters import MeterEnrolment, Meters
+from lowmere.store.credentials import MeterEnrolment, Meters
 from tests.meter.stalling import StallingProxy
 
 

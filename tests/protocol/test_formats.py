@@ -34,9 +34,8 @@ from lowmere.protocol.signer import Digest, Vote
 from lowmere.store.audit import AuditEntry
 from lowmere.store.backup import Backup
 from lowmere.store.catalogue import Bootstrap
-from lowmere.store.credentials import Enrolment
+from lowmere.store.credentials import Enrolment, MeterEnrolment
 from lowmere.store.feeder_log import Tip
-from lowmere.store.meters import MeterEnrolment
 from lowmere.store.recovery_marker import RecoveryMarker
 
 GOLDEN = Path(__file__).with_name("formats.json")

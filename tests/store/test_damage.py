@@ -12,8 +12,7 @@ from lowmere.etcd.disk import MemberDisk
 from lowmere.etcd.protobuf import ProtobufMessage, encode
 from lowmere.etcd.recovery import recover
 from lowmere.etcd.wal_records import ENTRY, encode_records, read_records
-from lowmere.store.checksum import with_checksum
-from lowmere.store.client import Delete, Get, Put, StoreUnavailable
+from lowmere.store.client import Delete, Get, Put, StoreUnavailable, with_checksum
 from tests.store.cluster import PATIENCE_S, Cluster, new_cluster
 from tests.store.test_supervisor import break_etcd, start_all
 

@@ -24,7 +24,7 @@ from lowmere.store.client import (
     under,
 )
 from lowmere.store.credentials import SHARE_RELEASE_S
-from lowmere.store.recovery_marker import RecoveryMarker, gap_in
+from lowmere.store.recovery_marker import RecoveryMarker, marker_in
 from lowmere.store.restore import restore
 from tests.protocol.world import SETTINGS, World
 from tests.store.cluster import new_cluster
@@ -78,7 +78,7 @@ async def wipe(client: Client) -> None:
 
 
 async def gap_of(client: Client) -> RecoveryMarker:
-    return gap_in(*await client.read(Get(layout.GAP)))
+    return marker_in(*await client.read(Get(layout.GAP)))
 
 
 async def test_a_backup_is_of_one_moment(client, heads, monkeypatch):

@@ -24,7 +24,7 @@ from lowmere.protocol.meter_messages import (
     from_meter,
 )
 from lowmere.store.client import Client, StoreUnavailable
-from lowmere.store.meters import Meters, read_meters
+from lowmere.store.credentials import Meters, read_meters
 
 log = logging.getLogger(__name__)
 

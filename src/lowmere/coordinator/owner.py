@@ -36,10 +36,9 @@ from lowmere.protocol.records import Decided, Entry, Head, Opened, Summed
 from lowmere.protocol.replica_list import Credentials
 from lowmere.protocol.settings import outlook_at
 from lowmere.secagg.mask_keys import SignedMaskKey
-from lowmere.store.catalogue import FeederConfig, read_facts, read_prices_and_caps
+from lowmere.store.catalogue import FeederConfig, read_feeder_config, read_prices_and_caps
 from lowmere.store.client import Client
-from lowmere.store.feeder_log import FeederLog, Fenced, persist
-from lowmere.store.future_rounds import withdraw_future_rounds
+from lowmere.store.feeder_log import FeederLog, Fenced, persist, withdraw_future_rounds
 from lowmere.store.layout import FeederKeys
 from lowmere.store.recovery_marker import first_unused_round
 from lowmere.store.votes import Count, count_votes
@@ -353,7 +352,9 @@ class Owner:
 
     async def _facts(self, now_s: float) -> FeederConfig:
         interval = int(now_s // INTERVAL_S)
-        return await persist(lambda wait_s: read_facts(self._client, self.feeder_id, interval, wait_s))
+        return await persist(
+            lambda wait_s: read_feeder_config(self._client, self.feeder_id, interval, wait_s)
+        )
 
     def _terms_of(self, facts: FeederConfig) -> RoundConfig:
         if not self._terms or self._terms[0] != facts.edition:

@@ -27,11 +27,10 @@ from lowmere.pki.authority import offered_key
 from lowmere.protocol.codec import decode
 from lowmere.protocol.messages import Hello, NewRoundInputs, Redirect, Rejected, Renew, Renewed, Welcome
 from lowmere.protocol.settings import Timings
-from lowmere.store.catalogue import Bootstrap, found
+from lowmere.store.catalogue import Bootstrap, exchange_replica_list, found
 from lowmere.store.client import Client, StoreUnavailable
 from lowmere.store.credentials import Register, read_register
 from lowmere.store.recovery_marker import mark_recovery
-from lowmere.store.replica_list import exchange_replica_list
 
 log = logging.getLogger(__name__)
 

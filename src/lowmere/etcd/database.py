@@ -14,7 +14,7 @@ from google_crc32c import extend as crc32c
 from lowmere.etcd.protobuf import ProtobufMessage
 from lowmere.etcd.wal import Log
 from lowmere.etcd.wal_records import Damaged
-from lowmere.store.checksum import without_checksum
+from lowmere.store.client import without_checksum
 
 _PAGE = struct.Struct("<QHHI")  # id, flags, count, further pages
 _META = struct.Struct("<IIIIQQQQQQ")  # magic, version, page size, flags, root, 3 others, txid, checksum

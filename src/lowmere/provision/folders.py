@@ -27,7 +27,7 @@ from lowmere.provision.keys import CoopKeys
 from lowmere.provision.operator import write_operator
 from lowmere.secagg.mask_keys import mask_public_key, public_key, sign_card
 from lowmere.store.catalogue import Bootstrap
-from lowmere.store.operators import new_operator
+from lowmere.store.credentials import new_operator
 
 DEFAULT_PORT = 7400
 _SERVER = re.compile(r"([a-z0-9][a-z0-9_-]{0,31})=([A-Za-z0-9][A-Za-z0-9.-]{0,252})(?::(\d{1,5}))?")

@@ -1,4 +1,4 @@
-"""The record of who changed what. A change and its record are stored in one transaction, or not at all."""
+"""The audit log: who changed what. A change and its entry are stored in one transaction, or not at all."""
 
 import asyncio
 import secrets
@@ -26,7 +26,7 @@ from lowmere.store.client import (
 
 TRIES = 4  # enough to outlast an election
 DEADLINE_S = 4.0
-BEAT_LOOKS, BEAT_LOOK_S = 8, 0.25  # for fresh beats, when the stored ones outvote this machine's clock
+BEAT_LOOKS, BEAT_LOOK_S = 8, 0.25  # for fresh heartbeats, when the stored ones outvote this machine's clock
 
 
 class AuditKind(StrEnum):
@@ -86,7 +86,10 @@ class _BeatTime(Struct, frozen=True):
 async def change(
     client: Client, who: str, what: AuditEvent, conditions: Sequence[Condition], writes: Sequence[Operation]
 ) -> bool:
-    """False if a condition failed. After StoreUnavailable it may or may not have been made."""
+    """Makes a change and its audit entry, if the conditions hold, and says whether it did.
+
+    After StoreUnavailable it may or may not have been made.
+    """
     key, tries_left = "", TRIES
     while True:
         try:
@@ -105,8 +108,7 @@ async def change(
 
 async def _next_key_and_time(client: Client) -> tuple[str, float]:
     """A key that sorts after every stored change, whatever the clocks say, and the time by most replicas."""
-    every = under(layout.CHANGES)
-    beats, newest = await client.read(under(layout.WORKERS), Get(every.key, every.end, 1, descending=True))
+    beats, newest = await client.read(under(layout.WORKERS), under(layout.CHANGES, 1, descending=True))
     time_s = await _agreed_time_s(client, beats)
     last_ns = int(newest[0].key.removeprefix(layout.CHANGES).partition("-")[0]) if newest else 0
     return f"{layout.CHANGES}{max(int(time_s * 1e9), last_ns + 1):020}-{secrets.token_hex(4)}", time_s
@@ -141,7 +143,6 @@ def _outvoting_time_s(beats: list[Item]) -> float | None:
 
 
 async def read_changes(client: Client, limit: int) -> list[AuditEntry]:
-    """The newest first."""
-    every = under(layout.CHANGES)
-    (items,) = await client.read(Get(every.key, every.end, limit, descending=True))
+    """The last `limit` entries of the audit log, newest first."""
+    (items,) = await client.read(under(layout.CHANGES, limit, descending=True))
     return [decode(item.value, AuditEntry) for item in items]

@@ -31,21 +31,26 @@ DEADLINE_S = 30.0
 
 
 class Backup(Struct, frozen=True):
+    """The store's keys and values at one moment, and whose they are."""
+
     cluster_id: str
     taken_s: float
     values: dict[str, bytes]  # by key
 
     @property
     def settings(self) -> Settings:
+        """The cluster's settings, as the backup has them."""
         return decode(self.values[layout.SETTINGS], Settings)
 
 
 def pack(backup: Backup) -> bytes:
+    """A backup as the bytes of its file."""
     body = encode(backup)
     return b"".join([MAGIC, hashlib.sha256(body).digest(), body])
 
 
 def unpack(data: bytes) -> Backup:
+    """The backup in a file's bytes. Raises UserError if it is damaged, or is no backup."""
     if not data.startswith(MAGIC):
         raise UserError("this is not a Lowmere backup")
     checksum, body = data[len(MAGIC) : len(MAGIC) + 32], data[len(MAGIC) + 32 :]
@@ -66,7 +71,7 @@ def unpack(data: bytes) -> Backup:
 
 
 async def read_store(client: Client) -> dict[str, bytes]:
-    """Consistent, and rounds go on meanwhile."""
+    """The values to back up, by key, all as of one revision. Rounds go on meanwhile."""
     present = await client.txn((), _all_but([*WORKING, *HISTORY]), deadline_s=DEADLINE_S)
     values = {item.key: item.value for items in present.items for item in items}
     for span in (under(layout.CHANGES), *_feeders_history(values)):
@@ -75,7 +80,7 @@ async def read_store(client: Client) -> dict[str, bytes]:
 
 
 async def read_span(client: Client, span: Get, revision: int = 2**63) -> dict[str, bytes]:
-    """Without the keys that were written after `revision`."""
+    """The values in a range, read a page at a time, without those written after `revision`."""
     values: dict[str, bytes] = {}
     first = span.key
     while True:

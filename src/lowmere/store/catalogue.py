@@ -1,5 +1,6 @@
-"""What the operator puts in the store: settings, rosters, tariffs and caps."""
+"""What the operator puts in the store: settings, rosters, tariffs, caps and the replica list."""
 
+import contextlib
 from collections.abc import Sequence
 from dataclasses import dataclass
 
@@ -7,14 +8,14 @@ from msgspec import Struct
 
 from lowmere.grid.site import DAY, Feeder
 from lowmere.grid.tariff import HORIZON, PRICE_HISTORY
-from lowmere.protocol.codec import decode, encode
+from lowmere.protocol.codec import Malformed, decode, encode
+from lowmere.protocol.messages import SignedReplicaList
+from lowmere.protocol.replica_list import verify_list
 from lowmere.protocol.settings import Prices, Settings, TemporaryCap
 from lowmere.store import layout
-from lowmere.store.client import Client, Get, Put, RevisionIs, value_of
-from lowmere.store.credentials import NEW, put_enrolments
-from lowmere.store.meters import MeterEnrolment, Meters
-from lowmere.store.operators import Operator
-from lowmere.store.recovery_marker import RecoveryMarker, gap_in
+from lowmere.store.client import Client, Get, Put, RevisionIs, unchanged, value_of
+from lowmere.store.credentials import NEW, MeterEnrolment, Meters, Operator, put_enrolments
+from lowmere.store.recovery_marker import RecoveryMarker, marker_in
 
 _WRITE_DEADLINE_S = 10.0
 _DAYS_PER_WRITE = 100
@@ -42,39 +43,46 @@ class FeederConfig:
     gap: RecoveryMarker
 
     def feeder(self) -> Feeder:
+        """The roster, decoded."""
         return decode(self.roster, Feeder)
 
 
-async def found(client: Client, founding: Bootstrap) -> None:
-    """Does nothing to a cluster that has settings. They go in last, so any replica can finish the job."""
+async def found(client: Client, bootstrap: Bootstrap) -> None:
+    """Gives a new cluster its rosters, logins and settings. It does nothing if there are settings.
+
+    They go in last, so any replica can finish the job.
+    """
     unfounded = [RevisionIs(layout.SETTINGS, 0), RevisionIs(layout.GAP, 0)]  # and not being restored
-    for feeder in founding.feeders:
+    for feeder in bootstrap.feeders:
         puts = [Put(layout.FeederKeys(feeder.feeder_id).roster, encode(feeder))]
-        if founding.by_invitation:
+        if bootstrap.by_invitation:
             puts.append(put_enrolments(feeder.feeder_id, {site.site_id: NEW for site in feeder.sites}))
-        if meter_ids := founding.meters.get(feeder.feeder_id):
+        if meter_ids := bootstrap.meters.get(feeder.feeder_id):
             puts.append(Meters(feeder.feeder_id, {}).put(dict.fromkeys(meter_ids, MeterEnrolment())))
         if not (await client.txn(unfounded, puts, deadline_s=_WRITE_DEADLINE_S)).succeeded:
             return
-    sizes = {feeder.feeder_id: len(feeder.sites) for feeder in founding.feeders}
-    last = {layout.FEEDERS: sizes, layout.OPERATORS: founding.operators, layout.SETTINGS: founding.settings}
+    sizes = {feeder.feeder_id: len(feeder.sites) for feeder in bootstrap.feeders}
+    last = {layout.FEEDERS: sizes, layout.OPERATORS: bootstrap.operators, layout.SETTINGS: bootstrap.settings}
     await client.txn(unfounded, [Put(key, encode(value)) for key, value in last.items()])
 
 
 async def put_tariff(client: Client, days: Sequence[Prices]) -> None:
-    """Each block lies within one UTC day, and replaces that day's prices."""
+    """Stores prices. Each block lies within one UTC day, and replaces that day's prices."""
     puts = [Put(layout.tariff(day.first // DAY), encode(day)) for day in days]
     for start in range(0, len(puts), _DAYS_PER_WRITE):
         await client.txn((), puts[start : start + _DAYS_PER_WRITE], deadline_s=_WRITE_DEADLINE_S)
 
 
 async def put_caps(client: Client, feeder_id: str, caps: Sequence[TemporaryCap]) -> None:
-    await client.txn(
-        (), [Put(layout.FeederKeys(feeder_id).caps, encode(tuple(caps)))], deadline_s=_WRITE_DEADLINE_S
-    )
+    """Replaces a feeder's temporary caps."""
+    put = Put(layout.FeederKeys(feeder_id).caps, encode(tuple(caps)))
+    await client.txn((), [put], deadline_s=_WRITE_DEADLINE_S)
 
 
-async def read_facts(client: Client, feeder_id: str, interval: int, deadline_s: float) -> FeederConfig:
+async def read_feeder_config(
+    client: Client, feeder_id: str, interval: int, deadline_s: float
+) -> FeederConfig:
+    """What is needed to open a feeder's round at `interval`, all as of one revision."""
     keys = layout.FeederKeys(feeder_id)
     gets = [Get(layout.SETTINGS), Get(keys.roster), _tariff_days(interval), Get(keys.caps), Get(layout.GAP)]
     (settings,), (roster,), tariff, caps, gap = (await client.txn((), gets, deadline_s=deadline_s)).items
@@ -84,14 +92,14 @@ async def read_facts(client: Client, feeder_id: str, interval: int, deadline_s: 
         roster.value,
         [decode(day.value, Prices) for day in tariff],
         value_of(caps, tuple[TemporaryCap, ...], ()),
-        gap_in(gap),
+        marker_in(gap),
     )
 
 
 async def read_prices_and_caps(
     client: Client, feeder_id: str, interval: int, deadline_s: float
 ) -> tuple[list[Prices], tuple[TemporaryCap, ...]]:
-    """The part of the facts that makes the outlook from `interval`."""
+    """The tariff and the temporary caps that make a feeder's `RoundInputs` from `interval`."""
     gets = [_tariff_days(interval), Get(layout.FeederKeys(feeder_id).caps)]
     tariff, caps = (await client.txn((), gets, deadline_s=deadline_s)).items
     return [decode(day.value, Prices) for day in tariff], value_of(caps, tuple[TemporaryCap, ...], ())
@@ -100,3 +108,22 @@ async def read_prices_and_caps(
 def _tariff_days(interval: int) -> Get:
     first, last = (interval - PRICE_HISTORY) // DAY, (interval + 2 * HORIZON) // DAY
     return Get(layout.tariff(first), layout.tariff(last + 1))
+
+
+async def exchange_replica_list(
+    client: Client, ours: SignedReplicaList, cluster_key: bytes
+) -> SignedReplicaList:
+    """The higher of our replica list and the store's. Ours is stored if it is the higher.
+
+    Any replica can write to the store, so a value there counts only if the cluster key signed it.
+    """
+    number = verify_list(ours, cluster_key).number
+    while True:
+        (items,) = await client.read(Get(layout.REPLICA_LIST))
+        with contextlib.suppress(Malformed):
+            stored = decode(items[0].value if items else b"", SignedReplicaList)
+            if verify_list(stored, cluster_key).number >= number:
+                return stored
+        write = Put(layout.REPLICA_LIST, encode(ours))
+        if (await client.txn([unchanged(layout.REPLICA_LIST, items)], [write])).succeeded:
+            return ours

@@ -5,6 +5,7 @@ There are no leases, and a watch only says when to look: safety rests on the con
 
 import asyncio
 import ssl
+import zlib
 from collections.abc import Callable, Sequence
 from typing import TypeVar
 
@@ -13,10 +14,10 @@ import msgspec
 from msgspec import Struct
 
 from lowmere.protocol.codec import decode
-from lowmere.store.checksum import with_checksum, without_checksum
 
 MAX_OPERATIONS = 1024  # in each branch of a transaction
 MAX_REQUEST_BYTES = 16 * 2**20
+_CHECKSUM_BYTES = 4
 
 Reply = TypeVar("Reply")
 T = TypeVar("T")
@@ -32,6 +33,8 @@ class BadRequest(Exception):
 
 
 class Item(Struct, frozen=True):
+    """A key that was read, with its value."""
+
     key: str
     value: bytes
     revision: int  # of its last change
@@ -40,26 +43,28 @@ class Item(Struct, frozen=True):
 
 
 class ValueIs(Struct, frozen=True):
-    """False if the key does not exist."""
+    """The condition that a key exists and has this value."""
 
     key: str
     value: bytes
 
 
 class RevisionIs(Struct, frozen=True):
-    """Revision 0 means that the key does not exist."""
+    """The condition that a key was last changed at this revision; or with 0, that it does not exist."""
 
     key: str
     revision: int
 
 
 class Put(Struct, frozen=True):
+    """A write of one key."""
+
     key: str
     value: bytes
 
 
 class Get(Struct, frozen=True):
-    """One key, or those from `key` up to but not including `end`, in order. Limit 0 is no limit."""
+    """A read of one key, or of those from `key` up to but not including `end`. Limit 0 is no limit."""
 
     key: str
     end: str | None = None
@@ -68,6 +73,8 @@ class Get(Struct, frozen=True):
 
 
 class Delete(Struct, frozen=True):
+    """A deletion of one key, or of those from `key` up to but not including `end`."""
+
     key: str
     end: str | None = None
 
@@ -77,31 +84,35 @@ Operation = Put | Get | Delete
 
 
 class TxnResult(Struct, frozen=True):
+    """Whether a transaction's conditions held, what it read, and the store's revision after it."""
+
     succeeded: bool
     items: list[list[Item]]  # one list per operation of the branch taken; empty for a Put or a Delete
     revision: int
 
 
-def under(prefix: str) -> Get:
-    return Get(prefix, prefix[:-1] + chr(ord(prefix[-1]) + 1))
+def under(prefix: str, limit: int = 0, descending: bool = False) -> Get:
+    """A read of the keys that begin with `prefix`."""
+    return Get(prefix, prefix[:-1] + chr(ord(prefix[-1]) + 1), limit, descending)
 
 
 def value_of(items: Sequence[Item], kind: type[T], default: Default) -> T | Default:
-    """What a read of one key found."""
+    """The decoded value that a read of one key found, or `default` if there is no such key."""
     return decode(items[0].value, kind) if items else default
 
 
 def revision_of(items: Sequence[Item]) -> int:
+    """The revision that a read of one key found, or 0 if there is no such key."""
     return items[0].revision if items else 0
 
 
 def unchanged(key: str, items: Sequence[Item]) -> RevisionIs:
-    """True until the key is written, or made or deleted, after the read that found `items`."""
+    """The condition that a key has not been written, made or deleted since the read that found `items`."""
     return RevisionIs(key, revision_of(items))
 
 
 class Client:
-    """Make it inside a running loop."""
+    """Runs transactions on one etcd member. Create it inside a running event loop."""
 
     def __init__(self, url: str, tls: ssl.SSLContext, deadline_s: float = 1.0) -> None:
         self._url = url
@@ -123,7 +134,7 @@ class Client:
         otherwise: Sequence[Operation] = (),
         deadline_s: float | None = None,
     ) -> TxnResult:
-        """Linearizable, also when it only reads."""
+        """Runs `then` if all the conditions hold, else `otherwise`. It is linearizable, even for reads."""
         # etcd answers a transaction with no operations from the member's own, possibly stale, copy.
         padding = () if then or otherwise else (Get("/"),)
         request = {
@@ -136,11 +147,11 @@ class Client:
         return TxnResult(reply.succeeded, items, reply.header.revision)
 
     async def read(self, *gets: Get) -> list[list[Item]]:
-        """All at one revision."""
+        """The items of each read, all at one revision."""
         return (await self.txn((), gets)).items
 
     async def count(self, key: str, end: str) -> int:
-        """Of the keys in a range, without reading their values."""
+        """The number of keys in a range, without reading their values."""
         request = {"key": key.encode(), "range_end": end.encode(), "count_only": True}
         return (await self.call("kv/range", request, _Range)).count
 
@@ -164,6 +175,7 @@ class Client:
     async def call(
         self, path: str, request: object, reply_type: type[Reply], deadline_s: float | None = None
     ) -> Reply:
+        """The reply to any request to etcd's gateway. Raises StoreUnavailable or BadRequest."""
         deadline_s = deadline_s or self._deadline_s
         try:
             async with (
@@ -181,6 +193,7 @@ class Client:
         return msgspec.json.decode(body, type=reply_type, strict=False)
 
     async def close(self) -> None:
+        """Closes the connections."""
         await self._session.close()
 
 
@@ -263,3 +276,14 @@ def _item(pair: _Pair) -> Item:
             "restart the replica, which then copies the store from the others"
         )
     return Item(pair.key.decode(), value, pair.mod_revision, pair.create_revision, pair.version)
+
+
+def with_checksum(key: bytes, value: bytes) -> bytes:
+    """The value as it is stored, with a CRC-32 of its key and itself, since etcd's database has none."""
+    return value + zlib.crc32(value, zlib.crc32(key)).to_bytes(_CHECKSUM_BYTES, "big")
+
+
+def without_checksum(key: bytes, stored: bytes) -> bytes | None:
+    """The value that was put, or None if it or its key has changed since."""
+    value = stored[:-_CHECKSUM_BYTES]
+    return value if with_checksum(key, value) == stored else None

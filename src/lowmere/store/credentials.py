@@ -1,11 +1,15 @@
-"""A feeder's roster and register, which are read and changed together.
+"""Who may speak: the keys of each feeder's farms and meters, and the operators' logins.
 
-The roster says who draws from the feeder. The register says who may speak for them, and whose share may
-still be in use though it was lowered.
+A feeder's roster says who draws from it. Its register says who may speak for them, and whose share may still
+be in use though it was lowered. The two are read and changed together. Of operators' tokens and cookies,
+only digests are stored.
 """
 
+import hashlib
+import secrets
 from dataclasses import dataclass
 from functools import cached_property
+from typing import Literal
 
 from msgspec import Struct
 
@@ -13,6 +17,7 @@ from lowmere.clock import INTERVAL_S
 from lowmere.grid.site import Feeder, Site
 from lowmere.limits.scales import FALLBACK_LIFE
 from lowmere.protocol.codec import decode, encode
+from lowmere.store import layout
 from lowmere.store.client import Client, Get, Put, RevisionIs, revision_of, value_of
 from lowmere.store.layout import FeederKeys
 
@@ -21,6 +26,8 @@ SHARE_RELEASE_S = FALLBACK_LIFE * INTERVAL_S + 3600
 
 
 class Enrolment(Struct, frozen=True, array_like=True):
+    """One farm's entry in the register: its keys, its invitation, and any share that it may still use."""
+
     # The fingerprint of the one TLS key that may speak for the farm; empty until it joins. None admits any
     # certificate in its name: a simulation makes those itself.
     key: bytes | None = None
@@ -29,10 +36,11 @@ class Enrolment(Struct, frozen=True, array_like=True):
     invited_until_s: float = 0.0  # 0 once the invitation is used
     held_kw: float = 0.0  # an earlier, higher share, which the farm may still be using
     held_until_s: float = 0.0
-    mask_key: bytes = b""  # on the one card that it may show, since its invitation could sign any number
+    mask_key: bytes = b""  # the one that it may show, since its invitation could sign any number
     must_rotate: bool = False  # The operator has asked for new keys, and the farm has yet to show them.
 
     def held_at(self, now_s: float) -> float:
+        """The earlier, higher share in kW that the farm may still be using then; else 0."""
         return self.held_kw if now_s < self.held_until_s else 0.0
 
 
@@ -41,36 +49,44 @@ NEW = Enrolment(key=b"")
 
 @dataclass(frozen=True)
 class Register:
+    """One feeder's roster and its farms' enrolments, as of one revision."""
+
     feeder: Feeder
     enrolments: dict[str, Enrolment]
     revisions: tuple[int, int]  # of the roster and the register
 
     @cached_property
     def sites(self) -> dict[str, Site]:
+        """The roster's farms, by site_id."""
         return {site.site_id: site for site in self.feeder.sites}
 
     def of(self, site_id: str) -> Enrolment:
+        """A farm's enrolment. One with no entry is admitted with any certificate in its name."""
         return self.enrolments.get(site_id) or Enrolment()
 
     def taken_kw(self, site_id: str, now_s: float) -> float:
+        """The part of the cap that a farm takes up: its share, or a higher one that it may hold."""
         return max(self.sites[site_id].share_kw, self.of(site_id).held_at(now_s))
 
     def unchanged(self) -> list[RevisionIs]:
+        """The conditions that neither the roster nor the register has changed since they were read."""
         keys = FeederKeys(self.feeder.feeder_id)
         return list(map(RevisionIs, (keys.roster, keys.register), self.revisions))
 
     def put(self, changed: dict[str, Enrolment]) -> Put:
+        """The write that stores the register with these enrolments changed."""
         return put_enrolments(self.feeder.feeder_id, self.enrolments | changed)
 
 
 def put_enrolments(feeder_id: str, enrolments: dict[str, Enrolment]) -> Put:
+    """The write that replaces a feeder's register."""
     return Put(FeederKeys(feeder_id).register, encode(enrolments))
 
 
 async def read_register(
     client: Client, feeder_id: str, known: Register | None = None, deadline_s: float | None = None
 ) -> Register | None:
-    """None if there is no such feeder. It is cheap, and gives `known` itself, if that is still right."""
+    """A feeder's register, or None if there is no such feeder; cheaply `known`, if that is current."""
     keys = FeederKeys(feeder_id)
     gets = [Get(keys.roster), Get(keys.register)]
     unchanged = known.unchanged() if known else [RevisionIs(keys.roster, 0)]
@@ -80,3 +96,85 @@ async def read_register(
     (roster,), register = result.items
     enrolments: dict[str, Enrolment] = value_of(register, dict[str, Enrolment], {})
     return Register(decode(roster.value, Feeder), enrolments, (roster.revision, revision_of(register)))
+
+
+class MeterEnrolment(Struct, frozen=True):
+    """One feeder meter's key or token, and its invitation. Its readings are never stored."""
+
+    # The fingerprint of its TLS key; empty until it joins. None admits any certificate in its name: a
+    # simulation makes those itself.
+    key: bytes | None = None
+    revoked: bool = False  # That key is shut out, though the meter may have been invited to join again.
+    posts_to_api: bool = False  # It is a control system with a token, and not `lowmere meter`.
+    invitation_sha256: str = ""
+    invited_until_s: float = 0.0  # 0 once the invitation is used
+
+
+@dataclass(frozen=True)
+class Meters:
+    """One feeder's meters, as of one revision."""
+
+    feeder_id: str
+    enrolments: dict[str, MeterEnrolment]  # by meter id
+    revision: int = 0
+
+    def refusal(self, meter_id: str, fingerprint: bytes) -> str | None:
+        """Why this TLS key may not speak for the meter."""
+        if not (enrolment := self.enrolments.get(meter_id)):
+            return f"feeder {self.feeder_id} has no meter {meter_id}"
+        if enrolment.revoked:
+            return "this meter has been revoked"
+        if enrolment.key not in (None, fingerprint):
+            return "this is not the key that the meter last joined with"
+        return None
+
+    def unchanged(self) -> RevisionIs:
+        """The condition that the meters have not changed since they were read."""
+        return RevisionIs(FeederKeys(self.feeder_id).meters, self.revision)
+
+    def put(self, changed: dict[str, MeterEnrolment]) -> Put:
+        """The write that stores the meters with these enrolments changed."""
+        return Put(FeederKeys(self.feeder_id).meters, encode(self.enrolments | changed))
+
+
+async def read_meters(client: Client, feeder_id: str) -> Meters:
+    """A feeder's meters; there are none if there is no such feeder."""
+    (items,) = await client.read(Get(FeederKeys(feeder_id).meters))
+    return Meters(feeder_id, value_of(items, dict[str, MeterEnrolment], {}), revision_of(items))
+
+
+Role = Literal["viewer", "operator"]
+
+
+class Operator(Struct, frozen=True):
+    """One login to the operator's API and page."""
+
+    name: str
+    role: Role
+    token_sha256: str
+    cookie_sha256: str = ""
+
+
+def new_operator(name: str, role: Role) -> tuple[Operator, str]:
+    """A new login, and its token. That is random and long, so a fast hash of it is enough."""
+    token = secrets.token_hex(24)
+    return Operator(name, role, token_sha256(token), token_sha256(cookie_for(token))), token
+
+
+def cookie_for(token: str) -> str:
+    """The page's cookie. It can be made only from the token, and not from anything that is stored.
+
+    It is not the token itself, since a browser sends its cookies to every port of a host.
+    """
+    return token_sha256(f"page {token}")
+
+
+def token_sha256(token: str) -> str:
+    """The digest under which a token or a cookie is stored, in hex."""
+    return hashlib.sha256(token.encode(errors="replace")).hexdigest()
+
+
+async def read_operators(client: Client) -> tuple[tuple[Operator, ...], int]:
+    """The logins, and their key's revision, which is 0 until the cluster is founded."""
+    (items,) = await client.read(Get(layout.OPERATORS))
+    return value_of(items, tuple[Operator, ...], ()), revision_of(items)

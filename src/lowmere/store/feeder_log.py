@@ -7,13 +7,16 @@ from functools import partial
 from typing import TypeVar, cast
 
 from msgspec import Struct
+from msgspec.structs import replace
 
+from lowmere.limits.state import dump_state, load_state
 from lowmere.protocol.codec import decode, encode
 from lowmere.protocol.outcome import Outcome
 from lowmere.protocol.overrides import Overrides
 from lowmere.protocol.records import Decided, Entry, Evidence, Head, Opened
 from lowmere.protocol.settings import Settings
 from lowmere.protocol.signer import Digest
+from lowmere.store.audit import AuditEvent, change
 from lowmere.store.client import (
     Client,
     Delete,
@@ -36,10 +39,12 @@ UNPRUNED_ROUNDS = 24
 
 
 class Fenced(Exception):
-    """Another owner has taken the feeder, or an order has overtaken this one. It can store nothing more."""
+    """This owner can store nothing more: another has taken the feeder, or an override has overtaken it."""
 
 
 class Tip(Struct, frozen=True, array_like=True):
+    """The position of the last entry in a feeder's log, and the fence of the owner that wrote it."""
+
     fence: int = 0
     round: int = 0
     number: int = 0
@@ -48,14 +53,18 @@ class Tip(Struct, frozen=True, array_like=True):
 
 
 class FeederLog:
+    """One owner's access to a feeder's log. Reads and appends raise Fenced once it is not the owner."""
+
     def __init__(self, client: Client, feeder_id: str, fence: int) -> None:
         self._client, self._keys, self._fence = client, FeederKeys(feeder_id), fence
         self._tip, self._tip_revision = Tip(), 0
         self._orders_revision = 0
 
     async def load(self) -> tuple[Head | None, list[Entry]]:
-        """The last decided round, what follows it, and the round before, whose receipts may be asked for
-        again. The fence keeps both reads consistent."""
+        """The last decided round's head, and the log's entries from the round before that on.
+
+        Farms may ask again for that earlier round's receipts. The fence keeps both reads consistent.
+        """
         keys = self._keys
         tips, heads = await self.read(Get(keys.tip), Get(keys.head))
         if tips:
@@ -66,10 +75,13 @@ class FeederLog:
         return value_of(heads, Head, None), entries
 
     async def orders(self) -> Overrides:
-        """An outcome is stored only if these still stand, so none can follow a confirmed pause."""
+        """The operator's overrides. The next outcome is stored only if they still stand.
+
+        So no version can follow a pause that was confirmed.
+        """
         (items,) = await self.read(Get(self._keys.orders))
         self._orders_revision = revision_of(items)
-        return orders_in(items)
+        return overrides_in(items)
 
     async def read(self, *gets: Get) -> list[list[Item]]:
         """Reads under the fence, however long that takes."""
@@ -134,25 +146,22 @@ class FeederLog:
         return result.items
 
 
-def orders_in(items: list[Item]) -> Overrides:
+def overrides_in(items: list[Item]) -> Overrides:
+    """The overrides that a read of their key found."""
     return value_of(items, Overrides, Overrides())
 
 
 def last_outcome(head: bytes) -> Outcome:
+    """The outcome in a feeder's stored head."""
     return decode(decode(head, Head).outcome.body, Outcome)
 
 
 async def read_evidence(
-    client: Client, feeder_id: str, first_round: int = 1, limit: int = 0
+    client: Client, feeder_id: str, first_round: int = 1, limit: int = 0, newest_first: bool = False
 ) -> list[Evidence]:
+    """The evidence of a feeder's rounds from `first_round` on. Limit 0 is no limit."""
     keys = FeederKeys(feeder_id)
-    (items,) = await client.read(Get(keys.evidence(first_round), keys.evidence(LAST), limit))
-    return [decode(zlib.decompress(item.value), Evidence) for item in items]
-
-
-async def read_newest_evidence(client: Client, feeder_id: str, limit: int) -> list[Evidence]:
-    keys = FeederKeys(feeder_id)
-    (items,) = await client.read(Get(keys.evidence(0), keys.evidence(LAST), limit, descending=True))
+    (items,) = await client.read(Get(keys.evidence(first_round), keys.evidence(LAST), limit, newest_first))
     return [decode(zlib.decompress(item.value), Evidence) for item in items]
 
 
@@ -163,7 +172,10 @@ async def count_evidence(client: Client, feeder_id: str, first_round: int, last_
 
 
 async def persist(request: Callable[[float], Awaitable[T]]) -> T:
-    """Try until the store answers: impatiently at first, in case the leader died with our request."""
+    """The result of `request(deadline_s)`, which is tried until the store answers.
+
+    The first deadlines are short, in case the leader died with our request.
+    """
     wait_s = 0.5
     while True:
         try:
@@ -171,3 +183,31 @@ async def persist(request: Callable[[float], Awaitable[T]]) -> T:
         except StoreUnavailable:
             wait_s = min(wait_s * 1.5, 10.0)
             await asyncio.sleep(0.05)
+
+
+async def withdraw_future_rounds(client: Client, feeder_id: str, fence: int, first_round: int) -> bool:
+    """Removes the rounds from `first_round` on, which a wrong clock opened early, and says whether it did.
+
+    It does not if there are none, or if one published a version: a version's number must never come to mean
+    two policies. Afterwards the owner must load the feeder again.
+    """
+    keys = FeederKeys(feeder_id)
+    tips, heads = await client.read(Get(keys.tip), Get(keys.head))
+    tip, outcome = value_of(tips, Tip, Tip()), last_outcome(heads[0].value) if heads else None
+    if tip.round < first_round or (outcome and outcome.version >= first_round):
+        return False
+    decided_round = tip.decided_round if tip.decided_round < first_round else 0
+    writes: list[Operation] = [
+        Put(keys.tip, encode(Tip(fence, first_round - 1, 0, decided_round))),
+        Delete(keys.entry(first_round if decided_round else 0), keys.entry(LAST)),
+        Delete(keys.evidence(first_round), keys.evidence(LAST)),
+        Delete(keys.roll),
+    ]
+    if (head := value_of(heads, Head, None)) and not decided_round:
+        state = dump_state(replace(load_state(head.merge_state), period=0))
+        writes.append(Put(keys.head, encode(replace(head, merge_state=state, withdrawn_from=first_round))))
+    what = f"withdrew the rounds of {feeder_id} from {first_round} to {tip.round}, which were in the future"
+    conditions = [RevisionIs(keys.owner, fence), unchanged(keys.tip, tips)]
+    if not await change(client, f"the owner of {feeder_id}", AuditEvent(what), conditions, writes):
+        raise Fenced
+    return True

@@ -2,18 +2,18 @@
 
 settings              Settings
 feeders               how many farms each feeder has
-roster/F              Feeder: its cap and its farms' public facts
+roster/F              Feeder: its cap and its farms' public figures
 register/F            who may speak for its farms, their invitations, and shares that are still held
 meters/F              the meters at its head, and who may speak for each
 caps/F                its temporary caps
 tariff/DAY            Prices
-orders/F              what the operator has told its owner to do
+orders/F              Overrides: what the operator has told its owner to do
 operators             who may use the API
-changes/NUMBER        who changed what, in the order that it was stored; kept for ever
+changes/NUMBER        the audit log: who changed what, in the order that it was stored; kept for ever
 notice                empty; its revision tells workers that something was changed
-gap                   the first round after the last restore or recovery
+gap                   RecoveryMarker: the first round after the last restore or recovery
 replica-list          the highest signed list of the replicas and their keys
-workers/W             a worker's latest sign of life
+workers/W             a worker's latest heartbeat
 owners/F              the worker that runs the feeder; the key's revision is its fence
 progress/F            its round so far, and how many farms are missing; for show, and can be lost
 roll/F                which farms those are; likewise
@@ -57,15 +57,18 @@ LAST = 10**10 - 1  # No number in a key is higher.
 
 
 def tariff(day: int) -> str:
+    """The key of one UTC day's prices. Days count from the Unix epoch."""
     return f"{TARIFF}{day:010}"
 
 
 def feeder_of(key: str) -> str:
-    """Of a key that ends in a feeder's name."""
+    """The feeder_id at the end of a key."""
     return unquote(key.rpartition("/")[2])
 
 
 class FeederKeys:
+    """The keys of one feeder."""
+
     def __init__(self, feeder_id: str) -> None:
         self._name = name = quote(feeder_id, safe="")
         self.roster = f"{ROOT}roster/{name}"
@@ -85,13 +88,17 @@ class FeederKeys:
         self.votes = f"{VOTES}{name}/"
 
     def vote(self, signing_key: bytes) -> str:
+        """The key of one replica's vote."""
         return self.votes + signing_key.hex()
 
     def entry(self, round: int, number: int = 0) -> str:
+        """The key of a round's log entry with this number."""
         return f"{ROOT}log/{self._name}/{round:010}/{number:06}"
 
     def evidence(self, round: int) -> str:
+        """The key of a round's evidence."""
         return f"{EVIDENCE}{self._name}/{round:010}"
 
     def version(self, version: int) -> str:
+        """The key of a version's digest."""
         return f"{VERSIONS}{self._name}/{version:010}"

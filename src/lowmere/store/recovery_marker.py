@@ -26,6 +26,8 @@ from lowmere.store.credentials import SHARE_RELEASE_S
 
 
 class RecoveryMarker(Struct, frozen=True):
+    """What the last restore or recovery forbids: early round numbers, and rises in shares."""
+
     first_round: int = 1  # No earlier one is run.
     recovery_epoch: int = 0  # of the last recovery that was marked; see disk.py
     restore_id: str = ""  # of the restore that is holding the rounds
@@ -34,6 +36,7 @@ class RecoveryMarker(Struct, frozen=True):
 
     @property
     def is_restoring(self) -> bool:
+        """Whether a restore has begun and not finished. No round runs meanwhile."""
         return bool(self.restore_id)
 
     @property
@@ -42,26 +45,29 @@ class RecoveryMarker(Struct, frozen=True):
         return self.first_round if self.first_round > 1 else 0
 
     def writes(self) -> list[Operation]:
-        """Every owner is fenced with it, and the next one reads the gap before it begins a round."""
+        """The writes that store the marker and fence every owner, so that the next one reads it."""
         owners = under(layout.OWNERS)
         return [Put(layout.GAP, encode(self)), Delete(owners.key, owners.end)]
 
 
-def gap_in(items: list[Item]) -> RecoveryMarker:
+def marker_in(items: list[Item]) -> RecoveryMarker:
+    """The marker that a read of its key found; one that forbids nothing, if there is none."""
     return value_of(items, RecoveryMarker, RecoveryMarker())
 
 
 def first_unused_round(settings: Settings, now_s: float) -> int:
-    """Our clock may be slow and the last owner's fast. Rounds of seconds are for trials, on clocks that
-    agree far better."""
+    """The first round that can't have been opened by `now_s`, even by a fast clock.
+
+    Ours may be slow too. Rounds of a few seconds are for trials, on clocks that agree far better.
+    """
     return settings.round_at(now_s + min(2 * MAX_SKEW_S, settings.round_s)) + 1
 
 
 async def mark_recovery(client: Client, recovery_epoch: int, settings: Settings, now_s: float) -> None:
-    """Any worker may; only the first does."""
+    """Stores the marker for a recovery, unless another worker already has."""
     while True:
         (items,) = await client.read(Get(layout.GAP))
-        if (last := gap_in(items)).recovery_epoch >= recovery_epoch:
+        if (last := marker_in(items)).recovery_epoch >= recovery_epoch:
             return
         first_round = max(last.first_round, first_unused_round(settings, now_s))
         gap = RecoveryMarker(first_round, recovery_epoch, last.restore_id, now_s + SHARE_RELEASE_S)

@@ -18,7 +18,7 @@ from lowmere.store.backup import DEADLINE_S, HISTORY, Backup, read_span, read_st
 from lowmere.store.client import Client, Delete, Get, Put, StoreUnavailable, ValueIs, unchanged, under
 from lowmere.store.credentials import SHARE_RELEASE_S
 from lowmere.store.feeder_log import last_outcome
-from lowmere.store.recovery_marker import RecoveryMarker, first_unused_round, gap_in
+from lowmere.store.recovery_marker import RecoveryMarker, first_unused_round, marker_in
 
 NOT_CHANGES = (AuditKind.RESTORE_BEGUN, AuditKind.RESTORE, AuditKind.RECOVERY)  # A backup can't undo these.
 # All that goes back in a store that has lost nothing. The rest is who may come in, what farms have been
@@ -31,6 +31,8 @@ Values = Mapping[str, bytes]
 
 
 class Restored(Struct, frozen=True):
+    """What a restore did, and when rounds go on."""
+
     taken: datetime
     whole: bool  # The store had lost changes, so rosters, logins and orders are the backup's too.
     keys_written: int
@@ -39,6 +41,7 @@ class Restored(Struct, frozen=True):
 
 
 def check_cluster(backup: Backup, cluster_id: str) -> None:
+    """Raises UserError if the backup is another cluster's."""
     if backup.cluster_id != cluster_id:
         raise UserError(f"the backup is of cluster {backup.cluster_id}, and this is cluster {cluster_id}")
 
@@ -46,14 +49,17 @@ def check_cluster(backup: Backup, cluster_id: str) -> None:
 async def restore(
     client: Client, backup: Backup, who: str, now_s: float, *, force: bool, recovery_epoch: int = 0
 ) -> Restored:
-    """`now_s` is on the feeder's clock. `recovery_epoch` is that of a store that was founded for this."""
+    """Puts a backup back. If it is interrupted, no round runs until it is run again.
+
+    `now_s` is on the feeder's clock. `recovery_epoch` is that of a store that was founded for this.
+    """
     (notices,) = await client.read(Get(layout.NOTICE))
     changes = await read_span(client, under(layout.CHANGES))
     if not force:
         _check_nothing_is_undone(changes, backup.values)
     gaps, settings = await client.read(Get(layout.GAP), Get(layout.SETTINGS))
     # Whatever the store lost was done before `now_s`, but a slow clock here must not hide that.
-    last, lost_s = gap_in(gaps), max(now_s, backup.taken_s)
+    last, lost_s = marker_in(gaps), max(now_s, backup.taken_s)
     has_lost = not settings or _changes_only_in(backup.values, changes)
     no_rises_until_s = lost_s + SHARE_RELEASE_S if has_lost else last.no_rises_until_s
     hold = RecoveryMarker(
@@ -86,7 +92,7 @@ async def restore(
 
 
 def plan(live: Values, saved: Values) -> list[Put | Delete]:
-    """In an order that can be cut short anywhere, and planned again to the same end."""
+    """The writes of a restore, ordered so that it can be cut short anywhere and planned again."""
     whole = _is_behind(live, saved)
     rounds = (layout.HEADS, layout.TIPS)
     keys = [

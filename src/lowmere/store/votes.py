@@ -24,7 +24,7 @@ STRAGGLER_S = 2.0  # for the other replicas, once a majority has voted but has n
 
 
 def votes_in(items: Sequence[Item]) -> list[Vote]:
-    """Those that can be read. Any replica can write any of them, so only their signatures count."""
+    """The votes that can be decoded. Any replica can write any of them, so only their signatures count."""
     votes = []
     for item in items:
         with contextlib.suppress(Malformed):
@@ -51,7 +51,10 @@ class Count(NamedTuple):
 
 
 async def count_votes(log: FeederLog, keys: FeederKeys, head: Head | None, own: Credentials) -> Count:
-    """Waits until a majority has voted, so each write of the digest is attested before the next."""
+    """The replicas' signatures of the head, or their refusals, once a majority has voted.
+
+    Waiting for that means that each write of the digest is attested before the next.
+    """
     loop, replicas = asyncio.get_running_loop(), own.replicas
     wait_s, last_call_s = FIRST_WAIT_S, None
     while True:

@@ -8,7 +8,7 @@ from lowmere.admin.api.routes import Conflict, RequestContext, Routes
 from lowmere.store import layout
 from lowmere.store.backup import Backup, pack, read_store, unpack
 from lowmere.store.client import Get
-from lowmere.store.recovery_marker import gap_in
+from lowmere.store.recovery_marker import marker_in
 from lowmere.store.restore import Restored, check_cluster, restore
 
 routes = Routes(use_the_clock=True)
@@ -21,7 +21,7 @@ async def take_backup(call: RequestContext) -> web.Response:
     """A backup file, as `application/octet-stream`. Rounds go on while it is taken."""
     (before,) = await call.client.read(Get(layout.GAP))
     values = await read_store(call.client)
-    if gap_in(before).is_restoring or [before] != await call.client.read(Get(layout.GAP)):
+    if marker_in(before).is_restoring or [before] != await call.client.read(Get(layout.GAP)):
         raise Conflict("a restore is unfinished, so a backup would be too")
     data = await asyncio.to_thread(pack, Backup(call.config.member.cluster_id, call.clock.now_s(), values))
     return web.Response(body=data, headers={"Cache-Control": "no-store"})

@@ -22,7 +22,7 @@ from lowmere.protocol.settings import Settings, TemporaryCap
 from lowmere.store import layout
 from lowmere.store.audit import AuditEvent, AuditKind
 from lowmere.store.client import Get, Item, Put, unchanged, value_of
-from lowmere.store.feeder_log import orders_in
+from lowmere.store.feeder_log import overrides_in
 
 routes = Routes(use_the_clock=True)
 Time = Annotated[datetime, Meta(tz=True)]
@@ -67,7 +67,7 @@ async def add_cap(call: RequestContext, feeder_id: str, body: NewTemporaryCap, i
         now_s, nominal_kw = call.clock.now_s(), decode(roster.value, Feeder).cap_kw
         cap = _checked(body, now_s, nominal_kw)
         refuse_doubts(temporary_cap_doubts(cap.cap_kw, nominal_kw), insist)
-        caps, orders = _caps_in(stored, cap.announced), orders_in(stored_orders)
+        caps, orders = _caps_in(stored, cap.announced), overrides_in(stored_orders)
         conditions = [unchanged(keys.caps, stored), unchanged(keys.orders, stored_orders)]
         writes, words = [Put(keys.caps, encode([*caps, cap]))], _in_words(cap)
         message = f"{feeder_id} is capped at {words}."

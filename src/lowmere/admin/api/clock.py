@@ -17,7 +17,7 @@ from lowmere.store import layout
 from lowmere.store.audit import AuditKind
 from lowmere.store.client import Client, Get, under
 from lowmere.store.feeder_log import Tip
-from lowmere.store.recovery_marker import gap_in
+from lowmere.store.recovery_marker import marker_in
 
 routes = Routes()
 
@@ -45,7 +45,7 @@ async def check_clock_against_rounds(client: Client, now_s: float) -> None:
     have jumped. A change made then would drop caps and free shares whose time is not up."""
     spans = Get(layout.SETTINGS), Get(layout.GAP), under(layout.TIPS), under(layout.ORDERS)
     stored, gaps, tips, orders = await client.read(*spans)
-    if not stored or not tips or (gap := gap_in(gaps)).is_restoring:
+    if not stored or not tips or (gap := marker_in(gaps)).is_restoring:
         return
     settings = decode(stored[0].value, Settings)
     rounds = [decode(tip.value, Tip).round for tip in tips] + [gap.first_round - 1] * (gap.first_round > 1)

@@ -7,7 +7,7 @@ from msgspec import Struct
 
 from lowmere.admin.api.login import COOKIE, bearer_token
 from lowmere.admin.api.routes import NotFound, RequestContext, Routes
-from lowmere.store.operators import cookie_for
+from lowmere.store.credentials import cookie_for
 
 routes = Routes()
 

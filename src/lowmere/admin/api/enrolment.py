@@ -25,11 +25,10 @@ from lowmere.secagg.mask_keys import Key
 from lowmere.secagg.noise import NoiseFloor
 from lowmere.store import layout
 from lowmere.store.audit import AuditEvent, AuditKind
+from lowmere.store.catalogue import exchange_replica_list
 from lowmere.store.client import Get, Put, StoreUnavailable, under
-from lowmere.store.credentials import Enrolment, Register
-from lowmere.store.meters import MeterEnrolment
-from lowmere.store.recovery_marker import gap_in
-from lowmere.store.replica_list import exchange_replica_list
+from lowmere.store.credentials import Enrolment, MeterEnrolment, Register
+from lowmere.store.recovery_marker import marker_in
 
 routes = Routes()
 
@@ -112,7 +111,7 @@ async def join(call: RequestContext, body: Application) -> Admission:
     site, settings = register.sites[site_id], decode(stored.value, Settings)
     own = read_credentials(call.config)
     return Admission(
-        site=site if call.clock.now_s() >= gap_in(gaps).no_rises_until_s else replace(site, share_kw=0.0),
+        site=site if call.clock.now_s() >= marker_in(gaps).no_rises_until_s else replace(site, share_kw=0.0),
         replicas=doors,
         certificate=certificate_pem(call.config.farm_authority().sign(site_id, tls_key)),
         trusted=Path(call.config.member.tls.trusted).read_bytes(),

@@ -22,7 +22,7 @@ from lowmere.store import layout
 from lowmere.store.audit import AuditEvent, AuditKind
 from lowmere.store.client import Get, Put, RevisionIs, unchanged
 from lowmere.store.credentials import NEW, SHARE_RELEASE_S, Enrolment, Register, put_enrolments, read_register
-from lowmere.store.feeder_log import orders_in
+from lowmere.store.feeder_log import overrides_in
 
 routes = Routes(use_the_clock=True)
 
@@ -248,7 +248,7 @@ async def set_nominal_cap(call: RequestContext, feeder_id: str, body: NewCap, in
         message, writes = f"The cap of feeder {feeder_id} is {body.cap_kw:g} kW.", []
         blind = last_blind_round(now_s := call.clock.now_s(), decode(settings.value, Settings), now_s)
         if blind and body.cap_kw < register.feeder.cap_kw:
-            writes.append(Put(orders_key, encode(replace(orders_in(orders), share_through=blind))))
+            writes.append(Put(orders_key, encode(replace(overrides_in(orders), share_through=blind))))
             message += f" Farms go to their shares now, until round {blind + 1} has been checked against it."
         what = f"set the cap of feeder {feeder_id} to {body.cap_kw:g} kW"
         event = AuditEvent(what, AuditKind.NOMINAL_CAP, feeder_id, body.cap_kw)

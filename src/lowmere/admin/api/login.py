@@ -8,7 +8,7 @@ from aiohttp import web
 
 from lowmere.protocol.codec import Malformed, decode, encode
 from lowmere.store.client import Client, StoreUnavailable
-from lowmere.store.operators import Operator, Role, read_operators, token_sha256
+from lowmere.store.credentials import Operator, Role, read_operators, token_sha256
 
 COOKIE = "lowmere"  # good for reading only, so another site can't make a browser change things
 

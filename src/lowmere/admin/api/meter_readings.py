@@ -28,7 +28,7 @@ from lowmere.pki.authority import fingerprint, write_certificate, write_key
 from lowmere.pki.tls import TlsFiles
 from lowmere.protocol.timestamps import StampedAges
 from lowmere.store.client import Client
-from lowmere.store.meters import read_meters
+from lowmere.store.credentials import read_meters
 
 routes = Routes()
 

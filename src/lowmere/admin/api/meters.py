@@ -20,9 +20,8 @@ from lowmere.protocol.codec import encode
 from lowmere.protocol.joining import METER_JOIN_PATH, MeterAdmission, MeterApplication
 from lowmere.store.audit import AuditEvent, AuditKind
 from lowmere.store.client import Put
+from lowmere.store.credentials import MeterEnrolment, read_meters, token_sha256
 from lowmere.store.layout import FeederKeys
-from lowmere.store.meters import MeterEnrolment, read_meters
-from lowmere.store.operators import token_sha256
 
 routes = Routes(use_the_clock=True)
 

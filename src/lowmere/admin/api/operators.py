@@ -11,7 +11,7 @@ from lowmere.protocol.codec import encode
 from lowmere.store import layout
 from lowmere.store.audit import AuditEvent, AuditKind, read_changes
 from lowmere.store.client import Put, RevisionIs
-from lowmere.store.operators import Operator, Role, new_operator, read_operators
+from lowmere.store.credentials import Operator, Role, new_operator, read_operators
 
 routes = Routes()
 

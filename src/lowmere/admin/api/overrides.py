@@ -13,9 +13,9 @@ from lowmere.protocol.policy import STARTING_POLICY
 from lowmere.store import layout
 from lowmere.store.audit import AuditEvent, AuditKind
 from lowmere.store.client import Get, Put, unchanged
-from lowmere.store.feeder_log import last_outcome, orders_in
+from lowmere.store.feeder_log import last_outcome, overrides_in
 from lowmere.store.layout import FeederKeys
-from lowmere.store.recovery_marker import gap_in
+from lowmere.store.recovery_marker import marker_in
 
 routes = Routes()
 
@@ -70,7 +70,7 @@ async def go_back(call: RequestContext, feeder_id: str, body: EarlierVersion) ->
     event = AuditEvent(what, AuditKind.GO_BACK, feeder_id, version)
     while True:
         stored, heads, gaps = await call.client.read(Get(keys.orders), Get(keys.head), Get(layout.GAP))
-        orders, gap = orders_in(stored), gap_in(gaps)
+        orders, gap = overrides_in(stored), marker_in(gaps)
         active = last_outcome(heads[0].value).version if heads else 0
         newest = max(active, gap.first_round - 1)  # Farms may hold a version that the store has lost.
         orders = replace(orders, go_back=GoBack(version, policy, newest), paused=orders.paused or body.pause)
@@ -92,6 +92,6 @@ async def store_orders(
     while True:
         found = dict(zip(keys, await call.client.read(*map(Get, keys)), strict=True))
         conditions = [unchanged(key, found[key]) for key in keys]
-        writes = [Put(key, encode(replace(orders_in(found[key]), **changed))) for key in keys]
+        writes = [Put(key, encode(replace(overrides_in(found[key]), **changed))) for key in keys]
         if await call.change(AuditEvent(what, kind, feeders.feeder_id or ""), conditions, writes):
             return

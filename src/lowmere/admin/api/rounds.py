@@ -17,7 +17,7 @@ from lowmere.learning.update import PARAMETERS
 from lowmere.protocol.messages import Number
 from lowmere.protocol.records import Evidence
 from lowmere.store.client import Client
-from lowmere.store.feeder_log import read_evidence, read_newest_evidence
+from lowmere.store.feeder_log import read_evidence
 
 routes = Routes()
 
@@ -59,7 +59,9 @@ async def list_rounds(
 ) -> list[RoundSummary]:
     """The latest rounds, newest first. One that is missing never ran."""
     await named_feeders(call.client, feeder_id)
-    return [_round(each) for each in await read_newest_evidence(call.client, feeder_id, limit)]
+    return [
+        _round(each) for each in await read_evidence(call.client, feeder_id, limit=limit, newest_first=True)
+    ]
 
 
 @routes.get("/api/v1/feeders/{feeder_id}/rounds/{round}", role="viewer")

@@ -17,8 +17,8 @@ from lowmere.errors import UserError
 from lowmere.store import layout
 from lowmere.store.audit import AuditEvent, change
 from lowmere.store.client import Client, Condition, Get, Operation, unchanged
-from lowmere.store.operators import Role
-from lowmere.store.recovery_marker import gap_in
+from lowmere.store.credentials import Role
+from lowmere.store.recovery_marker import marker_in
 
 RESTORE_LOOKS = 80
 Access = Role | Literal["meter"] | None  # A meter's token is good only for posting that meter's readings.
@@ -60,7 +60,7 @@ class RequestContext:
     ) -> bool:
         """In the caller's name. False if a condition failed: then read again, and decide again."""
         (gaps,) = await self.client.read(Get(layout.GAP))
-        if gap_in(gaps).is_restoring:
+        if marker_in(gaps).is_restoring:
             await self._await_restore()
             return False
         return await change(self.client, self.who, what, [unchanged(layout.GAP, gaps), *conditions], writes)
@@ -69,7 +69,7 @@ class RequestContext:
         """It could undo a change that was made meanwhile."""
         for _ in range(RESTORE_LOOKS):
             await asyncio.sleep(0.25)
-            if not gap_in(*await self.client.read(Get(layout.GAP))).is_restoring:
+            if not marker_in(*await self.client.read(Get(layout.GAP))).is_restoring:
                 return
         raise Conflict("a restore has not finished; wait for it, or run it again")
 

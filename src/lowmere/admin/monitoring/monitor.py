@@ -44,8 +44,8 @@ from lowmere.protocol.records import Head
 from lowmere.protocol.settings import Prices, Settings, TemporaryCap, cap_in_force_kw
 from lowmere.store import layout
 from lowmere.store.client import Client, Get, Item, RevisionIs, StoreUnavailable, revision_of, under, value_of
-from lowmere.store.feeder_log import Tip, count_evidence, last_outcome, read_evidence, read_newest_evidence
-from lowmere.store.recovery_marker import RecoveryMarker, gap_in
+from lowmere.store.feeder_log import Tip, count_evidence, last_outcome, read_evidence
+from lowmere.store.recovery_marker import RecoveryMarker, marker_in
 from lowmere.store.votes import has_a_majority, votes_in
 
 T = TypeVar("T")
@@ -266,7 +266,9 @@ class Monitor:
             return None
         outcome = last_outcome(heads[0].value)
         found = await read_evidence(client, feeder_id, outcome.round, limit=1)
-        if not (found := found or await read_newest_evidence(client, feeder_id, limit=1)):  # if withdrawn
+        if not (
+            found := found or await read_evidence(client, feeder_id, limit=1, newest_first=True)
+        ):  # if withdrawn
             return None
         evidence, verdict = found[0], found[0].verdict
         last = LastRound(
@@ -332,7 +334,12 @@ async def _read_settings(client: Client) -> tuple[Settings, dict[str, int], Reco
     if not settings:
         raise StoreUnavailable("the cluster is still being founded")
     revision = revision_of(notice)
-    return decode(settings[0].value, Settings), decode(sizes[0].value, dict[str, int]), gap_in(gap), revision
+    return (
+        decode(settings[0].value, Settings),
+        decode(sizes[0].value, dict[str, int]),
+        marker_in(gap),
+        revision,
+    )
 
 
 def _is_signed(feeder: FeederHealth) -> bool:

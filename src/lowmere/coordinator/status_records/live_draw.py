@@ -20,8 +20,8 @@ from lowmere.feedback.meter_monitor import STUCK_S, MeterFault
 from lowmere.grid.site import INTERVALS_PER_HOUR
 from lowmere.protocol.codec import Malformed, decode, encode
 from lowmere.store.client import Client, Delete, Get, Operation, Put, RevisionIs, StoreUnavailable
+from lowmere.store.credentials import read_meters
 from lowmere.store.layout import FeederKeys
-from lowmere.store.meters import read_meters
 
 log = logging.getLogger(__name__)
 

@@ -47,7 +47,7 @@ from lowmere.provision.keys import CoopKeys
 from lowmere.provision.operator import write_operator
 from lowmere.secagg.noise import noise_for
 from lowmere.store.catalogue import Bootstrap
-from lowmere.store.operators import new_operator
+from lowmere.store.credentials import new_operator
 
 log = logging.getLogger(__name__)
 

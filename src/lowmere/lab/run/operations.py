@@ -8,7 +8,7 @@ from lowmere.protocol.codec import decode
 from lowmere.store import layout
 from lowmere.store.audit import AuditEntry
 from lowmere.store.client import Client, Get, revision_of, under
-from lowmere.store.feeder_log import orders_in
+from lowmere.store.feeder_log import overrides_in
 
 
 class OperatorAction(Struct, frozen=True):
@@ -47,7 +47,7 @@ async def read_operations(
         # A restore may put back any roster.
         if gap or any(item.revision >= min(revisions.values()) for item in roster):
             rosters.append(feeder_id)
-        share_through[feeder_id] = orders_in(orders).share_through
+        share_through[feeder_id] = overrides_in(orders).share_through
     return known + tuple(
         OperatorAction(change, _round_of(revision, ended), tuple(rosters), share_through)
         for change, revision in revisions.items()
