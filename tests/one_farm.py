@@ -35,6 +35,6 @@ def read_sum(values, candidates):
     return read_check_vector(sum_layout(candidates).unpack(values))
 
 
-def checked(farm, candidates, outlook, stored_kwh=0.0):
+def checked(farm, candidates, outlook):
     """The farm's part of the sum, as the check reads it."""
-    return read_sum(farm.check_vector(candidates, outlook, stored_kwh), candidates)
+    return read_sum(farm.check_vector(candidates, outlook), candidates)

@@ -46,7 +46,7 @@ def metered(demand_kw, solar_kw):
 
 
 def checked(farm):
-    return read_sum(farm.check_vector(CANDIDATES, OUTLOOK, 0.0), CANDIDATES)
+    return read_sum(farm.check_vector(CANDIDATES, OUTLOOK), CANDIDATES)
 
 
 def week(demand_kw, solar_kw):

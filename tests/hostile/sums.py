@@ -95,9 +95,7 @@ class Attacked(World):
         """Whether the last sum is that of the checked farms' vectors, to within rounding and noise."""
         check = next(each for each in reversed(self.heard[evidence.checked[0]]) if hasattr(each, "keepers"))
         farms = [self.farms[site_id] for site_id in evidence.checked]
-        true_kw = sum(
-            check_vector(f.battery, check.candidates, f.limits.outlook, f.battery.stored_kwh) for f in farms
-        )
+        true_kw = sum(check_vector(f.battery, check.candidates, f.limits.outlook) for f in farms)
         excess_kw = self.sums[-1] - true_kw
         is_noise = 0.5 * check.noise_kw < excess_kw.mean() < 1.5 * check.noise_kw + 0.3 * len(farms)
         return is_noise and -1.3 * len(farms) < excess_kw.min() and excess_kw.max() < 20 * check.noise_kw

@@ -69,7 +69,7 @@ class World:
         proposal = self.merge.propose(self.state, self.active, outlook, contributions)
         if len(farms) < 8:
             return proposal, None
-        summed_kw = sum(self.farms[i].check_vector(proposal.candidates, outlook, 0) for i in farms)
+        summed_kw = sum(self.farms[i].check_vector(proposal.candidates, outlook) for i in farms)
         return proposal, summed_kw + self.rng.exponential(2.0, len(summed_kw))
 
     def decide(self, proposal, summed_kw, farms):

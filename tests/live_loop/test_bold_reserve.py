@@ -40,7 +40,7 @@ def last_check(absent, bold_noise=0.0, jump=0.0):
     for round in range(1, ROUNDS + 1):
         trial = cap_check.propose(state, outlook, peaks)
         candidates = [replace(STARTING_POLICY, allowances=each) for each in trial.candidates]
-        summed_kw = sum(check_vector(farms[site_id], candidates, outlook, 0.0) for site_id in checked)
+        summed_kw = sum(check_vector(farms[site_id], candidates, outlook) for site_id in checked)
         sections, jump_kw = sum_layout(candidates).unpack(summed_kw), jump * feeder.cap_kw * (round == ROUNDS)
         sections["bold_kw"] += bold_noise * feeder.cap_kw + jump_kw
         sections["draw_kw"] += jump_kw

@@ -21,7 +21,7 @@ def test_it_is_given_only_to_a_metered_feeder_and_only_in_the_first_attempt():
     farm.history.observe(NOW - 1, 30.0, 5.0, battery_kw=15.0)
 
     def last_hour_kw(policy, attempt):
-        return read_sum(farm.check_vector([policy], OUTLOOK, 0.0, attempt), [policy]).last_hour_kw
+        return read_sum(farm.check_vector([policy], OUTLOOK, attempt), [policy]).last_hour_kw
 
     assert last_hour_kw(BOLD, 1) == approx([20, 20, 20, 40], abs=0.02)
     assert not last_hour_kw(BOLD, 2).any()
@@ -34,5 +34,5 @@ def test_a_quiet_site_gives_what_it_read_and_a_gap_never_more_than_the_weeks_low
     demand_kw[-8:] = [*[19.81] * 7, np.nan]
     farm.history.record(NOW - 7 * DAY, demand_kw, np.zeros(7 * DAY))
 
-    last_hour_kw = read_sum(farm.check_vector([BOLD], OUTLOOK, 0.0, 1), [BOLD]).last_hour_kw
+    last_hour_kw = read_sum(farm.check_vector([BOLD], OUTLOOK, 1), [BOLD]).last_hour_kw
     assert last_hour_kw == approx([19.81, 19.81, 19.81, 30], abs=0.02)

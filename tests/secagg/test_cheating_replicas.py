@@ -78,7 +78,7 @@ def test_a_rebooted_farm_answers_the_same_check_again(replicas):
 
 def test_the_largest_margin_takes_a_farm_no_higher_than_a_few_times_its_peak(replicas):
     check, peak_kw = replicas.check(1, gain=1 + MAX_DEMAND_MARGIN), replicas.demand_kw[TARGET].max()
-    values = check_vector(replicas.farms[replicas.target].battery, check.candidates, replicas.outlook, 0.0)
+    values = check_vector(replicas.farms[replicas.target].battery, check.candidates, replicas.outlook)
     assert peak_kw < values[:DAY].max() <= MAX_OVER_PEAK * peak_kw * 1.0001
 
 

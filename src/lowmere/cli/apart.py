@@ -21,6 +21,8 @@ from lowmere.cli.simulate import (
 
 
 class NodeRole(StrEnum):
+    """What one `lowmere part` runs."""
+
     REPLICA = "replica"
     FARMS = "farms"
 

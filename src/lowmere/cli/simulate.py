@@ -105,6 +105,7 @@ def print_page(out: Path) -> None:
 def print_result(
     result: "SimulationResult", fleet: "Fleet", faults: "Faults", rounds: int, out: Path
 ) -> None:
+    """Prints a simulation's figures, the faults that it met, and where its folder is."""
     _print([*_figures(result.summary, fleet), *_faults(result, faults, rounds), ("Run folder", str(out))])
 
 

@@ -266,9 +266,8 @@ class Monitor:
             return None
         outcome = last_outcome(heads[0].value)
         found = await read_evidence(client, feeder_id, outcome.round, limit=1)
-        if not (
-            found := found or await read_evidence(client, feeder_id, limit=1, newest_first=True)
-        ):  # if withdrawn
+        # That round may have been withdrawn.
+        if not (found := found or await read_evidence(client, feeder_id, limit=1, newest_first=True)):
             return None
         evidence, verdict = found[0], found[0].verdict
         last = LastRound(

@@ -85,7 +85,7 @@ def local_update(
 
 
 def check_vector(
-    farm: LocalFarm, candidates: Sequence[Policy], outlook: RoundInputs, stored_kwh: float, attempt: int = 1
+    farm: LocalFarm, candidates: Sequence[Policy], outlook: RoundInputs, attempt: int = 1
 ) -> Floats:
     """What the farm adds to the secure sum, before noise, in the order of `sum_layout`.
 
@@ -189,6 +189,6 @@ def warm_up() -> None:
     limit = SafetyLimits(now, pack(OPEN * ones), pack(OPEN * ones), pack(ones), pack(0 * ones))
     outlook = RoundInputs(now, now, pack(ones), pack(ones), 1.0, pack(ones))
     local_update(farm, STARTING_POLICY, limit, outlook, 1.0, np.random.default_rng(0))
-    check_vector(farm, [STARTING_POLICY], outlook, 1.0)
+    check_vector(farm, [STARTING_POLICY], outlook)
     warm_up_proofs()
     steady_step(step_inputs(farm, now, ActiveLimits(STARTING_POLICY, limit, outlook, False)), now, 1, 0, 1)

@@ -110,7 +110,7 @@ class FarmRound:
         trust, battery, terms = self._trust, self._battery, sum_terms(self._trust.feeder_id, check)
         # As listed, or a load between the two connections would be clipped, and not reserved for.
         connection = GridConnection.of(trust.listed).on_feeder(outlook.nominal_cap_kw)
-        values = self._check_vector(battery, check.candidates, outlook, battery.stored_kwh, check.attempt)
+        values = self._check_vector(battery, check.candidates, outlook, check.attempt)
         levels = trust.keyring.levels(values, connection, terms)  # clipped, so no reading keeps it out
         if self.levels_hook:
             levels = self.levels_hook(levels, connection, terms, outlook.nominal_cap_kw)
