@@ -16,11 +16,28 @@ groups:
         annotations:
           summary: "Alarm {{ $labels.kind }} {{ $labels.feeder }}. See `lowmere status`, and the runbook under that name."
       - alert: LowmereNotice
-        expr: count by (kind, feeder) (lowmere_notices) > scalar(sum(lowmere_quorum)) / 2
+        expr: >-
+          count by (kind, feeder) (lowmere_notices{kind!~"farm_fault|paused|held_to_shares|farm_software_differs"})
+          > scalar(sum(lowmere_quorum)) / 2
         for: 90m  # so that what only one round found opens no ticket
         labels: {severity: ticket}
-        annotations:
+        annotations: &notice
           summary: "Notice {{ $labels.kind }} {{ $labels.feeder }}. See `lowmere status`, and the runbook under that name."
+      - alert: LowmereFarmFault
+        expr: count by (kind, feeder) (lowmere_notices{kind="farm_fault"}) > scalar(sum(lowmere_quorum)) / 2
+        for: 15m
+        labels: {severity: ticket}
+        annotations: *notice
+      - alert: LowmereOrderForgotten
+        expr: count by (kind, feeder) (lowmere_notices{kind=~"paused|held_to_shares"}) > scalar(sum(lowmere_quorum)) / 2
+        for: 24h
+        labels: {severity: ticket}
+        annotations: *notice
+      - alert: LowmereFarmSoftwareDiffers
+        expr: count by (kind, feeder) (lowmere_notices{kind="farm_software_differs"}) > scalar(sum(lowmere_quorum)) / 2
+        for: 7d  # An upgrade of the farms takes days.
+        labels: {severity: ticket}
+        annotations: *notice
 
   - name: lowmere-cluster
     rules:

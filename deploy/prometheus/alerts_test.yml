@@ -66,18 +66,20 @@ tests:
         exp_samples:
           - {value: 1, labels: 'ALERTS{alertstate="firing", alertname="LowmereAlarm", severity="page", feeder="north", kind="rounds_overdue"}'}
 
-  - name: a farm on north has a fault for hours, and one round on south has a notice; neither pages
+  - name: a meter on north dies for an hour; a battery on south restarts; one round on east has a notice
     interval: 1m
     input_series:
-      - {series: 'lowmere_quorum{instance="a"}', values: 1x200}
-      - {series: 'lowmere_notices{feeder="north", kind="farm_fault"}', values: 1x150 stale}
-      - {series: 'lowmere_notices{feeder="south", kind="bad_message"}', values: _x45 1x59 stale}
+      - {series: lowmere_quorum, values: 1x200}
+      - {series: 'lowmere_notices{feeder="north", kind="farm_fault"}', values: 1x60 stale}
+      - {series: 'lowmere_notices{feeder="south", kind="farm_fault"}', values: _x21 1x12 stale}
+      - {series: 'lowmere_notices{feeder="east", kind="bad_message"}', values: _x45 1x59 stale}
     promql_expr_test:
       - expr: *firing
-        eval_time: 100m
+        eval_time: 30m
         exp_samples:
-          - {value: 1, labels: 'ALERTS{alertstate="firing", alertname="LowmereNotice", severity="ticket", feeder="north", kind="farm_fault"}'}
-      - {expr: *firing, eval_time: 160m, exp_samples: []}
+          - {value: 1, labels: 'ALERTS{alertstate="firing", alertname="LowmereFarmFault", severity="ticket", feeder="north", kind="farm_fault"}'}
+      - {expr: *firing, eval_time: 70m, exp_samples: []}
+      - {expr: *firing, eval_time: 100m, exp_samples: []}
 
   - name: north breaches its cap, as one replica reports; south's only meter dies; east fails over; west has no meter
     interval: 1m
@@ -109,3 +111,34 @@ tests:
           - {value: 1, labels: 'ALERTS{alertstate="firing", alertname="LowmereAlarm", severity="page", feeder="south", kind="meter_fault"}'}
           - {value: 1, labels: 'ALERTS{alertstate="firing", alertname="LowmereDrawUnknown", severity="page", feeder="south"}'}
       - {expr: *firing, eval_time: 75m, exp_samples: []}
+
+  - name: an upgrade of the farms takes six days on south, and misses one on north
+    interval: 4m
+    input_series:
+      - {series: lowmere_quorum, values: 1x2600}
+      - {series: 'lowmere_notices{feeder="north", kind="farm_software_differs"}', values: 1x2600}
+      - {series: 'lowmere_notices{feeder="south", kind="farm_software_differs"}', values: 1x2160 stale}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 5d, exp_samples: []}
+      - expr: *firing
+        eval_time: 7d1h
+        exp_samples:
+          - {value: 1, labels: 'ALERTS{alertstate="firing", alertname="LowmereFarmSoftwareDiffers", severity="ticket", feeder="north", kind="farm_software_differs"}'}
+
+  - name: north is refused for two hours; south is paused for 25 hours
+    interval: 1m
+    input_series:
+      - {series: lowmere_quorum, values: 1x1560}
+      - {series: 'lowmere_notices{feeder="north", kind="rounds_refused"}', values: _x61 1x120 stale}
+      - {series: 'lowmere_notices{feeder="south", kind="paused"}', values: 1x1500 stale}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 50m, exp_samples: []}
+      - expr: *firing
+        eval_time: 160m
+        exp_samples:
+          - {value: 1, labels: 'ALERTS{alertstate="firing", alertname="LowmereNotice", severity="ticket", feeder="north", kind="rounds_refused"}'}
+      - expr: *firing
+        eval_time: 1450m
+        exp_samples:
+          - {value: 1, labels: 'ALERTS{alertstate="firing", alertname="LowmereOrderForgotten", severity="ticket", feeder="south", kind="paused"}'}
+      - {expr: *firing, eval_time: 1520m, exp_samples: []}

@@ -254,7 +254,7 @@ def test_sound_meters_raise_no_alarm_on_steady_spiky_or_exporting_feeders(
 def test_a_late_meter():
     plant = Plant().run(1200)
     plant.late_s = 60
-    assert plant.run(30).is_on_firm and plant.run(570).is_on_firm
+    assert not plant.run(30).has_signal and not plant.run(570).has_signal
     assert "late" in plant.live.alarms(plant.now_s)[0].text
 
 

@@ -52,6 +52,7 @@ def test_false_peaks_raise_an_alarm_and_refuse_no_round(fleet, tmp_path):
     assert [alarm in " ".join(alarms) for alarms in column(run, "alarms")] == [False, True, True, False]
     assert column(run, "sites_checked") == [FARMS, FARMS - 1, FARMS - 1, FARMS]
     assert run.published_rounds() == [1, 2, 3, 4]
+    assert column(run, "named") == [[], [fleet.site_ids[0]], [fleet.site_ids[0]], []]
     assert column(run, "named_for") == [[], [OVER_LISTING], [OVER_LISTING], []]
     assert run.manifest["summary"]["breaches"] == 0
 

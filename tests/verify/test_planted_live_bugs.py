@@ -133,6 +133,13 @@ BUGS = {
         "return 1.5 * float(step(self.control_state, sample, inputs, self.signal_level(moment)))",
         {Invariant.BOLD_LIMIT},
     ),
+    "every bold candidate is taken to pass": Bug(
+        "lost signal",
+        "limits/bold.py",
+        "rows, slots = highest_passing(",
+        "passes[:] = True",
+        {Invariant.BOLD_UNDER_CAP, Invariant.BOLD_WHOLE_FEEDER},
+    ),
     "bold is published without passing": Bug(
         "low levels",
         "limits/bold.py",
