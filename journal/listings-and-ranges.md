@@ -79,3 +79,11 @@ With the narrower range, the hard fleet `largest-batteries-never-heard` publishe
 The range was not the cause. Farms that never reported are taken to fill the feeder to 95% of its cap, and the sum's noise adds about as much as is left. So
 the closed candidate passed or failed by chance: every refusal was within 4% of the cap, on a feeder whose real load peaked at 68%. That guess now counts only
 where charging is allowed, like load beyond a listing, and the fleet publishes every round.
+
+## Two wrong choices, found by an independent check
+
+- **Leaving the excess out of closed slots broke P3.** With one of 60 farms 1,350 kW beyond its listing, last week's mean day peaked at 3,743 of 3,000 kW, and
+  all 8 rounds were published; with a true listing all 8 were refused. We had put P7 first. The excess now counts in every slot, and all 8 are refused.
+  So one false report can refuse rounds until it is overruled. It still makes no battery discharge. The test that asked for the old behaviour now asks for this.
+- **Its margin was smaller than the farm's own.** It had no time shift, and an absent farm's listed part was scaled by the others' shape. `lowmere verify` found
+  the true worst case at 10,176 of 10,000 kW in 4 rounds of 34. The same run now keeps every promise.

@@ -138,3 +138,21 @@ P7 now says that such a farm is named, where these tests required that it was no
 `tests/hostile/test_shares.py` asks that a cheat leaves the verdict just as its silence would. A named farm must now raise an alarm, which silence doesn't.
 So the verdict must end with that alarm, and be the same without it. A farm now proves against its `listed` site, so that is what the test of a larger
 connection alters. Faults and fleets are unchanged.
+
+## The independent check of all the above, from "Two meters" on
+
+It found no seed changed and no fleet made easier. It found these weaker or unlisted:
+
+| finding | what we did |
+|---|---|
+| For a meter that is trusted alone, or two that fail alike, **"no breach" was dropped too**, not only the 45 s. On the cold day, half or reversed on every meter gave one breach in 8 studies of 8 | This is the stated price of [two meters](two-meters.md), and a known issue. Those studies are back: the next round must find the fault, and only that hour may breach |
+| The variants "with no other meter" pass with no fault at all | True: they test that one meter only withholds |
+| Three tests were weakened by the plant's new second meter | Their strict forms are back, and pass |
+| Random faults make only the first meter read half or reversed | Left, for the first reason |
+| Two scenarios of the alert rules were deleted, and a farm's fault was checked later | Back, with [the rules that they need](alarms-and-notices.md). Most replicas must now report an alarm, and refusals open a ticket after 90 minutes, not 5 |
+| The first planted bug for a bold allowance that didn't pass is still caught in another run | It is back, there |
+| A feeder that no farm has ever reached raises no alarm, so `test_rounds_that_were_never_run…` sets `awaits_farms` | Meant: a new co-op starts green |
+| `test_a_farm_that_joins…` waits 2 s more; a jump in load is a notice; the installed backup is kept | As strict |
+
+The benchmark's column for the longest time over the cap is back. The check also looked at 6568487, which slowed the simulator's clock after a takeover, and found it a fair
+fix: farms' timeouts ran in real time against a clock 20 times as fast. b3cefad, after which an `Unmask` from the future need only go unanswered, was found as strict by the audit.

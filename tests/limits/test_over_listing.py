@@ -58,9 +58,9 @@ def test_charging_fits_beside_the_excess(allowance, checked, room_kw):
 
 
 @pytest.mark.parametrize("checked", [IDS, IDS[1:]], ids=["in the sum", "absent"])
-def test_no_report_refuses_a_round_or_makes_batteries_discharge(checked):
+def test_an_excess_over_the_cap_refuses_the_round_but_makes_no_battery_discharge(checked):
     found = settled(10 * CAP_KW, checked)
-    assert found.allowances and (unpack(found.allowances.firm) == CLOSED).all()
+    assert not found.allowances and (unpack(found.limit.allowance) == CLOSED).all()
     assert not unpack(found.limit.required_discharge).any()
 
 

@@ -27,7 +27,13 @@ from lowmere.limits.load_alarms import (
     with_forecast,
 )
 from lowmere.limits.margins import demand_margin, measured
-from lowmere.limits.reserve import bold_reserve_kw, over_listing_kw, reserve_kw, unchecked_load_kw
+from lowmere.limits.reserve import (
+    bold_reserve_kw,
+    over_listing_kw,
+    reported_excess_kw,
+    reserve_kw,
+    unchecked_load_kw,
+)
 from lowmere.limits.safety_limits import (
     FALLBACK_CAP_FRACTION,
     checked_limit,
@@ -184,7 +190,7 @@ class CapCheck:
         safe = CheckedAllowance(
             allowances[rows, slots], summed.draw_kw[rows, slots], reserves_kw[rows, slots]
         )
-        idle_reserve_kw = reserves_kw[-1] + absent.hidden_kw
+        idle_reserve_kw = reserves_kw[-1] + absent.hidden_kw - reported_excess_kw(present, absent)
         limit = checked_limit(outlook, safe.allowance, summed, idle_reserve_kw, present, absent, state)
         bold, state = self._bold(trial, state, outlook, summed, (present, absent), safe, metering)
         limit = replace(limit, bold_allowance=pack(bold.allowance)) if bold else limit

@@ -10,7 +10,7 @@ from lowmere.alarms import Alarm, AlarmKind
 from lowmere.grid.arrays import Floats, pack, unpack
 from lowmere.grid.history import MAX_READING_KW
 from lowmere.grid.site import DAY, Feeder
-from lowmere.limits.scales import DAY_PARTS
+from lowmere.limits.scales import DAY_PARTS, MAX_OVER_PEAK
 from lowmere.secagg.ranges import GridConnection
 
 # In units of a farm's scale: the larger of its share and its battery's kW.
@@ -29,10 +29,15 @@ class OverListing(NamedTuple):
     peaks_kw: Floats = np.zeros((0, DAY_PARTS))  # farm x part of the day
     import_kw: Floats = np.zeros(0)
 
-    def excess_kw(self, factor: float) -> Floats:
-        """Per slot, the sum over farms of max(factor * peak - import_kw, 0)."""
-        excess_kw = (factor * self.peaks_kw - self.import_kw[:, None]).clip(0)
-        return np.repeat(excess_kw.sum(0), DAY // DAY_PARTS)
+    def excess_kw(self, factor: float | Floats, counted: float | Floats = 1.0) -> Floats:
+        """Per slot, the sum over farms of max(factor * peak - counted * import_kw, 0).
+
+        `counted` is the part of their connections that is in the sum or the reserve already.
+        """
+        raised_kw = factor * np.repeat(self.peaks_kw, DAY // DAY_PARTS, axis=1)
+        worst_kw = np.minimum(raised_kw, MAX_OVER_PEAK * self.peaks_kw.max(1, keepdims=True))
+        excess_kw: Floats = (worst_kw - counted * self.import_kw[:, None]).clip(0).sum(0)
+        return excess_kw
 
 
 class Group:

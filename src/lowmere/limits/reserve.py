@@ -31,9 +31,9 @@ def reserve_kw(
     Some checked farms will miss this outcome and keep an older allowance. Farms' own day-to-day
     noise is independent, so it is added in quadrature.
 
-    Load that is no member's is added as a meter has seen it. Load beyond a farm's listing rests on that
-    farm's word, and hidden load on nothing but the cap. So both count only in open slots: they can stop
-    charging, but can't refuse a round.
+    Load that is no member's is added as a meter has seen it. Load beyond a farm's listing counts in
+    every slot, as P3 requires. Hidden load is a guess from nothing but the cap, so it counts only in open
+    slots: it can stop charging, but can't refuse a round.
     """
     idle_kw = summed.draw_kw[-1]
     shape = _shape(idle_kw, absent.count / (absent.count + checked.count))
@@ -51,8 +51,11 @@ def reserve_kw(
     stale_kw = MISSING_THE_OUTCOME * np.maximum(checked.charging_kw(state.recent_allowance()) - planned_kw, 0)
     spread_kw = SIGMAS * np.sqrt(np.maximum(summed.variance, 0) + FARM_SPREAD**2 * absent.peak_squares)
     one_off_kw = ONE_OFF_FARMS * (checked.peak_kw + absent.peak_kw).max() / (checked.count + absent.count)
-    excess_kw = over_listing_kw(state, checked, absent)
-    margin_kw = np.where(allowances > CLOSED, overshoot_kw + np.hypot(spread_kw, one_off_kw) + excess_kw, 0)
+    factor = 1 + demand_margin(state)  # as in a farm's own worst case
+    worst_excess_kw = checked.over_listing.excess_kw(factor) + absent.over_listing.excess_kw(factor, shape)
+    excess_kw = np.maximum(over_listing_kw(state, checked, absent), worst_excess_kw)
+    open_kw = overshoot_kw + np.hypot(spread_kw, one_off_kw) + excess_kw
+    margin_kw = np.where(allowances > CLOSED, open_kw, reported_excess_kw(checked, absent))
     total_kw: Floats = load_kw + charging_kw + stale_kw + margin_kw + state.reconciliation.other_load_kw()
     return total_kw
 
@@ -76,10 +79,16 @@ def bold_reserve_kw(
     held_kw = checked.charging_kw(state.recent_allowance()) - checked.charging_kw(allowances)
     stale_kw = MISSING_THE_OUTCOME * np.maximum(held_kw, 0)
     spread_kw = SIGMAS * FARM_SPREAD * np.sqrt(absent.peak_squares)
-    excess_kw = sum(group.over_listing.excess_kw(MOST_ROUNDED_DOWN) for group in (checked, absent))
-    load_kw = load_kw + np.where(allowances > CLOSED, excess_kw, 0)
+    load_kw = load_kw + reported_excess_kw(checked, absent)
     total_kw: Floats = load_kw + charging_kw + stale_kw + spread_kw + state.reconciliation.other_load_kw()
     return total_kw
+
+
+def reported_excess_kw(checked: Group, absent: Group) -> Floats:
+    """The load that farms report beyond their listed connections, per slot, with no margin."""
+    return checked.over_listing.excess_kw(MOST_ROUNDED_DOWN) + absent.over_listing.excess_kw(
+        MOST_ROUNDED_DOWN
+    )
 
 
 def over_listing_kw(state: CheckState, *groups: Group) -> Floats:

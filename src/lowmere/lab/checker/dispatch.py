@@ -44,9 +44,11 @@ class DispatchCheck:
         self._stepped_as: set[tuple[int | None, bool]] = set()  # in this interval: the version, and fallback
         self._booted_s = booted_s
         self._share_through = -1  # the last round whose outcome leaves it in fallback, by order
+        self._is_newly_ordered = False  # sent to its share in this interval
         self._site, self._meter, self._operated, self._tally = site, meter, operated, tally
 
     def send_to_share(self, round: int) -> None:
+        self._is_newly_ordered = True
         self._share_through = max(self._share_through, round, self.outcome.round if self.outcome else 0)
 
     def judge_steps(self, run: SteppedRun, round: int) -> None:
@@ -74,6 +76,8 @@ class DispatchCheck:
         where = f"{event.site_id}, interval {event.interval}"
         held = self.outcome.version if self.outcome else None
         stepped_as, self._stepped_as = self._stepped_as, set()
+        # A farm with no battery takes no steps, which would show where in the interval an order came.
+        is_newly_ordered, self._is_newly_ordered = self._is_newly_ordered, False
         if stepped_as:
             self._steps.close(event, round)
         if self._booted_s > event.interval * INTERVAL_S:
@@ -91,7 +95,7 @@ class DispatchCheck:
         due = all(each for _, each in stepped_as) if stepped_as else ordered or silence >= CONTACT_ROUNDS
         expect(
             Invariant.FALLBACK,
-            fallback == due,
+            fallback == due or (is_newly_ordered and not self._site.battery.kw),
             "{}: fallback is {} after {} rounds",
             where,
             fallback,

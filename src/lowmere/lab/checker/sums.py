@@ -57,7 +57,7 @@ class Sums:
         self._expect_under(Invariant.WHOLE_FEEDER, round, (summed_kw + told.unchecked_kw) * is_open, cap_kw)
         idle_kw = self._judge_sum(evidence, evidence.policy, summed_kw, found)
         least_kw = self._unchecked_load_kw(evidence, idle_kw) + told.charging_kw
-        self._expect_under(Invariant.RESERVE, round, least_kw + self._excess_kw() * is_open, reserve_kw)
+        self._expect_under(Invariant.RESERVE, round, least_kw + self._excess_kw(), reserve_kw)
         self._judge_peak(evidence, summed_kw + reserve_kw, cap_kw)
 
     def _judge_peak(self, evidence: Evidence, total_kw: Floats, cap_kw: Floats) -> None:
