@@ -67,6 +67,6 @@ def test_it_plans_and_trains_as_a_battery_of_its_usable_size():
 def test_the_worst_case_still_bounds_the_draw(import_kw, backup_kwh, stored_kwh, allowance):
     site, held = replace(SITE, import_kw=import_kw, backup_kwh=backup_kwh), flat_policy(allowance)
     farm = metered(site=site)
-    worst_kw = checked(farm, [held], outlook(), stored_kwh).draw_kw[0, 0]
+    worst_kw = checked(farm, [held], outlook()).draw_kw[0, 0]
     farm.history.observe(NOW, 20, 0)
     assert 20 + farm.setpoint(NOW, stored_kwh, held, limit(), outlook(), False) <= worst_kw + 1e-6
