@@ -1,1 +1,1 @@
-"""A replica: workers that own feeders and run their rounds, and beside them the operator's API and page."""
+"""A replica's workers, which own feeders and run their rounds, and its signer."""
