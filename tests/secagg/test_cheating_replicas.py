@@ -6,7 +6,6 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from benchmarks.cheating_replicas import CheatingReplicas
 from lowmere.grid.site import DAY, UNSTATED_KW
 from lowmere.lab.fleet.folder import HISTORY, with_connections
 from lowmere.lab.fleet.synthetic import generate
@@ -18,6 +17,7 @@ from lowmere.protocol.messages import Open, SiteConfig
 from lowmere.protocol.owner.round_config import RoundConfig, with_noise_floor
 from lowmere.protocol.summing import MAX_CHECKS
 from tests.protocol.world import SETTINGS, World
+from tests.secagg.cheating_replicas import CheatingReplicas
 
 FLEET = with_connections(generate(40, days=9))
 BY_SIZE = np.argsort(np.nanmean(FLEET.demand_kw, 1)).tolist()
@@ -78,7 +78,7 @@ def test_a_rebooted_farm_answers_the_same_check_again(replicas):
 
 def test_the_largest_margin_takes_a_farm_no_higher_than_a_few_times_its_peak(replicas):
     check, peak_kw = replicas.check(1, gain=1 + MAX_DEMAND_MARGIN), replicas.demand_kw[TARGET].max()
-    values = check_vector(replicas.farms[replicas.target].battery, check.candidates, replicas.outlook, 0.0)
+    values = check_vector(replicas.farms[replicas.target].battery, check.candidates, replicas.outlook)
     assert peak_kw < values[:DAY].max() <= MAX_OVER_PEAK * peak_kw * 1.0001
 
 

@@ -25,11 +25,10 @@ from lowmere.secagg.mask_keys import Key
 from lowmere.secagg.noise import NoiseFloor
 from lowmere.store import layout
 from lowmere.store.audit import AuditEvent, AuditKind
+from lowmere.store.catalogue import exchange_replica_list
 from lowmere.store.client import Get, Put, StoreUnavailable, under
-from lowmere.store.credentials import Enrolment, Register
-from lowmere.store.meters import MeterEnrolment
-from lowmere.store.recovery_marker import gap_in
-from lowmere.store.replica_list import exchange_replica_list
+from lowmere.store.credentials import Enrolment, MeterEnrolment, Register
+from lowmere.store.recovery_marker import marker_in
 
 routes = Routes()
 
@@ -113,7 +112,7 @@ async def join(call: RequestContext, body: Application) -> Admission:
     site, settings = replace(register.sites[site_id], installed=True), decode(stored.value, Settings)
     own = read_credentials(call.config)
     return Admission(
-        site=site if call.clock.now_s() >= gap_in(gaps).no_rises_until_s else replace(site, share_kw=0.0),
+        site=site if call.clock.now_s() >= marker_in(gaps).no_rises_until_s else replace(site, share_kw=0.0),
         replicas=doors,
         certificate=certificate_pem(call.config.farm_authority().sign(site_id, tls_key)),
         trusted=Path(call.config.member.tls.trusted).read_bytes(),
@@ -198,10 +197,10 @@ def must_be_open(what: str, enrolment: Enrolment | MeterEnrolment, key: bytes, n
 async def worker_addresses(call: RequestContext, site_id: str) -> tuple[str, ...]:
     """One worker of each replica that has ever run, chosen so that farms spread over them."""
     (beats,) = await call.client.read(under(layout.WORKERS))
-    lineup = {peer.name for peer in current_peers(call.config.member)}
+    member_list = {peer.name for peer in current_peers(call.config.member)}
     addresses: defaultdict[str, list[str]] = defaultdict(list)
     for seat in sorted(decode(item.value, Heartbeat).seat for item in beats):
-        if seat.replica in lineup:
+        if seat.replica in member_list:
             addresses[seat.replica].append(seat.address)
     if not addresses:
         raise StoreUnavailable("no worker has started yet")

@@ -8,7 +8,6 @@ import contextlib
 import logging
 import math
 import os
-import resource
 import secrets
 import shutil
 import signal
@@ -24,6 +23,7 @@ from lowmere.clock import INTERVAL_S
 from lowmere.errors import UserError
 from lowmere.etcd.process import find_etcd
 from lowmere.etcd.status import Status
+from lowmere.files import raise_open_file_limit
 from lowmere.grid.site import INTERVALS_PER_HOUR, stored_after
 from lowmere.lab.cluster import control_messages as control
 from lowmere.lab.cluster.control_server import ControlServer
@@ -47,7 +47,7 @@ from lowmere.provision.keys import CoopKeys
 from lowmere.provision.operator import write_operator
 from lowmere.secagg.noise import noise_for
 from lowmere.store.catalogue import Bootstrap
-from lowmere.store.operators import new_operator
+from lowmere.store.credentials import new_operator
 
 log = logging.getLogger(__name__)
 
@@ -147,8 +147,7 @@ class Simulation:
 
         SIGTERM is taken as Ctrl-C: everything is stopped, and KeyboardInterrupt is raised.
         """
-        most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
-        resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))  # one for each farm host
+        raise_open_file_limit()
         try:
             runner = uvloop.run(self._run(on_round))
         except asyncio.CancelledError:

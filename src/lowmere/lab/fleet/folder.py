@@ -48,6 +48,8 @@ class CapChange(Struct, frozen=True):
 
 @dataclass(frozen=True, eq=False)
 class Fleet:
+    """The feeders, sites, traces, prices and temporary caps that a simulation or a study runs on."""
+
     feeders: tuple[Feeder, ...]  # In file order. A feeder without sites has no rounds, and is left out.
     site_ids: tuple[str, ...]  # In the order of the traces' rows.
     first_interval: int
@@ -69,9 +71,11 @@ class Fleet:
         return f"{round(amount):,} {self.currency}".rstrip()
 
     def site(self, site_id: str) -> Site:
+        """The site with this id."""
         return self._homes[site_id][1]
 
     def feeder_of(self, site_id: str) -> Feeder:
+        """The feeder that a site is on."""
         return self._homes[site_id][0]
 
     def row(self, site_id: str) -> int:
@@ -88,7 +92,7 @@ class Fleet:
 
 
 def read_fleet(path: Path | str) -> Fleet:
-    """Raises BadInput for the first thing that is wrong."""
+    """The fleet in a folder. Raises BadInput for the first thing that is wrong."""
     folder = Path(path)
     if not folder.is_dir():
         raise BadInput(f"{folder}: is not a fleet folder; `lowmere fleet` makes one")
@@ -151,6 +155,7 @@ def with_connections(fleet: Fleet) -> Fleet:
 
 
 def write_fleet(fleet: Fleet, path: Path | str) -> None:
+    """Writes a fleet folder, over any that is there."""
     folder = Path(path)
     folder.mkdir(parents=True, exist_ok=True)
     feeders = (
@@ -201,7 +206,7 @@ def _read_caps(path: Path, caps_kw: Mapping[str, float]) -> list[CapChange]:
             announced=math.ceil(row.get("announced", tables.unix_s) / INTERVAL_S),
         )
         if change.end <= change.start:
-            raise row.bad("end", "the end is not after the start")
+            raise row.bad("end", f"found {row.cells['end']}; expected a time after {row.cells['start']}")
         changes.append(change)
     return changes
 
