@@ -99,10 +99,16 @@ def init(
         for each in servers
     )
     warnings = "".join(
-        f"\nWarning: feeder {each.feeder_id} has {len(each.sites)} farm(s), and publishes nothing until "
-        f"{MIN_SUM} are running. Add more with `lowmere farms add`."
+        f"\nWarning: feeder {each.feeder_id} has {len(each.installed_sites)} farm(s), and publishes nothing "
+        f"until {MIN_SUM} are running. Add more with `lowmere farms add`."
         for each in rosters
-        if len(each.sites) < MIN_SUM
+        if len(each.installed_sites) < MIN_SUM
+    )
+    warnings += "".join(
+        f"\nFeeder {each.feeder_id} has sites that are not installed, and no uninstalled_peak_kw. Their "
+        f"shares' sum of {each.uninstalled_kw:g} kW stands for it: see `lowmere feeders set-check`."
+        for each in rosters
+        if each.uninstalled_peak_kw is None and each.uninstalled_kw
     )
     warnings += "".join(
         f"\nFeeder {each.feeder_id} is metered: run `lowmere meters add {each.feeder_id} NAME` for "

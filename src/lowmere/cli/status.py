@@ -98,6 +98,7 @@ def _feeder_lines(feeder: "FeederHealth") -> Iterator[str]:
         f"feeder {feeder.feeder_id} on {feeder.owner or 'no worker'}: version {feeder.version}{back}; "
         f"{feeder.farms} farms, {feeder.late} late, {feeder.silent} silent, {fallback}"
         f", {feeder.reports.faulty} with a fault"
+        + (f"; {feeder.uninstalled} more not installed" if feeder.uninstalled else "")
     )
     yield f"  {_cap_line(feeder)}"
     if feeder.awaits_farms:

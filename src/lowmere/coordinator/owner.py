@@ -323,7 +323,7 @@ class Owner:
         if not self._guard:
             return False
         register = self.registrar.register
-        roster = register.sites.keys() if register else machine.config.site_ids
+        roster = {s.site_id for s in register.feeder.installed_sites} if register else machine.config.site_ids
         doubt = self._guard.doubt(now, machine.config.settings, machine.round, roster)
         if doubt and not self.clock_doubt:
             log.warning("the rounds of feeder %s are held: %s", self.feeder_id, doubt, extra=self.fields)

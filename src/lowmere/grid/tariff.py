@@ -8,6 +8,7 @@ from lowmere.grid.arrays import Floats, unpack
 from lowmere.grid.site import DAY
 
 HORIZON = DAY  # intervals that a check looks ahead
+LATER_HORIZON = 7 * DAY  # and in which a cap is known to the fallback that the check issues
 PRICE_HISTORY = DAY  # intervals of past prices that a farm needs in order to train
 STEEP = 0.1  # a fall in price that batteries wait for, as a part of the day's range of prices
 
@@ -21,6 +22,7 @@ class RoundInputs(msgspec.Struct, frozen=True):
     export_price: bytes
     nominal_cap_kw: float
     cap_kw: bytes  # the HORIZON intervals from now, temporary caps applied
+    later_cap_kw: float | None = None  # the lowest temporary cap after those, within LATER_HORIZON
 
 
 def caps_kw(outlook: RoundInputs) -> Floats:

@@ -6,7 +6,7 @@ from typing import Annotated
 import numpy as np
 from msgspec import Meta, Struct
 
-from lowmere.grid.tariff import HORIZON, PRICE_HISTORY, RoundInputs
+from lowmere.grid.tariff import HORIZON, LATER_HORIZON, PRICE_HISTORY, RoundInputs
 from lowmere.protocol.timetable import Timetable
 
 Seconds = Annotated[float, Meta(gt=0)]
@@ -95,11 +95,20 @@ def outlook_at(
     known = int(np.flatnonzero(np.isfinite(prices[0])).max(initial=-1)) + 1
 
     intervals = now + np.arange(HORIZON)
-    temporary = np.full(HORIZON, np.inf)
-    for cap in caps:
-        during = (intervals >= cap.start) & (intervals < cap.end) & (cap.announced <= known_at)
+    temporary, announced = np.full(HORIZON, np.inf), [cap for cap in caps if cap.announced <= known_at]
+    later_kw = [
+        cap.cap_kw for cap in announced if cap.start < now + LATER_HORIZON and cap.end > now + HORIZON
+    ]
+    for cap in announced:
+        during = (intervals >= cap.start) & (intervals < cap.end)
         temporary[during] = np.minimum(temporary[during], cap.cap_kw)
     coming_kw = np.where(np.isfinite(temporary), temporary, cap_kw).astype("<f4")
     return RoundInputs(
-        now, first, prices[0, :known].tobytes(), prices[1, :known].tobytes(), cap_kw, coming_kw.tobytes()
+        now,
+        first,
+        prices[0, :known].tobytes(),
+        prices[1, :known].tobytes(),
+        cap_kw,
+        coming_kw.tobytes(),
+        min(later_kw, default=None),
     )

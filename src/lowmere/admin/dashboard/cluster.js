@@ -59,6 +59,7 @@ function feederEntry(feeder, shownId) {
   const { feeder_id, farms, late, silent, version, reports } = feeder;
   const { level, words } = standing(feeder);
   const facts = [count(farms, "farm"), late && `${late} late`, silent && `${silent} silent`];
+  if (feeder.uninstalled) facts.push(`${feeder.uninstalled} not installed`);
   if (reports.faulty) facts.push(`${reports.faulty} faulty`);
   const href = `#${new URLSearchParams({ feeder: feeder_id })}`;
   return h(

@@ -201,6 +201,7 @@ function showFarms({ feeder, why, latest, late, silent, in_fallback, faults, oth
       tally(in_fallback.length, "in fallback", "warn"),
       tally(faulty.length, "faulty", "warn"),
       tally(latest?.named_farms ?? 0, "named", "warn"),
+      feeder.uninstalled > 0 && tally(feeder.uninstalled, "not installed"),
     ),
     h(
       "ul.entries",

@@ -75,7 +75,7 @@ class LastRound(Struct, frozen=True):
 
 class FeederHealth(Struct, frozen=True):
     feeder_id: str
-    farms: int
+    farms: int  # that are installed
     owner: str | None
     version: int  # the active one
     refusals: int  # in a row
@@ -94,6 +94,8 @@ class FeederHealth(Struct, frozen=True):
     cap_kw: float = 0.0  # in force now
     nominal_cap_kw: float = 0.0  # with no temporary cap
     awaits_farms: bool = False  # It has never published, and too few farms answered for a secure sum.
+    uninstalled: int = 0  # sites that draw, but have no controller yet
+    never_heard: int = 0  # of its farms, those that have never acknowledged an outcome
 
     @property
     def is_over_cap(self) -> bool:
@@ -247,6 +249,11 @@ def _troubles(feeder: FeederHealth) -> Iterator[Alarm]:
         yield Alarm(AlarmKind.ROUNDS_REFUSED, text)
     if feeder.in_fallback > MANY_IN_FALLBACK * feeder.farms and not feeder.awaits_farms:
         text = f"{feeder.in_fallback} of {feeder.farms} farms are in fallback"
+        if feeder.never_heard:
+            text += (
+                f", and {feeder.never_heard} have never been heard. Their load is guessed at, which can stop "
+                "charging. Mark any that has no controller: `lowmere farms change SITE --not-installed`"
+            )
         yield Alarm(AlarmKind.FARMS_IN_FALLBACK, text)
     see = f"See `lowmere status --feeder {feeder.feeder_id}`"
     if faulty := feeder.reports.faulty:

@@ -70,6 +70,7 @@ class _Caps(NamedTuple):
 
     roster_revision: int = 0
     nominal_kw: float = 0.0
+    uninstalled: int = 0  # sites
     temporary: tuple[TemporaryCap, ...] = ()
 
 
@@ -115,7 +116,7 @@ class Monitor:
         acknowledged = roll.behind
         if self._means_fallback(settings, roll.round):
             (rosters,) = await client.read(Get(keys.roster))
-            sites = [site for each in rosters for site in decode(each.value, Feeder).sites]
+            sites = [site for each in rosters for site in decode(each.value, Feeder).installed_sites]
             acknowledged = {site.site_id: roll.round for site in sites}
         fallen = sorted(each for each, round in acknowledged.items() if self._means_fallback(settings, round))
         feeder = replace(feeder, late=len(roll.late), silent=len(roll.silent), in_fallback=len(fallen))
@@ -192,7 +193,9 @@ class Monitor:
         fences = {layout.feeder_of(item.key): item.revision for item in items[0]}
         timings, feeders, now_s = settings.timings, [], self._clock.now_s()
         longest_s = 2 * settings.round_s + timings.upload_window_s + timings.check_window_s
-        for feeder_id, farms in sorted(sizes.items()):
+        for feeder_id, sites in sorted(sizes.items()):
+            _, nominal_kw, uninstalled, caps = self._caps[feeder_id]
+            farms = sites - uninstalled
             seat, tip = owners.get(feeder_id), tips.get(feeder_id, Tip())
             ending = await self._ending(client, feeder_id, tip.decided_round)
             last = replace(ending.last, age_s=time.time() - ending.decided_s) if ending else None
@@ -204,7 +207,6 @@ class Monitor:
             reports = report_counts.get(feeder_id, ReportCounts())
             others = [n for each, n in reports.software.items() if is_other_software(each, replicas)]
             problem = clock_problem(settings, now_s, tip.round, version, gap, progress.clock_doubt)
-            _, nominal_kw, caps = self._caps[feeder_id]
             feeders.append(
                 FeederHealth(
                     feeder_id=feeder_id,
@@ -225,6 +227,8 @@ class Monitor:
                     cap_kw=cap_in_force_kw(int(now_s // INTERVAL_S), nominal_kw, caps),
                     nominal_cap_kw=nominal_kw,
                     awaits_farms=not version and not (last and last.checked),
+                    uninstalled=uninstalled,
+                    never_heard=progress.acknowledged.get(0, 0),
                 )
             )
         # Last, since reading evidence takes time, in which these records grow old.
@@ -244,7 +248,8 @@ class Monitor:
             key, known = layout.FeederKeys(feeder_id).roster, self._caps.get(feeder_id, _Caps())
             found = await client.txn([RevisionIs(key, known.roster_revision)], (), [Get(key)])
             for roster in () if found.succeeded else found.items[0]:
-                known = _Caps(roster.revision, decode(roster.value, Feeder).cap_kw)
+                feeder = decode(roster.value, Feeder)
+                known = _Caps(roster.revision, feeder.cap_kw, len(feeder.sites) - len(feeder.installed_sites))
             self._caps[feeder_id] = known._replace(temporary=temporary.get(feeder_id, ()))
         self._caps_notice = notice
 

@@ -16,14 +16,14 @@ class RoundConfig:
     settings: Settings
     feeder: Feeder
     merge: CheckedMerge
-    site_ids: frozenset[str]
+    site_ids: frozenset[str]  # the installed farms, which are all that a round waits for
     noise_kw: float
     connections: dict[str, GridConnection]  # by farm
 
     @classmethod
     def of(cls, settings: Settings, feeder: Feeder) -> "RoundConfig":
         noise_kw = max(noise_for(feeder.cap_kw), feeder.least_noise_kw)
-        site_ids = frozenset(site.site_id for site in feeder.sites)
+        site_ids = frozenset(site.site_id for site in feeder.installed_sites)
         merge = CheckedMerge(feeder, settings.rule, noise_kw)
         connections = {site.site_id: GridConnection.of(site) for site in feeder.sites}
         return cls(settings, feeder, merge, site_ids, noise_kw, connections)
