@@ -92,6 +92,19 @@ class MeterHistory:
             return np.nan, np.nan
         return float(self._kw[0, interval % KEPT]), float(self._kw[1, interval % KEPT])
 
+    def demand_rise(self, since: int, now: int) -> float:
+        """By what fraction the day before interval `now` had more demand than the days before `since`.
+
+        Those are the whole days, up to a week, that are still kept. It is 0 for a fall, or with no readings.
+        """
+        days = min(WEEK_DAYS, (KEPT - 1 - (now - since)) // DAY)
+        before_kw, _ = _span(self._intervals, self._kw, since - days * DAY, max(days, 0) * DAY)
+        latest_kw, _ = _span(self._intervals, self._kw, now - DAY, DAY)
+        before_kw, latest_kw = before_kw[before_kw > 0], latest_kw[latest_kw > 0]
+        if not len(before_kw) or not len(latest_kw):
+            return 0.0
+        return max(float(latest_kw.mean() / before_kw.mean()) - 1, 0.0)
+
     def week_before(self, now: int) -> Week:
         """The seven days before interval `now`, with faulty readings mended."""
         *week, peak_kw = _clean_week(self._intervals, self._kw, now, max(self._unknown_kw, self._peak_kw))

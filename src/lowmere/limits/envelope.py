@@ -34,10 +34,13 @@ class SafetyLimits(msgspec.Struct, frozen=True):
 
     issued: int  # interval
     allowance: bytes  # a farm obeys the lower of this and its version's
-    fallback_allowance: bytes  # likewise, in fallback
+    fallback_allowance: (
+        bytes  # kW of charging for each kWh of battery, once a round is missed: see fallback.py
+    )
     share_scale: bytes  # below 1 under a temporary cap
     required_discharge: bytes  # the part of its import that a battery takes on, where load is over the cap
     bold_allowance: bytes = b""  # as `allowance`, for the version's bold one; empty if it is the same
+    fallback_slope: bytes = b""  # by how much `fallback_allowance` falls if the feeder's load doubles
 
 
 class OperatingEnvelope(NamedTuple):
@@ -58,14 +61,13 @@ def envelope_for(
     limits: SafetyLimits | None,
     fallback: bool,
 ) -> OperatingEnvelope:
-    """The tightest of a version's allowances, the safety limits and fallback. `claim_kwh` is by interval."""
+    """The tightest of a version's allowances, the safety limits and the share. `claim_kwh` is by interval."""
     share_kw, slots = shares_kw(site, now, limits, fallback), slots_from(now)
     # In fallback the share says when to discharge, and the limits' forecast may be days old.
     discharge = np.zeros(DAY) if limits is None or fallback else unpack(limits.required_discharge)[slots]
     if limits is None or now - limits.issued >= FALLBACK_LIFE:
         return OperatingEnvelope(np.full(DAY, -np.inf), np.full(DAY, -np.inf), share_kw, discharge)
-    limited = unpack(limits.fallback_allowance if fallback else limits.allowance)
-    allowance = np.minimum(unpack(allowances.firm), limited)[slots]
+    allowance = np.minimum(unpack(allowances.firm), unpack(limits.allowance))[slots]
     firm_kw = bold_kw = np.minimum(_import_limits_kw(site, week, claim_kwh, allowance), share_kw)
     if allowances.bold and limits.bold_allowance and not fallback:
         bold = np.minimum(unpack(allowances.bold), unpack(limits.bold_allowance))[slots]

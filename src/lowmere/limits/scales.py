@@ -1,6 +1,6 @@
 """The ranges and resolutions of what the limits are stated in."""
 
-from lowmere.grid.site import DAY
+from lowmere.grid.tariff import LATER_HORIZON
 
 # An allowance is in kW above the farm's baseline for each kWh of its claim (see envelope.py).
 CLOSED = -1.0  # no charging at all, not even from the farm's own solar
@@ -13,4 +13,4 @@ MAX_OVER_PEAK = 4.0
 
 DAY_PARTS = 6  # a farm reports one peak for each: too broad to show its routine
 
-FALLBACK_LIFE = DAY  # as far as an outlook sees: an older limit could have missed a cap of any depth
+FALLBACK_LIFE = LATER_HORIZON  # a week: as far ahead as an outlook knows of caps

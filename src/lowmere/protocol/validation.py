@@ -8,7 +8,7 @@ import math
 
 import numpy as np
 
-from lowmere.grid.site import DAY
+from lowmere.grid.site import DAY, MAX_AMOUNT
 from lowmere.grid.tariff import HORIZON, PRICE_HISTORY, RoundInputs
 from lowmere.grid.time import INTERVAL_S
 from lowmere.learning.update import PARAMETERS
@@ -67,6 +67,8 @@ def screen_outcome(outcome: Outcome, timetable: Timetable) -> None:
     _require_row("limit.required_discharge", limit.required_discharge, 0, 1)
     if limit.bold_allowance:
         _require_row("limit.bold_allowance", limit.bold_allowance, CLOSED, OPEN)
+    if limit.fallback_slope:
+        _require_row("limit.fallback_slope", limit.fallback_slope, 0, MAX_AMOUNT)
     _screen_policy(outcome.policy)
 
 

@@ -21,6 +21,8 @@ from lowmere.protocol.messages import Signal
 from lowmere.protocol.outcome import Outcome
 
 CONTACT_ROUNDS = 3.5
+FALLBACK_DAYS = 7
+GROWTH_PER_DAY = 0.05  # of the feeder's load, which an ageing fallback must leave room for
 WAIT_ROUNDS = 0.25  # for the outcome of a round whose opening it has heard
 
 
@@ -63,9 +65,10 @@ class DispatchCheck:
         if self.wrong_clock:
             self._meter.discard(interval)
         share_kw = self._share_kw(interval) if due else math.inf
+        most_kw = min(self._fallback_ceiling_kw(interval, due), share_kw, self._site.import_kw)
         firm_kw, bold_kw = (
-            min(self._meter.ceiling_kw(interval, allowance), share_kw, self._site.import_kw)
-            for allowance in (self._allowance(interval, due), self._bold_allowance(interval, due))
+            min(self._meter.ceiling_kw(interval, allowance), most_kw)
+            for allowance in (self._allowance(interval), self._bold_allowance(interval, due))
         )
         limits = Limits(self._meter.net_kw(interval), firm_kw, bold_kw, share_kw)
         self._steps.judge(round, times_s, run.stored_kwh, run.battery_kw, limits, levels)
@@ -109,7 +112,8 @@ class DispatchCheck:
             return
         if battery_kw > 0:
             draw_kw = self._meter.net_kw(event.interval) + battery_kw
-            most_kw = self._meter.ceiling_kw(event.interval, self._allowance(event.interval, due))
+            most_kw = self._meter.ceiling_kw(event.interval, self._allowance(event.interval))
+            most_kw = min(most_kw, self._fallback_ceiling_kw(event.interval, due))
             example = "{}: charged to {:.2f} kW, over {:.2f}"
             self._expect_under(Invariant.CEILING, round, example, where, draw_kw, most_kw=most_kw)
             self._expect_under(
@@ -152,16 +156,23 @@ class DispatchCheck:
         if self._operated.can_judge(self._tally, claim, round, holds):
             self._tally.expect(claim, holds, example, where, kw, most_kw)
 
-    def _allowance(self, interval: int, fallback: bool) -> float:
+    def _allowance(self, interval: int) -> float:
         outcome, slot = self.outcome, interval % DAY
-        if outcome is None or interval - outcome.limit.issued >= DAY:
+        if outcome is None or interval - outcome.limit.issued >= FALLBACK_DAYS * DAY:
             return CLOSED
-        missed = self._has_missed_a_round(outcome, interval)
-        limit = outcome.limit.fallback_allowance if fallback or missed else outcome.limit.allowance
-        return float(min(unpack(outcome.policy.allowances.firm)[slot], unpack(limit)[slot]))
+        return float(min(unpack(outcome.policy.allowances.firm)[slot], unpack(outcome.limit.allowance)[slot]))
+
+    def _fallback_ceiling_kw(self, interval: int, fallback: bool) -> float:
+        """Infinite until a round is missed. The farm's own rising load can only lower it, and is left out."""
+        outcome, slot = self.outcome, interval % DAY
+        if outcome is None or not (fallback or self._has_missed_a_round(outcome, interval)):
+            return math.inf
+        limit, days = outcome.limit, (interval - outcome.limit.issued) / DAY
+        fall = GROWTH_PER_DAY * days * unpack(limit.fallback_slope)[slot] if limit.fallback_slope else 0.0
+        return self._meter.fallback_ceiling_kw(interval, float(unpack(limit.fallback_allowance)[slot] - fall))
 
     def _bold_allowance(self, interval: int, fallback: bool) -> float:
-        outcome, firm = self.outcome, self._allowance(interval, fallback)
+        outcome, firm = self.outcome, self._allowance(interval)
         if outcome is None or fallback or self._has_missed_a_round(outcome, interval):
             return firm
         both = outcome.policy.allowances.bold, outcome.limit.bold_allowance

@@ -7,7 +7,7 @@ import numpy as np
 from lowmere.clock import INTERVAL_S, MAX_SKEW_S
 from lowmere.grid.arrays import Floats, unpack
 from lowmere.grid.site import DAY, INTERVALS_PER_HOUR
-from lowmere.lab.checker.dispatch import DispatchCheck, SteppedRun
+from lowmere.lab.checker.dispatch import FALLBACK_DAYS, DispatchCheck, SteppedRun
 from lowmere.lab.checker.draws import Draws
 from lowmere.lab.checker.invariants import CheckReport, Invariant
 from lowmere.lab.checker.keeper import MAX_CHECKS, KeeperCheck
@@ -245,8 +245,7 @@ class FarmHistory:
 
     def _most_generous(self, allowance: Floats, round: int) -> Floats:
         """The published allowance, or what this farm would go on with if it never heard of that."""
-        rounds_a_day = DAY // INTERVALS_PER_HOUR
-        for earlier in range(round - 1, round - rounds_a_day, -1):
+        for earlier in range(round - 1, round - FALLBACK_DAYS * DAY // INTERVALS_PER_HOUR, -1):
             if held := self._acknowledged.get(earlier):
                 limit = held.limit.allowance if earlier == round - 1 else held.limit.fallback_allowance
                 return np.maximum(allowance, np.minimum(unpack(held.policy.allowances.firm), unpack(limit)))

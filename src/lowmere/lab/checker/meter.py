@@ -43,6 +43,15 @@ class SiteTraces:
         week = self._week_before(interval)
         return max(0.0, float(week.baseline_kw[0] + allowance * self._need_kwh(week)[0]))
 
+    def fallback_ceiling_kw(self, interval: int, allowance: float) -> float:
+        """The highest draw that charging may cause once a round has been missed."""
+        if allowance <= 0:
+            return -np.inf
+        usual_kw = float(self._week_before(interval).demand_kw[:, 0].mean())
+        return (
+            float(np.fmax(np.fmin(self.net_kw(interval), usual_kw), 0)) + allowance * self._site.battery.kwh
+        )
+
     def worst_cases_kw(self, now: int, policies: Sequence[Policy]) -> Floats:
         """Policy x slot."""
         week = self._week_before(now)

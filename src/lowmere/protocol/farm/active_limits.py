@@ -66,13 +66,12 @@ class LimitSelector:
         if self.running_version(moment) is None:  # Neutral parameters, and with no limit it doesn't charge.
             return ActiveLimits(STARTING_POLICY, None, outlook, fallback=True)
         limit = self._trust.limit
-        if limit and self._has_missed_this_round(moment, open_wait_s):
-            # The round may have brought a lower cap. The version stays, but within fallback's allowance.
-            limit = replace(limit, allowance=limit.fallback_allowance, bold_allowance=b"")
+        # A missed round may have brought a lower cap. The version stays, but within fallback's allowance.
+        has_missed_round = bool(limit) and self._has_missed_this_round(moment, open_wait_s)
         if limit and self.is_charging_held:
             closed = pack(np.full(DAY, CLOSED))
             limit = replace(limit, allowance=closed, fallback_allowance=closed, bold_allowance=b"")
-        return ActiveLimits(self._trust.policy, limit, outlook, self.in_fallback(moment))
+        return ActiveLimits(self._trust.policy, limit, outlook, self.in_fallback(moment), has_missed_round)
 
     def _has_missed_this_round(self, moment: Clocks, open_wait_s: float) -> bool:
         """An outcome takes a few minutes, so a round that has just opened with no lower cap is not missed."""

@@ -20,6 +20,7 @@ from lowmere.grid.time import INTERVAL_S
 from lowmere.learning.model import Model, ScenarioPlanner
 from lowmere.learning.update import LocalUpdate, flaw
 from lowmere.limits.envelope import OperatingEnvelope, SafetyLimits, envelope_for, shares_kw
+from lowmere.limits.fallback import within_fallback
 from lowmere.limits.peaks import reported_peaks_kw
 from lowmere.limits.safety_limits import share_scale
 from lowmere.limits.scales import OPEN
@@ -37,6 +38,7 @@ class ActiveLimits(NamedTuple):
     limit: SafetyLimits | None
     outlook: RoundInputs | None
     fallback: bool
+    has_missed_round: bool = False  # It then charges as in fallback, but is not yet held to its share.
 
 
 class LocalFarm(Protocol):
@@ -162,8 +164,11 @@ def _plan(
     """The plan from `interval`, with values for `steps` intervals. It counts on the live signal."""
     policy, week = active.policy, farm.history.week_before(interval)
     envelope = envelope_of(farm, week, interval, policy, active.limit, active.fallback)
-    inputs = PlanInputs(*tariff, envelope.bold_limit_kw, envelope.required_discharge)
     reading = farm.history.at(interval)
+    if active.limit and (active.fallback or active.has_missed_round):
+        rise, net_kw = farm.history.demand_rise(active.limit.issued, interval), reading[0] - reading[1]
+        envelope = within_fallback(envelope, farm.site, week, interval, active.limit, net_kw, rise)
+    inputs = PlanInputs(*tariff, envelope.bold_limit_kw, envelope.required_discharge)
     return farm.model.plan(unpack(policy.parameters), farm.site, week, reading, inputs, steps), envelope
 
 

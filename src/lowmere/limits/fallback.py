@@ -1,0 +1,49 @@
+"""The fallback: how much of its share a farm may use while it hears nothing, for up to a week (P4).
+
+A cut-off farm can't hear of a temporary cap, or of the weather. So every outcome carries an allowance that
+passes the check's inequality with all farms cut off at once, under the lowest cap that may come:
+
+    allowance(t) = (lowest cap(t) - load(t)) / the feeder's battery kWh
+    slope(t)     = load(t) / the feeder's battery kWh
+
+`load` is the inequality's total with idle batteries and no sun, margin included. Each farm then solves the
+inequality again by itself, for a feeder whose load has grown as its own has, and with each day of silence:
+
+    growth          = its last day's demand over that before the outcome, less 1, + GROWTH_PER_DAY * days
+    import limit(t) = min(its load, its usual demand) + (allowance(t) - growth * slope(t)) * its battery's kWh
+
+So a battery adds at most that many kW to its farm's load, and less by whatever the load is above the usual.
+The version's firm limit, and the share, hold as well.
+"""
+
+import numpy as np
+
+from lowmere.grid.arrays import Floats, slots_from, unpack
+from lowmere.grid.history import Week
+from lowmere.grid.site import DAY, Site
+from lowmere.limits.envelope import OperatingEnvelope, SafetyLimits
+
+GROWTH_PER_DAY = 0.05
+
+
+def within_fallback(
+    envelope: OperatingEnvelope,
+    site: Site,
+    week: Week,
+    now: int,
+    limits: SafetyLimits,
+    net_kw: float,
+    demand_rise: float,
+) -> OperatingEnvelope:
+    """The envelope of a farm that has missed a round. `net_kw` is its load in interval `now`.
+
+    `demand_rise` is the fraction by which its demand has risen since `limits` were issued.
+    """
+    slots, days = slots_from(now), (now + np.arange(DAY) - limits.issued) / DAY
+    slope = unpack(limits.fallback_slope)[slots] if limits.fallback_slope else 0.0
+    allowance = unpack(limits.fallback_allowance)[slots] - (demand_rise + GROWTH_PER_DAY * days) * slope
+    expected_kw = np.append(net_kw, week.baseline_kw[1:])
+    load_kw: Floats = np.minimum(expected_kw, week.demand_kw.mean(0)).clip(0)
+    most_kw = np.where(allowance > 0, load_kw + allowance * site.battery.kwh, -np.inf)
+    limit_kw = np.minimum(envelope.import_limit_kw, most_kw)
+    return envelope._replace(import_limit_kw=limit_kw, bold_limit_kw=limit_kw)
