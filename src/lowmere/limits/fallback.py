@@ -17,13 +17,31 @@ The version's firm limit, and the share, hold as well.
 """
 
 import numpy as np
+from msgspec.structs import replace
 
-from lowmere.grid.arrays import Floats, slots_from, unpack
+from lowmere.grid.arrays import Floats, pack, slots_from, unpack
 from lowmere.grid.history import Week
-from lowmere.grid.site import DAY, Site
+from lowmere.grid.site import DAY, MAX_AMOUNT, Site
+from lowmere.grid.tariff import RoundInputs, caps_kw
 from lowmere.limits.envelope import OperatingEnvelope, SafetyLimits
+from lowmere.limits.scales import CLOSED
 
 GROWTH_PER_DAY = 0.05
+
+
+def with_fallback(
+    limits: SafetyLimits, outlook: RoundInputs, firm_cap_kw: float, load_kw: Floats, kwh: float
+) -> SafetyLimits:
+    """The limits with a fallback that fits on top of `load_kw`, for batteries of `kwh` in all."""
+    later_kw = np.inf if outlook.later_cap_kw is None else outlook.later_cap_kw
+    room_kw, kwh = np.minimum(caps_kw(outlook), min(firm_cap_kw, later_kw)) - load_kw, max(kwh, 1.0)
+    allowance = np.minimum(room_kw / kwh, unpack(limits.allowance))
+    slope = (load_kw / kwh).clip(0, MAX_AMOUNT)
+    return replace(
+        limits,
+        fallback_allowance=pack(np.where(allowance > 0, allowance, CLOSED)),
+        fallback_slope=pack(slope),
+    )
 
 
 def within_fallback(

@@ -28,9 +28,7 @@ class CheckState(msgspec.Struct, frozen=True):
     time_shift_margin: bytes = b""  # per slot, the fraction that a shifted routine would add to demand
     error: float = 0.0  # the fleet's demand above its forecast, as a fraction: the larger of the two below
     allowances: tuple[bytes, ...] = ()  # of the last LIMITS_IN_USE limits
-    # The highest fallback allowances of this period of FALLBACK_LIFE and of the one before.
-    period: int = 0
-    fallback_highs: tuple[bytes, bytes] = (_ALL_CLOSED, _ALL_CLOSED)
+    daily_fallbacks: dict[int, bytes] = {}  # the highest of each day whose limits a farm may still hold
     jumps: dict[str, Jump] = {}  # of the last day, by farm
     # Only on a metered feeder.
     bold_centre: bytes = b""  # as `search_centre`, for the bold allowance
@@ -40,6 +38,7 @@ class CheckState(msgspec.Struct, frozen=True):
     last_error: float = 0.0
     lasting_error: float = 0.0
     forecasts_kw: tuple[bytes, ...] = ()  # of the last few sums: mean load and recent rise, by slot
+    uninstalled_load: bytes = b""  # `Uninstalled.measured`
 
     def recent_allowance(self) -> Floats:
         """The most that a farm which is not in fallback can hold."""
@@ -47,18 +46,17 @@ class CheckState(msgspec.Struct, frozen=True):
 
     def any_allowance(self) -> Floats:
         """The most that any farm can hold, however long it has been silent."""
-        return _highest(*self.allowances, *self.fallback_highs)
+        return _highest(_ALL_CLOSED, *self.allowances, *self.daily_fallbacks.values())
 
     def after(self, limit: SafetyLimits) -> "CheckState":
         """The state once `limit` has been issued."""
-        period, (this, last) = limit.issued // FALLBACK_LIFE, self.fallback_highs
-        if period > self.period:
-            this, last = _ALL_CLOSED, this
+        today, oldest = limit.issued // DAY, (limit.issued - FALLBACK_LIFE) // DAY
+        fallbacks = {day: highest for day, highest in self.daily_fallbacks.items() if day >= oldest}
+        fallbacks[today] = pack(_highest(fallbacks.get(today, _ALL_CLOSED), limit.fallback_allowance))
         return msgspec.structs.replace(
             self,
             allowances=(*self.allowances, limit.allowance)[-LIMITS_IN_USE:],
-            period=max(period, self.period),
-            fallback_highs=(pack(_highest(this, limit.fallback_allowance)), last),
+            daily_fallbacks=fallbacks,
         )
 
 
