@@ -3,7 +3,7 @@
     firm(t) = the operator's figure for their summed peak, or the measured peak if that is higher
     bold(t) = what the feeder's meters have lately shown beyond all other load at that time of day
 
-The firm allowance is what keeps the cap when meters fail, so a meter can raise its reserve but never lower it.
+The firm allowance keeps the cap when meters fail, so a meter can raise its reserve but never lower it.
 The operator's figure has no time of day, so it can stop charging, but refuses no round. Arrays are per slot.
 """
 
