@@ -153,7 +153,7 @@ async def add_farm(call: RequestContext, body: NewFarm, insist: bool = False) ->
 async def change_farm(call: RequestContext, site_id: str, body: FarmChange, insist: bool = False) -> Done:
     """Change a farm's share, battery, connection or backup, or whether it is installed.
 
-    A lowered share is free for others once the farm has confirmed it, or after 25 hours.
+    A lowered share is free for others once the farm has confirmed it, or after a week.
     """
     what = f"changed farm {site_id}: " + ", ".join(f"{key} {value:g}" for key, value in body.given().items())
     while True:
@@ -172,9 +172,7 @@ async def change_farm(call: RequestContext, site_id: str, body: FarmChange, insi
         }
         refuse_doubts((each for each in doubts if each.field not in accepted - body.given().keys()), insist)
         if await _store(call, AuditEvent(what, AuditKind.FARM_CHANGED, site_id, body.share_kw), after):
-            held = (
-                f" Its old {held_kw:g} kW stay taken until it confirms, or for 25 hours." if is_held else ""
-            )
+            held = f" Its old {held_kw:g} kW stay taken until it confirms, or for a week." if is_held else ""
             was = register.sites[site_id]
             is_looser = site.import_kw > was.import_kw or site.backup_kwh < was.backup_kwh
             raised = _raised_peak_in_words(register.feeder, after.feeder)

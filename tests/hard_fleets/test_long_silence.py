@@ -1,0 +1,56 @@
+"""Farms that hear nothing for a week, through the real farm and round machines."""
+
+from dataclasses import replace as changed
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from lowmere.grid.site import DAY
+from lowmere.lab.fleet.synthetic import generate
+from tests.hard_fleets.cases import Case, at
+from tests.hard_fleets.test_hard_fleets import Result
+
+pytestmark = pytest.mark.slow
+
+
+def with_firm_cap(part, farms=48):
+    """A feeder of large batteries, on which any of them would charge all night."""
+    case = Case(generate(farms, days=16, seed=1)).batteries(2).cheap(0, 5, 0.02)
+    feeders = tuple(replace(each, firm_cap_kw=part * each.cap_kw) for each in case.fleet.feeders)
+    case.fleet = changed(case.fleet, feeders=feeders)
+    return case
+
+
+def daily_peak_charging(result):
+    """As a part of the usual cap."""
+    return result.battery_kw.sum(0).reshape(-1, DAY).max(1) / result.ledger.cap_kw.max()
+
+
+WEATHER = {
+    "colder-each-day": lambda c: c.grow(0.06),
+    "cold-at-once-and-late": lambda c: c.weather(at(1), 1.35, sun=0.1).shift(1),
+}
+
+
+@pytest.mark.parametrize("firm", [0.75, 1.0])
+@pytest.mark.parametrize("weather", WEATHER)
+def test_everyone_in_fallback_through_a_cold_week_charges_and_causes_no_breach(weather, firm, tmp_path):
+    case = WEATHER[weather](with_firm_cap(firm))
+    peaks = daily_peak_charging(Result(case.cut_off(case.everyone, at(0, 12)), tmp_path))
+    assert peaks[1:8].min() > 0.1 and peaks[7] < peaks[1]
+    assert peaks[8] <= 0, "it has lapsed"
+
+
+def test_a_cut_to_the_firm_cap_is_kept_by_farms_that_never_hear_of_it(tmp_path):
+    case = with_firm_cap(0.6).grow(0.03).cap(0.6, at(2), 5 * 24, notice_h=2)
+    assert daily_peak_charging(Result(case.cut_off(case.everyone, at(0, 12)), tmp_path))[2:7].min() > 0.05
+
+
+def test_farms_that_still_hear_lose_next_to_nothing(tmp_path):
+    calm, outage = with_firm_cap(0.75), with_firm_cap(0.75)
+    silent = outage.everyone[::4]
+    before = Result(calm, tmp_path / "calm").savings
+    after = Result(outage.cut_off(silent, at(1), 6 * 24), tmp_path / "outage").savings
+    assert np.delete(after, silent).sum() > 0.97 * np.delete(before, silent).sum()
+    assert after[silent].sum() > 0.5 * before[silent].sum()

@@ -1,0 +1,94 @@
+"""How a fallback is sized, and how a farm makes it more careful by itself."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from lowmere.grid.arrays import pack, unpack
+from lowmere.grid.history import WEEK
+from lowmere.grid.site import DAY, Battery, Site
+from lowmere.limits.envelope import SafetyLimits
+from lowmere.limits.fallback import with_fallback
+from lowmere.limits.scales import CLOSED, OPEN
+from lowmere.limits.state import CheckState
+from lowmere.protocol.policy import STARTING_POLICY
+from lowmere.protocol.settings import Prices, TemporaryCap, outlook_at
+from tests.one_farm import Farm
+
+NOW = 20_000 * DAY
+SITE = Site("farm", 70.0, Battery(200.0, 100.0, 0.95, 0.01))
+CHEAP_FIRST = np.where(np.arange(DAY) < 4, 0.01, 0.5)
+
+
+def flat(value):
+    return pack(np.full(DAY, value))
+
+
+def outlook(*caps):
+    return outlook_at(NOW, 1000.0, [Prices(NOW, pack(CHEAP_FIRST), flat(0.0), 0)], caps)
+
+
+def issued(*caps, firm_cap_kw=800.0, allowance=OPEN):
+    """For a feeder with 400 kW of load and margin, and 4,000 kWh of batteries."""
+    limits = SafetyLimits(NOW, flat(allowance), b"", flat(1.0), flat(0.0))
+    return with_fallback(limits, outlook(*caps), firm_cap_kw, np.full(DAY, 400.0), 4000.0)
+
+
+def charging_kw(days=0, last_day_kw=30.0, present_kw=30.0, site=SITE, state=(True,)):
+    """What an empty battery takes in a cheap interval, at a farm that has long drawn 30 kW."""
+    farm, now = Farm.of(site), NOW + days * DAY
+    demand_kw = np.concatenate(
+        [np.full(WEEK + (days - 1) * DAY, 30.0), np.full(DAY, last_day_kw), [present_kw]]
+    )
+    ripple_kw = 1e-4 * (np.arange(len(demand_kw)) % 2)  # A meter that never moves is taken to be stuck.
+    farm.history.record(NOW - WEEK, demand_kw + ripple_kw, 0 * demand_kw)
+    return pytest.approx(farm.setpoint(now, 0.0, STARTING_POLICY, issued(), outlook(), *state), abs=0.01)
+
+
+@pytest.mark.parametrize(
+    ("limits", "allowance"),
+    [
+        (issued(), 0.1),
+        (issued(firm_cap_kw=500.0), 0.025),
+        (issued(firm_cap_kw=400.0), CLOSED),
+        (issued(allowance=0.05), 0.05),
+        (issued(TemporaryCap(NOW, NOW + DAY, 600.0, NOW)), 0.05),
+        (issued(TemporaryCap(NOW + 6 * DAY, NOW + 6 * DAY + 1, 600.0, NOW)), 0.05),
+        (issued(TemporaryCap(NOW + 7 * DAY, NOW + 8 * DAY, 600.0, NOW)), 0.1),
+        (issued(TemporaryCap(NOW + 6 * DAY, NOW + 7 * DAY, 600.0, NOW + 1)), 0.1),
+    ],
+    ids=["firm", "low", "full", "never over firm", "cut", "cut in six days", "cut after it", "unannounced"],
+)
+def test_all_batteries_together_fit_under_the_lowest_cap_that_may_come(limits, allowance):
+    assert unpack(limits.fallback_allowance) == pytest.approx(allowance)
+
+
+def test_it_leaves_room_for_a_twentieth_more_load_with_each_day_and_lapses_after_a_week():
+    assert [charging_kw(days) for days in (0, 1, 6, 7)] == [20, 19, 14, 0]
+
+
+def test_a_farm_whose_load_has_risen_takes_the_whole_feeders_to_have():
+    assert charging_kw(2, last_day_kw=45.0) == 8
+    assert charging_kw(2, last_day_kw=60.0) == 0
+    assert charging_kw(2, last_day_kw=15.0, present_kw=25.0) == 18
+
+
+def test_load_above_the_usual_comes_off_the_charging_and_load_below_it_adds_none():
+    assert charging_kw(present_kw=36.0) == 14
+    assert charging_kw(present_kw=20.0) == 20
+
+
+def test_the_share_binds_only_in_fallback_but_the_allowance_from_the_first_missed_round():
+    small = replace(SITE, share_kw=35.0)
+    assert charging_kw(site=small) == 5
+    assert charging_kw(site=small, state=(False, True)) == 20
+    assert charging_kw(site=small, state=(False, False)) == 100
+
+
+def test_the_check_reserves_for_a_fallback_for_as_long_as_a_farm_may_hold_it():
+    closed = SafetyLimits(NOW, flat(CLOSED), flat(CLOSED), b"", b"")
+    state, held = CheckState().after(replace(issued(), issued=NOW + DAY - 4, allowance=flat(CLOSED))), []
+    for hour in range(9 * 24):
+        state = state.after(replace(closed, issued=NOW + DAY + 4 * hour))
+        held.append(state.any_allowance().max() > 0)
+    assert all(held[: 7 * 24]) and not any(held[8 * 24 :])
