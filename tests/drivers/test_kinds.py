@@ -36,7 +36,7 @@ def blocks(page, language):
 @pytest.mark.parametrize(
     ("table", "named"),
     [
-        ({}, "`driver.kind` must be one of mqtt, sunspec, trace"),
+        ({}, "`driver.kind` is None, but must be one of mqtt, sunspec, trace"),
         ({"kind": ["mqtt"]}, "`driver.kind`"),
         ({"kind": "sunspec"}, "`host`"),
         ({**SUNSPEC, "host": "10.0.0.5:502"}, "`driver.host`"),

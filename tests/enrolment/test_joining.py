@@ -6,21 +6,21 @@ import random
 import ssl
 from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime, timedelta
+from functools import partial
 from pathlib import Path
 
-import msgspec
 import pytest
 from cryptography import x509
 from msgspec.structs import replace
 
 from lowmere.admin.api.server import ROUTES
-from lowmere.client.addresses import Addresses
 from lowmere.client.connection import dialler
+from lowmere.client.renewal import keep_renewed
+from lowmere.client.session import Session
 from lowmere.coordinator.admission import CONNECTIONS_PER_FARM
 from lowmere.errors import UserError
 from lowmere.farm import joining
 from lowmere.farm.config import read_farm_config
-from lowmere.farm.renewal import keep_renewed
 from lowmere.pki.authority import load_key, new_key, public_der, write_certificate
 from lowmere.protocol.joining import Token
 from lowmere.protocol.messages import Hello, Ping, Pong, Rejected, Renew
@@ -163,12 +163,10 @@ async def test_a_certificate_renews_itself_unless_the_farm_is_revoked(coop):
     ageing = keys.farms.sign("renew-1", load_key(Path(farm.tls.key)).public_key(), life=timedelta(days=300))
     write_certificate(Path(farm.tls.certificate), ageing)
     tls = farm.tls.client()
-    moved = msgspec.structs.replace(
-        farm, replicas=("127.0.0.1:1",)
-    )  # Every replica of its config has moved since.
-    addresses = Addresses(moved.replicas, None)
-    addresses.learn([farm.replicas], random.Random(0))
-    renewing = asyncio.create_task(keep_renewed(moved, addresses, dialler(tls), tls))
+    session = Session(["127.0.0.1:1"], dialler(tls), None, 1)  # Every replica of its config has moved since.
+    session.addresses.learn([farm.replicas], random.Random(0))
+    ask = partial(session.new_certificate, farm.identity().card)
+    renewing = asyncio.create_task(keep_renewed(farm.tls, tls, session.addresses, ask))
     await until(lambda: expiry(farm) > datetime.now(UTC) + timedelta(days=700))
     renewing.cancel()
     assert await coop.admits(farm)

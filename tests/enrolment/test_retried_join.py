@@ -43,6 +43,7 @@ def test_after_a_crash_at_any_file_and_a_try_with_an_older_token(coop, tmp_path,
 
     with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
         patch.setattr(joining, "write_atomically", write_and_crash)
+        patch.setattr("lowmere.client.joining.write_atomically", write_and_crash)
         joining.join(token, tmp_path)
     with pytest.raises(UserError):
         joining.join(older, tmp_path)

@@ -48,7 +48,7 @@ def copy_of(coop, site_id):
 def parts(farm):
     tls = farm.tls.client()
     controller = RoundClient(farm, WallClock(), dialler(tls))
-    return controller, KeyRotator(farm, controller, dialler(tls), tls)
+    return controller, KeyRotator(farm, controller, tls)
 
 
 @contextlib.asynccontextmanager

@@ -1,4 +1,4 @@
-"""Where a farm asks for its owner: the replicas in its config, and any that it has been told of since."""
+"""Where a client asks for its owner: the replicas in its config, and any that it has been told of since."""
 
 import logging
 import random
@@ -21,21 +21,24 @@ class _Learnt(Struct, frozen=True):
 
 
 class Addresses:
+    """Workers' addresses, as host:port. Those that are learnt are kept in `folder`, if there is one."""
+
     def __init__(self, configured: Sequence[str], folder: Path | None) -> None:
         self._configured, self._path = tuple(configured), folder / "replicas.json" if folder else None
         loaded = self._load()
         self._learnt, self._is_distrusted = loaded.replicas, loaded.is_distrusted
 
     def all(self) -> list[str]:
+        """Every known address, the configured ones first."""
         return list(dict.fromkeys(self._configured + self._learnt))
 
     def distrust(self) -> None:
-        """Have the next owner's word replace all that was learnt. Until then it may be the only way in."""
+        """Let the next owner's list replace all that was learnt. Until then, that may be the only way in."""
         self._is_distrusted = True
         self._save()
 
     def learn(self, replicas: Sequence[Sequence[str]], chance: random.Random, *, adds: bool = False) -> None:
-        """One worker of each replica, and not the same one for every farm.
+        """Remember one worker of each replica, chosen at random so that farms spread over the workers.
 
         With `adds`, nothing is forgotten until `distrust`, so a hostile owner can't hide the other replicas.
         """

@@ -1,5 +1,6 @@
 """One connection to a worker. A simulation adds faults and listens in through its own `Connector`."""
 
+import asyncio
 import ssl
 from collections.abc import AsyncIterator, Callable
 from contextlib import AbstractAsyncContextManager, asynccontextmanager
@@ -14,11 +15,13 @@ from lowmere.protocol.messages import MAX_COORDINATOR_MESSAGE_BYTES, FromFarm, T
 
 
 class Connection(Protocol):
-    """Both methods raise OSError once the connection is gone."""
+    """A farm's open connection to a worker. Both methods raise OSError once it is gone."""
 
-    async def send(self, message: FromFarm) -> None: ...
+    async def send(self, message: FromFarm) -> None:
+        """Send one message."""
 
-    async def receive(self) -> ToFarm: ...
+    async def receive(self) -> ToFarm:
+        """The worker's next message."""
 
 
 Connector = Callable[[str], AbstractAsyncContextManager[Connection]]
@@ -36,7 +39,7 @@ class _WebSocket:
 
 
 def dialler(tls: ssl.SSLContext, kept: ReplicaListCache | None = None) -> Connector:
-    """With `kept`, it connects only to the replicas in that list."""
+    """A `Connector` over mutual TLS. With `kept`, it connects only to the replicas in that list."""
 
     @asynccontextmanager
     async def dial(address: str) -> AsyncIterator[Connection]:
@@ -44,3 +47,37 @@ def dialler(tls: ssl.SSLContext, kept: ReplicaListCache | None = None) -> Connec
             yield _WebSocket(websocket)
 
     return dial
+
+
+class StandbyConnection:
+    """A connection to the standby, opened ahead while the farm still waits for a silent owner.
+
+    Nothing is said on it until it is used, so the standby can't take it for a vote against the owner.
+    """
+
+    def __init__(self, dial: Connector, address: str) -> None:
+        self.address = address
+        self._dialled: asyncio.Queue[Connection | OSError] = asyncio.Queue()
+        self._holder = asyncio.create_task(self._hold(dial))
+
+    @asynccontextmanager
+    async def use(self) -> AsyncIterator[Connection]:
+        """Yields the connection once it is open, and closes it afterwards."""
+        try:
+            if isinstance(dialled := await self._dialled.get(), OSError):
+                raise dialled
+            yield dialled
+        finally:
+            self.close()
+
+    def close(self) -> None:
+        """Hang up."""
+        self._holder.cancel()
+
+    async def _hold(self, dial: Connector) -> None:
+        try:
+            async with dial(self.address) as connection:
+                self._dialled.put_nowait(connection)
+                await asyncio.Future()
+        except OSError as error:
+            self._dialled.put_nowait(error)

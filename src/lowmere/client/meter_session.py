@@ -1,8 +1,8 @@
 """Sending a feeder meter's readings to whichever worker owns the feeder.
 
-The link stays connected to the owner, its standby and one worker of each replica, and sends readings to any
-that says it is the owner. So a takeover needs no handshake, in a queue behind the feeder's farms, and no
-wait for a paused owner to time out.
+The session stays connected to the owner, its standby and one worker of each replica, and sends readings to
+any that says it is the owner. So a takeover costs no handshake, which would queue behind the feeder's farms,
+and no wait for a paused owner to time out. Farms are too many for that, and use session.py.
 """
 
 import asyncio
@@ -91,20 +91,20 @@ class MeterSession:
         await self._wait_for(lambda: self._taken >= number or bool(self.refusal), within_s)
         return self._taken >= number
 
-    async def renewed_certificate(self) -> bytes:
-        """A new certificate for our key, as PEM. Raises OSError if no worker gives one."""
-        await self._wait_for(lambda: bool(self._workers), CONNECT_S)
+    async def new_certificate(self, address: str) -> bytes:
+        """One worker's certificate for our key, as PEM. It is not checked."""
+        await self._wait_for(lambda: address in self._workers, CONNECT_S)
         self._certificate = None
-        for worker in list(self._workers.values()):
-            with contextlib.suppress(OSError):
-                async with asyncio.timeout(ANSWER_S):
-                    await worker.websocket.send_bytes(encode(RenewMeter()))
-                await self._wait_for(lambda: self._certificate is not None, ANSWER_S)
-            if self._certificate:
-                return self._certificate
-        raise ConnectionError(self.refusal or self.trouble)
+        if worker := self._workers.get(address):
+            async with asyncio.timeout(ANSWER_S):
+                await worker.websocket.send_bytes(encode(RenewMeter()))
+            await self._wait_for(lambda: self._certificate is not None, ANSWER_S)
+        if not self._certificate:
+            raise ConnectionError(self.refusal or self.trouble)
+        return self._certificate
 
     async def run(self) -> NoReturn:
+        """Stay connected to every worker that is known, until cancelled."""
         dialling: dict[str, asyncio.Task[None]] = {}
         async with asyncio.TaskGroup() as tasks:
             if self._kept:

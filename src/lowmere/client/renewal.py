@@ -1,9 +1,13 @@
-"""Checking and installing a client's renewed certificate."""
+"""Renewing a farm's or a meter's certificate. The key stays the same, so one file is replaced at once."""
 
+import asyncio
 import logging
+import random
 import ssl
+from collections.abc import Awaitable, Callable
 from datetime import UTC, datetime
 from pathlib import Path
+from typing import NoReturn
 
 from cryptography import x509
 from cryptography.exceptions import InvalidSignature, UnsupportedAlgorithm
@@ -11,6 +15,7 @@ from cryptography.hazmat.primitives.asymmetric.types import CertificatePublicKey
 from cryptography.hazmat.primitives.hashes import SHA256
 from cryptography.hazmat.primitives.serialization import Encoding
 
+from lowmere.client.addresses import Addresses
 from lowmere.files import write_atomically
 from lowmere.pki.authority import CERTIFICATE_LIFE, certificate_pem, new_key
 from lowmere.pki.tls import TlsFiles
@@ -18,12 +23,25 @@ from lowmere.protocol.codec import Malformed
 
 log = logging.getLogger(__name__)
 
-LOOK_S = 3600.0
+LOOK_S = 3600.0  # between looks at the certificate's dates
 
 
-def is_due_for_renewal(files: TlsFiles) -> bool:
-    """True from half the certificate's life on, which leaves a year for things to go wrong."""
-    return _held(files).not_valid_after_utc - datetime.now(UTC) < CERTIFICATE_LIFE / 2
+async def keep_renewed(
+    files: TlsFiles, tls: ssl.SSLContext, addresses: Addresses, ask: Callable[[str], Awaitable[bytes]]
+) -> NoReturn:
+    """Renew the certificate from half its life on, which leaves a year for things to go wrong.
+
+    `ask` gets a certificate from the worker at one address. Each is tried until one gives a sound answer.
+    """
+    while True:
+        replicas = addresses.all()
+        for address in random.sample(replicas, len(replicas)):
+            try:
+                if _held(files).not_valid_after_utc - datetime.now(UTC) < CERTIFICATE_LIFE / 2:
+                    install_renewal(files, await ask(address), tls)
+            except (OSError, ValueError, Malformed) as error:
+                log.warning("the certificate was not renewed by %s: %s", address, str(error) or "silence")
+        await asyncio.sleep(LOOK_S)
 
 
 def install_renewal(files: TlsFiles, answer: bytes, tls: ssl.SSLContext) -> None:

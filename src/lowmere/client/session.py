@@ -1,4 +1,4 @@
-"""Staying connected to whichever worker owns the feeder."""
+"""A farm's connection to whichever worker owns its feeder: one at a time, found by following redirects."""
 
 import asyncio
 import contextlib
@@ -11,8 +11,7 @@ from pathlib import Path
 from typing import NoReturn, Protocol
 
 from lowmere.client.addresses import Addresses
-from lowmere.client.connection import Connection, Connector
-from lowmere.client.standby import StandbyConnection
+from lowmere.client.connection import Connection, Connector, StandbyConnection
 from lowmere.feedback.regulator import PERIOD_S
 from lowmere.protocol.codec import Malformed, NewerFormat
 from lowmere.protocol.messages import (
@@ -23,41 +22,55 @@ from lowmere.protocol.messages import (
     Ping,
     Redirect,
     Rejected,
+    Renew,
+    Renewed,
     Signal,
     ToFarm,
     Welcome,
 )
 from lowmere.protocol.signal import LIFE_S
+from lowmere.secagg.mask_keys import SignedMaskKey
 
 log = logging.getLogger(__name__)
 
 IDLE_PING_S = 60.0  # keeps a router's mapping alive between rounds
 MAX_CONNECT_S = 120.0
+RENEWAL_S = 30.0
 # One replica's word sets the patience. Beyond these, a farm would finish no handshake, or sleep for days.
 MIN_PATIENCE_S, MAX_PATIENCE_S = 0.01, 60.0
-# In patiences. A guess may be a paused replica. But a busy owner or standby shakes hands in turn, and
-# giving up our place there would only add to its work.
+# Waits for a connection, in multiples of `patience_s`. An address that we guess may be a paused replica's.
+# But a busy owner or standby shakes hands in turn, and giving up our place would only add to its work.
 GUESS_WAIT, TURN_WAIT = 2, 8
 GUESSES_PER_DOUBLING = 3  # that time out, after which our own line may be what is slow
 # Live signals are the owner's heartbeat, at no extra cost in traffic. One may be this late before the farm
-# pings, and the ping has twice as long: in seconds, or in patiences if that is more.
+# pings, and the ping has twice as long: in seconds, or as a fraction of `patience_s` if that is more.
 SIGNAL_LATE_S, SIGNAL_LATE = 1.0, 0.2
 
 
 class MessageHandler(Protocol):
-    def hello(self, lost: str | None) -> Hello: ...
+    """What a `Session` gives the owner's messages to."""
 
-    def hear(self, message: ToFarm) -> FromFarm | None: ...
+    def hello(self, lost: str | None) -> Hello:
+        """The first message of a connection. `lost` is the address of the owner that we last knew of."""
 
-    def is_owed_a_message(self) -> bool: ...
+    def hear(self, message: ToFarm) -> FromFarm | None:
+        """Take a message, and return the reply to send, if there is one."""
+
+    def is_owed_a_message(self) -> bool:
+        """Whether a message is due, so that silence may mean a failed owner."""
 
 
 class Session:
+    """Keeps a farm connected to its feeder's owner, and fails over to the standby. Keep `run` going.
+
+    `patience_s` is how long to wait for a message that is due, until an owner sets it. Other waits follow it.
+    """
+
     def __init__(
         self,
         replicas: Sequence[str],
         dial: Connector,
-        speaker: MessageHandler,
+        handler: MessageHandler,
         patience_s: float,
         folder: Path | None = None,
     ) -> None:
@@ -65,12 +78,12 @@ class Session:
         self.owner: str | None = None  # while connected
         self.trouble = ""  # the last reason for not being so
         self.addresses = Addresses(replicas, folder)
-        self._dial, self._speaker, self._patience_s = dial, speaker, patience_s
+        self._dial, self._handler, self._patience_s = dial, handler, patience_s
         self._random = random.Random()  # Not the module's, which forked farms would share.
         self._next: list[str] = []  # addresses to try, best first
         self._lost: str | None = None
         self._named: str | None = None  # by a replica, as the owner or the standby
-        self._spare: StandbyConnection | None = None
+        self._standby: StandbyConnection | None = None
         self._failures = self._timeouts = 0
         self._heard_s = 0.0
         self._signalled_s = -math.inf  # when the last live signal came, unless it was a withdrawal
@@ -89,7 +102,7 @@ class Session:
     def hang_up(self) -> None:
         """Take nothing more from the present connection, and make another."""
         self._has_hung_up = True
-        self._drop_spare()
+        self._drop_standby()
         if self._deadline and not self._deadline.expired():
             self._deadline.reschedule(0)
 
@@ -99,11 +112,23 @@ class Session:
         self.addresses.distrust()
         self.hang_up()
 
+    async def new_certificate(self, card: SignedMaskKey, address: str, tls_key: bytes = b"") -> bytes:
+        """One worker's certificate for `tls_key`, or else for our present key, as PEM. It is not checked."""
+        async with asyncio.timeout(RENEWAL_S), self._dial(address) as connection:
+            await connection.send(Renew(card, tls_key))
+            answer = await connection.receive()
+        if not isinstance(answer, Renewed):
+            raise ConnectionRefusedError(
+                answer.detail if isinstance(answer, Rejected) else "it has no quorum"
+            )
+        return answer.certificate
+
     async def run(self) -> None:
+        """Connect, and connect again after any failure, until cancelled."""
         try:
             await self._keep_dialling()
         finally:
-            self._drop_spare()
+            self._drop_standby()
 
     async def _keep_dialling(self) -> NoReturn:
         was_sent_on = False
@@ -133,21 +158,21 @@ class Session:
             was_sent_on = is_sent_on
 
     async def _converse(self, address: str) -> bool:
-        """Says whether we were sent on to the owner."""
+        """Use one connection until it ends. Returns True if it redirected us to the owner."""
         turn_s = self._wait_s(TURN_WAIT, self._timeouts)
         guess_s = self._wait_s(GUESS_WAIT, self._timeouts // GUESSES_PER_DOUBLING)
         async with (
             asyncio.timeout(turn_s if address == self._named else guess_s) as deadline,
-            self._connect(address) as wire,
+            self._connect(address) as connection,
         ):
             # An owner answers at once. Any other may keep us until it knows what has become of the owner.
             answer_s = guess_s if address == self._lost else turn_s
             deadline.reschedule(asyncio.get_running_loop().time() + answer_s)
-            await wire.send(self._speaker.hello(self._lost))
-            answer = await wire.receive()
+            await connection.send(self._handler.hello(self._lost))
+            answer = await connection.receive()
             if isinstance(answer, NewRoundInputs):  # A new farm gets its prices before it can take part.
-                self._speaker.hear(answer)
-                answer = await wire.receive()
+                self._handler.hear(answer)
+                answer = await connection.receive()
             if isinstance(answer, Redirect):
                 self._follow(answer)
                 return answer.owner is not None
@@ -160,35 +185,35 @@ class Session:
             self._deadline = deadline
             self.owner = self._lost = address
             self._failures = self._timeouts = 0
-            self._heed(answer)
-            watch = asyncio.create_task(self._watch(wire, deadline))
-            reporting = asyncio.create_task(self._keep_reporting(wire))
+            self._take_welcome(answer)
+            watch = asyncio.create_task(self._watch(connection, deadline))
+            reporting = asyncio.create_task(self._keep_reporting(connection))
             try:
-                await self._listen(wire)
+                await self._listen(connection)
             finally:
                 self._deadline = None
                 watch.cancel()
                 reporting.cancel()
 
-    async def _keep_reporting(self, wire: Connection) -> None:
+    async def _keep_reporting(self, connection: Connection) -> None:
         with contextlib.suppress(OSError):  # The listener hears of it too.
             while True:
                 self._report_is_due.clear()
                 if self._report:
-                    await wire.send(self._report)
+                    await connection.send(self._report)
                 await self._report_is_due.wait()
 
     def _connect(self, address: str) -> contextlib.AbstractAsyncContextManager[Connection]:
-        if self._spare and self._spare.address == address:
-            spare, self._spare = self._spare, None
-            return spare.use()
-        self._drop_spare()
+        if self._standby and self._standby.address == address:
+            standby, self._standby = self._standby, None
+            return standby.use()
+        self._drop_standby()
         return self._dial(address)
 
-    def _drop_spare(self) -> None:
-        if self._spare:
-            self._spare.close()
-            self._spare = None
+    def _drop_standby(self) -> None:
+        if self._standby:
+            self._standby.close()
+            self._standby = None
 
     def _wait_s(self, patiences: int, doublings: int) -> float:
         return min(patiences * self._patience_s * 2.0 ** min(doublings, 13), MAX_CONNECT_S)
@@ -201,28 +226,28 @@ class Session:
         else:  # Our line works and nobody is busy as the owner, so longer waits would gain nothing.
             self._timeouts = 0
 
-    def _heed(self, welcome: Welcome) -> None:
+    def _take_welcome(self, welcome: Welcome) -> None:
         self._next = [address for address in (self.owner, welcome.standby) if address]
         self._named = welcome.standby
         self._patience_s = min(max(welcome.patience_s, MIN_PATIENCE_S), MAX_PATIENCE_S)
         self.addresses.learn(welcome.replicas, self._random, adds=True)
 
-    async def _listen(self, wire: Connection) -> NoReturn:
+    async def _listen(self, connection: Connection) -> NoReturn:
         while True:
-            message = await wire.receive()
+            message = await connection.receive()
             if self._has_hung_up:
                 raise ConnectionResetError("connecting again")
             if isinstance(message, Welcome):
-                self._heed(message)
+                self._take_welcome(message)
                 continue
-            reply = self._speaker.hear(message)
+            reply = self._handler.hear(message)
             self._heard_s = time.monotonic()
             if isinstance(message, Signal):
                 self._signalled_s = -math.inf if message.level is None else self._heard_s
             if reply:
-                await wire.send(reply)
+                await connection.send(reply)
 
-    async def _watch(self, wire: Connection, deadline: asyncio.Timeout) -> None:
+    async def _watch(self, connection: Connection, deadline: asyncio.Timeout) -> None:
         """A paused replica closes nothing, so ask when it is silent, and leave if it stays so."""
         self._heard_s = time.monotonic()
         with contextlib.suppress(OSError):
@@ -231,28 +256,28 @@ class Session:
                 silence_s, answer_s = self._waits_s(now_s)
                 if now_s < (due_s := self._heard_s + silence_s):
                     await asyncio.sleep(min(max(due_s - now_s, 0.002), self._patience_s / 4))
-                elif not await self._answers_a_ping(wire, answer_s):
+                elif not await self._answers_a_ping(connection, answer_s):
                     break
         deadline.reschedule(0)
 
     def _waits_s(self, now_s: float) -> tuple[float, float]:
         """How long the owner may be silent before a ping, and how long it then has to answer."""
-        is_owed = self._speaker.is_owed_a_message()
+        is_owed = self._handler.is_owed_a_message()
         silence_s, answer_s = self._patience_s if is_owed else IDLE_PING_S, self._patience_s
         if now_s >= self._signalled_s + LIFE_S:
             return silence_s, answer_s
         late_s = max(SIGNAL_LATE_S, SIGNAL_LATE * self._patience_s)
         return min(silence_s, PERIOD_S + late_s), min(answer_s, 2 * late_s)
 
-    async def _answers_a_ping(self, wire: Connection, answer_s: float) -> bool:
+    async def _answers_a_ping(self, connection: Connection, answer_s: float) -> bool:
         heard_s = self._heard_s
         async with asyncio.timeout(self._patience_s):  # `wait_for` can swallow our cancellation.
-            await wire.send(Ping(time.time()))
+            await connection.send(Ping(time.time()))
         for _ in range(4):
             await asyncio.sleep(answer_s / 4)
             if self._heard_s != heard_s:
-                self._drop_spare()
+                self._drop_standby()
                 return True
-            if self._named and not self._spare:
-                self._spare = StandbyConnection(self._dial, self._named)
+            if self._named and not self._standby:
+                self._standby = StandbyConnection(self._dial, self._named)
         return False

@@ -25,13 +25,14 @@ class Refused(OSError):
 
 
 class ModbusClient:
-    """Shared by the devices at one host and port, since many accept a single client."""
+    """A Modbus TCP connection. The devices at one host and port share it, since many accept only one."""
 
     def __init__(self, host: str, port: int) -> None:
         self.host, self.port = host, port
         self._client: AsyncModbusTcpClient | None = None
 
     async def ask(self, request: Callable[[AsyncModbusTcpClient], Awaitable[ModbusPdu]]) -> list[int]:
+        """The registers in the answer to a request. It connects first if need be. Raises OSError."""
         if not (self._client and self._client.connected):
             self.close()
             self._client = AsyncModbusTcpClient(
@@ -51,6 +52,8 @@ class ModbusClient:
     async def read(
         self, unit: int, address: int, count: int, table: Literal["holding", "input"] = "holding"
     ) -> list[int]:
+        """The values of `count` registers from `address` on. Raises OSError."""
+
         def request(client: AsyncModbusTcpClient) -> Awaitable[ModbusPdu]:
             read = client.read_holding_registers if table == "holding" else client.read_input_registers
             return read(address, count=count, device_id=unit)
@@ -60,13 +63,14 @@ class ModbusClient:
         return registers
 
     def close(self) -> None:
+        """Hang up. The next request connects again."""
         if self._client:
             self._client.close()
         self._client = None
 
 
 class Device:
-    """Its errors read on from its name: "the meter at ... does not answer"."""
+    """One SunSpec device. The text of its errors follows its `name`: "the meter at ... does not answer"."""
 
     def __init__(self, role: str, connection: ModbusClient, unit: int) -> None:
         self.name = f"the {role} at {connection.host}:{connection.port}, unit {unit},"
@@ -74,7 +78,7 @@ class Device:
         self._models: dict[int, range] = {}  # the addresses of each, by its id
 
     async def measure(self, points: dict[int, Point]) -> float:
-        """From the first of these models in which the device implements the point."""
+        """The point's value, from the first of these models in which the device implements it."""
         for model_id, point in points.items():
             if await self._has(model_id, point):
                 value = point.value(await self.model(model_id, point))
@@ -85,7 +89,10 @@ class Device:
         raise OSError(f"gives no {name} in any of the models {', '.join(map(str, points))}")
 
     async def model(self, model_id: int, up_to: Point) -> list[int]:
-        """In one request, since a scale factor may change between two, and from the id, to see it's there."""
+        """A model's registers, from its id up to this point.
+
+        It is one request, since a scale factor may change between two. The id shows that it is still there.
+        """
         if not await self._has(model_id, up_to):
             self._models = {}
             raise OSError(f"has no model {model_id}")
@@ -99,7 +106,7 @@ class Device:
         return registers
 
     async def write(self, model: list[int], values: dict[Point, float]) -> None:
-        """Adjacent points, in one request. `model` is what `model()` has just returned."""
+        """Write adjacent points in one request. `model` is what `model()` has just returned."""
         address = self._models[model[0]][next(iter(values)).offset]
         registers = [each for point, value in values.items() for each in point.registers(value, model)]
         try:

@@ -9,6 +9,8 @@ from typing import NamedTuple
 
 
 class Type(NamedTuple):
+    """A SunSpec number type: its `struct` format, its size, and the value that means it is absent."""
+
     format: str
     size: int  # registers
     not_implemented: float
@@ -22,6 +24,8 @@ FLOAT32 = Type(">f", 2, math.nan)
 
 
 class Point(NamedTuple):
+    """One named value in a SunSpec model. Its methods take all of that model's registers."""
+
     name: str
     offset: int
     type: Type
@@ -33,23 +37,25 @@ class Point(NamedTuple):
         return max(self.offset + self.type.size, (self.scale_offset or 0) + 1)
 
     def held(self, model: list[int]) -> list[int]:
+        """The registers that hold the value."""
         return model[self.offset : self.offset + self.type.size]
 
     def value(self, model: list[int]) -> float:
-        """NaN if the device doesn't implement the point."""
+        """The scaled value, or NaN if the device doesn't implement the point."""
         (raw,) = struct.unpack(self.type.format, struct.pack(f">{self.type.size}H", *self.held(model)))
         if raw == self.type.not_implemented or not math.isfinite(raw):
             return math.nan
         return float(raw * self.scale(model))
 
     def scale(self, model: list[int]) -> float:
+        """What the raw value is multiplied by, or NaN if the scale factor is absurd."""
         if self.scale_offset is None:
             return 1
         exponent = Point("scale factor", self.scale_offset, INT16).value(model)
         return 10**exponent if -10 <= exponent <= 10 else math.nan
 
     def registers(self, value: float, model: list[int]) -> list[int]:
-        """Rounded toward zero, so that a coarse scale factor never asks for more power than was allowed."""
+        """The registers for a value, rounded toward zero so as never to ask for more than was allowed."""
         try:
             packed = struct.pack(self.type.format, int(round(value / self.scale(model), 6)))
         except (struct.error, ValueError):

@@ -7,6 +7,7 @@ from importlib.metadata import version
 from pathlib import Path
 
 from lowmere.client.connection import dialler
+from lowmere.client.renewal import keep_renewed
 from lowmere.clock import INTERVAL_S, Clock
 from lowmere.devices.batteries import Driver
 from lowmere.devices.batteries.reloading import ReloadingDriver
@@ -15,7 +16,6 @@ from lowmere.farm.config import FarmConfig
 from lowmere.farm.control_loop import COMMAND_TIMEOUT_S, ControlLoop
 from lowmere.farm.database import LOCK_WAIT_S, FarmDatabase
 from lowmere.farm.health import FaultFilter
-from lowmere.farm.renewal import keep_renewed
 from lowmere.farm.rotation import KeyRotator
 from lowmere.farm.round_client import RoundClient
 from lowmere.farm.status import ImportLimit, PlannedStep, RunningStatus, answering
@@ -38,8 +38,8 @@ class FarmApp:
         self._writer = BufferedWriter(FarmDatabase(Path(config.data_dir)), clock)
         self._tls = config.tls.client()
         self._list_cache = config.kept_list()
-        self._dial = self._writer.recording(dialler(self._tls, self._list_cache))
-        self.controller = RoundClient(config, clock, self._dial, list_cache=self._list_cache)
+        dial = self._writer.recording(dialler(self._tls, self._list_cache))
+        self.controller = RoundClient(config, clock, dial, list_cache=self._list_cache)
         driver = ReloadingDriver(driver_for, self.controller.machine)
         self.loop = ControlLoop(self.controller, driver, self._writer, clock, config.shadow)
 
@@ -48,13 +48,12 @@ class FarmApp:
         try:
             await self.loop.resume()
             async with answering(Path(self._config.data_dir), self.describe), asyncio.TaskGroup() as tasks:
-                tasks.create_task(self.controller.link.run())
-                tasks.create_task(
-                    keep_renewed(self._config, self.controller.link.addresses, self._dial, self._tls)
-                )
-                tasks.create_task(KeyRotator(self._config, self.controller, self._dial, self._tls).run())
+                link = self.controller.link
+                tasks.create_task(link.run())
+                tasks.create_task(keep_renewed(self._config.tls, self._tls, link.addresses, self._renewal))
+                tasks.create_task(KeyRotator(self._config, self.controller, self._tls).run())
                 tasks.create_task(self.loop.run())
-                addresses = self.controller.link.addresses.all
+                addresses = link.addresses.all
                 tasks.create_task(
                     keep_asking_for_lists(addresses, self._tls, self._list_cache, ASK_FOR_LISTS_S)
                 )
@@ -64,6 +63,9 @@ class FarmApp:
         finally:
             await self.loop.stop()
             await self._writer.write(2 * LOCK_WAIT_S)
+
+    async def _renewal(self, address: str) -> bytes:
+        return await self.controller.link.new_certificate(self._config.identity().card, address)
 
     async def keep_reporting_health(self) -> None:
         """Tell the co-op which parts have a lasting fault, and the battery's response time."""

@@ -7,15 +7,14 @@ from typing import Any
 
 import msgspec
 
-from lowmere.client.joining import apply_to
+from lowmere.client.joining import apply_to, install_tls, joining_with, make_private_folders, pending_key
 from lowmere.config import BadConfig, config_bytes, read_config
 from lowmere.errors import UserError
 from lowmere.farm.config import FarmConfig
 from lowmere.farm.keys import INVITATION
-from lowmere.files import sync_folder, write_atomically
-from lowmere.pki.authority import key_pem, load_key, new_key, public_der
+from lowmere.files import write_atomically
 from lowmere.pki.tls import TlsFiles
-from lowmere.protocol.codec import Malformed, encode
+from lowmere.protocol.codec import encode
 from lowmere.protocol.joining import JOIN_PATH, Admission, Application, Token
 from lowmere.secagg.mask_keys import SignedMaskKey, mask_public_key, public_key
 
@@ -31,17 +30,11 @@ class InstallerSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True)
 
 def join(token_text: str, folder: Path) -> FarmConfig:
     """Writes the farm's keys and farm.toml. After any failure it can be run again on the same folder."""
-    try:
-        token = Token.parse(token_text)
-    except Malformed:
-        raise UserError("this is not a whole token; copy it again") from None
-    try:
+    with joining_with(Token, token_text, "lowmere farms add") as token:
         if (config := _already_joined(token, folder)) is None:
             settings, application = _installer_settings(folder), _application(token, folder)
             config = _settle(token, folder, application.card, _apply(token, application), settings)
         shutil.rmtree(folder / "joining")
-    except OSError as error:
-        raise UserError(f"{error}; put that right, and run this again") from None
     return config
 
 
@@ -85,23 +78,20 @@ def _application(token: Token, folder: Path) -> Application:
             f"{folder} holds a join that was begun with another token, for {begun_for} and not "
             f"{invitation.site_id}; to give that join up, delete {site_file}"
         )
-    for each in folder, keys.parent, keys:
-        each.mkdir(mode=0o700, parents=True, exist_ok=True)
-        sync_folder(each.parent)
+    make_private_folders(folder, keys.parent, keys)
     for path, contents in (
         (site_file, invitation.site_id.encode()),
         (keys / "secret", secrets.token_bytes(32)),
-        (keys / "farm.key", key_pem(new_key())),
     ):
         if not path.exists():
             write_atomically(path, contents, 0o600)
     card = invitation.card(mask_public_key((keys / "secret").read_bytes()))
-    tls_key = public_der(load_key(keys / "farm.key").public_key())
+    tls_key = pending_key(keys / "farm.key")
     return Application(card, tls_key, invitation.claim(card, tls_key))
 
 
 def _apply(token: Token, application: Application) -> Admission:
-    return apply_to(token.urls, token.trusted, JOIN_PATH, application, Admission)
+    return apply_to(token, JOIN_PATH, application, Admission)
 
 
 def _settle(
@@ -133,10 +123,9 @@ def _settle(
         shadow=settings.shadow,
         driver=settings.driver,
     )
-    for name in KEY_FILES:
-        write_atomically(folder / name, (_pending_keys(token, folder) / name).read_bytes(), 0o600)
+    keys = _pending_keys(token, folder)
+    write_atomically(folder / "secret", (keys / "secret").read_bytes(), 0o600)
     write_atomically(folder / INVITATION, encode(token.invitation), 0o600)
-    write_atomically(folder / "farm.crt", admission.certificate)
-    write_atomically(folder / "replicas.crt", admission.trusted)
+    install_tls(folder, config.tls, keys / "farm.key", admission)
     write_atomically(folder / "farm.toml", config_bytes(config))
     return config

@@ -15,12 +15,10 @@ from typing import NoReturn
 
 from cryptography.hazmat.primitives.asymmetric.ec import EllipticCurvePrivateKey
 
-from lowmere.client.connection import Connector
 from lowmere.client.renewal import checked_certificate
 from lowmere.errors import Unavailable, UserError
 from lowmere.farm.config import FarmConfig
 from lowmere.farm.keys import NewKeys, Rotations
-from lowmere.farm.renewal import ask_for_certificate
 from lowmere.farm.round_client import RoundClient
 from lowmere.farm.status import is_claimed
 from lowmere.pki.authority import fingerprint, key_pem, load_key, new_key, public_der
@@ -40,12 +38,10 @@ MAX_ASKED, ASKED_WITHIN_S = 4, 30 * 86400
 
 
 class KeyRotator:
-    """Rotates a running controller's keys. `tls` is behind `dial`, and behind the controller's link."""
+    """Rotates a running controller's keys. `tls` is the context that the controller connects with."""
 
-    def __init__(
-        self, config: FarmConfig, controller: RoundClient, dial: Connector, tls: ssl.SSLContext
-    ) -> None:
-        self._config, self._controller, self._dial, self._tls = config, controller, dial, tls
+    def __init__(self, config: FarmConfig, controller: RoundClient, tls: ssl.SSLContext) -> None:
+        self._config, self._controller, self._tls = config, controller, tls
         self._files, self._request = config.key_files(), Path(config.data_dir) / REQUEST
         self._may_be_unfinished = False
 
@@ -90,12 +86,11 @@ class KeyRotator:
         self._use_keys_on_disk()
 
     async def _certificate_for(self, key: EllipticCurvePrivateKey) -> bytes:
-        replicas, failures = self._controller.link.addresses.all(), []
+        link, card = self._controller.link, self._controller.card
+        replicas, failures = link.addresses.all(), []
         for address in random.sample(replicas, len(replicas)):
             try:
-                answer = await ask_for_certificate(
-                    self._controller.card, self._dial, address, public_der(key.public_key())
-                )
+                answer = await link.new_certificate(card, address, public_der(key.public_key()))
                 return checked_certificate(self._config.tls, answer, key.public_key())
             except (OSError, Malformed) as error:
                 failures.append(f"{address}: {str(error) or 'silence'}")

@@ -18,6 +18,8 @@ STUCK_READINGS = 10
 
 
 class Observed(NamedTuple):
+    """One reading taken during the check."""
+
     kw: float
     age_s: float  # when it was read
     after_s: float  # from the start of the check
@@ -63,7 +65,7 @@ def findings(
 
 
 def summary(readings: Sequence[Observed], expect_kw: float | None) -> str:
-    """What to say when nothing looks wrong."""
+    """The sentence for the installer when nothing looks wrong."""
     mean_kw = statistics.fmean(each.kw for each in readings)
     if expect_kw is None:
         return (

@@ -6,51 +6,55 @@ The [driver] table of a farm's config names the kind. Another package adds one t
 import asyncio
 import math
 from collections.abc import Awaitable
-from importlib import import_module
 from importlib.metadata import entry_points
-from typing import Any, TypeVar
+from pathlib import Path
+from typing import Any, NamedTuple, Protocol, TypeVar
 
-import msgspec
-
-from lowmere.config import BadConfig, explain
-from lowmere.devices.batteries.driver import Driver, DriverContext, DriverFactory
+from lowmere.clock import Clock
+from lowmere.devices.config import DriverFactory, open_device
 from lowmere.grid.samples import DeviceSample
+from lowmere.grid.site import Site
 
 __all__ = ["DeviceSample", "Driver", "DriverContext", "DriverFactory", "open_driver"]
 
 ENTRY_POINT_GROUP = "lowmere.drivers"
 PATIENCE_S = 10.0
-_EXTRA_OF_BUILT_IN = {"sunspec": "modbus", "mqtt": "mqtt", "trace": None}
+_BUILT_IN = {
+    "sunspec": f"{__name__}.sunspec:KIND [modbus]",
+    "mqtt": f"{__name__}.mqtt:KIND [mqtt]",
+    "trace": f"{__name__}.trace:KIND",
+}
 
 T = TypeVar("T")
 
 
+class Driver(Protocol):
+    """A farm's meter and battery. A method that fails raises OSError, with a sentence for the installer."""
+
+    async def read(self) -> DeviceSample:
+        """The devices' present readings, with NaN for any that is missing."""
+
+    async def command(self, battery_kw: float, hold_s: float) -> None:
+        """Run the battery at `battery_kw`. The device must stop by itself after `hold_s`."""
+
+    async def close(self) -> None:
+        """Stop the battery, if it was commanded, and hang up."""
+
+
+class DriverContext(NamedTuple):
+    """What a driver is told about its farm."""
+
+    site: Site
+    folder: Path  # where relative paths in the config start
+    shadow: bool  # If so, the driver writes nothing, not even a zero.
+    clock: Clock
+
+
 def open_driver(table: dict[str, Any], farm: DriverContext) -> Driver:
-    """Raises BadConfig, naming the key, if the [driver] table is wrong. It touches no device."""
-    keys = dict(table)
-    kind = _kind_named(keys.pop("kind", None))
-    try:
-        config: object = msgspec.convert(keys, kind.config)
-    except msgspec.ValidationError as error:
-        raise BadConfig(f"[driver]: {explain(error, kind.config, 'driver')}") from None
-    return _Guarded(kind.make(config, farm), farm.shadow)
-
-
-def _kind_named(name: object) -> DriverFactory:
-    """A built-in name always wins, so installing a package can't change what runs a battery."""
-    added = entry_points(group=ENTRY_POINT_GROUP)
-    names = sorted({*_EXTRA_OF_BUILT_IN, *added.names})
-    if not isinstance(name, str) or name not in names:
-        raise BadConfig(f"`driver.kind` must be one of {', '.join(names)}, not {name!r}")
-    try:
-        kind = import_module(f"{__name__}.{name}").KIND if name in _EXTRA_OF_BUILT_IN else added[name].load()
-    except (ImportError, AttributeError) as error:
-        extra = _EXTRA_OF_BUILT_IN.get(name)
-        advice = f": run pip install 'lowmere[{extra}]'" if extra else ""
-        raise BadConfig(f"the {name} driver can't be loaded ({error}){advice}") from None
-    if not isinstance(kind, DriverFactory):
-        raise BadConfig(f"the {name} driver points at {added[name].value}, which is not a DriverFactory")
-    return kind
+    """The driver that a [driver] table describes. Raises BadConfig, naming the key. It touches no device."""
+    added = {each.name: each.value for each in entry_points(group=ENTRY_POINT_GROUP)}
+    # A built-in name always wins, so installing a package can't change what runs a battery.
+    return _Guarded(open_device("driver", table, added | _BUILT_IN, farm), farm.shadow)
 
 
 class _Guarded:

@@ -18,6 +18,8 @@ _SENSORS = {
 
 
 class HomeAssistant:
+    """One farm's topics and payloads for Home Assistant's MQTT discovery, under `prefix`."""
+
     def __init__(self, prefix: str, site_id: str) -> None:
         self._prefix, self._site_id = prefix, site_id
         self._node = re.sub(r"[^-\w]", "_", site_id, flags=re.ASCII)
@@ -25,7 +27,7 @@ class HomeAssistant:
         self.state_topic = f"lowmere/{self._node}/state"
 
     def discovery(self) -> dict[str, bytes]:
-        """Payloads by topic."""
+        """The retained messages that declare the sensors, by topic."""
         device = f"lowmere_{self._node}"
         return {
             f"{self._prefix}/sensor/{device}/{key}/config": msgspec.json.encode(
@@ -45,5 +47,5 @@ class HomeAssistant:
         }
 
     def state(self, sample: DeviceSample, setpoint_kw: float) -> bytes:
-        """NaN is written as null, which Home Assistant shows as unknown."""
+        """The sensors' values, as JSON. NaN is written as null, which Home Assistant shows as unknown."""
         return msgspec.json.encode({**sample._asdict(), "setpoint_kw": setpoint_kw})

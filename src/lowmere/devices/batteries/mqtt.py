@@ -15,16 +15,16 @@ from paho.mqtt.packettypes import PacketTypes
 from paho.mqtt.properties import Properties
 
 from lowmere.config import BadConfig
-from lowmere.devices.batteries.driver import DriverContext, DriverFactory
+from lowmere.devices.batteries import DriverContext, DriverFactory
 from lowmere.devices.batteries.home_assistant import HomeAssistant
-from lowmere.devices.mqtt import Broker
+from lowmere.devices.mqtt import Broker, BrokerConnection
 from lowmere.devices.mqtt_topics import Power, Setpoint, StoredEnergy, Topic, TopicSource
 from lowmere.grid.samples import DeviceSample
 
-_RETRY_S = 1.0
-
 
 class MqttConfig(Broker, frozen=True):
+    """A [driver] table of the kind "mqtt"."""
+
     grid: Power
     battery: Power
     stored: StoredEnergy
@@ -40,6 +40,8 @@ class _Heard(NamedTuple):
 
 
 class MqttDriver:
+    """A `Driver` that reads from MQTT topics, and publishes setpoints to another."""
+
     def __init__(self, config: MqttConfig, farm: DriverContext) -> None:
         self._config, self._farm = config, farm
         self._connect = config.connector("driver", farm.folder)
@@ -50,33 +52,30 @@ class MqttDriver:
         self._home = None
         if config.home_assistant and not farm.shadow:
             self._home = HomeAssistant(config.discovery_prefix, farm.site.site_id)
-        self._task: asyncio.Task[None] | None = None
+        self._connection = BrokerConnection(self._new_client, self._listen, self._on_error)
         self._tried = asyncio.Event()
         self._client: Client | None = None  # while connected
         self._last_error = ""
         self._heard: dict[str, _Heard] = {}
 
     async def read(self) -> DeviceSample:
+        """The devices' present readings, with NaN for any that is missing."""
         await self._connected()
         return self._sample()
 
     async def command(self, battery_kw: float, hold_s: float) -> None:
+        """Run the battery at `battery_kw`, charging if positive, for at most `hold_s`."""
         client = await self._connected()
         try:
             await self._send_setpoint(client, battery_kw, math.ceil(hold_s))
             if self._home:
                 await client.publish(self._home.state_topic, self._home.state(self._sample(), battery_kw))
         except MqttError as error:
-            raise OSError(f"{self._broker} did not take the setpoint: {error}") from None
+            raise OSError(f"{self._config.name} did not take the setpoint: {error}") from None
 
     async def close(self) -> None:
-        if self._task:
-            self._task.cancel()
-            await asyncio.wait([self._task])
-
-    @property
-    def _broker(self) -> str:
-        return self._config.name
+        """Stop the battery, if it was commanded, and hang up."""
+        await self._connection.close()
 
     def _sample(self) -> DeviceSample:
         config, troubles = self._config, []
@@ -107,23 +106,15 @@ class MqttDriver:
         await client.publish(setpoint.topic, text, qos=1, properties=expiry)
 
     async def _connected(self) -> Client:
-        self._task = self._task or asyncio.create_task(self._stay_connected())
+        self._connection.start()
         await self._tried.wait()
         if not self._client:
-            raise OSError(f"no connection to {self._broker}: {self._last_error}")
+            raise OSError(f"no connection to {self._config.name}: {self._last_error}")
         return self._client
 
-    async def _stay_connected(self) -> None:
-        # A goodbye that times out raises MqttError in place of our cancellation.
-        while self._task and not self._task.cancelling():
-            if self._tried.is_set():
-                await asyncio.sleep(_RETRY_S)
-            try:
-                async with self._new_client() as client:
-                    await self._listen(client)
-            except MqttError as error:
-                self._last_error = str(error)
-            self._tried.set()
+    def _on_error(self, error: MqttError) -> None:
+        self._last_error = str(error)
+        self._tried.set()
 
     def _new_client(self) -> Client:
         config, shadow = self._config, self._farm.shadow

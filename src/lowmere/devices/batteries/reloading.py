@@ -9,11 +9,14 @@ from lowmere.protocol.farm.machine import FarmMachine
 
 
 class ReloadingDriver:
+    """A `Driver` that opens its inner driver again whenever the farm's battery changes."""
+
     def __init__(self, driver_for: Callable[[Site], Driver], machine: FarmMachine) -> None:
         self._driver_for, self._machine = driver_for, machine
         self._battery, self._driver = machine.site.battery, driver_for(machine.site)
 
     async def read(self) -> DeviceSample:
+        """The devices' present readings, with NaN for any that is missing."""
         if (site := self._machine.site).battery != self._battery:
             with contextlib.suppress(OSError):  # The battery then stops by itself.
                 await self._driver.close()
@@ -21,7 +24,9 @@ class ReloadingDriver:
         return await self._driver.read()
 
     async def command(self, battery_kw: float, hold_s: float) -> None:
+        """Run the battery at `battery_kw`, charging if positive, for at most `hold_s`."""
         await self._driver.command(battery_kw, hold_s)
 
     async def close(self) -> None:
+        """Stop the battery, if it was commanded, and hang up."""
         await self._driver.close()

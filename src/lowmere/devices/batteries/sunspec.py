@@ -4,47 +4,53 @@ import asyncio
 import math
 from collections.abc import Callable
 from contextlib import suppress
-from typing import Annotated
 
-from msgspec import Meta, Struct
+from msgspec import Struct
 
 from lowmere.config import BadConfig
 from lowmere.devices import sunspec as models
-from lowmere.devices.batteries.driver import DriverContext, DriverFactory, Host, Port, Sign
+from lowmere.devices.batteries import DriverContext
+from lowmere.devices.config import DriverFactory, Host, ModbusUnit, Port, Sign
 from lowmere.devices.modbus import Device, ModbusClient
 from lowmere.grid.samples import DeviceSample
 
-Unit = Annotated[int, Meta(ge=0, le=255)]
 _READ_BACKS, _READ_BACK_GAP_S = 5, 0.3  # A device may take a moment to show what it was told.
 # When the timer runs out, control stays on, at 0 W. Left to its own programme, a battery might charge.
 _REVERT_TO_IDLE = {models.REVERT_W: 0.0, models.ENABLED_AFTER_REVERT: 1}
 
 
 class ModbusAddress(Struct, frozen=True, forbid_unknown_fields=True):
-    """What is left out is as for the battery."""
+    """Where a device is. What is left out is as for the battery."""
 
     host: Host | None = None
     port: Port | None = None
-    unit: Unit | None = None
+    unit: ModbusUnit | None = None
 
 
 class SunSpecMeter(ModbusAddress, frozen=True):
+    """Where the farm's meter is, and which way it counts."""
+
     sign: Sign = 1
 
 
 class SunSpecConfig(Struct, frozen=True, forbid_unknown_fields=True):
+    """A [driver] table of the kind "sunspec". Its own address is the battery's."""
+
     host: Host
     port: Port = 502
-    unit: Unit = 1
+    unit: ModbusUnit = 1
     meter: SunSpecMeter = SunSpecMeter()
     solar: ModbusAddress | None = None
 
     def where(self, address: ModbusAddress) -> tuple[str, int, int]:
+        """A device's host, port and unit."""
         unit = self.unit if address.unit is None else address.unit
         return address.host or self.host, address.port or self.port, unit
 
 
 class SunSpecDriver:
+    """A `Driver` that runs a battery through model 704, and only while its revert timer is seen to run."""
+
     def __init__(self, config: SunSpecConfig, farm: DriverContext) -> None:
         if config.solar and config.where(config.solar) == config.where(ModbusAddress()):
             raise BadConfig("`driver.solar` needs a host, port or unit other than the battery's")
@@ -57,6 +63,7 @@ class SunSpecDriver:
         self._turn = asyncio.Lock()
 
     async def read(self) -> DeviceSample:
+        """The devices' present readings, with NaN for any that is missing."""
         troubles: dict[Device, str] = {}
 
         async def measure(device: Device, points: dict[int, models.Point]) -> float:
@@ -80,6 +87,7 @@ class SunSpecDriver:
         )
 
     async def command(self, battery_kw: float, hold_s: float) -> None:
+        """Run the battery at `battery_kw`, charging if positive, for at most `hold_s`."""
         self._commanded = True
         async with self._turn:
             try:
@@ -90,6 +98,7 @@ class SunSpecDriver:
                 raise OSError(f"{self._battery.name} {error}") from None
 
     async def close(self) -> None:
+        """Stop the battery, if it was commanded, and hang up."""
         try:
             if self._commanded:
                 async with self._turn:

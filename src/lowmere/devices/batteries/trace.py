@@ -9,16 +9,20 @@ from msgspec import Struct
 
 from lowmere.clock import INTERVAL_S
 from lowmere.config import BadConfig
-from lowmere.devices.batteries.driver import DriverContext, DriverFactory
+from lowmere.devices.batteries import DriverContext, DriverFactory
 from lowmere.grid.samples import DeviceSample
 from lowmere.grid.site import stored_after
 
 
 class TraceConfig(Struct, frozen=True, forbid_unknown_fields=True):
+    """A [driver] table of the kind "trace"."""
+
     path: str
 
 
 class TraceDriver:
+    """A `Driver` with no hardware. Its battery starts half full."""
+
     def __init__(self, config: TraceConfig, farm: DriverContext) -> None:
         self._readings = _read_trace(farm.folder / config.path)
         self._battery, self._clock = farm.site.battery, farm.clock
@@ -26,6 +30,7 @@ class TraceDriver:
         self._since_s = self._until_s = self._clock.uptime_s()
 
     async def read(self) -> DeviceSample:
+        """The devices' present readings, with NaN for any that is missing."""
         self._catch_up()
         interval = int(self._clock.now_s() // INTERVAL_S)
         demand_kw, solar_kw = self._readings.get(interval, (math.nan, math.nan))
@@ -34,11 +39,12 @@ class TraceDriver:
         return DeviceSample(grid_kw, solar_kw, self._battery_kw, self._stored_kwh, trouble)
 
     async def command(self, battery_kw: float, hold_s: float) -> None:
+        """Run the battery at `battery_kw`, charging if positive, for at most `hold_s`."""
         self._catch_up()
         self._battery_kw, self._until_s = battery_kw, self._since_s + hold_s
 
     async def close(self) -> None:
-        pass
+        """Do nothing, since nothing is open."""
 
     def _catch_up(self) -> None:
         now_s = self._clock.uptime_s()

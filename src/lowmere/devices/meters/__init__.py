@@ -4,11 +4,37 @@ import asyncio
 import math
 import time
 from collections.abc import AsyncGenerator
+from pathlib import Path
+from typing import Any, Protocol
 
-from lowmere.devices.meters.source import MeterSource
+from lowmere.clock import Clock
+from lowmere.devices.config import open_device
 from lowmere.grid.samples import FeederSample
 
-__all__ = ["MeterSource", "samples"]
+_KINDS = {
+    "sunspec": f"{__name__}.modbus:SUNSPEC [modbus]",
+    "modbus": f"{__name__}.modbus:REGISTER [modbus]",
+    "mqtt": f"{__name__}.mqtt:KIND [mqtt]",
+}
+
+
+class MeterSource(Protocol):
+    """A driver for a feeder's meter. It connects when it is first read, and again after any failure."""
+
+    async def read(self) -> FeederSample | None:
+        """A reading that was not given before, or None if there is none yet.
+
+        Raises OSError, with a sentence for the installer, if the device can't be read.
+        """
+
+    async def close(self) -> None:
+        """Hang up."""
+
+
+def open_meter(table: dict[str, Any], folder: Path, clock: Clock) -> MeterSource:
+    """The driver that a [source] table describes, with paths from `folder`. It touches no device."""
+    source: MeterSource = open_device("source", table, _KINDS, folder, clock)
+    return source
 
 
 async def samples(source: MeterSource, period_s: float) -> AsyncGenerator[FeederSample | str, None]:

@@ -5,16 +5,14 @@ A reading is dated from before it was asked for, so a slow answer makes it older
 
 import math
 import struct
-from collections.abc import Awaitable, Callable
-from functools import partial
+from abc import ABC, abstractmethod
 from pathlib import Path
 from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
 
 from lowmere.clock import Clock
-from lowmere.devices.batteries.driver import Host, Port, Sign
-from lowmere.devices.meters.source import check_scale
+from lowmere.devices.config import DriverFactory, Host, ModbusUnit, Port, Sign, check_scale
 from lowmere.devices.modbus import Device, ModbusClient
 from lowmere.devices.sunspec import METER_W
 from lowmere.grid.samples import FeederSample
@@ -26,7 +24,7 @@ _FORMATS |= {"float32": "f", "float64": "d"}
 class _Config(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
     host: Host
     port: Port = 502
-    unit: Annotated[int, Meta(ge=0, le=255)] = 1
+    unit: ModbusUnit = 1
     sign: Sign = 1
     scale: float = 1.0
 
@@ -34,11 +32,13 @@ class _Config(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
         check_scale(self.scale)
 
 
-class _ModbusSource:
-    def __init__(
-        self, config: _Config, connection: ModbusClient, measure: Callable[[], Awaitable[float]], clock: Clock
-    ) -> None:
-        self._config, self._connection, self._measure, self._clock = config, connection, measure, clock
+class _ModbusSource(ABC):
+    def __init__(self, config: _Config, clock: Clock) -> None:
+        self._config, self._clock, self._connection = config, clock, ModbusClient(config.host, config.port)
+
+    @abstractmethod
+    async def _measure(self) -> float:
+        """The device's number, which `sign` and `scale` turn into kW."""
 
     async def read(self) -> FeederSample:
         config, asked_s = self._config, self._clock.uptime_s()
@@ -51,39 +51,48 @@ class _ModbusSource:
         self._connection.close()
 
 
-class SunSpecMeterConfig(_Config, frozen=True):
-    """`scale` is for transformer ratios that the meter does not apply itself."""
+class _SunSpecSource(_ModbusSource):
+    """Its `scale` is for transformer ratios that the meter does not apply itself."""
 
-    def open(self, folder: Path, clock: Clock) -> _ModbusSource:
-        connection = ModbusClient(self.host, self.port)
-        device = Device("meter", connection, self.unit)
+    def __init__(self, config: _Config, folder: Path, clock: Clock) -> None:
+        super().__init__(config, clock)
+        self._device = Device("meter", self._connection, config.unit)
 
-        async def measure_kw() -> float:
-            return await device.measure(METER_W) / 1e3
-
-        return _ModbusSource(self, connection, measure_kw, clock)
+    async def _measure(self) -> float:
+        return await self._device.measure(METER_W) / 1e3
 
 
 class RegisterConfig(_Config, frozen=True, kw_only=True):
+    """A [source] table of the kind "modbus": one number in a meter's registers."""
+
     address: Annotated[int, Meta(ge=0, le=0xFFFF)]  # as on the wire: a manual's 40001 or 30001 is 0
     type: Literal["int16", "uint16", "int32", "uint32", "int64", "uint64", "float32", "float64"]
     scale: float  # kW for each 1 in the register
     table: Literal["holding", "input"] = "holding"
     word_order: Literal["big", "little"] = "big"  # "big" if the first register is the most significant
 
-    def open(self, folder: Path, clock: Clock) -> _ModbusSource:
-        connection = ModbusClient(self.host, self.port)
-        return _ModbusSource(self, connection, partial(self._number, connection), clock)
 
-    async def _number(self, connection: ModbusClient) -> float:
-        layout = f">{_FORMATS[self.type]}"
+class _RegisterSource(_ModbusSource):
+    def __init__(self, config: RegisterConfig, folder: Path, clock: Clock) -> None:
+        super().__init__(config, clock)
+        self._register = config
+
+    async def _measure(self) -> float:
+        register = self._register
+        layout = f">{_FORMATS[register.type]}"
         count = struct.calcsize(layout) // 2
-        words = await connection.read(self.unit, self.address, count, self.table)
-        data = struct.pack(f">{count}H", *(words if self.word_order == "big" else reversed(words)))
+        words = await self._connection.read(register.unit, register.address, count, register.table)
+        data = struct.pack(f">{count}H", *(words if register.word_order == "big" else reversed(words)))
         (number,) = struct.unpack(layout, data)
         # Meters say "no value" with NaN, or with an end of the integer's range.
         end = 2 ** (16 * count)
-        markers = {"f": (), "u": (end - 1,), "i": (-end // 2, end // 2 - 1)}[self.type[0]]
+        markers = {"f": (), "u": (end - 1,), "i": (-end // 2, end // 2 - 1)}[register.type[0]]
         if not math.isfinite(number) or number in markers:
-            raise OSError(f"holds 0x{data.hex()} at address {self.address}, which means that it has no value")
+            raise OSError(
+                f"holds 0x{data.hex()} at address {register.address}, which means that it has no value"
+            )
         return float(number)
+
+
+SUNSPEC = DriverFactory(_Config, _SunSpecSource)
+REGISTER = DriverFactory(RegisterConfig, _RegisterSource)

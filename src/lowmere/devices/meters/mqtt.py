@@ -14,21 +14,21 @@ from typing import Literal, NoReturn
 from aiomqtt import Client, Message, MqttError
 
 from lowmere.clock import Clock
-from lowmere.devices.batteries.driver import Sign
-from lowmere.devices.meters.source import check_scale
-from lowmere.devices.mqtt import Broker
+from lowmere.devices.config import DriverFactory, Sign, check_scale
+from lowmere.devices.mqtt import Broker, BrokerConnection
 from lowmere.devices.mqtt_topics import Power, Topic, value_at
 from lowmere.grid.samples import FeederSample
 from lowmere.protocol.timestamps import StampedAges
 
 ROUND_TRIP_GAP_S = 0.25
-RETRY_S = 1.0
 SILENT_S = 5.0
 _NO_TOPIC = "lowmere/round-trip"  # Unsubscribing from it does nothing, and needs no permission.
 _MILLISECONDS_FROM = 1e11  # As Unix seconds, that is thousands of years away.
 
 
 class MqttMeterConfig(Broker, frozen=True, kw_only=True):
+    """A [source] table of the kind "mqtt"."""
+
     topic: Topic
     unit: Literal["W", "kW"]
     path: str = ""  # into a JSON payload; empty if the payload is the number
@@ -39,25 +39,23 @@ class MqttMeterConfig(Broker, frozen=True, kw_only=True):
     def __post_init__(self) -> None:
         check_scale(self.scale)
 
-    def open(self, folder: Path, clock: Clock) -> "MqttSource":
-        return MqttSource(self, folder, clock)
-
 
 class MqttSource:
-    """Gives each message at most once, so a publisher that stops makes the meter silent."""
+    """A `MeterSource` that gives each message at most once, so a publisher that stops makes it silent."""
 
     def __init__(self, config: MqttMeterConfig, folder: Path, clock: Clock) -> None:
-        self._config, self._clock, self._connect = config, clock, config.connector("source", folder)
+        self._config, self._clock = config, clock
+        # Its sessions are clean, so the broker keeps no backlog.
+        self._connection = BrokerConnection(config.connector("source", folder), self._listen, self._on_error)
         self._power = Power(config.unit, config.sign, topic=config.topic, path=config.path)
         self._ages = StampedAges()
-        self._task: asyncio.Task[None] | None = None
         self._unread: FeederSample | None = None
         self._trouble, self._heard_s = "", clock.uptime_s()
 
     async def read(self) -> FeederSample | None:
-        self._task = self._task or asyncio.create_task(self._stay_connected())
-        if self._task.done():
-            self._task.result()
+        """The newest unread reading, if any. Raises OSError if there is trouble, or a long silence."""
+        if (task := self._connection.start()).done():
+            task.result()
         sample, self._unread = self._unread, None
         if not sample and self._trouble:
             raise OSError(self._trouble)
@@ -68,20 +66,11 @@ class MqttSource:
         return sample
 
     async def close(self) -> None:
-        if self._task:
-            self._task.cancel()
-            await asyncio.wait([self._task])
+        """Hang up."""
+        await self._connection.close()
 
-    async def _stay_connected(self) -> None:
-        # A goodbye that times out raises MqttError in place of our cancellation.
-        while self._task and not self._task.cancelling():
-            if self._trouble:
-                await asyncio.sleep(RETRY_S)
-            try:
-                async with self._connect() as client:  # with a clean session, so the broker keeps no backlog
-                    await self._listen(client)
-            except MqttError as error:
-                self._trouble = f"no connection to {self._config.name}: {error}"
+    def _on_error(self, error: MqttError) -> None:
+        self._trouble = f"no connection to {self._config.name}: {error}"
 
     async def _listen(self, client: Client) -> NoReturn:
         not_before_s = self._clock.uptime_s()
@@ -118,3 +107,6 @@ def _unix_s(value: object) -> float:
         if isinstance(value, int | float) and not isinstance(value, bool):
             return value / 1e3 if value > _MILLISECONDS_FROM else float(value)
     return math.nan
+
+
+KIND = DriverFactory(MqttMeterConfig, MqttSource)

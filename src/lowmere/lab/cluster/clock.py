@@ -7,11 +7,14 @@ from lowmere.clock import INTERVAL_S
 
 
 class SimulatedClock:
+    """A `Clock` that moves only when it is set."""
+
     def __init__(self, now_s: float) -> None:
         self._now_s = now_s
         self._moved = asyncio.Event()
 
     def set(self, now_s: float) -> None:
+        """Move the clock to this Unix time, and run the timers that are due."""
         self._now_s = now_s
         self.wake_sleepers()
 
@@ -20,29 +23,35 @@ class SimulatedClock:
         self._now_s = now_s
 
     def wake_sleepers(self) -> None:
+        """Run the timers that are due."""
         self._moved.set()
         self._moved.clear()
 
     def now_s(self) -> float:
+        """The simulated Unix time."""
         return self._now_s
 
     def uptime_s(self) -> float:
+        """The simulated time again, since it never steps back."""
         return self._now_s
 
     async def sleep_until(self, unix_s: float) -> None:
+        """Wait until the clock is set to this time or later."""
         while self.now_s() < unix_s:
             await self._moved.wait()
 
 
 class MachineClock(SimulatedClock):
-    """Out by as many intervals as this machine's wall clock is, so that the error has its effect."""
+    """A simulated clock that is out by as many whole intervals as this machine's wall clock is."""
 
     _true_less_monotonic_s: float | None = None
 
     def compare(self, true_wall_s: float) -> None:
+        """Note the runner's wall clock, against which this machine's is judged from now on."""
         self._true_less_monotonic_s = true_wall_s - time.monotonic()
 
     def now_s(self) -> float:
+        """The simulated Unix time, plus the wall clock's error."""
         if self._true_less_monotonic_s is None:
             return self._now_s
         error_s = time.time() - time.monotonic() - self._true_less_monotonic_s

@@ -16,7 +16,7 @@ SMALLEST_SAVE_BYTES = 64
 
 
 class CrashingDisk(StateFile):
-    """`on_crash` is called once the disk is as the crash leaves it."""
+    """A farm's state file, with crashes injected. `on_crash` is called once the disk is as one leaves it."""
 
     def __init__(self, folder: Path, seed: str, on_crash: Callable[[FarmDisk], None]) -> None:
         super().__init__(folder)
@@ -25,11 +25,13 @@ class CrashingDisk(StateFile):
         self._copy: bytes | None = None
 
     def begin(self, faults: SiteFaults) -> None:
+        """Take a new round's faults."""
         self._due = faults.crash
         if faults.copy_disk:
             self._copy = self._contents()
 
     def save(self, saved: Saved) -> None:
+        """Save; or, if a crash is due, die in or just after the write, by raising CancelledError."""
         if not self._due:
             return super().save(saved)
         # Half of the crashes tear the write. The others come after it, and before the farm answers.
@@ -40,6 +42,7 @@ class CrashingDisk(StateFile):
         raise asyncio.CancelledError
 
     def crash_if_due(self) -> None:
+        """Crash if this round's faults say so, leaving the disk kept, old, corrupt or empty."""
         left, self._due = self._due, None
         if left is None:
             return

@@ -49,6 +49,8 @@ MOST_MISSED_SIGNALS = 4  # in a row, after which a farm is not waited for; it ma
 
 
 class SimulatedFarm:
+    """A real farm controller, with a simulated clock, meter and battery, and faults in its link and disk."""
+
     def __init__(
         self,
         hosted: control.HostedFarm,
@@ -78,12 +80,15 @@ class SimulatedFarm:
         self._boot()
 
     def start(self, tasks: asyncio.TaskGroup) -> None:
+        """Start connecting to the cluster."""
         self._tasks, self._task = tasks, tasks.create_task(self.controller.link.run())
 
     def stop(self) -> None:
+        """Hang up."""
         self._task.cancel()
 
     def begin(self, begin: control.Begin, index: int) -> None:
+        """Start a round. `index` is this farm's place among its host's farms."""
         self._clock.set(begin.now_s)
         self._link.begin(begin.round, begin.faults[index])
         self._disk.begin(begin.faults[index])
@@ -102,13 +107,13 @@ class SimulatedFarm:
         return self.controller.machine.battery.signal.needs_sync(self._clock.uptime_s())
 
     def step(self, now_s: float) -> float:
-        """On a metered feeder: its battery's kW for the next 5 s."""
+        """Take one control step on a metered feeder. Returns the battery's kW for the next 5 s."""
         self._disk.crash_if_due()
         self._clock.set(now_s)
         return self._battery.step(self.controller, now_s)
 
     def run_hour(self, first_interval: int) -> control.Hour | None:
-        """None if its feeder is metered, and it was started too late to take the hour's steps."""
+        """What the farm did in the hour. None if it started too late for a metered hour's steps."""
         self._disk.crash_if_due()  # The round gave it nothing to save.
         if self.is_metered:
             dispatches = self._battery.take_hour()
@@ -169,13 +174,15 @@ class MeteredFarms:
         self._next_s = now_s  # the step that is due
 
     def on_signal(self) -> None:
+        """Look again at which farms still wait for a signal."""
         self._news.set()
 
     def begin(self, now_s: float) -> None:
+        """Start an hour, whose first step is at `now_s`."""
         self._next_s = now_s
 
     async def step(self, message: control.RunStep) -> control.RanStep:
-        """A host that was started in mid-hour leaves its batteries idle until the next."""
+        """Step every farm once it has its signal. A host that started in mid-hour idles until the next."""
         if message.now_s != self._next_s:
             return control.RanStep({}, ())
         self._next_s = message.now_s + STEP_S
@@ -205,7 +212,7 @@ class MeteredFarms:
 
 
 async def host(address: str, index: int) -> None:
-    """Until the runner goes."""
+    """Run one host's farms, until the runner at `address` hangs up."""
     runner = await control.Channel.connect(address)
     runner.send(control.HostHello(index))
     assign = await runner.receive()
@@ -247,6 +254,7 @@ def _rehearse() -> None:
 
 
 def fork_hosts(address: str, indexes: range) -> None:
+    """Fork a process for each of these hosts, and wait for them all."""
     os.nice(NICENESS)
     _rehearse()
     gc.freeze()  # Or each child's collector would write to, and so copy, all that they share.

@@ -24,7 +24,7 @@ _POINTS = {"collect": FaultPoint.COLLECT, "merge": FaultPoint.MERGE, "check": Fa
 
 
 class InjectedFault(NamedTuple):
-    """An event as it happened."""
+    """A replica event as it happened. `struck_s` is by the wall clock."""
 
     round: int
     do: str
@@ -36,9 +36,11 @@ class InjectedFault(NamedTuple):
 
 
 class FaultInjector:
+    """Injects a faults file's replica events into a cluster when they are due, and undoes them later."""
+
     def __init__(self, faults: Faults, cluster: LocalCluster) -> None:
         self.history: list[InjectedFault] = []
-        self.has_undone_live = False  # since the director last waited for replicas to rejoin
+        self.has_undone_live = False  # since the runner last waited for replicas to rejoin
         self._cluster = cluster
         draw = random.Random(faults.seed)
         in_round = [event for event in faults.replica_events if event.phase != "live"]
@@ -51,10 +53,11 @@ class FaultInjector:
         self._log_is_trimmed = False
 
     def next_point(self, round: int) -> FaultPoint | None:
+        """The earliest point of this round at which a fault is still due, if any is."""
         return min((point for event, point in self._pending if event.round == round), default=None)
 
     async def copy_disks(self, round: int) -> None:
-        """Every replica's, since nobody knows yet who will be the owner or the leader."""
+        """Copy the disks for a later rollback: every replica's, since nobody knows yet whom it will hit."""
         pending = [event for event, _ in (*self._pending, *self._pending_live)]
         wanted = {copy_round(event) for event in pending if event.do == "rollback"}
         for replica in self._cluster.replicas:
@@ -64,19 +67,19 @@ class FaultInjector:
                 await replica.copy_disk_paused(round)
         self._copies = wanted & (self._copies | {round})
 
-    async def strike(self, round: int, reached: FaultPoint | None, owner: Replica | None) -> None:
-        """Those that are due by this point of the round; with None, all that are left."""
+    async def inject(self, round: int, reached: FaultPoint | None, owner: Replica | None) -> None:
+        """Inject the faults that are due by this point of the round; with None, all that are left."""
         self._owner = owner or self._owner
         due = [each for each in self._pending if each[0].round == round and each[1] <= (reached or each[1])]
         self._pending = [each for each in self._pending if each not in due]
-        await self._inflict([event for event, _ in due], reached.name.lower() if reached else None, None)
+        await self._apply([event for event, _ in due], reached.name.lower() if reached else None, None)
 
-    async def strike_live(self, round: int, into_s: float, owner: Replica | None) -> bool:
-        """Inflict the "live" events that are due this far into the round's hour. Says whether any was."""
+    async def inject_live(self, round: int, into_s: float, owner: Replica | None) -> bool:
+        """Inject the "live" events that are due this far into the round's hour. Says whether any was."""
         self._owner = owner or self._owner
         if due := [each for each in self._pending_live if each[0].round == round and each[1] <= into_s]:
             self._pending_live = [each for each in self._pending_live if each not in due]
-            await self._inflict([replace(event, at_s=int(into_s)) for event, _ in due], "live", into_s)
+            await self._apply([replace(event, at_s=int(into_s)) for event, _ in due], "live", into_s)
         return bool(due)
 
     def undo_live(self, round: int, into_s: float) -> bool:
@@ -92,7 +95,7 @@ class FaultInjector:
             self._enforce()
         return bool(ended)
 
-    async def _inflict(self, events: list[ReplicaEvent], point: str | None, at_s: float | None) -> None:
+    async def _apply(self, events: list[ReplicaEvent], point: str | None, at_s: float | None) -> None:
         hits = [(event, await self._victims(event)) for event in events]
         self._active += hits
         struck_s = time.time()
@@ -111,7 +114,7 @@ class FaultInjector:
             )
 
     def undo(self, round: float) -> bool:
-        """Those whose time is up when `round` starts. Says whether there were any."""
+        """Undo the faults whose time is up when `round` starts. Says whether there were any."""
         self._ended = [(event, hit) for event, hit in self._active if event.round + event.rounds <= round]
         self._active = [each for each in self._active if each not in self._ended]
         if self._ended:
@@ -119,7 +122,7 @@ class FaultInjector:
         return bool(self._ended)
 
     async def trim_log(self, round: int) -> None:
-        """Once is enough: every rejoin starts empty, so from now on each needs a snapshot."""
+        """Fill etcd's log until it is compacted, if a fault asks for that. Later rejoins need a snapshot."""
         if self._log_is_trimmed or not any(event.by_snapshot for event, _ in self._active):
             return
         began_s, entries = time.time(), KEPT_ENTRIES + self._cluster.replicas[0].member.snapshot_entries
@@ -132,8 +135,8 @@ class FaultInjector:
         self._log_is_trimmed = True
         self.history.append(InjectedFault(round, "trim_log", [], None, 0, began_s))
 
-    async def ambush_rejoins(self, round: int) -> None:
-        """A rejoin that is over too soon to be seen is left alone, and so is not in the history."""
+    async def kill_in_mid_rejoin(self, round: int) -> None:
+        """Inject the `mid_rejoin` faults. A rejoin that is over too soon to be seen is left alone."""
         while self._ended:
             event, (learner, *_) = self._ended.pop()
             if not event.mid_rejoin or not self._cluster.has_majority:
@@ -156,7 +159,7 @@ class FaultInjector:
     def _enforce(self) -> None:
         replicas = self._cluster.replicas
         faults = {each: {event.do for event, hit in self._active if each in hit} for each in replicas}
-        self._cluster.switchboard.cut(
+        self._cluster.proxy.cut(
             mute=(each.number for each in replicas if faults[each] & {"isolate", "mute"}),
             deaf=(each.number for each in replicas if faults[each] & {"isolate", "deafen"}),
         )

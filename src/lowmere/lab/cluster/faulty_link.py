@@ -14,7 +14,10 @@ STRAY_S = 5.0  # how long a copy that went to another replica waits for its answ
 
 
 class FaultyLink:
-    """`dial` is what the controller is given. `on_connected` hears of each Welcome, and of each loss."""
+    """Injects one farm's network faults. The controller is given its `dial`.
+
+    `on_connected` hears of each Welcome, and of each lost connection.
+    """
 
     def __init__(
         self,
@@ -28,8 +31,8 @@ class FaultyLink:
         self.last_signal: Signal | None = None  # that got through
         self._on_signal, self._is_deaf = on_signal, False
         self._replicas, self._dial, self._on_connected = config.replicas, dial, on_connected
-        self._misbehaviour = FarmFaults(config.site.site_id, seed)
-        self.spoiler = self._misbehaviour.spoiler
+        self._faults = FarmFaults(config.site.site_id, seed)
+        self.spoiler = self._faults.spoiler
         self.unplugged_round = 0  # the last whose outcome it can't hear, though it began with a link
         self._round = 0
         self._hello: Hello | None = None
@@ -41,11 +44,13 @@ class FaultyLink:
 
     @property
     def lets_signals_through(self) -> bool:
+        """Whether live signals can reach the farm now."""
         return self._plugged_in.is_set() and not self._is_deaf
 
     def begin(self, round: int, faults: SiteFaults) -> None:
+        """Take a new round's faults."""
         self._round, self._is_deaf = round, faults.deaf
-        self._misbehaviour.begin(round, faults)
+        self._faults.begin(round, faults)
         if not faults.cut_off:
             self._plugged_in.set()
             return
@@ -61,28 +66,31 @@ class FaultyLink:
 
     @contextlib.asynccontextmanager
     async def dial(self, address: str) -> AsyncIterator[Connection]:
+        """A `Connector` that waits while the farm is cut off."""
         await self._plugged_in.wait()
         async with asyncio.timeout(None) as plug:
             self._plugs.add(plug)
             try:
-                async with self._dial(address) as wire:
-                    yield _Tapped(self, wire, address)
+                async with self._dial(address) as connection:
+                    yield _Tapped(self, connection, address)
             finally:
                 self._plugs.remove(plug)
-                if self._welcomed_at == address:  # and not just a spare
+                if self._welcomed_at == address:  # and not just a standby connection
                     self._on_connected(False)
 
-    async def send(self, wire: Connection, address: str, message: FromFarm) -> None:
+    async def send(self, connection: Connection, address: str, message: FromFarm) -> None:
+        """Send a farm's message, which a fault may hold back, change or repeat."""
         if isinstance(message, Hello):
             self._hello = message
-        if actual := self._misbehaviour.instead_of(message):
-            await self._deliver(wire, address, actual)
+        if actual := self._faults.instead_of(message):
+            await self._deliver(connection, address, actual)
         self._maybe_drop(message)
 
-    async def receive(self, wire: Connection, address: str) -> ToFarm:
-        message = await wire.receive()
+    async def receive(self, connection: Connection, address: str) -> ToFarm:
+        """The next message that the faults let through."""
+        message = await connection.receive()
         while self._is_deaf and isinstance(message, Signal):
-            message = await wire.receive()
+            message = await connection.receive()
         if isinstance(message, Signal):
             self.last_signal = message
         if isinstance(message, Signal | Pong):
@@ -91,21 +99,21 @@ class FaultyLink:
         if isinstance(message, Welcome):
             self._welcomed_at = address
             self._on_connected(True)
-        if self._misbehaviour.vanishes_at(message):
+        if self._faults.vanishes_at(message):
             self.unplug()
             raise ConnectionResetError("lost by the faults file")
-        if held := self._misbehaviour.released_by(message):
-            await self._deliver(wire, address, held)
+        if held := self._faults.released_by(message):
+            await self._deliver(connection, address, held)
         self._maybe_drop(message)
         return message
 
-    async def _deliver(self, wire: Connection, address: str, message: FromFarm) -> None:
-        await wire.send(message)
-        if not self._misbehaviour.repeats(message):
+    async def _deliver(self, connection: Connection, address: str, message: FromFarm) -> None:
+        await connection.send(message)
+        if not self._faults.repeats(message):
             return
-        others, pick = [other for other in self._replicas if other != address], self._misbehaviour.stray_pick
+        others, pick = [other for other in self._replicas if other != address], self._faults.stray_pick
         if pick is None or not others:
-            await wire.send(message)
+            await connection.send(message)
             return
         stray = asyncio.create_task(self._stray(others[int(pick * len(others))], message))
         self._strays.add(stray)
@@ -114,22 +122,22 @@ class FaultyLink:
     async def _stray(self, address: str, message: FromFarm) -> None:
         assert self._hello
         with contextlib.suppress(OSError):
-            async with asyncio.timeout(STRAY_S), self._dial(address) as wire:
-                await wire.send(Hello(self._hello.card, rebooted=False, site=self._hello.site))
-                await wire.send(message)
-                await wire.receive()
+            async with asyncio.timeout(STRAY_S), self._dial(address) as connection:
+                await connection.send(Hello(self._hello.card, rebooted=False, site=self._hello.site))
+                await connection.send(message)
+                await connection.receive()
 
     def _maybe_drop(self, message: FromFarm | ToFarm) -> None:
-        if self._misbehaviour.drops_at(message):
+        if self._faults.drops_at(message):
             raise ConnectionResetError("dropped by the faults file")
 
 
 class _Tapped:
-    def __init__(self, link: FaultyLink, wire: Connection, address: str) -> None:
-        self._link, self._wire, self._address = link, wire, address
+    def __init__(self, link: FaultyLink, connection: Connection, address: str) -> None:
+        self._link, self._connection, self._address = link, connection, address
 
     async def send(self, message: FromFarm) -> None:
-        await self._link.send(self._wire, self._address, message)
+        await self._link.send(self._connection, self._address, message)
 
     async def receive(self) -> ToFarm:
-        return await self._link.receive(self._wire, self._address)
+        return await self._link.receive(self._connection, self._address)

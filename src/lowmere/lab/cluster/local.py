@@ -85,7 +85,7 @@ class LocalCluster:
 
     def __init__(self, servers: list[Server], replicas: list[Replica]) -> None:
         self.servers, self.replicas = servers, replicas
-        self.switchboard = PartitionProxy(self._pids_of)
+        self.proxy = PartitionProxy(self._pids_of)
         self.link = SupervisorClient.of(replicas[0].member, deadline_s=2.0)
 
     @property
@@ -161,10 +161,10 @@ async def running_cluster(
             stack.push_async_callback(members[-1].client.close)
         cluster = LocalCluster(servers, members)
         await stack.enter_async_context(cluster.link)
-        stack.callback(cluster.switchboard.close)
+        stack.callback(cluster.proxy.close)
         for replica, server in zip(members, servers, strict=True):
             for port in range(server.port, server.api_port) if proxied else ():
-                await cluster.switchboard.forward(replica.number, port, port + _BEHIND_PROXY)
+                await cluster.proxy.forward(replica.number, port, port + _BEHIND_PROXY)
             stack.callback(replica.kill)
             replica.suffer(())
         yield cluster

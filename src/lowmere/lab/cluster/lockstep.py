@@ -57,7 +57,7 @@ class Patience(NamedTuple):
 class _Feeder:
     feeder_id: str
     meters: SimulatedMeters
-    links: dict[str, MeterSession]  # by meter id
+    sessions: dict[str, MeterSession]  # by meter id
     owner: Replica | None = None  # the one with the newest fence, if any answered at the last step
     fence: int | None = None  # of the last such owner
     has_lease: bool = False
@@ -73,7 +73,7 @@ class _Feeder:
 
 
 def meter_ids(fleet: Fleet) -> dict[str, tuple[str, ...]]:
-    """The meters that a simulation's cluster is founded with, by feeder."""
+    """The meters that a simulation's cluster starts with, by feeder."""
     return {feeder.feeder_id: meter_names(feeder) for feeder in fleet.feeders if feeder.metered}
 
 
@@ -97,20 +97,22 @@ class Lockstep:
 
     @contextlib.asynccontextmanager
     async def connected(self, keys: CoopKeys, history_folder: str | None) -> AsyncIterator[None]:
-        """Make each meter's folder, and keep its real link to the cluster going."""
+        """Make each meter's folder, and keep its real session to the cluster going."""
         numbers = itertools.count()
         for feeder, meters in simulated_meters(self._run.fleet, self._faults):
-            feeder_id, links = feeder.feeder_id, {}
+            feeder_id, sessions = feeder.feeder_id, {}
             for meter_id in meter_names(feeder):
                 folder = self._run.path / NODES / f"meter-{next(numbers)}"
                 path = write_meter(folder, keys, feeder_id, feeder.cap_kw, meter_id, self._cluster.servers)
                 config = read_meter_config(path)
-                links[meter_id] = MeterSession(
+                sessions[meter_id] = MeterSession(
                     config.replicas, config.tls.client(), self.clock, config.kept_list()
                 )
-            self._feeders.append(_Feeder(feeder_id, meters, links))
+            self._feeders.append(_Feeder(feeder_id, meters, sessions))
         self._history = History(history_folder if self._feeders else None, None)
-        tasks = [asyncio.create_task(link.run()) for each in self._feeders for link in each.links.values()]
+        tasks = [
+            asyncio.create_task(session.run()) for each in self._feeders for session in each.sessions.values()
+        ]
         self._server.watches.append(lambda: next(filter(None, map(_failure, tasks)), None))
         try:
             yield
@@ -132,7 +134,7 @@ class Lockstep:
         self._find_owners()
         for now_s in range(start_s, end_s, STEP_S):
             began_s = time.monotonic()
-            was_hit = await injector.strike_live(round, now_s - start_s, self._feeders[0].owner)
+            was_hit = await injector.inject_live(round, now_s - start_s, self._feeders[0].owner)
             if injector.undo_live(round, now_s - start_s) or was_hit:
                 self._doubt_faulty_owners()
             await self._step(float(now_s), patience)
@@ -183,12 +185,12 @@ class Lockstep:
         battery_kw = sum(answer.battery_kw.get(feeder.feeder_id, 0.0) for answer in answers)
         is_taken: dict[str, bool] = {}
         for meter_id, measured_s, kw in feeder.meters.read(now_s, battery_kw):
-            link = feeder.links[meter_id]
+            session = feeder.sessions[meter_id]
             if feeder.troubled_s is None and all(is_taken.values()):
                 wait_s = self._timings.grace_s
             else:
-                wait_s = self._timings.beat_s if link.owner or self._is_awaited(feeder, patience) else 0
-            is_taken[meter_id] = await link.deliver(measured_s, kw, wait_s) or bool(link.refusal)
+                wait_s = self._timings.beat_s if session.owner or self._is_awaited(feeder, patience) else 0
+            is_taken[meter_id] = await session.deliver(measured_s, kw, wait_s) or bool(session.refusal)
         return all(is_taken.values())
 
     def _file_level(self, feeder: _Feeder, now_s: float) -> None:
@@ -233,7 +235,9 @@ def _is_overdue(feeder: _Feeder, patience: Patience) -> bool:
     return feeder.troubled_s is not None and time.monotonic() > feeder.troubled_s + patience.longest_s
 
 
-def _failure(link: asyncio.Task[None]) -> str | None:
+def _failure(session: asyncio.Task[None]) -> str | None:
     return (
-        f"a meter's link has failed: {link.exception()!r}" if link.done() and not link.cancelled() else None
+        f"a meter's session has failed: {session.exception()!r}"
+        if session.done() and not session.cancelled()
+        else None
     )

@@ -19,7 +19,7 @@ class _Call(NamedTuple):
 
 
 class PartitionProxy:
-    """A cut closes nothing. Bytes wait, as they do in TCP's buffers, and flow again when it is mended."""
+    """TCP proxies whose links can be cut. A cut closes nothing: bytes wait, and flow when it is mended."""
 
     def __init__(self, pids_of: Callable[[int], Iterable[int]]) -> None:
         self._pids_of = pids_of
@@ -32,6 +32,7 @@ class PartitionProxy:
         self._looking = asyncio.Lock()
 
     async def forward(self, replica: int, port: int, to_port: int) -> None:
+        """Relay connections from `port` to this replica's `to_port`."""
         relay = partial(self._relay, replica, to_port)
         self._servers.append(await asyncio.start_server(relay, LOOPBACK, port))
 
@@ -42,6 +43,7 @@ class PartitionProxy:
         self._changed = asyncio.Event()
 
     def close(self) -> None:
+        """Stop listening."""
         for server in self._servers:
             server.close()
 

@@ -41,6 +41,8 @@ POINTS: dict[tuple[type[Entry], bool], FaultPoint] = {
 
 
 class PacedProcess:
+    """The runner's hold on one of a replica's processes: it sets the clock, and stops at breakpoints."""
+
     def __init__(self, runner: Channel, tick: Tick) -> None:
         self.clock = MachineClock(tick.now_s)
         self.worker: Worker | None = None  # unless this is the API's process or the signer's
@@ -54,6 +56,7 @@ class PacedProcess:
         self.clock.set(tick.now_s)
 
     async def follow(self) -> None:
+        """Do as the runner says, until it hangs up."""
         while message := await self._runner.receive():
             if isinstance(message, Tick):
                 self._obey(message)
@@ -77,6 +80,7 @@ class PacedProcess:
         return Owned(feeders)
 
     async def probe(self, feeder_id: str, entry: Entry, stored: bool) -> None:
+        """The owner's `FaultHook`: wait for the runner if this log entry is at or past the breakpoint."""
         breakpoint = self._breakpoint
         if not breakpoint or (feeder_id, entry.round) != (breakpoint.feeder_id, breakpoint.round):
             return
@@ -88,6 +92,8 @@ class PacedProcess:
 
 
 async def work(address: str, replica: int, config: ReplicaConfig, index: int) -> None:
+    """Run one of the replica's workers, on the runner's clock."""
+
     async def run(paced: PacedProcess) -> None:
         paced.worker = Worker(config, index, paced.clock, paced.probe)
         await paced.worker.run()
@@ -96,10 +102,12 @@ async def work(address: str, replica: int, config: ReplicaConfig, index: int) ->
 
 
 async def serve(address: str, replica: int, config: ReplicaConfig) -> None:
+    """Run the replica's API, on the runner's clock."""
     await _paced(address, replica, lambda paced: Api(config, paced.clock).run())
 
 
 async def sign(address: str, replica: int, config: ReplicaConfig) -> None:
+    """Run the replica's signer, on the runner's clock."""
     await _paced(address, replica, lambda paced: run_signer(config, paced.clock))
 
 

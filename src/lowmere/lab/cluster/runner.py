@@ -110,7 +110,7 @@ class Runner:
         await self._open(linked)
         await self._await_outcomes(linked)
         if self.injector.next_point(round):
-            await self.injector.strike(round, None, None)
+            await self.injector.inject(round, None, None)
         if self._pace:
             self._log_progress(time.monotonic() - began_s)
             await asyncio.sleep(began_s + self._pace.shortest_s - time.monotonic())
@@ -226,7 +226,7 @@ class Runner:
             await self._server.until(lambda: self._cluster.sound == self._cluster.replicas, None)
             return
         self._rejoining = False
-        await self.injector.ambush_rejoins(self._round)
+        await self.injector.kill_in_mid_rejoin(self._round)
         began_s = time.monotonic()
         while self._cluster.has_majority:
             voters = await self._cluster.voters()
@@ -290,7 +290,7 @@ class Runner:
     async def _inject_at_breakpoint(self) -> None:
         worker, held = self._server.held.pop(0)
         if held.round == self._round:
-            await self.injector.strike(held.round, held.point, self._cluster.replicas[worker.replica])
+            await self.injector.inject(held.round, held.point, self._cluster.replicas[worker.replica])
             self._tick()
         worker.channel.send(control.Release())
 

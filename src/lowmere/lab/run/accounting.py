@@ -12,6 +12,8 @@ SLACK_KW = 0.01
 
 
 class Accounting:
+    """A fleet's loads, caps and prices over a run's first `intervals`. `battery_kw` is site x interval."""
+
     def __init__(self, fleet: Fleet, intervals: int) -> None:
         self.fleet, self.intervals = fleet, intervals
         span = slice(HISTORY, HISTORY + intervals)
@@ -29,10 +31,11 @@ class Accounting:
         self.idle_kw = self._by_feeder(self.load_kw)
 
     def draw_kw(self, battery_kw: Floats) -> Floats:
-        """Feeder x interval."""
+        """Each feeder's draw with the batteries at `battery_kw`: feeder x interval."""
         return self.idle_kw + self._by_feeder(battery_kw)
 
     def over_cap(self, draw_kw: Floats) -> Floats:
+        """The draw as a fraction of the cap: feeder x interval."""
         cap_kw: Floats = np.maximum(self.cap_kw, SLACK_KW)
         return draw_kw / cap_kw
 
@@ -42,6 +45,7 @@ class Accounting:
         return draw_kw > most_kw
 
     def breaches(self, draw_kw: Floats) -> int:
+        """How many intervals are breached, over all feeders."""
         return int(self.breached(draw_kw).sum())
 
     def savings(self, battery_kw: Floats, cycled_kw: Floats | None = None) -> Floats:

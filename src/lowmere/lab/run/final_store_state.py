@@ -15,12 +15,15 @@ PAGE = 20  # rounds of evidence in one answer
 
 
 class FinalStoreState(Struct, frozen=True):
+    """One feeder's log head, versions and evidence, as the store held them at the end."""
+
     head: Head | None
     versions: dict[int, str]  # each one's policy_sha256
     evidence: dict[int, str]  # by round: the name of its encoding
 
 
 async def last_look(client: Client, feeder_ids: Iterable[str]) -> dict[str, FinalStoreState]:
+    """What the store holds now, by feeder."""
     return {feeder_id: await _stored(client, FeederKeys(feeder_id)) for feeder_id in feeder_ids}
 
 

@@ -93,6 +93,8 @@ _SIGNAL = pa.schema(
 
 
 class RunFolder:
+    """Collects a run's results, and writes them in `finish`. Arrays are site x interval."""
+
     def __init__(self, path: Path, fleet: Fleet, rounds: int, manifest: Mapping[str, object]) -> None:
         """Refuses a folder that holds anything but a run. `self.path` is where the run's files are now."""
         self._out, self.fleet = path, fleet
@@ -119,43 +121,52 @@ class RunFolder:
             raise UserError(f"{path} can't be written: {error.strerror}") from None
 
     def add_hour(self, site_id: str, round: int, dispatches: Sequence[Dispatch]) -> None:
+        """File one farm's dispatch for each interval of a round."""
         cells = self.fleet.row(site_id), slice((round - 1) * INTERVALS_PER_HOUR, round * INTERVALS_PER_HOUR)
         columns = zip(*dispatches, strict=True)
         self.battery_kw[cells], versions, self.fallback[cells], self.cycled_kw[cells] = columns
         self._version[cells] = [_NO_VERSION if each is None else each for each in versions]
 
     def add_signal(self, feeder_id: str, interval: int, row: SignalRow) -> None:
+        """File a metered feeder's readings and live signal in one interval."""
         self._signal.append((feeder_id, interval * INTERVAL_S * 1000, *row))
 
     def add_adoptions(self, site_id: str, adoptions: Sequence[Adoption]) -> None:
+        """File versions that a farm has saved."""
         self._adoptions.setdefault(site_id, []).extend(adoptions)
 
     def add_round(self, evidence: Evidence, began_s: float) -> None:
+        """File a decided round, which began at the wall-clock time `began_s`."""
         data = zlib.compress(encode(evidence), level=1)
         with (self.path / EVIDENCE).open("ab") as file:
             file.write(len(data).to_bytes(4) + data)
         self._rounds.append(_row(evidence, began_s))
 
     def add_operations(self, operations: OperatorActionLog) -> None:
+        """File all that operators have done so far."""
         if operations != self.operations:
             self.operations = operations
             (self.path / OPERATIONS).write_bytes(msgspec.json.encode(operations, order="deterministic"))
 
     def add_store(self, stored: dict[str, FinalStoreState]) -> None:
+        """File what the store held at the end, by feeder."""
         (self.path / HISTORY_FOLDER).mkdir(exist_ok=True)
         (self.path / HISTORY_FOLDER / STORE).write_bytes(encode(stored))
 
     def rounds(self) -> pa.Table:
+        """The table of rounds.parquet: a row for each decided round of each feeder."""
         table = pa.Table.from_pylist(self._rounds, _ROUNDS)
         return table.sort_by([("feeder_id", "ascending"), ("round", "ascending")])
 
     def adoptions(self) -> pa.Table:
+        """The table of adoptions.parquet: a row for each version that each farm saved."""
         saved = [each for adoptions in self._adoptions.values() for each in adoptions]
         sites = [site_id for site_id, adoptions in self._adoptions.items() for _ in adoptions]
         columns = [[getattr(each, name) for each in saved] for name in _ADOPTIONS.names[1:]]
         return pa.table([sites, *columns], schema=_ADOPTIONS)
 
     def finish(self, results: Mapping[str, object]) -> None:
+        """Write the tables, add `results` to the manifest, and take the place of any earlier run."""
         pq.write_table(self._dispatch(), self.path / "dispatch.parquet")
         pq.write_table(self.rounds(), self.path / "rounds.parquet")
         if self._signal:
@@ -195,6 +206,7 @@ class RunFolder:
 
 
 def read_manifest(run: Path) -> dict[str, Any]:
+    """The contents of a run's run.json. Raises UserError if there is none."""
     try:
         manifest: dict[str, Any] = json.loads((run / MANIFEST).read_text())
     except (OSError, ValueError):
@@ -203,18 +215,21 @@ def read_manifest(run: Path) -> dict[str, Any]:
 
 
 def named_fleet(run: Path) -> Fleet:
+    """The fleet that a run's manifest names."""
     if not (folder := read_manifest(run).get("fleet")):
         raise UserError(f"{run} does not name its fleet; give the folder with --fleet")
     return read_fleet(folder)
 
 
 def stored_evidence(run: Path) -> Iterator[Evidence]:
+    """The evidence of each of a run's rounds, in the order in which it was filed."""
     with (run / EVIDENCE).open("rb") as file:
         while size := int.from_bytes(file.read(4)):
             yield decode(zlib.decompress(file.read(size)), Evidence)
 
 
 def stored_operations(run: Path) -> OperatorActionLog:
+    """What operators did during a run."""
     path = run / OPERATIONS
     return msgspec.json.decode(path.read_bytes(), type=OperatorActionLog) if path.exists() else ()
 

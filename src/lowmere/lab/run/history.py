@@ -2,8 +2,8 @@
 
     history/host-N      one farm host's events, only ever appended to, each with a marker and a checksum
     history/large/HEX   a large message, once however many farms received it
-    history/owners      when the director first saw each owner of a metered feeder
-    history/store       what the store still held when the run ended (last_look.py)
+    history/owners      when the runner first saw each owner of a metered feeder
+    history/store       what the store still held when the run ended (final_store_state.py)
 
 Only a farm's control steps and live signals are buffered, until its next event or the interval's end, so a
 kill loses nothing else. A power cut may lose or tear a tail, which a reader skips.
@@ -50,6 +50,8 @@ _REMEMBERED_SIGNALS = 1000  # An older one that comes again is stored again, und
 
 
 class OnDisk(Struct, frozen=True, array_like=True):
+    """What a farm's state file held at one moment."""
+
     outcome: str | None  # names a large message
     outlook_now: int | None
     kept: tuple[int, int, bytes]
@@ -57,23 +59,29 @@ class OnDisk(Struct, frozen=True, array_like=True):
 
 
 class Event(Struct, frozen=True, array_like=True, tag=True):
+    """The base of everything in a history file."""
+
     site_id: str
     wall_s: float  # may be hours out
 
 
 class Booted(Event, frozen=True):
+    """A farm's controller has started."""
+
     now_s: float
     replica_list: str  # as in its config
     disk: OnDisk
 
 
 class Dialled(Event, frozen=True):
+    """A farm has opened a connection, which later events name by number."""
+
     connection: int
     address: str
 
 
 class Sent(Event, frozen=True):
-    """Written first, so the message may never have left."""
+    """A farm has sent a message. The event is written first, so the message may never have left."""
 
     connection: int
     message: bytes
@@ -81,6 +89,8 @@ class Sent(Event, frozen=True):
 
 
 class Received(Event, frozen=True):
+    """A message has arrived, though a fault may yet keep it from the controller."""
+
     connection: int
     message: Any  # its bytes, or the name of a large one; msgspec has no such union
 
@@ -117,7 +127,7 @@ class Stepped(Event, frozen=True):
 
 
 class Dispatched(Event, frozen=True):
-    """One interval. On a metered feeder it follows the interval's steps, and has their means."""
+    """One interval's dispatch. On a metered feeder it follows the interval's steps, and has their means."""
 
     interval: int
     reading: SiteReading  # with the charge at its start
@@ -125,7 +135,7 @@ class Dispatched(Event, frozen=True):
 
 
 class OwnerSeen(Event, frozen=True):
-    """A worker holds a metered feeder under a new fence. It is the director's event, and names no farm."""
+    """A worker holds a metered feeder under a new fence. It is the runner's event, and names no farm."""
 
     feeder_id: str
     fence: int
@@ -137,7 +147,7 @@ AnyEvent = (
 
 
 class History:
-    """One host's file, or with no host the director's. With no folder, it records nothing."""
+    """One host's file, or with no host the runner's. With no folder, it records nothing."""
 
     def __init__(self, folder: str | None, host: int | None) -> None:
         self.folder = Path(folder) if folder else None
@@ -150,6 +160,7 @@ class History:
             self._file = os.open(self.folder / name, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o644)
 
     def add(self, event: AnyEvent) -> None:
+        """Append an event to the file."""
         if self.folder:
             data = encode(event)
             with suppress(OSError):  # A full disk is a fault for the farm to meet, not its recorder.
@@ -165,6 +176,7 @@ class History:
         return number
 
     def name(self, message: Instruction) -> str:
+        """The name of a large message, which is stored under that name if it is new."""
         last = self._names.get(type(message))
         if last and last[0] == message:
             return last[1]
@@ -182,7 +194,7 @@ class History:
 
 
 class HistoryRecorder:
-    """One farm. Make it, or call `booted`, just before a controller, which reads the same disk."""
+    """Records one farm's events. Make it, or call `booted`, just before a controller reads the same disk."""
 
     def __init__(self, history: History, config: FarmConfig, clock: Clock) -> None:
         self._history, self._clock, self._site_id = history, clock, config.site.site_id
@@ -194,25 +206,30 @@ class HistoryRecorder:
         self.booted()
 
     def booted(self) -> None:
+        """Record a start, and what the disk holds."""
         self._add(Booted(*self._stamp(), self._clock.now_s(), self._replica_list, self._on_disk()))
 
     def below_faults(self, dial: Connector) -> Connector:
+        """`dial`, recording what really crosses the network."""
+
         @asynccontextmanager
         async def recorded(address: str) -> AsyncIterator[Connection]:
-            async with dial(address) as wire:
+            async with dial(address) as connection:
                 number = next(self._connections)
                 self._add(Dialled(*self._stamp(), number, address))
                 yield _Watched(
-                    wire, lambda sent: self._sent(number, sent), lambda got: self._received(number, got)
+                    connection, lambda sent: self._sent(number, sent), lambda got: self._received(number, got)
                 )
 
         return recorded if self._history.folder else dial
 
     def above_faults(self, dial: Connector) -> Connector:
+        """`dial`, recording what gets past the injected faults to the controller."""
+
         @asynccontextmanager
         async def recorded(address: str) -> AsyncIterator[Connection]:
-            async with dial(address) as wire:
-                yield _Watched(wire, lambda _: None, self._heard)
+            async with dial(address) as connection:
+                yield _Watched(connection, lambda _: None, self._heard)
 
         return recorded if self._history.folder else dial
 
@@ -226,6 +243,7 @@ class HistoryRecorder:
         self._steps_kw.append(battery_kw)
 
     def dispatched(self, interval: int, reading: SiteReading, dispatch: Dispatch) -> Dispatch:
+        """Record an interval's dispatch, and return it."""
         self._add(Dispatched(*self._stamp(), interval, reading, dispatch))
         return dispatch
 
@@ -267,25 +285,30 @@ class HistoryRecorder:
 
 class _Watched:
     def __init__(
-        self, wire: Connection, on_send: Callable[[FromFarm], None], on_receive: Callable[[ToFarm], None]
+        self,
+        connection: Connection,
+        on_send: Callable[[FromFarm], None],
+        on_receive: Callable[[ToFarm], None],
     ) -> None:
-        self._wire, self._on_send, self._on_receive = wire, on_send, on_receive
+        self._connection, self._on_send, self._on_receive = connection, on_send, on_receive
 
     async def send(self, message: FromFarm) -> None:
         self._on_send(message)
-        await self._wire.send(message)
+        await self._connection.send(message)
 
     async def receive(self) -> ToFarm:
-        message = await self._wire.receive()
+        message = await self._connection.receive()
         self._on_receive(message)
         return message
 
 
 def name_of(data: bytes) -> str:
+    """The name under which these bytes are stored: the start of their SHA-256."""
     return hashlib.sha256(data).hexdigest()[:24]
 
 
 def read_events(path: Path) -> Iterator[AnyEvent]:
+    """The events in a history file, without any that are torn."""
     data, start = path.read_bytes(), 0
     while (start := data.find(_MARKER, start)) >= 0:
         end = start + 12 + int.from_bytes(data[start + 4 : start + 8])

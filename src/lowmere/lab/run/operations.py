@@ -12,6 +12,8 @@ from lowmere.store.feeder_log import overrides_in
 
 
 class OperatorAction(Struct, frozen=True):
+    """One entry of the audit log, with what it may have changed."""
+
     change: AuditEntry
     round: int  # the first that had not ended when it was made
     rosters: tuple[str, ...]  # feeders whose roster it, or a change first seen with it, rewrote
@@ -33,7 +35,10 @@ def _round_of(revision: int, ended: Mapping[int, int]) -> int:
 async def read_operations(
     client: Client, feeder_ids: Iterable[str], known: OperatorActionLog, ended: Mapping[int, int]
 ) -> OperatorActionLog:
-    """`ended` has `last_change_revision` as each round ended. No clock is used, since any may be wrong."""
+    """`known`, and any operator's actions since.
+
+    `ended` has `last_change_revision` as each round ended. No clock is used, since any may be wrong.
+    """
     records, gap = await client.read(under(layout.CHANGES), Get(layout.GAP))
     revisions = {decode(item.value, AuditEntry): item.revision for item in records}
     for operation in known:

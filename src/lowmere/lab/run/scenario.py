@@ -13,6 +13,7 @@ NOTICE = 11 * INTERVALS_PER_HOUR  # A day's prices are known from 13:00 the day 
 
 
 def check_request(fleet: Fleet, rule: str, rounds: int | None) -> None:
+    """Raise UserError if the rule is unknown, or the traces are too short for so many rounds."""
     if rule not in rule_names():
         raise UserError(f"--rule is {rule!r}, but the rules are {', '.join(rule_names())}")
     if rounds and rounds > fleet.rounds:
@@ -20,15 +21,17 @@ def check_request(fleet: Fleet, rule: str, rounds: int | None) -> None:
 
 
 def farm_secret(seed: int, site_id: str) -> bytes:
-    """All of a farm's randomness comes from its secret, so the same seed gives the same run."""
+    """A simulated farm's secret. All its randomness comes from that, so the same seed gives the same run."""
     return hashlib.sha256(f"lowmere simulated farm {seed} {site_id}".encode()).digest()
 
 
 def first_interval_of(fleet: Fleet, round: int) -> int:
+    """The interval, counted from the Unix epoch, with which a round's hour starts. Rounds count from 1."""
     return fleet.first_interval + HISTORY + (round - 1) * INTERVALS_PER_HOUR
 
 
 def tariff_days(fleet: Fleet) -> list[Prices]:
+    """The fleet's prices, a day at a time, each with the interval in which it is announced."""
     first, end = fleet.first_interval, fleet.first_interval + len(fleet.import_price)
     days = []
     for midnight in range(first - first % DAY, end, DAY):
@@ -41,6 +44,7 @@ def tariff_days(fleet: Fleet) -> list[Prices]:
 
 
 def temporary_caps(fleet: Fleet, feeder_id: str) -> list[TemporaryCap]:
+    """The fleet's temporary caps on one feeder."""
     return [
         TemporaryCap(cap.start, cap.end, cap.cap_kw, cap.announced)
         for cap in fleet.caps

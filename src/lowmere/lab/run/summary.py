@@ -11,6 +11,8 @@ from lowmere.lab.run.folder import RunFolder
 
 @dataclass(frozen=True)
 class Summary:
+    """The figures that are printed after a run, and kept in its manifest."""
+
     published: int  # rounds, over all feeders
     refused: int
     missed: int  # never opened, or never decided
@@ -23,16 +25,17 @@ class Summary:
 
 
 def summarise(run: RunFolder) -> Summary:
-    ledger = Accounting(run.fleet, run.battery_kw.shape[1])
-    draw_kw = ledger.draw_kw(run.battery_kw)
+    """The figures of a run whose every hour is filed."""
+    accounting = Accounting(run.fleet, run.battery_kw.shape[1])
+    draw_kw = accounting.draw_kw(run.battery_kw)
     outcomes, waits_s = run.rounds()["outcome"].to_pylist(), _turnarounds_s(run)
     return Summary(
         published=outcomes.count("published"),
         refused=outcomes.count("refused"),
-        missed=len(run.fleet.feeders) * ledger.intervals // INTERVALS_PER_HOUR - len(outcomes),
-        peak_over_cap=float(ledger.over_cap(draw_kw).max()),
-        breaches=ledger.breaches(draw_kw),
-        saving=float(ledger.savings(run.battery_kw, run.cycled_kw).sum()),
+        missed=len(run.fleet.feeders) * accounting.intervals // INTERVALS_PER_HOUR - len(outcomes),
+        peak_over_cap=float(accounting.over_cap(draw_kw).max()),
+        breaches=accounting.breaches(draw_kw),
+        saving=float(accounting.savings(run.battery_kw, run.cycled_kw).sum()),
         fallback_share=float(run.fallback.mean()),
         turnaround_p50_s=float(np.quantile(waits_s, 0.5)) if waits_s else None,
         turnaround_p99_s=float(np.quantile(waits_s, 0.99)) if waits_s else None,
