@@ -17,14 +17,14 @@ SIZES = (0, 500, 2000, 8000, 10**9)  # of feeders, in farms
 
 
 def served_shares(run: Path, fleet: Fleet, faults: Faults, rounds: int) -> list[float]:
-    """In each round: of the farms that the faults left alone, the share both counted and checked."""
+    """In each round: of the farms that the faults left alone, the share both counted and checked, or NaN."""
     served: list[set[str]] = [set() for _ in range(rounds)]
     for evidence in stored_evidence(run):
         served[evidence.round - 1] |= set(evidence.counted) & set(evidence.checked)
     shares = []
     for round, sites in enumerate(served, 1):
         left_alone = {each for each in fleet.site_ids if faults.for_site(each, round) == SiteFaults()}
-        shares.append(len(left_alone & sites) / len(left_alone))
+        shares.append(len(left_alone & sites) / len(left_alone) if left_alone else np.nan)
     return shares
 
 
@@ -46,7 +46,7 @@ def spread(waits_s: np.ndarray) -> str:
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser("benchmarks/figures", description=__doc__)
+    parser = argparse.ArgumentParser("benchmarks/figures.py", description=__doc__)
     for name in ("fleet", "run", "faults"):
         parser.add_argument(name, type=Path)
     given = parser.parse_args()
@@ -64,7 +64,9 @@ def main() -> None:
     for least, most in pairwise(SIZES):
         if (chosen := (farms >= least) & (farms < most)).any():
             print(f"feeders of {farms[chosen].min()} to {farms[chosen].max()}: {spread(waits_s[chosen])}")
-    print(f"all: {spread(waits_s)}; {np.mean(shares):.2%} served, {min(shares):.2%} in the worst round")
+    print(
+        f"all: {spread(waits_s)}; {np.nanmean(shares):.2%} served, {np.nanmin(shares):.2%} in the worst round"
+    )
 
 
 if __name__ == "__main__":

@@ -45,12 +45,6 @@ class Store(Etcd):
                 self.put(f"{layout.WORKERS}{name}/0", encode(beat))
         return self.apply(conditions, then, otherwise)
 
-    async def read(self, *gets, deadline_s=1.0):
-        return self.apply((), gets, ()).items
-
-    async def close(self):
-        pass
-
     async def await_beats(self, count: int) -> None:
         count += self.beats
         while self.beats < count:

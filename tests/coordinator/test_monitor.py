@@ -51,14 +51,8 @@ class Store(Etcd):
         self.operations += then
         return self.apply(conditions, then, otherwise)
 
-    async def read(self, *gets):
-        return (await self.txn((), gets)).items
-
     async def count(self, key, end):
         return len(self.apply((), [Get(key, end)], ()).items[0])
-
-    async def close(self):
-        pass
 
     def beat(self, seat, error_s=0.0):
         self.put(f"{layout.WORKERS}{seat.replica}/0", encode(Heartbeat(seat, time.time() + error_s)))

@@ -86,9 +86,6 @@ class Scene(Etcd):
         await asyncio.sleep(self.answer_s)
         return result
 
-    async def read(self, *gets):
-        return (await self.txn((), gets)).items
-
     async def start(self, metered):
         sites = self.world.sites | {
             NO_BATTERY: replace(self.world.sites[NO_BATTERY], battery=Battery(0, 0, 0.95, 0))

@@ -49,12 +49,6 @@ class Scene(Etcd):
         super().__init__()
         self.worker, self.tasks = None, []
 
-    async def txn(self, conditions, then, otherwise=(), deadline_s=1.0):
-        return self.apply(conditions, then, otherwise)
-
-    async def read(self, *gets, deadline_s=1.0):
-        return self.apply((), gets, ()).items
-
     def create_task(self, coroutine):
         self.tasks.append(asyncio.create_task(coroutine))
         return self.tasks[-1]

@@ -33,12 +33,6 @@ class Scene(Etcd):
         super().__init__()
         self.heard, self.clock = [], SimulatedClock(0)
 
-    async def txn(self, conditions, then, otherwise=(), deadline_s=None):
-        return self.apply(conditions, then, otherwise)
-
-    async def read(self, *gets):
-        return self.apply((), gets, ()).items
-
     def write(self, framed: bytes) -> None:
         self.heard.append(to_farm(framed[4 if framed[1] == 126 else 2 :]))  # after the frame's header
 

@@ -42,9 +42,6 @@ class Cluster(Etcd):
         self.disks = {own.public_key: Disk() for own in REPLICAS}
         self.ever = []  # every vote, as the thief saw it
 
-    async def txn(self, conditions, then, otherwise=(), deadline_s=1.0):
-        return self.apply(conditions, then, otherwise)
-
     def outcome(self, round: int, variant: int = 0, version: int | None = None) -> Outcome:
         policy, limit = self.first.policy, self.first.limit
         policy = replace(policy, parameters=pack(0 * unpack(policy.parameters) + variant / 100))

@@ -8,6 +8,8 @@ from tests.schedules.faults import Faults
 
 
 class Etcd:
+    """The keys and their revisions. It can also stand in for a store client that answers at once."""
+
     def __init__(self) -> None:
         self.items: dict[str, Item] = {}
         self._revision = 0
@@ -26,6 +28,15 @@ class Etcd:
         operations = then if succeeded else otherwise
         self._revision += any(not isinstance(each, Get) for each in operations)
         return TxnResult(succeeded, [self._do(each) for each in operations], self._revision)
+
+    async def txn(self, conditions, then, otherwise=(), deadline_s: float = 1.0) -> TxnResult:
+        return self.apply(conditions, then, otherwise)
+
+    async def read(self, *gets: Get, deadline_s: float = 1.0) -> list[list[Item]]:
+        return (await self.txn((), gets)).items
+
+    async def close(self) -> None:
+        pass
 
     async def revisions(self, spans: Sequence[Get], deadline_s: float = 1.0) -> dict[str, int]:
         return {item.key: item.revision for span in spans for item in self._do(span)}
