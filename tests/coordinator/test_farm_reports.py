@@ -7,7 +7,7 @@ from lowmere.coordinator.status_records.farm_reports import SOFTWARE, Report, co
 from lowmere.protocol.codec import encode
 from lowmere.protocol.messages import HealthReport
 from lowmere.store.client import Put, StoreUnavailable
-from tests.coordinator.test_monitor import FARMS, OWNER_KEY, ROSTER, SEATS, roster, scene  # noqa: F401
+from tests.coordinator.test_monitor import FARMS, OWNER_KEY, ROSTER, WORKER_IDS, roster, scene  # noqa: F401
 
 DEAD, WELL = HealthReport("1.0", ("meter", "battery", "meter")), HealthReport("1.0", ())
 
@@ -30,7 +30,7 @@ async def test_a_new_owner_keeps_the_reports_of_absent_farms_and_the_old_one_can
     await prompt.take_over()
     assert await faults_after(prompt, {FARMS[1]: WELL}) == {FARMS[0]: ("battery", "meter")}
     assert (await prompt.feeder()).reports.faults == {"battery": 1, "meter": 1}
-    prompt.store.put(OWNER_KEY, encode(SEATS[1]))
+    prompt.store.put(OWNER_KEY, encode(WORKER_IDS[1]))
     assert FARMS[0] in await faults_after(prompt, {FARMS[0]: WELL})
 
 

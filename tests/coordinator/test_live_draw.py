@@ -23,7 +23,7 @@ from lowmere.store.client import Delete
 from lowmere.store.credentials import MeterEnrolment
 from lowmere.store.feeder_log import read_evidence
 from tests.coordinator.test_clock_jump import OWNER_KEY
-from tests.coordinator.test_monitor import QUICK, ROSTER, SEATS, scene  # noqa: F401
+from tests.coordinator.test_monitor import QUICK, ROSTER, WORKER_IDS, scene  # noqa: F401
 
 CAP_KW = ROSTER.cap_kw
 
@@ -105,7 +105,7 @@ async def test_a_record_grows_old_by_its_owners_clock_whatever_ours_says(
         owners = SimpleNamespace(time=lambda: time.time() + owners_error_s - written_s)
         monkeypatch.setattr("lowmere.coordinator.status_records.live_draw.time", owners)
         await station.run(5, one=0.9)
-        station.scene.store.beat(SEATS[0], owners_error_s)
+        station.scene.store.beat(WORKER_IDS[0], owners_error_s)
         return (await station.live()).now
 
     assert await now_after(0)
@@ -116,7 +116,7 @@ async def test_a_record_grows_old_by_its_owners_clock_whatever_ours_says(
 async def test_a_deposed_owner_is_not_believed_and_can_write_no_more(station):
     await station.run(10, one=0.9)
     assert (await station.live()).now
-    station.scene.store.put(OWNER_KEY, encode(SEATS[0]))
+    station.scene.store.put(OWNER_KEY, encode(WORKER_IDS[0]))
     assert not (await station.live()).now
     await station.run(900, one=1.2)
     assert not (await station.live()).breaches
@@ -137,7 +137,7 @@ async def test_a_breach_across_two_owners_is_raised_outlives_both_and_is_in_the_
     assert breach.mean_kw == pytest.approx(1.05 * CAP_KW, rel=0.005)
     (problem,) = await station.problems("breached")
 
-    station.scene.store.put(OWNER_KEY, encode(SEATS[1]))  # who is not alive
+    station.scene.store.put(OWNER_KEY, encode(WORKER_IDS[1]))  # who is not alive
     assert (await station.gauges())["measured_breaches"] == 1
     await station.change_owner()
     await station.record()

@@ -9,11 +9,10 @@ import pytest
 from msgspec.structs import replace
 
 from lowmere.admin.monitoring.health import find_alarms
-from lowmere.admin.monitoring.liveness import LivenessReader
 from lowmere.admin.monitoring.monitor import Monitor
 from lowmere.clock import INTERVAL_S
 from lowmere.coordinator.config import read_replica_config
-from lowmere.coordinator.heartbeat import Heartbeat
+from lowmere.coordinator.heartbeat import FailureDetector, Heartbeat
 from lowmere.coordinator.owner import Owner
 from lowmere.coordinator.placement import WorkerId
 from lowmere.coordinator.signing import Signer, read_credentials
@@ -39,7 +38,7 @@ from tests.schedules.nodes import Disk
 ROSTER = workload.roster(random.Random(0))
 FARMS = tuple(sorted(site.site_id for site in ROSTER.sites))
 QUICK = replace(SETTINGS, timings=Timings(upload_window_s=0.01, grace_s=0.01, beat_s=60), evidence_rounds=50)
-SEATS = [WorkerId(name, 0, f"{name}:1", name) for name in "abc"]
+WORKER_IDS = [WorkerId(name, 0, f"{name}:1", name) for name in "abc"]
 
 
 class Store(Etcd):
@@ -54,8 +53,8 @@ class Store(Etcd):
     async def count(self, key, end):
         return len(self.apply((), [Get(key, end)], ()).items[0])
 
-    def beat(self, seat, error_s=0.0):
-        self.put(f"{layout.WORKERS}{seat.replica}/0", encode(Heartbeat(seat, time.time() + error_s)))
+    def beat(self, worker, error_s=0.0):
+        self.put(f"{layout.WORKERS}{worker.replica}/0", encode(Heartbeat(worker, time.time() + error_s)))
 
 
 class Scene:
@@ -68,7 +67,7 @@ class Scene:
         self.tasks.append(asyncio.create_task(Signer(store, self.clock, Disk(), lambda: self.own, int).run()))
 
     async def take_over(self):
-        fence = self.store.put(OWNER_KEY, encode(SEATS[0]))
+        fence = self.store.put(OWNER_KEY, encode(WORKER_IDS[0]))
         self.owner = Owner(ROSTER.feeder_id, fence, self.store, self.own, self.clock, None)
         self.recorder = ProgressRecorder(self.store, self.owner)
         self.tasks.append(asyncio.create_task(self.owner.run()))
@@ -106,7 +105,7 @@ async def scene(monkeypatch, tmp_path, roster):
     monkeypatch.setattr("lowmere.admin.monitoring.monitor.Client", lambda *_: store)
     monkeypatch.setattr("lowmere.admin.monitoring.monitor.FRESH_S", -1)
     await found(store, founding)
-    store.beat(SEATS[0])
+    store.beat(WORKER_IDS[0])
     scene = Scene(store, read_replica_config(path))
     await scene.take_over()
     await scene.decide(1)
@@ -192,7 +191,7 @@ async def test_only_changes_are_written_and_only_by_the_present_owner(scene):
     await scene.decide(2)
     await scene.recorder.record()
     assert (await scene.feeder()).progress.round == 2
-    scene.store.put(OWNER_KEY, encode(SEATS[1]))
+    scene.store.put(OWNER_KEY, encode(WORKER_IDS[1]))
     scene.owner.acknowledged |= dict.fromkeys(FARMS, 1)
     await scene.recorder.record()
     assert await scene.in_fallback() == FARMS
@@ -211,24 +210,24 @@ async def test_the_tariff_reaches_as_far_as_its_first_gap(scene):
     ("error_s", "beats", "is_live"),
     [(0, True, True), (-60, True, True), (-600, True, False), (-60, False, False)],
 )
-async def test_an_onlooker_tells_a_slow_clock_from_a_wrong_one_and_from_death(
+async def test_a_reader_tells_a_slow_clock_from_a_wrong_one_and_from_death(
     monkeypatch, error_s, beats, is_live
 ):
-    store, waits, (*others, doubtful) = Store(), [], SEATS
+    store, waits, (*others, doubtful) = Store(), [], WORKER_IDS
 
     async def sleep(wait_s):
         waits.append(wait_s)
-        for seat in SEATS if beats else others:
-            store.beat(seat, error_s * (seat == doubtful))
+        for worker in WORKER_IDS if beats else others:
+            store.beat(worker, error_s * (worker == doubtful))
 
     clock = SimpleNamespace(time=time.time, monotonic=lambda: sum(waits))
-    monkeypatch.setattr("lowmere.admin.monitoring.liveness.time", clock)
-    monkeypatch.setattr("lowmere.admin.monitoring.liveness.asyncio", SimpleNamespace(sleep=sleep))
-    for seat in SEATS:
-        store.beat(seat, error_s * (seat == doubtful))
-    onlooker = LivenessReader()
-    assert await onlooker.live(store, 5) == {*(SEATS if is_live else others)}
+    monkeypatch.setattr("lowmere.coordinator.heartbeat.time", clock)
+    monkeypatch.setattr("lowmere.coordinator.heartbeat.asyncio", SimpleNamespace(sleep=sleep))
+    for worker in WORKER_IDS:
+        store.beat(worker, error_s * (worker == doubtful))
+    detector = FailureDetector()
+    assert await detector.read_live(store, 5) == {*(WORKER_IDS if is_live else others)}
     assert len(waits) == (0 if not error_s else 1 if beats else 5)
     waited = len(waits)
-    assert await onlooker.live(store, 5) == {*(SEATS if is_live else others)}
+    assert await detector.read_live(store, 5) == {*(WORKER_IDS if is_live else others)}
     assert len(waits) == waited

@@ -63,10 +63,11 @@ class Scene(Etcd):
     async def beats(self, count, *others, standby=None):
         """Returns the replica that owns the feeder afterwards."""
         for _ in range(count):
-            for seat in others:
-                standbys = {workload.FEEDER_ID: standby} if standby and seat == OWNER else {}
+            for worker in others:
+                standbys = {workload.FEEDER_ID: standby} if standby and worker == OWNER else {}
                 self.put(
-                    f"{layout.WORKERS}{seat.replica}/0", encode(Heartbeat(seat, time.time(), False, standbys))
+                    f"{layout.WORKERS}{worker.replica}/0",
+                    encode(Heartbeat(worker, time.time(), False, standbys)),
                 )
             await self.worker._turn(self)
             await settle()

@@ -199,10 +199,12 @@ async def serve(
 
     loop, server = asyncio.get_running_loop(), web.Server(handle)
     http = partial(Http, server, loop=loop, access_log=None, keepalive_timeout=5)  # type: ignore[arg-type]
-    door = HandshakeLimiter(
+    limiter = HandshakeLimiter(
         tls, http, lambda site_id, key: complaints.add_excess(site_id, key, refusal(site_id, key))
     )
-    await door.serve(host, port)
+    async with asyncio.TaskGroup() as tasks:
+        tasks.create_task(limiter.drop_closing())
+        await limiter.serve(host, port)
 
 
 def _is_plain(request: web.BaseRequest, websocket: web.WebSocketResponse) -> bool:

@@ -1,12 +1,14 @@
 """Who is alive and who owns what. This only makes things prompt: safety rests on the fence.
 
-Workers write a beat instead of holding a lease, since etcd renews every lease when its leader changes.
+Workers write a heartbeat instead of holding a lease, since etcd renews every lease when its leader changes.
 """
 
 import asyncio
+import math
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
+from typing import NamedTuple
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -17,7 +19,7 @@ from lowmere.errors import Unavailable
 from lowmere.protocol.codec import decode, encode
 from lowmere.protocol.settings import Settings, Timings
 from lowmere.store import layout
-from lowmere.store.client import Client, Get, Item, Put, RevisionIs, revision_of, under
+from lowmere.store.client import Client, Get, Item, Operation, Put, RevisionIs, revision_of, under
 
 DEAD_AFTER_BEATS = 5  # of our own that got through, so that an outage of the store kills nobody
 
@@ -30,18 +32,22 @@ CLOCK_LOOKS = 10
 
 
 class WrongClock(Unavailable):
-    """Nothing was done, and another replica may be able to do it."""
+    """This replica's clock is in doubt. Nothing was done, and another replica may be able to do it."""
 
 
 class Heartbeat(Struct, frozen=True):
-    seat: WorkerId
+    """What a worker stores, every `beat_s`, to show that it is alive."""
+
+    worker: WorkerId
     wall_s: float
-    has_given_up: bool = False  # On a slow disk its beats are stored, yet it never hears so in time.
+    has_given_up: bool = False  # It hears of no quorum. On a slow disk its heartbeats may still be stored.
     standbys: dict[str, WorkerId] = {}  # for its feeders
 
 
 @dataclass(frozen=True)
 class ClusterView:
+    """The cluster as a worker read it with its last heartbeat. `sizes` is farms by feeder."""
+
     settings: Settings
     sizes: dict[str, int]
     live: frozenset[WorkerId]  # and with a clock that can be trusted
@@ -54,105 +60,144 @@ class ClusterView:
 
     @property
     def timings(self) -> Timings:
+        """The timings in force."""
         return timings_for(self.settings, self.sizes)
 
 
 def timings_for(settings: Settings, sizes: dict[str, int]) -> Timings:
-    """As set, but with a beat that the largest feeder's owner can keep."""
+    """The timings as set, but with a heartbeat that the largest feeder's owner can keep up."""
     timings, farms = settings.timings, max(sizes.values(), default=0)
     return replace(timings, beat_s=max(timings.beat_s, BEAT_S_PER_FARM * farms))
 
 
-@dataclass
-class _LastHeartbeat:
+class _LastHeartbeat(NamedTuple):
     revision: int
     beat: Heartbeat
-    offset_s: float | None  # its clock less ours; unknown until we have seen it beat
-    missed: int = 0
+    offset_s: float | None  # its clock less ours; None if the heartbeat may have been old when first seen
+    seen_at: float
 
 
 class FailureDetector:
-    def __init__(self, client: Client) -> None:
-        self._client = client
-        self._seat: WorkerId | None = None
-        self._sightings: dict[str, _LastHeartbeat] = {}
+    """Judges which workers are alive, by how long their stored heartbeats have not changed."""
+
+    def __init__(self) -> None:
+        self.last: dict[str, _LastHeartbeat] = {}  # by key
+        self._alive: list[_LastHeartbeat] = []
+        self._looked_s = -math.inf
+
+    def observe(
+        self, items: Sequence[Item], now: float, dead_after: float, is_new: Callable[[str, Heartbeat], bool]
+    ) -> frozenset[WorkerId]:
+        """Take a read of all heartbeats. Returns the workers that are alive and fit to own a feeder.
+
+        `now` and `dead_after` are in any one unit: a worker counts its own heartbeats, and others seconds.
+        `is_new` says, of a key and its changed heartbeat, whether that can only have been stored just now.
+        """
+        for item in items:
+            if not (last := self.last.get(item.key)) or last.revision != item.revision:
+                beat = decode(item.value, Heartbeat)
+                offset_s = beat.wall_s - time.time() if is_new(item.key, beat) else None
+                self.last[item.key] = _LastHeartbeat(item.revision, beat, offset_s, now)
+        self._alive = [each for each in self.last.values() if now < each.seen_at + dead_after]
+        return _fit_to_own(self._alive)
+
+    async def read_live(self, client: Client, beat_s: float) -> frozenset[WorkerId]:
+        """The same, for a process that has no heartbeat of its own, and looks only now and then.
+
+        An old heartbeat and a wrong clock look the same, so it may have to wait for a worker's next one.
+        """
+        dead_after_s = DEAD_AFTER_BEATS * beat_s
+
+        def is_new(key: str, beat: Heartbeat) -> bool:
+            return min(abs(beat.wall_s - time.time()), time.monotonic() - self._looked_s) < dead_after_s
+
+        while True:
+            (items,) = await client.read(under(layout.WORKERS))
+            live = self.observe(items, time.monotonic(), dead_after_s, is_new)
+            self._looked_s = time.monotonic()
+            if all(each.offset_s is not None for each in self._alive):
+                return live
+            await asyncio.sleep(beat_s)
+
+    def wall_s(self, worker: WorkerId) -> float:
+        """The time by a live worker's own wall clock, as its heartbeats show. Ours may differ by minutes."""
+        offsets_s = (each.offset_s or 0.0 for each in self._alive if each.beat.worker == worker)
+        return time.time() + next(offsets_s, 0.0)
+
+
+class HeartbeatSender:
+    """Stores one worker's heartbeats, and reads the state of the cluster with each."""
+
+    def __init__(self, client: Client, worker: WorkerId) -> None:
+        self._client, self._worker = client, worker
+        self._detector, self._beats = FailureDetector(), 0
 
     async def beat(
-        self, seat: WorkerId, deadline_s: float, standbys: dict[str, WorkerId], *, has_given_up: bool
+        self, deadline_s: float, standbys: dict[str, WorkerId], *, has_given_up: bool
     ) -> ClusterView | None:
-        """None if the cluster has no settings yet."""
-        self._seat = seat
-        beat = Heartbeat(seat, time.time(), has_given_up, standbys)
-        mine = Put(f"{layout.WORKERS}{seat.replica}/{seat.index}", encode(beat))
-        gets = [Get(layout.SETTINGS), Get(layout.FEEDERS), under(layout.WORKERS), under(layout.OWNERS)]
-        *_, lists, notices, settings, sizes, beats, owners = (
-            await self._client.txn(
-                (), [mine, Get(layout.REPLICA_LIST), Get(layout.NOTICE), *gets], (), deadline_s
-            )
-        ).items
+        """Store a heartbeat. Returns the cluster as of that write; None if it has no settings yet."""
+        me, seen = self._worker, self._detector.last
+        mine = Heartbeat(me, time.time(), has_given_up, standbys)
+        put = Put(f"{layout.WORKERS}{me.replica}/{me.index}", encode(mine))
+        gets = map(Get, (layout.REPLICA_LIST, layout.NOTICE, layout.SETTINGS, layout.FEEDERS))
+        operations: list[Operation] = [put, *gets, under(layout.WORKERS), under(layout.OWNERS)]
+        result = await self._client.txn((), operations, (), deadline_s)
+        *_, lists, notices, settings, sizes, beats, stored_owners = result.items
         if not settings:
             return None
-        live = self._live(beats)
-        seats = {layout.feeder_of(item.key): decode(item.value, WorkerId) for item in owners}
+        self._beats += 1
+        live = self._detector.observe(
+            beats, self._beats, DEAD_AFTER_BEATS, lambda key, beat: key in seen or beat.worker == me
+        )
+        owners = {layout.feeder_of(item.key): decode(item.value, WorkerId) for item in stored_owners}
         return ClusterView(
             decode(settings[0].value, Settings),
             decode(sizes[0].value, dict[str, int]),
             live,
-            seats,
-            {layout.feeder_of(item.key): item.revision for item in owners},
+            owners,
+            {layout.feeder_of(item.key): item.revision for item in stored_owners},
             {
                 feeder_id: standby
-                for each in self._sightings.values()
+                for each in seen.values()
                 for feeder_id, standby in each.beat.standbys.items()
-                if seats.get(feeder_id) == each.beat.seat
+                if owners.get(feeder_id) == each.beat.worker
             },
-            {each.beat.seat: each.missed for each in self._sightings.values()},
-            notices[0].revision if notices else 0,
+            {each.beat.worker: int(self._beats - each.seen_at) for each in seen.values()},
+            revision_of(notices),
             revision_of(lists),
         )
 
-    async def assign(self, feeder_id: str, fence: int, seat: WorkerId) -> int | None:
-        """Give the feeder to `seat`, unless it has changed hands since `fence`. Returns the new fence."""
-        key = layout.FeederKeys(feeder_id).owner
-        result = await self._client.txn([RevisionIs(key, fence)], [Put(key, encode(seat))])
-        return result.revision if result.succeeded else None
 
-    def _live(self, beats: list[Item]) -> frozenset[WorkerId]:
-        for item in beats:
-            last = self._sightings.get(item.key)
-            if last and last.revision == item.revision:
-                last.missed += 1
-                continue
-            beat = decode(item.value, Heartbeat)
-            offset_s = beat.wall_s - time.time() if last or beat.seat == self._seat else None
-            self._sightings[item.key] = _LastHeartbeat(item.revision, beat, offset_s)
-        alive = [each for each in self._sightings.values() if each.missed < DEAD_AFTER_BEATS]
-        return fit_to_own([(each.beat, each.offset_s) for each in alive])
+async def assign(client: Client, feeder_id: str, fence: int, worker: WorkerId) -> int | None:
+    """Give the feeder to `worker`, unless it has changed hands since `fence`. Returns the new fence."""
+    key = layout.FeederKeys(feeder_id).owner
+    result = await client.txn([RevisionIs(key, fence)], [Put(key, encode(worker))])
+    return result.revision if result.succeeded else None
 
 
 async def check_clock(client: Client, replicas: int) -> None:
-    """For those who don't beat: most replicas' latest beats must agree with this machine's clock."""
+    """Raises WrongClock unless most replicas' latest heartbeats agree with this machine's clock."""
     for _ in range(CLOCK_LOOKS):  # Workers that have just got a quorum may not have beaten yet.
         (items,) = await client.read(under(layout.WORKERS))
         beats = [decode(item.value, Heartbeat) for item in items]
-        if (
-            2 * len({each.seat.replica for each in beats if abs(each.wall_s - time.time()) < MAX_SKEW_S})
-            > replicas
-        ):
+        agreeing = {each.worker.replica for each in beats if abs(each.wall_s - time.time()) < MAX_SKEW_S}
+        if 2 * len(agreeing) > replicas:
             return
         await asyncio.sleep(0.5)
     raise WrongClock("too few replicas' workers agree with this machine's clock; see `lowmere status`")
 
 
-def fit_to_own(alive: Sequence[tuple[Heartbeat, float | None]]) -> frozenset[WorkerId]:
-    """Of these workers, each with its clock less ours, those whose clocks most replicas agree with."""
-    clocks = {beat.seat.replica: offset_s for beat, offset_s in alive if offset_s is not None}
+def _fit_to_own(alive: Sequence[_LastHeartbeat]) -> frozenset[WorkerId]:
+    """Those of these workers that have not given up, and whose clocks most replicas agree with."""
+    clocks = {beat.worker.replica: offset_s for _, beat, offset_s, _ in alive if offset_s is not None}
     # Until we know the others' clocks, we can't tell whether ours is the wrong one.
-    replicas = len({beat.seat.replica for beat, _ in alive})
-    working = [(beat.seat, offset_s) for beat, offset_s in alive if not beat.has_given_up]
+    replicas = len({each.beat.worker.replica for each in alive})
+
+    def is_outvoted(offset_s: float) -> bool:
+        return 2 * sum(abs(offset_s - other_s) < MAX_SKEW_S for other_s in clocks.values()) <= replicas
+
     return frozenset(
-        seat
-        for seat, offset_s in working
-        if offset_s is None
-        or 2 * sum(abs(offset_s - other_s) < MAX_SKEW_S for other_s in clocks.values()) > replicas
+        beat.worker
+        for _, beat, offset_s, _ in alive
+        if not beat.has_given_up and (offset_s is None or not is_outvoted(offset_s))
     )

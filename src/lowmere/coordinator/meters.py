@@ -159,8 +159,8 @@ class MeterServer:
         if not (view := self._view):
             meter.connection.close()
             return
-        seats = view.owners.get(meter.feeder_id), view.standbys.get(meter.feeder_id)
-        workers = {seat.address for seat in seats if seat in view.live and seat}
+        both = view.owners.get(meter.feeder_id), view.standbys.get(meter.feeder_id)
+        workers = {each.address for each in both if each and each in view.live}
         workers |= {addresses[0] for addresses in placement.addresses(view.live)}
         directions = self._owner_of(meter.feeder_id) is not None, tuple(sorted(workers))
         if directions != meter.directions:

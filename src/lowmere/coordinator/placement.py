@@ -22,16 +22,16 @@ def place(
     sizes: Mapping[str, int], owners: Mapping[str, WorkerId], live: Collection[WorkerId]
 ) -> dict[str, WorkerId]:
     """Live owners keep their feeders. The rest go, largest first, to the least loaded workers."""
-    placed = {feeder: seat for feeder, seat in owners.items() if seat in live and feeder in sizes}
+    placed = {feeder: worker for feeder, worker in owners.items() if worker in live and feeder in sizes}
     load = _loads(sizes, placed)
     for feeder in sorted(sizes.keys() - placed.keys(), key=lambda feeder: (-sizes[feeder], feeder)):
         # A worker's siblings have probably died with it, though we may not have noticed yet.
         stricken = owners[feeder].replica if feeder in owners else None
         if live:
-            placed[feeder] = seat = min(
+            placed[feeder] = worker = min(
                 live, key=lambda s: (s.replica == stricken, load[s], s.index, s.replica)
             )
-            load[seat] += sizes[feeder]
+            load[worker] += sizes[feeder]
     return placed
 
 
@@ -39,7 +39,7 @@ def standbys(
     sizes: Mapping[str, int], owners: Mapping[str, WorkerId], live: Collection[WorkerId], replica: str
 ) -> dict[str, WorkerId]:
     """Where feeders would go if `replica` failed now."""
-    return place(sizes, owners, [seat for seat in live if seat.replica != replica])
+    return place(sizes, owners, [worker for worker in live if worker.replica != replica])
 
 
 def handover(
@@ -49,7 +49,7 @@ def handover(
     if any(owners.get(feeder) not in live for feeder in sizes):
         return None
     load = _loads(sizes, {feeder: owners[feeder] for feeder in sizes})
-    taker = min(live, key=lambda seat: (load[seat], seat.index, seat.replica))
+    taker = min(live, key=lambda worker: (load[worker], worker.index, worker.replica))
 
     def gain(feeder: str) -> int:
         return min(sizes[feeder], load[owners[feeder]] - load[taker] - sizes[feeder])
@@ -61,16 +61,16 @@ def handover(
 
 def _loads(sizes: Mapping[str, int], placed: Mapping[str, WorkerId]) -> Counter[WorkerId]:
     load: Counter[WorkerId] = Counter()
-    for feeder, seat in placed.items():
-        load[seat] += sizes[feeder]
+    for feeder, worker in placed.items():
+        load[worker] += sizes[feeder]
     return load
 
 
-def addresses(seats: Iterable[WorkerId]) -> tuple[tuple[str, ...], ...]:
-    """By replica. One that has moved, and has fewer workers now, leaves seats behind at its old host."""
+def addresses(workers: Iterable[WorkerId]) -> tuple[tuple[str, ...], ...]:
+    """By replica. One that has moved, and has fewer workers now, leaves workers behind at its old host."""
     replicas: dict[str, list[str]] = {}
-    for seat in sorted(seats, key=lambda seat: (seat.replica, seat.index)):
-        found = replicas.setdefault(seat.replica, [])
-        if not found or found[0].rpartition(":")[0] == seat.address.rpartition(":")[0]:
-            found.append(seat.address)
+    for worker in sorted(workers, key=lambda worker: (worker.replica, worker.index)):
+        found = replicas.setdefault(worker.replica, [])
+        if not found or found[0].rpartition(":")[0] == worker.address.rpartition(":")[0]:
+            found.append(worker.address)
     return tuple(map(tuple, replicas.values()))

@@ -13,7 +13,7 @@ from lowmere.coordinator import gateway, placement
 from lowmere.coordinator.clock_guard import ClockGuard, JumpDetector
 from lowmere.coordinator.config import ReplicaConfig
 from lowmere.coordinator.gateway import PeerSocket, frame
-from lowmere.coordinator.heartbeat import DEAD_AFTER_BEATS, ClusterView, FailureDetector
+from lowmere.coordinator.heartbeat import DEAD_AFTER_BEATS, ClusterView, HeartbeatSender, assign
 from lowmere.coordinator.meters import MeterServer
 from lowmere.coordinator.owner import FaultHook, Owner, read_clocks
 from lowmere.coordinator.placement import WorkerId
@@ -58,12 +58,12 @@ class Worker:
     ) -> None:
         self._config, self._clock, self._probe = config, clock, probe
         self._port = config.farm_port + index
-        self._seat = WorkerId(config.member.name, index, f"{config.host}:{self._port}", secrets.token_hex(8))
+        self._id = WorkerId(config.member.name, index, f"{config.host}:{self._port}", secrets.token_hex(8))
         self._own, self._kept = read_credentials(config), config.kept_list()
         self._list_revision = -1  # of the stored list, when it was last compared with ours
         self._enrolment_key = bytes.fromhex(config.enrolment_key)
         self._client = Client(config.member.local_client_url, config.member.tls.client())
-        self._presence = FailureDetector(self._client)
+        self._heartbeats = HeartbeatSender(self._client, self._id)
         self._disk, self._marked_epoch = MemberDisk(config.member), 0
         self._ownerships: dict[str, tuple[Owner, asyncio.Task[None]]] = {}
         self._view: ClusterView | None = None
@@ -110,12 +110,10 @@ class Worker:
         has_given_up = self._view is None and self._view_got_s > 0
         try:
             deadline_s = max(2 * self._timings.beat_s, 0.5)
-            view = await self._presence.beat(
-                self._seat, deadline_s, self._standbys, has_given_up=has_given_up
-            )
+            view = await self._heartbeats.beat(deadline_s, self._standbys, has_given_up=has_given_up)
             if view is None:
                 # Every founder's copy of the rosters stays in etcd's memory. A later epoch awaits a restore.
-                if self._seat.index == 0 and self._config.founding and not self._disk.recovery_epoch():
+                if self._id.index == 0 and self._config.founding and not self._disk.recovery_epoch():
                     await found(self._client, decode(Path(self._config.founding).read_bytes(), Bootstrap))
                 return
             await self._follow_list(view)
@@ -125,8 +123,8 @@ class Worker:
             self._view, self._timings = view, view.timings
             self._jumps.recent_jump_s(read_clocks(self._clock), view.settings)  # so that it can settle
             self._alive_s = {
-                seat: self._alive_s.get(seat, 0.0) if missed else self._view_asked_s
-                for seat, missed in view.missed.items()
+                worker: self._alive_s.get(worker, 0.0) if missed else self._view_asked_s
+                for worker, missed in view.missed.items()
             }
             self._view_asked_s, self._view_got_s = asked_s, time.monotonic()
             for owner, _ in self._ownerships.values():  # Only now that the other workers can know it too.
@@ -161,21 +159,21 @@ class Worker:
 
     async def _take_and_leave(self, view: ClusterView, tasks: asyncio.TaskGroup) -> None:
         for feeder_id, (owner, task) in list(self._ownerships.items()):
-            if task.done() or view.fences.get(feeder_id) != owner.fence or self._seat not in view.live:
+            if task.done() or view.fences.get(feeder_id) != owner.fence or self._id not in view.live:
                 self._leave(feeder_id)
         # Read after the beat, so it is the epoch of the store that answered. A live worker's clock is sound.
-        if self._seat in view.live and (recovery_epoch := self._disk.recovery_epoch()) > self._marked_epoch:
+        if self._id in view.live and (recovery_epoch := self._disk.recovery_epoch()) > self._marked_epoch:
             await mark_recovery(self._client, recovery_epoch, view.settings, self._clock.now_s())
             self._marked_epoch = recovery_epoch
             return
-        heirs = {each: seat for each, seat in view.standbys.items() if view.owners[each] not in view.live}
-        owners = view.owners | {each: seat for each, seat in heirs.items() if seat in view.live}
-        for feeder_id, seat in placement.place(view.sizes, owners, view.live).items():
+        heirs = {each: worker for each, worker in view.standbys.items() if view.owners[each] not in view.live}
+        owners = view.owners | {each: worker for each, worker in heirs.items() if worker in view.live}
+        for feeder_id, worker in placement.place(view.sizes, owners, view.live).items():
             if feeder_id in self._ownerships or not (
-                seat == self._seat or self._is_deserted(view, feeder_id)
+                worker == self._id or self._is_deserted(view, feeder_id)
             ):
                 continue
-            if fence := await self._presence.assign(feeder_id, view.fences.get(feeder_id, 0), self._seat):
+            if fence := await assign(self._client, feeder_id, view.fences.get(feeder_id, 0), self._id):
                 log.info("took feeder %s", feeder_id, extra={"feeder": feeder_id})
                 owner = Owner(
                     feeder_id,
@@ -190,7 +188,7 @@ class Worker:
                 self._ownerships[feeder_id] = owner, tasks.create_task(_run_apart(owner))
                 self._choose_standbys(view)
                 self._announce_standby(owner)
-        if self._ownerships and (move := placement.handover(view.sizes, view.owners, view.live, self._seat)):
+        if self._ownerships and (move := placement.handover(view.sizes, view.owners, view.live, self._id)):
             await self._hand_over(*move)
 
     def _is_deserted(self, view: ClusterView, feeder_id: str) -> bool:
@@ -198,21 +196,21 @@ class Worker:
         owner = view.owners.get(feeder_id)
         overdue = owner in view.live and view.missed[owner] >= DESERTED_AFTER_BEATS
         most_are_here = 2 * len(self._stranded[feeder_id]) > view.sizes[feeder_id]
-        return overdue and most_are_here and self._seat in view.live
+        return overdue and most_are_here and self._id in view.live
 
     def _choose_standbys(self, view: ClusterView) -> None:
-        owners = view.owners | dict.fromkeys(self._ownerships, self._seat)
+        owners = view.owners | dict.fromkeys(self._ownerships, self._id)
         chosen = (
-            placement.standbys(view.sizes, owners, view.live, self._seat.replica) if self._ownerships else {}
+            placement.standbys(view.sizes, owners, view.live, self._id.replica) if self._ownerships else {}
         )
         self._standbys = {
-            feeder_id: seat for feeder_id, seat in chosen.items() if feeder_id in self._ownerships
+            feeder_id: worker for feeder_id, worker in chosen.items() if feeder_id in self._ownerships
         }
 
     def _announce_standby(self, owner: Owner) -> None:
-        seat = self._standbys.get(owner.feeder_id)
+        worker = self._standbys.get(owner.feeder_id)
         replicas = placement.addresses(self._alive_s)
-        owner.announce(Welcome(seat.address if seat else None, self._timings.patience_s, replicas))
+        owner.announce(Welcome(worker.address if worker else None, self._timings.patience_s, replicas))
 
     async def _compare_clocks(self) -> None:
         """By then every live worker has been seen afresh, and an outvoted one has lost its feeders."""
@@ -226,7 +224,7 @@ class Worker:
         owner = self._owner_of(feeder_id)
         if owner and owner.machine and owner.machine.idle:
             log.info("handing feeder %s to %s", feeder_id, taker.address, extra=owner.fields)
-            await self._presence.assign(feeder_id, owner.fence, taker)
+            await assign(self._client, feeder_id, owner.fence, taker)
             self._leave(feeder_id)
 
     def _leave(self, feeder_id: str) -> None:
@@ -323,7 +321,7 @@ class Worker:
 
     def _elsewhere(self, hello: Hello, hello_s: float) -> str | None:
         """The owner's address. If the farm has just lost it, only once we know that it is still there."""
-        seat = self._view.owners.get(hello.card.feeder_id) if self._view else None
-        if not self._view or seat not in self._view.live or seat == self._seat:
+        worker = self._view.owners.get(hello.card.feeder_id) if self._view else None
+        if not self._view or worker not in self._view.live or worker == self._id:
             return None
-        return seat.address if seat.address != hello.lost or self._alive_s[seat] > hello_s else None
+        return worker.address if worker.address != hello.lost or self._alive_s[worker] > hello_s else None

@@ -1,4 +1,4 @@
-"""Limits on the API's connections, so that a flood takes bounded memory and leaves room for other clients.
+"""Admission to the API's port, with limits on the time and the memory of clients that have no login.
 
 A connection is anonymous until a request on it has shown a valid login. A joining farm's always is.
 """
@@ -11,11 +11,9 @@ import math
 import socket
 import ssl
 import time
-from collections import Counter
 from collections.abc import Callable, Hashable
-from typing import NoReturn
 
-from lowmere.coordinator.accept_queue import AcceptQueue
+from lowmere.coordinator.connection_limiter import ConnectionLimiter, InboundConnection
 
 log = logging.getLogger(__name__)
 
@@ -31,19 +29,16 @@ CLOSES_PER_COLLECTION = 16
 WARNING_S = 600.0  # between lines in the log
 
 
-class _Connection(asyncio.Protocol):
+class _Connection(InboundConnection, asyncio.Protocol):
     """Passes everything on to the HTTP server's protocol, and reports how many bytes arrive."""
 
     def __init__(
         self, address: str, http: asyncio.Protocol, on_bytes: Callable[["_Connection", int], None]
     ) -> None:
-        self.address, self.http, self._on_bytes = address, http, on_bytes
+        super().__init__(address, http)
         self.received_bytes = 0  # while anonymous
-        self.login: Hashable = None
         self.deadline = asyncio.timeout(ANONYMOUS_S)
-        self.task: asyncio.Task[None] | None = None
-        self._transport: asyncio.Transport | None = None
-        self._lost = asyncio.Event()
+        self._on_bytes, self._lost = on_bytes, asyncio.Event()
 
     async def serve(self, accepted: socket.socket, tls: ssl.SSLContext | None) -> None:
         with contextlib.suppress(OSError):  # which includes TimeoutError
@@ -51,20 +46,13 @@ class _Connection(asyncio.Protocol):
                 await asyncio.get_running_loop().connect_accepted_socket(lambda: self, accepted, ssl=tls)
                 await self._lost.wait()
 
-    def abort(self) -> None:
-        transport, self._transport = self._transport, None
-        if transport:
-            transport.abort()
-        if self.task:
-            self.task.cancel()
-
     def connection_made(self, transport: asyncio.Transport) -> None:  # type: ignore[override]
-        self._transport = transport
+        self.transport = transport
         self.http.connection_made(transport)
 
     def data_received(self, data: bytes) -> None:
         self._on_bytes(self, len(data))
-        if self._transport:
+        if self.transport:
             self.http.data_received(data)
 
     def pause_writing(self) -> None:
@@ -74,99 +62,61 @@ class _Connection(asyncio.Protocol):
         self.http.resume_writing()
 
     def connection_lost(self, exc: Exception | None) -> None:
-        self._transport = None
+        self.transport = None
         self._lost.set()
         self.http.connection_lost(exc)
 
 
-class ConnectionLimiter:
-    """Addresses take turns to connect, and the one with the most anonymous connections makes way."""
+class LoginLimiter(ConnectionLimiter[_Connection]):
+    """Limits the API's connections. `http` makes the HTTP server's protocol for each."""
 
-    def __init__(self) -> None:
-        self._queue = AcceptQueue(MAX_WAITING)
-        self._anonymous: dict[asyncio.BaseProtocol, _Connection] = {}  # by HTTP protocol, oldest first
-        self._anonymous_bytes = 0
-        self._logged_in: dict[Hashable, list[_Connection]] = {}  # oldest first
-        self._warned_s = -math.inf
-        self._closed = 0
-
-    async def serve(
-        self, host: str, port: int, tls: ssl.SSLContext | None, http: Callable[[], asyncio.Protocol]
-    ) -> NoReturn:
+    def __init__(self, tls: ssl.SSLContext | None, http: Callable[[], asyncio.Protocol]) -> None:
+        super().__init__(MAX_WAITING, BACKLOG, CONNECTIONS_PER_LOGIN)
+        self._tls, self._http = tls, http
+        self._warned_s, self._closed = -math.inf, 0
         gc.freeze()  # Collections then skip all that was loaded at the start, and are cheap.
-        found = socket.getaddrinfo(host or None, port, type=socket.SOCK_STREAM, flags=socket.AI_PASSIVE)
-        with contextlib.ExitStack() as stack:
-            listeners = [
-                stack.enter_context(socket.create_server(address, family=family, backlog=BACKLOG))
-                for family, *_, address in set(found)
-            ]
-            async with asyncio.TaskGroup() as tasks:
-                for listener in listeners:
-                    tasks.create_task(self._queue.fill_from(listener))
-                while True:
-                    await self._queue.wait()
-                    await self._make_room()
-                    self._admit(tasks, tls, http())
 
     def log_in(self, http: asyncio.BaseProtocol, login: Hashable) -> None:
         """Count the connection against this login from now on, with no limit on its bytes or its time."""
         connection = self._anonymous.get(http)
         if not connection or connection.deadline.expired() or not connection.task or connection.task.done():
             return
-        self._forget(connection)
         connection.deadline.reschedule(None)
-        connection.login, others = login, self._logged_in.setdefault(login, [])
-        others.append(connection)
-        if len(others) > CONNECTIONS_PER_LOGIN:
-            self._close(others[0])
+        self._identify(connection, login)
 
     def is_anonymous(self, http: asyncio.BaseProtocol) -> bool:
+        """Whether no request on this connection has shown a valid login."""
         return http in self._anonymous
 
     async def _make_room(self) -> None:
         await asyncio.sleep(EVICTION_S if len(self._anonymous) >= MAX_ANONYMOUS else 0)
         if len(self._anonymous) >= MAX_ANONYMOUS:
-            ((busiest, _),) = Counter(each.address for each in self._anonymous.values()).most_common(1)
-            self._evict(next(each for each in self._anonymous.values() if each.address == busiest))
+            self._evict(self._oldest_of_busiest()[0])
 
-    def _admit(self, tasks: asyncio.TaskGroup, tls: ssl.SSLContext | None, http: asyncio.Protocol) -> None:
-        address, accepted = self._queue.take()
-        self._anonymous[http] = connection = _Connection(address, http, self._count_bytes)
+    def _start(self, tasks: asyncio.TaskGroup, address: str, accepted: socket.socket) -> _Connection:
+        connection = _Connection(address, self._http(), self._count_bytes)
 
         def release(_: object) -> None:
             self._close(connection)
             accepted.close()
-            self._collect_garbage()
+            self._closed += 1
+            # Closed connections' buffers are held by reference cycles, and Python counts objects, not bytes.
+            if self._closed % CLOSES_PER_COLLECTION == 0:
+                gc.collect()
 
-        connection.task = tasks.create_task(connection.serve(accepted, tls))
+        connection.task = tasks.create_task(connection.serve(accepted, self._tls))
         connection.task.add_done_callback(release)
-
-    def _collect_garbage(self) -> None:
-        """Closed connections' buffers are held by reference cycles, and Python counts objects, not bytes."""
-        self._closed += 1
-        if self._closed % CLOSES_PER_COLLECTION == 0:
-            gc.collect()
+        return connection
 
     def _count_bytes(self, connection: _Connection, count: int) -> None:
-        """The largest goes, so a joining farm's one small request never does."""
-        if connection.http in self._anonymous:
+        """Over the limit, the largest connection goes, so a joining farm's one small request never does."""
+        if self.is_anonymous(connection.http):
             connection.received_bytes += count
-            self._anonymous_bytes += count
-        while self._anonymous_bytes > MAX_ANONYMOUS_BYTES:
-            self._evict(max(self._anonymous.values(), key=lambda each: each.received_bytes))
+            while sum(each.received_bytes for each in self._anonymous.values()) > MAX_ANONYMOUS_BYTES:
+                self._evict(max(self._anonymous.values(), key=lambda each: each.received_bytes))
 
     def _evict(self, connection: _Connection) -> None:
         if time.monotonic() >= self._warned_s + WARNING_S:
             self._warned_s = time.monotonic()
             log.warning("the API is flooded by clients with no login, such as %s", connection.address)
         self._close(connection)
-
-    def _close(self, connection: _Connection) -> None:
-        self._forget(connection)
-        connection.abort()
-
-    def _forget(self, connection: _Connection) -> None:
-        if self._anonymous.pop(connection.http, None):
-            self._anonymous_bytes -= connection.received_bytes
-        elif connection in (others := self._logged_in.get(connection.login, [])):
-            others.remove(connection)

@@ -189,9 +189,9 @@ async def worker_addresses(call: RequestContext, site_id: str) -> tuple[str, ...
     (beats,) = await call.client.read(under(layout.WORKERS))
     member_list = {peer.name for peer in current_peers(call.config.member)}
     addresses: defaultdict[str, list[str]] = defaultdict(list)
-    for seat in sorted(decode(item.value, Heartbeat).seat for item in beats):
-        if seat.replica in member_list:
-            addresses[seat.replica].append(seat.address)
+    for worker in sorted(decode(item.value, Heartbeat).worker for item in beats):
+        if worker.replica in member_list:
+            addresses[worker.replica].append(worker.address)
     if not addresses:
         raise StoreUnavailable("no worker has started yet")
     return tuple(each[zlib.crc32(site_id.encode()) % len(each)] for each in addresses.values())

@@ -27,7 +27,7 @@ from lowmere.admin.api import (
     status,
     tariff,
 )
-from lowmere.admin.api.connections import ConnectionLimiter
+from lowmere.admin.api.connections import LoginLimiter
 from lowmere.admin.api.login import Logins, bearer_token
 from lowmere.admin.api.openapi import describe
 from lowmere.admin.api.routes import Conflict, Failure, NoOwner, NotFound, RequestContext, Route
@@ -67,13 +67,14 @@ STATUS_CODES: dict[type, int] = {NotFound: 404, Conflict: 409, WrongClock: 421, 
 
 
 class Api:
-    """Make it inside a running loop."""
+    """Serves the operator's API and dashboard for one replica. Create it inside a running event loop."""
+
+    _connections: LoginLimiter  # once it runs
 
     def __init__(self, config: ReplicaConfig, clock: Clock) -> None:
         self._config, self._clock = config, clock
         self._client = Client(config.member.local_client_url, config.member.tls.client(), STORE_DEADLINE_S)
         self._logins = Logins(self._client, Path(config.member.data_dir) / "operators")
-        self._connections = ConnectionLimiter()
         self._forwarder = meter_readings.Forwarder(config, self._client, clock)
 
     async def run(self) -> None:
@@ -95,11 +96,10 @@ class Api:
         )
         await runner.setup()
         assert runner.server
+        self._connections = LoginLimiter(api.tls(), runner.server)
         try:
             async with asyncio.TaskGroup() as tasks:
-                tasks.create_task(
-                    self._connections.serve(api.listen_host, api.port, api.tls(), runner.server)
-                )
+                tasks.create_task(self._connections.serve(api.listen_host, api.port))
                 tasks.create_task(self._forwarder.run())
                 while True:
                     with contextlib.suppress(StoreUnavailable):

@@ -23,12 +23,11 @@ from lowmere.admin.monitoring.health import (
     is_other_software,
     with_alarms,
 )
-from lowmere.admin.monitoring.liveness import LivenessReader
 from lowmere.admin.monitoring.signatures import LOOK_S, VOTE_S, VoteWatch
 from lowmere.alarms import only_alarms, only_notices
 from lowmere.clock import INTERVAL_S, MAX_SKEW_S, Clock
 from lowmere.coordinator.config import ReplicaConfig
-from lowmere.coordinator.heartbeat import timings_for
+from lowmere.coordinator.heartbeat import FailureDetector, timings_for
 from lowmere.coordinator.placement import WorkerId
 from lowmere.coordinator.status_records.farm_reports import ReportCounts, read_reports
 from lowmere.coordinator.status_records.live_draw import DrawRecord, LiveDraw, interval_means, live_draw
@@ -82,7 +81,7 @@ class Monitor:
         self._clients: dict[str, Client] = {}
         self._stack = contextlib.AsyncExitStack()
         self._stack.push_async_exit(self._link)
-        self._onlooker, self._votes = LivenessReader(), VoteWatch()
+        self._detector, self._votes = FailureDetector(), VoteWatch()
         self._kept, self._cluster_key = config.kept_list(), bytes.fromhex(config.cluster_key)
         self._lock = asyncio.Lock()
         self._health: Health | None = None
@@ -143,14 +142,14 @@ class Monitor:
     async def _with_quorum(self, client: Client, replicas: Sequence[ReplicaHealth]) -> Health:
         settings, sizes, gap, notice = await _read_settings(client)
         await self._read_caps(client, sizes, notice)
-        live = await self._onlooker.live(client, timings_for(settings, sizes).beat_s)
+        live = await self._detector.read_live(client, timings_for(settings, sizes).beat_s)
         listed, up = self._kept.refresh(), {each.name for each in replicas if each.state == "voting"}
         self._patient_until_s = time.monotonic() + VOTE_S  # for signatures, of all feeders together
         missing = [each for each in await self._votes.missing(client, listed, up) if each.feeder_id in sizes]
         replicas = tuple(
             replace(
                 each,
-                workers=sum(seat.replica == each.name for seat in live),
+                workers=sum(worker.replica == each.name for worker in live),
                 is_signing=each.name in up and all(vote.replica != each.name for vote in missing),
             )
             for each in replicas
@@ -193,7 +192,7 @@ class Monitor:
         timings, feeders, now_s = settings.timings, [], self._clock.now_s()
         longest_s = 2 * settings.round_s + timings.upload_window_s + timings.check_window_s
         for feeder_id, farms in sorted(sizes.items()):
-            seat, tip = owners.get(feeder_id), tips.get(feeder_id, Tip())
+            worker, tip = owners.get(feeder_id), tips.get(feeder_id, Tip())
             ending = await self._ending(client, feeder_id, tip.decided_round)
             last = replace(ending.last, age_s=time.time() - ending.decided_s) if ending else None
             version = ending.version if ending else 0
@@ -209,7 +208,7 @@ class Monitor:
                 FeederHealth(
                     feeder_id=feeder_id,
                     farms=farms,
-                    owner=f"{seat.replica}/{seat.index}" if seat and seat in live else None,
+                    owner=f"{worker.replica}/{worker.index}" if worker and worker in live else None,
                     version=version,
                     refusals=ending.refusals if ending else 0,
                     overdue=last is not None and not -MAX_SKEW_S < last.age_s <= longest_s,
@@ -228,7 +227,7 @@ class Monitor:
                 )
             )
         # Last, since reading evidence takes time, in which these records grow old.
-        live_owners = {each: (seat, fences[each]) for each, seat in owners.items() if seat in live}
+        live_owners = {each: (worker, fences[each]) for each, worker in owners.items() if worker in live}
         return tuple(
             replace(each, live=self._live(each.feeder_id, live_owners.get(each.feeder_id)))
             for each in feeders
@@ -253,7 +252,7 @@ class Monitor:
         record, ending = self._draws.get(feeder_id), self._endings.get(feeder_id)
         if not record or (ending and not ending.was_metered and ending.last.round > record.round):
             return None
-        age_s = self._onlooker.wall_s(owner[0]) - record.wall_s if owner else math.inf
+        age_s = self._detector.wall_s(owner[0]) - record.wall_s if owner else math.inf
         return live_draw(record, owner[1] if owner else None, age_s, self._clock.now_s())
 
     async def _ending(self, client: Client, feeder_id: str, round: int) -> _Ending | None:
