@@ -13,9 +13,9 @@ from typing import NamedTuple
 from msgspec import Struct
 from msgspec.structs import replace
 
-from lowmere.clock import MAX_SKEW_S
 from lowmere.coordinator.placement import WorkerId
 from lowmere.errors import Unavailable
+from lowmere.grid.time import MAX_SKEW_S
 from lowmere.protocol.codec import decode, encode
 from lowmere.protocol.settings import Settings, Timings
 from lowmere.store import layout

@@ -8,20 +8,19 @@ from typing import Annotated
 from msgspec import Meta, Struct
 from msgspec.structs import replace
 
-from lowmere.admin.api.doubts import refuse_doubts
-from lowmere.admin.api.feeders import named_feeders
-from lowmere.admin.api.routes import Done, NotFound, RequestContext, Routes
-from lowmere.clock import INTERVAL_S, MAX_SKEW_S
+from lowmere.admin.api.feeders import named_feeders, read_settings
+from lowmere.admin.api.routes import Done, NotFound, RequestContext, Routes, refuse_doubts
+from lowmere.clock import INTERVAL_S
 from lowmere.errors import UserError
 from lowmere.grid.plausibility import temporary_cap_doubts
 from lowmere.grid.site import DAY, Feeder
-from lowmere.grid.time import time_at
+from lowmere.grid.time import MAX_SKEW_S, time_at
 from lowmere.limits.safety_limits import FALLBACK_CAP_FRACTION
 from lowmere.protocol.codec import decode, encode
-from lowmere.protocol.settings import Settings, TemporaryCap
+from lowmere.protocol.settings import TemporaryCap
 from lowmere.store import layout
 from lowmere.store.audit import AuditEvent, AuditKind
-from lowmere.store.client import Get, Item, Put, unchanged, value_of
+from lowmere.store.client import Item, Put, value_of
 from lowmere.store.feeder_log import overrides_in
 
 routes = Routes(use_the_clock=True)
@@ -30,12 +29,16 @@ NO_END = 2**31
 
 
 class NewTemporaryCap(Struct, frozen=True, forbid_unknown_fields=True):
+    """A lower cap for a feeder, for a time."""
+
     cap_kw: Annotated[float, Meta(gt=0)]
     start: Time | None = None  # None: now
     end: Time | None = None  # None: until it is cancelled
 
 
 class ListedCap(Struct, frozen=True):
+    """A temporary cap, with the id by which to cancel it."""
+
     id: str
     cap_kw: float
     start: datetime
@@ -46,7 +49,7 @@ class ListedCap(Struct, frozen=True):
 async def list_caps(call: RequestContext, feeder_id: str) -> list[ListedCap]:
     """The temporary caps that are in force or to come. Where they overlap, the lowest holds."""
     await named_feeders(call.client, feeder_id)
-    (stored,) = await call.client.read(Get(layout.FeederKeys(feeder_id).caps))
+    (stored,) = await call.read(layout.FeederKeys(feeder_id).caps)
     now = int(call.clock.now_s() // INTERVAL_S)
     return [_shown(cap) for cap in _caps_in(stored, now) if cap.announced <= now]
 
@@ -60,27 +63,19 @@ async def add_cap(call: RequestContext, feeder_id: str, body: NewTemporaryCap, i
     """
     await named_feeders(call.client, feeder_id)
     keys = layout.FeederKeys(feeder_id)
-    while True:
-        (settings,), (roster,), stored, stored_orders = await call.client.read(
-            Get(layout.SETTINGS), Get(keys.roster), Get(keys.caps), Get(keys.orders)
-        )
-        now_s, nominal_kw = call.clock.now_s(), decode(roster.value, Feeder).cap_kw
-        cap = _checked(body, now_s, nominal_kw)
-        refuse_doubts(temporary_cap_doubts(cap.cap_kw, nominal_kw), insist)
-        caps, orders = _caps_in(stored, cap.announced), overrides_in(stored_orders)
-        conditions = [unchanged(keys.caps, stored), unchanged(keys.orders, stored_orders)]
-        writes, words = [Put(keys.caps, encode([*caps, cap]))], _in_words(cap)
-        message = f"{feeder_id} is capped at {words}."
-        if blind := last_blind_round(cap.start * INTERVAL_S, decode(settings.value, Settings), now_s):
-            writes.append(Put(keys.orders, encode(replace(orders, share_through=blind))))
-            message += f" Farms go to their shares now, until round {blind + 1} has been checked against it."
-        if cap.cap_kw < FALLBACK_CAP_FRACTION * nominal_kw and cap.start < cap.announced + DAY:
-            message += (
-                " Warning: so deep a cut at under a day's notice holds only once farms have heard of it."
-            )
-        what = AuditEvent(f"capped {feeder_id} at {words}", AuditKind.CAP, feeder_id, cap.cap_kw)
-        if await call.change(what, conditions, writes):
-            return Done(message)
+    (roster,), stored = await call.read(keys.roster, keys.caps)
+    nominal_kw = decode(roster.value, Feeder).cap_kw
+    cap = _checked(body, call.clock.now_s(), nominal_kw)
+    refuse_doubts(temporary_cap_doubts(cap.cap_kw, nominal_kw), insist)
+    writes, consequence = await fall_back_until_checked(call, feeder_id, cap.start * INTERVAL_S)
+    writes.append(Put(keys.caps, encode([*_caps_in(stored, cap.announced), cap])))
+    words = _in_words(cap)
+    message = f"{feeder_id} is capped at {words}.{consequence}"
+    if cap.cap_kw < FALLBACK_CAP_FRACTION * nominal_kw and cap.start < cap.announced + DAY:
+        message += " Warning: so deep a cut at under a day's notice holds only once farms have heard of it."
+    what = AuditEvent(f"capped {feeder_id} at {words}", AuditKind.CAP, feeder_id, cap.cap_kw)
+    await call.commit(what, *writes)
+    return Done(message)
 
 
 @routes.delete("/api/v1/feeders/{feeder_id}/caps/{id}", role="operator")
@@ -88,16 +83,14 @@ async def cancel_cap(call: RequestContext, feeder_id: str, id: str) -> Done:
     """Cancel a temporary cap. The live signal follows at once, and farms' limits with the next round."""
     await named_feeders(call.client, feeder_id)
     key = layout.FeederKeys(feeder_id).caps
-    while True:
-        (stored,) = await call.client.read(Get(key))
-        caps = _caps_in(stored, int(call.clock.now_s() // INTERVAL_S))
-        if not (cap := next((each for each in caps if _shown(each).id == id), None)):
-            raise NotFound(f"{feeder_id} has no cap {id}; see `lowmere caps list`")
-        words = f"cancelled the cap on {feeder_id} of {_in_words(cap)}"
-        what = AuditEvent(words, AuditKind.CAP_CANCELLED, feeder_id, cap.cap_kw)
-        others = Put(key, encode([each for each in caps if _shown(each).id != id]))
-        if await call.change(what, [unchanged(key, stored)], [others]):
-            return Done(f"The cap of {_in_words(cap)} is cancelled. Farms' limits rise with the next round.")
+    (stored,) = await call.read(key)
+    caps = _caps_in(stored, int(call.clock.now_s() // INTERVAL_S))
+    if not (cap := next((each for each in caps if _shown(each).id == id), None)):
+        raise NotFound(f"{feeder_id} has no cap {id}; see `lowmere caps list`")
+    words = f"cancelled the cap on {feeder_id} of {_in_words(cap)}"
+    what = AuditEvent(words, AuditKind.CAP_CANCELLED, feeder_id, cap.cap_kw)
+    await call.commit(what, Put(key, encode([each for each in caps if _shown(each).id != id])))
+    return Done(f"The cap of {_in_words(cap)} is cancelled. Farms' limits rise with the next round.")
 
 
 def shown_caps(items: list[Item], now: int) -> list[ListedCap]:
@@ -119,10 +112,21 @@ def _checked(new: NewTemporaryCap, now_s: float, nominal_kw: float) -> Temporary
     return TemporaryCap(int(start), end, new.cap_kw, announced=int(now) - 1)  # An owner's clock may lag.
 
 
-def last_blind_round(start_s: float, settings: Settings, now_s: float) -> int:
-    """The last round that may have opened without a new cap, if its outcome is in use at `start_s`; or 0."""
-    blind = settings.round_at(now_s + min(MAX_SKEW_S, settings.round_s / 2))
-    return blind if start_s < settings.start_of(blind + 1) + settings.round_s / 4 else 0
+async def fall_back_until_checked(
+    call: RequestContext, feeder_id: str, start_s: float
+) -> tuple[list[Put], str]:
+    """The order that keeps farms to their shares if a lower cap starts before a round can check it.
+
+    Returns it as writes, and as a sentence for the operator. Both are empty if none is needed.
+    """
+    key, settings = layout.FeederKeys(feeder_id).orders, await read_settings(call)
+    orders = overrides_in(*await call.read(key))
+    # the last round that may have opened without the new cap
+    blind = settings.round_at(call.clock.now_s() + min(MAX_SKEW_S, settings.round_s / 2))
+    if not blind or start_s >= settings.start_of(blind + 1) + settings.round_s / 4:
+        return [], ""
+    sentence = f" Farms go to their shares now, until round {blind + 1} has been checked against it."
+    return [Put(key, encode(replace(orders, share_through=blind)))], sentence
 
 
 def _caps_in(items: list[Item], now: int) -> list[TemporaryCap]:

@@ -5,7 +5,6 @@ stored can end the hold, and no restore or failover can lose it.
 """
 
 import hashlib
-from typing import NamedTuple
 
 from msgspec import Struct
 
@@ -19,7 +18,7 @@ from lowmere.protocol.codec import decode, encode
 from lowmere.protocol.settings import Settings
 from lowmere.store import layout
 from lowmere.store.audit import AuditEvent
-from lowmere.store.client import Client, Condition, Get, Put, unchanged, value_of
+from lowmere.store.client import Client, Get, Put, value_of
 from lowmere.store.feeder_log import Tip, last_outcome
 from lowmere.store.recovery_marker import first_unused_round
 
@@ -28,6 +27,8 @@ PATH = "/api/v1/replicas/confirmation"
 
 
 class FeederReview(Struct, frozen=True):
+    """One feeder's roster and caps, for the operator to review."""
+
     roster: Feeder  # with its cap
     temporary_caps: list[ListedCap]
 
@@ -43,19 +44,16 @@ class RosterReview(Struct, frozen=True):
 
 
 class RosterConfirmation(Struct, frozen=True, forbid_unknown_fields=True):
+    """The operator's confirmation of one review."""
+
     digest: str
     replica_list: str  # the next, in base64, with `charge_from_s` from the review
-
-
-class _Read(NamedTuple):
-    review: RosterReview
-    unchanged: list[Condition]
 
 
 @routes.get(PATH, role="viewer")
 async def review(call: RequestContext) -> RosterReview:
     """Each feeder's cap, temporary caps and roster, and the digest by which to confirm exactly those."""
-    return (await _read(call)).review
+    return await _review(call)
 
 
 @routes.post(PATH, role="operator")
@@ -63,34 +61,33 @@ async def confirm(call: RequestContext, body: RosterConfirmation) -> Done:
     """End the hold on charging that follows a stolen replica. It is refused if anything has changed since."""
     signed, listed = offered_list(call, body.replica_list)
     kept = call.config.kept_list()
-    while True:
-        (found, conditions), last = await _read(call), kept.refresh()
-        if not found.is_due:
-            raise Conflict("charging is not on hold, so there is nothing to confirm")
-        if body.digest != found.digest:
-            raise Conflict(
-                f"`digest` is {body.digest[:64]}, but the caps and rosters now have {found.digest}; "
-                "they have changed, so review them again"
-            )
-        if listed.number <= last.number or listed.replicas != last.replicas or listed.holds_charging:
-            raise Conflict(
-                f"replica list {listed.number} must follow the cluster's, {last.number}, "
-                "and only end the hold; try again"
-            )
-        farms = sum(len(each.roster.sites) for each in found.feeders)
-        what = f"confirmed the caps and rosters with digest {found.digest} ({farms} farms)"
-        if await call.change(AuditEvent(what), conditions, [Put(layout.REPLICA_LIST, encode(signed))]):
-            kept.offer(signed)
-            round = found.settings.round_at(listed.charge_from_s + found.settings.round_s / 2)
-            return Done(f"Confirmed. Farms charge again from the outcome of round {round}.")
+    found, last = await _review(call), kept.refresh()
+    if not found.is_due:
+        raise Conflict("charging is not on hold, so there is nothing to confirm")
+    if body.digest != found.digest:
+        raise Conflict(
+            f"`digest` is {body.digest[:64]}, but the caps and rosters now have {found.digest}; "
+            "they have changed, so review them again"
+        )
+    if listed.number <= last.number or listed.replicas != last.replicas or listed.holds_charging:
+        raise Conflict(
+            f"replica list {listed.number} must follow the cluster's, {last.number}, "
+            "and only end the hold; try again"
+        )
+    farms = sum(len(each.roster.sites) for each in found.feeders)
+    what = f"confirmed the caps and rosters with digest {found.digest} ({farms} farms)"
+    await call.commit(AuditEvent(what), Put(layout.REPLICA_LIST, encode(signed)))
+    kept.offer(signed)
+    round = found.settings.round_at(listed.charge_from_s + found.settings.round_s / 2)
+    return Done(f"Confirmed. Farms charge again from the outcome of round {round}.")
 
 
-async def _read(call: RequestContext) -> _Read:
+async def _review(call: RequestContext) -> RosterReview:
     client, now_s = call.client, call.clock.now_s()
-    (sizes,) = await client.read(Get(layout.FEEDERS))
+    (sizes,) = await call.read(layout.FEEDERS)
     feeders = {each: layout.FeederKeys(each) for each in sorted(decode(sizes[0].value, dict[str, int]))}
     keys = [layout.SETTINGS, *(key for each in feeders.values() for key in (each.roster, each.caps))]
-    stored = {layout.FEEDERS: sizes} | dict(zip(keys, await client.read(*map(Get, keys)), strict=True))
+    stored = {layout.FEEDERS: sizes} | dict(zip(keys, await call.read(*keys), strict=True))
     settings = decode(stored[layout.SETTINGS][0].value, Settings)
     first_round, reviews = first_unused_round(settings, now_s), []
     for feeder_id, each in feeders.items():
@@ -105,14 +102,11 @@ async def _read(call: RequestContext) -> _Read:
     values = [(key, [item.value for item in items]) for key, items in stored.items()]
     digest = hashlib.sha256(encode(values)).hexdigest()[:32]
     is_due = call.config.kept_list().replicas.holds_charging
-    return _Read(
-        RosterReview(is_due, digest, settings, reviews, settings.start_of(first_round)),
-        [unchanged(key, items) for key, items in stored.items()],
-    )
+    return RosterReview(is_due, digest, settings, reviews, settings.start_of(first_round))
 
 
 async def _last_stored_round(client: Client, keys: layout.FeederKeys, settings: Settings) -> int:
-    """A thief may have stored the caps or the outcome of a round that has yet to begin."""
+    """The highest round in a feeder's records. A thief may have stored one that has yet to begin."""
     entries = Get(keys.entry(0), keys.entry(layout.LAST), 1, descending=True)
     tips, heads, logged = await client.read(Get(keys.tip), Get(keys.head), entries)
     starts_s = [last_outcome(head.value).start_s for head in heads]

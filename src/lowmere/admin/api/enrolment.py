@@ -1,6 +1,5 @@
 """Who may speak for a farm: invitations, joining, rotation and revocation."""
 
-import dataclasses
 import zlib
 from collections import defaultdict
 from collections.abc import Iterable
@@ -11,22 +10,21 @@ from msgspec import Meta, Struct
 from msgspec.structs import replace
 
 from lowmere.admin.api.clock import check_clock_against_rounds
-from lowmere.admin.api.feeders import home_of, named_feeders, register_of
-from lowmere.admin.api.routes import Conflict, Done, NotFound, RequestContext, Routes
+from lowmere.admin.api.feeders import home_of, named_feeders, put_roster, read_settings, register_of
+from lowmere.admin.api.routes import Conflict, Done, NotFound, RequestContext, Routes, update
 from lowmere.coordinator.heartbeat import Heartbeat
 from lowmere.coordinator.signing import read_credentials
 from lowmere.errors import UserError
 from lowmere.etcd.member_list import current_peers
 from lowmere.pki.authority import certificate_pem, fingerprint, offered_key
-from lowmere.protocol.codec import decode, encode
+from lowmere.protocol.codec import decode
 from lowmere.protocol.joining import JOIN_PATH, Admission, Application
-from lowmere.protocol.settings import Settings
 from lowmere.secagg.mask_keys import Key
 from lowmere.secagg.noise import NoiseFloor
 from lowmere.store import layout
 from lowmere.store.audit import AuditEvent, AuditKind
 from lowmere.store.catalogue import exchange_replica_list
-from lowmere.store.client import Get, Put, StoreUnavailable, under
+from lowmere.store.client import StoreUnavailable, under
 from lowmere.store.credentials import Enrolment, MeterEnrolment, Register
 from lowmere.store.recovery_marker import marker_in
 
@@ -34,6 +32,8 @@ routes = Routes()
 
 
 class Invitations(Struct, frozen=True, forbid_unknown_fields=True):
+    """Invitations for some of a feeder's farms, as their public keys."""
+
     enrolment_key: Key  # the public half of the key that vouched for them
     keys: Annotated[dict[str, Key], Meta(min_length=1)]  # the public half of each farm's invitation
     life_s: Annotated[float, Meta(gt=0, le=366 * 86400)]
@@ -41,6 +41,8 @@ class Invitations(Struct, frozen=True, forbid_unknown_fields=True):
 
 
 class InvitationTerms(Struct, frozen=True):
+    """What a feeder's invitations hold the replicas to."""
+
     cap_kw: float
     round_s: float
 
@@ -48,8 +50,8 @@ class InvitationTerms(Struct, frozen=True):
 @routes.get("/api/v1/feeders/{feeder_id}/invitation-terms", role="viewer")
 async def invitation_terms(call: RequestContext, feeder_id: str) -> InvitationTerms:
     """The figures from which a token's noise floor and budget of checks are made."""
-    register, ((stored,),) = await register_of(call, feeder_id), await call.client.read(Get(layout.SETTINGS))
-    return InvitationTerms(register.feeder.cap_kw, decode(stored.value, Settings).round_s)
+    register, settings = await register_of(call, feeder_id), await read_settings(call)
+    return InvitationTerms(register.feeder.cap_kw, settings.round_s)
 
 
 @routes.post("/api/v1/feeders/{feeder_id}/invitations", role="operator")
@@ -62,22 +64,20 @@ async def invite_farms(call: RequestContext, feeder_id: str, body: Invitations) 
         raise Conflict("this enrolment key is not the one that the cluster was founded with")
     await check_clock_against_rounds(call.client, call.clock.now_s())  # or they could last far too long
     whom = f"farm {next(iter(body.keys))}" if len(body.keys) == 1 else f"{len(body.keys)} farms"
-    while True:
-        register, until_s = await register_of(call, feeder_id), call.clock.now_s() + body.life_s
-        if strangers := body.keys.keys() - register.sites.keys():
-            raise NotFound(f"there is no farm {min(strangers)} on feeder {feeder_id}")
-        invited = {
-            site_id: replace(register.of(site_id), invitation_key=key, invited_until_s=until_s)
-            for site_id, key in body.keys.items()
-        }
-        puts = [register.put(invited)]
-        if body.least_noise_kw > register.feeder.least_noise_kw:
-            feeder = replace(register.feeder, least_noise_kw=body.least_noise_kw)
-            puts.append(Put(layout.FeederKeys(feeder_id).roster, encode(feeder)))
-        target = next(iter(invited)) if len(invited) == 1 else ""
-        what = AuditEvent(f"invited {whom} of feeder {feeder_id}", AuditKind.INVITATION, target)
-        if await call.change(what, register.unchanged(), puts):
-            return Done(f"Invited {whom}.")
+    register, until_s = await register_of(call, feeder_id), call.clock.now_s() + body.life_s
+    if strangers := body.keys.keys() - register.sites.keys():
+        raise NotFound(f"there is no farm {min(strangers)} on feeder {feeder_id}")
+    invited = {
+        site_id: replace(register.of(site_id), invitation_key=key, invited_until_s=until_s)
+        for site_id, key in body.keys.items()
+    }
+    puts = [register.put(invited)]
+    if body.least_noise_kw > register.feeder.least_noise_kw:
+        puts.append(put_roster(replace(register.feeder, least_noise_kw=body.least_noise_kw)))
+    target = next(iter(invited)) if len(invited) == 1 else ""
+    what = AuditEvent(f"invited {whom} of feeder {feeder_id}", AuditKind.INVITATION, target)
+    await call.commit(what, *puts)
+    return Done(f"Invited {whom}.")
 
 
 @routes.post(JOIN_PATH, role=None)
@@ -87,32 +87,27 @@ async def join(call: RequestContext, body: Application) -> Admission:
     if not card.is_signed_by(enrolment_key) or not card.claims(body.tls_key, body.claim):
         raise UserError("this token was not made by this co-op")
     site_id, tls_key = card.site_id, offered_key(body.tls_key)
-    key, doors = fingerprint(tls_key), await worker_addresses(call, site_id)
-    while True:
-        register = await register_of(call, card.feeder_id)
-        enrolment = register.of(site_id)
-        if enrolment.invitation_key != card.invitation_key:
-            raise Conflict("this token has been withdrawn or replaced; ask the operator for another")
-        if not enrolment.invited_until_s and (enrolment.key, enrolment.mask_key) == (key, card.key):
-            break
+    key, addresses = fingerprint(tls_key), await worker_addresses(call, site_id)
+    register = await register_of(call, card.feeder_id)
+    enrolment = register.of(site_id)
+    if enrolment.invitation_key != card.invitation_key:
+        raise Conflict("this token has been withdrawn or replaced; ask the operator for another")
+    if enrolment.invited_until_s or (enrolment.key, enrolment.mask_key) != (key, card.key):
         must_be_open("farm", enrolment, key, call.clock.now_s())
         # Keepers refuse a whole sum if one card in it has a bad key, or the key of another.
-        if not card.has_a_usable_key() or any(
-            each.mask_key == card.key for each in register.enrolments.values()
-        ):
+        is_used = any(each.mask_key == card.key for each in register.enrolments.values())
+        if is_used or not card.has_a_usable_key():
             raise UserError("the card's mask key is unusable, or has been used before")
         joined = replace(
             enrolment, key=key, mask_key=card.key, revoked=False, invited_until_s=0.0, must_rotate=False
         )
         what = AuditEvent("joined", AuditKind.JOIN, site_id)
-        if await _store(call, f"farm {site_id}", what, register, {site_id: joined}):
-            break
-    gaps, (stored,) = await call.client.read(Get(layout.GAP), Get(layout.SETTINGS))
-    site, settings = register.sites[site_id], decode(stored.value, Settings)
+        await call.commit(what, register.put({site_id: joined}), who=f"farm {site_id}")
+    site, settings, (gaps,) = register.sites[site_id], await read_settings(call), await call.read(layout.GAP)
     own = read_credentials(call.config)
     return Admission(
         site=site if call.clock.now_s() >= marker_in(gaps).no_rises_until_s else replace(site, share_kw=0.0),
-        replicas=doors,
+        replicas=addresses,
         certificate=certificate_pem(call.config.farm_authority().sign(site_id, tls_key)),
         trusted=Path(call.config.member.tls.trusted).read_bytes(),
         enrolment_key=enrolment_key,
@@ -126,26 +121,21 @@ async def join(call: RequestContext, body: Application) -> Admission:
 @routes.post("/api/v1/farms/{site_id}/revoke", role="operator")
 async def revoke_farm(call: RequestContext, site_id: str) -> Done:
     """Shut a farm's keys and any invitation out for good. It still draws, so it is still reserved for."""
-    while True:
-        register = await home_of(call, site_id)
-        revoked = replace(register.of(site_id), revoked=True, invitation_key=b"", invited_until_s=0.0)
-        what = AuditEvent(f"revoked farm {site_id}", AuditKind.REVOCATION, site_id)
-        if await _store(call, call.who, what, register, {site_id: revoked}):
-            return Done(
-                f"{site_id} is shut out. It keeps its share, and can be invited to join with new keys."
-            )
+    register = await home_of(call, site_id)
+    revoked = replace(register.of(site_id), revoked=True, invitation_key=b"", invited_until_s=0.0)
+    what = AuditEvent(f"revoked farm {site_id}", AuditKind.REVOCATION, site_id)
+    await call.commit(what, register.put({site_id: revoked}))
+    return Done(f"{site_id} is shut out. It keeps its share, and can be invited to join with new keys.")
 
 
 @routes.post("/api/v1/farms/{site_id}/rotate", role="operator")
 async def rotate_farm(call: RequestContext, site_id: str) -> Done:
     """Ask a farm to replace its keys. It does so when it is next connected, and the old ones are refused."""
-    while True:
-        register = await home_of(call, site_id)
-        if not (asked := _asked_to_rotate(register, [site_id])):
-            raise Conflict(f"{site_id} has not joined by token, or is revoked, so it has no keys to rotate")
-        what = AuditEvent(f"asked farm {site_id} to rotate its keys")
-        if await _store(call, call.who, what, register, asked):
-            return Done(f"{site_id} is asked to rotate its keys. `lowmere farms list` shows until it has.")
+    register = await home_of(call, site_id)
+    if not (asked := _asked_to_rotate(register, [site_id])):
+        raise Conflict(f"{site_id} has not joined by token, or is revoked, so it has no keys to rotate")
+    await call.commit(AuditEvent(f"asked farm {site_id} to rotate its keys"), register.put(asked))
+    return Done(f"{site_id} is asked to rotate its keys. `lowmere farms list` shows until it has.")
 
 
 class EveryFarm(Struct, frozen=True, forbid_unknown_fields=True):
@@ -155,14 +145,17 @@ class EveryFarm(Struct, frozen=True, forbid_unknown_fields=True):
 @routes.post("/api/v1/rotate-farms", role="operator")
 async def rotate_farms(call: RequestContext, body: EveryFarm) -> Done:
     """Ask every farm that has joined, and is not revoked, to replace its keys."""
-    count = 0
-    for feeder_id in await named_feeders(call.client, None):
-        while asked := _asked_to_rotate(register := await register_of(call, feeder_id), register.sites):
-            what = AuditEvent(f"asked {len(asked)} farm(s) of feeder {feeder_id} to rotate their keys")
-            if await _store(call, call.who, what, register, asked):
-                count += len(asked)
-                break
+    count = sum([await _rotate_feeder(call, each) for each in await named_feeders(call.client, None)])
     return Done(f"{count} farm(s) are asked to rotate their keys. `lowmere farms list` shows which have not.")
+
+
+@update
+async def _rotate_feeder(call: RequestContext, feeder_id: str) -> int:
+    register = await register_of(call, feeder_id)
+    if asked := _asked_to_rotate(register, register.sites):
+        what = AuditEvent(f"asked {len(asked)} farm(s) of feeder {feeder_id} to rotate their keys")
+        await call.commit(what, register.put(asked))
+    return len(asked)
 
 
 def _asked_to_rotate(register: Register, site_ids: Iterable[str]) -> dict[str, Enrolment]:
@@ -195,11 +188,3 @@ async def worker_addresses(call: RequestContext, site_id: str) -> tuple[str, ...
     if not addresses:
         raise StoreUnavailable("no worker has started yet")
     return tuple(each[zlib.crc32(site_id.encode()) % len(each)] for each in addresses.values())
-
-
-async def _store(
-    call: RequestContext, who: str, what: AuditEvent, register: Register, changed: dict[str, Enrolment]
-) -> bool:
-    return await dataclasses.replace(call, who=who).change(
-        what, register.unchanged(), [register.put(changed)]
-    )

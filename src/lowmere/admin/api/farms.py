@@ -1,28 +1,24 @@
 """Feeders and their farms. Every change compares the register that it read, so shares always fit the cap."""
 
 import math
-from collections.abc import Sequence
 from datetime import UTC, datetime
 from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
-from msgspec.structs import asdict, replace
+from msgspec.structs import replace
 
-from lowmere.admin.api.caps import last_blind_round
-from lowmere.admin.api.doubts import refuse_doubts
-from lowmere.admin.api.feeders import find_home, home_of, read_sizes, register_of
-from lowmere.admin.api.routes import Conflict, Done, RequestContext, Routes
-from lowmere.coordinator.status_records.farm_reports import Report, read_reports
+from lowmere.admin.api.caps import fall_back_until_checked
+from lowmere.admin.api.feeders import find_home, home_of, put_roster, read_sizes, register_of
+from lowmere.admin.api.routes import Conflict, Done, PartialChange, RequestContext, Routes, refuse_doubts
+from lowmere.coordinator.status_records.farm_reports import read_reports
 from lowmere.grid.plausibility import USUAL_PRICE, cap_doubts, site_doubts
 from lowmere.grid.site import MAX_AMOUNT, Amount, Battery, Efficiency, Feeder, Site, checked_id
-from lowmere.protocol.codec import decode, encode
-from lowmere.protocol.settings import Settings
+from lowmere.protocol.codec import encode
 from lowmere.secagg.noise import NoiseFloor
 from lowmere.store import layout
 from lowmere.store.audit import AuditEvent, AuditKind
-from lowmere.store.client import Get, Put, RevisionIs, unchanged
-from lowmere.store.credentials import NEW, SHARE_RELEASE_S, Enrolment, Register, put_enrolments, read_register
-from lowmere.store.feeder_log import overrides_in
+from lowmere.store.client import Put
+from lowmere.store.credentials import NEW, SHARE_RELEASE_S, Enrolment, Register, put_enrolments
 
 routes = Routes(use_the_clock=True)
 
@@ -36,7 +32,7 @@ EnrolmentStatus = Literal["new", "invited", "joined", "revoked"]
 
 
 class NewFarm(Struct, frozen=True, forbid_unknown_fields=True):
-    """A row of sites.csv."""
+    """A farm to put on a roster: a row of sites.csv."""
 
     site_id: str
     feeder_id: str
@@ -53,6 +49,7 @@ class NewFarm(Struct, frozen=True, forbid_unknown_fields=True):
         checked_id(self.site_id)
 
     def site(self) -> Site:
+        """The farm as the roster holds it. Raises Conflict if its backup is more than its battery."""
         battery = Battery(self.battery_kwh, self.battery_kw, self.efficiency, self.wear_per_kwh)
         if self.backup_kwh > battery.kwh:
             raise Conflict(
@@ -63,6 +60,8 @@ class NewFarm(Struct, frozen=True, forbid_unknown_fields=True):
 
 
 class ListedFarm(NewFarm, frozen=True, kw_only=True):
+    """A farm on a roster, with its enrolment and its last health report."""
+
     standing: EnrolmentStatus
     invited_until: datetime | None
     held_kw: float  # an earlier, higher share that it has yet to give up; else 0
@@ -72,8 +71,8 @@ class ListedFarm(NewFarm, frozen=True, kw_only=True):
     overruled: bool = False  # Load that it reports beyond its import_kw is not believed.
 
 
-class FarmChange(Struct, frozen=True, forbid_unknown_fields=True):
-    """What is left out stays as it is."""
+class FarmChange(PartialChange, frozen=True):
+    """New figures for a farm. What is left out stays as it is."""
 
     share_kw: Amount | None = None
     battery_kwh: Amount | None = None
@@ -84,19 +83,16 @@ class FarmChange(Struct, frozen=True, forbid_unknown_fields=True):
     export_kw: Amount | None = None
     backup_kwh: Amount | None = None
 
-    def __post_init__(self) -> None:
-        if not self.given():
-            raise ValueError("give at least one thing to change")
-
-    def given(self) -> dict[str, float]:
-        return {key: value for key, value in asdict(self).items() if value is not None}
-
 
 class Overruling(Struct, frozen=True, forbid_unknown_fields=True):
+    """Whether to begin or to end the overruling of a farm's reported load."""
+
     undo: bool = False
 
 
 class NewFeeder(Struct, frozen=True, forbid_unknown_fields=True):
+    """A feeder to add."""
+
     feeder_id: str
     cap_kw: CapKw
 
@@ -105,6 +101,8 @@ class NewFeeder(Struct, frozen=True, forbid_unknown_fields=True):
 
 
 class NewCap(Struct, frozen=True, forbid_unknown_fields=True):
+    """A feeder's new nominal cap."""
+
     cap_kw: CapKw
     least_noise_kw: NoiseFloor | None = None  # Farms whose own floor is then above the noise refuse checks.
 
@@ -115,13 +113,14 @@ async def list_farms(call: RequestContext, feeder_id: str = "", site_id: str = "
     if site_id:
         registers = [await home_of(call, site_id)]
     else:
-        sizes, _ = await read_sizes(call.client)
+        sizes = await read_sizes(call)
         registers = [await register_of(call, each) for each in ([feeder_id] if feeder_id else sizes)]
     farms = []
     for register in registers:
         reports = await read_reports(call.client, register.feeder.feeder_id)
         for each in [site_id] if site_id else register.sites:
-            farms.append(_with_report(_listed(call, register, each), reports.get(each)))
+            farm, report = _listed(call, register, each), reports.get(each)
+            farms.append(replace(farm, software=report.software, faults=report.faults) if report else farm)
     return farms
 
 
@@ -130,16 +129,15 @@ async def add_farm(call: RequestContext, body: NewFarm, insist: bool = False) ->
     """Put a farm on a feeder's roster. It is reserved for from the next round, and joins by invitation."""
     what = f"added farm {body.site_id} to feeder {body.feeder_id}, with a share of {body.share_kw:g} kW"
     event = AuditEvent(what, AuditKind.FARM_ADDED, f"{body.feeder_id}/{body.site_id}")
-    while True:
-        sizes, same_sizes = await read_sizes(call.client)  # This is what keeps an id to one feeder.
-        if home := await find_home(call, body.site_id):
-            raise Conflict(f"{body.site_id} is already on feeder {home.feeder.feeder_id}")
-        register = await register_of(call, body.feeder_id)
-        after = _with(register, body.site(), NEW)
-        _must_fit(call, register, after)
-        refuse_doubts(site_doubts(body.site(), register.feeder.cap_kw, USUAL_PRICE), insist)
-        if await _store(call, event, after, [same_sizes], [_resized(sizes, after.feeder)]):
-            return Done(f"{body.site_id} is on the roster. Next: `lowmere farms invite {body.site_id}`.")
+    sizes = await read_sizes(call)  # This is what keeps an id to one feeder.
+    if home := await find_home(call.client, body.site_id):
+        raise Conflict(f"{body.site_id} is already on feeder {home.feeder.feeder_id}")
+    register = await register_of(call, body.feeder_id)
+    after = _with(register, body.site(), NEW)
+    _must_fit(call, register, after)
+    refuse_doubts(site_doubts(body.site(), register.feeder.cap_kw, USUAL_PRICE), insist)
+    await call.commit(event, *_puts(after.feeder, after.enrolments), _resized(sizes, after.feeder))
+    return Done(f"{body.site_id} is on the roster. Next: `lowmere farms invite {body.site_id}`.")
 
 
 @routes.post("/api/v1/farms/{site_id}", role="operator")
@@ -149,26 +147,21 @@ async def change_farm(call: RequestContext, site_id: str, body: FarmChange, insi
     A lowered share is free for others once the farm has confirmed it, or after 25 hours.
     """
     what = f"changed farm {site_id}: " + ", ".join(f"{key} {value:g}" for key, value in body.given().items())
-    while True:
-        register, now_s = await home_of(call, site_id), call.clock.now_s()
-        site = replace(_listed(call, register, site_id), **body.given()).site()
-        enrolment, taken_kw = register.of(site_id), register.taken_kw(site_id, now_s)
-        is_held = site.share_kw < taken_kw and enrolment.key != NEW.key
-        held_kw, until_s = (taken_kw, now_s + SHARE_RELEASE_S) if is_held else (0.0, 0.0)
-        after = _with(register, site, replace(enrolment, held_kw=held_kw, held_until_s=until_s))
-        _must_fit(call, register, after)
-        doubts = site_doubts(site, register.feeder.cap_kw, USUAL_PRICE)
-        accepted = {
-            each.field for each in site_doubts(register.sites[site_id], register.feeder.cap_kw, USUAL_PRICE)
-        }
-        refuse_doubts((each for each in doubts if each.field not in accepted - body.given().keys()), insist)
-        if await _store(call, AuditEvent(what, AuditKind.FARM_CHANGED, site_id, body.share_kw), after):
-            held = (
-                f" Its old {held_kw:g} kW stay taken until it confirms, or for 25 hours." if is_held else ""
-            )
-            was = register.sites[site_id]
-            is_looser = site.import_kw > was.import_kw or site.backup_kwh < was.backup_kwh
-            return Done(f"{site_id} is changed.{held}{NEEDS_THE_INSTALLER * is_looser}")
+    register, now_s = await home_of(call, site_id), call.clock.now_s()
+    was, site = register.sites[site_id], replace(_listed(call, register, site_id), **body.given()).site()
+    enrolment, taken_kw = register.of(site_id), register.taken_kw(site_id, now_s)
+    is_held = site.share_kw < taken_kw and enrolment.key != NEW.key
+    held_kw, until_s = (taken_kw, now_s + SHARE_RELEASE_S) if is_held else (0.0, 0.0)
+    after = _with(register, site, replace(enrolment, held_kw=held_kw, held_until_s=until_s))
+    _must_fit(call, register, after)
+    doubts = site_doubts(site, register.feeder.cap_kw, USUAL_PRICE)
+    accepted = {each.field for each in site_doubts(was, register.feeder.cap_kw, USUAL_PRICE)}
+    refuse_doubts((each for each in doubts if each.field not in accepted - body.given().keys()), insist)
+    event = AuditEvent(what, AuditKind.FARM_CHANGED, site_id, body.share_kw)
+    await call.commit(event, *_puts(after.feeder, after.enrolments))
+    held = f" Its old {held_kw:g} kW stay taken until it confirms, or for 25 hours." if is_held else ""
+    is_looser = site.import_kw > was.import_kw or site.backup_kwh < was.backup_kwh
+    return Done(f"{site_id} is changed.{held}{NEEDS_THE_INSTALLER * is_looser}")
 
 
 @routes.post("/api/v1/farms/{site_id}/overrule", role="operator")
@@ -177,38 +170,33 @@ async def overrule_farm(call: RequestContext, site_id: str, body: Overruling) ->
 
     If the load is real, the cap can then be breached. The order ends when the farm's import_kw is changed.
     """
-    while True:
-        register = await home_of(call, site_id)
-        listed = f"its listed {register.sites[site_id].import_kw:g} kW"
-        feeder = _with_overruling(register.feeder, site_id, not body.undo)
-        if body.undo:
-            what = f"ended the overruling of farm {site_id}"
-            done = f"From its next report, load of {site_id} beyond {listed} is reserved for."
-        else:
-            what = f"overruled farm {site_id}: it draws no more than {listed}"
-            done = (
-                f"From the next round, nothing is reserved for {site_id} beyond {listed}. If it really "
-                f"draws more, the cap can be breached. `lowmere farms overrule {site_id} --undo` undoes this."
-            )
-        if await _store(call, AuditEvent(what), Register(feeder, register.enrolments, register.revisions)):
-            return Done(done)
+    register = await home_of(call, site_id)
+    listed = f"its listed {register.sites[site_id].import_kw:g} kW"
+    feeder = _with_overruling(register.feeder, site_id, not body.undo)
+    if body.undo:
+        what = f"ended the overruling of farm {site_id}"
+        done = f"From its next report, load of {site_id} beyond {listed} is reserved for."
+    else:
+        what = f"overruled farm {site_id}: it draws no more than {listed}"
+        done = (
+            f"From the next round, nothing is reserved for {site_id} beyond {listed}. If it really "
+            f"draws more, the cap can be breached. `lowmere farms overrule {site_id} --undo` undoes this."
+        )
+    await call.commit(AuditEvent(what), *_puts(feeder, register.enrolments))
+    return Done(done)
 
 
 @routes.delete("/api/v1/farms/{site_id}", role="operator")
 async def remove_farm(call: RequestContext, site_id: str) -> Done:
     """For a farm that no longer draws from the feeder: nothing is reserved for it, and its share is free."""
-    while True:
-        sizes, same_sizes = await read_sizes(call.client)
-        register = await home_of(call, site_id)
-        feeder = replace(
-            register.feeder, sites=tuple(s for s in register.feeder.sites if s.site_id != site_id)
-        )
-        feeder = _with_overruling(feeder, site_id, False)
-        enrolments = {each: enrolment for each, enrolment in register.enrolments.items() if each != site_id}
-        after = Register(feeder, enrolments, register.revisions)
-        event = AuditEvent(f"removed farm {site_id}", AuditKind.FARM_REMOVED, site_id)
-        if await _store(call, event, after, [same_sizes], [_resized(sizes, feeder)]):
-            return Done(f"{site_id} is off the roster, and its share is free.")
+    sizes = await read_sizes(call)
+    register = await home_of(call, site_id)
+    others = tuple(site for site in register.feeder.sites if site.site_id != site_id)
+    feeder = _with_overruling(replace(register.feeder, sites=others), site_id, False)
+    enrolments = {each: enrolment for each, enrolment in register.enrolments.items() if each != site_id}
+    event = AuditEvent(f"removed farm {site_id}", AuditKind.FARM_REMOVED, site_id)
+    await call.commit(event, *_puts(feeder, enrolments), _resized(sizes, feeder))
+    return Done(f"{site_id} is off the roster, and its share is free.")
 
 
 @routes.post("/api/v1/feeders", role="operator")
@@ -218,14 +206,13 @@ async def add_feeder(call: RequestContext, body: NewFeeder, insist: bool = False
     refuse_doubts(cap_doubts(feeder), insist)
     what = f"added feeder {feeder.feeder_id}, with a cap of {feeder.cap_kw:g} kW"
     event = AuditEvent(what, AuditKind.FEEDER, feeder.feeder_id)
-    while True:
-        sizes, same_sizes = await read_sizes(call.client)
-        if feeder.feeder_id in sizes:
-            raise Conflict(f"there is already a feeder {feeder.feeder_id}")
-        undone = await read_register(call.client, feeder.feeder_id)  # by a forced restore
-        empty = Register(feeder, {}, undone.revisions if undone else (0, 0))
-        if await _store(call, event, empty, [same_sizes], [_resized(sizes, feeder)]):
-            return Done(f"Feeder {feeder.feeder_id} is added. Next: `lowmere farms add`.")
+    sizes = await read_sizes(call)
+    if feeder.feeder_id in sizes:
+        raise Conflict(f"there is already a feeder {feeder.feeder_id}")
+    keys = layout.FeederKeys(feeder.feeder_id)
+    await call.read(keys.roster, keys.register)  # A forced restore may have left them behind.
+    await call.commit(event, *_puts(feeder, {}), _resized(sizes, feeder))
+    return Done(f"Feeder {feeder.feeder_id} is added. Next: `lowmere farms add`.")
 
 
 @routes.post("/api/v1/feeders/{feeder_id}/nominal-cap", role="operator")
@@ -235,29 +222,19 @@ async def set_nominal_cap(call: RequestContext, feeder_id: str, body: NewCap, in
     The live signal goes by it at once. Under a lower one, farms go to their shares until a round has been
     checked against it.
     """
-    orders_key = layout.FeederKeys(feeder_id).orders
-    while True:
-        register = await register_of(call, feeder_id)
-        feeder = replace(register.feeder, cap_kw=body.cap_kw)
-        if body.least_noise_kw is not None:
-            feeder = replace(feeder, least_noise_kw=body.least_noise_kw)
-        after = Register(feeder, register.enrolments, register.revisions)
-        _must_fit(call, register, after)
-        refuse_doubts(cap_doubts(feeder), insist)
-        (settings,), orders = await call.client.read(Get(layout.SETTINGS), Get(orders_key))
-        message, writes = f"The cap of feeder {feeder_id} is {body.cap_kw:g} kW.", []
-        blind = last_blind_round(now_s := call.clock.now_s(), decode(settings.value, Settings), now_s)
-        if blind and body.cap_kw < register.feeder.cap_kw:
-            writes.append(Put(orders_key, encode(replace(overrides_in(orders), share_through=blind))))
-            message += f" Farms go to their shares now, until round {blind + 1} has been checked against it."
-        what = f"set the cap of feeder {feeder_id} to {body.cap_kw:g} kW"
-        event = AuditEvent(what, AuditKind.NOMINAL_CAP, feeder_id, body.cap_kw)
-        if await _store(call, event, after, [unchanged(orders_key, orders)], writes):
-            return Done(message)
-
-
-def _with_report(farm: ListedFarm, report: Report | None) -> ListedFarm:
-    return replace(farm, software=report.software, faults=report.faults) if report else farm
+    register = await register_of(call, feeder_id)
+    feeder = replace(register.feeder, cap_kw=body.cap_kw)
+    if body.least_noise_kw is not None:
+        feeder = replace(feeder, least_noise_kw=body.least_noise_kw)
+    _must_fit(call, register, Register(feeder, register.enrolments, register.revisions))
+    refuse_doubts(cap_doubts(feeder), insist)
+    writes, consequence = list[Put](), ""
+    if body.cap_kw < register.feeder.cap_kw:
+        writes, consequence = await fall_back_until_checked(call, feeder_id, call.clock.now_s())
+    what = f"set the cap of feeder {feeder_id} to {body.cap_kw:g} kW"
+    event = AuditEvent(what, AuditKind.NOMINAL_CAP, feeder_id, body.cap_kw)
+    await call.commit(event, *_puts(feeder, register.enrolments), *writes)
+    return Done(f"The cap of feeder {feeder_id} is {body.cap_kw:g} kW.{consequence}")
 
 
 def _resized(sizes: dict[str, int], feeder: Feeder) -> Put:
@@ -278,7 +255,10 @@ def _with_overruling(feeder: Feeder, site_id: str, is_overruled: bool) -> Feeder
 
 
 def _must_fit(call: RequestContext, before: Register, register: Register) -> None:
-    """The rounded shares in sites.csv may be a hair over the cap. No change may add to that."""
+    """Raises Conflict if a change takes the shares over the cap, or further over it.
+
+    The rounded shares in sites.csv may be a hair over already.
+    """
     feeder, now_s = register.feeder, call.clock.now_s()
     was_kw, taken_kw = (math.fsum(each.taken_kw(i, now_s) for i in each.sites) for each in (before, register))
     if taken_kw - feeder.cap_kw <= max(was_kw - before.feeder.cap_kw, 0) + SUM_ERROR_KW:
@@ -290,18 +270,8 @@ def _must_fit(call: RequestContext, before: Register, register: Register) -> Non
     raise Conflict(problem)
 
 
-async def _store(
-    call: RequestContext,
-    what: AuditEvent,
-    after: Register,
-    conditions: Sequence[RevisionIs] = (),
-    writes: Sequence[Put] = (),
-) -> bool:
-    """`after` has the revisions of the register that it was made from."""
-    feeder_id = after.feeder.feeder_id
-    roster = Put(layout.FeederKeys(feeder_id).roster, encode(after.feeder))
-    puts = [roster, put_enrolments(feeder_id, after.enrolments), *writes]
-    return await call.change(what, [*after.unchanged(), *conditions], puts)
+def _puts(feeder: Feeder, enrolments: dict[str, Enrolment]) -> list[Put]:
+    return [put_roster(feeder), put_enrolments(feeder.feeder_id, enrolments)]
 
 
 def _listed(call: RequestContext, register: Register, site_id: str) -> ListedFarm:

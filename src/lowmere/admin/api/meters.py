@@ -1,6 +1,5 @@
 """A feeder's meters and its live loop's settings: adding, joining, listing and revoking."""
 
-import dataclasses
 import hmac
 import secrets
 from datetime import UTC, datetime
@@ -8,32 +7,31 @@ from pathlib import Path
 from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
-from msgspec.structs import asdict, replace
+from msgspec.structs import replace
 
 from lowmere.admin.api.enrolment import must_be_open, worker_addresses
-from lowmere.admin.api.feeders import named_feeders, register_of
+from lowmere.admin.api.feeders import named_feeders, put_roster, register_of
 from lowmere.admin.api.meter_readings import key_of_token
-from lowmere.admin.api.routes import Conflict, Done, NotFound, RequestContext, Routes
-from lowmere.grid.site import MAX_METERS, MAX_RESPONSE_S, ONE_METER_RISK, Feeder
+from lowmere.admin.api.routes import Conflict, Done, NotFound, PartialChange, RequestContext, Routes
+from lowmere.grid.site import MAX_METERS, MAX_RESPONSE_S, ONE_METER_RISK
 from lowmere.pki.authority import certificate_pem, fingerprint, offered_key
-from lowmere.protocol.codec import encode
 from lowmere.protocol.joining import METER_JOIN_PATH, MeterAdmission, MeterApplication
 from lowmere.store.audit import AuditEvent, AuditKind
-from lowmere.store.client import Put
-from lowmere.store.credentials import MeterEnrolment, read_meters, token_sha256
-from lowmere.store.layout import FeederKeys
+from lowmere.store.credentials import MeterEnrolment, Meters, read_meters, token_sha256
 
 routes = Routes(use_the_clock=True)
 
 
 class NewMeter(Struct, frozen=True, forbid_unknown_fields=True):
+    """A meter to add at a feeder's head."""
+
     meter_id: Annotated[str, Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9._-]{0,63}\Z")]
     posts_to_api: bool = False  # True for a control system, and False for `lowmere meter`
     life_s: Annotated[float, Meta(gt=0, le=366 * 86400)] = 14 * 86400  # of the invitation to join
 
 
 class MeterAdded(Struct, frozen=True):
-    """The secret is shown this once. The cluster keeps only a digest."""
+    """A new meter's secret, which is shown this once. The cluster keeps only a digest."""
 
     secret: str  # a control system's bearer token, or what `lowmere meter join` must show
     turned_on: bool  # whether this made the feeder metered
@@ -41,12 +39,16 @@ class MeterAdded(Struct, frozen=True):
 
 
 class ListedMeter(Struct, frozen=True):
+    """A meter, and how far its enrolment has got."""
+
     meter_id: str
     standing: Literal["invited", "expired", "joined", "api", "revoked"]
     invited_until: datetime | None
 
 
 class FeederMeters(Struct, frozen=True):
+    """A feeder's meters, and its live loop's settings."""
+
     feeder_id: str
     metered: bool
     response_s: float
@@ -54,17 +56,13 @@ class FeederMeters(Struct, frozen=True):
     goes_by: int  # the feeder's `meters` setting
 
 
-class LoopChange(Struct, frozen=True, forbid_unknown_fields=True):
-    """What is left out stays as it is."""
+class LoopChange(PartialChange, frozen=True):
+    """New settings for a feeder's live loop. What is left out stays as it is."""
 
     metered: bool | None = None
     response_s: Annotated[float, Meta(ge=0, le=MAX_RESPONSE_S)] | None = None
     # How many meters the feeder goes by. With 1, that meter alone releases the bold allowance.
     meters: Annotated[int, Meta(ge=1, le=MAX_METERS)] | None = None
-
-    def __post_init__(self) -> None:
-        if all(value is None for value in asdict(self).values()):
-            raise ValueError("give `metered`, `meters` or `response_s`")
 
 
 @routes.get("/api/v1/meters", role="viewer")
@@ -85,24 +83,23 @@ async def add_meter(call: RequestContext, feeder_id: str, body: NewMeter) -> Met
     A meter that has been revoked, or has yet to join, can be added again with a new secret.
     """
     secret, meter_id = secrets.token_hex(24), body.meter_id
-    while True:
-        register, meters = await register_of(call, feeder_id), await read_meters(call.client, feeder_id)
-        before = meters.enrolments.get(meter_id, MeterEnrolment(key=b""))
-        if before.key != b"" and not before.revoked:
-            raise Conflict(f"feeder {feeder_id} already has a meter {meter_id}; revoke it first")
-        if body.posts_to_api:
-            added = MeterEnrolment(fingerprint(key_of_token(secret).public_key()), posts_to_api=True)
-        else:
-            until_s = call.clock.now_s() + body.life_s
-            added = MeterEnrolment(before.key, before.revoked, False, token_sha256(secret), until_s)
-        turns_on = not meters.enrolments and not register.feeder.metered
-        what = f"added meter {meter_id} to feeder {feeder_id}"
-        what += ", to post to the API" * body.posts_to_api + ", and made the feeder metered" * turns_on
-        writes = [meters.put({meter_id: added})]
-        writes += [_put_roster(replace(register.feeder, metered=True))] if turns_on else []
-        if await call.change(AuditEvent(what), [meters.unchanged(), *register.unchanged()], writes):
-            is_alone = all(each.revoked for name, each in meters.enrolments.items() if name != meter_id)
-            return MeterAdded(secret, turns_on, is_alone and register.feeder.meters > 1)
+    register, meters = await register_of(call, feeder_id), await _meters_of(call, feeder_id)
+    before = meters.enrolments.get(meter_id, MeterEnrolment(key=b""))
+    if before.key != b"" and not before.revoked:
+        raise Conflict(f"feeder {feeder_id} already has a meter {meter_id}; revoke it first")
+    if body.posts_to_api:
+        added = MeterEnrolment(fingerprint(key_of_token(secret).public_key()), posts_to_api=True)
+    else:
+        until_s = call.clock.now_s() + body.life_s
+        added = MeterEnrolment(before.key, before.revoked, False, token_sha256(secret), until_s)
+    turns_on = not meters.enrolments and not register.feeder.metered
+    what = f"added meter {meter_id} to feeder {feeder_id}"
+    what += ", to post to the API" * body.posts_to_api + ", and made the feeder metered" * turns_on
+    writes = [meters.put({meter_id: added})]
+    writes += [put_roster(replace(register.feeder, metered=True))] if turns_on else []
+    await call.commit(AuditEvent(what), *writes)
+    is_alone = all(each.revoked for name, each in meters.enrolments.items() if name != meter_id)
+    return MeterAdded(secret, turns_on, is_alone and register.feeder.meters > 1)
 
 
 @routes.post(METER_JOIN_PATH, role=None)
@@ -110,18 +107,14 @@ async def join_meter(call: RequestContext, body: MeterApplication) -> MeterAdmis
     """Use up a meter's invitation, and get its certificate. The same key may ask again."""
     feeder_id, meter_id, tls_key = body.feeder_id, body.meter_id, offered_key(body.tls_key)
     key = fingerprint(tls_key)
-    while True:
-        meters = await read_meters(call.client, feeder_id)
-        enrolment = meters.enrolments.get(meter_id, MeterEnrolment())
-        if not hmac.compare_digest(enrolment.invitation_sha256, token_sha256(body.secret)):
-            raise Conflict("this token has been withdrawn or replaced; ask the operator for another")
-        if not enrolment.invited_until_s and enrolment.key == key:
-            break
+    meters = await _meters_of(call, feeder_id)
+    enrolment = meters.enrolments.get(meter_id, MeterEnrolment())
+    if not hmac.compare_digest(enrolment.invitation_sha256, token_sha256(body.secret)):
+        raise Conflict("this token has been withdrawn or replaced; ask the operator for another")
+    if enrolment.invited_until_s or enrolment.key != key:
         must_be_open("meter", enrolment, key, call.clock.now_s())
         joined = meters.put({meter_id: replace(enrolment, key=key, revoked=False, invited_until_s=0.0)})
-        as_meter = dataclasses.replace(call, who=f"meter {meter_id}")
-        if await as_meter.change(AuditEvent(f"joined feeder {feeder_id}"), [meters.unchanged()], [joined]):
-            break
+        await call.commit(AuditEvent(f"joined feeder {feeder_id}"), joined, who=f"meter {meter_id}")
     return MeterAdmission(
         cap_kw=(await register_of(call, feeder_id)).feeder.cap_kw,
         replicas=await worker_addresses(call, feeder_id),
@@ -135,14 +128,12 @@ async def join_meter(call: RequestContext, body: MeterApplication) -> MeterAdmis
 @routes.post("/api/v1/feeders/{feeder_id}/meters/{meter_id}/revoke", role="operator")
 async def revoke_meter(call: RequestContext, feeder_id: str, meter_id: str) -> Done:
     """Shut a meter's key, token and any invitation out for good, and cut its connections."""
-    while True:
-        register, meters = await register_of(call, feeder_id), await read_meters(call.client, feeder_id)
-        if not (enrolment := meters.enrolments.get(meter_id)):
-            raise NotFound(f"there is no meter {meter_id} on feeder {feeder_id}")
-        revoked = {meter_id: replace(enrolment, revoked=True, invitation_sha256="", invited_until_s=0.0)}
-        what = f"revoked meter {meter_id} of feeder {feeder_id}"
-        if await call.change(AuditEvent(what), [meters.unchanged()], [meters.put(revoked)]):
-            break
+    register, meters = await register_of(call, feeder_id), await _meters_of(call, feeder_id)
+    if not (enrolment := meters.enrolments.get(meter_id)):
+        raise NotFound(f"there is no meter {meter_id} on feeder {feeder_id}")
+    revoked = {meter_id: replace(enrolment, revoked=True, invitation_sha256="", invited_until_s=0.0)}
+    what = f"revoked meter {meter_id} of feeder {feeder_id}"
+    await call.commit(AuditEvent(what), meters.put(revoked))
     left = sum(not each.revoked for each in (meters.enrolments | revoked).values())
     if register.feeder.metered and left == 1 and register.feeder.meters > 1:
         return Done(
@@ -163,22 +154,19 @@ async def set_loop(call: RequestContext, feeder_id: str, body: LoopChange) -> Do
 
     The signal follows at once. A bold allowance comes with the first round that is checked with a meter.
     """
-    given = {key: value for key, value in asdict(body).items() if value is not None}
-    while True:
-        register = await register_of(call, feeder_id)
-        feeder = replace(register.feeder, **given)
-        state = (
-            f"{'metered' if feeder.metered else 'not metered'}, with a response of {feeder.response_s:g} s"
-        )
-        state += f", going by {feeder.meters} meter(s)" if body.meters else ""
-        risk = f" Note that {ONE_METER_RISK}." if feeder.trusts_one_meter else ""
-        what = AuditEvent(f"set feeder {feeder_id} to {state}", AuditKind.FEEDER, feeder_id)
-        if await call.change(what, register.unchanged(), [_put_roster(feeder)]):
-            return Done(f"Feeder {feeder_id} is now {state}.{risk}")
+    feeder = replace((await register_of(call, feeder_id)).feeder, **body.given())
+    state = f"{'metered' if feeder.metered else 'not metered'}, with a response of {feeder.response_s:g} s"
+    state += f", going by {feeder.meters} meter(s)" if body.meters else ""
+    risk = f" Note that {ONE_METER_RISK}." if feeder.trusts_one_meter else ""
+    what = AuditEvent(f"set feeder {feeder_id} to {state}", AuditKind.FEEDER, feeder_id)
+    await call.commit(what, put_roster(feeder))
+    return Done(f"Feeder {feeder_id} is now {state}.{risk}")
 
 
-def _put_roster(feeder: Feeder) -> Put:
-    return Put(FeederKeys(feeder.feeder_id).roster, encode(feeder))
+async def _meters_of(call: RequestContext, feeder_id: str) -> Meters:
+    meters = await read_meters(call.client, feeder_id)
+    call.conditions.append(meters.unchanged())
+    return meters
 
 
 def _listed(meter_id: str, enrolment: MeterEnrolment, now_s: float) -> ListedMeter:

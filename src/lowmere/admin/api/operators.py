@@ -17,18 +17,22 @@ routes = Routes()
 
 
 class OperatorAccount(Struct, frozen=True, forbid_unknown_fields=True):
+    """Someone who may log in, and their role."""
+
     name: Annotated[str, Meta(pattern=r"^[\w.@-]{1,64}$")]
     role: Role = "operator"
 
 
 class NewToken(Struct, frozen=True):
-    """Shown this once. The cluster keeps only its digest."""
+    """A login's token, which is shown this once. The cluster keeps only its digest."""
 
     name: str
     token: str
 
 
 class ListedAuditEntry(Struct, frozen=True):
+    """One entry of the audit log."""
+
     time: datetime
     who: str
     what: str
@@ -51,38 +55,36 @@ async def list_changes(
 @routes.get("/api/v1/operators", role="viewer")
 async def list_operators(call: RequestContext) -> list[OperatorAccount]:
     """Who may log in."""
-    operators, _ = await read_operators(call.client)
-    return [OperatorAccount(each.name, each.role) for each in operators]
+    return [OperatorAccount(each.name, each.role) for each in await _operators(call)]
 
 
 @routes.post("/api/v1/operators", role="operator")
 async def add_operator(call: RequestContext, body: OperatorAccount) -> NewToken:
     """Give someone a token of their own."""
-    while True:
-        operators, revision = await read_operators(call.client)
-        if any(each.name == body.name for each in operators):
-            raise Conflict(f"{body.name} already has a token; remove it first")
-        added, token = new_operator(body.name, body.role)
-        what = AuditEvent(f"added {body.name} as {body.role}", AuditKind.LOGIN, body.name)
-        if await _replace(call, what, [*operators, added], revision):
-            return NewToken(body.name, token)
+    operators = await _operators(call)
+    if any(each.name == body.name for each in operators):
+        raise Conflict(f"{body.name} already has a token; remove it first")
+    added, token = new_operator(body.name, body.role)
+    what = AuditEvent(f"added {body.name} as {body.role}", AuditKind.LOGIN, body.name)
+    await call.commit(what, Put(layout.OPERATORS, encode([*operators, added])))
+    return NewToken(body.name, token)
 
 
 @routes.delete("/api/v1/operators/{name}", role="operator")
 async def remove_operator(call: RequestContext, name: str) -> Done:
     """Make someone's token worthless."""
-    while True:
-        operators, revision = await read_operators(call.client)
-        others = [each for each in operators if each.name != name]
-        if len(others) == len(operators):
-            raise NotFound(f"nobody is called {name}")
-        if not any(each.role == "operator" for each in others):
-            raise Conflict(f"{name} is the last operator; add another first")
-        what = AuditEvent(f"removed the login of {name}", AuditKind.LOGIN_REMOVED, name)
-        if await _replace(call, what, others, revision):
-            return Done(f"{name} can no longer log in.")
+    operators = await _operators(call)
+    others = [each for each in operators if each.name != name]
+    if len(others) == len(operators):
+        raise NotFound(f"nobody is called {name}")
+    if not any(each.role == "operator" for each in others):
+        raise Conflict(f"{name} is the last operator; add another first")
+    what = AuditEvent(f"removed the login of {name}", AuditKind.LOGIN_REMOVED, name)
+    await call.commit(what, Put(layout.OPERATORS, encode(others)))
+    return Done(f"{name} can no longer log in.")
 
 
-async def _replace(call: RequestContext, what: AuditEvent, operators: list[Operator], revision: int) -> bool:
-    unchanged, put = RevisionIs(layout.OPERATORS, revision), Put(layout.OPERATORS, encode(operators))
-    return await call.change(what, [unchanged], [put])
+async def _operators(call: RequestContext) -> tuple[Operator, ...]:
+    operators, revision = await read_operators(call.client)
+    call.conditions.append(RevisionIs(layout.OPERATORS, revision))
+    return operators

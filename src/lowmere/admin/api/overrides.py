@@ -12,7 +12,7 @@ from lowmere.protocol.overrides import GoBack
 from lowmere.protocol.policy import STARTING_POLICY
 from lowmere.store import layout
 from lowmere.store.audit import AuditEvent, AuditKind
-from lowmere.store.client import Get, Put, unchanged
+from lowmere.store.client import Put
 from lowmere.store.feeder_log import last_outcome, overrides_in
 from lowmere.store.layout import FeederKeys
 from lowmere.store.recovery_marker import marker_in
@@ -21,6 +21,8 @@ routes = Routes()
 
 
 class FeederSelection(Struct, frozen=True, forbid_unknown_fields=True):
+    """One feeder, or all of them."""
+
     feeder_id: str | None = None  # None: every feeder
 
     def __str__(self) -> str:
@@ -28,6 +30,8 @@ class FeederSelection(Struct, frozen=True, forbid_unknown_fields=True):
 
 
 class EarlierVersion(Struct, frozen=True, forbid_unknown_fields=True):
+    """The version to go back to."""
+
     version: Number
     pause: bool = False  # so that it stays
 
@@ -42,9 +46,8 @@ async def pause(call: RequestContext, body: FeederSelection) -> Done:
 @routes.post("/api/v1/to-share", role="operator")
 async def to_share(call: RequestContext, body: FeederSelection) -> Done:
     """Put every farm in fallback, inside its share, without waiting for a round."""
-    await store_orders(
-        call, body, f"sent the farms of {body} to their shares", AuditKind.TO_SHARE, to_share=True
-    )
+    what = f"sent the farms of {body} to their shares"
+    await store_orders(call, body, what, AuditKind.TO_SHARE, to_share=True)
     return Done(f"The farms of {body} are being sent to their shares. `lowmere resume` undoes this.")
 
 
@@ -68,20 +71,14 @@ async def go_back(call: RequestContext, feeder_id: str, body: EarlierVersion) ->
         raise NotFound(f"round {version} was refused, so there is no version {version}")
     what = f"sent {feeder_id} back to version {version}" + " and paused it" * body.pause
     event = AuditEvent(what, AuditKind.GO_BACK, feeder_id, version)
-    while True:
-        stored, heads, gaps = await call.client.read(Get(keys.orders), Get(keys.head), Get(layout.GAP))
-        orders, gap = overrides_in(stored), marker_in(gaps)
-        active = last_outcome(heads[0].value).version if heads else 0
-        newest = max(active, gap.first_round - 1)  # Farms may hold a version that the store has lost.
-        orders = replace(orders, go_back=GoBack(version, policy, newest), paused=orders.paused or body.pause)
-        conditions = [
-            unchanged(keys.orders, stored),
-            unchanged(keys.head, heads),
-            unchanged(layout.GAP, gaps),
-        ]
-        if await call.change(event, conditions, [Put(keys.orders, encode(orders))]):
-            then = "It will stay until `lowmere resume`." if orders.paused else "Learning goes on from there."
-            return Done(f"The next version of {feeder_id} will be version {version}, checked afresh. {then}")
+    stored, heads, gaps = await call.read(keys.orders, keys.head, layout.GAP)
+    orders, gap = overrides_in(stored), marker_in(gaps)
+    active = last_outcome(heads[0].value).version if heads else 0
+    newest = max(active, gap.first_round - 1)  # Farms may hold a version that the store has lost.
+    orders = replace(orders, go_back=GoBack(version, policy, newest), paused=orders.paused or body.pause)
+    await call.commit(event, Put(keys.orders, encode(orders)))
+    then = "It will stay until `lowmere resume`." if orders.paused else "Learning goes on from there."
+    return Done(f"The next version of {feeder_id} will be version {version}, checked afresh. {then}")
 
 
 async def store_orders(
@@ -89,9 +86,6 @@ async def store_orders(
 ) -> None:
     """Change these fields of the feeders' orders, and keep the rest."""
     keys = [FeederKeys(each).orders for each in await named_feeders(call.client, feeders.feeder_id)]
-    while True:
-        found = dict(zip(keys, await call.client.read(*map(Get, keys)), strict=True))
-        conditions = [unchanged(key, found[key]) for key in keys]
-        writes = [Put(key, encode(replace(overrides_in(found[key]), **changed))) for key in keys]
-        if await call.change(AuditEvent(what, kind, feeders.feeder_id or ""), conditions, writes):
-            return
+    stored = zip(keys, await call.read(*keys), strict=True)
+    writes = [Put(key, encode(replace(overrides_in(items), **changed))) for key, items in stored]
+    await call.commit(AuditEvent(what, kind, feeders.feeder_id or ""), *writes)

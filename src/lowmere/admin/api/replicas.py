@@ -28,6 +28,8 @@ MemberListRule = Callable[[Peer, MemberList, Membership, Mapping[str, Status]], 
 
 
 class Replicas(Struct, frozen=True):
+    """The cluster's replicas, and whether one may be stopped."""
+
     settled: bool  # Every replica votes, signs and has a worker, so a change may take its next step.
     advice: str
     replicas: tuple[ReplicaHealth, ...]
@@ -36,6 +38,8 @@ class Replicas(Struct, frozen=True):
 
 
 class ReplicaChange(Struct, frozen=True, forbid_unknown_fields=True):
+    """A replica to add, replace or remove, and the replica list that follows from that."""
+
     peer: Peer
     replica_list: str  # the next, in base64. Only the operator holds the key that signs one.
 
@@ -85,7 +89,8 @@ def _advice(unready: Sequence[str], count: int) -> str:
 async def add_replica(call: RequestContext, body: ReplicaChange, no_old_images: bool = False) -> Done:
     """Admit a replica that is running and waiting. It catches up, and only then votes.
 
-    A lone replica gets company only with `no_old_images`: your word that no copy of it will ever be started.
+    To grow a cluster of one, set `no_old_images=true`. This confirms that no copy or snapshot of that replica
+    will be started again, which could split the cluster.
     """
     if len(read_member_list(call.config.member).peers) == 1 and not no_old_images:
         raise Conflict(
@@ -128,8 +133,7 @@ async def record_renewal(call: RequestContext, name: str) -> Done:
     """Record that a replica was given a new certificate. Only the operator holds the key that signs one."""
     if not read_member_list(call.config.member).named(name):
         raise NotFound(f"there is no replica called {name}")
-    while not await call.change(AuditEvent(f"renewed the certificate of replica {name}"), [], []):
-        continue
+    await call.commit(AuditEvent(f"renewed the certificate of replica {name}"))
     return Done("The renewal is recorded.")
 
 
@@ -162,25 +166,25 @@ async def _change(
     if is_stolen and not listed.holds_charging:
         raise UserError("`replica_list` lets farms charge, but after a theft it must hold all charging")
     key = next((each.tls_key for each in listed.replicas if each.name == peer.name), None)
-    while True:
-        membership = await Admin(call.client, read_member_list(member)).membership()
-        member_list = membership.member_list
-        assert member_list
-        is_newcomer = not member_list.named(peer.name)
-        found = await _survey(member, [*member_list.peers, peer] if is_newcomer else member_list.peers, key)
-        if is_stolen and not is_removal:
-            found.pop(peer.name, None)
-        if objection := rule(peer, member_list, membership, found):
-            raise Conflict(objection)
-        changed = member_list.without(peer.name) if is_removal else member_list.with_peer(peer)
-        _check_follows(listed, kept.refresh(), changed, peer.name)
-        conditions, writes = membership.change_to(changed, peer.name if is_newcomer else "")
-        event = AuditEvent(what, AuditKind.REPLICA, peer.name)
-        if await call.change(event, conditions, [*writes, Put(layout.REPLICA_LIST, encode(signed))]):
-            kept.offer(signed)
-            async with SupervisorClient(member.tls, 2 * member.deadline_s, kept) as link:
-                await link.announce(changed, but=peer.name)
-            return changed
+    membership = await Admin(call.client, read_member_list(member)).membership()
+    member_list = membership.member_list
+    assert member_list
+    is_newcomer = not member_list.named(peer.name)
+    found = await _survey(member, [*member_list.peers, peer] if is_newcomer else member_list.peers, key)
+    if is_stolen and not is_removal:
+        found.pop(peer.name, None)
+    if objection := rule(peer, member_list, membership, found):
+        raise Conflict(objection)
+    changed = member_list.without(peer.name) if is_removal else member_list.with_peer(peer)
+    _check_follows(listed, kept.refresh(), changed, peer.name)
+    conditions, writes = membership.change_to(changed, peer.name if is_newcomer else "")
+    event = AuditEvent(what, AuditKind.REPLICA, peer.name)
+    call.conditions.extend(conditions)
+    await call.commit(event, *writes, Put(layout.REPLICA_LIST, encode(signed)))
+    kept.offer(signed)
+    async with SupervisorClient(member.tls, 2 * member.deadline_s, kept) as link:
+        await link.announce(changed, but=peer.name)
+    return changed
 
 
 def _check_follows(listed: ReplicaList, last: ReplicaList, member_list: MemberList, name: str) -> None:

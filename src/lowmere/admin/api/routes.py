@@ -1,32 +1,36 @@
-"""How a route is declared. Its signature is used both to check requests and to describe the API."""
+"""Routes, requests and changes. A handler's signature both checks requests and describes the API."""
 
 import asyncio
+import contextlib
 import inspect
-from collections.abc import Awaitable, Callable, Sequence
-from dataclasses import dataclass
-from functools import partial
-from typing import Any, Literal, TypeVar, get_type_hints
+from collections.abc import Awaitable, Callable, Iterable
+from dataclasses import dataclass, field, replace
+from functools import partial, wraps
+from typing import Any, Literal, TypeVar, cast, get_type_hints
 
 import msgspec
 from aiohttp import web
 from msgspec import Struct
+from msgspec.structs import asdict
 
 from lowmere.clock import Clock
 from lowmere.coordinator.config import ReplicaConfig
 from lowmere.errors import UserError
+from lowmere.grid.plausibility import Doubt
 from lowmere.store import layout
 from lowmere.store.audit import AuditEvent, change
-from lowmere.store.client import Client, Condition, Get, Operation, unchanged
+from lowmere.store.client import Client, Condition, Get, Item, Operation, unchanged
 from lowmere.store.credentials import Role
 from lowmere.store.recovery_marker import marker_in
 
 RESTORE_LOOKS = 80
+HOW_TO_INSIST = "Nothing was changed. If it is meant, add --insist (in the API, insist=true)."
 Access = Role | Literal["meter"] | None  # A meter's token is good only for posting that meter's readings.
 Handler = TypeVar("Handler", bound=Callable[..., Awaitable[Any]])
 
 
 class NotFound(UserError):
-    pass
+    """The request names something that does not exist."""
 
 
 class Conflict(UserError):
@@ -43,30 +47,58 @@ class Done(Struct, frozen=True):
     message: str
 
 
+class PartialChange(Struct, frozen=True, forbid_unknown_fields=True):
+    """A request in which what is left out stays as it is."""
+
+    def __post_init__(self) -> None:
+        if not self.given():
+            raise ValueError(f"give at least one thing to change: {', '.join(self.__struct_fields__)}")
+
+    def given(self) -> dict[str, Any]:
+        """The fields that were given, by name."""
+        return {name: value for name, value in asdict(self).items() if value is not None}
+
+
 class Failure(Struct, frozen=True):
+    """The body of every answer that is not a success."""
+
     error: str
+
+
+class _Stale(Exception):
+    """Something that a change depends on was changed by another request, so nothing was stored."""
 
 
 @dataclass(frozen=True)
 class RequestContext:
+    """What a handler is given: who is asking, and the replica's store, config and clock."""
+
     who: str  # empty on a route that needs no login
     client: Client
     config: ReplicaConfig
     clock: Clock
     request: web.Request
+    conditions: list[Condition] = field(default_factory=list)  # that all it has read is unchanged
 
-    async def change(
-        self, what: AuditEvent, conditions: Sequence[Condition], writes: Sequence[Operation]
-    ) -> bool:
-        """In the caller's name. False if a condition failed: then read again, and decide again."""
-        (gaps,) = await self.client.read(Get(layout.GAP))
-        if marker_in(gaps).is_restoring:
+    async def read(self, *keys: str) -> list[list[Item]]:
+        """Each key's item, or none. `commit` then succeeds only if none of them has changed."""
+        found = await self.client.read(*map(Get, keys))
+        self.conditions.extend(map(unchanged, keys, found))
+        return found
+
+    async def commit(self, what: AuditEvent, *writes: Operation, who: str | None = None) -> None:
+        """Store the writes and their audit entry together, by default in the caller's name.
+
+        If a condition fails, it doesn't return: `update` runs the handler again from its start.
+        """
+        if marker_in(*await self.read(layout.GAP)).is_restoring:
             await self._await_restore()
-            return False
-        return await change(self.client, self.who, what, [unchanged(layout.GAP, gaps), *conditions], writes)
+            raise _Stale
+        if not await change(self.client, who or self.who, what, self.conditions, writes):
+            raise _Stale
 
     async def _await_restore(self) -> None:
-        """It could undo a change that was made meanwhile."""
+        """Wait for a restore to end, since it could undo a change that was made meanwhile."""
         for _ in range(RESTORE_LOOKS):
             await asyncio.sleep(0.25)
             if not marker_in(*await self.client.read(Get(layout.GAP))).is_restoring:
@@ -74,14 +106,32 @@ class RequestContext:
         raise Conflict("a restore has not finished; wait for it, or run it again")
 
 
+def update(function: Handler) -> Handler:
+    """The function as a read-modify-write: it is run again until its `commit` finds nothing changed.
+
+    Its first argument is the `RequestContext`. Up to its one `commit`, it must be safe to repeat.
+    """
+
+    @wraps(function)
+    async def until_stored(call: RequestContext, *arguments: Any, **named: Any) -> Any:
+        while True:
+            with contextlib.suppress(_Stale):
+                return await function(replace(call, conditions=[]), *arguments, **named)
+
+    return cast(Handler, until_stored)
+
+
+def refuse_doubts(doubts: Iterable[Doubt], insist: bool) -> None:
+    """Raises UserError for figures that are probably mistakes, unless the request insists on them."""
+    if not insist and (lines := [f"`{each.field}`: {each.sentence}" for each in doubts]):
+        raise UserError(" ".join([*lines, HOW_TO_INSIST]))
+
+
 class Route:
+    """One method and path, the role that it needs, and its handler."""
+
     def __init__(
-        self,
-        method: str,
-        path: str,
-        role: Access,
-        handler: Callable[..., Awaitable[Any]],
-        uses_clock: bool,
+        self, method: str, path: str, role: Access, handler: Callable[..., Awaitable[Any]], uses_clock: bool
     ) -> None:
         self.method, self.path, self.role, self.handler = method, path, role, handler
         self.needs_a_sound_clock = uses_clock and role == "operator"
@@ -90,6 +140,7 @@ class Route:
         self.parameters = [each for each in parameters if each.name != "body"]
 
     async def answer(self, call: RequestContext) -> Any:
+        """The handler's result for this request. Raises UserError if a parameter or the body is bad."""
         request, arguments = call.request, {}
         given = {**request.query, **request.match_info}
         for parameter in self.parameters:
@@ -113,18 +164,23 @@ def _checked(name: str, parse: Callable[[], Any]) -> Any:
 
 
 class Routes(list[Route]):
+    """A module's routes. With `use_the_clock`, its changes are refused while the time is in doubt."""
+
     def __init__(self, use_the_clock: bool = False) -> None:
         self._use_the_clock = use_the_clock
 
     def get(self, path: str, role: Access) -> Callable[[Handler], Handler]:
+        """A decorator that declares a GET route."""
         return partial(self._add, "GET", path, role)
 
     def post(self, path: str, role: Access) -> Callable[[Handler], Handler]:
+        """A decorator that declares a POST route. Its handler is run by `update`."""
         return partial(self._add, "POST", path, role)
 
     def delete(self, path: str, role: Access) -> Callable[[Handler], Handler]:
+        """A decorator that declares a DELETE route. Its handler is run by `update`."""
         return partial(self._add, "DELETE", path, role)
 
     def _add(self, method: str, path: str, role: Access, handler: Handler) -> Handler:
-        self.append(Route(method, path, role, handler, self._use_the_clock))
+        self.append(Route(method, path, role, handler := update(handler), self._use_the_clock))
         return handler

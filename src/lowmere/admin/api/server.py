@@ -41,23 +41,9 @@ from lowmere.store.client import Client, StoreUnavailable
 
 log = logging.getLogger(__name__)
 
-ROUTES = [
-    *backup.routes,
-    *caps.routes,
-    *clock.routes,
-    *confirmation.routes,
-    *enrolment.routes,
-    *farms.routes,
-    *meters.routes,
-    *meter_readings.routes,
-    *operators.routes,
-    *overrides.routes,
-    *replicas.routes,
-    *rounds.routes,
-    *status.routes,
-    *tariff.routes,
-    *dashboard.routes,
-]
+_CHANGING = caps, clock, confirmation, enrolment, farms, meters, operators, overrides, replicas, tariff
+_OTHERS = backup, dashboard, meter_readings, rounds, status
+ROUTES: list[Route] = [route for module in (*_CHANGING, *_OTHERS) for route in module.routes]
 MAX_BODY_BYTES = 16 * 2**20
 MAX_STRANGERS_BODY_BYTES = 64 * 2**10
 MAX_HEADERS = 64

@@ -7,8 +7,7 @@ from typing import Annotated
 import numpy as np
 from msgspec import Meta, Struct
 
-from lowmere.admin.api.doubts import HOW_TO_INSIST
-from lowmere.admin.api.routes import Done, RequestContext, Routes
+from lowmere.admin.api.routes import HOW_TO_INSIST, Done, RequestContext, Routes
 from lowmere.clock import INTERVAL_S
 from lowmere.errors import UserError
 from lowmere.grid.arrays import Floats, pack, unpack
@@ -28,7 +27,7 @@ from lowmere.protocol.codec import decode, encode
 from lowmere.protocol.settings import Prices
 from lowmere.store import layout
 from lowmere.store.audit import AuditEvent, AuditKind
-from lowmere.store.client import Get, Item, Put, unchanged
+from lowmere.store.client import Get, Item, Put
 
 routes = Routes()
 MAX_DAYS = 1000  # as many as fit in one transaction
@@ -36,6 +35,8 @@ PerKwh = Annotated[float, Meta(ge=-1e6, le=1e6)]
 
 
 class Price(Struct, frozen=True, forbid_unknown_fields=True):
+    """One interval's prices, per kWh."""
+
     time: Annotated[datetime, Meta(tz=True)]  # the start of a quarter of an hour
     import_price: PerKwh
     export_price: PerKwh
@@ -86,15 +87,11 @@ async def load_tariff(
     keys = [layout.tariff(day) for day in days]
     first, last = (f"{each(price.time for price in body):%Y-%m-%d %H:%M %Z}" for each in (min, max))
     what = f"loaded {len(body)} prices, from {first} to {last}"
-    while True:
-        found = dict(zip(keys, await call.client.read(*map(Get, keys)), strict=True))
-        conditions = [unchanged(key, found[key]) for key in keys]
-        writes = [
-            Put(key, encode(_over(day, days[day], found[key]))) for key, day in zip(keys, days, strict=True)
-        ]
-        if await call.change(AuditEvent(what, AuditKind.TARIFF), conditions, writes):
-            done = f"{what[0].upper()}{what[1:]}. Farms get them now."
-            return Done(f"{done} {spike_warning(rows, usual_price)}".rstrip())
+    stored = zip(keys, days, await call.read(*keys), strict=True)
+    writes = [Put(key, encode(_over(day, days[day], items))) for key, day, items in stored]
+    await call.commit(AuditEvent(what, AuditKind.TARIFF), *writes)
+    done = f"{what[0].upper()}{what[1:]}. Farms get them now."
+    return Done(f"{done} {spike_warning(rows, usual_price)}".rstrip())
 
 
 async def _must_follow_on(call: RequestContext, first: int) -> None:
@@ -132,6 +129,7 @@ def _by_day(prices: list[Price]) -> dict[int, Floats]:
 
 
 def _over(day: int, new: Floats, stored: list[Item]) -> Prices:
+    """A day's stored prices, with the new ones laid over them."""
     rows = np.full((2, DAY), np.nan)
     for block in (decode(item.value, Prices) for item in stored):
         rows[:, block.first % DAY :][:, : len(block.import_price) // 4] = _rows(block)

@@ -25,7 +25,7 @@ from lowmere.admin.monitoring.health import (
 )
 from lowmere.admin.monitoring.signatures import LOOK_S, VOTE_S, VoteWatch
 from lowmere.alarms import only_alarms, only_notices
-from lowmere.clock import INTERVAL_S, MAX_SKEW_S, Clock
+from lowmere.clock import INTERVAL_S, Clock
 from lowmere.coordinator.config import ReplicaConfig
 from lowmere.coordinator.heartbeat import FailureDetector, timings_for
 from lowmere.coordinator.placement import WorkerId
@@ -36,6 +36,7 @@ from lowmere.etcd.member_list import current_peers
 from lowmere.etcd.status import Status, SupervisorClient
 from lowmere.grid.arrays import unpack
 from lowmere.grid.site import DAY, Feeder
+from lowmere.grid.time import MAX_SKEW_S
 from lowmere.protocol.codec import decode
 from lowmere.protocol.farm.active_limits import CONTACT_ROUNDS
 from lowmere.protocol.overrides import Overrides
