@@ -61,9 +61,9 @@ async def test_a_write_that_times_out_is_put_right(prompt, monkeypatch, is_appli
 
 async def test_a_revoked_farms_report_is_dropped(prompt):
     assert await faults_after(prompt, {FARMS[0]: DEAD})
-    register = prompt.owner.registrar.register
+    register = prompt.owner.roster_sync.register
     await prompt.store.txn((), [register.put({FARMS[0]: replace(register.of(FARMS[0]), revoked=True)})])
-    await prompt.owner.registrar.refresh()
+    await prompt.owner.roster_sync.refresh()
     assert not await faults_after(prompt, {})
 
 

@@ -12,7 +12,7 @@ from lowmere.coordinator.roster_sync import RosterSync
 from lowmere.devices.batteries.reloading import ReloadingDriver
 from lowmere.grid.site import Battery, Feeder, Site
 from lowmere.lab.cluster.clock import SimulatedClock
-from lowmere.protocol.farm.machine import SiteReading
+from lowmere.protocol.farm.state import SiteReading
 from lowmere.protocol.messages import Hello, SiteConfig, SiteConfigAck, to_farm
 from lowmere.secagg.mask_keys import Invitation, mask_public_key, public_key
 from lowmere.store.catalogue import Bootstrap, found
@@ -62,27 +62,27 @@ async def test_an_unconfirmed_share_is_free_only_once_its_farm_can_no_longer_cha
 
 @pytest.mark.parametrize("owner_has_heard", [False, True])
 async def test_a_late_confirmation_of_an_earlier_cut_frees_nothing(scene, owner_has_heard):
-    registrar = RosterSync(scene, "f", {"a": scene})
-    freeing = asyncio.create_task(registrar.free_shares())
+    roster_sync = RosterSync(scene, "f", {"a": scene})
+    freeing = asyncio.create_task(roster_sync.free_shares())
     await scene.set_share("a", 10)
-    await registrar.refresh()
+    await roster_sync.refresh()
     await scene.set_share("a", 50)  # It may hear this from another owner.
     await scene.set_share("a", 10)
     if owner_has_heard:
-        await registrar.refresh()
-    registrar.noted("a", SiteConfigAck(scene.heard[0].edition))
+        await roster_sync.refresh()
+    roster_sync.confirmed("a", SiteConfigAck(scene.heard[0].edition))
     assert await scene.held_kw() == 50
-    registrar.noted("a", SiteConfigAck(scene.heard[1].edition))
+    roster_sync.confirmed("a", SiteConfigAck(scene.heard[1].edition))
     assert await scene.held_kw() == 0
     freeing.cancel()
 
 
 async def test_an_owner_that_is_behind_does_not_give_a_farm_its_old_share_back(scene):
-    registrar, hello = RosterSync(scene, "f", {}), Hello(None, False, None, replace(A, share_kw=10))
-    await registrar.refresh()
+    roster_sync, hello = RosterSync(scene, "f", {}), Hello(None, False, None, replace(A, share_kw=10))
+    await roster_sync.refresh()
     await scene.set_share("a", 10)
-    await registrar.catch_up(scene, hello)
-    registrar.greet(scene, hello)
+    await roster_sync.catch_up(scene, hello)
+    roster_sync.greet(scene, hello)
     assert [listing.site.share_kw for listing in scene.heard] == [10]
 
 

@@ -22,8 +22,8 @@ from lowmere.protocol.codec import decode, encode
 from lowmere.protocol.messages import Hello, Ping, Pong, Renew, Renewed, SignedOutcome, ToFarm
 from lowmere.protocol.outcome import Outcome, sign, signers
 from lowmere.protocol.records import Head
+from lowmere.protocol.settings import Timetable
 from lowmere.protocol.signer import Digest, signed_by
-from lowmere.protocol.timetable import Timetable
 from lowmere.store.client import Client, Get, Put, under
 from lowmere.store.layout import FeederKeys
 from lowmere.store.votes import votes_in

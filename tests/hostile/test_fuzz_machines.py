@@ -11,7 +11,7 @@ from lowmere.grid.site import DAY
 from lowmere.learning.rules import rule_names
 from lowmere.learning.update import MAX_STEP, flaw
 from lowmere.protocol.codec import Malformed, decode, encode
-from lowmere.protocol.farm.machine import SiteReading
+from lowmere.protocol.farm.state import SiteReading
 from lowmere.protocol.merge import CheckedMerge
 from lowmere.protocol.messages import (
     Check,
@@ -28,7 +28,7 @@ from lowmere.protocol.messages import (
     to_farm,
 )
 from lowmere.protocol.outcome import Outcome, sign
-from lowmere.protocol.validation import screen_outcome
+from lowmere.protocol.validation import validate_outcome
 from tests.hostile.mutate import encoded_mutant, mutant, seed_name, tries
 from tests.protocol.world import FIRST, SETTINGS, SIGNING, World, of_type
 
@@ -115,7 +115,7 @@ def test_extreme_updates_and_sums_give_a_sound_outcome_and_a_bounded_step(rule, 
         decision = merge.decide(proposal, policy, outlook, tuple(honest)[rng.randrange(4) :], summed_kw)
         new = decision.policy or policy
         outcome = Outcome("feeder", 1, SETTINGS.epoch_s, SETTINGS.round_s, 1, new, decision.limit)
-        screen_outcome(outcome, SETTINGS.timetable)
+        validate_outcome(outcome, SETTINGS.timetable)
         assert np.abs(unpack(new.parameters) - unpack(policy.parameters)).max() <= MAX_STEP + 1e-6
         assert not decision.policy or decision.verdict.checked_peak_kw <= decision.verdict.cap_kw
         state, policy = decision.state, new

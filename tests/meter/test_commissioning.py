@@ -1,7 +1,7 @@
 import pytest
 
 from lowmere.meter.commissioning import Observed, findings
-from lowmere.protocol.timestamps import MEMORY_S, StampedAges
+from lowmere.protocol.meter_messages import MEMORY_S, StampedAges
 
 CAP_KW = 45_000
 

@@ -12,7 +12,8 @@ from lowmere.coordinator.gateway import frame
 from lowmere.coordinator.owner import Owner
 from lowmere.coordinator.signing import Signer, SigningRecord
 from lowmere.protocol.codec import Malformed, decode, encode
-from lowmere.protocol.farm.machine import Clocks, FarmMachine, Saved, SiteReading
+from lowmere.protocol.farm.machine import FarmMachine
+from lowmere.protocol.farm.state import Clocks, Saved, SiteReading
 from lowmere.protocol.messages import (
     Check,
     FromFarm,
@@ -78,7 +79,7 @@ class Ownership:
         self._schedule, self._faults = schedule, schedule.faults
         client = Client(schedule.etcd, schedule.faults, self._can_reach_the_store, self._committed)
         own = workload.REPLICAS[fence % len(workload.REPLICAS)]
-        self.owner = Owner(workload.FEEDER_ID, fence, client, own, clock or schedule.clock, self._probe)
+        self.owner = Owner(workload.FEEDER_ID, fence, client, own, clock or schedule.clock, self._fault_hook)
         self._task = schedule.spawn(self.owner.run())
 
     def survives(self) -> bool:

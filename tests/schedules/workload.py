@@ -14,10 +14,10 @@ from lowmere.learning.model import ScenarioPlanner
 from lowmere.learning.update import MAX_STEP, PARAMETERS, LocalUpdate
 from lowmere.limits.scales import DAY_PARTS
 from lowmere.limits.worst_case import worst_case_draw
-from lowmere.protocol.farm.machine import FarmMachine, Identity
+from lowmere.protocol.farm.machine import FarmMachine
+from lowmere.protocol.farm.state import Identity
 from lowmere.protocol.policy import Policy, sum_layout
-from lowmere.protocol.settings import Settings, TemporaryCap, Timings
-from lowmere.protocol.timetable import Timetable
+from lowmere.protocol.settings import Settings, TemporaryCap, Timetable, Timings
 from lowmere.secagg.mask_keys import SignedMaskKey, mask_public_key, public_key, sign_card
 from lowmere.secagg.masks import Keyring
 from tests.protocol.replicas import credentials

@@ -17,13 +17,13 @@ from lowmere.grid.time import INTERVAL_S
 from lowmere.lab.fleet.folder import HISTORY, Fleet
 from lowmere.limits.envelope import Allowances
 from lowmere.limits.scales import CLOSED, MAX_OVER_PEAK
-from lowmere.protocol.farm.machine import Clocks, FarmMachine, Identity, Saved
+from lowmere.protocol.farm.machine import FarmMachine
+from lowmere.protocol.farm.state import Clocks, Identity, Saved
 from lowmere.protocol.messages import Check, Open, Query, SiteConfig, Unmask
 from lowmere.protocol.policy import STARTING_POLICY, sum_layout
 from lowmere.protocol.replica_list import Credentials
-from lowmere.protocol.settings import outlook_at
-from lowmere.protocol.summing import MAX_CHECKS, outlook_digest, sum_terms
-from lowmere.protocol.timetable import Timetable
+from lowmere.protocol.settings import Timetable, outlook_at
+from lowmere.protocol.summing import MAX_CHECKS, outlook_digest, sum_context
 from lowmere.protocol.validation import MAX_CANDIDATES
 from lowmere.secagg.keepers import GROUP_SIZE, GROUPS, MIN_SUM
 from lowmere.secagg.mask_keys import mask_public_key, public_key, sign_card
@@ -98,7 +98,7 @@ class CheatingReplicas:
 
     def sums_kw(self, check: Check) -> list[dict[str, Floats]]:
         """One sum for each member of a group, less the target's companions and the allowance for rounding."""
-        terms, sums = sum_terms(FEEDER, check), []
+        terms, sums = sum_context(FEEDER, check), []
         summed = MaskedSum(terms, [card.site_id for group in check.keepers for card in group])
         for site_id in self.farms:
             draw = self.tell(site_id, check)

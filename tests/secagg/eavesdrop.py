@@ -18,7 +18,7 @@ from lowmere.lab.study.study import Study, StudyOptions
 from lowmere.protocol.merge import CheckedMerge
 from lowmere.protocol.messages import Check, MaskedShare, MaskTotal, Sketch, Update
 from lowmere.protocol.policy import sum_layout
-from lowmere.protocol.summing import sum_terms
+from lowmere.protocol.summing import sum_context
 from lowmere.secagg.field import WORD
 from lowmere.secagg.masked_sum import MaskedSum, Share
 from lowmere.secagg.proof import add_levels
@@ -57,7 +57,7 @@ class Tap:
         for _, message in sends:
             if isinstance(message, Check) and message != self._check:
                 keepers = [card.site_id for group in message.keepers for card in group]
-                self._sum = MaskedSum(sum_terms(self._owner.config.feeder.feeder_id, message), keepers)
+                self._sum = MaskedSum(sum_context(self._owner.config.feeder.feeder_id, message), keepers)
                 self._check, self._totals = message, {}
                 self._choose_missing(message)
         return sends

@@ -158,17 +158,17 @@ def test_one_total_is_never_agreed():
     assert agreed == [None, None, None, "y"]
 
 
-def test_seeds_open_only_for_their_keeper_terms_farm_and_connection(farms):
+def test_seeds_open_only_for_their_keeper_context_farm_and_connection(farms):
     total, (keeper, neighbour, _) = farms.collect(draws_of(12)), farms.groups[0]
     seed = total.seed_for(keeper, "farm-0")
-    right = {"card": farms.cards["farm-0"], "connection": CONNECTION, "wrapped": seed, "terms": farms.terms}
+    right = {"card": farms.cards["farm-0"], "connection": CONNECTION, "wrapped": seed, "context": farms.terms}
     assert farms.rings[keeper].unwrap(**right) and not farms.rings[neighbour].unwrap(**right)
     others = [{"name": b"round 1, attempt 2"}, {"subject": b"x"}, {"kind": ValueKind.DRAW}, {"noise_kw": 1}]
     for change in [
         {"card": farms.cards["farm-1"]},
         {"connection": GridConnection(511, 512)},
         {"wrapped": seed[:20] + bytes([seed[20] ^ 1]) + seed[21:]},
-        *({"terms": terms_of(**each)} for each in others),
+        *({"context": terms_of(**each)} for each in others),
     ]:
         assert farms.rings[keeper].unwrap(**right | change) is None
 

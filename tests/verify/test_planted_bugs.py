@@ -94,7 +94,7 @@ BUGS = {
     "push before commit": Bug(
         "killed owner",
         "coordinator/owner.py",
-        "if self._probe:",
+        "if self._fault_hook:",
         "[c.write(frame(entry.head.outcome)) for c in self._connections.values() if type(entry) is Decided]",
         {Invariant.ONE_OUTCOME},
         stalls=True,

@@ -1,4 +1,7 @@
-"""A replica: an etcd member under its supervisor; workers, API and signer, started again if they die."""
+"""Runs a replica: an etcd member under its supervisor, and the workers, the API and the signer.
+
+The last three are processes of their own, and are started again if they die.
+"""
 
 import asyncio
 import contextlib
@@ -40,16 +43,19 @@ Body = Callable[[], Coroutine[None, None, None]]
 
 
 async def work_on_wall_clock(config: ReplicaConfig, index: int) -> None:
+    """The body of a worker's process. A simulation gives its own, with another clock."""
     await Worker(config, index, WallClock()).run()
 
 
 async def serve_on_wall_clock(config: ReplicaConfig) -> None:
+    """The body of the API's process."""
     with contextlib.suppress(OSError):  # If memory runs out, the kernel ends this process, and not etcd.
         Path("/proc/self/oom_score_adj").write_text("1000")
     await Api(config, WallClock()).run()
 
 
 async def sign_on_wall_clock(config: ReplicaConfig) -> None:
+    """The body of the signer's process."""
     await run_signer(config, WallClock())
 
 
@@ -59,7 +65,7 @@ def run_replica(
     serve: Serve = serve_on_wall_clock,
     sign: Serve = sign_on_wall_clock,
 ) -> None:
-    """Until SIGTERM or SIGINT."""
+    """Run a replica until SIGTERM or SIGINT."""
     raise_open_file_limit()
     with contextlib.suppress(asyncio.CancelledError, KeyboardInterrupt):
         asyncio.run(_replica(config, work, serve, sign))
@@ -76,8 +82,11 @@ async def _replica(config: ReplicaConfig, work: Work, serve: Serve, sign: Serve)
 
 
 async def _keep_responsive(name: str, body: Body) -> None:
-    """Keeps a process running, and replaces it if it hangs. Another worker takes over from a hung one, but
-    nothing can stand in for the signer. Its successor starts only once it has ended, so two never sign."""
+    """Keeps a process running, and replaces it if it hangs.
+
+    Another worker takes over from a hung one, but nothing can stand in for the signer. Its successor starts
+    only once it has ended, so two never sign.
+    """
     ours, theirs = socket.socketpair()
     with ours, theirs:
         ours.setblocking(False)
@@ -94,7 +103,10 @@ async def _with_heartbeats(body: Body, heartbeats: socket.socket) -> None:
 
 
 async def _kill_if_silent(name: str, process: BaseProcess, heartbeats: socket.socket) -> None:
-    """It counts its own looks and not the time, so a pause of the whole machine kills nothing."""
+    """Kill a process that stops sending heartbeats.
+
+    It counts its own looks and not the time, so a pause of the whole machine kills nothing.
+    """
     looks_left = STARTED_WITHIN_HEARTBEATS
     with contextlib.suppress(BlockingIOError):
         heartbeats.recv(2**16)  # its predecessor's

@@ -25,7 +25,10 @@ SWEEP_S = 5.0
 
 
 async def _wait_for_idle_loop() -> None:
-    """At most BATCH_S. Waiting for a batch to finish instead would let its slowest farm set the pace."""
+    """Wait until the event loop is idle, or for BATCH_S.
+
+    Waiting for a batch to finish instead would let its slowest farm set the pace.
+    """
     latest_s = time.monotonic() + BATCH_S
     while (began_s := time.monotonic()) < latest_s:
         await asyncio.sleep(PROBE_S)
@@ -73,7 +76,7 @@ class HandshakeLimiter(ConnectionLimiter[InboundConnection]):
         return connection
 
     async def _shake_hands(self, connection: InboundConnection, accepted: socket.socket) -> None:
-        """A revoked replica can sign any certificate, so any error is caught: it would end the worker."""
+        """Do the handshake, and identify the peer. No error may get out: it would end the worker."""
         try:
             transport, _ = await asyncio.get_running_loop().connect_accepted_socket(
                 lambda: connection.http, accepted, ssl=self._tls, ssl_handshake_timeout=HANDSHAKE_S

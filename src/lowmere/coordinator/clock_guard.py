@@ -8,7 +8,8 @@ import math
 from collections.abc import Collection
 from typing import NamedTuple
 
-from lowmere.clock import MAX_SKEW_S, duration_in_words
+from lowmere.clock import duration_in_words
+from lowmere.grid.time import MAX_SKEW_S
 from lowmere.protocol.settings import Settings
 from lowmere.secagg.keepers import MIN_SUM
 from lowmere.store.recovery_marker import first_unused_round
@@ -77,7 +78,7 @@ class ClockGuard:
         self._newest_farm_s = -math.inf
 
     def heard(self, site_id: str, wall_s: float, monotonic_s: float) -> None:
-        """A farm has said what time it is. A farm has one vote, and NaN is none."""
+        """Note the time by a farm's clock. A farm has one vote, and NaN is none."""
         if math.isfinite(wall_s):
             if site_id not in self._farm_offsets_s:
                 self._newest_farm_s = monotonic_s

@@ -16,7 +16,7 @@ from lowmere.pki.tls import TlsFiles
 
 
 class ApiConfig(Struct, frozen=True, forbid_unknown_fields=True):
-    """The operator's API and page. Without a certificate it is plain HTTP, and only for this machine."""
+    """Where the API listens. Without a certificate it is plain HTTP, and only for this machine."""
 
     listen_host: str
     port: Annotated[int, Meta(ge=1, le=65535)]
@@ -27,9 +27,12 @@ class ApiConfig(Struct, frozen=True, forbid_unknown_fields=True):
         if bool(self.certificate) != bool(self.key):
             raise ValueError("certificate and key go together")
         if not self.certificate and self.listen_host not in ("127.0.0.1", "::1"):
-            raise ValueError("listen_host must be 127.0.0.1 unless certificate and key are set")
+            raise ValueError(
+                f"listen_host must be 127.0.0.1 unless certificate and key are set, not {self.listen_host}"
+            )
 
     def tls(self) -> ssl.SSLContext | None:
+        """The server's TLS context; None for plain HTTP."""
         if not self.certificate:
             return None
         context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
@@ -38,14 +41,14 @@ class ApiConfig(Struct, frozen=True, forbid_unknown_fields=True):
 
 
 class ReplicaConfig(Struct, frozen=True, forbid_unknown_fields=True):
+    """The contents of a replica's config file."""
+
     host: str  # as farms reach it
     farm_port: Annotated[int, Meta(ge=1, le=65535)]  # worker n listens on this port plus n
     workers: Annotated[int, Meta(ge=1, le=64)]
     signing_key: str  # path of its own
     cluster_key: Hex  # public; checks the replica list
-    replica_list: (
-        str  # path of the highest that it has seen; workers replace it with a newer one from the store
-    )
+    replica_list: str  # path of the highest that it has seen; workers replace it with any newer one
     enrolment_key: Hex  # public
     farm_tls: TlsFiles
     farm_authority_key: str  # path of the key behind farm_tls.trusted, for farms that join or renew
@@ -54,14 +57,17 @@ class ReplicaConfig(Struct, frozen=True, forbid_unknown_fields=True):
     founding: str | None = None  # a founder's: path of the settings and rosters that the cluster starts with
 
     def kept_list(self) -> ReplicaListCache:
+        """The highest replica list that this replica has seen, kept in its folder."""
         return ReplicaListCache(bytes.fromhex(self.cluster_key), Path(self.replica_list))
 
     def farm_authority(self) -> Authority:
+        """The authority with which this replica signs farms' and meters' certificates."""
         certificate = x509.load_pem_x509_certificate(Path(self.farm_tls.trusted).read_bytes())
         return Authority(load_key(Path(self.farm_authority_key)), certificate)
 
 
 def read_replica_config(path: Path) -> ReplicaConfig:
+    """The config in this file, with absolute paths. Raises BadConfig."""
     config, folder = read_config(path, ReplicaConfig), path.resolve().parent
     member, api = config.member, config.api
     if api.certificate and api.key:

@@ -34,7 +34,7 @@ log = logging.getLogger(__name__)
 MESSAGES_PER_SECOND = 256
 BYTES_PER_MESSAGE = 8192  # A longer message counts as several.
 MAX_UNSENT_BYTES = 2 * 2**20  # already waiting when we have more to say
-COMPLAINT_S = 600.0  # between lines in the log about one farm
+LOG_EVERY_S = 600.0  # between lines in the log about one farm
 
 
 def frame(message: ToFarm | ToMeter) -> bytes:
@@ -56,7 +56,8 @@ class RateLimitedLog:
         self._key_logged_s: dict[bytes, float] = {}
 
     def add(self, site_id: str, what: str) -> None:
-        if time.monotonic() < self._logged_s.get(site_id, -math.inf) + COMPLAINT_S:
+        """Log what a farm did wrong, unless it has been named in the last LOG_EVERY_S."""
+        if time.monotonic() < self._logged_s.get(site_id, -math.inf) + LOG_EVERY_S:
             self._unlogged[site_id] += 1
             return
         self._logged_s[site_id], more = time.monotonic(), self._unlogged.pop(site_id, 0)
@@ -65,7 +66,7 @@ class RateLimitedLog:
 
     def add_excess(self, site_id: str, key: bytes, refusal: str | None) -> None:
         """Log a key with too many connections. If the register refuses it, its holder is not the farm."""
-        if time.monotonic() >= self._key_logged_s.get(key, -math.inf) + COMPLAINT_S:
+        if time.monotonic() >= self._key_logged_s.get(key, -math.inf) + LOG_EVERY_S:
             self._key_logged_s[key] = time.monotonic()
             message = "key %s, in the name of farm %s, opened more than %d connections at once%s"
             why = f": {refusal}" if refusal else ""
@@ -73,20 +74,23 @@ class RateLimitedLog:
 
 
 class PeerSocket:
+    """One farm's or meter's WebSocket, with limits on the size and the rate of its messages."""
+
     def __init__(
         self,
         site_id: str,
         websocket: web.WebSocketResponse,
         transport: asyncio.Transport,
-        complaints: RateLimitedLog,
+        bad_peers: RateLimitedLog,
     ) -> None:
         self.site_id = site_id  # from its certificate; or the id of a meter
-        self._websocket, self._transport, self._complaints = websocket, transport, complaints
+        self._websocket, self._transport, self._bad_peers = websocket, transport, bad_peers
         self.key = peer_key(transport)
         self.count_rate_by(time.monotonic)
 
     @cached_property
     def fingerprint(self) -> bytes:
+        """The SHA-256 of the peer's TLS key."""
         return fingerprint(self.key)
 
     def count_rate_by(self, uptime_s: Callable[[], float]) -> None:
@@ -94,7 +98,7 @@ class PeerSocket:
         self._uptime_s, self._messages, self._counted_since_s = uptime_s, 0, uptime_s()
 
     async def receive(self) -> FromFarm | Rejected | None:
-        """The next message, or the answer that it deserves if it can't be read, or None at the end."""
+        """The next message; or the rejection to send, if it can't be read; or None at the end."""
         data = await self.receive_bytes()
         try:
             return from_farm(data) if isinstance(data, bytes) else data
@@ -123,12 +127,13 @@ class PeerSocket:
         return bytes(message.data)
 
     def reject(self, answer: Rejected) -> None:
+        """Send a rejection, and log the peer if no honest farm would have earned it."""
         if answer.reason in NAMED_FOR or answer.reason == "unknown":
-            self._complaints.add(self.site_id, f"{answer.reason}: {answer.detail}")
+            self._bad_peers.add(self.site_id, f"{answer.reason}: {answer.detail}")
         self.write(frame(answer))
 
     def write(self, framed: bytes) -> None:
-        """Never waits. A farm that doesn't read is dropped, and catches up when it connects again."""
+        """Send a frame, without waiting. A farm that doesn't read is dropped, and catches up later."""
         if self._transport.is_closing():
             return
         if self._transport.get_write_buffer_size() > MAX_UNSENT_BYTES:
@@ -137,6 +142,7 @@ class PeerSocket:
             self._transport.write(framed)
 
     def close(self) -> None:
+        """Drop the connection at once, with anything that is unsent."""
         self._transport.abort()
 
     async def _throttle(self) -> None:
@@ -155,17 +161,18 @@ async def serve(
     converse_with_meter: Callable[[str, PeerSocket], Awaitable[None]],
     headers: Callable[[], Mapping[str, str]] = dict,
 ) -> None:
-    """`refusal` says, for the log, why a key's fingerprint is known not to speak for a farm.
+    """Serve farms and meters on a port, until cancelled.
 
     The certificate alone decides whether a connection is a farm's or a meter's, and a meter's feeder.
-    `headers` go with each answer, and hold the replica list.
+    `refusal` says, for the log, why a key's fingerprint is known not to speak for a farm. `headers` go with
+    each answer, and hold the replica list.
     """
-    complaints = RateLimitedLog()
+    bad_peers = RateLimitedLog()
 
     def turn_away(request: web.BaseRequest) -> web.Response:
         if transport := request.transport:
             if certificate := transport.get_extra_info("peercert"):
-                complaints.add(common_name(certificate), "malformed: not a request for a plain WebSocket")
+                bad_peers.add(common_name(certificate), "malformed: not a request for a plain WebSocket")
             transport.abort()
         return web.Response(status=400)
 
@@ -192,7 +199,7 @@ async def serve(
         with contextlib.suppress(ConnectionError):
             websocket.headers.update(headers())
             await websocket.prepare(request)
-            connection = PeerSocket(common_name(certificate), websocket, transport, complaints)
+            connection = PeerSocket(common_name(certificate), websocket, transport, bad_peers)
             feeder_id = metered_feeder(certificate)
             await (converse(connection) if feeder_id is None else converse_with_meter(feeder_id, connection))
         return websocket if websocket.prepared else web.Response(status=400)
@@ -200,7 +207,7 @@ async def serve(
     loop, server = asyncio.get_running_loop(), web.Server(handle)
     http = partial(Http, server, loop=loop, access_log=None, keepalive_timeout=5)  # type: ignore[arg-type]
     limiter = HandshakeLimiter(
-        tls, http, lambda site_id, key: complaints.add_excess(site_id, key, refusal(site_id, key))
+        tls, http, lambda site_id, key: bad_peers.add_excess(site_id, key, refusal(site_id, key))
     )
     async with asyncio.TaskGroup() as tasks:
         tasks.create_task(limiter.drop_closing())

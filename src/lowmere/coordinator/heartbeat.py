@@ -1,6 +1,7 @@
-"""Who is alive and who owns what. This only makes things prompt: safety rests on the fence.
+"""Heartbeats: which workers are alive, and which owns each feeder.
 
-Workers write a heartbeat instead of holding a lease, since etcd renews every lease when its leader changes.
+This only makes takeovers prompt: safety rests on the fence. Workers write a heartbeat instead of holding a
+lease, since etcd renews every lease when its leader changes.
 """
 
 import asyncio
@@ -52,9 +53,9 @@ class ClusterView:
     sizes: dict[str, int]
     live: frozenset[WorkerId]  # and with a clock that can be trusted
     owners: dict[str, WorkerId]
-    fences: dict[str, int]
+    fences: dict[str, int]  # the revision at which each feeder's owner was stored
     standbys: dict[str, WorkerId]  # where each feeder's owner last said that its farms should go
-    missed: dict[WorkerId, int]  # our beats since each worker's last
+    missed: dict[WorkerId, int]  # how many of our heartbeats have passed since each worker's last
     notice: int = 0  # changes whenever the operator changes anything
     list_revision: int = 0  # of the stored replica list
 

@@ -15,7 +15,7 @@ LEASE_S = 3.0  # from asking for the proof; long enough to sit out an election i
 
 
 class Lease:
-    """Held for LEASE_S real seconds from the start of each read that found the fence unchanged."""
+    """Proof of ownership, held for LEASE_S from the start of each read that found the fence unchanged."""
 
     def __init__(
         self, confirm_fence: Callable[[float], Awaitable[None]], read_clocks: Callable[[], ClockReading]

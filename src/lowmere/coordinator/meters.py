@@ -147,7 +147,7 @@ class MeterServer:
         self._tell_owner(meters)
 
     def _tell_owner(self, meters: Meters) -> None:
-        """Which meters are revoked, so that it forgets their readings and what they taught the check."""
+        """Tell the owner which meters are revoked, so that it forgets what they read and taught the check."""
         if (owner := self._owner_of(meters.feeder_id)) and owner.machine:
             owner.feedback.revoked = tuple(
                 sorted(name for name, each in meters.enrolments.items() if each.revoked)

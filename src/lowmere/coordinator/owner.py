@@ -64,6 +64,12 @@ def read_clocks(clock: Clock) -> ClockReading:
 
 
 class Owner:
+    """Runs one feeder's rounds and live loop, for as long as this worker owns it.
+
+    It feeds the `RoundMachine` the time and the farms' messages, stores its entries, and sends what it
+    returns. `fence` is the revision at which it took the feeder: every write is conditional on that.
+    """
+
     def __init__(
         self,
         feeder_id: str,
@@ -71,7 +77,7 @@ class Owner:
         client: Client,
         own: Credentials,
         clock: Clock,
-        probe: FaultHook | None,
+        fault_hook: FaultHook | None,
         *,
         compare_clocks: Callable[[], Awaitable[None]] | None = None,
         guard: ClockGuard | None = None,
@@ -87,14 +93,14 @@ class Owner:
         self.new_reports: dict[str, HealthReport] = {}  # each farm's latest, until it is recorded
         self.clock_doubt = ""  # why rounds are held, while they are
         self.loaded = asyncio.Event()  # or has given up
-        self._client, self._own, self._clock, self._probe = client, own, clock, probe
+        self._client, self._own, self._clock, self._fault_hook = client, own, clock, fault_hook
         self._log = FeederLog(client, feeder_id, fence)
         self._connections: dict[str, PeerSocket] = {}
         self._cards: dict[str, SignedMaskKey] = {}  # with which each farm last attended
-        self.registrar = RosterSync(client, feeder_id, self._connections)
+        self.roster_sync = RosterSync(client, feeder_id, self._connections)
         self.signals: SignalSender | None = None  # while there is a machine
-        self._terms: tuple[tuple[int, int], RoundConfig] | None = None
-        self._stirred = asyncio.Event()
+        self._config: tuple[tuple[int, int], RoundConfig] | None = None
+        self._wakeup = asyncio.Event()
         self._has_news = False
         self._notices = 0  # of the operator's changes, in this ownership
         self._wall_less_monotonic_s = time.time() - time.monotonic()
@@ -102,17 +108,17 @@ class Owner:
         self._guard = guard
 
     async def run(self) -> None:
-        """Until another owner takes over, or we are cancelled."""
+        """Load the feeder from the store, and run it until another owner takes over or we are cancelled."""
         try:
             head, entries = await self._log.load()
             await self._log.ensure_digest(head)
             count = await self._count_votes(head)
-            facts = await self._facts(self._clock.now_s())
-            terms, first_round = self._terms_of(facts), facts.gap.first_round
-            first_round = count.first_round(first_round, entries, terms.settings, self._clock.now_s())
-            stored = count.head, entries, first_round, facts.gap.end
-            machine = RoundMachine(self._now(), terms, self._own, *stored, self.feedback.metering)
-            await self._heed(machine)
+            stored = await self._read_feeder(self._clock.now_s())
+            config, first_round = self._config_of(stored), stored.gap.first_round
+            first_round = count.first_round(first_round, entries, config.settings, self._clock.now_s())
+            history = count.head, entries, first_round, stored.gap.end
+            machine = RoundMachine(self._now(), config, self._own, *history, self.feedback.metering)
+            await self._read_overrides(machine)
             await self._begin(machine)
             await self._revise(machine)
             if self.feedback.is_metered:
@@ -127,7 +133,7 @@ class Owner:
                 tasks.create_task(self._follow_clock(machine))
                 tasks.create_task(self._drive(machine, signals))
                 tasks.create_task(signals.run())
-                tasks.create_task(self.registrar.free_shares())
+                tasks.create_task(self.roster_sync.free_shares())
                 if self._guard:
                     tasks.create_task(self._watch_clock(machine, self._guard))
         except* ClockWasSet:
@@ -147,7 +153,7 @@ class Owner:
             earlier.close()
         self._connections[site_id], self._cards[site_id] = connection, card
         machine.joined(self._now(), card)
-        self._stir(machine)
+        self._flush(machine)
         if self.signals:
             self.signals.greet(connection)
         try:
@@ -166,19 +172,19 @@ class Owner:
                     case Rejected():
                         machine.reject(site_id, message)
                     case SiteConfigAck():
-                        self.registrar.noted(site_id, message)
+                        self.roster_sync.confirmed(site_id, message)
                     case Hello() | Renew():
                         machine.reject(site_id, Rejected(0, "unexpected", type(message).__name__))
                     case _:
                         machine.received(self._now(), site_id, message)
-                self._stir(machine)
+                self._flush(machine)
         finally:
             if self._connections.get(site_id) is connection:
                 del self._connections[site_id]
                 machine.participants.left(self._now(), site_id)
-                self._stirred.set()
+                self._wakeup.set()
 
-    def is_checking_with_another(self, card: SignedMaskKey) -> bool:
+    def is_checking_with_older_card(self, card: SignedMaskKey) -> bool:
         """Whether a check is going on that may hold an older card of this farm.
 
         Seeds that were wrapped by or for that card don't open with this one, and a farm would be blamed.
@@ -196,41 +202,42 @@ class Owner:
             self.signals.read_meter(meter_id, measured_s, kw)
 
     def announce(self, welcome: Welcome) -> None:
-        """Farms that are already here must hear of a new standby too."""
+        """Set the welcome for farms, and send it to those that are here if it names a new standby."""
         if welcome != self.welcome:
             self.welcome, framed = welcome, frame(welcome)
             for connection in self._connections.values():
                 connection.write(framed)
 
     def heard_clock(self, site_id: str, wall_s: float | None) -> None:
-        """An enrolled farm has said what time it is."""
+        """Note the time by an enrolled farm's clock, as evidence about our own."""
         if self._guard and wall_s is not None:
             self._guard.heard(site_id, wall_s, time.monotonic())
 
     def in_touch(self) -> set[str]:
+        """The farms that are connected, or were a moment ago."""
         return self.machine.participants.in_touch(self._now()) if self.machine else set()
 
     def notice(self) -> None:
-        """The operator has changed something."""
+        """Note that the operator has changed something, which is then read before the next entry."""
         self._has_news, self._notices = True, self._notices + 1
-        self._stirred.set()
+        self._wakeup.set()
 
-    async def _heed(self, machine: RoundMachine) -> None:
-        """Only between entries, so that each is stored under the orders that it was made under."""
+    async def _read_overrides(self, machine: RoundMachine) -> None:
+        """Read the overrides, but only between entries, so that each is made and stored under the same."""
         self._has_news = False
         machine.set_overrides(orders := await self._log.orders())
         if self._guard:
             self._guard.confirmed_s = orders.clock_confirmed_s
-        self._stir(machine)
+        self._flush(machine)
 
     async def _revise(self, machine: RoundMachine) -> None:
         """Give the machine the operator's feeder, prices and caps as they are now, without a round."""
         first, _ = self._outlook_intervals(machine)
         tariff, caps = await persist(partial(read_prices_and_caps, self._client, self.feeder_id, first))
-        feeder = self.registrar.register.feeder if self.registrar.register else machine.config.feeder
+        feeder = self.roster_sync.register.feeder if self.roster_sync.register else machine.config.feeder
         first, now = self._outlook_intervals(machine)
         machine.revise(feeder, outlook_at(first, feeder.cap_kw, tariff, caps, known_at=now))
-        self._stir(machine)
+        self._flush(machine)
 
     def _outlook_intervals(self, machine: RoundMachine) -> tuple[int, int]:
         """The first interval of the round that is running, or the present one if none is; and the present."""
@@ -239,33 +246,34 @@ class Owner:
         return outlook.now if outlook and is_running else now, now
 
     async def _drive(self, machine: RoundMachine, signals: SignalSender) -> None:
+        """Store each entry that the machine asks for, and then tell it so."""
         while True:
             while self._has_news:
-                await self._heed(machine)
-                await persist(self.registrar.refresh)
+                await self._read_overrides(machine)
+                await persist(self.roster_sync.refresh)
                 await self._revise(machine)
                 signals.follow_roster()
-            self._stirred.clear()
+            self._wakeup.clear()
             entry = machine.advance(self._now())
             if entry is None:
                 with contextlib.suppress(TimeoutError):
                     async with asyncio.timeout(
                         None if machine.wake_s == math.inf else machine.wake_s - self._now()
                     ):
-                        await self._stirred.wait()
+                        await self._wakeup.wait()
                 continue
-            if self._probe:
-                await self._probe(self.feeder_id, entry, False)
+            if self._fault_hook:
+                await self._fault_hook(self.feeder_id, entry, False)
             await self._log.append(entry, machine.config.settings)
-            if self._probe:
-                await self._probe(self.feeder_id, entry, True)
+            if self._fault_hook:
+                await self._fault_hook(self.feeder_id, entry, True)
             if isinstance(entry, Decided):
                 entry = replace(entry, head=(await self._count_votes(entry.head)).head or entry.head)
             if isinstance(entry, Opened):
                 for site_id in sorted(self._connections.keys() - machine.config.site_ids):
                     self._connections[site_id].close()
             machine.stored(self._now(), entry)
-            self._stir(machine)
+            self._flush(machine)
             if isinstance(entry, Opened):
                 signals.follow_roster()
             if isinstance(entry, Summed):
@@ -297,32 +305,35 @@ class Owner:
             while self._doubts_clock(machine, read_clocks(self._clock)):
                 await asyncio.sleep(CLOCK_LOOK_S)
             await self._begin(machine)
-            self._stirred.set()
+            self._wakeup.set()
 
     async def _begin(self, machine: RoundMachine) -> None:
+        """Give the machine the round that the clock is in, unless the clock is in doubt."""
         await self._doubt_a_jump()
         now, settings = read_clocks(self._clock), machine.config.settings
         is_held = self._doubts_clock(machine, now)
         now_s = min(now.feeder_s, settings.start_of(machine.round + 1) - 1) if is_held else now.feeder_s
-        self.registrar.round = settings.round_at(now_s)
+        self.roster_sync.round = settings.round_at(now_s)
         notices = self._notices
-        facts = await self._facts(now_s)
-        await persist(self.registrar.refresh)  # so that no farm hears this round's outcome before its listing
-        self.registrar.begin(may_raise=now_s >= facts.gap.no_rises_until_s)
+        stored = await self._read_feeder(now_s)
+        await persist(
+            self.roster_sync.refresh
+        )  # so that no farm hears this round's outcome before its listing
+        self.roster_sync.begin(may_raise=now_s >= stored.gap.no_rises_until_s)
         if is_held:
             return
-        if self._guard and not facts.gap.is_restoring and is_in_the_future(machine.round, settings, now_s):
+        if self._guard and not stored.gap.is_restoring and is_in_the_future(machine.round, settings, now_s):
             await self._withdraw_from(first_unused_round(settings, now_s))
-        terms = self._terms_of(facts)
-        outlook = outlook_at(int(now_s // INTERVAL_S), terms.feeder.cap_kw, facts.tariff, facts.caps)
-        machine.begin(facts.settings.round_at(now_s), outlook, terms)
-        if self._notices != notices:  # These facts may be older than the revision that they have replaced.
+        config = self._config_of(stored)
+        outlook = outlook_at(int(now_s // INTERVAL_S), config.feeder.cap_kw, stored.tariff, stored.caps)
+        machine.begin(stored.settings.round_at(now_s), outlook, config)
+        if self._notices != notices:  # What was read may be older than the revision that it has replaced.
             self.notice()
 
     def _doubts_clock(self, machine: RoundMachine, now: ClockReading) -> bool:
         if not self._guard:
             return False
-        register = self.registrar.register
+        register = self.roster_sync.register
         roster = register.sites.keys() if register else machine.config.site_ids
         doubt = self._guard.doubt(now, machine.config.settings, machine.round, roster)
         if doubt and not self.clock_doubt:
@@ -335,7 +346,10 @@ class Owner:
             raise ClockWasSet
 
     async def _watch_clock(self, machine: RoundMachine, guard: ClockGuard) -> None:
-        """`_now` goes by the clock as it was at our start, and so does the wait for the next round."""
+        """Raises ClockWasSet, between rounds, once the wall clock has been set to another time.
+
+        `_now` goes by the clock as it was at our start, and so does the wait for the next round.
+        """
         while True:
             await asyncio.sleep(CLOCK_LOOK_S)
             now = read_clocks(self._clock)
@@ -344,24 +358,28 @@ class Owner:
                 raise ClockWasSet
 
     async def _doubt_a_jump(self) -> None:
-        """A round that is opened early can't be undone, and no earlier one can follow it."""
+        """If our clock has jumped, wait until the other replicas agree with it.
+
+        A round that is opened early can't be undone, and no earlier one can follow it.
+        """
         while self._compare_clocks and abs((jump_s := time.time() - self._now()) - self._jump_s) > MAX_SKEW_S:
             log.warning("our clock has jumped, so feeder %s waits for the others' clocks", self.feeder_id)
             await self._compare_clocks()
             self._jump_s = jump_s
 
-    async def _facts(self, now_s: float) -> FeederConfig:
+    async def _read_feeder(self, now_s: float) -> FeederConfig:
         interval = int(now_s // INTERVAL_S)
         return await persist(
             lambda wait_s: read_feeder_config(self._client, self.feeder_id, interval, wait_s)
         )
 
-    def _terms_of(self, facts: FeederConfig) -> RoundConfig:
-        if not self._terms or self._terms[0] != facts.edition:
-            self._terms = facts.edition, RoundConfig.of(facts.settings, facts.feeder())
-        return self._terms[1]
+    def _config_of(self, stored: FeederConfig) -> RoundConfig:
+        if not self._config or self._config[0] != stored.edition:
+            self._config = stored.edition, RoundConfig.of(stored.settings, stored.feeder())
+        return self._config[1]
 
-    def _stir(self, machine: RoundMachine) -> None:
+    def _flush(self, machine: RoundMachine) -> None:
+        """Pass on what the machine has for the live loop and the farms, and wake `_drive`."""
         self.feedback.follow(*machine.news())
         for site_ids, message in machine.outbox():
             if isinstance(message, Open):
@@ -373,7 +391,7 @@ class Owner:
                     connection.reject(message)
                 elif connection:
                     connection.write(framed)
-        self._stirred.set()
+        self._wakeup.set()
 
     def _now(self) -> float:
         """Wall time that doesn't jump."""

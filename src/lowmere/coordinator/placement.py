@@ -1,4 +1,4 @@
-"""Which worker should own which feeder. Every worker works this out alone, from the same stored facts."""
+"""Which worker should own which feeder. Every worker works this out alone, from the same stored records."""
 
 from collections import Counter
 from collections.abc import Collection, Iterable, Mapping
@@ -21,15 +21,15 @@ class WorkerId(Struct, frozen=True, order=True):
 def place(
     sizes: Mapping[str, int], owners: Mapping[str, WorkerId], live: Collection[WorkerId]
 ) -> dict[str, WorkerId]:
-    """Live owners keep their feeders. The rest go, largest first, to the least loaded workers."""
+    """Each feeder's owner. Live owners stay, and the rest go, largest first, to the least loaded workers."""
     placed = {feeder: worker for feeder, worker in owners.items() if worker in live and feeder in sizes}
     load = _loads(sizes, placed)
     for feeder in sorted(sizes.keys() - placed.keys(), key=lambda feeder: (-sizes[feeder], feeder)):
         # A worker's siblings have probably died with it, though we may not have noticed yet.
-        stricken = owners[feeder].replica if feeder in owners else None
+        suspect = owners[feeder].replica if feeder in owners else None
         if live:
             placed[feeder] = worker = min(
-                live, key=lambda s: (s.replica == stricken, load[s], s.index, s.replica)
+                live, key=lambda s: (s.replica == suspect, load[s], s.index, s.replica)
             )
             load[worker] += sizes[feeder]
     return placed
@@ -67,7 +67,10 @@ def _loads(sizes: Mapping[str, int], placed: Mapping[str, WorkerId]) -> Counter[
 
 
 def addresses(workers: Iterable[WorkerId]) -> tuple[tuple[str, ...], ...]:
-    """By replica. One that has moved, and has fewer workers now, leaves workers behind at its old host."""
+    """The workers' addresses, by replica.
+
+    A replica that has moved, and has fewer workers now, leaves old heartbeats behind. Those are left out.
+    """
     replicas: dict[str, list[str]] = {}
     for worker in sorted(workers, key=lambda worker: (worker.replica, worker.index)):
         found = replicas.setdefault(worker.replica, [])

@@ -28,7 +28,7 @@ from lowmere.store.catalogue import Bootstrap
 
 
 def check_replica(config: ReplicaConfig) -> None:
-    """Raises BadConfig, naming the key."""
+    """Check a replica's keys, folders and ports. Raises BadConfig, naming the setting."""
     _check_keys(config)
     _check_store(config.member)
     _check_ports(config)

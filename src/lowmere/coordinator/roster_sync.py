@@ -24,7 +24,7 @@ MAX_NAMED = 20  # farms in that record
 def refusal(
     register: Register | None, connection: PeerSocket, card: SignedMaskKey | None = None
 ) -> str | None:
-    """Why this certificate may not speak for its farm."""
+    """Why this certificate may not speak for its farm; None if it may."""
     if not register or connection.site_id not in register.sites:
         return "not on the roster of its feeder"
     if reason := key_refusal(register, connection.site_id, connection.fingerprint):
@@ -36,7 +36,7 @@ def refusal(
 
 
 def key_refusal(register: Register, site_id: str, fingerprint: bytes) -> str | None:
-    """Why this TLS key may not speak for a farm on the roster."""
+    """Why this TLS key may not speak for a farm on the roster; None if it may."""
     enrolment = register.of(site_id)
     if enrolment.revoked:
         return "this farm has been revoked"
@@ -51,15 +51,18 @@ def _ask_to_rotate(register: Register, connection: PeerSocket) -> None:
 
 
 class RosterSync:
-    """Call `refresh` before anything else."""
+    """Keeps an owner's copy of the register current, and its farms in step with it.
+
+    Call `refresh` before anything else.
+    """
 
     register: Register | None = None
 
     def __init__(self, client: Client, feeder_id: str, connections: Mapping[str, PeerSocket]) -> None:
         self.round = 0  # the last that may rest on an older roster than ours
         self._client, self._feeder_id, self._connections = client, feeder_id, connections
-        self._noted: set[str] = set()  # farms whose held shares can be freed
-        self._stirred = asyncio.Event()
+        self._confirmed: set[str] = set()  # farms whose held shares can be freed
+        self._wakeup = asyncio.Event()
         self._shares_kw: dict[str, float] = {}  # what each farm goes by
         self._may_raise = True
         self._rotating: dict[PeerSocket, Hello] = {}  # whose new keys wait to be stored
@@ -67,7 +70,10 @@ class RosterSync:
         self._rotations: Counter[str] = Counter()  # in this round
 
     def begin(self, may_raise: bool) -> None:
-        """A round begins. For a day after the store has lost changes, no farm is told of a higher share."""
+        """Note that a round begins. Unless `may_raise`, no farm is told of a higher share.
+
+        That is so for a day after the store has lost changes.
+        """
         self._rotations.clear()
         is_news, self._may_raise = may_raise and not self._may_raise, may_raise
         if is_news and self.register:
@@ -75,6 +81,7 @@ class RosterSync:
                 self._tell(self.register, self._connections[site_id])
 
     async def refresh(self, deadline_s: float | None = None) -> None:
+        """Read the register again. Cut off the farms that it refuses, and tell others of their changes."""
         while True:
             before = self.register
             read = await read_register(self._client, self._feeder_id, before, deadline_s)
@@ -82,7 +89,7 @@ class RosterSync:
                 break
         if not read or read is before:
             return
-        self.register, self._noted = read, set()
+        self.register, self._confirmed = read, set()
         changed = (
             {each for each, site in before.sites.items() if read.sites.get(each) != site} if before else ()
         )
@@ -95,9 +102,9 @@ class RosterSync:
             _ask_to_rotate(read, connection)
 
     async def catch_up(self, connection: PeerSocket, hello: Hello) -> None:
-        """If the farm and we differ, it may be we who are behind. It must never be told an older share.
+        """Bring the register up to date with a farm's `Hello`, and store its keys if it has rotated them.
 
-        If it is the farm that is ahead, with rotated keys, those are stored.
+        If the farm and we differ, it may be we who are behind. It must never be told an older share.
         """
         register = self.register
         if not register or refusal(register, connection) or hello.site != register.sites[connection.site_id]:
@@ -126,7 +133,7 @@ class RosterSync:
         return replace(enrolment, key=connection.fingerprint, mask_key=card.key, must_rotate=False)
 
     async def _store_rotations(self) -> None:
-        """All that wait, in one write, since the register is written whole."""
+        """Store all the rotations that wait, in one write, since the register is written whole."""
         register, waiting = self.register, dict(self._rotating)
         assert register
         # Keepers refuse a whole sum if one card in it has the key of another.
@@ -152,7 +159,7 @@ class RosterSync:
             self._rotating.pop(connection, None)
 
     def greet(self, connection: PeerSocket, hello: Hello) -> None:
-        """Before the farm is sent any outcome."""
+        """Tell a new connection of changed figures, or to rotate its keys. Call it before any outcome."""
         register, site_id = self.register, connection.site_id
         self._shares_kw[site_id] = hello.site.share_kw if hello.site else 0.0
         if register and (hello.site != register.sites[site_id] or register.of(site_id).held_kw):
@@ -160,19 +167,23 @@ class RosterSync:
         if register:
             _ask_to_rotate(register, connection)
 
-    def noted(self, site_id: str, noted: SiteConfigAck) -> None:
+    def confirmed(self, site_id: str, ack: SiteConfigAck) -> None:
+        """Note that a farm has saved its lower share, so the old one can be freed."""
         register = self.register
-        if register and noted.edition == max(register.revisions) and register.of(site_id).held_kw:
-            self._noted.add(site_id)
-            self._stirred.set()
+        if register and ack.edition == max(register.revisions) and register.of(site_id).held_kw:
+            self._confirmed.add(site_id)
+            self._wakeup.set()
 
     async def free_shares(self) -> NoReturn:
-        """If the register has changed meanwhile, nothing is freed, and `refresh` asks the farms again."""
+        """Free the old shares of farms that have confirmed lower ones, until cancelled.
+
+        If the register has changed meanwhile, nothing is freed, and `refresh` asks the farms again.
+        """
         while True:
-            await self._stirred.wait()
-            self._stirred.clear()
-            if self.register and self._noted:
-                await persist(partial(self._free, self.register, sorted(self._noted)))
+            await self._wakeup.wait()
+            self._wakeup.clear()
+            if self.register and self._confirmed:
+                await persist(partial(self._free, self.register, sorted(self._confirmed)))
                 await persist(self.refresh)
 
     async def _free(self, register: Register, site_ids: list[str], wait_s: float) -> None:

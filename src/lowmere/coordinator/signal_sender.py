@@ -11,11 +11,10 @@ from lowmere.coordinator.gateway import PeerSocket, frame
 from lowmere.coordinator.lease import Lease
 from lowmere.feedback.controller import Broadcast, FeederController, LiveStatus
 from lowmere.feedback.regulator import PERIOD_S
-from lowmere.protocol.codec import Malformed, decode
 from lowmere.protocol.messages import Signal
 from lowmere.protocol.owner.round import RoundMachine
 from lowmere.protocol.signal import LIFE_S
-from lowmere.store.client import Client, Get
+from lowmere.store.client import Client, read_record
 from lowmere.store.layout import FeederKeys
 
 # The timer is this much late, so that a reading which comes at the same moment is used by that tick.
@@ -31,10 +30,7 @@ class _LastSignal(Struct, frozen=True):
 
 async def read_last_signal(client: Client, feeder_id: str, deadline_s: float) -> tuple[float, Broadcast]:
     """When the last signal that the feeder's last owner recorded expires, and that signal."""
-    (items,) = (await client.txn((), [Get(FeederKeys(feeder_id).live)], deadline_s=deadline_s)).items
-    try:
-        record = decode(items[0].value, _LastSignal)
-    except (IndexError, Malformed):
+    if not (record := await read_record(client, FeederKeys(feeder_id).live, _LastSignal, deadline_s)):
         return -math.inf, Broadcast(None)
     return record.now_s + LIFE_S, Broadcast(record.status.level, record.status.firm_only)
 
@@ -63,10 +59,11 @@ class SignalSender:
 
     @property
     def has_lease(self) -> bool:
+        """Whether it may send a signal now."""
         return self._lease.is_held()
 
     async def run(self) -> None:
-        """Until cancelled, or Fenced. A feeder that has had no meter costs no timer and no read."""
+        """Tick until cancelled, or Fenced. A feeder that has had no meter costs no timer and no read."""
         await self._was_metered.wait()
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._lease.keep_renewed(self._make_up_tick))

@@ -16,6 +16,7 @@ from lowmere.clock import Clock
 from lowmere.coordinator.config import ReplicaConfig
 from lowmere.etcd.disk import MemberDisk
 from lowmere.files import write_atomically
+from lowmere.pki.replica_list_cache import ReplicaListCache
 from lowmere.protocol.codec import Malformed, NewerFormat, decode, decode_json, encode, encode_json
 from lowmere.protocol.messages import SignedReplicaList
 from lowmere.protocol.records import Head
@@ -36,14 +37,18 @@ AT_ONCE = 8  # feeders
 class SigningRecord(Struct, frozen=True):
     """What a replica has signed."""
 
-    is_complete: bool = False  # It goes back to the cluster's founding.
+    is_complete: bool = False  # It goes back to the cluster's bootstrap.
     feeders: dict[str, LastSigned] = {}
 
 
 class RecordStore(Protocol):
-    def load(self) -> SigningRecord: ...
+    """Where a signer keeps its `SigningRecord`."""
 
-    async def save(self, record: SigningRecord) -> None: ...
+    def load(self) -> SigningRecord:
+        """The record as it was last saved."""
+
+    async def save(self, record: SigningRecord) -> None:
+        """Return once the record is on the disk."""
 
 
 class RecordFile:
@@ -53,7 +58,7 @@ class RecordFile:
         self._path = Path(data_dir) / "signed.json"
 
     def load(self) -> SigningRecord:
-        """A damaged file counts as an empty disk."""
+        """The saved record. A damaged file counts as an empty disk."""
         try:
             return decode_json(self._path.read_bytes(), SigningRecord)
         except FileNotFoundError:
@@ -63,9 +68,11 @@ class RecordFile:
             return SigningRecord()
 
     def write(self, record: SigningRecord) -> None:
+        """Replace the file atomically, and wait for the disk."""
         write_atomically(self._path, encode_json(record))
 
     async def save(self, record: SigningRecord) -> None:
+        """As `write`, in a thread."""
         await asyncio.to_thread(self.write, record)
 
 
@@ -76,15 +83,20 @@ def read_credentials(config: ReplicaConfig) -> Credentials:
     return Credentials(key, bytes.fromhex(config.cluster_key), replica_list)
 
 
+def with_newest_list(own: Credentials, kept: ReplicaListCache) -> Credentials:
+    """The credentials with the highest replica list that has been seen; `own` itself if it has that."""
+    if kept.refresh().number > own.replicas.number and kept.signed:
+        return dataclasses.replace(own, replica_list=kept.signed)
+    return own
+
+
 async def run_signer(config: ReplicaConfig, clock: Clock) -> None:
     """A replica's signer, until it is cancelled. It goes by the highest list in the replica's folder."""
     member, own, kept = config.member, read_credentials(config), config.kept_list()
 
     def credentials() -> Credentials:
         nonlocal own
-        if kept.refresh().number > own.replicas.number and kept.signed:
-            own = dataclasses.replace(own, replica_list=kept.signed)
-        return own
+        return (own := with_newest_list(own, kept))
 
     client = Client(member.local_client_url, member.tls.client())
     try:
@@ -112,24 +124,25 @@ class Signer:
         self._saving, self._room = asyncio.Lock(), asyncio.Semaphore(AT_ONCE)
         self._settled: dict[str, tuple[int, ...]] = {}  # by feeder: epoch, and revisions of digest and vote
         self._deadline_s = DEADLINE_S
-        self._stirred = asyncio.Event()
+        self._wakeup = asyncio.Event()
         self._trouble = ""
 
     async def run(self) -> NoReturn:
+        """Vote on each new outcome, until cancelled."""
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._watch())
             while True:
-                self._stirred.clear()
+                self._wakeup.clear()
                 is_done = await self._look()
                 self._deadline_s = DEADLINE_S if is_done else min(1.5 * self._deadline_s, 10.0)
                 with contextlib.suppress(TimeoutError):
                     async with asyncio.timeout(LOOK_S if is_done else RETRY_S):
-                        await self._stirred.wait()
+                        await self._wakeup.wait()
 
     async def _watch(self) -> NoReturn:
         while True:
             with contextlib.suppress(StoreUnavailable):
-                await self._client.watch(under(layout.DIGESTS), self._stirred.set)
+                await self._client.watch(under(layout.DIGESTS), self._wakeup.set)
             await asyncio.sleep(LOOK_S)
 
     async def _look(self) -> bool:
@@ -143,11 +156,8 @@ class Signer:
         recovery_epoch, key, due = self._recovery_epoch(), self._credentials().public_key, []
         for feeder_id in (layout.feeder_of(each) for each in revisions if each.startswith(layout.DIGESTS)):
             keys = layout.FeederKeys(feeder_id)
-            if self._settled.get(feeder_id) != (
-                recovery_epoch,
-                revisions.get(keys.digest),
-                revisions.get(keys.vote(key)),
-            ):
+            state = recovery_epoch, revisions.get(keys.digest), revisions.get(keys.vote(key))
+            if self._settled.get(feeder_id) != state:
                 due.append(feeder_id)
         return all(await asyncio.gather(*map(self._try_to_vote, due)))
 
@@ -189,7 +199,7 @@ class Signer:
                 [unchanged(key, ours)], [Put(key, encode(vote))], (), self._deadline_s
             )
             if not result.succeeded:
-                self._stirred.set()
+                self._wakeup.set()
                 return
             revision = result.revision
             if vote.refusal not in ("", NOTHING_TO_SIGN):
@@ -199,7 +209,7 @@ class Signer:
             self._settled[feeder_id] = recovery_epoch, digest.revision, revision
 
     async def _remember(self, feeder_id: str, signed: LastSigned) -> None:
-        """Returns once it is on the disk. Feeders that wait together share one write."""
+        """Save what has been signed, and wait for the disk. Feeders that wait together share one write."""
         self._record = replace(self._record, feeders=self._record.feeders | {feeder_id: signed})
         async with self._saving:
             if self._saved.feeders.get(feeder_id) != signed:

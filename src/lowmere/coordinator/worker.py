@@ -1,7 +1,6 @@
-"""A worker process: it beats, takes the feeders that fall to it, and sends other farms on."""
+"""A worker process: it sends heartbeats, takes the feeders that fall to it, and redirects other farms."""
 
 import asyncio
-import dataclasses
 import logging
 import secrets
 import time
@@ -18,7 +17,7 @@ from lowmere.coordinator.meters import MeterServer
 from lowmere.coordinator.owner import FaultHook, Owner, read_clocks
 from lowmere.coordinator.placement import WorkerId
 from lowmere.coordinator.roster_sync import key_refusal, refusal
-from lowmere.coordinator.signing import read_credentials
+from lowmere.coordinator.signing import read_credentials, with_newest_list
 from lowmere.coordinator.status_records.live_draw import record_draws
 from lowmere.coordinator.status_records.progress import record_progress
 from lowmere.errors import UserError
@@ -41,8 +40,8 @@ RETAKE_S = 5.0
 DESERTED_AFTER_BEATS = 2  # are enough for a takeover, if most of the feeder's farms have come to ask for one
 
 
-async def _run_apart(owner: Owner) -> None:
-    """A fault in one feeder, such as in a merge rule from another package, must not stop the others."""
+async def _run_isolated(owner: Owner) -> None:
+    """Run an owner, and log any failure: one feeder's, as in a third party's rule, must not stop the rest."""
     try:
         await owner.run()
     except Exception:
@@ -51,12 +50,15 @@ async def _run_apart(owner: Owner) -> None:
 
 
 class Worker:
-    """Make it inside a running loop."""
+    """Serves farms' connections and runs the rounds of the feeders that it owns.
+
+    Create it inside a running event loop.
+    """
 
     def __init__(
-        self, config: ReplicaConfig, index: int, clock: Clock, probe: FaultHook | None = None
+        self, config: ReplicaConfig, index: int, clock: Clock, fault_hook: FaultHook | None = None
     ) -> None:
-        self._config, self._clock, self._probe = config, clock, probe
+        self._config, self._clock, self._fault_hook = config, clock, fault_hook
         self._port = config.farm_port + index
         self._id = WorkerId(config.member.name, index, f"{config.host}:{self._port}", secrets.token_hex(8))
         self._own, self._kept = read_credentials(config), config.kept_list()
@@ -69,7 +71,7 @@ class Worker:
         self._view: ClusterView | None = None
         self._view_asked_s = self._view_got_s = 0.0
         self._alive_s: dict[WorkerId, float] = {}  # Each has beaten since then.
-        self._stranded: defaultdict[str, set[str]] = defaultdict(set)  # farms that wait here, by feeder
+        self._waiting_farms: defaultdict[str, set[str]] = defaultdict(set)  # farms that wait here, by feeder
         self._standbys: dict[str, WorkerId] = {}
         self._registers: dict[str, Register | None] = {}  # as last read for a renewal, since that is costly
         self._timings = Timings(beat_s=0.25)  # until the store has been read
@@ -78,20 +80,12 @@ class Worker:
         self._jumps = JumpDetector(read_clocks(clock))
 
     async def run(self) -> None:
+        """Serve until cancelled."""
         host, tls = self._config.member.listen_host, self._config.farm_tls.server()
         try:
             async with asyncio.TaskGroup() as tasks:
-                tasks.create_task(
-                    gateway.serve(
-                        host,
-                        self._port,
-                        tls,
-                        self._converse,
-                        self._key_refusal,
-                        self._meters.converse,
-                        self._kept.headers,
-                    )
-                )
+                handlers = self._converse, self._key_refusal, self._meters.converse
+                tasks.create_task(gateway.serve(host, self._port, tls, *handlers, self._kept.headers))
                 tasks.create_task(self._meters.run())
                 tasks.create_task(record_progress(self._client, self.owners))
                 tasks.create_task(record_draws(self._client, self._clock, self.owners))
@@ -106,6 +100,7 @@ class Worker:
         return [owner for owner, _ in self._ownerships.values()]
 
     async def _turn(self, tasks: asyncio.TaskGroup) -> None:
+        """Send one heartbeat, and act on the state of the cluster that comes back with it."""
         asked_s = time.monotonic()
         has_given_up = self._view is None and self._view_got_s > 0
         try:
@@ -118,7 +113,7 @@ class Worker:
                 return
             await self._follow_list(view)
             if self._view and view.notice != self._view.notice:
-                for owner, _ in self._ownerships.values():
+                for owner in self.owners():
                     owner.notice()
             self._view, self._timings = view, view.timings
             self._jumps.recent_jump_s(read_clocks(self._clock), view.settings)  # so that it can settle
@@ -127,7 +122,7 @@ class Worker:
                 for worker, missed in view.missed.items()
             }
             self._view_asked_s, self._view_got_s = asked_s, time.monotonic()
-            for owner, _ in self._ownerships.values():  # Only now that the other workers can know it too.
+            for owner in self.owners():  # Only now that the other workers can know it too.
                 self._announce_standby(owner)
             await self._take_and_leave(view, tasks)
             self._choose_standbys(view)
@@ -148,11 +143,8 @@ class Worker:
             own = self._own
             self._kept.offer(await exchange_replica_list(self._client, own.replica_list, own.cluster_key))
             self._list_revision = view.list_revision
-        if self._kept.refresh().number > self._own.replicas.number and self._kept.signed:
-            self._own, self._list_revision = (
-                dataclasses.replace(self._own, replica_list=self._kept.signed),
-                -1,
-            )
+        if (newest := with_newest_list(self._own, self._kept)) is not self._own:
+            self._own, self._list_revision = newest, -1
             log.info("now going by replica list %d", self._own.replicas.number)
             for feeder_id in list(self._ownerships):
                 self._leave(feeder_id)
@@ -166,8 +158,10 @@ class Worker:
             await mark_recovery(self._client, recovery_epoch, view.settings, self._clock.now_s())
             self._marked_epoch = recovery_epoch
             return
-        heirs = {each: worker for each, worker in view.standbys.items() if view.owners[each] not in view.live}
-        owners = view.owners | {each: worker for each, worker in heirs.items() if worker in view.live}
+        successors = {
+            each: worker for each, worker in view.standbys.items() if view.owners[each] not in view.live
+        }
+        owners = view.owners | {each: worker for each, worker in successors.items() if worker in view.live}
         for feeder_id, worker in placement.place(view.sizes, owners, view.live).items():
             if feeder_id in self._ownerships or not (
                 worker == self._id or self._is_deserted(view, feeder_id)
@@ -181,21 +175,24 @@ class Worker:
                     self._client,
                     self._own,
                     self._clock,
-                    self._probe,
+                    self._fault_hook,
                     compare_clocks=self._compare_clocks,
                     guard=ClockGuard(self._jumps),
                 )
-                self._ownerships[feeder_id] = owner, tasks.create_task(_run_apart(owner))
+                self._ownerships[feeder_id] = owner, tasks.create_task(_run_isolated(owner))
                 self._choose_standbys(view)
                 self._announce_standby(owner)
         if self._ownerships and (move := placement.handover(view.sizes, view.owners, view.live, self._id)):
             await self._hand_over(*move)
 
     def _is_deserted(self, view: ClusterView, feeder_id: str) -> bool:
-        """Neither sign is enough alone: beats are late on a busy machine, and farms may lie."""
+        """Whether a feeder's owner is overdue, and most of its farms have come here to ask for another.
+
+        Neither sign is enough alone: heartbeats are late on a busy machine, and farms may lie.
+        """
         owner = view.owners.get(feeder_id)
         overdue = owner in view.live and view.missed[owner] >= DESERTED_AFTER_BEATS
-        most_are_here = 2 * len(self._stranded[feeder_id]) > view.sizes[feeder_id]
+        most_are_here = 2 * len(self._waiting_farms[feeder_id]) > view.sizes[feeder_id]
         return overdue and most_are_here and self._id in view.live
 
     def _choose_standbys(self, view: ClusterView) -> None:
@@ -213,14 +210,14 @@ class Worker:
         owner.announce(Welcome(worker.address if worker else None, self._timings.patience_s, replicas))
 
     async def _compare_clocks(self) -> None:
-        """By then every live worker has been seen afresh, and an outvoted one has lost its feeders."""
+        """Wait until every live worker has been seen afresh. One with a wrong clock then owns nothing."""
         for _ in range(DEAD_AFTER_BEATS + 1):
             since_s = time.monotonic()
             while self._view_got_s < since_s:
                 await self._news.wait()
 
     async def _hand_over(self, feeder_id: str, taker: WorkerId) -> None:
-        """Only between rounds, so that it costs the farms nothing but a new connection."""
+        """Give a feeder to another worker if it is between rounds, when that costs farms only a reconnect."""
         owner = self._owner_of(feeder_id)
         if owner and owner.machine and owner.machine.idle:
             log.info("handing feeder %s to %s", feeder_id, taker.address, extra=owner.fields)
@@ -235,8 +232,8 @@ class Worker:
 
     def _key_refusal(self, site_id: str, fingerprint: bytes) -> str | None:
         """Why the key may not speak for the farm, if the farm is on a feeder that we own."""
-        for owner, _ in self._ownerships.values():
-            if (register := owner.registrar.register) and site_id in register.sites:
+        for owner in self.owners():
+            if (register := owner.roster_sync.register) and site_id in register.sites:
                 return key_refusal(register, site_id, fingerprint)
         return None
 
@@ -279,10 +276,10 @@ class Worker:
     async def _admit(self, connection: PeerSocket, hello: Hello) -> None:
         card, hello_s = hello.card, time.monotonic()
         if owner := await self._find_owner(hello, hello_s):
-            await owner.registrar.catch_up(connection, hello)
+            await owner.roster_sync.catch_up(connection, hello)
         if not owner or not owner.machine or not owner.welcome:
             connection.write(frame(Redirect(self._elsewhere(hello, hello_s))))
-        elif reason := refusal(owner.registrar.register, connection, card):
+        elif reason := refusal(owner.roster_sync.register, connection, card):
             connection.reject(Rejected(0, "unknown", reason))
         elif card.site_id not in owner.machine.config.site_ids:
             owner.heard_clock(card.site_id, hello.wall_s)  # That round may be waiting for farms' clocks.
@@ -291,12 +288,12 @@ class Worker:
             connection.write(
                 frame(Rejected(0, "unknown", "this farm is new, and takes part from the next round"))
             )
-        elif owner.is_checking_with_another(card):
+        elif owner.is_checking_with_older_card(card):
             connection.write(frame(Rejected(0, "unknown", "its new keys take part from the next round")))
         else:
             owner.heard_clock(card.site_id, hello.wall_s)
             connection.write(frame(owner.welcome))
-            owner.registrar.greet(connection, hello)
+            owner.roster_sync.greet(connection, hello)
             await owner.attend(owner.machine, connection, card)
 
     async def _find_owner(self, hello: Hello, hello_s: float) -> Owner | None:
@@ -312,11 +309,11 @@ class Worker:
                 return owner
             if not self._view or self._elsewhere(hello, hello_s):
                 break
-            self._stranded[feeder_id].add(site_id)
+            self._waiting_farms[feeder_id].add(site_id)
             try:
                 await self._news.wait()
             finally:
-                self._stranded[feeder_id].discard(site_id)
+                self._waiting_farms[feeder_id].discard(site_id)
         return None
 
     def _elsewhere(self, hello: Hello, hello_s: float) -> str | None:

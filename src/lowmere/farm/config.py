@@ -19,11 +19,10 @@ from lowmere.pki.checks import check_file, check_folder, check_tls
 from lowmere.pki.replica_list_cache import ReplicaListCache
 from lowmere.pki.tls import TlsFiles
 from lowmere.protocol.codec import Malformed, decode
-from lowmere.protocol.farm.machine import Identity
+from lowmere.protocol.farm.state import Identity
 from lowmere.protocol.messages import SignedReplicaList
 from lowmere.protocol.replica_list import verify_list
-from lowmere.protocol.settings import Seconds
-from lowmere.protocol.timetable import Timetable
+from lowmere.protocol.settings import Seconds, Timetable
 from lowmere.secagg.mask_keys import SignedMaskKey, mask_public_key
 
 

@@ -157,7 +157,7 @@ class FeederController:
             one.compare([each for each in fresh if each is not one], scale_kw)
 
     def forget(self, meter_id: str) -> None:
-        """The meter has been revoked."""
+        """Drop a meter that has been revoked, and what it showed about the others."""
         self._sound_s.pop(meter_id, None)
         if self._monitors.pop(meter_id, None):
             for monitor in self._monitors.values():

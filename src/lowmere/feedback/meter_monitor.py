@@ -40,19 +40,16 @@ class FeederMeterMonitor:
         self.arrived_s = self._changed_s = -math.inf
         self._impossible_s = -math.inf  # when such a reading last arrived
         self._recent: deque[tuple[float, float]] = deque(maxlen=RECENT)  # time and kW
-        self._under, self._compared_s = (
-            0.0,
-            -math.inf,
-        )  # the part of the time lately that it was under another
+        self._under = 0.0  # the part of the time lately that it was under another
+        self._compared_s = -math.inf
         self._still_s = self._still_kw = math.inf  # the reading from which it has not moved
-        self._spans_kw: dict[
-            FeederMeterMonitor, tuple[float, float]
-        ] = {}  # each other's least and most since then
+        # each other meter's least and most since then
+        self._spans_kw: dict[FeederMeterMonitor, tuple[float, float]] = {}
         self._left_behind_s = math.inf  # when one of those first spanned MOVED
         self._is_higher = False
 
     def note_impossible(self, now_s: float) -> None:
-        """A reading came that no feeder of this size can draw. It counts as none."""
+        """Note a reading that no feeder of this size can draw. It counts as no reading."""
         self._impossible_s = now_s
 
     def note(self, now_s: float, measured_s: float, kw: float, scale_kw: float) -> None:
@@ -68,19 +65,19 @@ class FeederMeterMonitor:
         self.measured_s, self.kw, self.arrived_s = measured_s, kw, now_s
 
     def compare(self, others: Collection["FeederMeterMonitor"], scale_kw: float) -> None:
-        """Hold this meter against the others that have a fresh reading."""
-        witnesses = [each for each in others if not each._is_higher]
-        is_under = any(_is_under(self.kw, each.kw, scale_kw) for each in witnesses if not each._is_frozen)
+        """Compare this meter with the others that have a fresh reading."""
+        credible = [each for each in others if not each._is_higher]
+        is_under = any(_is_under(self.kw, each.kw, scale_kw) for each in credible if not each._is_frozen)
         elapsed_s, self._compared_s = min(self.measured_s - self._compared_s, SILENT_S), self.measured_s
         self._under = is_under + (self._under - is_under) * math.exp(-elapsed_s / MEMORY_S)
-        if not witnesses:
+        if not credible:
             return
-        other_kw = max(each.kw for each in witnesses)
+        other_kw = max(each.kw for each in credible)
         if self.kw > max(MOST_DRAW * scale_kw, CONTRADICTING * other_kw):
             self._is_higher = True
         elif other_kw >= COMPARABLE * scale_kw and not _is_under(other_kw, self.kw, scale_kw):
             self._is_higher = False
-        for each in witnesses:
+        for each in credible:
             if len(each._recent) < RECENT or each._recent[0][0] < self._still_s + STUCK_S:
                 continue  # It may only be showing, a little later, the last move of this one.
             middle_kw = sorted(kw for _, kw in each._recent)[1:-1]
@@ -90,7 +87,7 @@ class FeederMeterMonitor:
                 self._left_behind_s = min(self._left_behind_s, each.measured_s)
 
     def forget_comparisons(self) -> None:
-        """Another meter has been revoked, so what it showed about this one no longer holds."""
+        """Forget what other meters showed about this one, since one of them has been revoked."""
         self._spans_kw, self._left_behind_s = {}, math.inf
         self._under, self._is_higher = 0.0, False
 

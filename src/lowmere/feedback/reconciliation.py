@@ -71,6 +71,7 @@ class Reconciliation(msgspec.Struct, frozen=True):
 
     @property
     def is_biased(self) -> bool:
+        """Whether the meter reads low by enough to raise an alarm."""
         return self.bias > ALARMING_BIAS
 
     def other_load_kw(self) -> Floats:

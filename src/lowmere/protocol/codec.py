@@ -20,7 +20,7 @@ class Malformed(Exception):
 
 
 class NewerFormat(Malformed, UserError):
-    """Not damage, so never a reason to start afresh."""
+    """The bytes are from a later Lowmere. That is not damage, so it is never a reason to start afresh."""
 
     def __init__(self, format: int) -> None:
         super().__init__(f"written in format {format}, but this Lowmere reads format {FORMAT}: upgrade it")
@@ -31,10 +31,12 @@ class _Versioned(msgspec.Struct):
 
 
 def encode(value: object) -> bytes:
+    """The value's bytes, for the wire or the store."""
     return bytes([FORMAT]) + msgspec.msgpack.encode(value)
 
 
 def decode(data: bytes, kind: type[T]) -> T:
+    """The value of this type that `encode` made. Raises Malformed."""
     if data[:1] > bytes([FORMAT]):
         raise NewerFormat(data[0])
     if data[:1] != bytes([FORMAT]):
@@ -47,10 +49,12 @@ def decode(data: bytes, kind: type[T]) -> T:
 
 
 def encode_json(value: msgspec.Struct) -> bytes:
+    """The struct as JSON, with the format's version."""
     return msgspec.json.encode({"format": FORMAT, **msgspec.to_builtins(value)})
 
 
 def decode_json(data: bytes, kind: type[T]) -> T:
+    """The value of this type that `encode_json` made. Raises Malformed."""
     try:
         if (format := msgspec.json.decode(data, type=_Versioned).format) > FORMAT:
             raise NewerFormat(format)

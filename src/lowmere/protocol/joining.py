@@ -19,7 +19,7 @@ _PREFIX = "lowmere-"
 
 class _Printable(Struct, frozen=True, array_like=True):
     def text(self) -> str:
-        """zlib is there for its checksum, since tokens are copied by hand."""
+        """The token as one line of text. zlib is there for its checksum, since tokens are copied by hand."""
         return _PREFIX + base64.urlsafe_b64encode(zlib.compress(encode(self))).decode().rstrip("=")
 
     @classmethod
@@ -32,6 +32,8 @@ class _Printable(Struct, frozen=True, array_like=True):
 
 
 class Token(_Printable, frozen=True):
+    """What a farm's installer is given: a secret invitation, and where to use it."""
+
     invitation: Invitation
     urls: tuple[str, ...]  # of the replicas' APIs
     trusted: bytes  # DER: the authorities behind those; if empty, the system's
@@ -52,6 +54,8 @@ class MeterToken(_Printable, frozen=True):
 
 
 class MeterApplication(Struct, frozen=True):
+    """A meter's request to join."""
+
     feeder_id: str
     meter_id: str
     secret: str
@@ -59,6 +63,8 @@ class MeterApplication(Struct, frozen=True):
 
 
 class MeterAdmission(Struct, frozen=True):
+    """What a meter is given when it joins."""
+
     cap_kw: float
     replicas: tuple[str, ...]  # where it asks for its feeder's owner
     certificate: bytes  # PEM
@@ -68,14 +74,16 @@ class MeterAdmission(Struct, frozen=True):
 
 
 class Application(Struct, frozen=True):
-    """Public keys only."""
+    """A farm's request to join. It holds public keys only."""
 
     card: SignedMaskKey
     tls_key: Annotated[bytes, Meta(max_length=200)]  # P-256, as DER
-    claim: bytes  # see Card.claims
+    claim: bytes  # see SignedMaskKey.claims
 
 
 class Admission(Struct, frozen=True):
+    """What a farm is given when it joins."""
+
     site: Site
     replicas: tuple[str, ...]  # where it asks for its owner
     certificate: bytes  # PEM

@@ -34,7 +34,7 @@ NAMED_FOR: dict[Reason, str] = {
 
 
 class Message(Struct, frozen=True, array_like=True, tag=True):
-    """A later format may add fields at the end, which this one skips."""
+    """A message on the wire. A later format may add fields at the end, which this one skips."""
 
 
 # Making and keeping a connection.
@@ -49,6 +49,8 @@ class KeyChange(Struct, frozen=True, array_like=True):
 
 
 class Hello(Message, frozen=True):
+    """A farm's first message on a connection."""
+
     card: SignedMaskKey
     rebooted: bool  # It has heard no outcome since it started, so its disk may be old.
     lost: Address | None = None  # the owner that it can no longer reach
@@ -58,6 +60,8 @@ class Hello(Message, frozen=True):
 
 
 class Welcome(Message, frozen=True):
+    """The owner's answer to `Hello`. It is sent again whenever it changes."""
+
     standby: Address | None  # where the feeder goes if this replica fails
     # how long a silence may last, when a message is due, before the farm asks why
     patience_s: Annotated[float, Meta(gt=0, le=86400)]
@@ -72,10 +76,14 @@ class SignedReplicaList(Message, frozen=True):
 
 
 class Redirect(Message, frozen=True):
+    """This worker doesn't own the feeder: try that address, or with None any other."""
+
     owner: Address | None
 
 
 class Ping(Message, frozen=True):
+    """Asks the owner for a `Pong`, to keep the connection alive and to compare clocks."""
+
     wall_s: float | None = None  # as in Hello, since a clock may be set later
     uptime_s: float | None = None  # the farm's, to be echoed
 
@@ -89,7 +97,7 @@ class Pong(Message, frozen=True):
 
 
 class Rejected(Message, frozen=True):
-    """The message changed nothing."""
+    """Says that a message changed nothing, and why."""
 
     round: Number
     reason: Reason
@@ -123,19 +131,21 @@ class SiteConfig(Message, frozen=True):
 
 
 class SiteConfigAck(Message, frozen=True):
-    """That listing is on the farm's disk."""
+    """Says that a `SiteConfig` is on the farm's disk."""
 
     edition: int
 
 
 class Renew(Message, frozen=True):
-    """In place of Hello, to any worker."""
+    """Asks any worker for a new certificate. It is sent in place of `Hello`."""
 
     card: SignedMaskKey
     tls_key: bytes = b""  # as DER, for a rotation; by default, the key that the farm connected with
 
 
 class Renewed(Message, frozen=True):
+    """The answer to `Renew`."""
+
     certificate: bytes  # PEM, followed by its authority's
 
 
@@ -149,6 +159,8 @@ class Rotate(Message, frozen=True):
 
 
 class Open(Message, frozen=True):
+    """Announces a round, and asks each farm for its update."""
+
     round: Number
     base_version: Number
     outlook: RoundInputs
@@ -158,11 +170,14 @@ class Open(Message, frozen=True):
 
 
 class Update(Message, frozen=True):
+    """A farm's local update for federated learning, trained from `base_version`."""
+
     round: Number
     base_version: Number
     contribution: LocalUpdate
 
     def digest(self) -> bytes:
+        """The 16 bytes by which a `Receipt` names this update."""
         return hashlib.sha256(encode(self.contribution)).digest()[:16]
 
 
@@ -181,6 +196,8 @@ class KeyExchange(Message, frozen=True):
 
 
 class Check(Message, frozen=True):
+    """Asks each farm for its draw under each candidate policy, masked for secure aggregation."""
+
     round: Number
     attempt: Number
     base_version: Number
@@ -191,6 +208,8 @@ class Check(Message, frozen=True):
 
 
 class MaskedShare(Message, frozen=True):
+    """A farm's answer to `Check`. `seeds` lets each keeper make its share of the mask."""
+
     round: Number
     attempt: Number
     masked: bytes  # the farm's values and their proof
@@ -214,6 +233,8 @@ class Query(Message, frozen=True):
 
 
 class Sketch(Message, frozen=True):
+    """A keeper's answer to `Query`: its shares of the farms' proofs, evaluated at the challenge."""
+
     round: Number
     attempt: Number
     part: Number
@@ -230,12 +251,16 @@ class Unmask(Message, frozen=True):
 
 
 class MaskTotal(Message, frozen=True):
+    """A keeper's answer to `Unmask`: the total of its shares, with noise."""
+
     round: Number
     attempt: Number
     total: bytes
 
 
 class Signature(Struct, frozen=True, array_like=True):
+    """One replica's signature of an outcome."""
+
     key: bytes  # a replica's public signing key
     value: bytes
 
@@ -287,7 +312,10 @@ class Signal(Message, frozen=True):
 
 
 class ShortSignal(Message, frozen=True, tag="S"):
-    """A signal as it goes down a farm's line, 15 bytes shorter: its time and level count whole steps."""
+    """A signal as it goes down a farm's line: its time and level count whole steps.
+
+    It is 15 bytes shorter, and one is sent every 5 s, so it saves a farm about 8 MB in 30 days.
+    """
 
     round: Number
     version: Number
@@ -349,9 +377,11 @@ ToFarm = Welcome | Renewed | Rotate | Redirect | Pong | Rejected | Receipt | Ins
 
 
 def from_farm(data: bytes) -> FromFarm:
+    """A farm's message, decoded. Raises Malformed."""
     return decode(data, cast(type[FromFarm], FromFarm))
 
 
 def to_farm(data: bytes) -> ToFarm:
+    """A message for a farm, decoded, with a `ShortSignal` expanded. Raises Malformed."""
     message = decode(data, cast(type[ToFarm | ShortSignal], ToFarm | ShortSignal))
     return message.signal() if isinstance(message, ShortSignal) else message

@@ -10,6 +10,8 @@ from typing import cast
 from lowmere.protocol.codec import decode
 from lowmere.protocol.messages import Address, Message
 
+MEMORY_S = 600.0  # A clock's lead is remembered for between one and two times this.
+
 
 class FeederReading(Message, frozen=True):
     """The feeder's draw; import is positive."""
@@ -31,7 +33,7 @@ class RenewMeter(Message, frozen=True):
 
 
 class Directions(Message, frozen=True):
-    """Sent once a meter is admitted, and whenever it changes."""
+    """Tells a meter where to send readings. It is sent on admission, and whenever it changes."""
 
     uptime_s: float
     is_owner: bool  # If so, send readings here.
@@ -46,11 +48,13 @@ class MeterReceipt(Message, frozen=True):
 
 
 class MeterRenewed(Message, frozen=True):
+    """The answer to `RenewMeter`."""
+
     certificate: bytes  # PEM, followed by its authority's
 
 
 class MeterRefused(Message, frozen=True):
-    """The last message on its connection."""
+    """Says why a meter is shut out. It is the last message on its connection."""
 
     reason: str
 
@@ -68,9 +72,30 @@ def reading_at(taken_s: float, kw: float, heard_s: float, worker_s: float) -> Fe
     return FeederReading(worker_s + (taken_s - heard_s), kw)
 
 
+class StampedAges:
+    """Works out the age of one source's readings, which are stamped by a clock that may be wrong.
+
+    A slow clock makes its readings look old. A fast one shows itself by a stamp from the future, and its lead
+    is then added to every age, so that it can't hide a delay.
+    """
+
+    def __init__(self) -> None:
+        self._leads_s: dict[int, float] = {}  # the greatest in each stretch of MEMORY_S
+
+    def age_s(self, uptime_s: float, now_s: float, stamp_s: float) -> float:
+        """How old a reading that arrives at Unix time `now_s` is."""
+        stretch, lead_s = int(uptime_s // MEMORY_S), stamp_s - now_s
+        recent = sorted(self._leads_s.keys() | {stretch})[-2:]  # so that a silence forgets nothing
+        self._leads_s = {each: self._leads_s.get(each, 0.0) for each in recent}
+        self._leads_s[stretch] = max(self._leads_s[stretch], lead_s)
+        return max(self._leads_s.values()) - lead_s
+
+
 def from_meter(data: bytes) -> FromMeter:
+    """A meter's message, decoded. Raises Malformed."""
     return decode(data, cast(type[FromMeter], FromMeter))
 
 
 def to_meter(data: bytes) -> ToMeter:
+    """A message for a meter, decoded. Raises Malformed."""
     return decode(data, cast(type[ToMeter], ToMeter))

@@ -15,7 +15,10 @@ _PURPOSE = b"lowmere outcome"
 
 
 class Outcome(Struct, frozen=True, array_like=True):
-    """A version bears the number of the round that published it, so no number can come up twice."""
+    """How a round ended: the active version, its policy, and the safety limits.
+
+    A version bears the number of the round that published it, so no number can come up twice.
+    """
 
     feeder_id: str
     round: Number
@@ -29,10 +32,12 @@ class Outcome(Struct, frozen=True, array_like=True):
 
     @property
     def published(self) -> bool:
+        """Whether this round published a version, or else was refused."""
         return self.version == self.round
 
 
 def policy_sha256(policy: Policy) -> str:
+    """The policy's digest, in hex."""
     return hashlib.sha256(encode(policy)).hexdigest()
 
 

@@ -1,4 +1,4 @@
-"""What the operator has told a feeder's owner to do. No order can get a policy past the check."""
+"""The operator's overrides for a feeder. None of them can get a policy past the check."""
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -8,12 +8,16 @@ from lowmere.protocol.policy import Policy
 
 
 class GoBack(Struct, frozen=True):
+    """An order to make an earlier version's policy the next version."""
+
     version: int
     policy: Policy
     replaces: int  # no later version had been published when this was asked for
 
 
 class Overrides(Struct, frozen=True):
+    """What the operator has told one feeder's owner to do."""
+
     paused: bool = False  # Rounds are still checked, and still send their limits.
     to_share: bool = False
     share_through: int = 0  # a round that opened before a sudden cap was known
@@ -21,6 +25,7 @@ class Overrides(Struct, frozen=True):
     clock_confirmed_s: float | None = None  # when the operator last vouched for the replicas' clocks
 
     def going_back(self, active_version: int) -> GoBack | None:
+        """The order to go back, unless a version has been published since it was given."""
         return self.go_back if self.go_back and active_version <= self.go_back.replaces else None
 
     def falls_back_through(self, decided_round: int) -> int | None:
@@ -30,7 +35,7 @@ class Overrides(Struct, frozen=True):
         return None
 
     def applied(self, decision: Decision, proposal: Proposal, active_version: int) -> Decision:
-        """Going back works during a pause too, so that the earlier policy can be made to stay."""
+        """The decision under these overrides. Going back works in a pause, so the policy can then stay."""
         back, first = self.going_back(active_version), proposal.candidates[0]
         if not decision.policy or not (back or self.paused):
             return decision
@@ -38,11 +43,7 @@ class Overrides(Struct, frozen=True):
             return _explained(decision, None, "publishing is paused")
         if (first.parameters, first.allowances.firm) != (back.policy.parameters, back.policy.allowances.firm):
             return _explained(decision, None, f"held back, to go back to version {back.version} next")
-        cut = (
-            ""
-            if decision.policy.allowances.firm == first.allowances.firm
-            else ", cut where it no longer passes"
-        )
+        cut = ", cut where it no longer passes" * (decision.policy.allowances.firm != first.allowances.firm)
         return _explained(decision, decision.policy, f"back to version {back.version}{cut}")
 
 

@@ -16,10 +16,14 @@ from lowmere.protocol.policy import Policy
 
 
 class Record(Struct, frozen=True, array_like=True, tag=True):
+    """One entry of a round's log."""
+
     round: int
 
 
 class Opened(Record, frozen=True):
+    """The round has begun, on this version and these prices and caps. Updates are due by `deadline_s`."""
+
     base_version: int
     start_s: float  # on the feeder's clock
     length_s: float
@@ -28,19 +32,25 @@ class Opened(Record, frozen=True):
 
 
 class Accepted(Record, frozen=True):
+    """A batch of updates that count in this round, by farm."""
+
     contributions: dict[str, LocalUpdate]
 
 
 class Sealed(Record, frozen=True):
+    """No more updates are taken."""
+
     uploads_due_s: float
 
 
 class Proposed(Record, frozen=True):
+    """The updates have been merged into these candidate policies."""
+
     proposal: Proposal
 
 
 class Attempted(Record, frozen=True):
-    """Stored before any farm hears of it, so that two owners never share an attempt's number."""
+    """An attempt at the secure sum. It is stored first, so two owners never share an attempt's number."""
 
     attempt: int
     keepers: tuple[tuple[str, ...], ...]
@@ -89,9 +99,7 @@ class Evidence(Struct, frozen=True):
 class Head(Struct, frozen=True):
     """All that the next round needs of the earlier ones."""
 
-    outcome: (
-        SignedOutcome  # It is stored with no signatures, since replicas sign only what they have read there.
-    )
+    outcome: SignedOutcome  # stored unsigned, since replicas sign only what they have read from the store
     merge_state: bytes
     withdrawn_from: int = 0  # If set, the outcome is from the future and not sent; rounds go on from this.
     basis: SignedOutcome | None = None  # the last that a majority signed, whose version is the active one
@@ -102,7 +110,7 @@ class Head(Struct, frozen=True):
 
 
 class Decided(Record, frozen=True):
-    """Stored as its two parts, which outlive the round's other entries."""
+    """The round's outcome and evidence. They are stored apart, and outlive its other entries."""
 
     head: Head
     evidence: Evidence
@@ -124,6 +132,7 @@ class RoundLog:
     named: dict[str, str] = field(default_factory=dict)
 
     def apply(self, entry: Accepted | Sealed | Proposed | Attempted | Summed | Verified) -> None:
+        """Add a stored entry."""
         match entry:
             case Accepted():
                 self.contributions.update(entry.contributions)

@@ -24,6 +24,8 @@ Bytes32 = Annotated[bytes, Meta(min_length=32, max_length=32)]
 
 
 class ListedReplica(Struct, frozen=True, array_like=True):
+    """One replica's name and public keys."""
+
     name: str
     since: Number  # the first list that had these keys
     signing_key: Bytes32  # Ed25519, public
@@ -32,6 +34,8 @@ class ListedReplica(Struct, frozen=True, array_like=True):
 
 
 class ReplicaList(Struct, frozen=True, array_like=True):
+    """The replicas whose signatures count, as of one numbered list."""
+
     number: Number  # from 1
     replicas: Annotated[tuple[ListedReplica, ...], Meta(min_length=1)]
     # No farm charges under the outcome of a round that started earlier, since a thief may have set its caps
@@ -40,10 +44,12 @@ class ReplicaList(Struct, frozen=True, array_like=True):
 
     @property
     def holds_charging(self) -> bool:
+        """Whether no farm may charge until the operator has confirmed the caps and rosters."""
         return self.charge_from_s == UNTIL_CONFIRMED
 
     @property
     def majority(self) -> int:
+        """How many signatures an outcome needs."""
         return len(self.replicas) // 2 + 1
 
     @property
@@ -53,6 +59,7 @@ class ReplicaList(Struct, frozen=True, array_like=True):
 
     @property
     def signing_keys(self) -> list[bytes]:
+        """The replicas' public Ed25519 keys."""
         return [each.signing_key for each in self.replicas]
 
     def may_revoke(self, earlier: "ReplicaList") -> bool:
@@ -61,6 +68,7 @@ class ReplicaList(Struct, frozen=True, array_like=True):
 
 
 def sign_list(replicas: ReplicaList, private_cluster_key: bytes) -> SignedReplicaList:
+    """The list, signed with the cluster key."""
     body = encode(replicas)
     key = Ed25519PrivateKey.from_private_bytes(private_cluster_key)
     return SignedReplicaList(body, key.sign(_PURPOSE + body))
@@ -111,8 +119,10 @@ class Credentials:
 
     @cached_property
     def public_key(self) -> bytes:
+        """The public half of its signing key."""
         return self.key.public_key().public_bytes_raw()
 
     @cached_property
     def replicas(self) -> ReplicaList:
+        """Its replica list, verified."""
         return verify_list(self.replica_list, self.cluster_key)

@@ -1,19 +1,42 @@
 """What the operator sets for a whole cluster, and the prices and caps that make a round's outlook."""
 
 from collections.abc import Iterable
-from typing import Annotated
+from typing import Annotated, NamedTuple
 
 import numpy as np
 from msgspec import Meta, Struct
 
 from lowmere.grid.tariff import HORIZON, PRICE_HISTORY, RoundInputs
-from lowmere.protocol.timetable import Timetable
+from lowmere.grid.time import MAX_SKEW_S
 
 Seconds = Annotated[float, Meta(gt=0)]
 
 
+class Timetable(NamedTuple):
+    """When a cluster's rounds start, in Unix seconds. A farm checks messages against it."""
+
+    epoch_s: float  # when round 1 starts
+    round_s: float
+
+    def start_of(self, round: int) -> float:
+        """When this round starts."""
+        return self.epoch_s + (round - 1) * self.round_s
+
+    def earliest_round(self, now_s: float) -> int:
+        """The lowest round that can be in progress, if `now_s` is within the allowed skew of true."""
+        return self.round_at(now_s - MAX_SKEW_S)
+
+    def latest_round(self, now_s: float) -> int:
+        """The highest such round. Any later one is from the future."""
+        return self.round_at(now_s + MAX_SKEW_S)
+
+    def round_at(self, unix_s: float) -> int:
+        """The round that is in progress at this time."""
+        return int((unix_s - self.epoch_s) // self.round_s) + 1
+
+
 class Timings(Struct, frozen=True):
-    """Real seconds. They decide how soon things happen, never what is safe."""
+    """How long each wait lasts, in real seconds. They decide how soon things happen, never what is safe."""
 
     upload_window_s: Seconds = 60.0
     check_window_s: Seconds = 120.0  # the longest wait for draws, even while they keep coming
@@ -23,7 +46,9 @@ class Timings(Struct, frozen=True):
 
     def __post_init__(self) -> None:
         if self.check_window_s < self.grace_s:
-            raise ValueError("check_window_s must be at least grace_s")
+            raise ValueError(
+                f"check_window_s must be at least grace_s ({self.grace_s:g}), not {self.check_window_s:g}"
+            )
 
     @classmethod
     def for_round(cls, round_s: float) -> "Timings":
@@ -38,6 +63,8 @@ class Timings(Struct, frozen=True):
 
 
 class Settings(Struct, frozen=True):
+    """The whole cluster's settings."""
+
     epoch_s: float  # when round 1 starts, on the feeder's clock
     round_s: Seconds = 3600.0
     rule: str = "default"
@@ -47,12 +74,15 @@ class Settings(Struct, frozen=True):
 
     @property
     def timetable(self) -> Timetable:
+        """When its rounds start."""
         return Timetable(self.epoch_s, self.round_s)
 
     def round_at(self, unix_s: float) -> int:
+        """The round that is in progress at this time."""
         return self.timetable.round_at(unix_s)
 
     def start_of(self, round: int) -> float:
+        """When this round starts, in Unix seconds."""
         return self.timetable.start_of(round)
 
 
@@ -66,7 +96,7 @@ class Prices(Struct, frozen=True):
 
 
 class TemporaryCap(Struct, frozen=True):
-    """From interval `start` up to but not including `end`. Nobody acts on it before `announced`."""
+    """A cap from interval `start` up to but not including `end`. Nobody acts on it before `announced`."""
 
     start: int
     end: int

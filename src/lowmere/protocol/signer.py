@@ -39,6 +39,7 @@ class Digest(Struct, frozen=True, array_like=True):
 
     @classmethod
     def of(cls, head: Head | None) -> "Digest":
+        """The digest that names this head's outcome."""
         if not head or head.withdrawn_from:
             return cls()
         return cls(decode(head.outcome.body, Outcome).start_s, hashlib.sha256(head.outcome.body).hexdigest())
@@ -136,9 +137,10 @@ def signed_by(
 
 
 def _conflict(this: LastSigned, last: LastSigned | None, seen: DigestRead) -> str:
-    """A round that was signed by a clock that has since been set back does not count.
+    """Why this outcome conflicts with the last that we signed; empty if it doesn't.
 
-    Rounds are compared by their starts, which our clock bounds. Only farms can tell a false round number.
+    A round that was signed by a clock that has since been set back does not count. Rounds are compared by
+    their starts, which our clock bounds. Only farms can tell a false round number.
     """
     if last and this.start_s - 2 * ROUNDING_S <= last.start_s <= seen.after_s + 2 * MAX_SKEW_S:
         return f"it has signed another outcome for round {last.round}"
@@ -148,6 +150,7 @@ def _conflict(this: LastSigned, last: LastSigned | None, seen: DigestRead) -> st
 
 
 def _doubt(outcome: Outcome, seen: DigestRead, earlier: Attestation, own: Credentials) -> str:
+    """Why the outcome might be a second one for its round, or name a false version; empty if it can't."""
     if outcome.feeder_id != seen.position.feeder_id:
         return f"the outcome is for feeder {outcome.feeder_id}"
     # Half a round, so that a start can't be made to pass for the true one in many small steps.
@@ -170,8 +173,8 @@ def _was_published(outcome: Outcome, basis: SignedOutcome | None, own: Credentia
         was = verify_earlier(basis, own.cluster_key, own.replicas, least)
     except Malformed:
         return False
-    # We know no timetable, so we may have signed a used round's number under a later start. Farms hold the
-    # outcome to theirs, so it is enough that the basis is on the same one.
+    # A signer has no timetable, so it can't check a round's number against its start. So require the same
+    # spacing as the earlier outcome; farms check the rest.
     start_s = outcome.start_s - (outcome.round - was.round) * outcome.length_s
     if not (was.length_s == outcome.length_s and abs(was.start_s - start_s) <= ROUNDING_S):
         return False

@@ -10,7 +10,7 @@ from lowmere.grid.tariff import RoundInputs
 from lowmere.protocol.codec import encode
 from lowmere.protocol.messages import Check, Query
 from lowmere.protocol.policy import sum_layout
-from lowmere.protocol.timetable import Timetable
+from lowmere.protocol.settings import Timetable
 from lowmere.secagg.masks import Refusal, SumContext
 
 # Attempts in one round, by all its owners together. Each is another noisy look at the same readings.
@@ -19,12 +19,12 @@ MAX_GROWTH = 2.0  # of a battery or a connection, on the replicas' word alone
 
 
 def outlook_digest(outlook: RoundInputs) -> bytes:
-    """Names the time, the caps and the prices that a check is about."""
+    """The SHA-256 of the time, the caps and the prices that a check is about."""
     return hashlib.sha256(encode(replace(outlook, nominal_cap_kw=float(outlook.nominal_cap_kw)))).digest()
 
 
-def sum_terms(feeder_id: str, asked: Check | Query) -> SumContext:
-    """The terms of the sum that a check asks for, or that a keeper is asked about."""
+def sum_context(feeder_id: str, asked: Check | Query) -> SumContext:
+    """The context of the sum that a check asks for, or that a keeper is asked about."""
     if isinstance(asked, Query):
         subject, kinds = asked.subject, asked.kinds
     else:

@@ -17,11 +17,12 @@ from lowmere.protocol.codec import Malformed
 from lowmere.protocol.messages import Check, Open
 from lowmere.protocol.outcome import Outcome
 from lowmere.protocol.policy import Policy
-from lowmere.protocol.timetable import Timetable
+from lowmere.protocol.settings import Timetable
 from lowmere.secagg.masks import MAX_VALUES
 
 MAX_INTERVAL = 2**31
 MAX_CANDIDATES = MAX_VALUES // DAY  # No draw could hold more.
+MAX_FLOAT32 = float(np.finfo(np.float32).max)
 ROUNDING_S = 0.001
 
 
@@ -29,26 +30,35 @@ class FromTheFuture(Malformed):
     """The message's round has not begun by the farm's clock, so that clock or the sender's is wrong."""
 
 
-def screen_outlook(outlook: RoundInputs) -> None:
-    _require(max(abs(outlook.now), abs(outlook.first)) < MAX_INTERVAL, "the outlook's time")
-    for prices in outlook.import_price, outlook.export_price:
-        _require(len(prices) in range(0, 4 * (PRICE_HISTORY + 2 * HORIZON) + 1, 4), "the number of prices")
-    _require(0 <= outlook.nominal_cap_kw < 2.0**127 and _holds(outlook.cap_kw, HORIZON), "the cap")
+def validate_outlook(outlook: RoundInputs) -> None:
+    """Raises Malformed unless the times, the caps and the number of prices are in range."""
+    _require_between("outlook.now", outlook.now, 1 - MAX_INTERVAL, MAX_INTERVAL - 1)
+    _require_between("outlook.first", outlook.first, 1 - MAX_INTERVAL, MAX_INTERVAL - 1)
+    for field, prices in ("import_price", outlook.import_price), ("export_price", outlook.export_price):
+        if len(prices) not in range(0, 4 * (most := PRICE_HISTORY + 2 * HORIZON) + 1, 4):
+            raise Malformed(
+                f"`outlook.{field}` has {len(prices)} bytes, but must be up to {most} floats of 4"
+            )
+    _require_between("outlook.nominal_cap_kw", outlook.nominal_cap_kw, 0, math.nextafter(2.0**127, 0))
+    _require_row("outlook.cap_kw", outlook.cap_kw, -MAX_FLOAT32, MAX_FLOAT32, HORIZON)
 
 
-def screen_check(check: Check) -> None:
-    _require(0 < len(check.candidates) <= MAX_CANDIDATES, "the number of candidates")
-    _require(math.isfinite(check.noise_kw) and math.copysign(1, check.noise_kw) > 0, "the noise")
+def validate_check(check: Check) -> None:
+    """Raises Malformed unless the noise and every candidate are in range."""
+    _require_between("len(candidates)", len(check.candidates), 1, MAX_CANDIDATES)
+    if not math.isfinite(check.noise_kw) or math.copysign(1, check.noise_kw) < 0:
+        raise Malformed(f"`noise_kw` is {check.noise_kw}, but must be finite, and have no minus sign")
     for candidate in check.candidates:
-        _screen_policy(candidate)
+        _validate_policy(candidate)
 
 
-def screen_open(opened: Open, timetable: Timetable) -> None:
-    screen_outlook(opened.outlook)
+def validate_open(opened: Open, timetable: Timetable) -> None:
+    """Raises Malformed unless the outlook is in range, and is that of the message's round."""
+    validate_outlook(opened.outlook)
     _require_within_round("outlook.now", opened.outlook.now, opened.round, timetable)
 
 
-def screen_times(outcome: Outcome, timetable: Timetable) -> None:
+def validate_times(outcome: Outcome, timetable: Timetable) -> None:
     """Raises Malformed unless the outcome's round, version and times fit the timetable."""
     start_s = timetable.start_of(outcome.round)
     _require_between("version", outcome.version, 0, outcome.round)
@@ -56,10 +66,10 @@ def screen_times(outcome: Outcome, timetable: Timetable) -> None:
     _require_between("length_s", outcome.length_s, timetable.round_s, timetable.round_s)
 
 
-def screen_outcome(outcome: Outcome, timetable: Timetable) -> None:
-    """Everything that needs no clock, so it holds for an outcome on the disk too."""
+def validate_outcome(outcome: Outcome, timetable: Timetable) -> None:
+    """Raises Malformed unless the outcome is in range. It needs no clock, so it suits a saved one too."""
     limit = outcome.limit
-    screen_times(outcome, timetable)
+    validate_times(outcome, timetable)
     _require_within_round("limit.issued", limit.issued, outcome.round, timetable)
     _require_row("limit.allowance", limit.allowance, CLOSED, OPEN)
     _require_row("limit.fallback_allowance", limit.fallback_allowance, CLOSED, OPEN)
@@ -67,18 +77,21 @@ def screen_outcome(outcome: Outcome, timetable: Timetable) -> None:
     _require_row("limit.required_discharge", limit.required_discharge, 0, 1)
     if limit.bold_allowance:
         _require_row("limit.bold_allowance", limit.bold_allowance, CLOSED, OPEN)
-    _screen_policy(outcome.policy)
+    _validate_policy(outcome.policy)
 
 
-def screen_round(round: int, timetable: Timetable, now_s: float) -> None:
-    """A farm never goes back a round, so one from the future would shut out all those before it."""
+def validate_round(round: int, timetable: Timetable, now_s: float) -> None:
+    """Raises FromTheFuture for a round that can't have begun by `now_s`.
+
+    A farm never goes back a round, so one from the future would shut out all those before it.
+    """
     if round > (latest := timetable.latest_round(now_s)):
         raise FromTheFuture(f"`round` is {round}, but by the farm's clock it can be at most {latest}")
 
 
-def _screen_policy(policy: Policy) -> None:
-    _require(_holds(policy.parameters, len(PARAMETERS), most=1), "a policy's parameters")
-    _require(not policy.price, "a policy's price")
+def _validate_policy(policy: Policy) -> None:
+    _require_row("policy.parameters", policy.parameters, -1, 1, len(PARAMETERS))
+    _require_between("len(policy.price)", len(policy.price), 0, 0)
     _require_row("policy.allowances.firm", policy.allowances.firm, CLOSED, OPEN)
     _require_row("policy.allowances.demand_margin", policy.allowances.demand_margin, 0, MAX_DEMAND_MARGIN)
     if policy.allowances.bold:
@@ -90,9 +103,9 @@ def _require_within_round(field: str, interval: int, round: int, timetable: Time
     _require_between(field, interval, first, last)
 
 
-def _require_row(field: str, data: bytes, least: float, most: float) -> None:
-    if len(data) != 4 * DAY:
-        raise Malformed(f"`{field}` has {len(data)} bytes, but must have {4 * DAY}")
+def _require_row(field: str, data: bytes, least: float, most: float, count: int = DAY) -> None:
+    if len(data) != 4 * count:
+        raise Malformed(f"`{field}` has {len(data)} bytes, but must have {4 * count}")
     values = np.frombuffer(data, "<f4")
     for extreme in values.min(), values.max():
         _require_between(field, float(extreme), least, most)
@@ -102,15 +115,3 @@ def _require_between(field: str, value: float, least: float, most: float) -> Non
     if not least <= value <= most:
         expected = f"{least}" if least == most else f"between {least} and {most}"
         raise Malformed(f"`{field}` is {value}, but must be {expected}")
-
-
-def _holds(data: bytes, count: int, most: float = math.inf) -> bool:
-    if len(data) != 4 * count:
-        return False
-    values = np.frombuffer(data, "<f4")
-    return bool(np.isfinite(values).all() and np.abs(values).max() <= most)
-
-
-def _require(is_sound: bool, what: str) -> None:
-    if not is_sound:
-        raise Malformed(f"{what} can't be right")

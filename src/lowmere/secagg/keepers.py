@@ -1,4 +1,4 @@
-"""Who keeps the masks. The rule is public, so anyone who knows who was present can check a draw."""
+"""The choice of keepers: the farms that hold shares of the masks. The rule is public."""
 
 import hashlib
 import heapq

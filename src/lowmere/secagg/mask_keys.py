@@ -18,6 +18,8 @@ Key = Annotated[bytes, msgspec.Meta(min_length=32, max_length=32)]  # raw
 
 
 class SignedMaskKey(msgspec.Struct, frozen=True, array_like=True):
+    """A farm's card: its public mask key, signed for its name and feeder."""
+
     site_id: str
     feeder_id: str
     key: bytes  # X25519, raw
@@ -25,14 +27,17 @@ class SignedMaskKey(msgspec.Struct, frozen=True, array_like=True):
 
     @property
     def invitation_key(self) -> bytes:
+        """The public key of the invitation that signed this card."""
         return self.signature[:32]
 
     def is_signed_by(self, enrolment_public: bytes) -> bool:
+        """Whether both signatures of the chain from this enrolment key are valid."""
         farm, voucher, signature = (self.site_id, self.feeder_id), self.signature[32:96], self.signature[96:]
         is_invited = _verifies(enrolment_public, voucher, "invitation", *farm, self.invitation_key)
         return is_invited and _verifies(self.invitation_key, signature, "card", *farm, self.key)
 
     def has_a_usable_key(self) -> bool:
+        """Whether a key can be agreed with the mask key."""
         try:
             X25519PrivateKey.generate().exchange(X25519PublicKey.from_public_bytes(self.key))
         except ValueError:
@@ -40,12 +45,12 @@ class SignedMaskKey(msgspec.Struct, frozen=True, array_like=True):
         return True
 
     def claims(self, tls_key: bytes, claim: bytes) -> bool:
-        """Cards are public. Only a claim shows that whoever offers this TLS key holds the invitation."""
+        """Whether `claim` proves that whoever offers this TLS key holds the invitation. Cards are public."""
         return _verifies(self.invitation_key, claim, "claim", self.key, tls_key)
 
 
 class Invitation(msgspec.Struct, frozen=True, array_like=True):
-    """A secret. It can sign a card for this one farm."""
+    """A secret key that can sign a card for one farm, with the enrolment key's voucher for it."""
 
     site_id: str
     feeder_id: str
@@ -54,21 +59,24 @@ class Invitation(msgspec.Struct, frozen=True, array_like=True):
 
     @classmethod
     def create(cls, enrolment_private: bytes, site_id: str, feeder_id: str, private_key: bytes) -> Self:
+        """An invitation with this private key, vouched for by the enrolment key."""
         voucher = _sign(enrolment_private, "invitation", site_id, feeder_id, public_key(private_key))
         return cls(site_id, feeder_id, private_key, voucher)
 
     def card(self, key: bytes) -> SignedMaskKey:
+        """The card for this public mask key."""
         signature = _sign(self.private_key, "card", self.site_id, self.feeder_id, key)
         return SignedMaskKey(
             self.site_id, self.feeder_id, key, public_key(self.private_key) + self.voucher + signature
         )
 
     def claim(self, card: SignedMaskKey, tls_key: bytes) -> bytes:
+        """The signature that ties a TLS key to the card: see `SignedMaskKey.claims`."""
         return _sign(self.private_key, "claim", card.key, tls_key)
 
 
 def public_key(private_key: bytes) -> bytes:
-    """Ed25519, raw."""
+    """The public half of a raw Ed25519 key."""
     return Ed25519PrivateKey.from_private_bytes(private_key).public_key().public_bytes_raw()
 
 
@@ -78,7 +86,7 @@ def mask_public_key(secret: bytes) -> bytes:
 
 
 def sign_card(enrolment_private: bytes, site_id: str, feeder_id: str, key: bytes) -> SignedMaskKey:
-    """Both links at once, for a simulation, which holds every key."""
+    """A card with both of its signatures made at once, for a simulation, which holds every key."""
     private_key = hashlib.sha256(enrolment_private + key).digest()
     return Invitation.create(enrolment_private, site_id, feeder_id, private_key).card(key)
 

@@ -45,19 +45,20 @@ class ProofVerdict(NamedTuple):
 class MaskedSum:
     """One attempt's shares. The set is closed by `close`, and only then is the challenge known."""
 
-    def __init__(self, terms: SumContext, keepers: Sequence[str]) -> None:
+    def __init__(self, context: SumContext, keepers: Sequence[str]) -> None:
         """`keepers` are in the order in which farms wrap their seeds."""
-        self.terms, self.shares = terms, dict[str, Share]()
+        self.context, self.shares = context, dict[str, Share]()
         self._offsets = {keeper: place * SEED_BYTES for place, keeper in enumerate(keepers)}
         self._own: list[tuple[Words, np.ndarray]] = []  # each farm's sketch and weights, once closed
 
     @property
     def sites(self) -> tuple[str, ...]:
+        """The farms whose shares it has, sorted. Arrays by farm are in this order."""
         return tuple(sorted(self.shares))
 
     def add(self, site_id: str, share: Share) -> bool:
-        """False, and no change, if a size is wrong, the farm is already in, or the set is closed."""
-        sizes = 4 * self.terms.shape.words, SEED_BYTES * len(self._offsets)
+        """Take a share. False, and no change, if its size is wrong, it is a second, or the set is closed."""
+        sizes = 4 * self.context.shape.words, SEED_BYTES * len(self._offsets)
         if self._own or site_id in self.shares or (len(share.masked), len(share.seeds)) != sizes:
             return False
         self.shares[site_id] = share
@@ -65,18 +66,19 @@ class MaskedSum:
 
     def close(self, challenge: int) -> None:
         """Takes no more shares, and sketches those that it has."""
-        at, table = Challenge(self.terms.shape, challenge), slice(4 * self.terms.shape.table_words)
+        at, table = Challenge(self.context.shape, challenge), slice(4 * self.context.shape.table_words)
         for site_id in self.sites:
             masked, seeds, connection = self.shares[site_id]
-            weights = weights_for(masked[table], commitment(self.terms, site_id, connection, seeds))
+            weights = weights_for(masked[table], commitment(self.context, site_id, connection, seeds))
             self._own.append((at.sketch(np.frombuffer(masked, WORD)), weights))
 
     def seed_for(self, keeper: str, site_id: str) -> bytes:
+        """A farm's seed, as it was wrapped for this keeper."""
         start = self._offsets[keeper]
         return self.shares[site_id].seeds[start : start + SEED_BYTES]
 
     def judge(self, groups: Sequence[Mapping[str, Words]]) -> ProofVerdict:
-        """`groups` has the sketches of at least QUORUM keepers of each group, each as farm x word."""
+        """Which farms' proofs hold. `groups` has at least QUORUM keepers' sketches each, as farm x word."""
         sites = np.array(self.sites)
         sketches, agreed, unanimous = map(np.array, zip(*(_vote(g, sites) for g in groups), strict=True))
         is_true = np.array([self._holds(farm, sketches[:, farm]) for farm in range(len(sites))])
@@ -110,8 +112,8 @@ class MaskedSum:
         connections = [self.shares[site_id].connection for site_id in site_ids]
         total = np.array([np.frombuffer(each, WORD) for each in totals], np.int64).sum(0) % P
         for site_id, steps in zip(site_ids, lows_and_steps(connections)[1], strict=True):
-            add_levels(total, np.frombuffer(self.shares[site_id].masked, WORD), self.terms.kinds, steps)
-        return from_total(total, self.terms.kinds, connections)
+            add_levels(total, np.frombuffer(self.shares[site_id].masked, WORD), self.context.kinds, steps)
+        return from_total(total, self.context.kinds, connections)
 
 
 def agreed_total(totals: Mapping[str, bytes]) -> bytes | None:

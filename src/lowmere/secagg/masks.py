@@ -3,7 +3,7 @@
     farm i sends       x_i - sum over groups g of stream(seed_ig), and seed_ig wrapped for each member of g
     a keeper of g      holds stream(seed_ig) as its share of x_i
 
-A seed opens only under the terms of its sum, and with the name and connection that its farm gave.
+A seed opens only in the context of its sum, and with the name and connection that its farm gave.
 """
 
 import contextlib
@@ -40,7 +40,7 @@ class Refusal(Exception):
 
 
 class SumContext:
-    """What one sum is of. `context` binds it all, so a mask is good for this sum and for nothing else."""
+    """What one sum is of. `digest` binds it all, so a mask is good for this sum and for nothing else."""
 
     def __init__(self, name: bytes, subject: bytes, kinds: bytes, noise_kw: float) -> None:
         """`name` is unique to the attempt, `subject` says what is summed, and `kinds` has a byte a value."""
@@ -50,14 +50,12 @@ class SumContext:
             raise Refusal(f"`noise_kw` is {noise_kw}, but must be between 0 and {MAX_NOISE_KW:g}")
         self.subject, self.noise_kw = subject, noise_kw
         self.kinds, self.shape = np.frombuffer(kinds, np.uint8), Shape(len(kinds))
-        self.context = hashlib.sha256(
-            msgspec.msgpack.encode((name, subject, kinds, float(noise_kw)))
-        ).digest()
+        self.digest = hashlib.sha256(msgspec.msgpack.encode((name, subject, kinds, float(noise_kw)))).digest()
 
 
-def commitment(terms: SumContext, site_id: str, connection: GridConnection, wrapped: bytes = b"") -> bytes:
+def commitment(context: SumContext, site_id: str, connection: GridConnection, wrapped: bytes = b"") -> bytes:
     """What a farm's wrapped seeds are bound to; or, with them, what fixes the keepers' shares."""
-    return msgspec.msgpack.encode((terms.context, site_id, connection, wrapped))
+    return msgspec.msgpack.encode((context.digest, site_id, connection, wrapped))
 
 
 class _PairKeys(NamedTuple):
@@ -78,49 +76,51 @@ class Keyring:
         self._enrolment_public = enrolment_public
         self._agreed: dict[SignedMaskKey, _PairKeys] = {}
 
-    def levels(self, values: Floats, connection: GridConnection, terms: SumContext) -> Integers:
+    def levels(self, values: Floats, connection: GridConnection, context: SumContext) -> Integers:
         """The values, rounded to levels in their ranges by a dither that only this farm knows."""
-        dither = stream(self._derive(b"dither", terms.context), terms.context, len(values)) / 2**31
-        return to_levels(values, terms.kinds, connection, dither)
+        dither = stream(self._derive(b"dither", context.digest), context.digest, len(values)) / 2**31
+        return to_levels(values, context.kinds, connection, dither)
 
     def mask(
         self,
         levels: Integers,
         connection: GridConnection,
         groups: Sequence[Sequence[SignedMaskKey]],
-        terms: SumContext,
+        context: SumContext,
     ) -> tuple[bytes, bytes]:
         """The masked levels with their proof, and SEED_BYTES for each keeper in group order."""
         if len(groups) != GROUPS or not all(1 <= len(group) <= GROUP_SIZE for group in groups):
-            raise Refusal(f"a check needs {GROUPS} groups of 1 to {GROUP_SIZE} keepers")
+            raise Refusal(
+                f"a check needs {GROUPS} groups of 1 to {GROUP_SIZE} keepers, not {[*map(len, groups)]}"
+            )
         keepers = [card for group in groups for card in group]
         if len({card.site_id for card in keepers}) != len(keepers):
             raise Refusal("a keeper is named twice")
-        bound = commitment(terms, self._card.site_id, connection)
+        bound = commitment(context, self._card.site_id, connection)
         # Masks follow from all that they hide and all who hold them. So a farm that is asked again after a
         # reboot never uses one mask for two things, and a simulation can be run twice.
         holders = msgspec.msgpack.encode([[card.key for card in group] for group in groups])
         unique = hashlib.sha256(bound + holders + levels.tobytes()).digest()
-        masks, wrapped = np.zeros(terms.shape.words, np.int64), b""
+        masks, wrapped = np.zeros(context.shape.words, np.int64), b""
         for number, group in enumerate(groups):
             seed = self._derive(b"seed %d" % number, unique)
-            masks += stream(seed, terms.context, terms.shape.words)
+            masks += stream(seed, context.digest, context.shape.words)
             wrapped += b"".join(_wrap(self._keys(card).sending, seed, bound) for card in group)
-        blinds = stream(self._derive(b"blinds", unique), terms.context, BLINDS * COLUMNS)
-        fixed = commitment(terms, self._card.site_id, connection, wrapped)
+        blinds = stream(self._derive(b"blinds", unique), context.digest, BLINDS * COLUMNS)
+        fixed = commitment(context, self._card.site_id, connection, wrapped)
         return masked_share(levels, blinds, masks, fixed), wrapped
 
     def unwrap(
-        self, card: SignedMaskKey, connection: GridConnection, wrapped: bytes, terms: SumContext
+        self, card: SignedMaskKey, connection: GridConnection, wrapped: bytes, context: SumContext
     ) -> bytes | None:
         """As a keeper: that farm's seed for our group, or None if it or its card is no good."""
         try:
-            return _unwrap(self._keys(card).receiving, wrapped, commitment(terms, card.site_id, connection))
+            return _unwrap(self._keys(card).receiving, wrapped, commitment(context, card.site_id, connection))
         except (InvalidTag, Refusal):
             return None
 
     def meet(self, cards: Sequence[SignedMaskKey]) -> None:
-        """Do ahead of time the slow part of `unwrap`."""
+        """Agree keys with these farms ahead of time, which is the slow part of `mask` and `unwrap`."""
         for card in cards:
             with contextlib.suppress(Refusal):  # One bad card must not keep it from meeting the rest.
                 self._keys(card)

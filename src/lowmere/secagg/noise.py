@@ -32,6 +32,8 @@ def group_noise(secret: bytes, count: int, noise_kw: float) -> Integers:
 
 
 def noise_for(cap_kw: float) -> float:
-    """The default noise. It has one farm to hide, so a larger feeder needs no more; a smaller one
-    can't spare as much of its cap."""
+    """The default noise for a feeder with this cap, in kW.
+
+    It has one farm to hide, so a larger feeder needs no more; a smaller one can't spare as much of its cap.
+    """
     return min(FULL_NOISE_KW, MOST_OF_CAP * cap_kw)

@@ -34,25 +34,27 @@ class Shape(NamedTuple):
 
     @property
     def rows(self) -> int:
-        """Of digits."""
+        """The rows of digits in the table."""
         return -(-self.values * DIGITS // COLUMNS)
 
     @property
     def points(self) -> int:
-        """That fix a proof as a polynomial. The first `rows` are zeros, and are not sent."""
+        """How many points fix a proof as a polynomial. The first `rows` are zeros, and are not sent."""
         return BASE * (self.rows + BLINDS - 1) + 1
 
     @property
     def table_words(self) -> int:
+        """The words in the table of digits and blinds."""
         return (self.rows + BLINDS) * COLUMNS
 
     @property
     def words(self) -> int:
+        """The words in a whole share: the table, and then the proofs."""
         return self.table_words + PROOFS * (self.points - self.rows)
 
 
 def masked_share(levels: Integers, blinds: Words, masks: Integers, commitment: bytes) -> bytes:
-    """The owner's share of a farm's table and proofs: they, less the sum of the keepers' `masks`.
+    """The owner's share of a farm's table and proofs: their words, less the sum of the keepers' `masks`.
 
     `blinds` is BLINDS * COLUMNS secret random words. `commitment` fixes the masks: see `weights_for`.
     """

@@ -48,22 +48,27 @@ class GridConnection(NamedTuple):
 
     @classmethod
     def of(cls, site: Site) -> "GridConnection":
+        """A site's connection, rounded up. One that is not stated is guessed from its share and battery."""
         unstated_kw = UNSTATED * max(site.share_kw, site.battery.kw)
         sizes_kw = (kw if kw < UNSTATED_KW else unstated_kw for kw in (site.import_kw, site.export_kw))
         return cls(*(min(math.ceil(kw), MAX_CONNECTION_KW) for kw in sizes_kw))
 
     def on_feeder(self, cap_kw: float) -> "GridConnection":
-        """The range that a farm uses. A draw beyond it fails the check even when clipped, and a wider one
-        would make its steps so coarse that they fill the feeder."""
+        """The range that a farm uses: its connection, cut to MOST_CAPS times the feeder's cap.
+
+        A draw beyond that fails the check even when clipped, and a wider range would make its steps so coarse
+        that they fill the feeder.
+        """
         most_kw = math.ceil(min(MOST_CAPS * cap_kw, MAX_CONNECTION_KW))
         return GridConnection(min(self.import_kw, most_kw), min(self.export_kw, most_kw))
 
     def fits_within(self, other: "GridConnection") -> bool:
+        """Whether it is no larger than `other` in either direction."""
         return self.import_kw <= other.import_kw and self.export_kw <= other.export_kw
 
 
 def lows_and_steps(connections: Sequence[GridConnection]) -> tuple[Integers, Integers]:
-    """Each as farm x `ValueKind`, in units."""
+    """Each range's lowest value and its step, as farm x `ValueKind`, in 1 / UNITS_PER_KW kW."""
     import_kw, export_kw = np.array(connections, np.int64).reshape(-1, 2).T
     span_kw = import_kw + export_kw
     most_variance = np.minimum(span_kw**2 * 2 // int(7 * VARIANCE_UNIT_KW) + 1, int(MAX_VARIANCE))

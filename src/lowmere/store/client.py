@@ -13,7 +13,7 @@ import aiohttp
 import msgspec
 from msgspec import Struct
 
-from lowmere.protocol.codec import decode
+from lowmere.protocol.codec import Malformed, decode
 
 MAX_OPERATIONS = 1024  # in each branch of a transaction
 MAX_REQUEST_BYTES = 16 * 2**20
@@ -231,6 +231,14 @@ class _Error(Struct):
 
 
 _INVALID_ARGUMENT = 3
+
+
+async def read_record(client: Client, key: str, kind: type[T], deadline_s: float | None = None) -> T | None:
+    """A key's value, for records that can be made again: None if it is missing or can't be read."""
+    try:
+        return value_of((await client.txn((), [Get(key)], (), deadline_s)).items[0], kind, None)
+    except Malformed:
+        return None
 
 
 def _failure(body: bytes) -> Exception:

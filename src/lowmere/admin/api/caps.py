@@ -1,4 +1,4 @@
-"""Temporary caps. Shares scale with them."""
+"""Routes to list, set and cancel temporary caps. Farms' shares scale with them."""
 
 import hashlib
 import math
@@ -102,7 +102,7 @@ def _checked(new: NewTemporaryCap, now_s: float, nominal_kw: float) -> Temporary
     start_s = max(new.start.timestamp(), now_s) if new.start else now_s
     end_s = new.end.timestamp() if new.end else NO_END * INTERVAL_S
     if end_s <= start_s:
-        raise UserError("the cap must end after it starts, and in the future")
+        raise UserError(f"`end` is {new.end}, but the cap must end after it starts, and in the future")
     if new.cap_kw >= nominal_kw:
         raise UserError(
             f"`cap_kw`: found {new.cap_kw:.10g}, but the cap must be below the feeder's {nominal_kw:g} kW; "
@@ -130,7 +130,7 @@ async def fall_back_until_checked(
 
 
 def _caps_in(items: list[Item], now: int) -> list[TemporaryCap]:
-    """Those that have not ended."""
+    """The stored caps that have not ended by interval `now`."""
     return [cap for cap in value_of(items, tuple[TemporaryCap, ...], ()) if cap.end > now]
 
 

@@ -7,9 +7,10 @@ from msgspec import Meta, Struct
 
 from lowmere.admin.api.overrides import FeederSelection, store_orders
 from lowmere.admin.api.routes import Done, RequestContext, Routes
-from lowmere.clock import MAX_SKEW_S, duration_in_words
+from lowmere.clock import duration_in_words
 from lowmere.coordinator.clock_guard import is_confirmed, is_in_the_future, would_skip_rounds
 from lowmere.coordinator.heartbeat import WrongClock
+from lowmere.grid.time import MAX_SKEW_S
 from lowmere.protocol.codec import decode
 from lowmere.protocol.overrides import Overrides
 from lowmere.protocol.settings import Settings
@@ -23,6 +24,8 @@ routes = Routes()
 
 
 class ClockConfirmation(Struct, frozen=True, forbid_unknown_fields=True):
+    """The time that the operator vouches for."""
+
     now: Annotated[datetime, Meta(tz=True)]  # by the caller's own clock
 
 
@@ -41,8 +44,11 @@ async def confirm_clock(call: RequestContext, body: ClockConfirmation) -> Done:
 
 
 async def check_clock_against_rounds(client: Client, now_s: float) -> None:
-    """Raise WrongClock if `now_s` is far from every feeder's last round, as it is if all replicas' clocks
-    have jumped. A change made then would drop caps and free shares whose time is not up."""
+    """Raises WrongClock if `now_s` is far from every feeder's last round.
+
+    That is so if all replicas' clocks have jumped. A change made then would drop caps and free shares whose
+    time is not up.
+    """
     spans = Get(layout.SETTINGS), Get(layout.GAP), under(layout.TIPS), under(layout.ORDERS)
     stored, gaps, tips, orders = await client.read(*spans)
     if not stored or not tips or (gap := marker_in(gaps)).is_restoring:

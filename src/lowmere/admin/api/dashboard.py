@@ -1,4 +1,4 @@
-"""The operator's page and its login. The files hold no data: the page asks the API like any other client."""
+"""The dashboard's files and its login. The files hold no data: the page asks the API like any client."""
 
 from importlib.resources import files
 
@@ -24,6 +24,8 @@ _HEADERS = {
 
 
 class LoginSession(Struct, frozen=True):
+    """Whose token or cookie a request carries."""
+
     name: str
 
 

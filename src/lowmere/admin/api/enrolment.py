@@ -1,4 +1,4 @@
-"""Who may speak for a farm: invitations, joining, rotation and revocation."""
+"""Routes for farms' credentials: invitations, joining, key rotation and revocation."""
 
 import zlib
 from collections import defaultdict

@@ -1,4 +1,4 @@
-"""Feeders and their farms. Every change compares the register that it read, so shares always fit the cap."""
+"""Routes to add and change feeders and their farms. No change may take the shares over the cap."""
 
 import math
 from datetime import UTC, datetime

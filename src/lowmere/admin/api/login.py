@@ -1,4 +1,4 @@
-"""Who is asking."""
+"""Authentication of operators and viewers, by token or by the dashboard's cookie."""
 
 import contextlib
 import hmac
@@ -14,11 +14,15 @@ COOKIE = "lowmere"  # good for reading only, so another site can't make a browse
 
 
 def bearer_token(request: web.Request) -> str:
+    """The token in the request's `Authorization` header; empty if there is none."""
     return request.headers.get("Authorization", "").removeprefix("Bearer ")
 
 
 class Logins:
-    """Health matters most when there is no quorum, so reading then goes by the last operators seen."""
+    """Checks logins against the store, and keeps a copy of them in a file.
+
+    Health matters most when there is no quorum, so viewers are then let in by that copy.
+    """
 
     def __init__(self, client: Client, copy: Path) -> None:
         self._client, self._copy = client, copy
@@ -27,6 +31,7 @@ class Logins:
             self._known = decode(copy.read_bytes(), tuple[Operator, ...])
 
     async def name(self, request: web.Request, role: Role) -> str:
+        """The name of whoever sent the request. Raises an HTTP 401 or 403 unless they have the role."""
         token = bearer_token(request)
         cookie = request.cookies.get(COOKIE, "") if (request.method, role) == ("GET", "viewer") else ""
         if not token and not cookie:
@@ -52,6 +57,7 @@ class Logins:
         return found.name
 
     async def refresh(self) -> None:
+        """Read the logins from the store, and update the copy."""
         operators, revision = await read_operators(self._client)
         if not revision:
             raise StoreUnavailable("the cluster is still being founded")

@@ -20,32 +20,35 @@ from msgspec import Meta, Struct
 from lowmere.admin.api.login import bearer_token
 from lowmere.admin.api.routes import NoOwner, RequestContext, Routes
 from lowmere.client.meter_session import MeterSession
-from lowmere.clock import MAX_SKEW_S, Clock
+from lowmere.clock import Clock
 from lowmere.coordinator.config import ReplicaConfig
 from lowmere.errors import UserError
 from lowmere.grid.site import MAX_AMOUNT
+from lowmere.grid.time import MAX_SKEW_S
 from lowmere.pki.authority import fingerprint, write_certificate, write_key
 from lowmere.pki.tls import TlsFiles
-from lowmere.protocol.timestamps import StampedAges
+from lowmere.protocol.meter_messages import StampedAges
 from lowmere.store.client import Client
 from lowmere.store.credentials import read_meters
 
 routes = Routes()
 
 DELIVERY_S = 3.0  # the longest that a post waits for an owner
-IDLE_S = 600.0  # after which a link is closed
-LINK_LIFE_S = 30 * 86400.0  # well within that of its certificate
+IDLE_S = 600.0  # after which a session is closed
+SESSION_LIFE_S = 30 * 86400.0  # well within that of its certificate
 SWEEP_S = 10.0
 _UNKNOWN = "this token is not that meter's, or has been revoked"
 
 
 class PostedReading(Struct, frozen=True, forbid_unknown_fields=True):
+    """One reading of a feeder's draw, from a control system."""
+
     kw: Annotated[float, Meta(ge=-MAX_AMOUNT, le=MAX_AMOUNT)]  # the feeder's draw; import is positive
     time: Annotated[datetime, Meta(tz=True)] | float  # when it was measured: RFC 3339, or Unix seconds
 
 
 class ReadingTaken(Struct, frozen=True):
-    """The feeder's owner has the reading. It is not stored."""
+    """The answer once the feeder's owner has a reading. The reading is not stored."""
 
     age_s: float  # that it was taken to have on arrival
 
@@ -59,22 +62,22 @@ def key_of_token(token: str) -> ec.EllipticCurvePrivateKey:
 class _Poster:
     """One token that has been found good, and its connections to the workers."""
 
-    def __init__(self, link: MeterSession) -> None:
-        self.link, self.ages = link, StampedAges()
-        self.task = asyncio.create_task(link.run())
+    def __init__(self, session: MeterSession) -> None:
+        self.session, self.ages = session, StampedAges()
+        self.task = asyncio.create_task(session.run())
         self.made_s = self.used_s = time.monotonic()
 
     def is_spent(self) -> bool:
         now_s = time.monotonic()
-        is_old = now_s > min(self.used_s + IDLE_S, self.made_s + LINK_LIFE_S)
-        return is_old or bool(self.link.refusal) or self.task.done()
+        is_old = now_s > min(self.used_s + IDLE_S, self.made_s + SESSION_LIFE_S)
+        return is_old or bool(self.session.refusal) or self.task.done()
 
 
 _POSTER = web.RequestKey("poster", _Poster)
 
 
 class Forwarder:
-    """Keeps a link to the workers for each control system that posts here. Keep `run` going."""
+    """Keeps a session with the workers for each control system that posts here. Keep `run` going."""
 
     def __init__(self, config: ReplicaConfig, client: Client, clock: Clock) -> None:
         self._config, self._client, self._clock = config, client, clock
@@ -82,6 +85,7 @@ class Forwarder:
         self._posters: dict[tuple[str, str, bytes], _Poster] = {}  # by feeder, meter and fingerprint
 
     async def run(self) -> NoReturn:
+        """Close sessions that are idle, old or refused, until cancelled."""
         try:
             while True:
                 await asyncio.sleep(SWEEP_S)
@@ -98,7 +102,7 @@ class Forwarder:
         key = key_of_token(token)
         holder = feeder_id, meter_id, fingerprint(key.public_key())
         self._sweep()
-        self._kept.refresh()  # which cuts any link to a revoked replica
+        self._kept.refresh()  # which cuts any session to a revoked replica
         if holder not in self._posters:
             meters = await read_meters(self._client, feeder_id)
             if meters.refusal(*holder[1:]) or not meters.enrolments[meter_id].posts_to_api:
@@ -141,8 +145,8 @@ async def post_reading(
     age_s = poster.ages.age_s(call.clock.uptime_s(), now_s, stamp_s)
     if stamp_s > now_s + MAX_SKEW_S:
         raise UserError(f"`time` is {stamp_s - now_s:.0f} s ahead, but may be {MAX_SKEW_S:g} s ahead at most")
-    if await poster.link.deliver(now_s - age_s, body.kw, DELIVERY_S):
+    if await poster.session.deliver(now_s - age_s, body.kw, DELIVERY_S):
         return ReadingTaken(round(age_s, 3))
-    if poster.link.refusal:
+    if poster.session.refusal:
         raise web.HTTPUnauthorized(text=_UNKNOWN)
     raise NoOwner(f"no owner of feeder {feeder_id} took the reading in {DELIVERY_S:g} s")

@@ -18,6 +18,7 @@ FAILURES = (
 
 
 def describe(routes: Sequence[Route]) -> dict[str, Any]:
+    """The OpenAPI 3.1 document for these routes."""
     kinds = [Failure, *(kind for each in routes for kind in each.types.values() if _is_data(kind))]
     kinds = [kind for kind in kinds if kind is not routes[0].types["call"]]
     schemas, components = msgspec.json.schema_components(kinds, ref_template="#/components/schemas/{name}")

@@ -1,4 +1,4 @@
-"""Who may operate the cluster, and what they have changed."""
+"""Routes for the logins of operators and viewers, and for the audit log."""
 
 from datetime import UTC, datetime
 from typing import Annotated

@@ -1,4 +1,4 @@
-"""How rounds ended, and why."""
+"""Routes that show how rounds ended, and why."""
 
 import math
 from datetime import UTC, datetime
@@ -23,6 +23,8 @@ routes = Routes()
 
 
 class RoundSummary(Struct, frozen=True):
+    """How one round ended."""
+
     round: int
     start: datetime
     outcome: Literal["published", "refused"]
@@ -43,7 +45,7 @@ class RoundSummary(Struct, frozen=True):
 
 
 class RoundDetail(RoundSummary, frozen=True):
-    """Each list by slot has one value for each quarter of an hour, from 00:00 UTC."""
+    """A round's summary, with the check's sums. A list by slot has 96 values, from 00:00 UTC."""
 
     summed_kw: list[float]  # by slot; empty if there was no usable sum
     reserve_kw: list[float]  # by slot
@@ -80,6 +82,7 @@ async def explain_round(call: RequestContext, feeder_id: str, round: Number) -> 
 
 
 async def evidence_of(client: Client, feeder_id: str, round: int) -> Evidence:
+    """The stored evidence of one round. Raises NotFound."""
     await named_feeders(client, feeder_id)
     found = await read_evidence(client, feeder_id, round, limit=1)
     if not found or found[0].round != round:

@@ -64,6 +64,7 @@ class Api:
         self._forwarder = meter_readings.Forwarder(config, self._client, clock)
 
     async def run(self) -> None:
+        """Serve until cancelled."""
         api, app = self._config.api, web.Application(client_max_size=MAX_STRANGERS_BODY_BYTES)
         for route in ROUTES:
             app.router.add_route(route.method, route.path, partial(self._handle, route))
@@ -130,7 +131,7 @@ class Api:
 
 
 def _is_our_fault(record: logging.LogRecord) -> bool:
-    """aiohttp logs a traceback for each request that it can't parse, so a stranger could fill the disk."""
+    """False for a request that can't be parsed. A traceback for each would let a stranger fill the disk."""
     error = record.exc_info[1] if record.exc_info else None
     return not isinstance(error, HttpProcessingError | web.RequestPayloadError)
 

@@ -60,5 +60,5 @@ async def is_ready(call: RequestContext) -> web.Response:
 
 
 def _probe(fault: str | None) -> web.Response:
-    """Anyone may ask, so it names nothing."""
+    """A health probe's answer. Anyone may ask, so it names no replica or feeder."""
     return web.Response(status=503 if fault else 200, text=f"{fault or 'ok'}\n")

@@ -1,4 +1,4 @@
-"""The prices that all farms pay."""
+"""Routes to show and load the tariff: the prices that all farms pay."""
 
 from collections import defaultdict
 from datetime import datetime

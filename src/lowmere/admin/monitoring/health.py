@@ -1,6 +1,6 @@
-"""Whether the cluster is running rounds, and if not, why not and what to do.
+"""The cluster's health: whether it is running rounds, and if not, why not and what to do.
 
-`lowmere status`, the page and the metrics all show this. It holds no figure of any one farm.
+`lowmere status`, the dashboard and the metrics all show this. It holds no figure of any one farm.
 """
 
 from collections.abc import Iterable, Iterator, Sequence
@@ -9,12 +9,13 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from lowmere.alarms import Alarm, AlarmKind, only_alarms, only_notices
-from lowmere.clock import MAX_SKEW_S, duration_in_words
+from lowmere.clock import duration_in_words
 from lowmere.coordinator.clock_guard import is_in_the_future, would_skip_rounds
 from lowmere.coordinator.status_records.farm_reports import ReportCounts
 from lowmere.coordinator.status_records.live_draw import LiveDraw, MeasuredMean
 from lowmere.coordinator.status_records.progress import RoundProgress
 from lowmere.feedback.controller import breach_alarm
+from lowmere.grid.time import MAX_SKEW_S
 from lowmere.protocol.settings import Settings
 from lowmere.store.recovery_marker import RecoveryMarker, first_unused_round
 
@@ -34,6 +35,8 @@ CHARGING_HELD = (
 
 
 class ReplicaHealth(Struct, frozen=True):
+    """One replica's state."""
+
     name: str
     state: str  # a supervisor's state, or "silent"
     sentence: str
@@ -46,15 +49,17 @@ class ReplicaHealth(Struct, frozen=True):
 
 
 class OrdersInForce(Struct, frozen=True):
+    """The operator's overrides that now apply to a feeder."""
+
     paused: bool
     to_share: bool  # Farms that obey this are not counted as in fallback.
     going_back: int | None  # to this version
-    shares_until_round: int | None = (
-        None  # Farms keep to their shares until it has been checked against a new cap.
-    )
+    shares_until_round: int | None = None  # Farms keep to their shares until it checks a new cap.
 
 
 class LastRound(Struct, frozen=True):
+    """How a feeder's last round ended."""
+
     round: int
     start_s: float
     age_s: float  # real seconds since it was decided
@@ -74,6 +79,8 @@ class LastRound(Struct, frozen=True):
 
 
 class FeederHealth(Struct, frozen=True):
+    """One feeder's state. `late`, `silent` and `in_fallback` are numbers of farms."""
+
     feeder_id: str
     farms: int
     owner: str | None
@@ -103,11 +110,15 @@ class FeederHealth(Struct, frozen=True):
 
     @property
     def is_running(self) -> bool:
+        """Whether it has an owner, and nothing keeps its rounds from being decided."""
         return bool(self.owner) and not (self.overdue or self.clock_problem or self.lacks_signers)
 
 
 class FeederDetail(Struct, frozen=True):
-    """Fallback is worked out from what farms last acknowledged, since one that is in it can't tell us."""
+    """A feeder's state, with the names of the farms that need attention.
+
+    Fallback is worked out from what farms last acknowledged, since one that is in it can't tell us.
+    """
 
     feeder: FeederHealth
     late: tuple[str, ...]
@@ -119,6 +130,8 @@ class FeederDetail(Struct, frozen=True):
 
 
 class Health(Struct, frozen=True):
+    """The whole cluster's state, as one replica sees it."""
+
     running: bool
     quorum: bool
     answered_by: str

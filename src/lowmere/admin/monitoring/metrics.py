@@ -1,7 +1,7 @@
 """The cluster's health as Prometheus gauges. Labels name replicas and feeders, and never a farm."""
 
 from collections import Counter
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import TypeVar
 
 from prometheus_client import generate_latest
@@ -107,6 +107,7 @@ def _watts(kw: float | None) -> float | None:
 
 
 def exposition(health: Health) -> bytes:
+    """The health, in Prometheus's text format."""
     return generate_latest(_Collector(health))
 
 
@@ -125,10 +126,8 @@ class _Collector(Collector):
         yield from _families("lowmere_feeder", DRAW_NOW, ["feeder"], nows)
         lasts = [([feeder.feeder_id], feeder.last) for feeder in feeders if feeder.last]
         yield from _families("lowmere_last_round", LAST_ROUND, ["feeder"], lasts)
-        software = GaugeMetricFamily("lowmere_replica_info", "Always 1.", labels=["replica", "software"])
-        for replica in (replica for replica in replicas if replica.software):
-            software.add_metric([replica.name, replica.software], 1)
-        yield software
+        versions = [([each.name, each.software], 1) for each in replicas if each.software]
+        yield _family("lowmere_replica_info", "Always 1.", ["replica", "software"], versions)
         yield from _report_families(feeders)
         yield _by_kind("alarms", "Alarms of this kind, which page someone.", self._health.alarms)
         yield _by_kind("notices", "Notices of this kind, which can wait.", self._health.notices)
@@ -136,33 +135,32 @@ class _Collector(Collector):
 
 def _by_kind(name: str, meaning: str, found: Sequence[Alarm]) -> GaugeMetricFamily:
     """A series for each kind and feeder that has any. The feeder is empty for those of the whole cluster."""
-    family = GaugeMetricFamily(f"lowmere_{name}", meaning, labels=["kind", "feeder"])
-    for (kind, feeder_id), count in Counter((each.kind, each.feeder_id) for each in found).items():
-        family.add_metric([kind.value, feeder_id], count)
-    return family
+    counts = Counter((each.kind.value, each.feeder_id) for each in found)
+    return _family(f"lowmere_{name}", meaning, ["kind", "feeder"], counts.items())
 
 
 def _report_families(feeders: Sequence[FeederHealth]) -> Iterator[GaugeMetricFamily]:
-    by_fault, by_software = (
-        GaugeMetricFamily(
-            f"lowmere_feeder_farms_by_{label}", "Farms that last reported it.", labels=["feeder", label]
+    faults = [([f.feeder_id, fault], f.reports.faults.get(fault, 0)) for f in feeders for fault in FAULTS]
+    versions = [([f.feeder_id, each], farms) for f in feeders for each, farms in f.reports.software.items()]
+    for label, rows in ("fault", faults), ("software", versions):
+        yield _family(
+            f"lowmere_feeder_farms_by_{label}", "Farms that last reported it.", ["feeder", label], rows
         )
-        for label in ("fault", "software")
-    )
-    for feeder in feeders:
-        for fault in FAULTS:
-            by_fault.add_metric([feeder.feeder_id, fault], feeder.reports.faults.get(fault, 0))
-        for software, farms in feeder.reports.software.items():
-            by_software.add_metric([feeder.feeder_id, software], farms)
-    yield from (by_fault, by_software)
 
 
 def _families(
     prefix: str, gauges: Gauges[T], labels: list[str], rows: Sequence[tuple[list[str], T]]
 ) -> Iterator[GaugeMetricFamily]:
     for name, (meaning, value_of) in gauges.items():
-        family = GaugeMetricFamily(f"{prefix}_{name}", meaning, labels=labels)
-        for values, row in rows:
-            if (value := value_of(row)) is not None:
-                family.add_metric(values, value)
-        yield family
+        yield _family(f"{prefix}_{name}", meaning, labels, [(values, value_of(row)) for values, row in rows])
+
+
+def _family(
+    name: str, meaning: str, labels: list[str], rows: Iterable[tuple[Sequence[str], float | None]]
+) -> GaugeMetricFamily:
+    """One gauge, with a series for each row of label values whose value is known."""
+    family = GaugeMetricFamily(name, meaning, labels=labels)
+    for values, value in rows:
+        if value is not None:
+            family.add_metric(values, value)
+    return family

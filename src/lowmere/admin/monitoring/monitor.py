@@ -55,7 +55,7 @@ FRESH_S = 1.0  # for how long one look serves everyone who asks
 MOST_NAMED = 20
 
 
-class _Ending(NamedTuple):
+class _LastDecision(NamedTuple):
     """What is kept of a feeder's last evidence."""
 
     last: LastRound
@@ -74,63 +74,72 @@ class _Caps(NamedTuple):
 
 
 class Monitor:
-    """Make it inside a running loop. It asks every replica, so its own need not be running."""
+    """Reads the cluster's health. Create it inside a running event loop.
+
+    It asks every replica, so its own need not be running.
+    """
 
     def __init__(self, config: ReplicaConfig, clock: Clock) -> None:
         self._member, self._clock = config.member, clock
-        self._link = SupervisorClient.of(self._member, self._member.deadline_s)
+        self._supervisors = SupervisorClient.of(self._member, self._member.deadline_s)
         self._clients: dict[str, Client] = {}
         self._stack = contextlib.AsyncExitStack()
-        self._stack.push_async_exit(self._link)
+        self._stack.push_async_exit(self._supervisors)
         self._detector, self._votes = FailureDetector(), VoteWatch()
         self._kept, self._cluster_key = config.kept_list(), bytes.fromhex(config.cluster_key)
         self._lock = asyncio.Lock()
         self._health: Health | None = None
         self._looked_s = self._patient_until_s = -math.inf
         self._source = self._member.local_client_url  # the member that last answered
-        self._endings: dict[str, _Ending] = {}
+        self._decisions: dict[str, _LastDecision] = {}
         self._draws: dict[str, DrawRecord] = {}
         self._caps: dict[str, _Caps] = {}
         self._caps_notice = -1  # the operator's last change when they were read
         self._tariff: tuple[tuple[int, int], float | None] | None = None
 
     async def close(self) -> None:
+        """Close its connections."""
         await self._stack.aclose()
 
     async def health(self) -> Health:
+        """The cluster's health, at most FRESH_S old."""
         async with self._lock:
             if not self._health or time.monotonic() > self._looked_s + FRESH_S:
                 self._health, self._looked_s = await self._look(), time.monotonic()
             return self._health
 
     async def own_status(self) -> Status | None:
+        """What this replica's supervisor says of itself; None if it doesn't answer."""
         member = self._member
-        return (await self._link.survey([member.me], member.cluster_id)).get(member.name)
+        return (await self._supervisors.survey([member.me], member.cluster_id)).get(member.name)
 
     async def detail(self, feeder: FeederHealth) -> FeederDetail:
+        """The farms behind a feeder's counts, and its meters' recent means."""
         client, keys = self._client(self._source), layout.FeederKeys(feeder.feeder_id)
-        (stored,), rolls = await client.read(Get(layout.SETTINGS), Get(keys.roll))
+        (stored,), records = await client.read(Get(layout.SETTINGS), Get(keys.roll))
         settings = decode(stored.value, Settings)
-        roll = value_of(rolls, MissingFarms, MissingFarms(feeder.last.round if feeder.last else 0))
-        acknowledged = roll.behind
-        if self._means_fallback(settings, roll.round):
+        missing = value_of(records, MissingFarms, MissingFarms(feeder.last.round if feeder.last else 0))
+        acknowledged = missing.behind
+        if self._means_fallback(settings, missing.round):
             (rosters,) = await client.read(Get(keys.roster))
             sites = [site for each in rosters for site in decode(each.value, Feeder).sites]
-            acknowledged = {site.site_id: roll.round for site in sites}
+            acknowledged = {site.site_id: missing.round for site in sites}
         fallen = sorted(each for each, round in acknowledged.items() if self._means_fallback(settings, round))
-        feeder = replace(feeder, late=len(roll.late), silent=len(roll.silent), in_fallback=len(fallen))
+        feeder = replace(feeder, late=len(missing.late), silent=len(missing.silent), in_fallback=len(fallen))
         reports = sorted((await read_reports(client, feeder.feeder_id)).items())
         replicas = self._health.replicas if self._health else ()
         faults = {each: report.faults for each, report in reports if report.faults}
         software = {each: r.software for each, r in reports if is_other_software(r.software, replicas)}
         record = self._draws.get(feeder.feeder_id) if feeder.live else None
         measured = interval_means(record, self._clock.now_s(), ended=False) if record else ()
-        return FeederDetail(feeder, roll.late, roll.silent, tuple(fallen), faults, software, tuple(measured))
+        return FeederDetail(
+            feeder, missing.late, missing.silent, tuple(fallen), faults, software, tuple(measured)
+        )
 
     async def _look(self) -> Health:
         member = self._member
         peers = current_peers(member)
-        statuses = await self._link.survey(peers, member.cluster_id)
+        statuses = await self._supervisors.survey(peers, member.cluster_id)
         replicas = tuple(_replica(peer.name, statuses.get(peer.name)) for peer in peers)
         voters = {each.name for each in replicas if each.state == "voting"} or {member.name}
         urls = [member.local_client_url] if member.name in voters else []
@@ -194,9 +203,9 @@ class Monitor:
         longest_s = 2 * settings.round_s + timings.upload_window_s + timings.check_window_s
         for feeder_id, farms in sorted(sizes.items()):
             worker, tip = owners.get(feeder_id), tips.get(feeder_id, Tip())
-            ending = await self._ending(client, feeder_id, tip.decided_round)
-            last = replace(ending.last, age_s=time.time() - ending.decided_s) if ending else None
-            version = ending.version if ending else 0
+            decision = await self._last_decision(client, feeder_id, tip.decided_round)
+            last = replace(decision.last, age_s=time.time() - decision.decided_s) if decision else None
+            version = decision.version if decision else 0
             progress = progresses.get(
                 feeder_id, FeederProgress(None, 0, 0, {last.round if last else 0: farms})
             )
@@ -211,7 +220,7 @@ class Monitor:
                     farms=farms,
                     owner=f"{worker.replica}/{worker.index}" if worker and worker in live else None,
                     version=version,
-                    refusals=ending.refusals if ending else 0,
+                    refusals=decision.refusals if decision else 0,
                     overdue=last is not None and not -MAX_SKEW_S < last.age_s <= longest_s,
                     late=progress.late,
                     silent=progress.silent,
@@ -235,7 +244,7 @@ class Monitor:
         )
 
     async def _read_caps(self, client: Client, sizes: dict[str, int], notice: int) -> None:
-        """Only after a change, and a roster only if it is the one that has changed."""
+        """Read the caps again if the operator has changed anything. A roster is read only if it changed."""
         if notice == self._caps_notice and sizes.keys() <= self._caps.keys():
             return
         (items,) = await client.read(under(layout.CAPS))
@@ -249,15 +258,15 @@ class Monitor:
         self._caps_notice = notice
 
     def _live(self, feeder_id: str, owner: tuple[WorkerId, int] | None) -> LiveDraw | None:
-        """None for a feeder with no meter. A record that outlived its meter counts until a round says so."""
-        record, ending = self._draws.get(feeder_id), self._endings.get(feeder_id)
-        if not record or (ending and not ending.was_metered and ending.last.round > record.round):
+        """A feeder's real draw; None with no meter. A removed meter's record counts until the next round."""
+        record, decision = self._draws.get(feeder_id), self._decisions.get(feeder_id)
+        if not record or (decision and not decision.was_metered and decision.last.round > record.round):
             return None
         age_s = self._detector.wall_s(owner[0]) - record.wall_s if owner else math.inf
         return live_draw(record, owner[1] if owner else None, age_s, self._clock.now_s())
 
-    async def _ending(self, client: Client, feeder_id: str, round: int) -> _Ending | None:
-        known = self._endings.get(feeder_id)
+    async def _last_decision(self, client: Client, feeder_id: str, round: int) -> _LastDecision | None:
+        known = self._decisions.get(feeder_id)
         if known and known.last.round == round and known.last.is_signed:
             return known
         keys = layout.FeederKeys(feeder_id)
@@ -290,10 +299,10 @@ class Monitor:
         )
         version = (evidence.version or outcome.version) if is_signed else evidence.base_version
         refusals = 0 if evidence.version else await count_evidence(client, feeder_id, version + 1, last.round)
-        self._endings[feeder_id] = _Ending(
+        self._decisions[feeder_id] = _LastDecision(
             last, evidence.decided_s, version, refusals, bool(evidence.measured_kw)
         )
-        return self._endings[feeder_id]
+        return self._decisions[feeder_id]
 
     async def _signed_head(
         self, client: Client, keys: layout.FeederKeys, *, may_wait: bool
@@ -327,7 +336,7 @@ class Monitor:
 
 
 async def _read_settings(client: Client) -> tuple[Settings, dict[str, int], RecoveryMarker, int]:
-    """And each feeder's size, the gap, and the revision of the operator's last change."""
+    """The settings, each feeder's size, the recovery marker, and the revision of the last change."""
     keys = layout.SETTINGS, layout.FEEDERS, layout.GAP, layout.NOTICE
     settings, sizes, gap, notice = await client.read(*map(Get, keys))
     if not settings:

@@ -17,6 +17,8 @@ LOOK_S = 0.05
 
 
 class MissingVote(NamedTuple):
+    """A replica that has not voted on a feeder's last outcome."""
+
     feeder_id: str
     replica: str
 
@@ -28,7 +30,7 @@ class VoteWatch:
         self._missing: set[MissingVote] = set()
 
     async def missing(self, client: Client, listed: ReplicaList, up: Collection[str]) -> set[MissingVote]:
-        """It answers at once, unless a replica that is `up` has newly left a vote out: it waits for that."""
+        """The votes that are missing. It waits up to VOTE_S for any that a replica in `up` newly lacks."""
         digests, votes = await client.read(under(layout.DIGESTS), under(layout.VOTES))
         until_s = time.monotonic() + VOTE_S
         while True:

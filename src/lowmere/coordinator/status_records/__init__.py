@@ -1,1 +1,1 @@
-"""What only a feeder's owner knows, written to the store for the operator. No round reads it."""
+"""What only a feeder's owner knows, stored for the operator and for the next owner. No round waits for it."""

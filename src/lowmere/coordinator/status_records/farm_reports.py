@@ -3,7 +3,6 @@
 No round reads these records. If they are lost, farms report again when they next connect.
 """
 
-import contextlib
 import math
 import time
 from collections import Counter, defaultdict
@@ -12,8 +11,8 @@ from importlib.metadata import version
 from msgspec import Struct
 
 from lowmere.coordinator.owner import Owner
-from lowmere.protocol.codec import Malformed, decode, encode
-from lowmere.store.client import Client, Get, Put, RevisionIs
+from lowmere.protocol.codec import encode
+from lowmere.store.client import Client, Put, RevisionIs, read_record
 from lowmere.store.layout import FeederKeys
 
 # A farm may change its report as often as it likes, and name any version.
@@ -24,6 +23,8 @@ SOFTWARE = version("lowmere")
 
 
 class Report(Struct, frozen=True):
+    """A farm's `HealthReport`, as it is stored."""
+
     software: str
     faults: tuple[str, ...]
     response_s: int | None = 0  # as in `HealthReport`
@@ -46,14 +47,12 @@ class ReportCounts(Struct, frozen=True):
 
 async def read_reports(client: Client, feeder_id: str) -> dict[str, Report]:
     """Each farm's last report, by its id."""
-    (items,) = await client.read(Get(FeederKeys(feeder_id).reports))
-    with contextlib.suppress(IndexError, Malformed):
-        groups = decode(items[0].value, list[ReportGroup])
-        return {site_id: group.report for group in groups for site_id in group.site_ids}
-    return {}
+    groups = await read_record(client, FeederKeys(feeder_id).reports, list[ReportGroup]) or []
+    return {site_id: group.report for group in groups for site_id in group.site_ids}
 
 
 def count_reports(reports: dict[str, Report]) -> ReportCounts:
+    """The reports, which are by farm, as counts of farms."""
     versions = Counter(report.software for report in reports.values())
     ranked = sorted(versions, key=lambda each: (each != SOFTWARE, -versions[each], each))
     software = {each: versions[each] for each in ranked[:MOST_VERSIONS]}
@@ -75,7 +74,8 @@ class ReportRecorder:
         self._written_s = -math.inf
 
     async def record(self) -> None:
-        owner, register = self._owner, self._owner.registrar.register
+        """Store the reports if they have changed, at most every WRITE_EVERY_S."""
+        owner, register = self._owner, self._owner.roster_sync.register
         if not owner.machine or not register or time.monotonic() < self._written_s + WRITE_EVERY_S:
             return
         if self._reports is None:

@@ -4,13 +4,13 @@ No round or signal waits for these records. A feeder with no meter has none, and
 """
 
 import asyncio
-import contextlib
 import logging
 import math
 import time
 from collections.abc import Callable, Iterable
 
 from msgspec import Struct
+from msgspec.structs import asdict
 
 from lowmere.alarms import Alarm, AlarmKind, only_alarms, only_notices
 from lowmere.clock import INTERVAL_S, Clock
@@ -18,8 +18,8 @@ from lowmere.coordinator.owner import Owner
 from lowmere.feedback.controller import ALARM_AFTER_S, LiveStatus, MeasuredInterval
 from lowmere.feedback.meter_monitor import STUCK_S, MeterFault
 from lowmere.grid.site import INTERVALS_PER_HOUR
-from lowmere.protocol.codec import Malformed, decode, encode
-from lowmere.store.client import Client, Delete, Get, Operation, Put, RevisionIs, StoreUnavailable
+from lowmere.protocol.codec import encode
+from lowmere.store.client import Client, Delete, Operation, Put, RevisionIs, StoreUnavailable, read_record
 from lowmere.store.credentials import read_meters
 from lowmere.store.layout import FeederKeys
 
@@ -44,10 +44,13 @@ class DrawRecord(Struct, frozen=True):
 
     @property
     def alarms(self) -> tuple[Alarm, ...]:
+        """This owner's alarms and the inherited ones, each once."""
         return tuple(dict.fromkeys([*self.status.alarms, *self.inherited_alarms]))
 
 
 class MeasuredMean(Struct, frozen=True):
+    """The meters' mean draw in one interval, and the cap in it."""
+
     start_s: float
     mean_kw: float
     cap_kw: float
@@ -109,23 +112,14 @@ def interval_means(record: DrawRecord, now_s: float, *, ended: bool) -> list[Mea
 
 
 def _draw_now(record: DrawRecord, age_s: float) -> DrawNow:
-    status = record.status
-    draw_kw, measured_s = status.draw_kw, status.measured_s
+    """The owner's status as it is `age_s` later. Most of its fields are shown as they are."""
+    status, draw_kw = record.status, record.status.draw_kw
+    shown = {name: value for name, value in asdict(status).items() if name in DrawNow.__struct_fields__}
+    shown["mean_kw"] = None if draw_kw is None else status.mean_kw
     return DrawNow(
-        draw_kw=draw_kw,
-        age_s=None if measured_s is None else record.now_s - measured_s + age_s,
-        is_doubted=status.is_doubted,
-        mean_kw=None if draw_kw is None else status.mean_kw,
-        cap_kw=status.cap_kw,
+        **shown,
+        age_s=None if status.measured_s is None else record.now_s - status.measured_s + age_s,
         unused_kw=None if draw_kw is None else max(status.cap_kw - draw_kw, 0.0),
-        level=status.level,
-        why_no_signal=status.why_no_signal,
-        firm_room_kw=status.firm_room_kw,
-        bold_room_kw=status.bold_room_kw,
-        meters=status.meters,
-        response_s=status.response_s,
-        firm_only=status.firm_only,
-        over_cap_s=status.over_cap_s,
     )
 
 
@@ -150,6 +144,7 @@ class DrawRecorder:
         self._inherited: dict[Owner, tuple[float, tuple[Alarm, ...]]] = {}  # when, and which alarms
 
     async def record(self, owners: list[Owner]) -> None:
+        """Store the present state of each of these owners' feeders that has a meter."""
         self._inherited = {owner: each for owner, each in self._inherited.items() if owner in owners}
         metered = [owner for owner in owners if owner.machine and owner.feedback.is_metered]
         for owner in metered:
@@ -162,17 +157,16 @@ class DrawRecorder:
                 writes[owner] = Put(key, encode(record)) if owner in metered else Delete(key)
         if not writes:
             return
-        # If one feeder has been lost, nothing is written. The worker drops it within a beat.
+        # If one feeder has been lost, nothing is written. The worker drops it within a heartbeat.
         fences = [RevisionIs(FeederKeys(owner.feeder_id).owner, owner.fence) for owner in writes]
         if (await self._client.txn(fences, list(writes.values()))).succeeded:
             self._inherited = {owner: self._inherited[owner] for owner in metered}
 
     async def _inherit(self, owner: Owner) -> None:
-        (items,) = await self._client.read(Get(FeederKeys(owner.feeder_id).live))
+        record = await read_record(self._client, FeederKeys(owner.feeder_id).live, DrawRecord)
         enrolments = (await read_meters(self._client, owner.feeder_id)).enrolments
         self._inherited[owner] = -math.inf, ()
-        with contextlib.suppress(IndexError, Malformed):
-            record = decode(items[0].value, DrawRecord)
+        if record:
             self._inherited[owner] = self._clock.uptime_s(), record.alarms
             revoked = {name for name, each in enrolments.items() if each.revoked}
             meter_ids = record.status.meters.keys() - revoked

@@ -4,7 +4,6 @@ No round waits for these records or reads them. Lose them, and they are made aga
 """
 
 import asyncio
-import contextlib
 import logging
 import time
 from collections import Counter
@@ -15,9 +14,9 @@ from msgspec import Struct
 
 from lowmere.coordinator.owner import Owner
 from lowmere.coordinator.status_records.farm_reports import ReportRecorder
-from lowmere.protocol.codec import Malformed, decode, encode
+from lowmere.protocol.codec import encode
 from lowmere.protocol.owner.round import Phase, RoundMachine
-from lowmere.store.client import Client, Get, Put, RevisionIs, StoreUnavailable
+from lowmere.store.client import Client, Put, RevisionIs, StoreUnavailable, read_record
 from lowmere.store.layout import FeederKeys
 
 log = logging.getLogger(__name__)
@@ -39,6 +38,8 @@ _STEPS: dict[Phase, RoundStep] = {  # the operator's coarser view of the phases
 
 
 class RoundProgress(Struct, frozen=True):
+    """How far a round has got, with the numbers of updates and of masked draws received."""
+
     round: int
     step: RoundStep
     deadline_s: float | None  # of this step, on the wall clock
@@ -47,7 +48,7 @@ class RoundProgress(Struct, frozen=True):
 
 
 class MissingFarms(Struct, frozen=True):
-    """It names only the farms that are amiss."""
+    """The farms of a feeder that are behind, late or silent."""
 
     round: int  # the last one decided
     behind: dict[str, int] = {}  # farms that have not acknowledged it, and the last that they did; 0: none
@@ -56,7 +57,7 @@ class MissingFarms(Struct, frozen=True):
 
 
 class FeederProgress(Struct, frozen=True):
-    """The roll as counts, so that every feeder's can be read at once."""
+    """A feeder's round, and its `MissingFarms` as counts, so that every feeder's can be read at once."""
 
     round: RoundProgress | None
     late: int
@@ -66,7 +67,7 @@ class FeederProgress(Struct, frozen=True):
 
 
 async def record_progress(client: Client, owners: Callable[[], Iterable[Owner]]) -> None:
-    """For all of a worker's feeders, one write at a time, so that it never crowds out a round's."""
+    """Record a worker's feeders until cancelled: one write at a time, so as not to crowd out a round's."""
     recorders: dict[Owner, ProgressRecorder] = {}
     while True:
         await asyncio.sleep(EVERY_S)
@@ -82,6 +83,8 @@ async def record_progress(client: Client, owners: Callable[[], Iterable[Owner]])
 
 
 class ProgressRecorder:
+    """Stores one owner's progress, missing farms and health reports."""
+
     def __init__(self, client: Client, owner: Owner) -> None:
         self._client, self._owner, self._keys = client, owner, FeederKeys(owner.feeder_id)
         self._inherited: dict[str, int] | None = None
@@ -91,6 +94,7 @@ class ProgressRecorder:
         self._rested_until_s = 0.0
 
     async def record(self) -> None:
+        """Store whatever has changed since the last call."""
         await self._reports.record()
         machine = self._owner.machine
         state = machine.round if machine else 0, self._owner.clock_doubt
@@ -98,15 +102,15 @@ class ProgressRecorder:
             return
         if self._inherited is None:
             self._inherited = await self._inherit(machine)
-        roll = self._roll(machine, self._inherited | self._owner.acknowledged)
-        acknowledged = Counter(roll.behind.values())
-        acknowledged[roll.round] += len(machine.config.site_ids) - len(roll.behind)
+        missing = self._missing(machine, self._inherited | self._owner.acknowledged)
+        acknowledged = Counter(missing.behind.values())
+        acknowledged[missing.round] += len(machine.config.site_ids) - len(missing.behind)
         round = _round_progress(machine) if machine.logs else None
         progress = FeederProgress(
-            round, len(roll.late), len(roll.silent), dict(acknowledged), self._owner.clock_doubt
+            round, len(missing.late), len(missing.silent), dict(acknowledged), self._owner.clock_doubt
         )
 
-        records = {self._keys.roll: roll, self._keys.progress: progress}
+        records = {self._keys.roll: missing, self._keys.progress: progress}
         puts = [Put(key, encode(each)) for key, each in records.items() if each != self._written.get(key)]
         if puts:
             self._written = {}  # A write that times out may or may not be stored.
@@ -116,14 +120,11 @@ class ProgressRecorder:
             self._rested_state, self._rested_until_s = state, time.monotonic() + REST_S
 
     async def _inherit(self, machine: RoundMachine) -> dict[str, int]:
-        """Farms that come over say what they hold. For the others, the last owner's word stands."""
-        (items,) = await self._client.read(Get(self._keys.roll))
-        roll = MissingFarms(0)
-        with contextlib.suppress(IndexError, Malformed):
-            roll = decode(items[0].value, MissingFarms)
-        return dict.fromkeys(machine.config.site_ids, roll.round) | roll.behind
+        """Each farm's last acknowledged round, by the last owner's record. Farms that connect correct it."""
+        missing = await read_record(self._client, self._keys.roll, MissingFarms) or MissingFarms(0)
+        return dict.fromkeys(machine.config.site_ids, missing.round) | missing.behind
 
-    def _roll(self, machine: RoundMachine, acknowledged: dict[str, int]) -> MissingFarms:
+    def _missing(self, machine: RoundMachine, acknowledged: dict[str, int]) -> MissingFarms:
         roster, decided = machine.config.site_ids, machine.decided_round
         sealed = [each.contributions.keys() for each in machine.logs if each.sealed]
         silent = roster - self._owner.in_touch()

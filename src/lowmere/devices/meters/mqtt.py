@@ -18,7 +18,7 @@ from lowmere.devices.config import DriverFactory, Sign, check_scale
 from lowmere.devices.mqtt import Broker, BrokerConnection
 from lowmere.devices.mqtt_topics import Power, Topic, value_at
 from lowmere.grid.samples import FeederSample
-from lowmere.protocol.timestamps import StampedAges
+from lowmere.protocol.meter_messages import StampedAges
 
 ROUND_TRIP_GAP_S = 0.25
 SILENT_S = 5.0

@@ -36,7 +36,7 @@ def spoilt_levels(
     is_draw = np.isin(terms.kinds, (ValueKind.DRAW, ValueKind.BOUND, ValueKind.NET_BOUND))
     match how:
         case "garbage":
-            rng = np.random.default_rng(zlib.crc32(terms.context + levels.tobytes()))
+            rng = np.random.default_rng(zlib.crc32(terms.digest + levels.tobytes()))
             return rng.integers(P, size=len(levels))
         case "understate" | "overstate":
             _, (steps,) = lows_and_steps([connection])

@@ -13,9 +13,9 @@ from lowmere.protocol.messages import (
     Sketch,
     Unmask,
 )
-from lowmere.protocol.summing import enforce_privacy_budget, sum_terms
+from lowmere.protocol.summing import enforce_privacy_budget, sum_context
 from lowmere.protocol.validation import (
-    screen_round,
+    validate_round,
 )
 from lowmere.secagg.keeper import KeeperSession
 from lowmere.secagg.masks import Refusal
@@ -31,10 +31,10 @@ class FarmKeeper:
     def sketch(self, moment: Clocks, query: Query) -> Reaction:
         """Its answer to a challenge. After a reboot it gives none in an attempt that it had begun."""
         trust = self._trust
-        screen_round(query.round, trust.timetable, moment.now_s)
+        validate_round(query.round, trust.timetable, moment.now_s)
         enforce_privacy_budget(query, trust.timetable, moment.now_s, trust.identity.least_noise_kw)
-        terms = sum_terms(trust.feeder_id, query)
-        kept = query.round, query.attempt, hashlib.sha256(encode((terms.context, query.challenge))).digest()
+        terms = sum_context(trust.feeder_id, query)
+        kept = query.round, query.attempt, hashlib.sha256(encode((terms.digest, query.challenge))).digest()
         if not self._keeping or self._keeping[0] != kept:
             if kept[:2] <= max(trust.saved.kept[:2], self._keeping[0][:2] if self._keeping else (0, 0)):
                 raise Refusal(f"round {query.round}, attempt {query.attempt} is past, or had a challenge")

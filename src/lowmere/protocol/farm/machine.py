@@ -25,9 +25,9 @@ from lowmere.protocol.messages import (
 from lowmere.protocol.outcome import Outcome
 from lowmere.protocol.signal import SignalReceiver
 from lowmere.protocol.validation import (
-    screen_open,
-    screen_outlook,
-    screen_round,
+    validate_open,
+    validate_outlook,
+    validate_round,
 )
 from lowmere.secagg.masks import Refusal
 
@@ -103,7 +103,7 @@ class FarmMachine:
             case FallBack():
                 self.limits.held_through = max(self.limits.held_through, message.round, self.heard_round)
             case NewRoundInputs():
-                screen_outlook(message.outlook)
+                validate_outlook(message.outlook)
                 self.limits.new_outlook = message.outlook
             case Signal():
                 self.battery.signal.heard(moment.uptime_s, message)
@@ -115,8 +115,8 @@ class FarmMachine:
         set back. What holds the battery or a keeper back is not dropped, but cut to the present round.
         """
         timetable = self.trust.timetable
-        screen_open(opened, timetable)
-        screen_round(opened.round, timetable, moment.now_s)
+        validate_open(opened, timetable)
+        validate_round(opened.round, timetable, moment.now_s)
         if opened.round >= timetable.earliest_round(moment.now_s):
             latest = timetable.latest_round(moment.now_s)
             for part in self.trust, self.round, self.keeper:

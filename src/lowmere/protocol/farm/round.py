@@ -20,9 +20,9 @@ from lowmere.protocol.messages import (
     Open,
     Update,
 )
-from lowmere.protocol.summing import enforce_privacy_budget, outlook_digest, refuse_if_outgrown, sum_terms
+from lowmere.protocol.summing import enforce_privacy_budget, outlook_digest, refuse_if_outgrown, sum_context
 from lowmere.protocol.validation import (
-    screen_check,
+    validate_check,
 )
 from lowmere.secagg.masks import Refusal, SumContext
 from lowmere.secagg.ranges import GridConnection, Integers
@@ -69,7 +69,7 @@ class FarmRound:
     def evaluate(self, moment: Clocks, check: Check) -> Reaction:
         """Its masked draw under each of a check's candidates."""
         trust, outlook = self._trust, self._limits.outlook
-        screen_check(check)
+        validate_check(check)
         # A farm that is behind takes part: the candidates are whole policies, and it may be waiting for one.
         if (
             not trust.heard_round < check.round == self._limits.open_round
@@ -107,7 +107,7 @@ class FarmRound:
             self._trust.saved = replace(self._trust.saved, drawn=(latest, LAST_ATTEMPT, b""))
 
     def _masked_draw(self, check: Check, outlook: RoundInputs) -> MaskedShare:
-        trust, battery, terms = self._trust, self._battery, sum_terms(self._trust.feeder_id, check)
+        trust, battery, terms = self._trust, self._battery, sum_context(self._trust.feeder_id, check)
         # As listed, or a load between the two connections would be clipped, and not reserved for.
         connection = GridConnection.of(trust.listed).on_feeder(outlook.nominal_cap_kw)
         values = self._check_vector(battery, check.candidates, outlook, check.attempt)

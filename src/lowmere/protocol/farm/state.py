@@ -12,7 +12,7 @@ from lowmere.protocol.messages import (
     SignedOutcome,
     SignedReplicaList,
 )
-from lowmere.protocol.timetable import Timetable
+from lowmere.protocol.settings import Timetable
 from lowmere.secagg.mask_keys import SignedMaskKey
 
 LAST_ATTEMPT = 2**31 - 1  # in `Saved.kept` or `Saved.drawn`: the farm answers no more in that round

@@ -18,8 +18,8 @@ from lowmere.protocol.outcome import Outcome, verify, verify_earlier
 from lowmere.protocol.policy import STARTING_POLICY, Policy
 from lowmere.protocol.replica_list import highest_list, verify_list
 from lowmere.protocol.validation import (
-    screen_outcome,
-    screen_round,
+    validate_outcome,
+    validate_round,
 )
 from lowmere.secagg.masks import Keyring
 
@@ -77,7 +77,7 @@ class Trust:
     def adopt(self, moment: Clocks, signed: SignedOutcome, outlook: RoundInputs | None) -> Reaction:
         """Verify an outcome. If it is newer, ask for it to be saved with `outlook`, and then acknowledged."""
         outcome = self._screened(verify(signed, self.replicas))
-        screen_round(outcome.round, self.timetable, moment.now_s)
+        validate_round(outcome.round, self.timetable, moment.now_s)
         is_old = outcome.round < self.timetable.earliest_round(moment.now_s) - 1
         if self.rebooted and (is_old or outcome.may_be_superseded):
             return Reaction()  # A disk that it has lost may have held a later version.
@@ -155,7 +155,7 @@ class Trust:
     def _screened(self, outcome: Outcome) -> Outcome:
         if outcome.feeder_id != self.feeder_id:
             raise Malformed(f"the outcome is for feeder {outcome.feeder_id}, not {self.feeder_id}")
-        screen_outcome(outcome, self.timetable)
+        validate_outcome(outcome, self.timetable)
         return outcome
 
 

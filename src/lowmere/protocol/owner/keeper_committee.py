@@ -10,6 +10,8 @@ from lowmere.secagg.mask_keys import SignedMaskKey
 
 
 class KeeperCommittee:
+    """Chooses the keepers for each attempt, and avoids those that have been silent or have disagreed."""
+
     def __init__(self, feeder_id: str) -> None:
         self.cards: tuple[tuple[SignedMaskKey, ...], ...] = ()  # of the groups last selected
         self._feeder_id = feeder_id
@@ -23,19 +25,23 @@ class KeeperCommittee:
     def select(
         self, opened: Opened, eligible: Iterable[str], present: Mapping[str, SignedMaskKey]
     ) -> tuple[tuple[str, ...], ...]:
+        """The groups of keepers, from the eligible farms; none if there are too few. It sets `cards`."""
         groups = self._draw(opened, set(eligible) - self._silent, present)
         self.cards = tuple(tuple(present[keeper] for keeper in group) for group in groups)
         return groups
 
     def pass_over(self, silent: Iterable[str], divided: Iterable[Sequence[str]]) -> None:
-        """Seat others in their place. They are not blamed, and their draws still count."""
+        """Choose others in place of these keepers. They are not blamed, and their draws still count."""
         self._silent.update(silent)
         self._divided.extend(filter(None, divided))
 
     def begin(
         self, opened: Opened, present: Mapping[str, SignedMaskKey]
     ) -> list[tuple[list[str], KeyExchange]]:
-        """Who should meet whom while updates come in, so that the check needn't wait for key agreements."""
+        """Start a round. Returns each `KeyExchange` and its recipients, if there are new keepers.
+
+        Farms agree keys with them while updates come in, so that the check needn't wait for that.
+        """
         keepers = {keeper for group in self._draw(opened, set(present), present) for keeper in group}
         new, self._introduced, self._silent = sorted(keepers - self._introduced), keepers, set()
         if not new:
@@ -48,7 +54,7 @@ class KeeperCommittee:
     def _draw(
         self, opened: Opened, eligible: set[str], present: Mapping[str, SignedMaskKey]
     ) -> tuple[tuple[str, ...], ...]:
-        """Where too few farms are left, the groups that were passed over first come back first."""
+        """The day's groups. Where too few farms are left, the first groups passed over come back first."""
         if (day := int(opened.start_s // 86400)) != self._day:
             self._day = day
             self._divided.clear()

@@ -19,9 +19,9 @@ from lowmere.protocol.owner.round_config import RoundConfig
 from lowmere.protocol.policy import STARTING_POLICY
 from lowmere.protocol.records import Decided, Evidence, Head, Opened, RoundLog
 from lowmere.protocol.replica_list import Credentials
+from lowmere.protocol.settings import Timetable
 from lowmere.protocol.signal import sign_signal
-from lowmere.protocol.timetable import Timetable
-from lowmere.protocol.validation import screen_times
+from lowmere.protocol.validation import validate_times
 
 MOST_TOLD = 3  # farms that one alarm lists
 
@@ -34,12 +34,15 @@ class RejectionLog:
     named: dict[str, str] = field(default_factory=dict)  # with the first reason for each
 
     def note(self, site_id: str, reason: Reason) -> None:
+        """Count a rejection, and name the farm if no honest one would have earned it."""
         self.rejected[reason] += 1
         if reason in NAMED_FOR:
             self.named.setdefault(site_id, NAMED_FOR[reason])
 
 
 class Publisher:
+    """Keeps a feeder's active version, and makes each round's candidates and outcome."""
+
     def __init__(self, own: Credentials, first_round: int, timetable: Timetable, gap_end: int = 0) -> None:
         """No round before `first_round` is run. Those before `gap_end` may have been run, and then lost
         from the store by a restore or recovery."""
@@ -47,9 +50,7 @@ class Publisher:
         self.round, self.version, self._policy = 0, 0, STARTING_POLICY  # of the last outcome
         self.orders, self.rejections = Overrides(), RejectionLog()
         self.lost: Outcome | None = None  # a version that farms hold and the store doesn't
-        self._basis: SignedOutcome | None = (
-            None  # the signed outcome behind `lost`, or else the active version
-        )
+        self._basis: SignedOutcome | None = None  # that proves `lost`, or else the active version
         self.first_round, self._own, self._timetable = first_round, own, timetable
         self._gap_end = gap_end
 
@@ -61,7 +62,7 @@ class Publisher:
         return head.outcome if head and is_current and head.outcome.signatures else None
 
     def adopt(self, head: Head) -> None:
-        """Once it is stored, and the replicas have voted. A version that no majority signed is given up."""
+        """Take a head that is stored and voted on. A version that no majority signed is given up."""
         outcome = decode(head.outcome.body, Outcome)
         active = self._verified(head.basis, outcome.feeder_id)
         self.head, self.round = head, outcome.round
@@ -74,18 +75,20 @@ class Publisher:
             self.lost, self._basis = None, head.basis if active else None
 
     def _verified(self, signed: SignedOutcome | None, feeder_id: str, least: int = 1) -> Outcome | None:
-        """None unless a majority signed it for this feeder and timetable. Farms give back what is lost."""
+        """The outcome, if a majority signed it for this feeder and timetable; or else None."""
         try:
             outcome = signed and verify_earlier(signed, self._own.cluster_key, self._own.replicas, least)
             if outcome:
-                screen_times(outcome, self._timetable)
+                validate_times(outcome, self._timetable)
         except Malformed:
             return None
         return outcome if outcome and outcome.feeder_id == feeder_id else None
 
     def take_back(self, held: SignedOutcome, feeder_id: str, opened: Opened) -> bool:
-        """If this proves that a later version was once published, the round will be refused, and its outcome
-        will name that version, which passed its own check."""
+        """Whether a farm's outcome proves that the store has lost a later version.
+
+        If so, this round is refused, and its outcome names that version, which passed its own check.
+        """
         lost = self._verified(held, feeder_id, self._own.replicas.least_signers)
         if not lost or lost.version <= self.version or lost.round >= opened.round:
             return False
@@ -101,6 +104,7 @@ class Publisher:
         return sign_signal(feeder_id, unsigned, self._own.key)
 
     def propose(self, config: RoundConfig, log: RoundLog) -> Proposal:
+        """The candidate policies to check, from the round's updates."""
         state, back = self.head.merge_state if self.head else b"", self.orders.going_back(self.version)
         earlier = back.policy if back else None
         return config.merge.propose(state, self._policy, log.opened.outlook, log.contributions, earlier)
@@ -114,6 +118,7 @@ class Publisher:
         summed_kw: Floats | None,
         metering: Metering = UNMEASURED,
     ) -> Decided:
+        """The round's outcome and evidence, from the sum of the `checked` farms; None means no sum."""
         assert log.sealed and log.proposal
         opened, proposal, feeder_id = log.opened, log.proposal, config.feeder.feeder_id
         if self.lost or self.first_round > max(self.round, 1):

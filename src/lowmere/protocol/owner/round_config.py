@@ -13,6 +13,8 @@ from lowmere.secagg.ranges import GridConnection
 
 @dataclass(frozen=True)
 class RoundConfig:
+    """The settings and the roster that a round is run with."""
+
     settings: Settings
     feeder: Feeder
     merge: CheckedMerge
@@ -22,6 +24,7 @@ class RoundConfig:
 
     @classmethod
     def of(cls, settings: Settings, feeder: Feeder) -> "RoundConfig":
+        """The config for this feeder, with its merge rule, its noise and its farms' connections."""
         noise_kw = max(noise_for(feeder.cap_kw), feeder.least_noise_kw)
         site_ids = frozenset(site.site_id for site in feeder.sites)
         merge = CheckedMerge(feeder, settings.rule, noise_kw)

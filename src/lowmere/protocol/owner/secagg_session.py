@@ -11,7 +11,7 @@ import numpy as np
 
 from lowmere.grid.arrays import Floats
 from lowmere.protocol.messages import Check, MaskedShare, MaskTotal, Query, Reason, Sketch, Unmask
-from lowmere.protocol.summing import sum_terms
+from lowmere.protocol.summing import sum_context
 from lowmere.secagg.field import WORD, Words
 from lowmere.secagg.keepers import MIN_SUM
 from lowmere.secagg.mask_keys import SignedMaskKey
@@ -33,7 +33,7 @@ class SecAggSession:
         self.groups = [[card.site_id for card in group] for group in check.keepers]
         self.left_out: tuple[str, ...] | None = None  # once the proofs are judged, and that is stored
         self._keepers = [keeper for group in self.groups for keeper in group]
-        self._sum = MaskedSum(sum_terms(feeder_id, check), self._keepers)
+        self._sum = MaskedSum(sum_context(feeder_id, check), self._keepers)
         self._cards: dict[str, SignedMaskKey] = {}
         self._challenge: int | None = None
         self._parts: list[tuple[str, ...]] = []
@@ -48,14 +48,18 @@ class SecAggSession:
 
     @property
     def passed(self) -> tuple[str, ...]:
-        """Those of them that are in the sum."""
+        """The farms whose draws were taken and not left out: those in the sum."""
         return tuple(sorted(self._cards.keys() - set(self.left_out or ())))
 
     def has_draw_of(self, site_id: str) -> bool:
+        """Whether this farm's masked draw has been taken."""
         return site_id in self._cards
 
     def add_draw(self, card: SignedMaskKey, listed: GridConnection, draw: MaskedShare) -> Reason | None:
-        """`listed` is the farm's connection by the roster. It may prove its values against a smaller one."""
+        """Take a farm's masked draw. Returns the reason if it is rejected.
+
+        `listed` is the farm's connection by the roster. It may prove its values against a smaller one.
+        """
         if card.site_id in self._cards:
             return "duplicate"
         if self.closed:
@@ -69,7 +73,7 @@ class SecAggSession:
         return None
 
     def challenge(self) -> None:
-        """The set is stored. Only now is the challenge drawn, so that no proof can be fitted to it."""
+        """Draw the challenge. Call it only once the set is stored, so that no proof can be fitted to it."""
         self._challenge, sites = secrets.randbits(62), self.sites
         self._parts = [
             sites[first : first + FARMS_PER_QUERY] for first in range(0, len(sites), FARMS_PER_QUERY)
@@ -91,6 +95,7 @@ class SecAggSession:
         return asked
 
     def add_sketch(self, site_id: str, sketch: Sketch) -> Reason | None:
+        """Take a keeper's sketch. Returns the reason if it is rejected."""
         if site_id not in self._keepers or sketch.part >= len(self._parts):
             return "unexpected"
         if len(sketch.words) != 4 * SKETCH_WORDS * len(self._parts[sketch.part]):
@@ -99,9 +104,10 @@ class SecAggSession:
         return None
 
     def add_masks(self, site_id: str, masks: MaskTotal) -> Reason | None:
+        """Take a keeper's total. Returns the reason if it is rejected."""
         if self.left_out is None or site_id not in self._keepers:
             return "unexpected"
-        if len(masks.total) != 4 * self._sum.terms.shape.values:
+        if len(masks.total) != 4 * self._sum.context.shape.values:
             return "malformed"
         self._totals.setdefault(site_id, masks.total)
         return None
@@ -159,12 +165,12 @@ class SecAggSession:
         return np.frombuffer(data, WORD).reshape(-1, SKETCH_WORDS)
 
     def _query(self, keeper: str, part: int, challenge: int) -> Query:
-        check, terms, site_ids = self.check, self._sum.terms, self._parts[part]
+        check, context, site_ids = self.check, self._sum.context, self._parts[part]
         return Query(
             check.round,
             check.attempt,
-            terms.subject,
-            terms.kinds.tobytes(),
+            context.subject,
+            context.kinds.tobytes(),
             check.noise_kw,
             challenge,
             part,

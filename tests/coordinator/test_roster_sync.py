@@ -12,11 +12,11 @@ def test_a_share_that_was_withheld_after_a_restore_is_given_once_the_day_is_over
     world, written = World(), []
     site, card = world.sites["farm-00"], world.identities["farm-00"].card
     connection = SimpleNamespace(site_id=site.site_id, write=written.append)
-    registrar = RosterSync(None, "feeder", {site.site_id: connection})
-    registrar.register = Register(world.terms.feeder, {}, (1, 1))
-    registrar.begin(may_raise=False)
-    registrar.greet(connection, Hello(card, False, None, replace(site, share_kw=10)))
+    roster_sync = RosterSync(None, "feeder", {site.site_id: connection})
+    roster_sync.register = Register(world.terms.feeder, {}, (1, 1))
+    roster_sync.begin(may_raise=False)
+    roster_sync.greet(connection, Hello(card, False, None, replace(site, share_kw=10)))
     for may_raise in False, True, True:
-        registrar.begin(may_raise)
+        roster_sync.begin(may_raise)
     payloads = [framed[4 if framed[1] == 126 else 2 :] for framed in written]  # after the WebSocket header
     assert [to_farm(payload).site.share_kw for payload in payloads] == [10, 50]
