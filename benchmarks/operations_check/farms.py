@@ -22,6 +22,7 @@ from lowmere.files import raise_open_file_limit
 from lowmere.grid.arrays import unpack
 from lowmere.grid.site import DAY
 from lowmere.grid.tariff import RoundInputs
+from lowmere.lab.run.history import watched
 from lowmere.protocol import messages
 from lowmere.protocol.codec import decode, encode
 from lowmere.protocol.outcome import Outcome
@@ -129,7 +130,11 @@ class _Farm:
     async def _dial(self, address: str) -> AsyncIterator[Connection]:
         self.fail_if_cut_off()
         async with self._real_dial(address) as wire:
-            yield _Tap(wire, self)
+            yield watched(wire, self._on_message, self._on_message)
+
+    def _on_message(self, message: messages.FromFarm | messages.ToFarm) -> None:
+        self.fail_if_cut_off()
+        self.overhear(message)
 
     def overhear(self, message: messages.FromFarm | messages.ToFarm) -> None:
         match message:
@@ -162,19 +167,3 @@ class _Farm:
         prices, at = unpack(outlook.import_price), self._marked - outlook.first
         price = round(float(prices[at]), 5) if at < len(prices) else None
         return {"price": price, "cap_kw": outlook.nominal_cap_kw, "lowest_kw": unpack(outlook.cap_kw).min()}
-
-
-class _Tap:
-    def __init__(self, wire: Connection, farm: _Farm) -> None:
-        self._wire, self._farm = wire, farm
-
-    async def send(self, message: messages.FromFarm) -> None:
-        self._farm.fail_if_cut_off()
-        self._farm.overhear(message)
-        await self._wire.send(message)
-
-    async def receive(self) -> messages.ToFarm:
-        message = await self._wire.receive()
-        self._farm.fail_if_cut_off()
-        self._farm.overhear(message)
-        return message

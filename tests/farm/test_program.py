@@ -12,6 +12,7 @@ import pytest
 from typer.testing import CliRunner
 
 from lowmere.cli.farm import farm, import_history
+from lowmere.client.connection import Connection
 from lowmere.clock import WallClock
 from lowmere.config import BadConfig
 from lowmere.farm.buffered_writer import BufferedWriter
@@ -66,12 +67,13 @@ async def test_an_update_is_on_record_in_plain_before_it_leaves(tmp_path, monkey
     await rig.boot()
     update, on_record = rig.open(1), []
 
-    class Wire:
-        async def send(self, message):
-            on_record[:] = rig.logbook.messages(None)
+    async def send(message):
+        on_record[:] = rig.logbook.messages(None)
 
     scribe = BufferedWriter(rig.logbook, WallClock())
-    async with scribe.recording(lambda address: contextlib.nullcontext(Wire()))("host:1") as wire:
+    async with scribe.recording(lambda address: contextlib.nullcontext(Connection(send, None)))(
+        "host:1"
+    ) as wire:
         await wire.send(Ping())
         await wire.send(update)
     ping, sent = on_record

@@ -7,7 +7,7 @@ import pytest
 
 from lowmere.coordinator.heartbeat import Heartbeat
 from lowmere.coordinator.placement import WorkerId
-from lowmere.lab.run.operations import last_change_revision, read_operations
+from lowmere.lab.run.store_records import last_change_revision, read_operations
 from lowmere.protocol.codec import encode
 from lowmere.store import audit, layout
 from lowmere.store.audit import AuditEvent

@@ -2,11 +2,9 @@
 
 import asyncio
 import ssl
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import AbstractAsyncContextManager, asynccontextmanager
-from typing import Protocol
-
-import aiohttp
+from typing import NamedTuple
 
 from lowmere.pki.replica_list_cache import ReplicaListCache
 from lowmere.pki.websocket import open_websocket, receive_bytes
@@ -14,28 +12,14 @@ from lowmere.protocol.codec import encode
 from lowmere.protocol.messages import MAX_COORDINATOR_MESSAGE_BYTES, FromFarm, ToFarm, to_farm
 
 
-class Connection(Protocol):
-    """A farm's open connection to a worker. Both methods raise OSError once it is gone."""
+class Connection(NamedTuple):
+    """A farm's open connection to a worker. Both functions raise OSError once it is gone."""
 
-    async def send(self, message: FromFarm) -> None:
-        """Send one message."""
-
-    async def receive(self) -> ToFarm:
-        """The worker's next message."""
+    send: Callable[[FromFarm], Awaitable[None]]
+    receive: Callable[[], Awaitable[ToFarm]]
 
 
 Connector = Callable[[str], AbstractAsyncContextManager[Connection]]
-
-
-class _WebSocket:
-    def __init__(self, websocket: aiohttp.ClientWebSocketResponse) -> None:
-        self._websocket = websocket
-
-    async def send(self, message: FromFarm) -> None:
-        await self._websocket.send_bytes(encode(message))
-
-    async def receive(self) -> ToFarm:
-        return to_farm(await receive_bytes(self._websocket))
 
 
 def dialler(tls: ssl.SSLContext, kept: ReplicaListCache | None = None) -> Connector:
@@ -44,7 +28,11 @@ def dialler(tls: ssl.SSLContext, kept: ReplicaListCache | None = None) -> Connec
     @asynccontextmanager
     async def dial(address: str) -> AsyncIterator[Connection]:
         async with open_websocket(address, tls, MAX_COORDINATOR_MESSAGE_BYTES, kept) as websocket:
-            yield _WebSocket(websocket)
+
+            async def receive() -> ToFarm:
+                return to_farm(await receive_bytes(websocket))
+
+            yield Connection(lambda message: websocket.send_bytes(encode(message)), receive)
 
     return dial
 

@@ -26,7 +26,6 @@ from lowmere.protocol.messages import (
     MaskTotal,
     Ping,
     Sketch,
-    ToFarm,
     Update,
 )
 
@@ -102,7 +101,12 @@ class BufferedWriter:
         @contextlib.asynccontextmanager
         async def recorded_dial(address: str) -> AsyncIterator[Connection]:
             async with dial(address) as connection:
-                yield _Recorded(self, connection, address)
+
+                async def send(message: FromFarm) -> None:
+                    await self.note_sent(address, message)
+                    await connection.send(message)
+
+                yield Connection(send, connection.receive)
 
         return recorded_dial
 
@@ -122,18 +126,6 @@ class BufferedWriter:
             for entry in entries:
                 if self._entries.get(entry.means.interval) is entry:
                     del self._entries[entry.means.interval]
-
-
-class _Recorded:
-    def __init__(self, writer: BufferedWriter, connection: Connection, address: str) -> None:
-        self._writer, self._connection, self._address = writer, connection, address
-
-    async def send(self, message: FromFarm) -> None:
-        await self._writer.note_sent(self._address, message)
-        await self._connection.send(message)
-
-    async def receive(self) -> ToFarm:
-        return await self._connection.receive()
 
 
 def in_plain(message: FromFarm) -> dict[str, Any]:

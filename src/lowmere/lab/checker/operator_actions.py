@@ -8,7 +8,7 @@ from dataclasses import dataclass
 from typing import NamedTuple
 
 from lowmere.lab.checker.invariants import CheckReport, Invariant
-from lowmere.lab.run.operations import OperatorAction, OperatorActionLog
+from lowmere.lab.run.store_records import OperatorAction, OperatorActionLog
 from lowmere.store.audit import AuditKind
 
 # The claims that take a fact from the fleet folder.

@@ -14,10 +14,10 @@ from lowmere.grid.site import DAY, INTERVALS_PER_HOUR
 from lowmere.lab.checker.operator_actions import OperatorActions
 from lowmere.lab.fleet.faults import SiteEvent
 from lowmere.lab.fleet.folder import Fleet
-from lowmere.lab.run.final_store_state import FinalStoreState
 from lowmere.lab.run.folder import named_fleet, read_manifest, stored_evidence, stored_operations
 from lowmere.lab.run.history import HISTORY_FOLDER, LARGE, OWNERS, STORE, OwnerSeen, name_of, read_events
 from lowmere.lab.run.scenario import first_interval_of
+from lowmere.lab.run.store_records import FinalStoreState
 from lowmere.protocol.codec import Malformed, decode
 from lowmere.protocol.messages import SignedOutcome, ToFarm, to_farm
 from lowmere.protocol.outcome import Outcome

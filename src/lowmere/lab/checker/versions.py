@@ -6,8 +6,8 @@ from lowmere.lab.checker.invariants import CheckReport, Invariant
 from lowmere.lab.checker.observations import Observations
 from lowmere.lab.checker.run_data import RunData
 from lowmere.lab.checker.signatures import is_majority_signed
-from lowmere.lab.run.final_store_state import FinalStoreState
 from lowmere.lab.run.history import name_of
+from lowmere.lab.run.store_records import FinalStoreState
 from lowmere.protocol.codec import decode, encode
 from lowmere.protocol.messages import SignedOutcome
 from lowmere.protocol.outcome import Outcome, policy_sha256

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 from collections.abc import AsyncIterator, Callable
+from functools import partial
 
 from lowmere.client.connection import Connection, Connector
 from lowmere.farm.config import FarmConfig
@@ -72,13 +73,15 @@ class FaultyLink:
             self._plugs.add(plug)
             try:
                 async with self._dial(address) as connection:
-                    yield _Tapped(self, connection, address)
+                    yield Connection(
+                        partial(self._send, connection, address), partial(self._receive, connection, address)
+                    )
             finally:
                 self._plugs.remove(plug)
                 if self._welcomed_at == address:  # and not just a standby connection
                     self._on_connected(False)
 
-    async def send(self, connection: Connection, address: str, message: FromFarm) -> None:
+    async def _send(self, connection: Connection, address: str, message: FromFarm) -> None:
         """Send a farm's message, which a fault may hold back, change or repeat."""
         if isinstance(message, Hello):
             self._hello = message
@@ -86,7 +89,7 @@ class FaultyLink:
             await self._deliver(connection, address, actual)
         self._maybe_drop(message)
 
-    async def receive(self, connection: Connection, address: str) -> ToFarm:
+    async def _receive(self, connection: Connection, address: str) -> ToFarm:
         """The next message that the faults let through."""
         message = await connection.receive()
         while self._is_deaf and isinstance(message, Signal):
@@ -130,14 +133,3 @@ class FaultyLink:
     def _maybe_drop(self, message: FromFarm | ToFarm) -> None:
         if self._faults.drops_at(message):
             raise ConnectionResetError("dropped by the faults file")
-
-
-class _Tapped:
-    def __init__(self, link: FaultyLink, connection: Connection, address: str) -> None:
-        self._link, self._connection, self._address = link, connection, address
-
-    async def send(self, message: FromFarm) -> None:
-        await self._link.send(self._connection, self._address, message)
-
-    async def receive(self) -> ToFarm:
-        return await self._link.receive(self._connection, self._address)

@@ -100,11 +100,12 @@ class LocalCluster:
 
     async def voters(self) -> dict[Replica, Status]:
         """The sound replicas that have a quorum."""
-        sound = self.sound
-        found = await self.link.survey(
-            [replica.peer for replica in sound], self.replicas[0].member.cluster_id
-        )
-        statuses = {replica: found.get(replica.member.name) for replica in sound}
+        return await self.voters_among({replica: replica.peer for replica in self.sound})
+
+    async def voters_among(self, peers: dict[Replica, Peer]) -> dict[Replica, Status]:
+        """Those of these replicas that have a quorum, each asked at the address given."""
+        found = await self.link.survey(list(peers.values()), self.replicas[0].member.cluster_id)
+        statuses = {replica: found.get(replica.member.name) for replica in peers}
         return {replica: each for replica, each in statuses.items() if each and each.state == "voting"}
 
     async def ask(self, request: Callable[[Client], Awaitable[T]]) -> T:

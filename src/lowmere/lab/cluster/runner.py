@@ -26,10 +26,9 @@ from lowmere.lab.cluster.fault_injector import FaultInjector
 from lowmere.lab.cluster.local import LocalCluster
 from lowmere.lab.cluster.lockstep import Lockstep, Patience
 from lowmere.lab.fleet.faults import Faults
-from lowmere.lab.run.final_store_state import last_look
 from lowmere.lab.run.folder import LOGS, RunFolder
-from lowmere.lab.run.operations import last_change_revision, read_operations
 from lowmere.lab.run.scenario import first_interval_of, tariff_days, temporary_caps
+from lowmere.lab.run.store_records import last_change_revision, last_look, read_operations
 from lowmere.protocol.farm.machine import Dispatch
 from lowmere.protocol.settings import Timings
 from lowmere.store.catalogue import put_caps, put_tariff

@@ -309,11 +309,8 @@ class _WatchedCluster(LocalCluster):
         return self._voters
 
     async def watch(self) -> None:
-        members = [replica.member for replica in self.replicas]
         while True:
-            found = await self.link.survey([member.me for member in members], members[0].cluster_id)
-            statuses = {replica: found.get(replica.member.name) for replica in self.replicas}
-            voters = {replica: each for replica, each in statuses.items() if each and each.state == "voting"}
+            voters = await self.voters_among({replica: replica.member.me for replica in self.replicas})
             if voters.keys() != self._voters.keys():
                 log.info("voting: %s", ", ".join(each.name for each in voters.values()) or "nobody")
             self._voters = voters

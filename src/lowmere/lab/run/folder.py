@@ -24,10 +24,9 @@ from lowmere.grid.site import INTERVALS_PER_HOUR
 from lowmere.lab.cluster.control_messages import Adoption
 from lowmere.lab.fleet.folder import Fleet, read_fleet
 from lowmere.lab.plant.feeder_meter import SignalRow
-from lowmere.lab.run.final_store_state import FinalStoreState
 from lowmere.lab.run.history import HISTORY_FOLDER, STORE
-from lowmere.lab.run.operations import OperatorActionLog
 from lowmere.lab.run.scenario import first_interval_of
+from lowmere.lab.run.store_records import FinalStoreState, OperatorActionLog
 from lowmere.protocol.codec import decode, encode
 from lowmere.protocol.farm.machine import Dispatch
 from lowmere.protocol.records import Evidence

@@ -3,7 +3,7 @@
     history/host-N      one farm host's events, only ever appended to, each with a marker and a checksum
     history/large/HEX   a large message, once however many farms received it
     history/owners      when the runner first saw each owner of a metered feeder
-    history/store       what the store still held when the run ended (final_store_state.py)
+    history/store       what the store still held when the run ended (store_records.py)
 
 Only a farm's control steps and live signals are buffered, until its next event or the interval's end, so a
 kill loses nothing else. A power cut may lose or tear a tail, which a reader skips.
@@ -17,6 +17,7 @@ import zlib
 from array import array
 from collections.abc import AsyncIterator, Callable, Iterator
 from contextlib import asynccontextmanager, suppress
+from functools import partial
 from itertools import count
 from pathlib import Path
 from typing import Any, cast
@@ -217,9 +218,7 @@ class HistoryRecorder:
             async with dial(address) as connection:
                 number = next(self._connections)
                 self._add(Dialled(*self._stamp(), number, address))
-                yield _Watched(
-                    connection, lambda sent: self._sent(number, sent), lambda got: self._received(number, got)
-                )
+                yield watched(connection, partial(self._sent, number), partial(self._received, number))
 
         return recorded if self._history.folder else dial
 
@@ -229,7 +228,7 @@ class HistoryRecorder:
         @asynccontextmanager
         async def recorded(address: str) -> AsyncIterator[Connection]:
             async with dial(address) as connection:
-                yield _Watched(connection, lambda _: None, self._heard)
+                yield watched(connection, lambda _: None, self._heard)
 
         return recorded if self._history.folder else dial
 
@@ -283,23 +282,20 @@ class HistoryRecorder:
         return self._site_id, time.time()
 
 
-class _Watched:
-    def __init__(
-        self,
-        connection: Connection,
-        on_send: Callable[[FromFarm], None],
-        on_receive: Callable[[ToFarm], None],
-    ) -> None:
-        self._connection, self._on_send, self._on_receive = connection, on_send, on_receive
+def watched(
+    connection: Connection, on_send: Callable[[FromFarm], None], on_receive: Callable[[ToFarm], None]
+) -> Connection:
+    """The connection, with a callback before each message is sent and after each is received."""
 
-    async def send(self, message: FromFarm) -> None:
-        self._on_send(message)
-        await self._connection.send(message)
+    async def send(message: FromFarm) -> None:
+        on_send(message)
+        await connection.send(message)
 
-    async def receive(self) -> ToFarm:
-        message = await self._connection.receive()
-        self._on_receive(message)
+    async def receive() -> ToFarm:
+        on_receive(message := await connection.receive())
         return message
+
+    return Connection(send, receive)
 
 
 def name_of(data: bytes) -> str:
