@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from lowmere.grid.arrays import pack
 from lowmere.grid.site import DAY
-from lowmere.limits.envelope import Allowances
+from lowmere.limits.envelope import Allowances, DesignEvent
 from lowmere.limits.worst_case import read_check_vector
 from lowmere.protocol.farm import local
 from lowmere.protocol.farm.local import StandaloneFarm
@@ -23,8 +23,8 @@ class Farm(StandaloneFarm):
         return local.steady_step(inputs, interval, *self.history.at(interval), stored_kwh)
 
 
-def flat_policy(allowance, demand_margin=0.0, parameters=STARTING_POLICY.parameters):
-    return Policy(parameters, Allowances(pack(np.full(DAY, allowance)), pack(np.full(DAY, demand_margin))))
+def flat_policy(allowance, design_rise=0.0, parameters=STARTING_POLICY.parameters):
+    return Policy(parameters, Allowances(pack(np.full(DAY, allowance)), event=DesignEvent(design_rise)))
 
 
 def with_allowance(policy, firm: bytes):

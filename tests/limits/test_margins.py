@@ -2,9 +2,9 @@
 
 import numpy as np
 import pytest
+from lowmere.limits.margins import measured
 
 from lowmere.grid.site import DAY
-from lowmere.limits.margins import measured
 from lowmere.limits.state import CheckState
 from lowmere.limits.worst_case import CheckVector
 

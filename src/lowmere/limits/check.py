@@ -1,4 +1,7 @@
-"""The cap check: which allowances to try in a round, and which of them the secure sum shows to be safe."""
+"""The cap check of one round: which allowances to try, and which of them the inequality shows to be safe.
+
+Arrays are by slot, or candidate x slot. `inequality.py` has the inequality, and docs/cap-check.md the whole.
+"""
 
 from collections.abc import Mapping, Sequence
 from typing import NamedTuple
@@ -10,81 +13,57 @@ from msgspec.structs import replace
 from lowmere.alarms import Alarm, AlarmKind
 from lowmere.feedback.interface import UNMEASURED, Metering
 from lowmere.feedback.reconciliation import Reconciliation, reconciled
-from lowmere.grid.arrays import Floats, pack, unpack
-from lowmere.grid.site import DAY, Feeder
+from lowmere.grid.arrays import Floats, pack, slots_from, unpack
+from lowmere.grid.site import DAY, INTERVALS_PER_HOUR, MAX_DESIGN_RISE, Feeder
 from lowmere.grid.tariff import RoundInputs, caps_kw
-from lowmere.limits.bold import CheckedAllowance, bold_choice
-from lowmere.limits.envelope import Allowances, SafetyLimits
+from lowmere.limits import alarms, search, settings
+from lowmere.limits.envelope import Allowances, DesignEvent, SafetyLimits
+from lowmere.limits.fallback import FALLBACK_CAP_FRACTION, fallback_allowance
 from lowmere.limits.fleet_bounds import Group, Roster
-from lowmere.limits.for_feedback import farms_draw
-from lowmere.limits.jump_alarms import jump_alarms, with_peaks
-from lowmere.limits.load_alarms import (
-    overload_alarms,
-    overstated_peaks,
-    refusal_notices,
-    slot_in_words,
-    unchecked_alarms,
-    with_forecast,
-)
-from lowmere.limits.margins import demand_margin, measured
-from lowmere.limits.reserve import (
-    bold_reserve_kw,
-    over_listing_kw,
-    reported_excess_kw,
-    reserve_kw,
-    unchecked_load_kw,
-)
-from lowmere.limits.safety_limits import (
-    FALLBACK_CAP_FRACTION,
-    checked_limit,
-    expected_load_kw,
-    unchecked_limit,
-)
+from lowmere.limits.for_feedback import farms_draw, live_rows
+from lowmere.limits.inequality import CheckedAllowance, Terms, highest_safe
+from lowmere.limits.peaks import MOST_ROUNDED_DOWN
+from lowmere.limits.reserve import absent_terms, highest_within, load_shape, stale_charging_kw
+from lowmere.limits.safety_limits import required_discharge, share_scale
 from lowmere.limits.scales import CLOSED, OPEN
-from lowmere.limits.search import (
-    BOLD_OFFSETS,
-    OFFSETS,
-    Proposer,
-    SearchCentre,
-    highest_passing,
-    line_search,
-    next_centre,
-    search_points,
-    with_low_point,
-)
 from lowmere.limits.state import CheckState, dump_state, load_state
 from lowmere.limits.worst_case import CheckVector, check_layout, read_check_vector
 from lowmere.secagg.layout import SumLayout
 
-NOISE_TAIL = 30  # standard deviations that the sum's noise never reaches
-_SEARCH = slice(-1 - len(OFFSETS), -1)  # the candidates of the line search
+_SEARCH = slice(-1 - search.POINTS, -1)  # the candidates of the line search
 
 
 class CheckResult(msgspec.Struct, frozen=True):
-    """The evidence for an outcome. Arrays are per slot, for the best that the rule offered."""
+    """The evidence for an outcome. Arrays are packed, in kW by slot, for the best that the rule offered."""
 
     reason: str
-    checked_peak_kw: float  # sum and reserve, in the slot with the least to spare
+    checked_peak_kw: float  # the inequality's left side, in the slot with the least to spare
     cap_kw: float  # in that slot
     summed_kw: bytes  # empty without a usable sum
-    reserve_kw: bytes
+    reserve_kw: bytes  # all that is added to the sum: the reserve and the margin
     alarms: tuple[Alarm, ...]
-    # The same for the bold allowance, if there is one. Where it is no higher, they are the firm one's.
+    # The same for the bold allowance, if there is one.
     bold_summed_kw: bytes = b""
     bold_reserve_kw: bytes = b""
     over_listing: tuple[str, ...] = ()  # farms that report more load than their listed connections
+    # Every term of the inequality, by its name in `Terms`. One that is zero throughout is left out.
+    terms: dict[str, bytes] = {}
+    bold_terms: dict[str, bytes] = {}
+    safety: float = 1.0  # the feeder's, by which the margin was multiplied
 
 
 class CandidateSet(NamedTuple):
     """The allowances that one round checks."""
 
-    candidates: tuple[Allowances, ...]  # the rule's own if any, the line search, and last no charging
-    # On a metered feeder each point of the line search has a bold allowance too, from a search of its own.
+    # The rule's own if any, the line search, and last no charging. On a metered feeder each point of the
+    # line search has a bold allowance too, from a search of its own.
+    candidates: tuple[Allowances, ...]
     offered: int  # how many of them, from the first, the rule would publish
     state: bytes
 
     @property
     def layout(self) -> SumLayout:
+        """The sections of the secure sum that checks them."""
         return check_layout(self.candidates)
 
 
@@ -97,12 +76,23 @@ class CheckDecision(NamedTuple):
     result: CheckResult
 
 
-class CapCheck:
-    """Holds one feeder's summed worst-case draw, and a reserve for the farms outside it, under its cap."""
+class _Sum(NamedTuple):
+    """A usable sum, with the farms that are in it and those that are not."""
 
-    def __init__(self, feeder: Feeder, proposer: Proposer = line_search, noise_kw: float = 100.0) -> None:
-        self._proposer, self._roster, self._noise_kw = proposer, Roster(feeder), noise_kw
-        self._kwh, self._is_metered = max(self._roster.kwh, 1.0), feeder.metered
+    values: CheckVector
+    checked: Group
+    absent: Group
+
+
+class CapCheck:
+    """Holds one feeder's summed draw, its reserve and its margin under its cap."""
+
+    def __init__(
+        self, feeder: Feeder, proposer: search.Proposer = search.line_search, noise_kw: float = 100.0
+    ) -> None:
+        """`noise_kw` is the mean of the noise in each value of the secure sum."""
+        self._feeder, self._proposer, self._noise_kw = feeder, proposer, noise_kw
+        self._roster, self._shift = Roster(feeder), round(feeder.design_shift_h * INTERVALS_PER_HOUR)
 
     def propose(
         self,
@@ -115,11 +105,13 @@ class CapCheck:
 
         `earlier` allowances are offered in place of the rule's, with lower ones for where they fail.
         """
-        before = load_state(state)
-        known = with_peaks(before, self._roster.remember(before.peaks, peaks), outlook)
-        if not self._is_metered:
+        before, cap_kw, batteries = load_state(state), caps_kw(outlook), self._roster.batteries
+        known = alarms.with_peaks(before, self._roster.remember(before.peaks, peaks), outlook)
+        if not self._feeder.metered:
             known = replace(known, bold_centre=b"", live_rows=b"", reconciliation=Reconciliation())
-        points = self._points(known.search_centre, known, outlook)
+        points = search.search_points(
+            self._expected(known.search_centre, before, known, cap_kw), cap_kw, batteries
+        )
         own = self._proposer(points)
         if earlier:
             was = unpack(earlier.firm)
@@ -129,10 +121,11 @@ class CapCheck:
         is_search = np.array_equal(own, points)
         rows = [*([] if is_search else own), *points, np.full(DAY, CLOSED)]
         bold = [b""] * len(rows)
-        if self._is_metered:
-            bold[_SEARCH] = map(pack, self._bold_points(before, known, outlook))
-        margin = pack(demand_margin(known))
-        candidates = tuple(Allowances(pack(row), margin, each) for row, each in zip(rows, bold, strict=True))
+        if self._feeder.metered:
+            expected = self._expected(known.bold_centre or known.search_centre, before, known, cap_kw)
+            bold[_SEARCH] = map(pack, search.bold_points(expected, cap_kw, batteries))
+        event = self._design_event(known)
+        candidates = tuple(Allowances(pack(row), each, event) for row, each in zip(rows, bold, strict=True))
         return CandidateSet(candidates, len(candidates) if is_search else len(own), dump_state(known))
 
     def check(
@@ -145,200 +138,249 @@ class CapCheck:
         metering: Metering = UNMEASURED,
     ) -> CheckDecision:
         """What may be published, given the sum of the `checked` farms' vectors, or None if there is none."""
-        found = self._check(trial, active, outlook, checked, summed_kw, metering)
-        state = load_state(found.state)
-        of_meters = metering.alarms + state.reconciliation.alarms(outlook.nominal_cap_kw)
+        state = load_state(trial.state)
+        if metering.revoked is not None:
+            state = replace(state, reconciliation=state.reconciliation.without(metering.revoked, outlook.now))
+        present, absent = self._roster.split(state.peaks, checked)
+        slack_kw = alarms.NOISE_TAIL * self._noise_kw + self._roster.widest_kw
+        if summed_kw is None or not checked:
+            found = self._without_a_sum(state, outlook, None)
+        elif doubt := alarms.implausible_sum(summed_kw, trial.layout, present, outlook, slack_kw):
+            found = self._without_a_sum(state, outlook, Alarm(AlarmKind.SUM_IMPLAUSIBLE, doubt))
+        else:
+            summed = _Sum(read_check_vector(trial.layout.unpack(summed_kw)), present, absent)
+            state = self._learn(state, outlook, summed, checked, metering)
+            found = self._with_a_sum(trial, state, active, outlook, summed, metering)
+            told = alarms.overload_alarms(state, outlook, self._noise_kw)
+            told += alarms.overstated_peaks(state.peaks, checked, summed.values)
+            found = found._replace(result=replace(found.result, alarms=told + found.result.alarms))
         over = self._roster.over_connection(state.peaks)
-        of_farms = jump_alarms(state, outlook.now) + self._roster.connection_alarms(over)
-        alarms = found.result.alarms + of_farms + of_meters
-        return found._replace(result=replace(found.result, alarms=alarms, over_listing=tuple(over)))
+        told = found.result.alarms + alarms.jump_alarms(state, outlook.now)
+        told += self._roster.connection_alarms(over) + metering.alarms
+        told += state.reconciliation.alarms(outlook.nominal_cap_kw)
+        return found._replace(result=replace(found.result, alarms=told, over_listing=tuple(over)))
 
     def after_gap(self, state: bytes, outlook: RoundInputs) -> bytes:
         """The state once the store has lost outcomes: farms may then hold any safety limits."""
-        fallback = FALLBACK_CAP_FRACTION * outlook.nominal_cap_kw / self._kwh
+        fallback = FALLBACK_CAP_FRACTION * outlook.nominal_cap_kw / max(self._roster.kwh, 1.0)
         lost = SafetyLimits(outlook.now, pack(np.full(DAY, OPEN)), pack(np.full(DAY, fallback)), b"", b"")
         return dump_state(load_state(state).after(lost))
 
-    def _check(
+    # The terms.
+
+    def _terms(self, tried: Floats, draw_kw: Floats, summed: _Sum, state: CheckState) -> Terms:
+        """The terms that hold with or without a live signal: the sum, the reserve and absent farms' spread."""
+        values, checked, absent = summed
+        shape = load_shape(values.draw_kw[-1], absent.count / max(self._roster.count, 1))
+        terms = absent_terms(
+            absent, tried, state.any_allowance(), self._feeder.design_rise, self._shift, shape
+        )
+        stale_kw = stale_charging_kw(checked, tried, state.recent_allowance())
+        return terms._replace(
+            summed_kw=draw_kw,
+            absent_charging_kw=terms.absent_charging_kw + stale_kw,
+            other_load_kw=terms.other_load_kw + state.reconciliation.other_load_kw(),
+            over_listing_kw=terms.over_listing_kw + checked.over_listing.excess_kw(MOST_ROUNDED_DOWN),
+        )
+
+    def _firm_candidates(
+        self, trial: CandidateSet, summed: _Sum, state: CheckState, now: int
+    ) -> CheckedAllowance:
+        """Each firm candidate with all its terms."""
+        values, checked, absent = summed
+        tried = np.array([unpack(candidate.firm) for candidate in trial.candidates])
+        terms, is_open = self._terms(tried, values.draw_kw, summed, state), tried > CLOSED
+        event_kw = (np.vstack([values.event_kw, values.draw_kw[-1]]) - values.draw_kw).clip(0)
+        unlisted_kw = checked.over_listing.excess_kw
+        event_kw += highest_within(
+            unlisted_kw(MOST_ROUNDED_DOWN * (1 + self._feeder.design_rise)), self._shift
+        )
+        event_kw -= unlisted_kw(MOST_ROUNDED_DOWN)
+        spread_kw = settings.SPREAD_SIGMAS * np.sqrt(values.variance.clip(0))
+        terms = terms._replace(
+            event_kw=terms.event_kw + is_open * event_kw,
+            spread_kw=np.hypot(terms.spread_kw, is_open * spread_kw),
+            miss_kw=is_open * _miss_kw(state, now),
+            one_off_kw=is_open * _one_off_kw(checked, absent),
+        )
+        return CheckedAllowance(tried, terms)
+
+    def _bold_candidates(self, trial: CandidateSet, summed: _Sum, state: CheckState) -> CheckedAllowance:
+        """The bold points, and then the firm candidates, with the terms that a live signal leaves.
+
+        The signal answers for all that may differ from the week. What is left of the margin is the spread
+        of absent farms, since P3 is about their true load, and their peaks only suggest it.
+        """
+        packed = b"".join(
+            [*(each.bold for each in trial.candidates), *(each.firm for each in trial.candidates)]
+        )
+        tried, draw_kw = (
+            unpack(packed).reshape(-1, DAY),
+            np.vstack([summed.values.bold_kw, summed.values.draw_kw]),
+        )
+        terms = self._terms(tried, draw_kw, summed, state)
+        return CheckedAllowance(tried, terms._replace(event_kw=np.zeros_like(tried)))
+
+    # The decisions.
+
+    def _with_a_sum(
         self,
         trial: CandidateSet,
+        state: CheckState,
         active: Allowances,
         outlook: RoundInputs,
-        checked: Sequence[str],
-        summed_kw: Floats | None,
+        summed: _Sum,
         metering: Metering,
     ) -> CheckDecision:
-        """Slots are checked apart from each other, so the published allowance takes, in each slot, the
-        highest candidate that passed there. If none passed in some slot, the round is refused."""
-        state, cap_kw = load_state(trial.state), caps_kw(outlook)
-        if metering.revoked is not None:
-            state = replace(state, reconciliation=state.reconciliation.without(metering.revoked, outlook.now))
-        if summed_kw is None or not checked:
-            return self._refuse_unchecked(state, outlook, "no sum could be had", ())
-        present, absent = self._roster.split(state.peaks, checked)
-        if doubt := self._doubt(summed_kw, trial.layout, present, outlook):
-            alarm = Alarm(AlarmKind.SUM_IMPLAUSIBLE, f"the sum is implausible: {doubt}")
-            return self._refuse_unchecked(state, outlook, alarm.text, (alarm,))
-        summed, slots = read_check_vector(trial.layout.unpack(summed_kw)), np.arange(DAY)
-        allowances = np.array([unpack(candidate.firm) for candidate in trial.candidates])
-        state = self._reconciled(state, outlook, summed, (present, absent), metering)
-        reserves_kw = reserve_kw(allowances, summed, present, absent, state)
-        spare_kw = cap_kw - summed.draw_kw - reserves_kw
-        passes = summed.draw_kw + reserves_kw <= cap_kw
+        """Each slot is checked by itself. If nothing that the rule offered passes in one, it is refused."""
+        cap_kw, safety, (values, checked, absent) = caps_kw(outlook), self._feeder.safety, summed
+        candidates = self._firm_candidates(trial, summed, state, outlook.now)
+        firm = offered = highest_safe(candidates, cap_kw, safety, checked.kwh, absent.kwh)
+        if trial.offered < len(trial.candidates):
+            own = candidates.at(slice(trial.offered))
+            offered = highest_safe(own, cap_kw, safety, checked.kwh, absent.kwh, most=own.allowance.max(0))
+        state = replace(state, search_centre=self._next_centre(candidates.at(_SEARCH), cap_kw))
 
-        rows = highest_passing(allowances, passes)
-        safe = CheckedAllowance(
-            allowances[rows, slots], summed.draw_kw[rows, slots], reserves_kw[rows, slots]
-        )
-        idle_reserve_kw = reserves_kw[-1] + absent.hidden_kw - reported_excess_kw(present, absent)
-        limit = checked_limit(outlook, safe.allowance, summed, idle_reserve_kw, present, absent, state)
-        bold, state = self._bold(trial, state, outlook, summed, (present, absent), safe, metering)
+        idle, load_kw, bold = candidates.at(-1).terms, values.expected_load_kw(outlook.now), None
+        if len(values.bold_kw):
+            bolder = self._bold_candidates(trial, summed, state)
+            if metering.is_reading and not state.reconciliation.short_kw:
+                bold = highest_safe(bolder, cap_kw, safety, checked.kwh, absent.kwh)
+            rows = live_rows(load_kw + idle.other_load_kw, idle, firm, bold or firm, self._roster.kwh)
+            centre = self._next_centre(bolder.at(slice(search.POINTS)), cap_kw)
+            state = replace(state, bold_centre=centre, live_rows=rows)
+
+        guessed = idle._replace(absent_load_kw=idle.absent_load_kw + absent.hidden_kw)
+        discharge = required_discharge(cap_kw, load_kw, guessed, checked.kwh)
+        # A farm in fallback may store all its surplus, so the sun can't be counted on.
+        sunless_kw = np.maximum(load_kw, values.demand_kw) + guessed.reserve_kw - idle.absent_charging_kw
+        limit = self._limit(outlook, firm.allowance, sunless_kw, discharge)
         limit = replace(limit, bold_allowance=pack(bold.allowance)) if bold else limit
-        centre = self._next_centre(
-            state.search_centre, state, outlook, allowances[_SEARCH], (cap_kw - spare_kw)[_SEARCH]
-        )
-        state = replace(state, search_centre=centre)
-        state = measured(state, summed, outlook.nominal_cap_kw, self._noise_kw).after(limit)
+        state_after, result = dump_state(state.after(limit)), _result(offered.terms, bold, cap_kw, safety)
+        if (offered.terms.total_kw(safety) <= cap_kw).all():
+            passed = replace(trial.candidates[0], firm=pack(offered.allowance), bold=limit.bold_allowance)
+            return CheckDecision(passed, limit, state_after, result)
+        notices = alarms.refusal_notices(unpack(active.firm), firm.allowance, idle.total_kw(safety) <= cap_kw)
+        return CheckDecision(None, limit, state_after, replace(result, alarms=notices))
 
-        rows = highest_passing(allowances[: trial.offered], passes[: trial.offered])
-        result = _result(summed.draw_kw[rows, slots], reserves_kw[rows, slots], cap_kw, bold)
-        unreported, _ = self._roster.split(state.peaks, [i for i in checked if i not in state.peaks])
-        state = with_forecast(state, summed, unreported.scale_kw, self._noise_kw)
-        alarms = overload_alarms(state, outlook, self._noise_kw)
-        result = replace(result, alarms=alarms + overstated_peaks(state.peaks, checked, summed))
-        if passes[rows, slots].all():
-            passed = replace(
-                trial.candidates[0], firm=pack(allowances[rows, slots]), bold=limit.bold_allowance
+    def _without_a_sum(self, state: CheckState, outlook: RoundInputs, doubt: Alarm | None) -> CheckDecision:
+        """A refusal, whose limit keeps the inequality with every farm absent and at its peak."""
+        cap_kw, safety, held = caps_kw(outlook), self._feeder.safety, state.any_allowance()
+        nobody, everyone = self._roster.split(state.peaks, ())
+
+        def terms_at(allowance: Floats) -> Terms:
+            terms = absent_terms(everyone, allowance, allowance, self._feeder.design_rise, self._shift)
+            return terms._replace(
+                other_load_kw=terms.other_load_kw + state.reconciliation.other_load_kw(),
+                miss_kw=(allowance > CLOSED) * _miss_kw(state, outlook.now),
+                one_off_kw=(allowance > CLOSED) * _one_off_kw(nobody, everyone),
             )
-            return CheckDecision(passed, limit, dump_state(state), result)
-        alarms = result.alarms + refusal_notices(unpack(active.firm), safe.allowance, passes[-1])
-        return CheckDecision(None, limit, dump_state(state), replace(result, alarms=alarms))
 
-    def _reconciled(
-        self,
-        state: CheckState,
-        outlook: RoundInputs,
-        summed: CheckVector,
-        groups: tuple[Group, Group],
-        metering: Metering,
-    ) -> CheckState:
-        """The state once the meter has been held against the farms' own draw of the last hour."""
-        if not len(summed.last_hour_kw) or not metering.is_in_the_sum:
-            return state
-        now, cap_kw = outlook.now, outlook.nominal_cap_kw
-        farms = farms_draw(summed.last_hour_kw, self._noise_kw, *groups, self._roster.widest_kw, now)
-        found = reconciled(state.reconciliation, now, metering.measured_kw, farms, cap_kw)
-        return replace(state, reconciliation=found)
-
-    def _bold(
-        self,
-        trial: CandidateSet,
-        state: CheckState,
-        outlook: RoundInputs,
-        summed: CheckVector,
-        groups: tuple[Group, Group],
-        firm: CheckedAllowance,
-        metering: Metering,
-    ) -> tuple[CheckedAllowance | None, CheckState]:
-        """The bold allowance, or None with no meter to steer by; and the state with the `FeedbackInputs`."""
-        if not len(summed.bold_kw):
-            return None, state
-        points = np.array([unpack(candidate.bold) for candidate in trial.candidates if candidate.bold])
-        # A firm candidate's worst case bounds the draw under the same allowance as a bold one too.
-        allowances = np.vstack([points, *(unpack(candidate.firm) for candidate in trial.candidates)])
-        draws_kw = np.vstack([summed.bold_kw, summed.draw_kw])
-        reserves_kw = bold_reserve_kw(allowances, summed._replace(bold_kw=draws_kw), *groups, state)
-        before = state.bold_centre or state.search_centre
-        near = slice(len(BOLD_OFFSETS))
-        centre = self._next_centre(before, state, outlook, points[near], (draws_kw + reserves_kw)[near])
-        candidates, (present, absent) = CheckedAllowance(allowances, draws_kw, reserves_kw), groups
-        bold = bold_choice(candidates, firm, caps_kw(outlook), present.kwh, absent.kwh)
-        is_granted = metering.is_reading and not state.reconciliation.short_kw
-        used = bold if is_granted else firm
-        idle_kw = expected_load_kw(summed) + state.reconciliation.other_load_kw()
-        span_kw = (used.summed_kw - summed.draw_kw[-1]).clip(0)
-        beyond_firm_kw = (used.allowance - firm.allowance) * self._kwh
-        firm_span_kw = (firm.summed_kw - summed.draw_kw[-1]).clip(0)
-        live_rows = pack([idle_kw, span_kw, beyond_firm_kw, firm_span_kw])
-        state = replace(state, bold_centre=centre, live_rows=live_rows)
-        return bold if is_granted else None, state
-
-    def _points(self, centre: bytes, state: CheckState, outlook: RoundInputs) -> Floats:
-        middle = self._centre(centre, state, outlook)
-        return search_points(middle, caps_kw(outlook), self._roster.count, self._kwh)
-
-    def _bold_points(self, before: CheckState, known: CheckState, outlook: RoundInputs) -> Floats:
-        """The bold candidates. They make room at once for load that is newly reported beyond a listing."""
-        centre = known.bold_centre or known.search_centre
-        middle = self._centre(centre, known, outlook)
-        if centre and self._roster.over_connection(known.peaks):
-            (_, was), (_, now) = (self._roster.split(state.peaks, ()) for state in (before, known))
-            middle -= (now.over_listing.excess_kw(1.0) - was.over_listing.excess_kw(1.0)).clip(0) / self._kwh
-        points = search_points(middle, caps_kw(outlook), self._roster.count, self._kwh, BOLD_OFFSETS)
-        return with_low_point(points)
-
-    def _centre(self, centre: bytes, state: CheckState, outlook: RoundInputs) -> Floats:
-        """The allowance that a stored `SearchCentre` expects to meet this round's cap."""
-        if centre:
-            rows = SearchCentre(*unpack(centre).reshape(-1, DAY))
-            return rows.under(unpack(pack(caps_kw(outlook))), self._roster.batteries)
-        _, everyone = self._roster.split(state.peaks, ())
-        headroom_kw: Floats = caps_kw(outlook) - everyone.peak_kw - over_listing_kw(state, everyone)
-        return headroom_kw / self._kwh
-
-    def _next_centre(
-        self, centre: bytes, state: CheckState, outlook: RoundInputs, points: Floats, drawn_kw: Floats
-    ) -> bytes:
-        """The stored `SearchCentre`, moved to where this sum met the cap."""
-        before = self._centre(centre, state, outlook)
-        return pack(next_centre(before, points, drawn_kw, caps_kw(outlook), self._roster.batteries))
-
-    def _doubt(
-        self, summed_kw: Floats, layout: SumLayout, present: Group, outlook: RoundInputs
-    ) -> str | None:
-        """Why honest farms can't have made this sum. It takes several farms or keepers to make one."""
-        if summed_kw.shape != (layout.length,) or not np.isfinite(summed_kw).all():
-            return "it is not a row of finite values of the right length"
-        sections = layout.unpack(summed_kw)
-        summed, slack_kw = read_check_vector(sections), NOISE_TAIL * self._noise_kw + self._roster.widest_kw
-        if np.abs(summed.draw_kw[-1]).max() > 5 * outlook.nominal_cap_kw + slack_kw:
-            return "the load is many times the cap"
-        least_kw = min(sections["demand_kw"].min(), summed.recent_kw, summed.usual_kw)
-        draws_kw = np.concatenate([summed.draw_kw, summed.bold_kw])
-        if (draws_kw < summed.draw_kw[-1] - slack_kw).any() or least_kw < -slack_kw:
-            return "it falls as charging rises, or holds a negative amount"
-        if summed.draw_kw[-1].max() < 0.1 * min(present.peak_kw.max(), present.scale_kw):
-            return "the load is far below the peaks that the same farms reported"
-        return None
-
-    def _refuse_unchecked(
-        self, state: CheckState, outlook: RoundInputs, reason: str, alarms: tuple[Alarm, ...]
-    ) -> CheckDecision:
-        _, everyone = self._roster.split(state.peaks, ())
-        cap_kw, load_kw = caps_kw(outlook), unchecked_load_kw(everyone, state)
-        limit = unchecked_limit(outlook, everyone, state, alarmed=bool(alarms))
+        tried = np.array([np.zeros(DAY), np.full(DAY, CLOSED)])
+        candidates = CheckedAllowance(tried, terms_at(tried))
+        safe = highest_safe(candidates, cap_kw, safety, 0.0, everyone.kwh).allowance
+        # Nobody is known to be listening, so leave room for half to keep a more generous allowance.
+        safe -= (held - safe).clip(0) / 2
+        if doubt and state.allowances:  # Spoiling a sum must gain nobody anything.
+            safe = np.minimum(safe, unpack(state.allowances[-1]))
+        safe = np.where(safe > 0, safe, CLOSED)
+        discharge = required_discharge(
+            cap_kw, everyone.peak_kw, Terms(*np.zeros((len(Terms._fields), DAY))), 0
+        )
+        limit = self._limit(outlook, safe, candidates.at(0).terms.total_kw(safety), discharge)
         reported, _ = self._roster.split(state.peaks, state.peaks)
-        alarms += unchecked_alarms(reported.peak_kw, outlook)
-        result = _result(np.zeros(DAY), load_kw + everyone.charging_kw(unpack(limit.allowance)), cap_kw)
-        result = replace(result, reason=reason, summed_kw=b"", alarms=alarms)
+        result = replace(
+            _result(terms_at(safe), None, cap_kw, safety),
+            reason=doubt.text if doubt else "no sum could be had",
+            summed_kw=b"",
+            alarms=((doubt,) if doubt else ()) + alarms.unchecked_alarms(reported.peak_kw, outlook),
+        )
         return CheckDecision(None, limit, dump_state(state.after(limit)), result)
 
+    def _limit(self, outlook: RoundInputs, safe: Floats, load_kw: Floats, discharge: Floats) -> SafetyLimits:
+        fallback = fallback_allowance(outlook, safe, load_kw, self._roster.kwh)
+        return SafetyLimits(
+            outlook.now, pack(safe), pack(fallback), pack(share_scale(outlook)), pack(discharge)
+        )
 
-def _result(
-    summed_kw: Floats, reserve_kw: Floats, cap_kw: Floats, bold: CheckedAllowance | None = None
-) -> CheckResult:
-    total_kw = summed_kw + reserve_kw
+    # What one round carries to the next.
+
+    def _learn(
+        self, state: CheckState, outlook: RoundInputs, summed: _Sum, ids: Sequence[str], metering: Metering
+    ) -> CheckState:
+        """The state with what this sum shows of the last hour's miss, the demand, and the feeder's meters."""
+        (values, checked, absent), now = summed, outlook.now
+        misses_kw = unpack(state.misses_kw) if state.misses_kw else np.zeros(DAY)
+        misses_kw[slots_from(now)[-INTERVALS_PER_HOUR:]] = max(
+            values.miss_kw(now) - settings.MISS_NOISE * self._noise_kw, 0.0
+        )
+        state = replace(state, misses_kw=pack(misses_kw), demand_kw=pack(values.demand_kw))
+        unreported, _ = self._roster.split(state.peaks, [i for i in ids if i not in state.peaks])
+        state = alarms.with_forecast(state, values, now, unreported.scale_kw, self._noise_kw)
+        if not len(values.last_hour_kw) or not metering.is_in_the_sum:
+            return state
+        farms = farms_draw(values.last_hour_kw, self._noise_kw, checked, absent, self._roster.widest_kw, now)
+        found = reconciled(state.reconciliation, now, metering.measured_kw, farms, outlook.nominal_cap_kw)
+        return replace(state, reconciliation=found)
+
+    def _design_event(self, state: CheckState) -> DesignEvent:
+        """The operator's event, with routines early, late or on time: whichever brings most demand to a slot.
+
+        Before a first sum has shown which that is, the largest rise stands in for the shift.
+        """
+        if not state.demand_kw:
+            return DesignEvent(MAX_DESIGN_RISE)
+        shifts = np.array([0, -self._shift, self._shift])
+        moved_kw = [np.roll(unpack(state.demand_kw), -each) for each in shifts]
+        return DesignEvent(self._feeder.design_rise, pack(shifts[np.argmax(moved_kw, 0)]))
+
+    def _expected(self, centre: bytes, before: CheckState, known: CheckState, cap_kw: Floats) -> Floats:
+        """The allowance expected to meet the cap. It makes room for load newly reported beyond a listing."""
+        if centre and not self._roster.over_connection(known.peaks):
+            return search.expected_allowance(centre, cap_kw, self._roster.batteries)
+        (_, was), (_, now) = (self._roster.split(state.peaks, ()) for state in (before, known))
+        excess_kw, kwh = now.over_listing.excess_kw(1.0), max(self._roster.kwh, 1.0)
+        room_kw: Floats = cap_kw - now.peak_kw - excess_kw
+        if not centre:
+            return room_kw / kwh
+        new_kw: Floats = (excess_kw - was.over_listing.excess_kw(1.0)).clip(0)
+        return search.expected_allowance(centre, cap_kw, self._roster.batteries) - new_kw / kwh
+
+    def _next_centre(self, points: CheckedAllowance, cap_kw: Floats) -> bytes:
+        total_kw = points.terms.total_kw(self._feeder.safety)
+        return search.next_centre(points.allowance, total_kw, cap_kw, self._roster.batteries)
+
+
+def _miss_kw(state: CheckState, now: int) -> Floats:
+    """The term for misses: in each slot the last one seen there, and in the coming few the last hour's."""
+    misses_kw, slots = unpack(state.misses_kw) if state.misses_kw else np.zeros(DAY), slots_from(now)
+    coming = slots[: settings.RECENT]
+    misses_kw[coming] = np.maximum(misses_kw[coming], misses_kw[slots[-1]])
+    return settings.MISS_FACTOR * misses_kw
+
+
+def _one_off_kw(checked: Group, absent: Group) -> Floats:
+    """The term for a load that the week never showed: a few average farms' peaks."""
+    average_kw = (checked.peak_kw + absent.peak_kw).max() / max(checked.count + absent.count, 1)
+    return np.full(DAY, settings.ONE_OFF_FARMS * average_kw)
+
+
+def _result(firm: Terms, bold: CheckedAllowance | None, cap_kw: Floats, safety: float) -> CheckResult:
+    total_kw = firm_kw = firm.total_kw(safety)
     if bold:
-        total_kw = np.maximum(total_kw, bold.summed_kw + bold.reserve_kw)
+        total_kw = np.maximum(firm_kw, bold.terms.total_kw(safety))
     slot = int((total_kw - cap_kw).argmax())
+    peak_kw, slot_cap_kw = float(total_kw[slot]), float(cap_kw[slot])
     # Never "under the cap": this is a forecast, and only a meter can say that.
-    side = (
-        "passed the check on last week's load" if total_kw[slot] <= cap_kw[slot] else "forecast over the cap"
+    side = "passed the check on last week's load" if peak_kw <= slot_cap_kw else "forecast over the cap"
+    reason = f"{side}: {peak_kw:.0f} of {slot_cap_kw:.0f} kW at {alarms.slot_in_words(slot)}"
+    parts = pack(firm.summed_kw), pack(firm_kw - firm.summed_kw)
+    result = CheckResult(reason, peak_kw, slot_cap_kw, *parts, (), terms=firm.stored(), safety=safety)
+    if not bold:
+        return result
+    return replace(
+        result,
+        bold_summed_kw=pack(bold.terms.summed_kw),
+        bold_reserve_kw=pack(bold.terms.total_kw(safety) - bold.terms.summed_kw),
+        bold_terms=bold.terms.stored(),
     )
-    reason = f"{side}: {total_kw[slot]:.0f} of {cap_kw[slot]:.0f} kW at {slot_in_words(slot)}"
-    result = CheckResult(
-        reason, float(total_kw[slot]), float(cap_kw[slot]), pack(summed_kw), pack(reserve_kw), ()
-    )
-    if bold:
-        return replace(result, bold_summed_kw=pack(bold.summed_kw), bold_reserve_kw=pack(bold.reserve_kw))
-    return result

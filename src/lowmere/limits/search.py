@@ -1,28 +1,25 @@
-"""Candidate allowances: a line search around the one expected to meet the cap, in every slot at once.
+"""Which allowances a round tries: a line search from the one expected to meet the cap, in every slot at once.
 
-A rule proposes its candidates with a `Proposer`. The line search is checked under every rule.
+Nothing here decides what is safe. A poor guess only costs saving, since the inequality judges every point.
+A rule proposes its own candidates with a `Proposer`; the line search is checked under every rule.
 """
 
-import math
 from collections.abc import Callable
 from typing import NamedTuple
 
 import numpy as np
 
-from lowmere.grid.arrays import Floats
+from lowmere.grid.arrays import Floats, pack, unpack
 from lowmere.grid.site import DAY
+from lowmere.limits import settings
 from lowmere.limits.fleet_bounds import Group
 from lowmere.limits.scales import CLOSED, OPEN
 
-# Highest first, in units of how far the checked sum moves from one round to the next.
-OFFSETS = np.array([1.5, -0.5, -3.0, -14.0])
-BOLD_OFFSETS = np.array([1.0, -2.0, -7.0])  # and a fourth point, from `with_low_point`
-LOWEST_CENTRE = -0.15  # below this hardly any farm is under its import limit
-DAMPING = 0.5
+POINTS = 3  # of each line search
 
 
 class SearchCentre(NamedTuple):
-    """Where the last check found the cap. Arrays are per slot."""
+    """Where the last check found the cap. Arrays are by slot."""
 
     allowance: Floats  # expected to meet `cap_kw`
     cap_kw: Floats
@@ -31,55 +28,44 @@ class SearchCentre(NamedTuple):
     seen_allowance: Floats
     seen_kw: Floats
 
-    def under(self, cap_kw: Floats, batteries: Group) -> Floats:
-        """The allowance expected to meet another cap."""
-        raised = self.allowance + (cap_kw - self.cap_kw) / max(batteries.kwh, 1.0)
-        lowered = np.minimum(self.allowance, _moved(self.seen_allowance, cap_kw - self.seen_kw, batteries))
-        return np.where(cap_kw < self.cap_kw, lowered, raised)
+
+def expected_allowance(centre: bytes, cap_kw: Floats, batteries: Group) -> Floats:
+    """By slot, the allowance that a packed `SearchCentre` expects to meet `cap_kw`."""
+    was, cap_kw = SearchCentre(*unpack(centre).reshape(-1, DAY)), unpack(pack(cap_kw))
+    raised = was.allowance + (cap_kw - was.cap_kw) / max(batteries.kwh, 1.0)
+    lowered = np.minimum(was.allowance, _moved(was.seen_allowance, cap_kw - was.seen_kw, batteries))
+    return np.where(cap_kw < was.cap_kw, lowered, raised)
 
 
-def search_points(
-    centre: Floats, cap_kw: Floats, farms: int, kwh: float, offsets: Floats = OFFSETS
-) -> Floats:
-    """The allowances to try around `centre`, as point x slot, highest first."""
-    unit = max(0.002, 0.07 / math.sqrt(max(farms, 1))) * cap_kw / kwh
-    points: Floats = np.maximum(centre, LOWEST_CENTRE) + unit * offsets[:, None]
+def search_points(expected: Floats, cap_kw: Floats, batteries: Group) -> Floats:
+    """The allowances to try, as point x slot: the one `expected`, one just below it, and one far below."""
+    steps = np.outer([0, settings.NEAR_STEP, settings.FAR_STEP], cap_kw / max(batteries.kwh, 1.0))
+    points: Floats = np.maximum(expected, settings.LOWEST_CENTRE) - steps
     return points.clip(CLOSED, OPEN)
 
 
-def with_low_point(points: Floats) -> Floats:
-    """`points`, and one that lets farms draw no more than their baselines.
+def bold_points(expected: Floats, cap_kw: Floats, batteries: Group) -> Floats:
+    """As `search_points`, but the last lets farms draw no more than their baselines.
 
     After a jump in load it may be the only one to pass, and the bold allowance is then raised from it.
     """
-    return np.vstack([points, np.clip(2 * points[-1] - points[0], CLOSED, 0.0)])
+    points = search_points(expected, cap_kw, batteries)
+    return np.vstack([points[:-1], points[-1].clip(max=settings.LOWEST_CENTRE)])
 
 
-def highest_passing(allowances: Floats, passes: np.ndarray) -> np.ndarray:
-    """In each slot, the row of the highest allowance that passed; the last row if none did."""
-    rows: np.ndarray = np.where(passes, allowances, -np.inf).argmax(0)
-    return np.where(passes.any(0), rows, len(allowances) - 1)
+def next_centre(points: Floats, total_kw: Floats, cap_kw: Floats, batteries: Group) -> bytes:
+    """The packed `SearchCentre` where the totals at the points (point x slot, in kW) would cross the cap.
 
-
-def next_centre(
-    centre: Floats, points: Floats, drawn_kw: Floats, cap_kw: Floats, batteries: Group
-) -> SearchCentre:
-    """Where the draw at the search points (point x slot, kW with reserve) would cross the cap.
-
-    The draw rises by at most the batteries' kWh per unit of allowance, so a step on that slope from the point
-    nearest to the cap never overshoots. Small moves are mostly the sum's noise, and are damped.
+    It steps from the highest point that passed, or from the lowest if none did.
     """
-    spare_kw, slots = cap_kw - drawn_kw, np.arange(DAY)
-    all_pass, all_fail = (spare_kw >= 0).all(0), (spare_kw < 0).all(0)
-    # When all points agree, the draw may be flat there and the nearest says little: step from the end.
-    rows = np.select([all_pass, all_fail], [0, len(points) - 1], np.abs(spare_kw).argmin(0))
-    point, spare_kw = points[rows, slots], spare_kw[rows, slots]
-    crossing = np.where(
-        all_fail, _moved(point, spare_kw, batteries), point + spare_kw / max(batteries.kwh, 1)
-    )
-    small = np.abs(crossing - centre) < points[0] - points[2]
-    moved = np.where(small, centre + DAMPING * (crossing - centre), crossing)
-    return SearchCentre(moved.clip(LOWEST_CENTRE, OPEN), cap_kw, point, drawn_kw[rows, slots])
+    spare_kw, slots = cap_kw - total_kw, np.arange(DAY)
+    rows = np.where((spare_kw >= 0).any(0), (spare_kw >= 0).argmax(0), len(points) - 1)
+    crossing = _moved(points[rows, slots], spare_kw[rows, slots], batteries)
+    # From above, the steepest slope never overshoots either, and a failed point may be far nearer.
+    from_above = np.where(spare_kw < 0, points + spare_kw / max(batteries.kwh, 1.0), np.inf).min(0)
+    is_between = (spare_kw[rows, slots] >= 0) & np.isfinite(from_above)
+    crossing = np.where(is_between, (crossing + from_above) / 2, crossing)
+    return pack(SearchCentre(crossing.clip(CLOSED, OPEN), cap_kw, points[rows, slots], total_kw[rows, slots]))
 
 
 def _moved(allowance: Floats, by_kw: Floats, batteries: Group) -> Floats:

@@ -21,12 +21,12 @@ class Jump(msgspec.Struct, frozen=True):
 
 
 class CheckState(msgspec.Struct, frozen=True):
-    """The reported peaks, the margins, and the allowances that farms may still hold."""
+    """The reported peaks, recent misses, and the allowances that farms may still hold."""
 
     peaks: dict[str, bytes] = {}  # the last plausible report of each farm
     search_centre: bytes = b""  # the rows of `SearchCentre`; empty before a first sum
-    time_shift_margin: bytes = b""  # per slot, the fraction that a shifted routine would add to demand
-    error: float = 0.0  # the fleet's demand above its forecast, as a fraction: the larger of the two below
+    demand_kw: bytes = b""  # by slot, the checked farms' mean demand in the last sum
+    misses_kw: bytes = b""  # by slot, how far the draw was above its prediction when that hour last passed
     allowances: tuple[bytes, ...] = ()  # of the last LIMITS_IN_USE limits
     # The highest fallback allowances of this period of FALLBACK_LIFE and of the one before.
     period: int = 0
@@ -36,9 +36,6 @@ class CheckState(msgspec.Struct, frozen=True):
     bold_centre: bytes = b""  # as `search_centre`, for the bold allowance
     live_rows: bytes = b""  # the arrays of `FeedbackInputs`
     reconciliation: Reconciliation = Reconciliation()
-    # On any feeder: the last sum's own error, and the fading maximum of those that were more than noise.
-    last_error: float = 0.0
-    lasting_error: float = 0.0
     forecasts_kw: tuple[bytes, ...] = ()  # of the last few sums: mean load and recent rise, by slot
 
     def recent_allowance(self) -> Floats:

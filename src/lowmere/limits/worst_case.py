@@ -1,6 +1,9 @@
-"""A farm's part of the secure sum: its worst-case draw under each candidate, and its demand.
+"""A farm's part of the secure sum: its last week replayed under each candidate, with a battery never full.
 
-The bound uses only readings at least a day old, so it is the same at the check and at dispatch.
+    draw(load, limit) = max(load, min(limit, load + battery kW))
+
+That bounds every plan and state of charge. It rises with the allowance, so a mix of two versions is bounded
+by the larger of their sums. The limit is not cut to `import_kw` here, but the secure sum clips the result.
 """
 
 from collections.abc import Mapping, Sequence
@@ -9,65 +12,83 @@ from typing import NamedTuple
 import numba
 import numpy as np
 
-from lowmere.grid.arrays import Floats, unpack
-from lowmere.grid.history import WEEK_DAYS, Week
+from lowmere.grid.arrays import Floats, slots_from, unpack
+from lowmere.grid.history import WEEK, WEEK_DAYS, Week
 from lowmere.grid.site import DAY, INTERVALS_PER_HOUR, Site
-from lowmere.limits.envelope import Allowances, bounded_claim_kwh
+from lowmere.limits import settings
+from lowmere.limits.envelope import Allowances, back_off_from_kw, baseline_kw, bounded_claim_kwh
 from lowmere.limits.load_jumps import demand_after_jumps
-from lowmere.limits.scales import CLOSED, MAX_OVER_PEAK
+from lowmere.limits.scales import CLOSED
 from lowmere.secagg.layout import SumLayout
 from lowmere.secagg.ranges import VARIANCE_UNIT_KW, ValueKind
 
 HALF_HOURS = DAY // 2
-RECENT = 8  # intervals over which the forecast error is measured
-_KINDS = {
-    "bold_kw": ValueKind.NET_BOUND,
-    **dict.fromkeys(("demand_kw", "recent_kw", "usual_kw"), ValueKind.DEMAND),
-    "variance": ValueKind.VARIANCE,
-}
 
 
 class CheckVector(NamedTuple):
-    """What a farm adds to the secure sum, or that sum, with half-hourly sections spread over the slots."""
+    """What a farm adds to the secure sum, or that sum. Means are over the week's seven days."""
 
-    draw_kw: Floats  # the worst case, candidate x slot
-    variance: Floats  # kW^2 per slot, of the draw from one day to the next
-    demand_kw: Floats  # per slot, the week's mean
-    recent_kw: float  # mean demand over the last RECENT intervals
-    usual_kw: float  # and over the same intervals of the whole week
-    bold_kw: Floats  # the draw under each bold candidate, on the week as it was; none with no meter
+    draw_kw: Floats  # candidate x slot: the mean draw; in an open slot, no export counts
+    event_kw: Floats  # the same in the design event, for each candidate but the last, which is closed
+    variance: Floats  # kW^2 by slot, of the draw from day to day, under the first candidate
+    demand_kw: Floats  # by slot: the mean demand
+    recent_kw: float  # demand over the last RECENT intervals
+    recent_draw_kw: float  # the draw that the last hour's load makes under the first candidate
+    bold_kw: Floats  # bold candidate x slot: as `draw_kw`, but exports count; no rows with no meter
     last_hour_kw: Floats  # the real draw in each of the last four intervals; empty with no meter
+
+    def miss_kw(self, now: int) -> float:
+        """How far the hour before interval `now` was above what the six days before it predict."""
+        above_week_kw = self.recent_draw_kw - self.draw_kw[0, slots_from(now)[-INTERVALS_PER_HOUR:]].mean()
+        return float(above_week_kw) * WEEK_DAYS / (WEEK_DAYS - 1)
+
+    def usual_kw(self, now: int) -> float:
+        """The week's mean demand in the intervals of `recent_kw`."""
+        return float(self.demand_kw[slots_from(now)[-settings.RECENT :]].mean())
+
+    def expected_load_kw(self, now: int) -> Floats:
+        """By slot, the draw with idle batteries if demand stays as high as it has lately been."""
+        level = np.clip(self.recent_kw / max(self.usual_kw(now), 1e-9), 1, settings.MAX_DEMAND_LEVEL)
+        load_kw: Floats = self.draw_kw[-1] + (level - 1) * self.demand_kw
+        return load_kw
 
 
 def check_layout(candidates: Sequence[Allowances]) -> SumLayout:
     """The sections of the secure sum. `CheckVector` says what each one means.
 
-    An open slot's worst case has no sun, so no farm can prove an export there to make room for charging.
+    An open slot's range starts at zero, so no farm can prove an export there to make room for charging.
     """
     is_open = np.array([unpack(candidate.firm) > CLOSED for candidate in candidates])
     bold_count = sum(bool(candidate.bold) for candidate in candidates)
     return SumLayout(
-        {**_KINDS, "draw_kw": np.where(is_open, ValueKind.BOUND, ValueKind.NET_BOUND)},
+        {
+            "draw_kw": np.where(is_open, ValueKind.BOUND, ValueKind.NET_BOUND),
+            "event_kw": ValueKind.BOUND,
+            "variance": ValueKind.VARIANCE,
+            **dict.fromkeys(("demand_kw", "recent_kw"), ValueKind.DEMAND),
+            **dict.fromkeys(("recent_draw_kw", "bold_kw"), ValueKind.NET_BOUND),
+        },
         draw_kw=(len(candidates), DAY),
+        event_kw=(len(candidates) - 1, DAY),
         variance=(HALF_HOURS,),
         demand_kw=(HALF_HOURS,),
         recent_kw=(),
-        usual_kw=(),
+        recent_draw_kw=(),
         bold_kw=(bold_count, DAY),
         last_hour_kw=(INTERVALS_PER_HOUR if bold_count else 0,),
     )
 
 
 def read_check_vector(sections: Mapping[str, Floats]) -> CheckVector:
-    """The unpacked sections of `check_layout`, in kW and kW^2 per slot."""
+    """The unpacked sections of `check_layout`, with the half-hourly ones spread over the slots."""
+    middles = 2 * np.arange(HALF_HOURS) + 0.5
     return CheckVector(
         draw_kw=sections["draw_kw"],
+        event_kw=sections["event_kw"],
         variance=np.repeat(sections["variance"], 2) * VARIANCE_UNIT_KW,
-        demand_kw=np.interp(
-            np.arange(DAY), 2 * np.arange(HALF_HOURS) + 0.5, sections["demand_kw"], period=DAY
-        ),
+        demand_kw=np.interp(np.arange(DAY), middles, sections["demand_kw"], period=DAY),
         recent_kw=float(sections["recent_kw"]),
-        usual_kw=float(sections["usual_kw"]),
+        recent_draw_kw=float(sections["recent_draw_kw"]),
         bold_kw=sections["bold_kw"],
         last_hour_kw=sections["last_hour_kw"],
     )
@@ -76,70 +97,48 @@ def read_check_vector(sections: Mapping[str, Floats]) -> CheckVector:
 def worst_case_draw(
     site: Site, week: Week, now: int, claim_kwh: Floats, candidates: Sequence[Allowances], cap_kw: float
 ) -> dict[str, Floats]:
-    """Every section of `check_layout` but the last hour.
+    """One farm's value for every section of `check_layout` but the last hour. `claim_kwh` is by interval.
 
-    A candidate's worst-case draw is that of the last seven days with a battery that is never full:
-
-        closed slot:  mean over days of  demand - solar
-        open slot:    mean over days of  max(high, min(import limit, high + battery kW))
-                      high = min((1 + demand margin) * demand, MAX_OVER_PEAK * the week's peak), with no sun
-
-    Under a bold allowance it is the same with `high = demand - solar`, as the week really was.
-
-    The import limit here is not cut to `import_kw`, but the secure sum clips the result to the connection.
-    It bounds every plan and state of charge, and it rises with the allowance, so a mix of two versions is
-    bounded by the larger of their sums. The margin costs little, because it shows only in the load that
-    no import limit absorbs. A closed slot needs none: batteries that don't charge can't cause a breach.
-
-    Demand is counted as it is after any jump that matters on a feeder of `cap_kw`. The limit is not moved.
+    In the first candidate's design event, each day's demand is moved and raised, and there is no sun.
+    Demand is counted as it is after any jump that matters on a feeder of `cap_kw`; the limit is not moved.
     """
-    allowances = np.array([unpack(candidate.firm) for candidate in candidates])
-    margins = np.array([unpack(candidate.demand_margin) for candidate in candidates])
-    battery = bounded_claim_kwh(site, claim_kwh), float(site.battery.kw)
+    slots, event, kw = slots_from(now), candidates[0].event, float(site.battery.kw)
+    firm = unpack(b"".join(each.firm for each in candidates)).reshape(-1, DAY)[:, slots]
+    bold = unpack(b"".join(each.bold for each in candidates)).reshape(-1, DAY)[:, slots]
+    tried = np.vstack([firm, bold])
+    open_kw = (baseline_kw(week) + tried * bounded_claim_kwh(site, claim_kwh)).clip(0)
+    firm_kw, bold_kw = np.split(np.where(tried > CLOSED, open_kw, -np.inf), [len(firm)])
+
     demand_kw = demand_after_jumps(week.demand_kw, cap_kw)
-    draw_kw, variance = _worst_cases(demand_kw, *week[1:3], now % DAY, allowances, margins, *battery)
-    recent = demand_kw[:, -RECENT:]
-    bold = unpack(b"".join(candidate.bold for candidate in candidates)).reshape(-1, DAY)
+    load_kw, none = demand_kw - week.solar_kw, np.zeros_like(demand_kw)
+    moved = np.arange(WEEK).reshape(WEEK_DAYS, DAY) + unpack(event.shifts)[slots].astype(np.int64)
+    event_kw = (1 + event.rise) * demand_kw.take(moved, mode="wrap")
+    backed_off_kw = (event_kw - back_off_from_kw(week)).clip(0)
+
+    days_kw = _draws_kw(load_kw, none, firm_kw, kw)
+    days_kw = np.where(firm[:, None] > CLOSED, days_kw.clip(0), days_kw)
+
+    def by_slot(kw: Floats) -> Floats:
+        return np.roll(kw, now % DAY, axis=-1)
+
     return {
-        "draw_kw": draw_kw,
-        "variance": (variance / VARIANCE_UNIT_KW).reshape(-1, 2).mean(1),
-        "demand_kw": np.roll(demand_kw.mean(0), now % DAY).reshape(-1, 2).mean(1),
-        "recent_kw": recent[-1].mean(),
-        "usual_kw": recent.mean(),
-        "bold_kw": _bold_cases(demand_kw, *week[1:3], now % DAY, bold, *battery),
+        "draw_kw": by_slot(days_kw.mean(1)),
+        "event_kw": by_slot(_draws_kw(event_kw, backed_off_kw, firm_kw[:-1], kw).mean(1)),
+        "variance": by_slot(days_kw[0].var(0, ddof=1) / VARIANCE_UNIT_KW).reshape(-1, 2).mean(1),
+        "demand_kw": by_slot(demand_kw.mean(0)).reshape(-1, 2).mean(1),
+        "recent_kw": demand_kw[-1, -settings.RECENT :].mean(),
+        "recent_draw_kw": days_kw[0, -1, -INTERVALS_PER_HOUR:].mean(),
+        "bold_kw": by_slot(_draws_kw(load_kw, none, bold_kw, kw).mean(1)),
     }
 
 
 @numba.njit(cache=True)
-def _bold_cases(demand, solar, baseline, first_slot, allowances, claim, kw):  # type: ignore[no-untyped-def]
-    draw = np.zeros(allowances.shape)
-    for candidate in range(len(allowances)):
-        for column in range(DAY):
-            slot = (first_slot + column) % DAY
-            allowance = allowances[candidate, slot]
-            limit = max(baseline[column] + allowance * claim[column], 0.0) if allowance > CLOSED else -np.inf
-            for day in range(WEEK_DAYS):
-                net = demand[day, column] - solar[day, column]
-                draw[candidate, slot] += max(net, min(limit, net + kw)) / WEEK_DAYS
-    return draw
-
-
-@numba.njit(cache=True)
-def _worst_cases(demand, solar, baseline, first_slot, allowances, margins, claim, kw):  # type: ignore[no-untyped-def]
-    draw, variance = np.zeros(allowances.shape), np.zeros(DAY)
-    most = MAX_OVER_PEAK * demand.max()
-    for column in range(DAY):
-        slot = (first_slot + column) % DAY
-        for candidate in range(len(allowances)):
-            allowance, total, squares = allowances[candidate, slot], 0.0, 0.0
-            for day in range(WEEK_DAYS):
-                drawn = demand[day, column] - solar[day, column]
-                if allowance > CLOSED:
-                    high = max(drawn, min((1 + margins[candidate, slot]) * demand[day, column], most))
-                    drawn = max(high, min(baseline[column] + allowance * claim[column], high + kw))
-                total += drawn
-                squares += drawn * drawn
-            draw[candidate, slot] = total / WEEK_DAYS
-            if allowance > CLOSED:
-                variance[slot] = max(variance[slot], (squares - total * total / WEEK_DAYS) / (WEEK_DAYS - 1))
-    return draw, variance
+def _draws_kw(load, backed_off, limits, battery_kw):  # type: ignore[no-untyped-def]
+    """Limit x day x column. `load` and `backed_off` are day x column, and `limits` is limit x column."""
+    draws = np.empty((len(limits), WEEK_DAYS, DAY))
+    for row in range(len(limits)):
+        for day in range(WEEK_DAYS):
+            for column in range(DAY):
+                limit = limits[row, column] - backed_off[day, column]
+                draws[row, day, column] = max(load[day, column], min(limit, load[day, column] + battery_kw))
+    return draws

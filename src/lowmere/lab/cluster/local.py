@@ -85,7 +85,7 @@ class LocalCluster:
 
     def __init__(self, servers: list[Server], replicas: list[Replica]) -> None:
         self.servers, self.replicas = servers, replicas
-        self.switchboard = PartitionProxy(self._pids_of)
+        self.proxy = PartitionProxy(self._pids_of)
         self.link = SupervisorClient.of(replicas[0].member, deadline_s=2.0)
 
     @property
@@ -100,11 +100,12 @@ class LocalCluster:
 
     async def voters(self) -> dict[Replica, Status]:
         """The sound replicas that have a quorum."""
-        sound = self.sound
-        found = await self.link.survey(
-            [replica.peer for replica in sound], self.replicas[0].member.cluster_id
-        )
-        statuses = {replica: found.get(replica.member.name) for replica in sound}
+        return await self.voters_among({replica: replica.peer for replica in self.sound})
+
+    async def voters_among(self, peers: dict[Replica, Peer]) -> dict[Replica, Status]:
+        """Those of these replicas that have a quorum, each asked at the address given."""
+        found = await self.link.survey(list(peers.values()), self.replicas[0].member.cluster_id)
+        statuses = {replica: found.get(replica.member.name) for replica in peers}
         return {replica: each for replica, each in statuses.items() if each and each.state == "voting"}
 
     async def ask(self, request: Callable[[Client], Awaitable[T]]) -> T:
@@ -161,10 +162,10 @@ async def running_cluster(
             stack.push_async_callback(members[-1].client.close)
         cluster = LocalCluster(servers, members)
         await stack.enter_async_context(cluster.link)
-        stack.callback(cluster.switchboard.close)
+        stack.callback(cluster.proxy.close)
         for replica, server in zip(members, servers, strict=True):
             for port in range(server.port, server.api_port) if proxied else ():
-                await cluster.switchboard.forward(replica.number, port, port + _BEHIND_PROXY)
+                await cluster.proxy.forward(replica.number, port, port + _BEHIND_PROXY)
             stack.callback(replica.kill)
             replica.suffer(())
         yield cluster

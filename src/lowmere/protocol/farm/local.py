@@ -129,7 +129,7 @@ def step_inputs(farm: LocalFarm, interval: int, active: ActiveLimits) -> StepInp
     return StepInputs(
         targets._replace(import_price=float(tariff[0][0]), export_price=float(tariff[1][0])),
         bounds._replace(
-            firm_kw=float(envelope.import_limit_kw[0]),
+            firm_kw=envelope.firm_now_kw(farm.history.at(interval)[0]),
             bold_kw=float(envelope.bold_limit_kw[0]),
         ),
         battery,

@@ -1,0 +1,100 @@
+"""The one inequality that decides every allowance: firm, bold, fallback, and that of a round with no sum.
+
+    summed draw + reserve + margin <= cap                                        in every slot
+
+    reserve = absent load + absent charging + other load + load beyond listings
+    margin  = safety * sqrt(event^2 + spread^2 + miss^2 + one_off^2)
+
+The summed draw and the reserve are what is expected if every battery charges all that it may. The margin is
+for what may differ from that. Its four terms have separate causes, so they add in quadrature. A slot that is
+closed has no margin, since batteries that don't charge can't cause a breach.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from lowmere.grid.arrays import Floats, pack
+from lowmere.grid.site import DAY
+from lowmere.limits.scales import CLOSED, OPEN
+
+_UNUSED = 1e-4  # of the cap: left spare, since allowances and terms are stored in 32 bits
+
+
+class Terms(NamedTuple):
+    """The left side of the inequality, in kW. All have one shape: by slot, or candidate x slot."""
+
+    summed_kw: Floats  # the checked farms' draw on their last week, with batteries that are never full
+    # The reserve.
+    absent_load_kw: Floats  # of farms that are not in the sum, from the peaks that they last reported
+    absent_charging_kw: Floats  # by those farms, and by checked ones that miss this outcome
+    other_load_kw: Floats  # that is no member's, as the feeder's meter has shown it
+    over_listing_kw: Floats  # load that farms report beyond their listed connections, which no sum holds
+    # The margin.
+    event_kw: Floats  # what the design event would add to the draw
+    spread_kw: Floats  # farms' own differences from day to day
+    miss_kw: Floats  # from how far the draw has lately been above its prediction
+    one_off_kw: Floats  # a load that the last week never showed
+
+    @property
+    def reserve_kw(self) -> Floats:
+        """The draw that is expected, but is not in the sum."""
+        return self.absent_load_kw + self.absent_charging_kw + self.other_load_kw + self.over_listing_kw
+
+    def margin_kw(self, safety: float) -> Floats:
+        """The room that is kept for a draw above what is expected."""
+        squares = self.event_kw**2 + self.spread_kw**2 + self.miss_kw**2 + self.one_off_kw**2
+        return safety * np.sqrt(squares)
+
+    def total_kw(self, safety: float) -> Floats:
+        """What is held against the cap."""
+        return self.summed_kw + self.reserve_kw + self.margin_kw(safety)
+
+    def stored(self) -> dict[str, bytes]:
+        """Each term, packed, by its name. One that is zero throughout is left out."""
+        return {name: pack(kw) for name, kw in self._asdict().items() if kw.any()}
+
+
+class CheckedAllowance(NamedTuple):
+    """An allowance with its terms: each by slot, or each as candidate x slot."""
+
+    allowance: Floats
+    terms: Terms
+
+    def at(self, index: slice | int | tuple[np.ndarray, np.ndarray]) -> "CheckedAllowance":
+        """The same index into the allowance and every term."""
+        return CheckedAllowance(self.allowance[index], Terms(*(kw[index] for kw in self.terms)))
+
+
+def highest_safe(
+    candidates: CheckedAllowance,
+    cap_kw: Floats,
+    safety: float,
+    checked_kwh: float,
+    absent_kwh: float,
+    most: Floats | float = OPEN,
+) -> CheckedAllowance:
+    """In each slot, the highest allowance up to `most` that a candidate shows to keep the inequality.
+
+    A farm's draw rises by at most its battery's kWh for each unit of allowance. So an open candidate that
+    passes is raised until that bound fills the cap, and the bound is added to its terms: they then hold for
+    the allowance that is returned. A slot in which none passes gets the last candidate, with its terms.
+    """
+    tried, terms = candidates
+    spare_kw = cap_kw - terms.total_kw(safety)
+    rise = (spare_kw - _UNUSED * cap_kw).clip(0) * (tried > CLOSED) / max(checked_kwh + absent_kwh, 1.0)
+    raised = _rounded_down(np.minimum(tried + rise, most))
+    rise = raised - tried
+    bounds = terms._replace(
+        summed_kw=terms.summed_kw + rise * checked_kwh,
+        absent_charging_kw=terms.absent_charging_kw + rise * absent_kwh,
+    )
+    passes = spare_kw >= 0
+    rows = np.where(passes.any(0), np.where(passes, raised, -np.inf).argmax(0), len(tried) - 1)
+    return CheckedAllowance(raised, bounds).at((rows, np.arange(DAY)))
+
+
+def _rounded_down(allowance: Floats) -> Floats:
+    """The nearest values at or below these that 32 bits can hold."""
+    nearest = allowance.astype(np.float32)
+    return np.where(nearest > allowance, np.nextafter(nearest, np.float32(-np.inf)), nearest).astype(float)
