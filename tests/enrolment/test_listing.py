@@ -16,7 +16,7 @@ from lowmere.protocol.farm.state import SiteReading
 from lowmere.protocol.messages import Hello, SiteConfig, SiteConfigAck, to_farm
 from lowmere.secagg.mask_keys import Invitation, mask_public_key, public_key
 from lowmere.store.catalogue import Bootstrap, found
-from lowmere.store.credentials import read_register
+from lowmere.store.credentials import SHARE_RELEASE_S, read_register
 from tests.protocol.world import ENROLMENT, FIRST, SETTINGS, World
 from tests.schedules.etcd import Etcd
 
@@ -49,6 +49,23 @@ class Scene(Etcd):
 async def scene():
     await found(scene := Scene(), Bootstrap(SETTINGS, (Feeder("f", 100, (A, B)),)))
     return scene
+
+
+async def test_changes_that_race_are_decided_again_on_what_the_other_stored(scene, monkeypatch):
+    """Each of the two shares fits under the cap, but not both."""
+
+    async def slow_txn(conditions, then, otherwise=(), deadline_s=None):
+        await asyncio.sleep(0)
+        return scene.apply(conditions, then, otherwise)
+
+    await scene.set_share("a", 20)
+    scene.clock.set(SHARE_RELEASE_S + 1)
+    monkeypatch.setattr(scene, "txn", slow_txn)
+    first, second = await asyncio.gather(
+        scene.set_share("a", 40), scene.set_share("b", 70), return_exceptions=True
+    )
+    assert first is None and isinstance(second, Conflict)
+    assert [site.share_kw for site in (await read_register(scene, "f")).feeder.sites] == [40, 50]
 
 
 async def test_an_unconfirmed_share_is_free_only_once_its_farm_can_no_longer_charge(scene):

@@ -121,7 +121,7 @@ class MeterServer:
         return not reason
 
     async def _meters_of(self, feeder_id: str, *, read_again: bool = False) -> Meters:
-        """The feeder's meters, as they were at the worker's last beat or later."""
+        """The feeder's meters, as they were at the worker's last heartbeat or later."""
         if not self._view:
             raise StoreUnavailable("this worker has no quorum")
         notice, known = self._view.notice, self._known.get(feeder_id)

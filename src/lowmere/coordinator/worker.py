@@ -153,7 +153,7 @@ class Worker:
         for feeder_id, (owner, task) in list(self._ownerships.items()):
             if task.done() or view.fences.get(feeder_id) != owner.fence or self._id not in view.live:
                 self._leave(feeder_id)
-        # Read after the beat, so it is the epoch of the store that answered. A live worker's clock is sound.
+        # Read after the heartbeat, so it is that of the store that answered. A live worker's clock is sound.
         if self._id in view.live and (recovery_epoch := self._disk.recovery_epoch()) > self._marked_epoch:
             await mark_recovery(self._client, recovery_epoch, view.settings, self._clock.now_s())
             self._marked_epoch = recovery_epoch

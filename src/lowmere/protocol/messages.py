@@ -314,7 +314,7 @@ class Signal(Message, frozen=True):
 class ShortSignal(Message, frozen=True, tag="S"):
     """A signal as it goes down a farm's line: its time and level count whole steps.
 
-    It is 15 bytes shorter, and one is sent every 5 s, so it saves a farm about 8 MB in 30 days.
+    It is 16 bytes shorter, and one is sent every 5 s, so it saves a farm about 8 MB in 30 days.
     """
 
     round: Number

@@ -100,7 +100,7 @@ def vote_on(
 ) -> tuple[Vote, LastSigned | None]:
     """The vote to store, and what must be on the disk before it. Raises Malformed if either is unreadable.
 
-    `is_first` says that this replica has served since the founding, and never signed for this feeder.
+    `is_first` says that this replica has served since the bootstrap, and never signed for this feeder.
     """
     if not seen.digest.start_s < math.inf:
         raise Malformed(f"`start_s` is {seen.digest.start_s}, but must be finite")

@@ -91,17 +91,17 @@ def sign_card(enrolment_private: bytes, site_id: str, feeder_id: str, key: bytes
     return Invitation.create(enrolment_private, site_id, feeder_id, private_key).card(key)
 
 
-def _sign(private_key: bytes, purpose: str, *facts: str | bytes) -> bytes:
-    return Ed25519PrivateKey.from_private_bytes(private_key).sign(_statement(purpose, *facts))
+def _sign(private_key: bytes, purpose: str, *fields: str | bytes) -> bytes:
+    return Ed25519PrivateKey.from_private_bytes(private_key).sign(_statement(purpose, *fields))
 
 
-def _verifies(key: bytes, signature: bytes, purpose: str, *facts: str | bytes) -> bool:
+def _verifies(key: bytes, signature: bytes, purpose: str, *fields: str | bytes) -> bool:
     try:
-        Ed25519PublicKey.from_public_bytes(key).verify(signature, _statement(purpose, *facts))
+        Ed25519PublicKey.from_public_bytes(key).verify(signature, _statement(purpose, *fields))
     except (InvalidSignature, ValueError):
         return False
     return True
 
 
-def _statement(purpose: str, *facts: str | bytes) -> bytes:
-    return msgspec.msgpack.encode((f"lowmere {purpose}", *facts))
+def _statement(purpose: str, *fields: str | bytes) -> bytes:
+    return msgspec.msgpack.encode((f"lowmere {purpose}", *fields))
