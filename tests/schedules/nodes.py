@@ -95,7 +95,7 @@ class Ownership:
     def _can_reach_the_store(self) -> bool:
         return self.survives() and (self._faults.stopped or self._schedule.now_s >= self.cut_off_until_s)
 
-    async def _probe(self, feeder_id: str, entry: Entry, is_stored: bool) -> None:
+    async def _fault_hook(self, feeder_id: str, entry: Entry, is_stored: bool) -> None:
         if self._faults.strikes("owner is usurped"):
             self._schedule.replace_soon(self)
         if self._faults.strikes("owner stalls"):
