@@ -44,7 +44,7 @@ def direct(
     check_window: Annotated[float, typer.Option(min=0.01, help="The longest wait for draws.")] = 60.0,
     grace: Annotated[float, typer.Option(min=0.01, help="How long a farm may keep the others.")] = 2.0,
     patience: Annotated[float, typer.Option(min=0.01, help="A farm's wait for what is due.")] = 1.0,
-    beat: Annotated[float, typer.Option(min=0.01, help="Between a worker's signs of life.")] = 0.25,
+    beat: Annotated[float, typer.Option(min=0.01, help="Between a worker's heartbeats.")] = 0.25,
     shortest_round: Annotated[float, typer.Option(min=0, help="Real seconds that an hour lasts.")] = 0.0,
     longest_round: Annotated[float, typer.Option(min=0.01, help="Then move on with no outcome.")] = 60.0,
     insist: Insist = False,

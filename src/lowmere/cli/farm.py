@@ -114,22 +114,22 @@ def import_history(
     from lowmere.farm.meter_file import FileLayout, read_meter_file
 
     settings = read_farm_config(config)
-    logbook, site = FarmDatabase(Path(settings.data_dir)), settings.site
+    database, site = FarmDatabase(Path(settings.data_dir)), settings.site
     peak_kw = peak_kw or LIKELY_PEAK * max(site.share_kw, site.battery.kw)
     layout = FileLayout(time_column, demand_column, solar_column, unit, timezone, time_format, stamp == "end")
     found, now = read_meter_file(csv, layout, peak_kw), time.time() // INTERVAL_S
     if not (past := {interval: kw for interval, kw in found.readings.items() if interval < now}):
         raise UserError(f"{csv} has no readings from before now; nothing was imported")
     try:
-        done = logbook.add_history(past, replace)
+        done = database.add_history(past, replace)
     except OSError as error:
         raise UserError(f"{error}; nothing was imported") from None
     first, end = min(past), max(past) + 1
     counts = asdict(done) | {"missing": end - first - len(past), "in_future": len(found.readings) - len(past)}
     mean_kw = sum(demand_kw for demand_kw, _ in past.values()) / len(past)
-    facts = {"start_s": first * INTERVAL_S, "end_s": end * INTERVAL_S, "step_s": found.step_s}
+    span = {"start_s": first * INTERVAL_S, "end_s": end * INTERVAL_S, "step_s": found.step_s}
     show(
-        counts | facts | {"mean_demand_kw": mean_kw, "has_solar": found.has_solar},
+        counts | span | {"mean_demand_kw": mean_kw, "has_solar": found.has_solar},
         json,
         f"{moment(first * INTERVAL_S)} to {moment(end * INTERVAL_S)}, a row every {found.step_s / 60:g} "
         f"minutes, mean demand {mean_kw:.1f} kW, {'with' if found.has_solar else 'no'} solar.\n"

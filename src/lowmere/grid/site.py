@@ -1,4 +1,4 @@
-"""The public facts of farms and feeders: batteries, connections, shares and caps."""
+"""The public figures of farms and feeders: batteries, connections, shares and caps."""
 
 from typing import Annotated
 

@@ -78,7 +78,7 @@ class AuditEntry(Struct, frozen=True):
 
 
 class _BeatTime(Struct, frozen=True):
-    """The time in a worker's beat."""
+    """The time in a worker's heartbeat."""
 
     wall_s: float
 
@@ -118,7 +118,7 @@ async def _agreed_time_s(client: Client, beats: list[Item]) -> float:
     """This machine's time, unless more replicas that are beating agree on another."""
     seen_revision = max((item.revision for item in beats), default=0)
     if _outvoting_time_s(beats) is not None:
-        for _ in range(BEAT_LOOKS):  # Stopped replicas' last beats agree with each other too.
+        for _ in range(BEAT_LOOKS):  # Stopped replicas' last heartbeats agree with each other too.
             await asyncio.sleep(BEAT_LOOK_S)
             (beats,) = await client.read(under(layout.WORKERS))
             if _outvoting_time_s(beats) is None:
@@ -129,7 +129,7 @@ async def _agreed_time_s(client: Client, beats: list[Item]) -> float:
 
 
 def _outvoting_time_s(beats: list[Item]) -> float | None:
-    """The time in two or more replicas' latest beats, if fewer agree with this machine's clock."""
+    """The time in two or more replicas' latest heartbeats, if fewer agree with this machine's clock."""
     by_replica = {
         item.key.rpartition("/")[0]: decode(item.value, _BeatTime).wall_s
         for item in sorted(beats, key=lambda item: item.revision)
