@@ -9,7 +9,7 @@ from lowmere.grid.history import WEEK_DAYS
 from lowmere.grid.site import DAY, INTERVALS_PER_HOUR
 from lowmere.lab.fleet.folder import HISTORY, with_connections
 from lowmere.lab.fleet.synthetic import HISTORY_DAYS, generate
-from lowmere.limits.worst_case import RECENT
+from lowmere.limits.settings import RECENT
 from tests.secagg.cheating_replicas import CheatingReplicas, Read
 
 

@@ -13,7 +13,7 @@ from lowmere.limits.scales import CLOSED
 from lowmere.limits.state import load_state
 from lowmere.protocol.merge import CheckedMerge
 from lowmere.protocol.policy import STARTING_POLICY
-from tests.one_farm import Farm, read_sum
+from tests.one_farm import Farm, checked
 
 START = 20_000 * DAY
 WEEK = 7 * DAY
@@ -159,11 +159,12 @@ def test_a_clock_change(shift):
     world.run(HOURS).assert_safe_and_still_charging()
 
 
-def test_a_cold_spell_raises_the_demand_margin():
+def test_a_cold_spell_raises_the_margin():
     world = World()
     world.demand_kw[:, WEEK + DAY + 60 :] *= 1.3
     world.run(HOURS).assert_safe_and_still_charging()
-    assert load_state(world.state).error > 0.2
+    before_kw, after_kw = (unpack(world.decisions[hour].verdict.terms["miss_kw"]).max() for hour in (38, -1))
+    assert after_kw > 2 * before_kw
 
 
 def test_a_temporary_cap_is_obeyed_at_once_though_some_farms_cannot_hear_of_it():
@@ -193,11 +194,11 @@ def test_every_published_slot_passed_the_check():
     proposal, summed_kw = world.check(range(20))
     decision = world.decide(proposal, summed_kw, range(20))
     offered = np.array([unpack(candidate.allowances.firm) for candidate in proposal.candidates])
-    rows = (offered == unpack(decision.policy.allowances.firm)).argmax(0)
-    assert (offered[rows, SLOTS] == unpack(decision.policy.allowances.firm)).all()
-    total_kw = read_sum(summed_kw, proposal.candidates).draw_kw[rows, SLOTS] + unpack(
-        decision.verdict.reserve_kw
-    )
+    published = replace(STARTING_POLICY, allowances=decision.policy.allowances)
+    assert (offered != unpack(published.allowances.firm)).all(0).any(), "some slots lie between candidates"
+    true_kw = sum(checked(farm, [published], world.outlook()).draw_kw[0] for farm in world.farms[:20])
+    assert (true_kw <= unpack(decision.verdict.summed_kw)).all()
+    total_kw = unpack(decision.verdict.summed_kw) + unpack(decision.verdict.reserve_kw)
     assert total_kw.max() == pytest.approx(decision.verdict.checked_peak_kw)
     assert total_kw.max() <= world.cap_kw + 1e-3
     assert (offered[-1] == CLOSED).all()

@@ -31,7 +31,7 @@ class Rounds:
         trial, summed_kw = self.check.propose(self.state, outlook, self.peaks), None
         if load_kw is not None:
             summed_kw = self.rng.exponential(NOISE_KW, trial.layout.length)
-            figures = {"draw_kw": load_kw, "demand_kw": load_kw, "usual_kw": 500, "recent_kw": level * 500}
+            figures = {"draw_kw": load_kw, "demand_kw": load_kw, "recent_kw": level * load_kw}
             sections = trial.layout.unpack(summed_kw)
             summed_kw = trial.layout.pack(
                 **{name: kw + figures.get(name, 0) for name, kw in sections.items()}

@@ -62,8 +62,9 @@ def is_running(world: World, version: int) -> bool:
         ("limit.required_discharge", flat(1.5)),
         ("limit.required_discharge", flat(np.nan)),
         ("policy.allowances.firm", flat(-2)),
-        ("policy.allowances.demand_margin", flat(-0.1)),
-        ("policy.allowances.demand_margin", flat(1e6)),
+        ("policy.allowances.event.rise", -0.1),
+        ("policy.allowances.event.rise", 1e6),
+        ("policy.allowances.event.shifts", flat(9)),
     ],
     ids=lambda each: each if isinstance(each, str) else "",
 )

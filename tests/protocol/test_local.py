@@ -81,6 +81,11 @@ def test_the_lower_of_version_and_limit_binds():
     assert setpoint(limit(0.1), demand_kw=26) == pytest.approx(4)
 
 
+def test_the_firm_limit_falls_by_demand_that_is_far_above_the_usual():
+    assert setpoint(limit(0.3), demand_kw=26) == pytest.approx(24)
+    assert setpoint(limit(0.3), demand_kw=31) == pytest.approx(24 - 5 - 5)
+
+
 def test_no_charging_when_closed_or_without_a_reading_or_a_live_limit():
     assert setpoint(limit()) == 50
     assert setpoint(limit(CLOSED)) == 0
@@ -100,6 +105,11 @@ def test_fallback_stays_inside_the_share_and_discharges_to_get_under_it():
 
 def test_relief_discharges_even_when_power_is_cheap():
     assert setpoint(limit(CLOSED, required_discharge=0.5), stored_kwh=50) == pytest.approx(-10)
+
+
+def baseline_of(demand_kw, solar_kw):
+    earlier_kw, later_kw = (np.roll(demand_kw, shift) - demand_kw for shift in (4, -4))
+    return (demand_kw - solar_kw).mean(0) + np.maximum(earlier_kw[1:].mean(0), later_kw[:-1].mean(0)).clip(0)
 
 
 def need_kwh(demand_kw, solar_kw, column):
@@ -130,7 +140,7 @@ def test_any_open_slot_lets_a_farm_store_its_own_surplus():
 def test_any_day_obeys_physics_and_the_ceiling(seed, allowance, fallback):
     rng = np.random.default_rng(seed)
     demand_kw, solar_kw = rng.uniform(0, 60, WEEK + DAY), rng.uniform(0, 26, WEEK + DAY)
-    baseline_kw = (demand_kw - solar_kw)[:WEEK].reshape(7, DAY).mean(0)
+    baseline_kw = baseline_of(demand_kw[:WEEK].reshape(7, DAY), solar_kw[:WEEK].reshape(7, DAY))
     farm, ahead = metered(demand_kw[:WEEK], solar_kw[:WEEK]), outlook(rng.normal(0.1, 0.3, DAY))
     held, stored_kwh = flat_policy(allowance, 0, pack(rng.uniform(-1, 1, 6))), 50.0
     for slot in range(DAY):
@@ -152,10 +162,14 @@ def test_the_worst_case_draw_is_as_documented():
     farm.history.record(now - WEEK, demand_kw.ravel(), solar_kw.ravel())
     ahead = msgspec.structs.replace(outlook(), now=now)
     found = checked(farm, [flat_policy(0.4, 0.2), flat_policy(CLOSED, 0.2)], ahead)
-    baseline_kw, high_kw = (demand_kw - solar_kw).mean(0), 1.2 * demand_kw
+    load_kw, high_kw = demand_kw - solar_kw, 1.2 * demand_kw
     room_kw = 0.4 * np.array([need_kwh(demand_kw, solar_kw, column) for column in range(DAY)])
-    hungry_kw = np.maximum(high_kw, np.minimum(baseline_kw + room_kw, high_kw + 50)).mean(0)
-    assert found.draw_kw == pytest.approx(np.roll([hungry_kw, baseline_kw], 10, 1), abs=1e-4)
+    limit_kw = baseline_of(demand_kw, solar_kw) + room_kw
+    hungry_kw = np.maximum(load_kw, np.minimum(limit_kw, load_kw + 50)).mean(0)
+    assert found.draw_kw == pytest.approx(np.roll([hungry_kw, load_kw.mean(0)], 10, 1), abs=1e-4)
+    backed_off_kw = limit_kw - (high_kw - 1.3 * demand_kw.mean(0)).clip(0)
+    event_kw = np.maximum(high_kw, np.minimum(backed_off_kw, high_kw + 50)).mean(0)
+    assert found.event_kw == pytest.approx(np.roll([event_kw], 10, 1), abs=1e-4)
 
 
 def test_a_gap_is_never_zero_load():

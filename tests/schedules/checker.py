@@ -11,7 +11,7 @@ from lowmere.grid.arrays import Floats, unpack
 from lowmere.grid.site import DAY
 from lowmere.lab.checker import unmasking
 from lowmere.lab.checker.signatures import is_majority_signed
-from lowmere.lab.checker.sums import candidates_in
+from lowmere.lab.checker.sums import firm_rises_kw
 from lowmere.learning.rules import rule_named
 from lowmere.learning.update import LocalUpdate
 from lowmere.protocol.codec import decode, encode
@@ -214,11 +214,15 @@ class Checker:
         require(round.passed.get(evidence.attempts) == evidence.checked, "P3: published with no stored sum")
         draws_kw = {site_id: workload.replay_kw(site_id, (policy,))[:DAY] for site_id in workload.SITES}
         check, summed_kw = round.checks[evidence.attempts], unpack(evidence.verdict.summed_kw)
-        rows, (due_kw, rounding_kw) = candidates_in(policy, check), self._sums_kw(check, evidence.checked)
-        right = rows is not None and np.where(rows, np.abs(due_kw - summed_kw), np.inf).min(0).max() < 0.03
+        rise_kw = firm_rises_kw(policy, check, (workload.SITES[each].battery for each in evidence.checked))
+        due_kw, rounding_kw = self._sums_kw(check, evidence.checked)
+        right = rise_kw is not None and np.abs(due_kw + rise_kw - summed_kw).min(0).max() < 0.03
         if not self._hostile.intersection(evidence.checked):
-            noise_kw = summed_kw - sum(draws_kw[each] for each in evidence.checked)
-            right &= noise_kw.min() > -0.01 and noise_kw.max() < NOISE_TAIL * check.noise_kw + 2 * rounding_kw
+            true_kw = sum(
+                workload.replay_kw(each, check.candidates)[: due_kw.size] for each in evidence.checked
+            )
+            right &= (summed_kw - sum(draws_kw[each] for each in evidence.checked)).min() > -0.01
+            right &= (due_kw.ravel() - true_kw).max() < NOISE_TAIL * check.noise_kw + 2 * rounding_kw
         require(right, "P3: the sum is not the checked farms' draws and their noise")
         on_the_feeder = frozenset.intersection(*self._rosters) | set(evidence.checked)
         outlook = round.opened.outlook

@@ -4,11 +4,13 @@ import asyncio
 import math
 from collections.abc import Callable
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from lowmere.coordinator.lease import Lease
 from lowmere.limits import check
+from lowmere.limits.inequality import Terms
 from lowmere.protocol import signal
 from lowmere.protocol.farm import active_limits
 from lowmere.protocol.farm.active_limits import LimitSelector
@@ -117,9 +119,9 @@ def the_present_roster_decides_who_counts(merge, machine, log):
     return merge(machine, RoundLog(log.opened, kept))
 
 
-@around(check, "reserve_kw", "P3: published over the cap")
-def no_reserve(reserve_kw, *arguments):
-    return 0 * reserve_kw(*arguments)
+@around(check, "absent_terms", "P3: published over the cap")
+def no_reserve(absent_terms, *arguments):
+    return Terms(*np.zeros_like(absent_terms(*arguments)))
 
 
 @around(masked_sum.MaskedSum, "reveal", "P3: the sum is not the checked farms' draws")

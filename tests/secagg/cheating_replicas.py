@@ -12,11 +12,11 @@ import numpy as np
 from msgspec.structs import replace
 
 from lowmere.grid.arrays import Floats, pack
-from lowmere.grid.site import DAY, INTERVALS_PER_HOUR
+from lowmere.grid.site import DAY, INTERVALS_PER_HOUR, MAX_DESIGN_RISE
 from lowmere.grid.time import INTERVAL_S
 from lowmere.lab.fleet.folder import HISTORY, Fleet
-from lowmere.limits.envelope import Allowances
-from lowmere.limits.scales import CLOSED, MAX_OVER_PEAK
+from lowmere.limits.envelope import Allowances, DesignEvent
+from lowmere.limits.scales import CLOSED
 from lowmere.protocol.farm.machine import FarmMachine
 from lowmere.protocol.farm.state import Clocks, Identity, Saved
 from lowmere.protocol.messages import Check, Open, Query, SiteConfig, Unmask
@@ -32,7 +32,9 @@ from lowmere.secagg.ranges import TOP_LEVEL, UNITS_PER_KW, from_total, lows_and_
 
 FEEDER, KEY = "feeder", bytes(32)
 REPLICA = Credentials.alone(KEY)
-CANDIDATES = MAX_CANDIDATES - 1  # The other sections of a sum take the room of one.
+CANDIDATES = (
+    MAX_CANDIDATES // 2
+)  # Each takes two rows of a sum; the last one's second is for the other sections.
 COMPANIONS_KW = (MIN_SUM - 1) * TOP_LEVEL / UNITS_PER_KW  # each at the top of the narrowest range
 
 
@@ -89,8 +91,8 @@ class CheatingReplicas:
             self.tell(site_id, Open(self.round, 0, self.outlook, 0.0, 0.0, None))
 
     def check(self, attempt: int, gain: float = 1.0, noise_kw: float | None = None) -> Check:
-        """Every candidate is barely open, so the draw under it is `gain` times the demand."""
-        allowances = Allowances(pack(np.full(DAY, CLOSED + 0.001)), pack(np.full(DAY, gain - 1)))
+        """Every candidate is barely open, so the draw in its design event is `gain` times the demand."""
+        allowances = Allowances(pack(np.full(DAY, CLOSED + 0.001)), event=DesignEvent(gain - 1))
         candidates = (replace(STARTING_POLICY, allowances=allowances),) * CANDIDATES
         groups = tuple(tuple(self.cards[each] for each in self.keepers[g::GROUPS]) for g in range(GROUPS))
         noise_kw = self.floor_kw if noise_kw is None else noise_kw
@@ -119,10 +121,10 @@ class CheatingReplicas:
         return sums
 
     def read_next_round(self) -> Read:
-        """They are given the target's true peak, from which to choose the margin."""
+        """They are given the target's true peak, from which to choose the event's rise."""
         self.open_next_round()
         peak_kw = self.demand_kw[self.fleet.row(self.target)].max()
-        gain = float(np.clip(self.fleet.site(self.target).import_kw / peak_kw, 1, MAX_OVER_PEAK))
+        gain = float(np.clip(self.fleet.site(self.target).import_kw / peak_kw, 1, 1 + MAX_DESIGN_RISE))
         sums = [each for n in range(1, MAX_CHECKS + 1) for each in self.sums_kw(self.check(n, gain))]
-        week_kw = np.min([each["draw_kw"].min(0) for each in sums], axis=0) / gain
+        week_kw = np.min([each["event_kw"].min(0) for each in sums], axis=0) / gain
         return Read(week_kw, float(min(each["recent_kw"] for each in sums)))

@@ -10,8 +10,9 @@ from lowmere.limits.worst_case import HALF_HOURS
 from tests.secagg.eavesdrop import Seen
 
 # Where things lie in a draw or a sum, under the default rule.
-OPEN_ROWS, CLOSED_ROW = slice(0, 4 * DAY), slice(4 * DAY, 5 * DAY)
-VARIANCE, DEMAND, RECENT = slice(5 * DAY, 5 * DAY + HALF_HOURS), slice(5 * DAY + HALF_HOURS, -2), -2
+OPEN_ROWS, CLOSED_ROW, EVENT_ROWS = slice(0, 3 * DAY), slice(3 * DAY, 4 * DAY), slice(4 * DAY, 7 * DAY)
+VARIANCE, DEMAND = slice(7 * DAY, 7 * DAY + HALF_HOURS), slice(7 * DAY + HALF_HOURS, -2)
+RECENT, RECENT_DRAW = -2, -1
 PEAKS = slice(-DAY_PARTS, None)
 # The attacker's guess of how far a farm strays from the feeder's shape, as fractions of its peak.
 ROUTINE_SPREAD, DAILY_SPREAD = 0.15, 0.1
@@ -68,12 +69,17 @@ class Attacker:
             return []
         own_kw = self._sums_kw[pairs] - self._sums_kw[pairs + 1]
         mean_kw = own_kw.mean(0)
-        by_slot = [mean_kw[OPEN_ROWS].reshape(-1, DAY).mean(0), mean_kw[CLOSED_ROW]]
+        by_slot = [mean_kw[rows].reshape(-1, DAY).mean(0) for rows in (OPEN_ROWS, CLOSED_ROW, EVENT_ROWS)]
         by_slot += [np.repeat(mean_kw[part], 2) for part in (VARIANCE, DEMAND)]
-        recent_kw = np.zeros(24 * self._days)
-        for hours_ago in (1, 2):
-            recent_kw[self._rounds[pairs] - hours_ago] = own_kw[:, RECENT] - own_kw[:, RECENT + 1]
-        return [*(np.tile(row, self._days) for row in by_slot), np.repeat(recent_kw, 4)]
+        hours = np.zeros((2, 24 * self._days))  # each value less its mean at that time of day, where known
+        ended = self._rounds[pairs] - 1
+        usual_kw = mean_kw[DEMAND].reshape(24, 2).mean(1), by_slot[0].reshape(24, 4).mean(1)
+        for hours_ago in (0, 1):
+            hours[0, ended - hours_ago] = (
+                own_kw[:, RECENT] - (usual_kw[0][ended % 24] + usual_kw[0][(ended - 1) % 24]) / 2
+            )
+        hours[1, ended] = own_kw[:, RECENT_DRAW] - usual_kw[1][ended % 24]
+        return [*(np.tile(row, self._days) for row in by_slot), *np.repeat(hours, 4, axis=1)]
 
     def from_scalars(self, farm: int) -> list[np.ndarray]:
         """Steps, rewards and violations cover the last day, so an hour shows as it enters and leaves."""

@@ -6,16 +6,16 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from lowmere.grid.site import DAY, UNSTATED_KW
+from lowmere.grid.site import UNSTATED_KW
 from lowmere.lab.fleet.folder import HISTORY, with_connections
 from lowmere.lab.fleet.synthetic import generate
-from lowmere.limits.scales import MAX_DEMAND_MARGIN, MAX_OVER_PEAK
-from lowmere.limits.worst_case import RECENT
+from lowmere.limits.settings import RECENT
 from lowmere.protocol.codec import Malformed
 from lowmere.protocol.farm.local import check_vector
 from lowmere.protocol.messages import Open, SiteConfig
 from lowmere.protocol.owner.round_config import RoundConfig, with_noise_floor
 from lowmere.protocol.summing import MAX_CHECKS
+from tests.one_farm import read_sum
 from tests.protocol.world import SETTINGS, World
 from tests.secagg.cheating_replicas import CheatingReplicas
 
@@ -63,7 +63,7 @@ def test_a_round_has_six_different_draws_however_often_the_farm_reboots(replicas
             replicas.boot(replicas.target)
             replicas.tell(replicas.target, Open(1, 0, replicas.outlook, 0.0, 0.0, None))
         try:
-            draws.add(replicas.tell(replicas.target, replicas.check(1 + ask // 2 % 8, gain=1 + ask)))
+            draws.add(replicas.tell(replicas.target, replicas.check(1 + ask // 2 % 8, gain=1 + ask / 100)))
         except Malformed:
             continue
     assert len(draws - {None}) == MAX_CHECKS
@@ -76,10 +76,15 @@ def test_a_rebooted_farm_answers_the_same_check_again(replicas):
     assert replicas.tell(replicas.target, replicas.check(1)) == draw
 
 
-def test_the_largest_margin_takes_a_farm_no_higher_than_a_few_times_its_peak(replicas):
-    check, peak_kw = replicas.check(1, gain=1 + MAX_DEMAND_MARGIN), replicas.demand_kw[TARGET].max()
-    values = check_vector(replicas.farms[replicas.target].battery, check.candidates, replicas.outlook)
-    assert peak_kw < values[:DAY].max() <= MAX_OVER_PEAK * peak_kw * 1.0001
+def test_a_design_event_takes_a_farm_no_higher_than_twice_its_peak(replicas):
+    with pytest.raises(Malformed, match=r"event\.rise"):
+        replicas.tell(replicas.target, replicas.check(1, gain=2.01))
+    check, peak_kw = replicas.check(1, gain=2), replicas.demand_kw[TARGET].max()
+    found = read_sum(
+        check_vector(replicas.farms[replicas.target].battery, check.candidates, replicas.outlook),
+        check.candidates,
+    )
+    assert peak_kw < found.event_kw.max() <= 2 * peak_kw * 1.0001
 
 
 @pytest.mark.parametrize("field", ["import_kw", "export_kw", "kw", "kwh"])

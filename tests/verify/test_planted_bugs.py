@@ -99,7 +99,13 @@ BUGS = {
         {Invariant.ONE_OUTCOME},
         stalls=True,
     ),
-    "no reserve": Bug("farms", "limits/reserve.py", "return total_kw", "total_kw *= 0", {Invariant.RESERVE}),
+    "no reserve": Bug(
+        "farms",
+        "limits/check.py",
+        "stale_kw = stale_charging_kw(",
+        "terms = Terms(*np.zeros_like(terms))",
+        {Invariant.RESERVE},
+    ),
     "no start gate": Bug(
         "old disk",
         "etcd/start_policy.py",

@@ -51,7 +51,11 @@ STAYING = Bug(
 )
 # Whether the firm or the bold total is nearer to the cap is otherwise up to the sum's noise.
 FIRM_KEEPS_CLEAR = Bug(
-    "", "limits/check.py", "rows = highest_passing(allowances, passes)", "passes &= spare_kw >= 20", set()
+    "",
+    "limits/check.py",
+    "state = replace(state, search_centre=",
+    "firm = offered = highest_safe(candidates, cap_kw - 20, safety, checked.kwh, absent.kwh)",
+    set(),
 )
 # Round 1 finds no bold allowance above the firm one, so the faults come later.
 SCENARIOS = {
@@ -142,23 +146,23 @@ BUGS = {
     ),
     "bold is published without passing": Bug(
         "low levels",
-        "limits/bold.py",
-        "passes = (spare_kw >= 0)",
-        "spare_kw += 0.03 * cap_kw",
+        "limits/check.py",
+        "rows = live_rows(",
+        "bold = highest_safe(bolder, 1.03 * cap_kw, safety, checked.kwh, absent.kwh)",
         {Invariant.BOLD_UNDER_CAP, Invariant.BOLD_WHOLE_FEEDER},
     ),
     "bold is above what was checked": Bug(
         "low levels",
         "limits/check.py",
-        "return bold if is_granted else None, state",
+        "guessed = idle._replace(",
         "bold = bold._replace(allowance=(bold.allowance + 0.01).clip(max=OPEN))",
         {Invariant.BOLD_CANDIDATE},
     ),
     "no bold reserve": Bug(
         "lost signal",
         "limits/check.py",
-        "before = state.bold_centre or state.search_centre",
-        "reserves_kw *= 0",
+        "return CheckedAllowance(tried, terms._replace(event_kw=",
+        "terms = Terms(*np.zeros_like(terms))._replace(summed_kw=draw_kw)",
         {Invariant.BOLD_RESERVE},
     ),
     "the last hour leaves out the battery": Bug(
@@ -186,7 +190,7 @@ BUGS = {
         "bold is nearest",
         "limits/check.py",
         "slot = int((total_kw - cap_kw).argmax())",
-        "total_kw = summed_kw + reserve_kw",
+        "total_kw = firm_kw",
         {Invariant.PEAK},
     ),
     "the backup is spent": Bug(

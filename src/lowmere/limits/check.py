@@ -14,7 +14,7 @@ from lowmere.alarms import Alarm, AlarmKind
 from lowmere.feedback.interface import UNMEASURED, Metering
 from lowmere.feedback.reconciliation import Reconciliation, reconciled
 from lowmere.grid.arrays import Floats, pack, slots_from, unpack
-from lowmere.grid.site import DAY, INTERVALS_PER_HOUR, MAX_DESIGN_RISE, Feeder
+from lowmere.grid.site import DAY, INTERVALS_PER_HOUR, Feeder
 from lowmere.grid.tariff import RoundInputs, caps_kw
 from lowmere.limits import alarms, search, settings
 from lowmere.limits.envelope import Allowances, DesignEvent, SafetyLimits
@@ -93,6 +93,7 @@ class CapCheck:
         """`noise_kw` is the mean of the noise in each value of the secure sum."""
         self._feeder, self._proposer, self._noise_kw = feeder, proposer, noise_kw
         self._roster, self._shift = Roster(feeder), round(feeder.design_shift_h * INTERVALS_PER_HOUR)
+        self._shifts = np.array([0, -self._shift, self._shift])  # on time, late and early, in slots
 
     def propose(
         self,
@@ -169,7 +170,7 @@ class CapCheck:
     # The terms.
 
     def _terms(self, tried: Floats, draw_kw: Floats, summed: _Sum, state: CheckState) -> Terms:
-        """The terms that hold with or without a live signal: the sum, the reserve and absent farms' spread."""
+        """The terms that firm and bold share: the sum, the reserve, and absent farms' margin."""
         values, checked, absent = summed
         shape = load_shape(values.draw_kw[-1], absent.count / max(self._roster.count, 1))
         terms = absent_terms(
@@ -308,13 +309,16 @@ class CapCheck:
     def _learn(
         self, state: CheckState, outlook: RoundInputs, summed: _Sum, ids: Sequence[str], metering: Metering
     ) -> CheckState:
-        """The state with what this sum shows of the last hour's miss, the demand, and the feeder's meters."""
+        """The state with what this sum shows of the last hour's miss, the design event and the meters."""
         (values, checked, absent), now = summed, outlook.now
         misses_kw = unpack(state.misses_kw) if state.misses_kw else np.zeros(DAY)
         misses_kw[slots_from(now)[-INTERVALS_PER_HOUR:]] = max(
             values.miss_kw(now) - settings.MISS_NOISE * self._noise_kw, 0.0
         )
-        state = replace(state, misses_kw=pack(misses_kw), demand_kw=pack(values.demand_kw))
+        adds_kw = state.event_adds()
+        adds_kw[adds_kw.argmax(0), np.arange(DAY)] = values.event_kw[0] - values.draw_kw[0]
+        adds_kw[:, slots_from(now)[-INTERVALS_PER_HOUR:]] = np.inf
+        state = replace(state, misses_kw=pack(misses_kw), event_adds_kw=pack(adds_kw))
         unreported, _ = self._roster.split(state.peaks, [i for i in ids if i not in state.peaks])
         state = alarms.with_forecast(state, values, now, unreported.scale_kw, self._noise_kw)
         if not len(values.last_hour_kw) or not metering.is_in_the_sum:
@@ -324,15 +328,8 @@ class CapCheck:
         return replace(state, reconciliation=found)
 
     def _design_event(self, state: CheckState) -> DesignEvent:
-        """The operator's event, with routines early, late or on time: whichever brings most demand to a slot.
-
-        Before a first sum has shown which that is, the largest rise stands in for the shift.
-        """
-        if not state.demand_kw:
-            return DesignEvent(MAX_DESIGN_RISE)
-        shifts = np.array([0, -self._shift, self._shift])
-        moved_kw = [np.roll(unpack(state.demand_kw), -each) for each in shifts]
-        return DesignEvent(self._feeder.design_rise, pack(shifts[np.argmax(moved_kw, 0)]))
+        """The operator's event. A sum has room for one shift in each slot: the one that last added most."""
+        return DesignEvent(self._feeder.design_rise, pack(self._shifts[state.event_adds().argmax(0)]))
 
     def _expected(self, centre: bytes, before: CheckState, known: CheckState, cap_kw: Floats) -> Floats:
         """The allowance expected to meet the cap. It makes room for load newly reported beyond a listing."""
@@ -340,7 +337,7 @@ class CapCheck:
             return search.expected_allowance(centre, cap_kw, self._roster.batteries)
         (_, was), (_, now) = (self._roster.split(state.peaks, ()) for state in (before, known))
         excess_kw, kwh = now.over_listing.excess_kw(1.0), max(self._roster.kwh, 1.0)
-        room_kw: Floats = cap_kw - now.peak_kw - excess_kw
+        room_kw: Floats = cap_kw - (1 + self._feeder.design_rise) * (now.peak_kw + excess_kw)
         if not centre:
             return room_kw / kwh
         new_kw: Floats = (excess_kw - was.over_listing.excess_kw(1.0)).clip(0)

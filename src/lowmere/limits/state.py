@@ -25,7 +25,9 @@ class CheckState(msgspec.Struct, frozen=True):
 
     peaks: dict[str, bytes] = {}  # the last plausible report of each farm
     search_centre: bytes = b""  # the rows of `SearchCentre`; empty before a first sum
-    demand_kw: bytes = b""  # by slot, the checked farms' mean demand in the last sum
+    # Shift x slot: what the design event last added with routines on time, late and early. A slot's values
+    # are dropped when it passes, so each shift is tried again on its new readings in the next three rounds.
+    event_adds_kw: bytes = b""
     misses_kw: bytes = b""  # by slot, how far the draw was above its prediction when that hour last passed
     allowances: tuple[bytes, ...] = ()  # of the last LIMITS_IN_USE limits
     # The highest fallback allowances of this period of FALLBACK_LIFE and of the one before.
@@ -37,6 +39,12 @@ class CheckState(msgspec.Struct, frozen=True):
     live_rows: bytes = b""  # the arrays of `FeedbackInputs`
     reconciliation: Reconciliation = Reconciliation()
     forecasts_kw: tuple[bytes, ...] = ()  # of the last few sums: mean load and recent rise, by slot
+
+    def event_adds(self) -> Floats:
+        """`event_adds_kw` as an array; infinite where that shift has yet to be tried."""
+        return (
+            unpack(self.event_adds_kw).reshape(-1, DAY) if self.event_adds_kw else np.full((3, DAY), np.inf)
+        )
 
     def recent_allowance(self) -> Floats:
         """The most that a farm which is not in fallback can hold."""

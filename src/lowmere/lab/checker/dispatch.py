@@ -64,8 +64,11 @@ class DispatchCheck:
             self._meter.discard(interval)
         share_kw = self._share_kw(interval) if due else math.inf
         firm_kw, bold_kw = (
-            min(self._meter.ceiling_kw(interval, allowance), share_kw, self._site.import_kw)
-            for allowance in (self._allowance(interval, due), self._bold_allowance(interval, due))
+            min(ceiling_kw, share_kw, self._site.import_kw)
+            for ceiling_kw in (
+                self._meter.firm_ceiling_kw(interval, self._allowance(interval, due)),
+                self._meter.ceiling_kw(interval, self._bold_allowance(interval, due)),
+            )
         )
         limits = Limits(self._meter.net_kw(interval), firm_kw, bold_kw, share_kw)
         self._steps.judge(round, times_s, run.stored_kwh, run.battery_kw, limits, levels)
@@ -109,7 +112,7 @@ class DispatchCheck:
             return
         if battery_kw > 0:
             draw_kw = self._meter.net_kw(event.interval) + battery_kw
-            most_kw = self._meter.ceiling_kw(event.interval, self._allowance(event.interval, due))
+            most_kw = self._meter.firm_ceiling_kw(event.interval, self._allowance(event.interval, due))
             example = "{}: charged to {:.2f} kW, over {:.2f}"
             self._expect_under(Invariant.CEILING, round, example, where, draw_kw, most_kw=most_kw)
             self._expect_under(

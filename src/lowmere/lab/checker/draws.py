@@ -97,6 +97,7 @@ class Draws:
     ) -> None:
         now = self._archive.start_of(check.round)
         true_kw[layout.firm] = meter.worst_cases_kw(now, check.candidates).ravel()
+        true_kw[layout.event] = meter.event_cases_kw(now, check.candidates)[:-1].ravel()
         if bold := b"".join(each.allowances.bold for each in check.candidates):
             bold_kw = meter.bold_cases_kw(now, unpack(bold).reshape(-1, DAY))
             real_kw = meter.last_hour_kw(now, battery_kw)
@@ -110,7 +111,7 @@ class Draws:
         errors_kw = np.maximum(-dropped_kw, dropped_kw - steps_kw)
         example = "drew for a connection of {}, not {}"
         is_own = tuple(draw.connection) == self._connection
-        for claim, section in (Invariant.DRAW, layout.firm), (Invariant.BOLD_DRAW, layout.metered):
+        for claim, section in (Invariant.DRAW, layout.replayed), (Invariant.BOLD_DRAW, layout.metered):
             if not is_own:
                 self._expect(claim, False, draw.round, example, tuple(draw.connection), self._connection)
             elif errors_kw[section].size:

@@ -34,10 +34,11 @@ class Invariant(Enum):
     MERGE = "P2", "merges are recomputed from the accepted updates"
 
     DRAW = "P3", "draws are the farm's own worst case, rounded at random by under one step"
-    CANDIDATE = "P3", "published policies are made of checked candidates"
+    CANDIDATE = "P3", "published policies are bounded by checked candidates"
     SUM = "P3", "checked sums are recomputed from the traces"
     UPPER_BOUND = "P3", "checked sums are at least the farms' true sums plus their noise"
     UNDER_CAP = "P3", "published sums and their reserves are under the cap"
+    MARGIN = "P3", "stored terms make the checked totals, and hold the design event that farms replayed"
     RESERVE = "P3", "reserves hold the unchecked farms' peaks and charging"
     WHOLE_FEEDER = "P3", "published versions fit with unchecked farms' true worst cases"
     BOLD_DRAW = "P3", "draws under bold allowances, and the last hour's, are the farm's own, so rounded"

@@ -1,4 +1,4 @@
-"""One farm's import limit and worst-case draw, from its traces and the equations in docs/merge.md.
+"""One farm's import limit and worst-case draw, from its traces and the equations in docs/cap-check.md.
 
 The one thing borrowed from the farm's own code is `MeterHistory`, which mends a faulty meter's week.
 """
@@ -11,8 +11,10 @@ from lowmere.grid.arrays import Floats, unpack
 from lowmere.grid.history import MeterHistory, Week
 from lowmere.grid.site import DAY, INTERVALS_PER_HOUR
 from lowmere.lab.fleet.folder import Fleet
-from lowmere.limits.scales import CLOSED, MAX_OVER_PEAK
+from lowmere.limits.scales import CLOSED
 from lowmere.protocol.policy import Policy
+
+BACK_OFF_FROM = 1.3
 
 
 class SiteTraces:
@@ -41,32 +43,55 @@ class SiteTraces:
         if allowance <= CLOSED:
             return -np.inf
         week = self._week_before(interval)
-        return max(0.0, float(week.baseline_kw[0] + allowance * self._need_kwh(week)[0]))
+        return max(0.0, float(_baseline_kw(week)[0] + allowance * self._need_kwh(week)[0]))
+
+    def firm_ceiling_kw(self, interval: int, allowance: float) -> float:
+        """As `ceiling_kw`, less the demand that is over BACK_OFF_FROM times the usual."""
+        self._read_until(interval + 1)
+        usual_kw = self._week_before(interval).demand_kw[:, 0].mean()
+        over_kw = self._readings.at(interval)[0] - BACK_OFF_FROM * usual_kw
+        return self.ceiling_kw(interval, allowance) - float(np.fmax(over_kw, 0.0))
 
     def worst_cases_kw(self, now: int, policies: Sequence[Policy]) -> Floats:
-        """Policy x slot."""
-        week = self._week_before(now)
-        slots = (now + np.arange(DAY)) % DAY  # of the week's columns
-        allowance = np.array([unpack(policy.allowances.firm) for policy in policies])[:, slots]
-        margin = np.array([unpack(policy.allowances.demand_margin) for policy in policies])[:, None, slots]
-        ceiling_kw = np.maximum(week.baseline_kw + allowance * self._need_kwh(week), 0)[:, None]
-        demand_kw = self._after_jumps(week.demand_kw)
-        idle_kw = demand_kw - week.solar_kw
-        high_kw = np.maximum(np.minimum((1 + margin) * demand_kw, MAX_OVER_PEAK * demand_kw.max()), idle_kw)
-        hungry_kw = np.maximum(high_kw, np.minimum(ceiling_kw, high_kw + self._site.battery.kw))
-        worst_cases_kw = np.empty_like(allowance)
-        worst_cases_kw[:, slots] = np.where(allowance > CLOSED, hungry_kw.mean(1), idle_kw.mean(0))
-        return worst_cases_kw
+        """Policy x slot: as `bold_cases_kw` under the firm allowance, with no export in an open slot."""
+        allowances = np.array([unpack(policy.allowances.firm) for policy in policies])
+        return self._replayed_kw(now, allowances, counts_exports=False)
 
     def bold_cases_kw(self, now: int, allowances: Floats) -> Floats:
-        """Allowance x slot: the mean draw on the week as it was, with a battery that is never full."""
-        week, slots = self._week_before(now), (now + np.arange(DAY)) % DAY
-        ceiling_kw = np.maximum(week.baseline_kw + allowances[:, slots] * self._need_kwh(week), 0)
-        ceiling_kw[allowances[:, slots] <= CLOSED] = -np.inf
-        idle_kw = self._after_jumps(week.demand_kw) - week.solar_kw
-        charging_kw = (ceiling_kw[:, None] - idle_kw).clip(0, self._site.battery.kw)
-        draw_kw: Floats = np.roll((idle_kw + charging_kw).mean(1), now % DAY, axis=1)
+        """The mean draw in kW over the last week, with a battery that is never full, as allowance x slot."""
+        return self._replayed_kw(now, allowances, counts_exports=True)
+
+    def event_cases_kw(self, now: int, policies: Sequence[Policy]) -> Floats:
+        """Policy x slot: the same mean in the first policy's design event."""
+        week, event = self._week_before(now), policies[0].allowances.event
+        shifts = np.roll(unpack(event.shifts), -now % DAY).astype(int)
+        readings_kw = self._after_jumps(week.demand_kw).ravel()
+        moved_kw = [np.roll(readings_kw, -shift)[column::DAY] for column, shift in enumerate(shifts)]
+        load_kw = (1 + event.rise) * np.transpose(moved_kw)
+        allowances = np.array([unpack(policy.allowances.firm) for policy in policies])
+        over_kw = (load_kw - BACK_OFF_FROM * week.demand_kw.mean(0)).clip(0)
+        charging_kw = (self._ceilings_kw(week, now, allowances) - over_kw - load_kw).clip(
+            0, self._site.battery.kw
+        )
+        draw_kw: Floats = np.roll((load_kw + charging_kw).mean(1), now % DAY, axis=1)
         return draw_kw
+
+    def _replayed_kw(self, now: int, allowances: Floats, counts_exports: bool) -> Floats:
+        week = self._week_before(now)
+        ceiling_kw, idle_kw = (
+            self._ceilings_kw(week, now, allowances),
+            self._after_jumps(week.demand_kw) - week.solar_kw,
+        )
+        days_kw = idle_kw + (ceiling_kw - idle_kw).clip(0, self._site.battery.kw)
+        days_kw = np.where(counts_exports | np.isinf(ceiling_kw), days_kw, days_kw.clip(0))
+        draw_kw: Floats = np.roll(days_kw.mean(1), now % DAY, axis=1)
+        return draw_kw
+
+    def _ceilings_kw(self, week: Week, now: int, allowances: Floats) -> Floats:
+        """Allowance x 1 x column of the week, from allowances by slot."""
+        by_column = np.roll(allowances, -now % DAY, axis=1)[:, None]
+        ceiling_kw = np.maximum(_baseline_kw(week) + by_column * self._need_kwh(week), 0)
+        return np.where(by_column > CLOSED, ceiling_kw, -np.inf)
 
     def last_hour_kw(self, now: int, battery_kw: Mapping[int, float]) -> Floats:
         """The draw in each of the four intervals before `now`, or the week's lowest with no reading."""
@@ -108,3 +133,10 @@ class SiteTraces:
             span = slice(self._end - self._first, end - self._first)
             self._readings.record(self._end, self._demand_kw[span], self._solar_kw[span])
             self._end = end
+
+
+def _baseline_kw(week: Week) -> Floats:
+    """By column: the mean load, plus the most by which demand is higher an hour earlier or later."""
+    earlier_kw, later_kw = (np.roll(week.demand_kw, each) - week.demand_kw for each in (4, -4))
+    baseline_kw: Floats = week.baseline_kw + np.maximum(earlier_kw[1:].mean(0), later_kw[:-1].mean(0)).clip(0)
+    return baseline_kw

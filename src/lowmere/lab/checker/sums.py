@@ -1,11 +1,14 @@
 """P3, for one feeder: each published version and each bold allowance against the sum that the traces make."""
 
+from collections import defaultdict
+from collections.abc import Iterable
+
 import numpy as np
 from numpy.typing import NDArray
 
 from lowmere.grid.arrays import Floats, unpack
 from lowmere.grid.history import MAX_READING_KW
-from lowmere.grid.site import DAY, Feeder
+from lowmere.grid.site import DAY, Battery, Feeder
 from lowmere.lab.checker.draws import SLACK_KW
 from lowmere.lab.checker.invariants import CheckReport, Invariant
 from lowmere.lab.checker.observations import Observations
@@ -21,6 +24,8 @@ from lowmere.protocol.records import Evidence
 
 MAX_PEAK = 1.1  # times the farm's connection: a higher report gets it named
 LOWEST_SHAPE = 0.4
+RESERVE_TERMS = "absent_load_kw", "absent_charging_kw", "other_load_kw", "over_listing_kw"
+MARGIN_TERMS = "event_kw", "spread_kw", "miss_kw", "one_off_kw"
 FLOAT32 = 1e-6  # of the cap
 
 
@@ -58,6 +63,7 @@ class Sums:
         idle_kw = self._judge_sum(evidence, evidence.policy, summed_kw, found)
         least_kw = self._unchecked_load_kw(evidence, idle_kw) + told.charging_kw
         self._expect_under(Invariant.RESERVE, round, least_kw + self._excess_kw(), reserve_kw)
+        self._judge_terms(evidence, verdict.terms, summed_kw, reserve_kw)
         self._judge_peak(evidence, summed_kw + reserve_kw, cap_kw)
 
     def _judge_peak(self, evidence: Evidence, total_kw: Floats, cap_kw: Floats) -> None:
@@ -93,6 +99,7 @@ class Sums:
         self._expect_under(Invariant.BOLD_UNDER_CAP, round, (summed_kw + reserve_kw) * is_open, cap_kw)
         whole_kw = summed_kw + told.unchecked_bold_kw
         self._expect_under(Invariant.BOLD_WHOLE_FEEDER, round, whole_kw * is_open, cap_kw)
+        self._judge_terms(evidence, verdict.bold_terms, summed_kw, reserve_kw)
         idle_kw = self._judge_bold_sum(evidence, bold, summed_kw, found)
         least_kw = self._unchecked_load_kw(evidence, idle_kw) + told.charging_bold_kw
         self._expect_under(Invariant.BOLD_RESERVE, round, least_kw + self._excess_kw() * is_open, reserve_kw)
@@ -109,17 +116,14 @@ class Sums:
             self._expect(Invariant.BOLD_SUM, False, round, str(found))
             return None
         offered = [each.allowances for each in check.candidates]
-        packed = [each.firm for each in offered] + [each.bold for each in offered]
-        candidates = unpack(b"".join(packed)).reshape(-1, DAY)
-        rows = (candidates == bold) | ((candidates > CLOSED) & (candidates < bold))
-        batteries = (self._archive.fleet.site(site_id).battery for site_id in evidence.checked)
-        rise_kw = (bold - candidates) * sum(battery.kwh for battery in batteries if battery.kw > 0)
-        raised = Recomputed(found.summed_kw + rise_kw, found.true_kw + rise_kw)
-        is_bounded = (rows & (raised.summed_kw <= summed_kw + self._slack_kw)).any(0).all()
-        self._expect(Invariant.BOLD_CANDIDATE, is_bounded, round, "no candidate that farms checked bounds it")
-        self._expect_sum(Invariant.BOLD_SUM, round, summed_kw, rows, raised)
+        candidates = unpack(b"".join([each.firm for each in offered] + [each.bold for each in offered]))
+        rise_kw = rises_kw(bold, candidates.reshape(-1, DAY), self._batteries(evidence))
+        self._expect_sum((Invariant.BOLD_CANDIDATE, Invariant.BOLD_SUM), round, summed_kw, rise_kw, found)
         idle_kw: Floats = found.summed_kw[len(offered) - 1]
         return idle_kw
+
+    def _batteries(self, evidence: Evidence) -> list[Battery]:
+        return [self._archive.fleet.site(site_id).battery for site_id in evidence.checked]
 
     def _check_of(self, evidence: Evidence) -> Check | None:
         """What farms were asked in the attempt that decided the round."""
@@ -151,25 +155,59 @@ class Sums:
         if found is None:
             self._tally.notes["sums not recomputed, for a lost history"] += 1
             return None
-        rows = candidates_in(policy, check) if check else None
-        self._expect(Invariant.CANDIDATE, rows is not None, round, "no farm was asked to check it")
-        if rows is None or isinstance(found, str):
+        rise_kw = firm_rises_kw(policy, check, self._batteries(evidence)) if check else None
+        if rise_kw is None or isinstance(found, str):
+            self._expect(Invariant.CANDIDATE, rise_kw is not None, round, "no farm was asked to check it")
             self._expect(
                 Invariant.SUM, False, round, found if isinstance(found, str) else "it is no candidate's"
             )
             return None
-        self._expect_sum(Invariant.SUM, round, summed_kw, rows, found)
-        idle_kw: Floats = found.summed_kw[len(rows) - 1]
+        is_used = self._expect_sum((Invariant.CANDIDATE, Invariant.SUM), round, summed_kw, rise_kw, found)
+        idle_kw: Floats = found.summed_kw[len(rise_kw) - 1]
+        adds_kw = np.vstack([found.event_kw, idle_kw]) - found.summed_kw[: len(rise_kw)]
+        least_kw = np.where(is_used, adds_kw, np.inf).min(0) if is_used.any(0).all() else np.zeros(DAY)
+        event_kw = unpack(evidence.verdict.terms.get("event_kw", bytes(4 * DAY)))
+        self._expect_under(
+            Invariant.MARGIN, round, least_kw * (unpack(policy.allowances.firm) > CLOSED), event_kw
+        )
         return idle_kw
 
     def _expect_sum(
-        self, claim: Invariant, round: int, summed_kw: Floats, rows: NDArray[np.bool_], found: Recomputed
-    ) -> None:
-        """Where candidates are alike in a slot, only noise and rounding differ, and any of them will do."""
-        error_kw = np.where(rows, np.abs(found.summed_kw[: len(rows)] - summed_kw), np.inf).min(0).max()
-        self._expect(claim, error_kw <= self._slack_kw, round, f"out by {error_kw:.2f} kW")
-        least_kw = np.where(rows, found.true_kw[: len(rows)], np.inf).min(0)
+        self,
+        claims: tuple[Invariant, Invariant],
+        round: int,
+        summed_kw: Floats,
+        rise_kw: Floats,
+        found: Recomputed,
+    ) -> NDArray[np.bool_]:
+        """Judges a stored sum against each candidate's own plus its `rise_kw`. Any one that fits will do.
+
+        Returns where it is that candidate's, as candidate x slot.
+        """
+        errors_kw = found.summed_kw[: len(rise_kw)] + rise_kw - summed_kw
+        is_bounded = (errors_kw.min(0) <= self._slack_kw).all()
+        self._expect(claims[0], is_bounded, round, "no candidate that farms checked bounds it")
+        error_kw = np.abs(errors_kw).min(0).max()
+        self._expect(claims[1], error_kw <= self._slack_kw, round, f"out by {error_kw:.2f} kW")
+        least_kw = (found.true_kw[: len(rise_kw)] + rise_kw).min(0)
         self._expect_under(Invariant.UPPER_BOUND, round, least_kw, summed_kw)
+        is_used: NDArray[np.bool_] = np.abs(errors_kw) <= self._slack_kw
+        return is_used
+
+    def _judge_terms(
+        self, evidence: Evidence, terms: dict[str, bytes], summed_kw: Floats, added_kw: Floats
+    ) -> None:
+        """The stored terms must make the totals that were held against the cap, by the inequality."""
+        kw = defaultdict(lambda: np.zeros(DAY), {name: unpack(row) for name, row in terms.items()})
+        margin_kw = evidence.verdict.safety * np.linalg.norm([kw[name] for name in MARGIN_TERMS], axis=0)
+        errors_kw = (
+            kw["summed_kw"] - summed_kw,
+            sum(kw[name] for name in RESERVE_TERMS) + margin_kw - added_kw,
+        )
+        error_kw = np.abs(errors_kw).max()
+        self._expect(
+            Invariant.MARGIN, error_kw <= self._slack_kw, evidence.round, f"out by {error_kw:.2f} kW"
+        )
 
     def _unchecked_load_kw(self, evidence: Evidence, idle_kw: Floats | None) -> Floats:
         """The reserve's term `load`. Its others are `charge`, and margins that are never negative."""
@@ -224,16 +262,20 @@ class Sums:
             self._tally.expect(claim, holds, "feeder {}, round {}: {}", feeder_id, round, example)
 
 
-def candidates_in(policy: Policy, check: Check) -> NDArray[np.bool_] | None:
-    """Candidate x slot: where the policy is that candidate. None if in some slot it is none of them."""
-    rows = np.array(
-        [
-            (unpack(each.allowances.firm) == unpack(policy.allowances.firm))
-            & (
-                (each.parameters, each.allowances.demand_margin)
-                == (policy.parameters, policy.allowances.demand_margin)
-            )
-            for each in check.candidates
-        ]
+def rises_kw(allowance: Floats, candidates: Floats, batteries: Iterable[Battery]) -> Floats:
+    """Candidate x slot: the most that these batteries can draw under `allowance` beyond what they do under
+    the candidate. It is infinite unless the allowance is that candidate, or is raised from an open one."""
+    kwh = sum(battery.kwh for battery in batteries if battery.kw > 0)
+    is_bound = (candidates == allowance) | ((candidates > CLOSED) & (candidates < allowance))
+    return np.where(is_bound, (allowance - candidates) * kwh, np.inf)
+
+
+def firm_rises_kw(policy: Policy, check: Check, batteries: Iterable[Battery]) -> Floats | None:
+    """`rises_kw` for a policy's firm allowance; None if in some slot no candidate of the check bounds it."""
+    candidates = np.array([unpack(each.allowances.firm) for each in check.candidates])
+    rise_kw = rises_kw(unpack(policy.allowances.firm), candidates, batteries)
+    is_alike = all(
+        (each.parameters, each.allowances.event) == (policy.parameters, policy.allowances.event)
+        for each in check.candidates
     )
-    return rows if rows.any(0).all() else None
+    return rise_kw if is_alike and np.isfinite(rise_kw).any(0).all() else None

@@ -35,6 +35,7 @@ class Recomputed(NamedTuple):
 
     summed_kw: Floats  # what the owner should have found
     true_kw: Floats  # the farms' true values, cut to their connections, with the same noise
+    event_kw: Floats  # as `summed_kw`, in the design event; for the firm candidates but the last
 
 
 def judge_attempts(round: int, told: RoundObservations, expect: Expect) -> None:
@@ -97,7 +98,8 @@ def recompute(
         np.append(values_kw[layout.firm], values_kw[layout.bold]).reshape(-1, DAY)
         for values_kw in (whole.values_kw + noise_kw + rounding_kw, whole.true_kw + noise_kw)
     )
-    return Recomputed(summed_kw, true_kw)
+    event_kw = (whole.values_kw + noise_kw + rounding_kw)[layout.event].reshape(-1, DAY)
+    return Recomputed(summed_kw, true_kw, event_kw)
 
 
 def _judge_total(

@@ -44,10 +44,14 @@ class TableLayout:
     def __init__(self, feeder_id: str, check: Check) -> None:
         bold = DAY * sum(bool(each.allowances.bold) for each in check.candidates)
         last_hour = INTERVALS_PER_HOUR if bold else 0
-        sizes = DAY * len(check.candidates), DAY // 2, DAY // 2 + 2, bold, last_hour
-        self.kinds = np.repeat(np.array([NET_BOUND, VARIANCE, DEMAND, NET_BOUND, DRAW], np.uint8), sizes)
+        firm = DAY * len(check.candidates)
+        sizes = firm, firm - DAY, DAY // 2, DAY // 2 + 1, 1 + bold, last_hour
+        self.kinds = np.repeat(
+            np.array([NET_BOUND, BOUND, VARIANCE, DEMAND, NET_BOUND, DRAW], np.uint8), sizes
+        )
         self.length = length = sum(sizes)
-        self.firm, self.metered = slice(0, sizes[0]), slice(length - bold - last_hour, length)
+        self.firm, self.metered = slice(0, firm), slice(length - bold - last_hour, length)
+        self.event, self.replayed = slice(firm, 2 * firm - DAY), slice(0, 2 * firm - DAY)
         is_open = unpack(b"".join(each.allowances.firm for each in check.candidates)) > CLOSED
         self.kinds[self.firm][is_open] = BOUND
         self.bold = slice(self.metered.start, length - last_hour)
