@@ -16,7 +16,8 @@ from benchmarks.operations_check.farms import Farms
 from benchmarks.operations_check.faults import Faults
 from benchmarks.operations_check.workload import RACED_FARMS, READS, Workload
 from lowmere.clock import INTERVAL_S
-from tests.operations_check.checker import check
+from lowmere.lab.checker.invariants import judged_with
+from tests.operations_check.checker import RECORDED, check
 from tests.operations_check.record import Event, Record, is_in_doubt
 
 CALM_ROUNDS = 8  # for cuts to end, and for a version to be published and reach every farm
@@ -97,13 +98,12 @@ def _report(record: Record) -> bool:
     print(f"{len(record.setup.sites)} farms, {len(versions)} versions, faults {dict(faults)}")
     print(f"{len(calls)} calls, {sum(map(is_in_doubt, calls))} of them in doubt\n")
     print(f"{'claim':<98}{'cases':>8}{'failures':>10}")
-    results = check(record)
-    for result in results:
-        print(f"{result.claim:<98}{result.cases:>8}{len(result.failures):>10}")
-    for result in results:
-        for failure in result.failures[:3]:
-            print(f"FAILED {result.claim}: {str(failure)[:500]}")
-    return all(result.cases and not result.failures for result in results)
+    report, invariants = check(record), judged_with(RECORDED)
+    for each in invariants:
+        print(f"{each.promise:<4}{each.text:<94}{report.checked[each]:>8}{report.broken[each]:>10}")
+    for each, examples in report.examples.items():
+        print(*(f"FAILED {each.text}: {example}" for example in examples), sep="\n")
+    return not report.broken and all(report.checked[each] for each in invariants)
 
 
 def main() -> None:

@@ -1,23 +1,20 @@
-"""Holds a record to every claim. It sees nothing of the system but the record."""
+"""Holds a record of `benchmarks/operations` to the invariants. It sees nothing else of the system."""
 
-from typing import Any, NamedTuple
-
-from tests.operations_check import farm_claims, operator_claims
-from tests.operations_check.record import Record
+from lowmere.lab.checker.invariants import CheckReport, Events
+from lowmere.lab.checker.rules import Rules
+from tests.operations_check.farm_claims import follow_rounds
+from tests.operations_check.operator_claims import CLAIMS
+from tests.operations_check.record import FEEDER, Record
 from tests.operations_check.values import Values
 
-
-class Result(NamedTuple):
-    name: str
-    claim: str
-    cases: int
-    failures: list[Any]
+RECORDED = Events.ROUNDS | Events.CALM | Events.CALLS
 
 
-def check(record: Record) -> list[Result]:
-    values, results = Values(record), []
-    for claim in (*farm_claims.CLAIMS, *operator_claims.CLAIMS):
-        cases = list(claim(record, values))
-        failures = [evidence for held, evidence in cases if not held]
-        results.append(Result(claim.__name__, claim.__doc__, len(cases), failures))
-    return results
+def check(record: Record) -> CheckReport:
+    """How the record fared against each invariant that its events can judge."""
+    values, report = Values(record), CheckReport()
+    follow_rounds(record, Rules(report, FEEDER))
+    for invariant, claim in CLAIMS.items():
+        for held, evidence in claim(record, values):
+            report.expect(invariant, held, "{!s:.500}", evidence)
+    return report

@@ -4,11 +4,12 @@ import math
 from collections import defaultdict
 from collections.abc import Iterator
 
-from tests.operations_check.operator_claims import ROUNDING_KW, Cases
+from lowmere.lab.checker.invariants import Invariant
+from lowmere.lab.checker.rules import Rules, is_cut_off
+from tests.operations_check.operator_claims import ROUNDING_KW, Cases, judges
 from tests.operations_check.record import Event, Record
 from tests.operations_check.values import Values, latest_effect, may_have_worked
 
-CONTACT_ROUNDS = 3.5
 PROMPT_S = 5.0  # for "a second or so" and "a few seconds", on a busy machine
 
 
@@ -41,58 +42,46 @@ def _standing(record: Record, *ops: str) -> Iterator[tuple[Event, float]]:
         )
 
 
-def one_policy_a_version(record: Record, values: Values) -> Cases:
-    """P1: a version is one policy, at every farm and in every answer, across restores"""
-    digests = {}
-    told = [
-        (row["version"], row["policy_sha256"]) for row in _rounds(record).values() if row["policy_sha256"]
-    ]
-    for version, digest in [*((each.version, each.sha256) for each in record["outcome"]), *told]:
-        yield digests.setdefault(version, digest) == digest, version
-
-
-def versions_survive(record: Record, values: Values) -> Cases:
-    """P1: a version that a farm has heard stays listed, unless it came after a lost cluster's backup"""
-    heard = [each for each in _first(record["outcome"], "version").values() if each.version]
-    for read in record.confirmed("rounds"):
-        listed = {row["round"] for row in read.answer if row["outcome"] == "published"}
-        for each in heard:
-            is_lost = any(
-                loss.taken[0] < each.t and record.start_of(each.version) < loss.t < read.t
-                for loss in record["loss"]
-            )
-            if each.t < read.start and not is_lost:
-                yield each.version in listed, (read.start, each.version)
-
-
-def receipts_are_single(record: Record, values: Values) -> Cases:
-    """P2: a farm's receipts in a round are for one update, which it sent and which names the base"""
-    bases = {opened.round: opened.base for opened in record["open"]}
-    sent = {
-        (each.site, each.round, each.digest)
-        for each in record["update"]
-        if each.base == bases.get(each.round)
-    }
-    digests = {}
-    for receipt in record["receipt"]:
-        is_only = digests.setdefault((receipt.site, receipt.round), receipt.digest) == receipt.digest
-        yield is_only and (receipt.site, receipt.round, receipt.digest) in sent, receipt
-
-
-def updates_count_once(record: Record, values: Values) -> Cases:
-    """P2: a round counts no fewer updates than farms with receipts, and no more than farms that sent"""
-    senders, receivers = defaultdict(set), defaultdict(set)
-    for kind, sites in (("update", senders), ("receipt", receivers)):
-        for each in record[kind]:
-            sites[each.round].add(each.site)
+def follow_rounds(record: Record, rules: Rules) -> None:
+    """Gives the shared rules of P1, P2 and P4 their events."""
+    bases, first = {each.round: each.base for each in record["open"]}, _first(record["outcome"], "version")
+    events = [each for kind in ("update", "receipt", "outcome", "ack", "look") for each in record[kind]]
+    for each in sorted(
+        [*events, *record.confirmed("rounds")], key=lambda each: getattr(each, "start", each.t)
+    ):
+        match each.kind:
+            case "update":
+                rules.update_sent(each.site, each.round, each.base, each.digest)
+            case "receipt":
+                rules.update_accepted(each.site, each.round, bases.get(each.round), each.digest)
+            case "outcome":
+                rules.version_seen(each.version, each.sha256)
+            case "ack":
+                rules.acknowledged(each.farm, each.round, each.version)
+            case "look":
+                rules.version_run(each.farm, each.round, each.version)
+                due = is_cut_off((each.t - record.start_of(each.round)) / record.setup.round_s)
+                rules.fallback_seen(each.farm, each.round, each.fallback, due, exact=False)
+            case "call":
+                listed = {
+                    row["round"]: row["policy_sha256"] for row in each.answer if row["outcome"] == "published"
+                }
+                rules.versions_listed(
+                    listed, [n for n, heard in first.items() if _is_lost(record, heard, each)]
+                )
     for (_, round), row in _rounds(record).items():
-        least, most = len(receivers[round]), len(senders[round])
-        yield (
-            least <= row["updates_counted"] <= most,
-            (round, least, row["updates_counted"], most, row["reason"]),
-        )
+        rules.updates_counted(round, row["updates_counted"])
+        if row["policy_sha256"]:
+            rules.version_seen(row["version"], row["policy_sha256"])
 
 
+def _is_lost(record: Record, heard: Event, read: Event) -> bool:
+    """Whether a version came after the backup of a cluster that was lost before this read."""
+    losses = (loss for loss in record["loss"] if loss.taken[0] < heard.t)
+    return any(record.start_of(heard.version) < loss.t < read.t for loss in losses)
+
+
+@judges(Invariant.REPORTED_PEAK)
 def published_sums_fit(record: Record, values: Values) -> Cases:
     """P3: a published round's checked peak, as reported, is under its cap"""
     for row in _rounds(record).values():
@@ -100,22 +89,7 @@ def published_sums_fit(record: Record, values: Values) -> Cases:
             yield row["checked_peak_kw"] <= row["cap_kw"] + ROUNDING_KW, row
 
 
-def farms_never_go_back(record: Record, values: Values) -> Cases:
-    """P4: a farm never runs or acknowledges a version older than one that it has acknowledged"""
-    newest = defaultdict(int)
-    for event in sorted([*record["ack"], *record["look"]], key=lambda event: event.t):
-        yield event.version >= newest[event.farm], event
-        if event.kind == "ack":
-            newest[event.farm] = max(newest[event.farm], event.version)
-
-
-def silent_farms_fall_back(record: Record, values: Values) -> Cases:
-    """P4: a farm that has missed more than two rounds is in fallback"""
-    for look in record["look"]:
-        if look.t >= record.start_of(look.round) + CONTACT_ROUNDS * record.setup.round_s:
-            yield look.fallback, look
-
-
+@judges(Invariant.PAUSE)
 def pauses_hold(record: Record, values: Values) -> Cases:
     """Once a pause is confirmed no version is published, not even by the round in progress"""
     undecided, outcomes = _undecided_until(record), _first(record["outcome"], "round")
@@ -125,6 +99,7 @@ def pauses_hold(record: Record, values: Values) -> Cases:
                 yield outcome.version != round, (pause.t, outcome)
 
 
+@judges(Invariant.TO_SHARE)
 def to_share_holds(record: Record, values: Values) -> Cases:
     """After to-share, connected farms are in fallback within 5 s, and stay there until the resume"""
     for order, lifted in _standing(record, "to-share"):
@@ -135,6 +110,7 @@ def to_share_holds(record: Record, values: Values) -> Cases:
                     yield look.fallback, (order.t, look)
 
 
+@judges(Invariant.GO_BACK)
 def going_back_works(record: Record, values: Values) -> Cases:
     """After go-back the next version has the earlier one's parameters; with --pause, no other follows"""
     undecided, versions = _undecided_until(record), _first(record["outcome"], "version")
@@ -152,6 +128,7 @@ def going_back_works(record: Record, values: Values) -> Cases:
                 yield sum(each.t < lifted for each in after) <= 1, order
 
 
+@judges(Invariant.ROUND_INPUTS)
 def rounds_use_the_terms(record: Record, values: Values) -> Cases:
     """A round opens with the prices and caps that were confirmed before it started"""
     for opened in _first(record["open"], "round").values():
@@ -166,6 +143,7 @@ def rounds_use_the_terms(record: Record, values: Values) -> Cases:
             yield lowest_kw <= most_kw and is_asked_for and is_nominal and is_priced, opened
 
 
+@judges(Invariant.CAP_IN_FORCE)
 def rounds_are_checked_against_the_cap(record: Record, values: Values) -> Cases:
     """A round is checked against no more than the cap, nor than any temporary cap in force"""
     opens = _first(record["open"], "round")
@@ -186,11 +164,13 @@ def _shares_in_use(record: Record, values: Values, is_after_loss: bool) -> Cases
             yield used_kw <= cap_kw + ROUNDING_KW, (used_kw, cap_kw, share)
 
 
+@judges(Invariant.USED_SHARES)
 def used_shares_fit(record: Record, values: Values) -> Cases:
     """The shares that farms go by never add up to more than the cap"""
     return _shares_in_use(record, values, is_after_loss=False)
 
 
+@judges(Invariant.RESTORED_SHARES)
 def used_shares_fit_after_loss(record: Record, values: Values) -> Cases:
     """Nor do they after all disks are lost and a backup is restored"""
     return _shares_in_use(record, values, is_after_loss=True)
@@ -205,6 +185,7 @@ def _shut_out(record: Record) -> Iterator[tuple[str, Event, float]]:
             yield join.farm, end, min(undone, default=math.inf)
 
 
+@judges(Invariant.SHUT_OUT)
 def shut_out_farms_take_no_part(record: Record, values: Values) -> Cases:
     """Keys that are revoked, removed or replaced hear nothing of any later round"""
     heard = defaultdict(list)
@@ -215,6 +196,7 @@ def shut_out_farms_take_no_part(record: Record, values: Values) -> Cases:
         yield not later, (end, later[:1])
 
 
+@judges(Invariant.DROPPED)
 def shut_out_farms_are_dropped(record: Record, values: Values) -> Cases:
     """With no fault about, they are dropped within 5 s"""
     connected = defaultdict(list)
@@ -227,6 +209,7 @@ def shut_out_farms_are_dropped(record: Record, values: Values) -> Cases:
         yield not late, (farm, end, late[:1])
 
 
+@judges(Invariant.NUMBERS_SKIPPED)
 def restores_skip_numbers(record: Record, values: Values) -> Cases:
     """After a restore, rounds go on from the number that it gives, which no farm has heard before"""
     for restore in record.confirmed("restore", "rebuild"):
@@ -238,32 +221,16 @@ def restores_skip_numbers(record: Record, values: Values) -> Cases:
                 yield opened.round >= first, (restore, opened)
 
 
+@judges(Invariant.RECOVERY)
 def farms_go_on(record: Record, values: Values) -> Cases:
     """P6: when the faults end, before and after the loss, every farm runs a new version by itself"""
     for calm in record["calm"]:
         looks = (look for look in record["look"] if calm.start < look.t < calm.t and not look.fallback)
         running = {look.farm for look in looks if record.start_of(look.version) > calm.start}
         yield from ((site in running, (calm.t, site)) for site in record.setup.sites)
-    yield from ((False, crash) for crash in record["crash"])
 
 
-CLAIMS = (
-    one_policy_a_version,
-    versions_survive,
-    receipts_are_single,
-    updates_count_once,
-    published_sums_fit,
-    farms_never_go_back,
-    silent_farms_fall_back,
-    farms_go_on,
-    pauses_hold,
-    to_share_holds,
-    going_back_works,
-    rounds_use_the_terms,
-    rounds_are_checked_against_the_cap,
-    used_shares_fit,
-    used_shares_fit_after_loss,
-    shut_out_farms_take_no_part,
-    shut_out_farms_are_dropped,
-    restores_skip_numbers,
-)
+@judges(Invariant.NO_CRASH)
+def farms_do_not_crash(record: Record, values: Values) -> Cases:
+    """No farm's controller ends with an error"""
+    yield not record["crash"], record["crash"]

@@ -1,14 +1,15 @@
 """Promises that can be judged by what operators and installers were told.
 
-A claim's docstring is its line in the table. It yields, for each case, whether it held and the evidence.
+A claim is a function that judges one invariant. It yields, for each case, whether it held and the evidence.
 """
 
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from datetime import datetime
 from typing import Any
 
 from lowmere.clock import INTERVAL_S
+from lowmere.lab.checker.invariants import Invariant
 from lowmere.store.audit import AuditKind
 from tests.operations_check.record import Event, Record, is_in_doubt
 from tests.operations_check.values import LATE_S, Values, latest_effect, may_have_worked
@@ -16,6 +17,12 @@ from tests.operations_check.values import LATE_S, Values, latest_effect, may_hav
 Cases = Iterator[tuple[bool, Any]]
 ROUNDING_KW = 0.01
 BY_THE_SYSTEM = (AuditKind.SHARE_FREED, AuditKind.RESTORE_BEGUN)
+CLAIMS: dict[Invariant, Callable[[Record, Values], Cases]] = {}
+
+
+def judges(invariant: Invariant) -> Callable:
+    """A decorator that makes a function the claim for this invariant."""
+    return lambda claim: CLAIMS.setdefault(invariant, claim)
 
 
 def _seconds(text: str) -> float:
@@ -49,22 +56,26 @@ def _reads(record: Record, values: Values, restored: bool) -> Cases:
             yield not wrong, (read.op, read.start, wrong)
 
 
+@judges(Invariant.CURRENT_READS)
 def reads_are_current(record: Record, values: Values) -> Cases:
     """P6: a read of farms, logins, caps or prices shows every confirmed change, and no refused one"""
     return _reads(record, values, restored=False)
 
 
+@judges(Invariant.BACKUP_RETURNS)
 def the_backup_comes_back(record: Record, values: Values) -> Cases:
     """After all disks are lost, farms, logins, caps and prices are as when the backup was taken"""
     return _reads(record, values, restored=True)
 
 
+@judges(Invariant.WHOLE_TARIFF)
 def tariffs_are_whole(record: Record, values: Values) -> Cases:
     """A tariff is loaded whole or not at all"""
     for read in record.confirmed("tariff"):
         yield len(prices := _prices(record, read)) == 1, (read.start, prices)
 
 
+@judges(Invariant.LISTED_SHARES)
 def listed_shares_fit(record: Record, values: Values) -> Cases:
     """The listed shares, with those still held, are never over the cap"""
     for read in record.confirmed("farms"):
@@ -93,6 +104,7 @@ def _kept_until(record: Record, read: Event, call: Event) -> tuple[float, float]
     )
 
 
+@judges(Invariant.AUDIT_COMPLETE)
 def changes_are_recorded(record: Record, values: Values) -> Cases:
     """Every confirmed change is in the record of changes, with who made it, from then on"""
     calls = [call for call in record["call"] if call.status == 200 and hasattr(call, "audit")]
@@ -104,6 +116,7 @@ def changes_are_recorded(record: Record, values: Values) -> Cases:
                 yield any(_tells_of(change, call) for change in changes[call.who]), (read.start, call)
 
 
+@judges(Invariant.AUDIT_TRUE)
 def records_are_true(record: Record, values: Values) -> Cases:
     """Each recorded change is that of one call which was not refused: none is made twice"""
     for read in (read for read in record.confirmed("changes") if hasattr(read, "last")):
@@ -119,6 +132,7 @@ def records_are_true(record: Record, values: Values) -> Cases:
                     yield call is not None, change
 
 
+@judges(Invariant.LOGINS)
 def logins_hold(record: Record, values: Values) -> Cases:
     """A token works from when it is made until it is removed, and a viewer's changes nothing"""
     roles = {401: None, 403: "viewer", 404: "operator"}
@@ -130,6 +144,7 @@ def logins_hold(record: Record, values: Values) -> Cases:
             )
 
 
+@judges(Invariant.TOKEN_ONCE)
 def tokens_work_once(record: Record, values: Values) -> Cases:
     """Of the farms that race to join with one token, exactly one gets in"""
     races = defaultdict(list)
@@ -141,11 +156,13 @@ def tokens_work_once(record: Record, values: Values) -> Cases:
         yield winners == 1 or (not winners and any(map(is_in_doubt, race))), race
 
 
+@judges(Invariant.DEAD_TOKEN)
 def dead_tokens_fail(record: Record, values: Values) -> Cases:
     """A token that was replaced, or whose farm was revoked, lets nobody in"""
     return ((join.status != 200, join) for join in record.calls("join") if join.dead)
 
 
+@judges(Invariant.ONE_FEEDER)
 def a_farm_has_one_feeder(record: Record, values: Values) -> Cases:
     """A farm that is added to two feeders at once is added to one"""
     adds = defaultdict(list)
@@ -154,6 +171,7 @@ def a_farm_has_one_feeder(record: Record, values: Values) -> Cases:
     return ((statuses.count(200) <= 1, site) for site, statuses in adds.items())
 
 
+@judges(Invariant.LIVE_RESTORE)
 def live_restores_are_partial(record: Record, values: Values) -> Cases:
     """A restore into a running cluster is accepted, and finds that the store has lost nothing"""
     for call in record.calls("restore"):
@@ -161,31 +179,16 @@ def live_restores_are_partial(record: Record, values: Values) -> Cases:
             yield call.status == 200 and not call.answer["whole"], call
 
 
+@judges(Invariant.REPLICAS_HEAL)
 def replicas_heal(record: Record, values: Values) -> Cases:
     """P6: after each fault, replacement or addition, every replica votes and works again"""
     return ((call.status == 200, call) for call in record.calls("settle"))
 
 
+@judges(Invariant.ANSWERED)
 def calls_are_answered(record: Record, values: Values) -> Cases:
     """No call is answered with an internal error, and with no fault about none is left in doubt"""
     for call in record["call"]:
         is_excused = any(each.start < call.t and call.start < each.t + LATE_S / 5 for each in record["fault"])
         if hasattr(call, "url") and call.start > record.setup.t:
             yield call.status != 500 and (is_excused or 200 <= call.status < 500), call
-
-
-CLAIMS = (
-    reads_are_current,
-    tariffs_are_whole,
-    listed_shares_fit,
-    changes_are_recorded,
-    records_are_true,
-    logins_hold,
-    tokens_work_once,
-    dead_tokens_fail,
-    a_farm_has_one_feeder,
-    live_restores_are_partial,
-    the_backup_comes_back,
-    replicas_heal,
-    calls_are_answered,
-)

@@ -4,7 +4,8 @@ from datetime import UTC, datetime
 
 import pytest
 
-from tests.operations_check.checker import check
+from lowmere.lab.checker.invariants import Invariant, judged_with
+from tests.operations_check.checker import RECORDED, check
 from tests.operations_check.record import UNKNOWN, Record
 
 MARKED = 100
@@ -108,48 +109,50 @@ def honest():
 
 
 def failed(events):
-    return {result.name for result in check(Record(events.values())) if result.failures}
+    return set(check(Record(events.values())).broken)
 
 
 DOCTORED = {
-    "one_policy_a_version": ("refusal", {"sha256": "other"}),
-    "versions_survive": ("rounds", {"answer": []}),
-    "receipts_are_single": ("update", {"base": 3}),
-    "updates_count_once": ("rounds", {"answer": rounds(updates_counted=2)}),
-    "published_sums_fit": ("rounds", {"answer": rounds(checked_peak_kw=101)}),
-    "farms_never_go_back": ("look", {"version": 0}),
-    "silent_farms_fall_back": ("silent", {"fallback": False}),
-    "farms_go_on": ("going on", {"version": 5}),
-    "pauses_hold": ("refusal", {"version": 3}),
-    "to_share_holds": ("at share", {"fallback": False}),
-    "going_back_works": ("back", {"parameters": "other"}),
-    "rounds_use_the_terms": ("open", {"price": 0.2}),
-    "rounds_are_checked_against_the_cap": ("rounds", {"answer": rounds(cap_kw=101)}),
-    "used_shares_fit": ("share b", {"kw": 51}),
-    "used_shares_fit_after_loss": ("share after", {"kw": 51}),
-    "shut_out_farms_take_no_part": ("open after", {"farm": "c"}),
-    "shut_out_farms_are_dropped": ("at share", {"farm": "c"}),
-    "restores_skip_numbers": ("restore", {"answer": {"whole": False, "first_round": 1}}),
-    "reads_are_current": ("farms", {"answer": listing(50)}),
-    "tariffs_are_whole": ("tariff", {"answer": prices(0.3, 0.4)}),
-    "listed_shares_fit": ("farms", {"answer": listing(40, held_kw=51)}),
-    "changes_are_recorded": ("changes", {"answer": []}),
-    "records_are_true": ("changes", {"answer": [CHANGE, CHANGE]}),
-    "logins_hold": ("probe", {"status": 404}),
-    "tokens_work_once": ("loser", {"status": 200}),
-    "dead_tokens_fail": ("dead", {"status": 200, "site": "d"}),
-    "a_farm_has_one_feeder": ("add again", {"status": 200}),
-    "live_restores_are_partial": ("restore", {"answer": {"whole": True, "first_round": 7}}),
-    "the_backup_comes_back": ("restored", {"answer": listing(30)}),
-    "replicas_heal": ("settle", {"status": 400}),
-    "calls_are_answered": ("loser", {"status": 500}),
+    Invariant.ONE_POLICY: ("refusal", {"sha256": "other"}),
+    Invariant.VERSION_KEPT: ("rounds", {"answer": []}),
+    Invariant.RECEIPT: ("update", {"base": 3}),
+    Invariant.RECEIPT_COUNTS: ("rounds", {"answer": rounds(updates_counted=0)}),
+    Invariant.NO_CRASH: ("masks", {"kind": "crash"}),
+    Invariant.COUNTED_ONCE: ("rounds", {"answer": rounds(updates_counted=2)}),
+    Invariant.REPORTED_PEAK: ("rounds", {"answer": rounds(checked_peak_kw=101)}),
+    Invariant.NEVER_BACK: ("look", {"version": 0}),
+    Invariant.FALLBACK: ("silent", {"fallback": False}),
+    Invariant.RECOVERY: ("going on", {"version": 5}),
+    Invariant.PAUSE: ("refusal", {"version": 3}),
+    Invariant.TO_SHARE: ("at share", {"fallback": False}),
+    Invariant.GO_BACK: ("back", {"parameters": "other"}),
+    Invariant.ROUND_INPUTS: ("open", {"price": 0.2}),
+    Invariant.CAP_IN_FORCE: ("rounds", {"answer": rounds(cap_kw=101)}),
+    Invariant.USED_SHARES: ("share b", {"kw": 51}),
+    Invariant.RESTORED_SHARES: ("share after", {"kw": 51}),
+    Invariant.SHUT_OUT: ("open after", {"farm": "c"}),
+    Invariant.DROPPED: ("at share", {"farm": "c"}),
+    Invariant.NUMBERS_SKIPPED: ("restore", {"answer": {"whole": False, "first_round": 1}}),
+    Invariant.CURRENT_READS: ("farms", {"answer": listing(50)}),
+    Invariant.WHOLE_TARIFF: ("tariff", {"answer": prices(0.3, 0.4)}),
+    Invariant.LISTED_SHARES: ("farms", {"answer": listing(40, held_kw=51)}),
+    Invariant.AUDIT_COMPLETE: ("changes", {"answer": []}),
+    Invariant.AUDIT_TRUE: ("changes", {"answer": [CHANGE, CHANGE]}),
+    Invariant.LOGINS: ("probe", {"status": 404}),
+    Invariant.TOKEN_ONCE: ("loser", {"status": 200}),
+    Invariant.DEAD_TOKEN: ("dead", {"status": 200, "site": "d"}),
+    Invariant.ONE_FEEDER: ("add again", {"status": 200}),
+    Invariant.LIVE_RESTORE: ("restore", {"answer": {"whole": True, "first_round": 7}}),
+    Invariant.BACKUP_RETURNS: ("restored", {"answer": listing(30)}),
+    Invariant.REPLICAS_HEAL: ("settle", {"status": 400}),
+    Invariant.ANSWERED: ("loser", {"status": 500}),
 }
 
 
 def test_an_honest_record_passes_every_claim_with_a_case_for_each():
-    results = check(Record(honest().values()))
-    assert [result for result in results if result.failures or not result.cases] == []
-    assert {result.name for result in results} == DOCTORED.keys()
+    report = check(Record(honest().values()))
+    assert report.examples == {}
+    assert set(report.checked) == set(judged_with(RECORDED)) == DOCTORED.keys()
 
 
 @pytest.mark.parametrize("claim", DOCTORED)
@@ -164,10 +167,10 @@ def test_a_change_in_doubt_may_or_may_not_have_been_made(share_kw):
     events = honest()
     events["lower"]["status"] = UNKNOWN
     events["farms"]["answer"] = listing(share_kw)
-    assert "reads_are_current" not in failed(events)
+    assert Invariant.CURRENT_READS not in failed(events)
 
 
 def test_a_refused_change_must_not_show():
     events = honest()
     events["lower"]["status"] = 409
-    assert {"reads_are_current", "records_are_true"} <= failed(events)
+    assert {Invariant.CURRENT_READS, Invariant.AUDIT_TRUE} <= failed(events)

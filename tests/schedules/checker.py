@@ -1,4 +1,4 @@
-"""Holds a history against the promises. It reads events in order, so "before" needs no clock."""
+"""Holds a schedule's history to the invariants. It reads events in order, so "before" needs no clock."""
 
 from collections import defaultdict
 from collections.abc import Iterable
@@ -10,15 +10,19 @@ import numpy as np
 from lowmere.grid.arrays import Floats, unpack
 from lowmere.grid.site import DAY
 from lowmere.lab.checker import unmasking
-from lowmere.lab.checker.signatures import is_majority_signed
+from lowmere.lab.checker.invariants import CheckReport, Events, Invariant
+from lowmere.lab.checker.keeper import MAX_CHECKS, MIN_SUM
+from lowmere.lab.checker.rules import Rules, is_cut_off
 from lowmere.lab.checker.sums import candidates_in
-from lowmere.learning.rules import rule_named
+from lowmere.lab.checker.updates import is_merge
+from lowmere.lab.checker.versions import is_majority_signed
 from lowmere.learning.update import LocalUpdate
 from lowmere.protocol.codec import decode, encode
 from lowmere.protocol.farm.machine import Saved
 from lowmere.protocol.messages import (
     Ack,
     Check,
+    FromFarm,
     MaskedShare,
     MaskTotal,
     NewRoundInputs,
@@ -37,18 +41,23 @@ from lowmere.protocol.records import Accepted, Attempted, Decided, Evidence, Ope
 from tests.schedules import history as events
 from tests.schedules import workload
 
-FEWEST_IN_A_SUM, MOST_CHECKS = 8, 6
-FALLBACK_AFTER_S = 3.5 * 3600
+RECORDED = Events.ROUNDS | Events.WIRE | Events.DISKS | Events.COMMITS | Events.CALM
 NOISE_TAIL = 30
 
 
 class Breach(Exception):
-    """Its text starts with the promise that was broken."""
+    """Its text starts with the name of the invariant that was broken."""
 
 
-def require(kept: object, breach: str) -> None:
-    if not kept:
-        raise Breach(breach)
+class FirstBreach(CheckReport):
+    """A report that raises the first breach, since later events would be judged on a false footing."""
+
+    def count(self, invariant: Invariant, checked: int, broken: int, example: str, *values: object) -> None:
+        self.checked[invariant] += checked
+        if broken:
+            raise Breach(
+                f"{invariant.name}: {example.format(*values)} ({invariant.promise}: {invariant.text})"
+            )
 
 
 @dataclass
@@ -66,12 +75,9 @@ class Round:
 
 @dataclass
 class Farm:
-    updates: set[Update] = field(default_factory=set)
     acknowledged: Ack = field(default_factory=lambda: Ack(0, 0))
     outcomes_saved: set[int] = field(default_factory=set)
-    answers: dict[tuple[type, int, int], MaskedShare | Sketch | MaskTotal] = field(
-        default_factory=dict
-    )  # the first
+    answers: dict[tuple[type, int, int], FromFarm] = field(default_factory=dict)  # the first of each
     # Since it booted:
     disk: Saved = field(default_factory=Saved)
     saved: Saved | None = None
@@ -104,7 +110,9 @@ class Checker:
         self._rounds: dict[int, Round] = {}
         self._farms: defaultdict[str, Farm] = defaultdict(Farm)
         self._outcomes: dict[bytes, Outcome] = {}  # by body
-        self._version, self._policy = 0, STARTING_POLICY
+        self._policy, self.report = STARTING_POLICY, FirstBreach()
+        self._expect, self._rules = self.report.expect, Rules(self.report, workload.FEEDER_ID)
+        self._rules.version_seen(0, policy_sha256(STARTING_POLICY))
         self._rosters: list[frozenset[str]] = []
         self._hostile = set(hostile)
 
@@ -113,13 +121,13 @@ class Checker:
             case events.OwnerSaid():
                 self._owner_said(event)
             case events.FarmSaid(site_id, message):
-                self._farm_said(self._farms[site_id], message)
+                self._farm_said(site_id, self._farms[site_id], message)
             case events.Dispatched():
                 self._dispatched(self._farms[event.site_id], event)
             case events.FarmSaved(site_id, saved):
                 self._farm_saved(self._farms[site_id], saved)
             case events.Committed(fence, entry):
-                require(fence == self._fence, "P6: an owner stored an entry after it was replaced")
+                self._expect(Invariant.FENCED, fence == self._fence, "a replaced owner")
                 self._committed(entry)
             case events.Booted(site_id, disk):
                 farm = self._farms[site_id]
@@ -131,8 +139,9 @@ class Checker:
             case events.FaultsStopped(round):
                 self._calm_from = round
             case events.Raised(trace):
-                raise Breach(f"raised: {trace}")
+                self._expect(Invariant.NO_CRASH, False, "{}", trace)
             case events.Ended(versions):
+                self._expect(Invariant.NO_CRASH, True, "")
                 self._ended(versions)
 
     # The store.
@@ -140,90 +149,92 @@ class Checker:
     def _committed(self, entry: object) -> None:
         last = self._rounds[max(self._rounds)] if self._rounds else None
         if isinstance(entry, Opened):
-            require(not last or entry.round > last.opened.round, "P1: a round was opened again")
-            require(not last or last.decided, "P6: a round was abandoned with its updates")
-            require(entry.base_version == self._version, "P1: a round's base is not the active version")
+            self._expect(Invariant.ROUND_ORDER, not last or entry.round > last.opened.round, "opened again")
+            self._expect(Invariant.ROUND_ORDER, not last or last.decided, "abandoned")
+            self._rules.active_version_seen(Invariant.BASE, entry.round, entry.base_version)
             self._rounds[entry.round] = Round(entry)
             return
-        require(last and last.opened.round == entry.round and not last.decided, "P1: a past round changed")
+        is_current = last and last.opened.round == entry.round and not last.decided
+        self._expect(Invariant.ROUND_ORDER, is_current, "a past round changed")
         match entry:
             case Accepted():
                 self._accepted(last, entry)
             case Sealed():
                 last.sealed = True
             case Attempted():
-                require(entry.attempt not in last.attempts, "P5: an attempt's number was used twice")
-                require(entry.attempt <= MOST_CHECKS, "P5: a round has too many checks")
+                self._expect(Invariant.ONE_SET, entry.attempt not in last.attempts, "a number used twice")
+                self._expect(Invariant.FEW_CHECKS, entry.attempt <= MAX_CHECKS, "too many")
                 last.attempts[entry.attempt] = self._fence
             case Summed():
-                require(last.sums.setdefault(entry.attempt, entry.sites) == entry.sites, "P5: two sets")
+                first = last.sums.setdefault(entry.attempt, entry.sites)
+                self._expect(Invariant.ONE_SET, first == entry.sites, "two sets")
             case Verified():
                 self._verified(last, entry)
             case Decided():
                 self._decided(last, entry)
 
     def _accepted(self, round: Round, entry: Accepted) -> None:
-        require(not round.sealed, "P2: a late update was accepted")
+        self._expect(Invariant.LATE_DROPPED, not round.sealed, "accepted after the seal")
         for site_id, contribution in entry.contributions.items():
-            update = Update(entry.round, round.opened.base_version, contribution)
-            require(site_id not in round.accepted, "P2: a farm was accepted twice in one round")
-            require(update in self._farms[site_id].updates, "P2: an update was not made for this round")
+            self._expect(Invariant.COUNTED_ONCE, site_id not in round.accepted, "accepted twice")
+            digest = Update(0, 0, contribution).digest()
+            self._rules.update_accepted(site_id, entry.round, round.opened.base_version, digest)
             round.accepted[site_id] = contribution
 
     def _verified(self, round: Round, entry: Verified) -> None:
-        require(entry.attempt not in round.passed, "P5: two sets")
-        require(entry.named.keys() <= self._hostile, "P7: an honest farm is named")
+        self._expect(Invariant.ONE_SET, entry.attempt not in round.passed, "two sets")
+        self._expect(Invariant.NAMED, entry.named.keys() <= self._hostile, "an honest farm")
         passed = tuple(each for each in round.sums[entry.attempt] if each not in entry.left_out)
         round.passed[entry.attempt], check = passed, round.checks[entry.attempt]
         for site_id in self._hostile.intersection(passed):
             opened = self._opened(site_id, check, unmasking.TableLayout(workload.FEEDER_ID, check))
-            require(opened.digits.max() < 8, "P7: a draw that is out of range is in a sum")
+            self._expect(Invariant.IN_RANGE, opened.digits.max() < 8, "out of range")
 
     def _opened(self, site_id: str, check: Check, layout: unmasking.TableLayout) -> unmasking.OpenedShare:
         """A farm's draw is the same after a reboot, since every week is."""
         draw = self._farms[site_id].answers[MaskedShare, check.round, check.attempt]
         opened = _unmasker(site_id).open(check, draw, layout)
-        require(opened, "P7: a draw that can't be opened is in a sum")
+        self._expect(Invariant.IN_RANGE, opened, "it can't be opened")
         return opened
 
     def _decided(self, round: Round, entry: Decided) -> None:
         outcome, evidence = decode(entry.head.outcome.body, Outcome), entry.evidence
-        require(evidence.counted == tuple(sorted(round.accepted)), "P2: counted is not what was accepted")
-        require(len(unpack(evidence.weights)) == len(round.accepted), "P2: not one weight for each update")
-        require(evidence.named.keys() <= self._hostile, "P7: an honest farm is named")
-        if evidence.version is not None:
-            require(evidence.version == entry.round, "P1: a version does not bear its round's number")
-            self._merged(round, outcome.policy)
+        self._rules.updates_counted(entry.round, len(evidence.counted), evidence.counted)
+        self._expect(Invariant.COUNTED_ONCE, evidence.counted == tuple(sorted(round.accepted)), "not stored")
+        updates, made = [round.accepted[each] for each in evidence.counted], evidence.version is not None
+        merged = is_merge("default", self._policy, updates, unpack(evidence.weights), [outcome.policy] * made)
+        self._expect(Invariant.MERGE, merged, "other weights or parameters")
+        self._expect(Invariant.NAMED, evidence.named.keys() <= self._hostile, "an honest farm")
+        self._rules.version_seen(outcome.version, policy_sha256(outcome.policy))
+        if made:
+            self._expect(
+                Invariant.ONE_POLICY, evidence.version == outcome.version == entry.round, "its number"
+            )
+            self._rules.version_seen(evidence.version, policy_sha256(evidence.policy))
             self._under_the_cap(round, evidence, outcome.policy)
-            self._version, self._policy = evidence.version, evidence.policy
-        active = (outcome.version, outcome.policy) == (self._version, self._policy)
-        require(active, "P3: an outcome does not carry the active version")
+            self._policy = evidence.policy
+        else:
+            self._rules.active_version_seen(Invariant.REFUSAL, entry.round, outcome.version)
         round.decided, self._outcomes[entry.head.outcome.body] = entry, outcome
-
-    def _merged(self, round: Round, policy: Policy) -> None:
-        expected = unpack(self._policy.parameters)
-        if updates := [round.accepted[site_id] for site_id in sorted(round.accepted)]:
-            rule, steps = rule_named("default").strategy, np.array([unpack(each.step) for each in updates])
-            weights = rule.weights(*np.array([(each.reward, each.violation) for each in updates]).T)
-            expected = rule.aggregate(expected, steps, weights)
-        merged = np.allclose(unpack(policy.parameters), expected, rtol=0, atol=1e-6)
-        require(merged, "P2: the parameters are not the merge of the accepted updates")
 
     def _under_the_cap(self, round: Round, evidence: Evidence, policy: Policy) -> None:
         """Every farm replays the published policy here, whether or not it was checked."""
-        require(round.passed.get(evidence.attempts) == evidence.checked, "P3: published with no stored sum")
+        self._expect(Invariant.SUM, round.passed.get(evidence.attempts) == evidence.checked, "not stored")
         draws_kw = {site_id: workload.replay_kw(site_id, (policy,))[:DAY] for site_id in workload.SITES}
         check, summed_kw = round.checks[evidence.attempts], unpack(evidence.verdict.summed_kw)
         rows, (due_kw, rounding_kw) = candidates_in(policy, check), self._sums_kw(check, evidence.checked)
-        right = rows is not None and np.where(rows, np.abs(due_kw - summed_kw), np.inf).min(0).max() < 0.03
+        self._expect(Invariant.CANDIDATE, rows is not None, "no farm checked the policy")
+        right = np.where(rows, np.abs(due_kw - summed_kw), np.inf).min(0).max() < 0.03
+        self._expect(Invariant.SUM, right, "it is not the checked farms' draws and their noise")
         if not self._hostile.intersection(evidence.checked):
             noise_kw = summed_kw - sum(draws_kw[each] for each in evidence.checked)
-            right &= noise_kw.min() > -0.01 and noise_kw.max() < NOISE_TAIL * check.noise_kw + 2 * rounding_kw
-        require(right, "P3: the sum is not the checked farms' draws and their noise")
+            fits = noise_kw.min() > -0.01 and noise_kw.max() < NOISE_TAIL * check.noise_kw + 2 * rounding_kw
+            self._expect(Invariant.UPPER_BOUND, fits, "the noise is out of range")
         on_the_feeder = frozenset.intersection(*self._rosters) | set(evidence.checked)
         outlook = round.opened.outlook
         cap_kw = np.roll(unpack(outlook.cap_kw), outlook.now % DAY)
-        require((sum(draws_kw[each] for each in on_the_feeder) <= cap_kw).all(), "P3: published over the cap")
+        whole_kw = sum(draws_kw[each] for each in on_the_feeder)
+        self._expect(Invariant.WHOLE_FEEDER, (whole_kw <= cap_kw).all(), "over the cap")
 
     def _sums_kw(self, check: Check, site_ids: tuple[str, ...]) -> tuple[Floats, float]:
         """The sum that these farms' draws make, as candidate x slot, and its margin for rounding."""
@@ -235,7 +246,7 @@ class Checker:
             values_kw = (lows + steps * layout.levels(opened.digits)) * unmasking.UNIT_KW
             errors_kw = np.abs(values_kw - workload.replay_kw(site_id, check.candidates))
             near = (errors_kw <= steps * unmasking.UNIT_KW).all()
-            require(near or site_id in self._hostile, "P3: a draw is not its farm's values, to within a step")
+            self._expect(Invariant.DRAW, near or site_id in self._hostile, "out by over a step")
             total_kw += values_kw
             seeds.append(opened.seeds)
             steps_kw.append(steps[layout.firm] * unmasking.UNIT_KW)
@@ -249,8 +260,8 @@ class Checker:
     def _owner_said(self, said: events.OwnerSaid) -> None:
         message = said.message
         if isinstance(message, SignedOutcome):
-            require(message.body in self._outcomes, "P1: an outcome was sent before it was stored")
-            require(_has_a_majority(message), "P1: an outcome was sent with too few signatures")
+            self._expect(Invariant.STORED_FIRST, message.body in self._outcomes, "sent")
+            self._expect(Invariant.SIGNED, _has_a_majority(message), "sent")
             return
         if isinstance(message, Rejected):
             self._rejected(said, message)
@@ -258,35 +269,36 @@ class Checker:
         if isinstance(message, NewRoundInputs):  # It is of no round.
             return
         round = self._rounds.get(message.round)
-        require(round, "P1: a round was announced before it was stored")
+        self._expect(Invariant.SAID_AFTER_STORED, round, "a round")
         match message:
             case Open():
-                require(message.base_version == round.opened.base_version, "P2: announced on another base")
+                self._rules.active_version_seen(Invariant.BASE, message.round, message.base_version)
             case Receipt():
                 stored = round.accepted.get(said.site_id)
                 same = stored and Update(0, 0, stored).digest() == message.digest
-                require(same, "P6: a receipt is for an update that is not stored")
+                self._expect(Invariant.SAID_AFTER_STORED, same, "a receipt")
             case Check():
-                require(round.attempts.get(message.attempt) == said.fence, "P5: a check is not stored")
+                is_stored = round.attempts.get(message.attempt) == said.fence
+                self._expect(Invariant.SAID_AFTER_STORED, is_stored, "a check")
                 round.checks[message.attempt] = message
             case Query():
                 sites = tuple(card.site_id for card in message.cards)
-                require(
-                    round.sums.get(message.attempt) == sites, "P5: a challenge for a set that is not stored"
-                )
+                is_stored = round.sums.get(message.attempt) == sites
+                self._expect(Invariant.SAID_AFTER_STORED, is_stored, "a challenge")
                 first = round.challenges.setdefault(message.attempt, message.challenge)
-                require(message.challenge == first, "P5: two challenges")
+                self._expect(Invariant.ONE_CHALLENGE, message.challenge == first, "two challenges")
             case Unmask():
                 sites = tuple(each for each in round.sums[message.attempt] if each not in message.left_out)
-                require(round.passed.get(message.attempt) == sites, "P5: unmasking a set that is not stored")
-                require(len(sites) >= FEWEST_IN_A_SUM, "P5: a sum is of too few farms")
+                is_stored = round.passed.get(message.attempt) == sites
+                self._expect(Invariant.SAID_AFTER_STORED, is_stored, "an unmasking")
+                self._expect(Invariant.KEEPER, len(sites) >= MIN_SUM, "too few farms")
 
     def _rejected(self, said: events.OwnerSaid, answer: Rejected) -> None:
         """An exact repeat gets its receipt from the present owner, until the round after next."""
         update = said.last_heard
         if isinstance(update, Update) and said.fence == self._fence and answer.reason != "unknown":
             counts = self._rounds[update.round].accepted.get(said.site_id) == update.contribution
-            require(not counts or max(self._rounds) > update.round + 1, "P2: a counted update was rejected")
+            self._expect(Invariant.REPEAT, not counts or max(self._rounds) > update.round + 1, "rejected")
 
     # Farms.
 
@@ -294,54 +306,62 @@ class Checker:
         """A keeper's save carries along whatever outcome the farm booted with."""
         farm.disk = farm.saved = saved
         if saved.outcome:
-            require(saved.outcome.body in self._outcomes, "P1: a farm saved an outcome that is not stored")
-            require(_has_a_majority(saved.outcome), "P1: a farm saved an outcome with too few signatures")
+            self._expect(Invariant.STORED_FIRST, saved.outcome.body in self._outcomes, "saved by a farm")
+            self._expect(Invariant.SIGNED, _has_a_majority(saved.outcome), "saved by a farm")
             farm.outcomes_saved.add(self._outcomes[saved.outcome.body].round)
 
-    def _farm_said(self, farm: Farm, message: object) -> None:
+    def _farm_said(self, site_id: str, farm: Farm, message: object) -> None:
         match message:
             case Update():
                 behind = message.base_version < farm.acknowledged.version
-                require(not behind, "P6: a farm answered before it had caught up")
-                farm.updates.add(message)
+                self._expect(Invariant.CAUGHT_UP, not behind, "an older base")
+                self._rules.update_sent(site_id, message.round, message.base_version, message.digest())
             case MaskedShare():
                 first = farm.draws.setdefault((message.round, message.attempt), message)
-                require(message == first, "P5: a farm gave two draws for one attempt")
+                self._expect(Invariant.SAME_DRAW, message == first, "two draws")
                 drawn = farm.disk.drawn[:2] == (message.round, message.attempt)
-                require(drawn, "P5: a farm drew before it had saved the check's number")
+                self._expect(Invariant.SAVED_FIRST, drawn, "a draw")
                 farm.answers.setdefault((MaskedShare, message.round, message.attempt), message)
                 readable = np.frombuffer(message.masked, "<u4") / 2**31 < 0.01
-                require(readable.mean() < 0.2, "P5: a draw is not masked")
+                self._expect(Invariant.MASKED, readable.mean() < 0.2, "a draw")
             case Sketch() | MaskTotal():
                 kept = farm.saved and farm.saved.kept[:2] == (message.round, message.attempt)
-                require(kept, "P5: a keeper answered before it had saved the challenge")
+                self._expect(Invariant.SAVED_FIRST, kept, "a keeper's answer")
                 first = farm.answers.setdefault((type(message), message.round, message.attempt), message)
-                require(message == first, "P5: a keeper gave two answers in one attempt")
+                self._expect(Invariant.KEEPER, message == first, "two answers in one attempt")
             case Ack():
-                require(message.round in farm.outcomes_saved, "P4: acknowledged before it was saved")
-                require(message.round >= farm.acknowledged.round, "P4: a farm went back to an older outcome")
+                self._expect(
+                    Invariant.SAVED_FIRST, message.round in farm.outcomes_saved, "an acknowledgement"
+                )
+                self._expect(
+                    Invariant.NEVER_BACK, message.round >= farm.acknowledged.round, "an older outcome"
+                )
+                self._rules.acknowledged(site_id, message.round, message.version)
                 farm.acknowledged = message
 
     def _dispatched(self, farm: Farm, event: events.Dispatched) -> None:
-        battery_kw, version, fallback = event.dispatch[:3]
+        (battery_kw, version, fallback), round = event.dispatch[:3], farm.acknowledged.round
         if version is None:
-            require(fallback and battery_kw <= 0, "P4: a farm with no version charges, or is out of fallback")
-            return
-        require(farm.saved and farm.saved.outcome, "P4: a farm runs a version with no outcome since booting")
-        outcome = self._outcomes[farm.saved.outcome.body]
-        require(version == outcome.version, "P4: a farm runs a version that it has not saved")
-        require(version >= farm.acknowledged.version, "P4: a farm went back to an older version")
-        in_contact = event.feeder_s < outcome.start_s + FALLBACK_AFTER_S
-        require(fallback or in_contact, "P4: a cut-off farm is not in fallback")
+            self._expect(Invariant.CEILING, battery_kw <= 0, "it charges with no version")
+            due = True
+        else:
+            self._expect(Invariant.RUNS_ACKNOWLEDGED, farm.saved and farm.saved.outcome, "none since booting")
+            outcome = self._outcomes[farm.saved.outcome.body]
+            self._expect(Invariant.RUNS_ACKNOWLEDGED, version == outcome.version, "it has saved another")
+            due = is_cut_off((event.feeder_s - outcome.start_s) / 3600)
+        self._rules.version_run(event.site_id, round, version)
+        self._rules.fallback_seen(event.site_id, round, fallback, due, exact=False)
 
     def _ended(self, versions: dict[int, str]) -> None:
-        published = {each.version: each.policy for each in self._outcomes.values() if each.version}
-        digests = {version: policy_sha256(policy) for version, policy in published.items()}
-        require(versions == digests, "P1: the store has lost or changed a version")
+        self._rules.versions_listed(versions)
+        published = {each.version for each in self._outcomes.values() if each.version}
+        self._expect(Invariant.ROUND_ORDER, versions.keys() <= published, "a version of no round")
         roster, last = tuple(sorted(self._rosters[-1])), self._rounds.get(self._calm_from + 2)
-        require(last and last.decided, "liveness: the third round without faults was not decided")
+        self._expect(Invariant.RECOVERY, last and last.decided, "the third calm round was not decided")
         evidence = last.decided.evidence
-        require(evidence.version, f"liveness: the third round without faults: {evidence.verdict.reason}")
-        require(evidence.counted == evidence.checked == roster, "liveness: a farm is still left out")
+        self._expect(
+            Invariant.RECOVERY, evidence.version, "the third calm round: {}", evidence.verdict.reason
+        )
+        self._expect(Invariant.RECOVERY, evidence.counted == evidence.checked == roster, "a farm is left out")
         heard = all(self._farms[site_id].acknowledged.version == evidence.version for site_id in roster)
-        require(heard, "liveness: a farm has not acknowledged the last version")
+        self._expect(Invariant.RECOVERY, heard, "a farm has not acknowledged the last version")

@@ -3,11 +3,12 @@
 import math
 from collections import defaultdict
 
+from lowmere.lab.checker.invariants import Invariant
+from lowmere.lab.checker.signals import LEASE_S
 from lowmere.protocol.messages import Pong, Signal
 from tests.schedules import history as events
-from tests.schedules.checker import Checker, require
+from tests.schedules.checker import Checker
 
-LEASE_S = 3.0
 LIFE_S = 27.0  # with 3 s between a farm's samples, its battery is then on firm within 30 s
 
 
@@ -47,23 +48,23 @@ class LiveChecker(Checker):
 
     def _signalled(self, signal: Signal) -> None:
         self._sent.add(signal)
-        require(self._issued_s(signal) <= self.now_s + 1e-6, "P8: a signal is dated in the future")
+        self._expect(Invariant.SIGNAL, self._issued_s(signal) <= self.now_s + 1e-6, "dated in the future")
         late_s = self._issued_s(signal) - self._replaced_s.get(signal.fence, math.inf)
-        require(late_s <= LEASE_S, "P8: an owner signalled after it was replaced and its lease had ended")
-        require(signal.level is None or -1 <= signal.level <= 1, "P8: a level is out of range")
+        self._expect(Invariant.LEASE, late_s <= LEASE_S, "after its lease had ended")
+        self._expect(Invariant.SIGNAL, signal.level is None or -1 <= signal.level <= 1, "its level")
         stored = {(each.round, each.version) for each in self._outcomes.values()}
-        require((signal.round, signal.version) in stored, "P8: a signal names no stored outcome")
+        self._expect(Invariant.SAID_AFTER_STORED, (signal.round, signal.version) in stored, "a signal")
 
     def _used(self, site_id: str, level: float) -> None:
         signals = [each for each in self._newest[site_id].values() if each.level == level]
-        require(signals, "P8: a farm uses a level that is forged, withdrawn or overtaken")
+        self._expect(Invariant.LEVEL_USED, signals, "forged, withdrawn or overtaken")
         saved = self._farms[site_id].saved
         outcome = self._outcomes[saved.outcome.body] if saved and saved.outcome else None
         held = (outcome.round, outcome.version) if outcome else None
         signals = [each for each in signals if (each.round, each.version) == held]
-        require(signals, "P8: a farm uses a signal that is for another outcome")
+        self._expect(Invariant.LEVEL_USED, signals, "for another outcome")
         age_s = self.now_s - max(map(self._issued_s, signals))
-        require(age_s <= LIFE_S, "P8: a farm uses a signal that has lapsed")
+        self._expect(Invariant.LEVEL_USED, age_s <= LIFE_S, "lapsed")
 
     def _ended(self, versions: dict[int, str]) -> None:
         """A signal needs a round that was checked with the meter, which the faults may have prevented."""
@@ -71,4 +72,4 @@ class LiveChecker(Checker):
         if any(each.verdict.bold_summed_kw for each in decided):
             members = frozenset.intersection(*self._rosters)
             silent = sorted(site_id for site_id in members if self._levels[site_id] is None)
-            require(not silent, f"liveness: a minute after the faults, no signal steers {silent}")
+            self._expect(Invariant.RECOVERY, not silent, "after a minute, no signal steers {}", silent)

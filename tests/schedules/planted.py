@@ -1,4 +1,4 @@
-"""Bugs to plant, each with the words by which the checker must name it."""
+"""Bugs to plant, each with a pattern for the breach that the checker must report."""
 
 import asyncio
 import math
@@ -46,12 +46,12 @@ def around(owner: object, name: str, breach: str, live: bool = False, hostile: b
     return register
 
 
-@around(Etcd, "apply", "P6: an owner stored an entry after it was replaced")
+@around(Etcd, "apply", "FENCED: a replaced owner")
 def no_fence(apply, etcd, conditions, *branches):
     return apply(etcd, [each for each in conditions if each.key != KEYS.owner], *branches)
 
 
-@around(Etcd, "apply", "P1: a past round changed")
+@around(Etcd, "apply", "ROUND_ORDER: a past round changed")
 def no_guard_against_a_late_copy_of_a_transaction(apply, etcd, conditions, *branches):
     return apply(etcd, [each for each in conditions if each.key != KEYS.tip], *branches)
 
@@ -69,47 +69,47 @@ def _unawaited(kind: str) -> Callable:
     return append_without_waiting
 
 
-@around(RoundMachine, "advance", "P1: an outcome was sent before it was stored")
+@around(RoundMachine, "advance", "STORED_FIRST: sent")
 def sends_an_outcome_as_soon_as_it_is_decided(advance, machine, now):
     if isinstance(entry := advance(machine, now), Decided):
         machine._send(list(machine.participants.present), entry.head.outcome)
     return entry
 
 
-around(FeederLog, "append", "P1: a round's base is not the active version")(_unawaited("Decided"))
-around(FeederLog, "append", "P6: a receipt is for an update that is not stored")(_unawaited("Accepted"))
-around(FeederLog, "append", "P5: a challenge for a set that is not stored")(_unawaited("Summed"))
-around(FeederLog, "append", "P5: unmasking a set that is not stored")(_unawaited("Verified"))
+around(FeederLog, "append", "BASE:")(_unawaited("Decided"))
+around(FeederLog, "append", "SAID_AFTER_STORED: a receipt")(_unawaited("Accepted"))
+around(FeederLog, "append", "SAID_AFTER_STORED: a challenge")(_unawaited("Summed"))
+around(FeederLog, "append", "SAID_AFTER_STORED: an unmasking")(_unawaited("Verified"))
 
 
-@around(FeederLog, "load", "P2: counted is not what was accepted")
+@around(FeederLog, "load", "RECEIPT_COUNTS:")
 async def a_new_owner_forgets_the_updates(load, log):
     head, entries = await load(log)
     sealed = {entry.round for entry in entries if type(entry).__name__ == "Sealed"}
     return head, [each for each in entries if not (hasattr(each, "contributions") and each.round in sealed)]
 
 
-@around(FeederLog, "load", "P2: a counted update was rejected")
+@around(FeederLog, "load", "REPEAT: rejected")
 async def a_new_owner_forgets_the_round_before(load, log):
     head, entries = await load(log)
     return head, [entry for entry in entries if entry.round >= log._tip.decided_round]
 
 
-@around(RoundMachine, "_take_update", "P2: a farm was accepted twice")
+@around(RoundMachine, "_take_update", "COUNTED_ONCE: accepted twice")
 def no_deduplication(take, machine, now, site_id, update):
     if (log := machine._log) and machine.phase is Phase.COLLECTING and update.round == log.opened.round:
         log.contributions.pop(site_id, None)
     return take(machine, now, site_id, update)
 
 
-@around(RoundMachine, "_take_update", "P2: an update was not made for this round")
+@around(RoundMachine, "_take_update", "RECEIPT: .* not sent for this round")
 def an_old_update_counts_in_a_new_round(take, machine, now, site_id, update):
     if machine._log:
         update = replace(update, round=machine._log.opened.round, base_version=machine._publisher.version)
     return take(machine, now, site_id, update)
 
 
-@around(RoundMachine, "_merge", "P2: not one weight for each update")
+@around(RoundMachine, "_merge", "MERGE:")
 def the_present_roster_decides_who_counts(merge, machine, log):
     kept = {
         site_id: each for site_id, each in log.contributions.items() if site_id in machine.config.site_ids
@@ -117,17 +117,17 @@ def the_present_roster_decides_who_counts(merge, machine, log):
     return merge(machine, RoundLog(log.opened, kept))
 
 
-@around(check, "reserve_kw", "P3: published over the cap")
+@around(check, "reserve_kw", "WHOLE_FEEDER:")
 def no_reserve(reserve_kw, *arguments):
     return 0 * reserve_kw(*arguments)
 
 
-@around(masked_sum.MaskedSum, "reveal", "P3: the sum is not the checked farms' draws")
+@around(masked_sum.MaskedSum, "reveal", "SUM: it is not the checked farms' draws")
 def the_sum_is_a_little_low(reveal, *arguments):
     return 0.99 * reveal(*arguments)
 
 
-@around(FarmMachine, "received", "P4: acknowledged before it was saved")
+@around(FarmMachine, "received", "SAVED_FIRST: an acknowledgement")
 def no_save_before_acknowledging(received, machine, moment, message):
     reaction = received(machine, moment, message)
     if not (reaction.save and isinstance(message, SignedOutcome)):
@@ -136,7 +136,7 @@ def no_save_before_acknowledging(received, machine, moment, message):
     return Reaction(reply=reaction.reply)
 
 
-@around(Trust, "adopt", "P4: a farm went back")
+@around(Trust, "adopt", "NEVER_BACK:")
 def a_farm_takes_any_outcome(adopt, trust, *arguments):
     outcome, trust.outcome = trust.outcome, None
     reaction = adopt(trust, *arguments)
@@ -144,87 +144,87 @@ def a_farm_takes_any_outcome(adopt, trust, *arguments):
     return reaction
 
 
-@around(LimitSelector, "running_version", "P4: a farm runs a version with no outcome since booting")
+@around(LimitSelector, "running_version", "RUNS_ACKNOWLEDGED: none since booting")
 def a_farm_runs_what_is_on_its_disk(running_version, limits, moment):
     if limits._trust.rebooted and limits._trust.outcome:
         limits._trust.heard_uptime_s = moment.uptime_s
     return running_version(limits, moment)
 
 
-@around(Schedule, "admit", "P4: a farm went back")
+@around(Schedule, "admit", "NEVER_BACK:")
 def a_replaced_owner_answers_a_rebooted_farm(admit, schedule, site_id, rebooted):
     return admit(schedule, site_id, False)
 
 
 PLANTED["no_fallback"] = (
     lambda patch: patch.setattr(active_limits, "CONTACT_ROUNDS", math.inf),
-    "P4: a cut-off farm is not in fallback",
+    "FALLBACK:",
 )
 
 
 PLANTED["one_signature_is_a_majority"] = (
     lambda patch: patch.setattr(ReplicaList, "majority", 1),
-    "P1: an outcome was sent with too few signatures",
+    "SIGNED: sent",
 )
 
 
-@around(masks, "masked_share", "P5: a draw is not masked")
+@around(masks, "masked_share", "MASKED:")
 def no_mask(masked_share, levels, blinds, masks, commitment):
     return masked_share(levels, blinds, 0 * masks, commitment)
 
 
-@around(masks.Keyring, "levels", "P3: a draw is not its farm's values")
+@around(masks.Keyring, "levels", "DRAW: out by over a step")
 def a_farm_draws_a_level_too_low(levels, *arguments):
     return (levels(*arguments) - 1).clip(0)
 
 
-@around(RoundMachine, "_finish_check", "P5: a round has too many checks")
+@around(RoundMachine, "_finish_check", "FEW_CHECKS: too many")
 def an_owner_checks_again_and_again(finish, machine, now, log, attempt):
     machine._abandon_session()
     return Attempted(log.opened.round, log.attempts + 1, tuple(map(tuple, attempt.groups)))
 
 
-@around(FarmKeeper, "sketch", "P5: a keeper gave two answers", hostile=True)
+@around(FarmKeeper, "sketch", "KEEPER: two answers in one attempt", hostile=True)
 def a_keeper_answers_any_challenge(sketch, keeper, moment, query):
     if keeper._keeping and keeper._keeping[0][:2] == (query.round, query.attempt):
         keeper._trust.saved, keeper._keeping = replace(keeper._trust.saved, kept=(0, 0, b"")), None
     return sketch(keeper, moment, query)
 
 
-@around(KeeperSession, "total", "P5: a keeper gave two answers", hostile=True)
+@around(KeeperSession, "total", "KEEPER: two answers in one attempt", hostile=True)
 def a_keeper_totals_any_set(total, session, *arguments):
     session._total = None
     return total(session, *arguments)
 
 
-@around(masked_sum, "holds", "P7: a draw that is out of range is in a sum", hostile=True)
+@around(masked_sum, "holds", "IN_RANGE: out of range", hostile=True)
 def proofs_are_not_checked(holds, *arguments):
     return True
 
 
-@around(masked_sum.MaskedSum, "judge", "P7: an honest farm is named", hostile=True)
+@around(masked_sum.MaskedSum, "judge", "NAMED: an honest farm", hostile=True)
 def a_farm_is_named_when_its_keepers_differ(judge, *arguments):
     verdict = judge(*arguments)
     return verdict._replace(named=dict.fromkeys(verdict.left_out, ""), disputed=frozenset())
 
 
-@around(RoundLog, "apply", "P5: an attempt's number was used twice")
+@around(RoundLog, "apply", "ONE_SET: a number used twice")
 def attempts_are_not_counted(apply, log, entry):
     return None if isinstance(entry, Attempted) else apply(log, entry)
 
 
-@around(FarmMachine, "received", "P5: a keeper answered before it had saved")
+@around(FarmMachine, "received", "SAVED_FIRST: a keeper's answer")
 def a_keeper_saves_nothing(received, machine, moment, message):
     reaction = received(machine, moment, message)
     return Reaction(reply=reaction.reply) if isinstance(message, Query) else reaction
 
 
-@around(FarmRound, "evaluate", "P5: a farm drew before it had saved")
+@around(FarmRound, "evaluate", "SAVED_FIRST: a draw")
 def a_farm_does_not_save_its_checks(evaluate, *arguments):
     return Reaction(reply=evaluate(*arguments).reply)
 
 
-@around(RoundMachine, "stored", "liveness")
+@around(RoundMachine, "stored", "RECOVERY:")
 def attempts_run_out_for_good(stored, machine, now, entry):
     attempts = machine._attempts_here
     stored(machine, now, entry)
@@ -232,7 +232,7 @@ def attempts_run_out_for_good(stored, machine, now, entry):
         machine._attempts_here = attempts
 
 
-@around(RoundMachine, "_take_answer", "raised")
+@around(RoundMachine, "_take_answer", "NO_CRASH:")
 def a_draw_is_assumed_to_have_a_check(take, machine, site_id, answer):
     assert machine.session or isinstance(answer, Sketch | MaskTotal)
     return take(machine, site_id, answer)
@@ -240,42 +240,42 @@ def a_draw_is_assumed_to_have_a_check(take, machine, site_id, answer):
 
 PLANTED_LIVE["a_signal_never_lapses"] = (
     lambda patch: patch.setattr(signal, "LIFE_S", math.inf),
-    "P8: a farm uses a signal that has lapsed",
+    "LEVEL_USED: lapsed",
 )
 
 
-@around(SignalReceiver, "synchronised", "P8: a farm uses a signal that has lapsed", live=True)
+@around(SignalReceiver, "synchronised", "LEVEL_USED: lapsed", live=True)
 def a_signal_is_dated_by_its_arrival(synchronised, receiver, pong):
     synchronised(receiver, replace(pong, uptime_s=-1e9))
 
 
-@around(SignalReceiver, "heard", "P8: a farm uses a level that is forged, withdrawn or overtaken", live=True)
+@around(SignalReceiver, "heard", "LEVEL_USED: forged, withdrawn or overtaken", live=True)
 def a_replayed_signal_is_accepted(heard, receiver, uptime_s, signal):
     receiver._newest, receiver._signal = {}, None
     heard(receiver, uptime_s, signal)
 
 
-@around(SignalReceiver, "heard", "P8: a farm uses a level that is forged, withdrawn or overtaken", live=True)
+@around(SignalReceiver, "heard", "LEVEL_USED: forged, withdrawn or overtaken", live=True)
 def a_withdrawal_is_ignored(heard, receiver, uptime_s, signal):
     if signal.level is not None:
         heard(receiver, uptime_s, signal)
 
 
-@around(signal, "is_signed", "P8: a farm uses a level that is forged, withdrawn or overtaken", live=True)
+@around(signal, "is_signed", "LEVEL_USED: forged, withdrawn or overtaken", live=True)
 def no_signature_is_checked(is_signed, *arguments):
     return True
 
 
-@around(SignalReceiver, "level", "P8: a farm uses a signal that is for another outcome", live=True)
+@around(SignalReceiver, "level", "LEVEL_USED: for another outcome", live=True)
 def a_signal_is_not_bound_to_its_outcome(level, receiver, uptime_s, outcome):
     return level(receiver, uptime_s, outcome and receiver._signal)
 
 
-@around(Lease, "is_held", "P8: an owner signalled after it was replaced", live=True)
+@around(Lease, "is_held", "LEASE: after its lease had ended", live=True)
 def an_old_owner_keeps_signalling(is_held, lease):
     return True
 
 
-@around(SignalReceiver, "needs_sync", "liveness: a minute after the faults", live=True)
+@around(SignalReceiver, "needs_sync", "RECOVERY: after a minute", live=True)
 def a_farm_pings_only_its_first_owner(needs_sync, receiver, uptime_s):
     return receiver._sync is None

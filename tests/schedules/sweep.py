@@ -35,7 +35,7 @@ def attempt(seed: int, live: bool = False, hostile: bool = False) -> tuple[str |
     except Breach as breach:
         options = f"--first {seed} --trace" + " --live" * live + " --hostile" * hostile
         return f"{breach}. Seed {seed}: python -m tests.schedules {options}", tally
-    return None, tally
+    return None, tally + Counter({f"judged: {each.name}": n for each, n in checker.report.checked.items()})
 
 
 def sweep(

@@ -1,11 +1,14 @@
 import os
+import re
 import subprocess
 import sys
 from pathlib import Path
 
 import pytest
 
+from lowmere.lab.checker.invariants import Events, judged_with
 from lowmere.protocol.messages import Open
+from tests.schedules.checker import RECORDED
 from tests.schedules.faults import BLOWS, CHANCES
 from tests.schedules.history import OwnerSaid
 from tests.schedules.live import LIVE_BLOWS
@@ -40,6 +43,9 @@ def test_the_first_schedules_with_a_hostile_farm_keep_every_promise():
     failures, tallies = zip(*(attempt(seed, hostile=True) for seed in range(QUICK_SEEDS)), strict=True)
     assert [failure for failure in failures if failure] == []
     assert any(tally["farms named"] for tally in tallies)
+    assert [
+        each for each in judged_with(RECORDED) if not any(f"judged: {each.name}" in n for n in tallies)
+    ] == []
 
 
 def test_the_first_schedules_of_the_live_signal_keep_every_promise():
@@ -52,6 +58,7 @@ def test_more_schedules_of_the_live_signal_keep_every_promise():
     assert not failures, "\n".join(failures[:10])
     expected = [f"fault: {kind}" for kind in (*CHANCES, *BLOWS, *LIVE_BLOWS)]
     expected += ["signals from a replaced owner", "signals withdrawn", "samples on a signal"]
+    expected += [f"judged: {each.name}" for each in judged_with(Events.COMMITS | Events.SIGNALS)]
     assert [name for name in expected if not tally[name]] == []
 
 
@@ -62,7 +69,7 @@ def test_a_planted_bug_is_caught_and_its_seed_is_given(bug, monkeypatch):
     plant(monkeypatch)
     for seed in range(2000):
         failure, _ = attempt(seed, live=bug in PLANTED_LIVE, hostile=bug in PLANTED_HOSTILE)
-        if failure and failure.startswith(breach):
+        if failure and re.match(breach, failure):
             assert f"--first {seed} " in failure
             print(f"caught at seed {seed}")
             return

@@ -12,6 +12,7 @@ from lowmere.grid.site import DAY, INTERVALS_PER_HOUR, Site
 from lowmere.lab.checker.invariants import CheckReport, Invariant
 from lowmere.lab.checker.meter import SiteTraces
 from lowmere.lab.checker.operator_actions import OperatorActions
+from lowmere.lab.checker.rules import Rules, is_cut_off
 from lowmere.lab.checker.signals import HeardSignals
 from lowmere.lab.checker.steps import SLACK_KW, Limits, Steps
 from lowmere.lab.plant.feeder_meter import STEP_S
@@ -20,7 +21,6 @@ from lowmere.limits.scales import CLOSED
 from lowmere.protocol.messages import Signal
 from lowmere.protocol.outcome import Outcome
 
-CONTACT_ROUNDS = 3.5
 WAIT_ROUNDS = 0.25  # for the outcome of a round whose opening it has heard
 
 
@@ -35,17 +35,17 @@ class SteppedRun(NamedTuple):
 
 class DispatchCheck:
     def __init__(
-        self, site: Site, booted_s: float, meter: SiteTraces, operated: OperatorActions, tally: CheckReport
+        self, site: Site, booted_s: float, meter: SiteTraces, operated: OperatorActions, report: CheckReport
     ) -> None:
         self.outcome: Outcome | None = None  # the last that it acknowledged since it booted
         self.open_round = 0
         self.wrong_clock = False
-        self.signals, self._steps = HeardSignals(), Steps(site, booted_s, operated, tally)
+        self.signals, self._steps = HeardSignals(), Steps(site, booted_s, operated, report)
         self._stepped_as: set[tuple[int | None, bool]] = set()  # in this interval: the version, and fallback
         self._booted_s = booted_s
         self._share_through = -1  # the last round whose outcome leaves it in fallback, by order
         self._is_newly_ordered = False  # sent to its share in this interval
-        self._site, self._meter, self._operated, self._tally = site, meter, operated, tally
+        self._site, self._meter, self._operated, self._report = site, meter, operated, report
 
     def send_to_share(self, round: int) -> None:
         self._is_newly_ordered = True
@@ -58,7 +58,7 @@ class DispatchCheck:
         if not len(times_s):
             return
         interval = int(run.first_s // INTERVAL_S)
-        due = self._is_ordered_to_share(round) or self._rounds_of_silence(interval) >= CONTACT_ROUNDS
+        due = self._is_ordered_to_share(round) or is_cut_off(self._rounds_of_silence(interval))
         self._stepped_as.add((self.outcome.version if self.outcome else None, due))
         if self.wrong_clock:
             self._meter.discard(interval)
@@ -70,9 +70,9 @@ class DispatchCheck:
         limits = Limits(self._meter.net_kw(interval), firm_kw, bold_kw, share_kw)
         self._steps.judge(round, times_s, run.stored_kwh, run.battery_kw, limits, levels)
 
-    def judge(self, event: Dispatched, round: int, highest_version: int) -> None:
-        """`highest_version` was acknowledged in this boot or an earlier one."""
-        expect, (battery_kw, version, fallback) = self._tally.expect, event.dispatch[:3]
+    def judge(self, event: Dispatched, round: int, rules: Rules) -> None:
+        """Judges one interval's dispatch, after its steps. `rules` remembers the farm's earlier boots."""
+        expect, (battery_kw, version, fallback) = self._report.expect, event.dispatch[:3]
         where = f"{event.site_id}, interval {event.interval}"
         held = self.outcome.version if self.outcome else None
         stepped_as, self._stepped_as = self._stepped_as, set()
@@ -81,26 +81,18 @@ class DispatchCheck:
         if stepped_as:
             self._steps.close(event, round)
         if self._booted_s > event.interval * INTERVAL_S:
-            self._tally.notes["intervals that a reboot cut short, judged only by their steps"] += 1
+            self._report.notes["intervals that a reboot cut short, judged only by their steps"] += 1
             return
         # If it changed in mid-interval, the dispatch is in fallback only if every step was.
-        is_earlier = (version, fallback) in stepped_as and version != held
-        newest = is_earlier or (version == held and (version is None or version >= highest_version))
-        example = "{}: ran {}, held {}, acknowledged {}"
-        expect(Invariant.RUNS_ACKNOWLEDGED, newest, example, where, version, held, highest_version)
-        silence = self._rounds_of_silence(event.interval)
-        ordered = self._is_ordered_to_share(round)
-        if ordered:
-            self._tally.notes["dispatches by farms that had been sent to their shares"] += 1
-        due = all(each for _, each in stepped_as) if stepped_as else ordered or silence >= CONTACT_ROUNDS
-        expect(
-            Invariant.FALLBACK,
-            fallback == due or (is_newly_ordered and not self._site.battery.kw),
-            "{}: fallback is {} after {} rounds",
-            where,
-            fallback,
-            silence,
-        )
+        if version == held or (version, fallback) not in stepped_as:
+            expect(Invariant.RUNS_ACKNOWLEDGED, version == held, "{}: ran {}, held {}", where, version, held)
+            rules.version_run(event.site_id, round, version)
+        if ordered := self._is_ordered_to_share(round):
+            self._report.notes["dispatches by farms that had been sent to their shares"] += 1
+        due = ordered or is_cut_off(self._rounds_of_silence(event.interval))
+        due = all(each for _, each in stepped_as) if stepped_as else due
+        if self._site.battery.kw or not is_newly_ordered:
+            rules.fallback_seen(event.site_id, round, fallback, due, exact=True)
         if self.wrong_clock:
             self._meter.discard(event.interval)
             expect(Invariant.WRONG_CLOCK, battery_kw == 0, "{}: {:.1f} kW", where, battery_kw)
@@ -146,11 +138,11 @@ class DispatchCheck:
         return spare_kwh * self._site.battery.efficiency * INTERVALS_PER_HOUR
 
     def _expect_under(
-        self, claim: Invariant, round: int, example: str, where: str, kw: float, *, most_kw: float
+        self, invariant: Invariant, round: int, example: str, where: str, kw: float, *, most_kw: float
     ) -> None:
         holds = kw <= most_kw + SLACK_KW
-        if self._operated.can_judge(self._tally, claim, round, holds):
-            self._tally.expect(claim, holds, example, where, kw, most_kw)
+        if self._operated.can_judge(self._report, invariant, round, holds):
+            self._report.expect(invariant, holds, example, where, kw, most_kw)
 
     def _allowance(self, interval: int, fallback: bool) -> float:
         outcome, slot = self.outcome, interval % DAY

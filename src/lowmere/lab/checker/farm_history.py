@@ -13,6 +13,7 @@ from lowmere.lab.checker.invariants import CheckReport, Invariant
 from lowmere.lab.checker.keeper import MAX_CHECKS, KeeperCheck
 from lowmere.lab.checker.meter import SiteTraces
 from lowmere.lab.checker.observations import Observations, Upload
+from lowmere.lab.checker.rules import Rules
 from lowmere.lab.checker.run_data import Lost, RunData
 from lowmere.lab.run.history import (
     AnyEvent,
@@ -48,15 +49,15 @@ from lowmere.protocol.outcome import Outcome
 
 
 class FarmHistory:
-    def __init__(self, archive: RunData, site_id: str, testimony: Observations, tally: CheckReport) -> None:
-        self._archive, self._site_id, self._testimony, self._tally = archive, site_id, testimony, tally
-        self._site, self._feeder_id = archive.fleet.site(site_id), archive.fleet.feeder_of(site_id).feeder_id
-        self._operated = archive.operated[self._feeder_id]
-        self._opener = Draws(archive, site_id, testimony, self._expect)
-        self._battery_kw = np.zeros(archive.rounds * INTERVALS_PER_HOUR)
+    def __init__(self, data: RunData, site_id: str, observed: Observations, report: CheckReport) -> None:
+        self._data, self._site_id, self._observed, self._report = data, site_id, observed, report
+        self._site, self._feeder_id = data.fleet.site(site_id), data.fleet.feeder_of(site_id).feeder_id
+        self._operated = data.operated[self._feeder_id]
+        self._shares = Draws(data, site_id, observed, self._expect)
+        self._battery_kw = np.zeros(data.rounds * INTERVALS_PER_HOUR)
         self._round = 1  # The history is whole before this one.
         self._sealed = 0  # the last round that it knows to be sealed
-        self._highest = Ack(0, 0)
+        self._rules, self._highest = Rules(report, self._feeder_id), Ack(0, 0)
         self._acknowledged: dict[int, Outcome] = {}
         self._drew: set[int] = set()  # rounds
         self._forget(None, -np.inf)
@@ -67,13 +68,13 @@ class FarmHistory:
             self._replay(event)
         except Lost:
             self._lost = True
-            self._tally.notes["times that a history named a message that was lost"] += 1
+            self._report.notes["times that a history named a message that was lost"] += 1
 
     def finish(self) -> None:
         """After its last event."""
-        self._blind_until(self._archive.rounds)
-        self._opener.testify()
-        self._testimony.battery_kw = self._testimony.battery_kw + self._battery_kw
+        self._blind_until(self._data.rounds)
+        self._shares.testify()
+        self._observed.battery_kw = self._observed.battery_kw + self._battery_kw
         self._account_for_absences()
 
     def _replay(self, event: AnyEvent | SteppedRun) -> None:
@@ -82,14 +83,14 @@ class FarmHistory:
         elif self._lost:
             return
         elif isinstance(event, SteppedRun):
-            self._conduct.judge_steps(event, self._archive.round_at(int(event.first_s // INTERVAL_S)))
+            self._dispatches.judge_steps(event, self._data.round_at(int(event.first_s // INTERVAL_S)))
         elif isinstance(event, Synchronised):
-            self._conduct.signals.synchronised(event.pong)
+            self._dispatches.signals.synchronised(event.pong)
         elif isinstance(event, Dispatched):
             self._dispatched_kw[event.interval] = event.dispatch.battery_kw
-            self._conduct.judge(event, self._archive.round_at(event.interval), self._highest.version)
-            self._battery_kw[event.interval - self._archive.first_interval] = event.dispatch.battery_kw
-            self._round = self._archive.round_at(event.interval + 1)
+            self._dispatches.judge(event, self._data.round_at(event.interval), self._rules)
+            self._battery_kw[event.interval - self._data.first_interval] = event.dispatch.battery_kw
+            self._round = self._data.round_at(event.interval + 1)
         elif isinstance(event, Sent):
             self._sent(event)
         elif isinstance(event, Received):
@@ -99,35 +100,35 @@ class FarmHistory:
 
     def _forget(self, disk: OnDisk | None, booted_s: float) -> None:
         """What a boot starts afresh."""
-        self._meter = SiteTraces(self._archive.fleet, self._site_id)
-        self._conduct = DispatchCheck(self._site, booted_s, self._meter, self._operated, self._tally)
+        self._meter = SiteTraces(self._data.fleet, self._site_id)
+        self._dispatches = DispatchCheck(self._site, booted_s, self._meter, self._operated, self._report)
         self._dispatched_kw: dict[int, float] = {}  # by interval
-        self._keeping = KeeperCheck(disk, self._expect)
+        self._keeper = KeeperCheck(disk, self._expect)
         self._checks: dict[tuple[int, int], Check] = {}
         self._draws: dict[tuple[int, int], bytes] = {}
         self._offered: Outcome | None = None
 
     def _booted(self, event: Booted) -> None:
-        self._testimony.replica_lists.add(event.replica_list)
-        if (round := self._archive.round_at(int(event.now_s // INTERVAL_S))) > 0:
-            self._tally.notes["farm reboots"] += 1
+        self._observed.replica_lists.add(event.replica_list)
+        if (round := self._data.round_at(int(event.now_s // INTERVAL_S))) > 0:
+            self._report.notes["farm reboots"] += 1
             self._blind_until(round)
         # With no meter an interval is one step, which no boot can cut short.
         self._forget(
-            event.disk, event.now_s if self._archive.fleet.feeder_of(self._site_id).metered else -np.inf
+            event.disk, event.now_s if self._data.fleet.feeder_of(self._site_id).metered else -np.inf
         )
         self._lost = False
-        on_disk = self._archive.outcome(event.disk.outcome).round if event.disk.outcome else 0
+        on_disk = self._data.outcome(event.disk.outcome).round if event.disk.outcome else 0
         if on_disk < self._highest.round:
-            self._tally.notes["farm reboots with an old, empty or corrupt disk"] += 1
+            self._report.notes["farm reboots with an old, empty or corrupt disk"] += 1
 
     def _blind_until(self, round: int) -> None:
         if self._round <= round:
-            self._testimony.blind.setdefault(self._site_id, []).append(range(self._round, round + 1))
+            self._observed.blind.setdefault(self._site_id, []).append(range(self._round, round + 1))
 
     def _received(self, message: bytes | str) -> None:
-        rounds = self._testimony.rounds
-        match got := self._archive.large(message) if isinstance(message, str) else to_farm(message):
+        rounds = self._observed.rounds
+        match got := self._data.large(message) if isinstance(message, str) else to_farm(message):
             case Receipt():
                 upload = self._upload(got.round)
                 upload.receipts = tuple({*upload.receipts, got.digest})
@@ -148,23 +149,23 @@ class FarmHistory:
             case Unmask():
                 rounds[got.round].sets.add((got.attempt, tuple(sorted(got.left_out)), got.farms))
             case SignedOutcome():
-                round = self._archive.outcome(str(message)).round
+                round = self._data.outcome(str(message)).round
                 rounds[round].outcomes.add(str(message))
                 self._sealed = max(self._sealed, round)
 
     def _heard(self, event: Heard) -> None:
-        match got := self._archive.large(event.message):
+        match got := self._data.large(event.message):
             case Open():
-                self._conduct.open_round = max(self._conduct.open_round, got.round)
-                self._conduct.wrong_clock = abs(event.wall_s - got.sent_s) > MAX_SKEW_S
+                self._dispatches.open_round = max(self._dispatches.open_round, got.round)
+                self._dispatches.wrong_clock = abs(event.wall_s - got.sent_s) > MAX_SKEW_S
             case Check():
                 self._checks.setdefault((got.round, got.attempt), got)
             case Query() | Unmask():
-                self._keeping.heard(got)
+                self._keeper.heard(got)
             case SignedOutcome():
-                self._offered = self._archive.outcome(event.message)
+                self._offered = self._data.outcome(event.message)
             case FallBack():
-                self._conduct.send_to_share(got.round)
+                self._dispatches.send_to_share(got.round)
 
     def _sent(self, event: Sent) -> None:
         try:
@@ -177,10 +178,10 @@ class FarmHistory:
             case MaskedShare():
                 self._sent_draw(message, event.disk)
             case Sketch() if event.disk:
-                self._keeping.sent(message, event.disk)
+                self._keeper.sent(message, event.disk)
             case MaskTotal() if event.disk:
-                self._keeping.sent(message, event.disk)
-                self._testimony.rounds[message.round].totals[message.attempt, self._site_id] = message.total
+                self._keeper.sent(message, event.disk)
+                self._observed.rounds[message.round].totals[message.attempt, self._site_id] = message.total
             case Ack() if event.disk:
                 self._sent_ack(message, event.disk)
 
@@ -194,16 +195,15 @@ class FarmHistory:
             upload.in_time.append(update)
 
     def _sent_ack(self, ack: Ack, disk: OnDisk) -> None:
-        saved = self._archive.outcome(disk.outcome) if disk.outcome else None
+        saved = self._data.outcome(disk.outcome) if disk.outcome else None
         on_disk = Ack(saved.round, saved.version) if saved else None
         self._expect(
             Invariant.SAVED_FIRST, on_disk == ack, ack.round, "sent {}, but its disk had {}", ack, on_disk
         )
-        forward = ack.version >= self._highest.version
-        self._expect(Invariant.NEVER_BACK, forward, ack.round, "sent {} after {}", ack, self._highest)
+        self._rules.acknowledged(self._site_id, ack.round, ack.version)
         self._highest = max(self._highest, ack, key=lambda each: (each.version, each.round))
         if outcome := saved if on_disk == ack else self._offered:
-            self._conduct.outcome = outcome
+            self._dispatches.outcome = outcome
             self._acknowledged[ack.round] = outcome
 
     def _sent_draw(self, draw: MaskedShare, disk: OnDisk | None) -> None:
@@ -222,22 +222,22 @@ class FarmHistory:
             return
         self._drew.add(draw.round)
         self._expect(Invariant.FEW_CHECKS, draw.attempt <= MAX_CHECKS, draw.round, "drew in {}", attempt)
-        self._opener.judge(check, draw, self._meter, self._dispatched_kw)
+        self._shares.judge(check, draw, self._meter, self._dispatched_kw)
 
     def _account_for_absences(self) -> None:
-        meter = SiteTraces(self._archive.fleet, self._site_id)
-        for round, evidence in self._archive.evidence[self._feeder_id].items():
-            if self._site_id in self._archive.checked[self._feeder_id, round]:
+        meter = SiteTraces(self._data.fleet, self._site_id)
+        for round, evidence in self._data.evidence[self._feeder_id].items():
+            if self._site_id in self._data.checked[self._feeder_id, round]:
                 continue
-            now, policy = self._archive.start_of(round), evidence.policy
+            now, policy = self._data.start_of(round), evidence.policy
             if policy:
-                testimony = self._testimony.rounds[round]
-                testimony.unchecked_kw += meter.worst_cases_kw(now, [policy])[0]
-                testimony.charging_kw += self._charging_kw(unpack(policy.allowances.firm), round)
+                observed = self._observed.rounds[round]
+                observed.unchecked_kw += meter.worst_cases_kw(now, [policy])[0]
+                observed.charging_kw += self._charging_kw(unpack(policy.allowances.firm), round)
             if evidence.limit.bold_allowance:
-                testimony, bold = self._testimony.rounds[round], unpack(evidence.limit.bold_allowance)
-                testimony.unchecked_bold_kw += meter.bold_cases_kw(now, bold[None])[0]
-                testimony.charging_bold_kw += self._charging_kw(bold, round)
+                observed, bold = self._observed.rounds[round], unpack(evidence.limit.bold_allowance)
+                observed.unchecked_bold_kw += meter.bold_cases_kw(now, bold[None])[0]
+                observed.charging_bold_kw += self._charging_kw(bold, round)
 
     def _charging_kw(self, allowance: Floats, round: int) -> Floats:
         battery = self._site.battery
@@ -253,8 +253,8 @@ class FarmHistory:
         return allowance
 
     def _upload(self, round: int) -> Upload:
-        return self._testimony.rounds[round].uploads.setdefault(self._site_id, Upload())
+        return self._observed.rounds[round].uploads.setdefault(self._site_id, Upload())
 
-    def _expect(self, claim: Invariant, holds: object, round: int, example: str, *values: object) -> None:
-        if self._operated.can_judge(self._tally, claim, round, holds):
-            self._tally.expect(claim, holds, "{}, round {}: " + example, self._site_id, round, *values)
+    def _expect(self, invariant: Invariant, holds: object, round: int, example: str, *values: object) -> None:
+        if self._operated.can_judge(self._report, invariant, round, holds):
+            self._report.expect(invariant, holds, "{}, round {}: " + example, self._site_id, round, *values)

@@ -1,11 +1,16 @@
-"""Every promise, as claims that a history can show to be false, and the tally of how they fared."""
+"""The one list of invariants, and the report of how a history fared against them.
+
+Three checks record different events, and each judges the invariants that its events allow: `lowmere verify`,
+the seeded schedules in tests/schedules, and the operations check in tests/operations_check.
+"""
 
 from collections import Counter
 from dataclasses import dataclass, field
-from enum import Enum
+from enum import Enum, Flag, auto
 
-EXAMPLES = 3  # kept of each broken claim
+EXAMPLES = 3  # kept of each broken invariant
 
+# Those on which `lowmere verify` gives a verdict.
 PROMISES = {
     "P1": "a published version is stored, and its number has one meaning",
     "P2": "an accepted update counts once, in its own round",
@@ -13,84 +18,142 @@ PROMISES = {
     "P4": "farms never go back, and fall back on time",
     "P5": "raw readings stay on the farm",
     "P6": "nothing confirmed is lost",
-    "P7": "a hostile farm can only keep silent, or claim what fits its connection",
+    "P7": "a hostile farm can only keep silent, or invariant what fits its connection",
     "P8": "a live signal releases only what was checked; batteries keep to the connection and the backup",
     "Cap": "batteries cause no breach",
 }
 
 
+class Events(Flag):
+    """The kinds of event that a check may record."""
+
+    ROUNDS = auto()  # updates, receipts, counts, versions, acknowledgements and fallback
+    WIRE = auto()  # whole messages, the farms' secrets that open them, and each round's evidence
+    DISKS = auto()  # farms' boots and saves
+    HEARD = auto()  # all that each farm received, and all that the store held at the end
+    FLEET = auto()  # farms' real traces, caps and training, and their batteries' power
+    SIGNALS = auto()  # live signals, and changes of owner
+    COMMITS = auto()  # every transaction of the store, in one order with every message
+    CALM = auto()  # when the faults ended, and any crash
+    CALLS = auto()  # operators' and installers' calls, with their answers
+
+
+ROUNDS, WIRE, DISKS, HEARD, FLEET, SIGNALS, COMMITS, CALM, CALLS = Events
+
+
 class Invariant(Enum):
-    SIGNED = "P1", "outcomes received bear the signatures of a majority of replicas"
-    ONE_OUTCOME = "P1", "rounds have one outcome"
-    ONE_POLICY = "P1", "versions have one policy"
-    STORED_FIRST = "P1", "outcomes received are the ones that the store holds"
-    ONE_OPENING = "P1", "rounds and attempts are the same for all farms"
-    BASE = "P1", "rounds build on the last published version"
+    """Something that a history can show to be false: its promise, the events that it needs, and its text."""
 
-    RECEIPT = "P2", "receipts are for one update, sent in time on the round's base"
-    RECEIPT_COUNTS = "P2", "updates with a receipt are counted"
-    COUNTED_ONCE = "P2", "counted updates were sent in time, and count once"
-    LATE_DROPPED = "P2", "late, stale or rejected updates are left out"
-    MERGE = "P2", "merges are recomputed from the accepted updates"
+    SIGNED = "P1", WIRE, "outcomes received bear the signatures of a majority of replicas"
+    ONE_OUTCOME = "P1", HEARD, "rounds have one outcome"
+    ONE_POLICY = "P1", ROUNDS, "sightings of a version show one policy"
+    STORED_FIRST = "P1", WIRE, "outcomes received are the ones that the store holds"
+    ONE_OPENING = "P1", HEARD, "rounds and attempts are the same for all farms"
+    BASE = "P1", WIRE, "rounds build on the last published version"
+    ROUND_ORDER = "P1", COMMITS, "rounds are stored one after another, and don't change once decided"
 
-    DRAW = "P3", "draws are the farm's own worst case, rounded at random by under one step"
-    CANDIDATE = "P3", "published policies are made of checked candidates"
-    SUM = "P3", "checked sums are recomputed from the traces"
-    UPPER_BOUND = "P3", "checked sums are at least the farms' true sums plus their noise"
-    UNDER_CAP = "P3", "published sums and their reserves are under the cap"
-    RESERVE = "P3", "reserves hold the unchecked farms' peaks and charging"
-    WHOLE_FEEDER = "P3", "published versions fit with unchecked farms' true worst cases"
-    BOLD_DRAW = "P3", "draws under bold allowances, and the last hour's, are the farm's own, so rounded"
-    BOLD_CANDIDATE = "P3", "bold allowances are bounded by checked candidates, and are never below firm"
-    BOLD_SUM = "P3", "bold sums are recomputed from the traces"
-    BOLD_UNDER_CAP = "P3", "bold sums and their reserves are under the cap"
-    BOLD_RESERVE = "P3", "bold reserves hold the unchecked farms' peaks and charging"
-    BOLD_WHOLE_FEEDER = "P3", "bold allowances fit with unchecked farms' true draws"
-    PEAK = "P3", "checked peaks are the firm or bold total that is nearest to the cap"
-    REFUSAL = "P3", "refusals keep the previous version"
+    RECEIPT = "P2", ROUNDS, "receipts are for one update, sent in time on the round's base"
+    RECEIPT_COUNTS = "P2", ROUNDS, "rounds count every update that has a receipt"
+    COUNTED_ONCE = "P2", ROUNDS, "rounds count only updates that were sent in time, and each once"
+    LATE_DROPPED = "P2", WIRE, "late, stale or rejected updates are left out"
+    MERGE = "P2", WIRE, "merges are recomputed from the accepted updates"
+    REPEAT = "P2", COMMITS, "exact repeats of a counted update are not rejected"
 
-    NEVER_BACK = "P4", "acknowledgements never go back, through reboots too"
-    RUNS_ACKNOWLEDGED = "P4", "dispatches run the newest version acknowledged; after a boot, none"
-    FALLBACK = "P4", "dispatches are in fallback exactly when they should be"
-    SHARE = "P4", "dispatches in fallback keep to the share"
-    CEILING = "P4", "charges stay under the allowance and the limit"
-    WRONG_CLOCK = "P4", "dispatches on a wrong clock are idle"
+    DRAW = "P3", WIRE, "draws are the farm's own worst case, rounded at random by under one step"
+    CANDIDATE = "P3", WIRE, "published policies are made of checked candidates"
+    SUM = "P3", WIRE, "checked sums are recomputed from the traces"
+    UPPER_BOUND = "P3", WIRE, "checked sums are at least the farms' true sums plus their noise"
+    UNDER_CAP = "P3", FLEET, "published sums and their reserves are under the cap"
+    RESERVE = "P3", FLEET, "reserves hold the unchecked farms' peaks and charging"
+    WHOLE_FEEDER = "P3", WIRE, "published versions fit with unchecked farms' true worst cases"
+    BOLD_DRAW = "P3", FLEET, "bold draws, and the last hour's, are the farm's own, so rounded"
+    BOLD_CANDIDATE = "P3", FLEET, "bold allowances are bounded by checked candidates, and not below firm"
+    BOLD_SUM = "P3", FLEET, "bold sums are recomputed from the traces"
+    BOLD_UNDER_CAP = "P3", FLEET, "bold sums and their reserves are under the cap"
+    BOLD_RESERVE = "P3", FLEET, "bold reserves hold the unchecked farms' peaks and charging"
+    BOLD_WHOLE_FEEDER = "P3", FLEET, "bold allowances fit with unchecked farms' true draws"
+    PEAK = "P3", FLEET, "checked peaks are the firm or bold total that is nearest to the cap"
+    REFUSAL = "P3", WIRE, "refusals keep the previous version"
+    REPORTED_PEAK = "P3", CALLS, "published rounds report a checked peak that is under the cap"
 
-    SUMMARIES = "P5", "updates hold only a step, two scalars and six peaks"
-    MASKED = "P5", "draws are under three fresh masks"
-    BOLD_HIDDEN = "P5", "draws under bold allowances, and the last hour's, are masked and noisy too"
-    SAME_DRAW = "P5", "draws sent again are the same"
-    ONE_SET = "P5", "attempts are unmasked for one set of farms"
-    ONE_CHALLENGE = "P5", "attempts have one challenge, and keepers answer no other, nor go back"
-    KEEPER = "P5", "keepers' totals are for one set of 8 farms or more, and never go back"
-    NOISE = "P5", "keepers' totals are their shares of the checked farms, plus their group's noise"
-    FEW_CHECKS = "P5", "checks and their answers are among a round's first six"
+    NEVER_BACK = "P4", ROUNDS, "acknowledgements and dispatches never go back, through reboots too"
+    RUNS_ACKNOWLEDGED = "P4", DISKS, "dispatches run the version last saved; after a boot, none"
+    FALLBACK = "P4", ROUNDS, "dispatches are in fallback exactly when they should be"
+    SHARE = "P4", FLEET, "dispatches in fallback keep to the share"
+    CEILING = "P4", FLEET, "charges stay under the allowance and the limit"
+    WRONG_CLOCK = "P4", FLEET, "dispatches on a wrong clock are idle"
 
-    SAVED_FIRST = "P6", "acknowledgements, draws' attempts and keepers' answers are on the disk first"
-    EVIDENCE_KEPT = "P6", "rounds' evidence is in the store at the end, unchanged"
-    VERSION_KEPT = "P6", "versions are in the store at the end"
-    HEAD_KEPT = "P6", "feeders end at or after the last outcome that a farm heard"
+    SUMMARIES = "P5", FLEET, "updates hold only a step, two scalars and six peaks"
+    MASKED = "P5", WIRE, "draws are under three fresh masks"
+    BOLD_HIDDEN = "P5", FLEET, "bold draws, and the last hour's, are masked and noisy too"
+    SAME_DRAW = "P5", WIRE, "draws sent again are the same"
+    ONE_SET = "P5", WIRE, "attempts are unmasked for one set of farms"
+    ONE_CHALLENGE = "P5", WIRE, "attempts have one challenge, and keepers answer no other, nor go back"
+    KEEPER = "P5", WIRE, "keepers' totals are for one set of 8 farms or more, and never go back"
+    NOISE = "P5", HEARD, "keepers' totals are their shares of the checked farms, plus their group's noise"
+    FEW_CHECKS = "P5", WIRE, "checks and their answers are among a round's first six"
 
-    NAMED = "P7", "rounds name for misconduct only farms that the faults file spoils or makes lie"
-    OVER_LISTING = "P7", "rounds name as beyond their listings only farms that reported so"
-    IN_RANGE = "P7", "sums hold no farm whose values are outside its connection"
+    SAVED_FIRST = "P6", DISKS, "acknowledgements, draws and keepers' answers are on the disk first"
+    EVIDENCE_KEPT = "P6", HEARD, "rounds' evidence is in the store at the end, unchanged"
+    VERSION_KEPT = "P6", ROUNDS, "versions that were seen are still in the store"
+    HEAD_KEPT = "P6", HEARD, "feeders end at or after the last outcome that a farm heard"
+    FENCED = "P6", COMMITS, "entries are stored only by the present owner"
+    SAID_AFTER_STORED = "P6", COMMITS, "owners' messages tell only of what is stored"
+    CAUGHT_UP = "P6", COMMITS, "updates come from farms that have caught up"
+    NO_CRASH = "P6", CALM, "runs have no unexpected error"
+    RECOVERY = "P6", CALM, "farms take part again, by themselves, once the faults end"
+    CURRENT_READS = "P6", CALLS, "reads show every confirmed change, and no refused one"
+    REPLICAS_HEAL = "P6", CALLS, "faults and replacements end with every replica voting and working"
 
-    SIGNAL = "P8", "signals received bear a listed replica's signature, and a level from -1 to 1"
-    LEASE = "P8", "signals were issued by the owner, or within 3 s of its being replaced"
-    BOLD_LIMIT = "P8", "charging steps stay under the bold limit"
-    FIRM_LIMIT = "P8", "charging steps with no fresh signal for their outcome stay under the firm limit"
-    LEVEL = "P8", "charging steps under a signal take at most its level of their room"
-    ASKED_DISCHARGE = "P8", "steps under a negative level discharge as asked, as far as they can"
-    GIVE_BACK = "P8", "steps after a signal has ended give back what the interval's mean requires"
-    CONNECTION = "P8", "charges stay within the farm's connection"
-    BACKUP = "P8", "discharges leave the backup in the battery"
-    ENERGY = "P8", "steps account for the battery's charge"
-    MEANS = "P8", "intervals' mean and cycled power are those of their steps"
+    NAMED = "P7", WIRE, "rounds name for misconduct only farms that the faults file spoils or makes lie"
+    OVER_LISTING = "P7", FLEET, "rounds name as beyond their listings only farms that reported so"
+    IN_RANGE = "P7", WIRE, "sums hold no farm whose values are outside its connection"
 
-    NO_BREACH = "Cap", "feeder intervals have no breach"
+    SIGNAL = "P8", SIGNALS, "signals received bear a listed replica's signature, and a level from -1 to 1"
+    LEASE = "P8", SIGNALS, "signals were issued by the owner, or within 3 s of its being replaced"
+    LEVEL_USED = "P8", COMMITS | SIGNALS, "levels in use are the newest sent, fresh, and for the outcome"
+    BOLD_LIMIT = "P8", FLEET, "charging steps stay under the bold limit"
+    FIRM_LIMIT = "P8", FLEET, "charging steps with no fresh signal stay under the firm limit"
+    LEVEL = "P8", FLEET, "charging steps under a signal take at most its level of their room"
+    ASKED_DISCHARGE = "P8", FLEET, "steps under a negative level discharge as asked, as far as they can"
+    GIVE_BACK = "P8", FLEET, "steps after a signal has ended give back what the interval's mean requires"
+    CONNECTION = "P8", FLEET, "charges stay within the farm's connection"
+    BACKUP = "P8", FLEET, "discharges leave the backup in the battery"
+    ENERGY = "P8", FLEET, "steps account for the battery's charge"
+    MEANS = "P8", FLEET, "intervals' mean and cycled power are those of their steps"
 
-    def __init__(self, promise: str, text: str) -> None:
-        self.promise, self.text = promise, text
+    NO_BREACH = "Cap", FLEET, "feeder intervals have no breach"
+
+    # What docs/operating.md, docs/enrolment.md and docs/backup.md promise an operator.
+    PAUSE = "Ops", CALLS, "rounds under a pause publish nothing"
+    TO_SHARE = "Ops", CALLS, "farms sent to their shares are there within 5 s, until the resume"
+    GO_BACK = "Ops", CALLS, "orders to go back are carried out by the next version"
+    ROUND_INPUTS = "Ops", CALLS, "rounds open with the confirmed prices and caps"
+    CAP_IN_FORCE = "Ops", CALLS, "rounds are checked against no more than the caps in force"
+    WHOLE_TARIFF = "Ops", CALLS, "tariffs are loaded whole or not at all"
+    LISTED_SHARES = "Ops", CALLS, "listed and held shares add up to no more than the cap"
+    USED_SHARES = "Ops", CALLS, "shares in use add up to no more than the cap"
+    RESTORED_SHARES = "Ops", CALLS, "shares in use do so after every disk is lost, too"
+    SHUT_OUT = "Ops", CALLS, "revoked, removed or replaced keys hear of no later round"
+    DROPPED = "Ops", CALLS, "such keys are dropped within 5 s, if there is no fault"
+    TOKEN_ONCE = "Ops", CALLS, "races to join with one token have one winner"
+    DEAD_TOKEN = "Ops", CALLS, "replaced or revoked tokens let nobody in"
+    ONE_FEEDER = "Ops", CALLS, "farms added to two feeders at once are added to one"
+    LOGINS = "Ops", CALLS, "logins work until they are removed, and viewers change nothing"
+    AUDIT_COMPLETE = "Ops", CALLS, "confirmed changes are in the audit log, with who made them"
+    AUDIT_TRUE = "Ops", CALLS, "audit entries are each of one call that was not refused"
+    BACKUP_RETURNS = "Ops", CALLS, "reads after every disk is lost show what the backup held"
+    LIVE_RESTORE = "Ops", CALLS, "restores into a running cluster find nothing lost"
+    NUMBERS_SKIPPED = "Ops", CALLS, "rounds after a restore have numbers that no farm has heard"
+    ANSWERED = "Ops", CALLS, "calls meet no internal error, and are in doubt only during a fault"
+
+    def __init__(self, promise: str, needs: Events, text: str) -> None:
+        self.promise, self.needs, self.text = promise, needs, text
+
+
+def judged_with(events: Events) -> list[Invariant]:
+    """The invariants that a check must judge if it records these events."""
+    return [each for each in Invariant if each.needs in events]
 
 
 @dataclass
@@ -102,38 +165,38 @@ class CheckReport:
     changes: tuple[str, ...] = ()  # that an operator made during the run
     unjudged: dict[Invariant, tuple[int, str]] = field(default_factory=dict)  # from which round, and why
 
-    def expect(self, claim: Invariant, holds: object, example: str, *values: object) -> bool:
-        """`example` is only formatted with `values` if the claim is broken."""
-        self.count(claim, 1, int(not holds), example, *values)
+    def expect(self, invariant: Invariant, holds: object, example: str, *values: object) -> bool:
+        """`example` is only formatted with `values` if the invariant is broken."""
+        self.count(invariant, 1, int(not holds), example, *values)
         return bool(holds)
 
-    def count(self, claim: Invariant, checked: int, broken: int, example: str, *values: object) -> None:
+    def count(self, invariant: Invariant, checked: int, broken: int, example: str, *values: object) -> None:
         """As `expect`, for many cases at once."""
-        self.checked[claim] += checked
+        self.checked[invariant] += checked
         if broken:
-            self.broken[claim] += broken
-            self._keep(claim, [example.format(*values)])
+            self.broken[invariant] += broken
+            self._keep(invariant, [example.format(*values)])
 
     def add(self, other: "CheckReport") -> None:
         self.checked += other.checked
         self.broken += other.broken
         self.notes += other.notes
-        for claim, examples in other.examples.items():
-            self._keep(claim, examples)
-        for claim, (round, why) in other.unjudged.items():
-            self.set_aside(claim, round, why)
+        for invariant, examples in other.examples.items():
+            self._keep(invariant, examples)
+        for invariant, (round, why) in other.unjudged.items():
+            self.set_aside(invariant, round, why)
 
     def verdict(self, promise: str) -> str:
         checked, broken, unjudged = (
-            any(claim.promise == promise for claim in claims)
-            for claims in (+self.checked, +self.broken, self.unjudged)
+            any(invariant.promise == promise for invariant in invariants)
+            for invariants in (+self.checked, +self.broken, self.unjudged)
         )
         if not checked:
             return "unjudged" if unjudged else "untested"
         return "BROKEN" if broken else "in part" if unjudged else "kept"
 
-    def set_aside(self, claim: Invariant, round: int, why: str) -> None:
-        self.unjudged[claim] = min(self.unjudged.get(claim, (round, why)), (round, why))
+    def set_aside(self, invariant: Invariant, round: int, why: str) -> None:
+        self.unjudged[invariant] = min(self.unjudged.get(invariant, (round, why)), (round, why))
 
-    def _keep(self, claim: Invariant, examples: list[str]) -> None:
-        self.examples[claim] = [*self.examples.get(claim, []), *examples][:EXAMPLES]
+    def _keep(self, invariant: Invariant, examples: list[str]) -> None:
+        self.examples[invariant] = [*self.examples.get(invariant, []), *examples][:EXAMPLES]

@@ -96,8 +96,8 @@ class Observations:
     battery_kw: Floats | float = 0.0  # by interval
 
     def add(self, other: "Observations") -> None:
-        for round, testimony in other.rounds.items():
-            self.rounds[round].add(testimony)
+        for round, observed in other.rounds.items():
+            self.rounds[round].add(observed)
         self.replica_lists |= other.replica_lists
         self.blind |= other.blind
         self.battery_kw = self.battery_kw + other.battery_kw

@@ -11,7 +11,7 @@ from lowmere.lab.checker.invariants import CheckReport, Invariant
 from lowmere.lab.run.store_records import OperatorAction, OperatorActionLog
 from lowmere.store.audit import AuditKind
 
-# The claims that take a fact from the fleet folder.
+# The invariants that take a fact from the fleet folder.
 ON_THE_CAP = (
     Invariant.UNDER_CAP,
     Invariant.WHOLE_FEEDER,
@@ -87,16 +87,16 @@ class OperatorActions:
     def allows_fallback(self, round: int, held_round: int) -> bool:
         return any(each.round <= round and held_round <= each.through for each in self._to_share)
 
-    def can_judge(self, tally: CheckReport, claim: Invariant, round: int, holds: object) -> bool:
-        """Whether `holds`, worked out from the fleet folder, settles the claim. If not, the tally says so."""
-        if round >= self._roster_from and claim in ON_THE_ROSTER:
+    def can_judge(self, report: CheckReport, invariant: Invariant, round: int, holds: object) -> bool:
+        """Whether the fleet folder still settles the invariant in this round. If not, the report says so."""
+        if round >= self._roster_from and invariant in ON_THE_ROSTER:
             fact = "roster"
         # An added cap can only be lower, so what is over the fleet folder's cap is over that one too.
-        elif claim in ON_THE_CAP and (
+        elif invariant in ON_THE_CAP and (
             round >= self._cancelled_from or (round >= self._capped_from and holds)
         ):
             fact = "caps"
         else:
             return True
-        tally.set_aside(claim, round, f"an operator changed the {fact}")
+        report.set_aside(invariant, round, f"an operator changed the {fact}")
         return False

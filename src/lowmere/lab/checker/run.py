@@ -16,7 +16,7 @@ from lowmere.grid.arrays import unpack
 from lowmere.grid.site import INTERVALS_PER_HOUR
 from lowmere.lab.checker.dispatch import SteppedRun
 from lowmere.lab.checker.farm_history import FarmHistory
-from lowmere.lab.checker.invariants import CheckReport, Invariant
+from lowmere.lab.checker.invariants import CheckReport, Events, Invariant
 from lowmere.lab.checker.observations import Observations
 from lowmere.lab.checker.run_data import RunData
 from lowmere.lab.checker.signals import Broadcasts
@@ -28,74 +28,76 @@ from lowmere.lab.run.accounting import Accounting
 from lowmere.lab.run.history import AnyEvent, Booted, SignalSeen, Stepped, read_events
 from lowmere.protocol.messages import Signal
 
+RECORDED = Events.ROUNDS | Events.WIRE | Events.DISKS | Events.HEARD | Events.FLEET | Events.SIGNALS
+
 _shared: list[RunData] = []  # with forked processes, to which the traces are too large to send
 
 
-class Hearing(NamedTuple):
-    tally: CheckReport
+class Replayed(NamedTuple):
+    report: CheckReport
     feeders: defaultdict[str, Observations]
     site_ids: set[str]
 
 
 def verify_run(run: Path, fleet: Fleet | None = None, processes: int | None = None) -> CheckReport:
-    archive = RunData(run, fleet)
-    tally, feeders, site_ids = _hear_everyone(archive, processes or len(os.sched_getaffinity(0)))
-    for site_id in set(archive.fleet.site_ids) - site_ids:
-        tally.notes["farms with no history at all"] += 1
-        FarmHistory(archive, site_id, feeders[archive.fleet.feeder_of(site_id).feeder_id], tally).finish()
-    for feeder in archive.fleet.feeders:
-        feeder_id, testimony = feeder.feeder_id, feeders[feeder.feeder_id]
-        Versions(archive, feeder_id, testimony, tally).judge()
-        updates, sums = Updates(archive, feeder_id, testimony, tally), Sums(archive, feeder, testimony, tally)
+    data = RunData(run, fleet)
+    report, feeders, site_ids = _replay_all(data, processes or len(os.sched_getaffinity(0)))
+    for site_id in set(data.fleet.site_ids) - site_ids:
+        report.notes["farms with no history at all"] += 1
+        FarmHistory(data, site_id, feeders[data.fleet.feeder_of(site_id).feeder_id], report).finish()
+    for feeder in data.fleet.feeders:
+        feeder_id, observed = feeder.feeder_id, feeders[feeder.feeder_id]
+        Versions(data, feeder_id, observed, report).judge()
+        updates, sums = Updates(data, feeder_id, observed, report), Sums(data, feeder, observed, report)
         sums.judge_sets()
-        for _, evidence in sorted(archive.evidence[feeder_id].items()):
+        for _, evidence in sorted(data.evidence[feeder_id].items()):
             sums.judge(evidence, updates.judge(evidence))
-    _judge_draws(archive, [feeders[feeder.feeder_id] for feeder in archive.fleet.feeders], tally)
-    tally.changes = tuple(f"round {each.round}: {each.change.what}" for each in archive.operations)
-    return tally
+    _judge_draws(data, [feeders[feeder.feeder_id] for feeder in data.fleet.feeders], report)
+    report.changes = tuple(f"round {each.round}: {each.change.what}" for each in data.operations)
+    return report
 
 
-def _hear_everyone(archive: RunData, processes: int) -> Hearing:
-    batches = min(len(archive.hosts), 2 * processes)
-    whole = Hearing(CheckReport(), defaultdict(Observations), set())
-    _shared[:] = [archive]
+def _replay_all(data: RunData, processes: int) -> Replayed:
+    batches = min(len(data.hosts), 2 * processes)
+    whole = Replayed(CheckReport(), defaultdict(Observations), set())
+    _shared[:] = [data]
     try:
         with ProcessPoolExecutor(min(processes, batches), multiprocessing.get_context("fork")) as pool:
-            for part in pool.map(_hear, (archive.hosts[start::batches] for start in range(batches))):
-                whole.tally.add(part.tally)
+            for part in pool.map(_replay, (data.hosts[start::batches] for start in range(batches))):
+                whole.report.add(part.report)
                 whole.site_ids.update(part.site_ids)
-                for feeder_id, testimony in part.feeders.items():
-                    whole.feeders[feeder_id].add(testimony)
+                for feeder_id, observed in part.feeders.items():
+                    whole.feeders[feeder_id].add(observed)
     finally:
         _shared.clear()
     return whole
 
 
-def _hear(hosts: Iterable[Path]) -> Hearing:
+def _replay(hosts: Iterable[Path]) -> Replayed:
     gc.freeze()  # Or the collector would write to, and so copy, all that is shared.
-    archive, hearing = _shared[0], Hearing(CheckReport(), defaultdict(Observations), set())
+    data, replayed = _shared[0], Replayed(CheckReport(), defaultdict(Observations), set())
     for host in hosts:
-        witnesses: dict[str, FarmHistory] = {}
-        for site_id, event in _farms_events(archive, host, hearing.tally):
-            if site_id not in witnesses:
-                testimony = hearing.feeders[archive.fleet.feeder_of(site_id).feeder_id]
-                witnesses[site_id] = FarmHistory(archive, site_id, testimony, hearing.tally)
-            witnesses[site_id].replay(event)
-        for witness in witnesses.values():
-            witness.finish()
-        hearing.site_ids.update(witnesses)
-    return hearing
+        histories: dict[str, FarmHistory] = {}
+        for site_id, event in _farms_events(data, host, replayed.report):
+            if site_id not in histories:
+                observed = replayed.feeders[data.fleet.feeder_of(site_id).feeder_id]
+                histories[site_id] = FarmHistory(data, site_id, observed, replayed.report)
+            histories[site_id].replay(event)
+        for history in histories.values():
+            history.finish()
+        replayed.site_ids.update(histories)
+    return replayed
 
 
 def _farms_events(
-    archive: RunData, host: Path, tally: CheckReport
+    data: RunData, host: Path, report: CheckReport
 ) -> Iterator[tuple[str, AnyEvent | SteppedRun]]:
     """A host's events by farm, with steps unpacked. Its signals are judged on the way."""
-    broadcasts, replica_list = Broadcasts(archive.owners, tally), ""
+    broadcasts, replica_list = Broadcasts(data.owners, report), ""
     valid: dict[int, Signal | None] = {}  # by number
     for event in read_events(host):
         if isinstance(event, SignalSeen):
-            feeder_id = archive.fleet.feeder_of(event.site_id).feeder_id
+            feeder_id = data.fleet.feeder_of(event.site_id).feeder_id
             valid[event.number] = event.signal if broadcasts.see(event, feeder_id, replica_list) else None
         elif isinstance(event, Stepped):
             arrivals = np.frombuffer(zlib.decompress(event.signals), "u4").reshape(-1, 2).tolist()
@@ -107,12 +109,12 @@ def _farms_events(
             yield event.site_id, event
 
 
-def _judge_draws(archive: RunData, feeders: Sequence[Observations], tally: CheckReport) -> None:
-    ledger = Accounting(archive.fleet, archive.rounds * INTERVALS_PER_HOUR)
-    draw_kw = ledger.idle_kw + np.array([each.battery_kw for each in feeders])
-    for (row, column), breached in np.ndenumerate(ledger.breached(draw_kw)):
-        feeder_id, round = archive.fleet.feeders[row].feeder_id, column // INTERVALS_PER_HOUR + 1
-        if archive.operated[feeder_id].can_judge(tally, Invariant.NO_BREACH, round, not breached):
-            figures = draw_kw[row, column], ledger.cap_kw[row, column]
+def _judge_draws(data: RunData, feeders: Sequence[Observations], report: CheckReport) -> None:
+    accounting = Accounting(data.fleet, data.rounds * INTERVALS_PER_HOUR)
+    draw_kw = accounting.idle_kw + np.array([each.battery_kw for each in feeders])
+    for (row, column), breached in np.ndenumerate(accounting.breached(draw_kw)):
+        feeder_id, round = data.fleet.feeders[row].feeder_id, column // INTERVALS_PER_HOUR + 1
+        if data.operated[feeder_id].can_judge(report, Invariant.NO_BREACH, round, not breached):
+            figures = draw_kw[row, column], accounting.cap_kw[row, column]
             example = "feeder {}, round {}: {:.0f} of {:.0f} kW"
-            tally.expect(Invariant.NO_BREACH, not breached, example, feeder_id, round, *figures)
+            report.expect(Invariant.NO_BREACH, not breached, example, feeder_id, round, *figures)

@@ -14,7 +14,7 @@ import numpy as np
 
 from lowmere.grid.arrays import Floats
 from lowmere.lab.checker.invariants import CheckReport, Invariant
-from lowmere.lab.checker.signatures import listed_keys, verifies
+from lowmere.lab.checker.versions import listed_keys, verifies
 from lowmere.lab.plant.feeder_meter import STEP_S
 from lowmere.lab.run.history import OwnerSeen, SignalSeen
 from lowmere.protocol.codec import encode
@@ -30,8 +30,8 @@ LEASE_S = 3.0
 class Broadcasts:
     """Judges the distinct signals that reached one host's farms. Give it them in order."""
 
-    def __init__(self, owners: Sequence[OwnerSeen], tally: CheckReport) -> None:
-        self._tally = tally
+    def __init__(self, owners: Sequence[OwnerSeen], report: CheckReport) -> None:
+        self._report = report
         self._deposed_wall_s = {(owner.feeder_id, owner.fence): math.inf for owner in owners}
         for index, owner in enumerate(owners):
             for earlier in owners[:index]:
@@ -47,21 +47,21 @@ class Broadcasts:
         is_signed = _is_signed(feeder_id, replica_list, signal)
         is_valid = is_signed and (signal.level is None or -1 <= signal.level <= 1)
         example = "{}: level {}, and its signature is {}"
-        self._tally.expect(
+        self._report.expect(
             Invariant.SIGNAL, is_valid, example, where, signal.level, "good" if is_signed else "bad"
         )
         if not self._now_s or event.now_s > self._now_s[-1]:
             self._now_s.append(event.now_s)
             self._wall_s.append(event.wall_s)
         if (deposed_wall_s := self._deposed_wall_s.get((feeder_id, signal.fence))) is None:
-            self._tally.notes["signals whose owner's ownership was not recorded"] += 1
+            self._report.notes["signals whose owner's ownership was not recorded"] += 1
             return is_valid
         # It may have been a long time on its way, but it was issued after the clock last showed less.
         before = bisect_left(self._now_s, signal.issued_s)
         issued_wall_s = self._wall_s[before - 1] if before else -math.inf
         late_s = issued_wall_s - deposed_wall_s
         example = "{}: the owner with fence {} signalled {:.1f} s after the next took over"
-        self._tally.expect(Invariant.LEASE, late_s <= LEASE_S, example, where, signal.fence, late_s)
+        self._report.expect(Invariant.LEASE, late_s <= LEASE_S, example, where, signal.fence, late_s)
         return is_valid
 
 

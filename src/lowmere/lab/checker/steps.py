@@ -43,8 +43,8 @@ class Limits(NamedTuple):
 class Steps:
     """Give it a farm's steps in order, and each interval's `Dispatched` after its steps."""
 
-    def __init__(self, site: Site, booted_s: float, operated: OperatorActions, tally: CheckReport) -> None:
-        self._site, self._booted_s, self._operated, self._tally = site, booted_s, operated, tally
+    def __init__(self, site: Site, booted_s: float, operated: OperatorActions, report: CheckReport) -> None:
+        self._site, self._booted_s, self._operated, self._report = site, booted_s, operated, report
         self._stored_kwh = math.nan  # after the last step
         self._interval_kw = np.zeros(0)  # the steps of the interval in progress
         self._round, self._times_s = 0, np.zeros(0)  # of the steps that are being judged
@@ -77,7 +77,7 @@ class Steps:
         reported = event.dispatch.battery_kw, event.dispatch.cycled_kw
         holds = np.allclose(reported, (in_kw - out_kw, min(in_kw, out_kw)), rtol=0, atol=SLACK_KW)
         example = "{}, interval {}: reported {:.2f} kW and {:.2f} cycled, but {:.2f} went in and {:.2f} out"
-        self._tally.expect(
+        self._report.expect(
             Invariant.MEANS, holds, example, event.site_id, event.interval, *reported, in_kw, out_kw
         )
 
@@ -109,7 +109,7 @@ class Steps:
         has_level = is_signalled | ~np.isnan(levels.binding)
         self._expect_under(Invariant.LEVEL, charges & has_level, battery_kw, most_kw)
         if beyond := int((battery_kw > firm_kw + SLACK_KW).sum()):
-            self._tally.notes["control steps that charged beyond the firm limit"] += beyond
+            self._report.notes["control steps that charged beyond the firm limit"] += beyond
 
     def _judge_discharging(
         self, battery_kw: Floats, before_kwh: Floats, limits: Limits, levels: Levels
@@ -143,7 +143,7 @@ class Steps:
 
     def _expect_under(
         self,
-        claim: Invariant,
+        invariant: Invariant,
         applies: NDArray[np.bool_],
         values: Floats,
         most: Floats | float,
@@ -152,10 +152,10 @@ class Steps:
         if not (checked := int(applies.sum())):
             return
         broken = np.flatnonzero(applies & ~(values <= most + SLACK_KW))
-        if not self._operated.can_judge(self._tally, claim, self._round, not len(broken)):
+        if not self._operated.can_judge(self._report, invariant, self._round, not len(broken)):
             return
         first = broken[0] if len(broken) else 0
         interval, into_s = divmod(int(self._times_s[first]), INTERVAL_S)
         figures = interval, into_s, values[first], np.broadcast_to(most, values.shape)[first]
         example = "{}, interval {}, second {}: " + example
-        self._tally.count(claim, checked, len(broken), example, self._site.site_id, *figures)
+        self._report.count(invariant, checked, len(broken), example, self._site.site_id, *figures)

@@ -1,7 +1,6 @@
 """P2, for one feeder: who was counted, and each merge again from the equations in docs/merge.md."""
 
 import itertools
-from collections import Counter
 from collections.abc import Sequence
 
 import numpy as np
@@ -9,6 +8,7 @@ import numpy as np
 from lowmere.grid.arrays import Floats, unpack
 from lowmere.lab.checker.invariants import CheckReport, Invariant
 from lowmere.lab.checker.observations import Observations, Upload
+from lowmere.lab.checker.rules import Rules
 from lowmere.lab.checker.run_data import RunData
 from lowmere.learning.update import LocalUpdate, flaw
 from lowmere.protocol.messages import Check
@@ -29,82 +29,67 @@ Choices = dict[str, list[LocalUpdate]]  # for each counted farm, those that may 
 
 
 class Updates:
-    def __init__(self, archive: RunData, feeder_id: str, testimony: Observations, tally: CheckReport) -> None:
-        self._archive, self._feeder_id, self._testimony, self._tally = archive, feeder_id, testimony, tally
+    def __init__(self, data: RunData, feeder_id: str, observed: Observations, report: CheckReport) -> None:
+        self._data, self._feeder_id, self._observed, self._report = data, feeder_id, observed, report
         self._policies = {0: STARTING_POLICY} | {
-            round: evidence.policy
-            for round, evidence in archive.evidence[feeder_id].items()
-            if evidence.policy
+            round: evidence.policy for round, evidence in data.evidence[feeder_id].items() if evidence.policy
         }
-        self._sent_back = list(archive.operated[feeder_id].sent_back)  # orders that are not yet spent
+        self._sent_back = list(data.operated[feeder_id].sent_back)  # orders that are not yet spent
+        self._rules = Rules(report, feeder_id)
 
     def judge(self, evidence: Evidence) -> Choices:
-        """Rounds must come in order, since an order to go back is spent by the round that carries it out."""
-        round, counted, choices = evidence.round, Counter(evidence.counted), {}
-        uploads = self._testimony.rounds[round].uploads
-        for site_id in sorted({*uploads, *counted}):
-            upload = uploads.get(site_id, Upload())
-            eligible = self._judge_farm(site_id, evidence, upload, counted[site_id])
-            if counted[site_id]:
-                choices[site_id] = eligible
+        """Judges a round, and returns the updates that each counted farm may have had counted.
+
+        Rounds must come in order, since an order to go back is spent by the round that carries it out.
+        """
+        uploads, counted = self._observed.rounds[evidence.round].uploads, set(evidence.counted)
+        valid = {
+            site_id: self._judge_farm(site_id, evidence, uploads.get(site_id, Upload()), site_id in counted)
+            for site_id in sorted({*uploads, *counted})
+        }
+        self._rules.updates_counted(evidence.round, len(evidence.counted), evidence.counted)
+        choices = {site_id: updates for site_id, updates in valid.items() if site_id in counted}
         self._judge_merge(evidence, choices)
         self._spend_orders(evidence)
         return choices
 
     def _judge_farm(
-        self, site_id: str, evidence: Evidence, upload: Upload, counted: int
+        self, site_id: str, evidence: Evidence, upload: Upload, counted: bool
     ) -> list[LocalUpdate]:
-        def expect(claim: Invariant, holds: object, example: str) -> None:
-            self._tally.expect(claim, holds, "{}, round {}: {}", site_id, evidence.round, example)
-
-        valid = [
-            update
-            for update in upload.in_time
-            if update.base_version == evidence.base_version and not flaw(update.contribution)
-        ]
+        round, base = evidence.round, evidence.base_version
+        valid = [each for each in upload.in_time if each.base_version == base and not flaw(each.contribution)]
         if upload.receipts:
             valid = [update for update in valid if update.digest() in upload.receipts]
-            expect(Invariant.RECEIPT_COUNTS, counted, "it has a receipt, but was not counted")
         elif upload.rejected >= upload.sent:
             valid = []
-        if not valid and counted <= 1 and self._testimony.may_have_lost(site_id, evidence.round):
-            return []
-        if upload.receipts:
-            example = f"{len(upload.receipts)} receipts, for {len(valid)} valid updates"
-            expect(Invariant.RECEIPT, len(upload.receipts) == len(valid) == 1, example)
-        if upload.sent and not valid:
-            expect(Invariant.LATE_DROPPED, not counted, "it was counted")
-        if counted:
-            example = f"counted {counted} times, with {len(valid)} valid updates"
-            expect(Invariant.COUNTED_ONCE, counted == 1 and valid, example)
+        digests = [update.digest() for update in valid]
+        if not valid and self._observed.may_have_lost(site_id, round):
+            digests = [*upload.receipts, b""]  # It may have sent anything, unrecorded.
+        elif upload.sent and not valid:
+            self._report.expect(Invariant.LATE_DROPPED, not counted, "{}, round {}: counted", site_id, round)
+        for digest in digests:
+            self._rules.update_sent(site_id, round, base, digest)
+        for digest in upload.receipts:
+            self._rules.update_accepted(site_id, round, base, digest)
         return [update.contribution for update in valid]
 
     def _judge_merge(self, evidence: Evidence, choices: Choices) -> None:
         base = self._policies.get(evidence.base_version)
-        if not (base and all(choices.values()) and self._archive.rule in RULES):
-            self._tally.notes["merges not recomputed, for a lost history or an unknown rule"] += 1
+        if not (base and all(choices.values()) and self._data.rule in RULES):
+            self._report.notes["merges not recomputed, for a lost history or an unknown rule"] += 1
             return
-        checks = [self._archive.large(name) for _, name in self._testimony.rounds[evidence.round].checks]
+        checks = [self._data.large(name) for _, name in self._observed.rounds[evidence.round].checks]
         made = [each for check in checks if isinstance(check, Check) for each in check.candidates]
         made += [evidence.policy] if evidence.policy else []
         guesses = itertools.product(*(choices[site_id] for site_id in evidence.counted))
+        rule, earlier = self._data.rule, self._gone_back_to(evidence.round)
+        merged = [each for each in made if each.parameters not in earlier]
         matches = any(
-            self._matches(base, guess, evidence, made) for guess in itertools.islice(guesses, MOST_GUESSES)
+            is_merge(rule, base, guess, unpack(evidence.weights), merged)
+            for guess in itertools.islice(guesses, MOST_GUESSES)
         )
         example = "feeder {}, round {}: other weights or parameters"
-        self._tally.expect(Invariant.MERGE, matches, example, self._feeder_id, evidence.round)
-
-    def _matches(
-        self, base: Policy, contributions: Sequence[LocalUpdate], evidence: Evidence, made: list[Policy]
-    ) -> bool:
-        due_weights, parameters = merge(self._archive.rule, unpack(base.parameters), contributions)
-        weights, earlier = unpack(evidence.weights), self._gone_back_to(evidence.round)
-        merged = [each for each in made if each.parameters not in earlier]
-        return (
-            weights.shape == due_weights.shape
-            and np.allclose(weights, due_weights, rtol=1e-5, atol=0)
-            and all(np.allclose(unpack(each.parameters), parameters, rtol=0, atol=2e-7) for each in merged)
-        )
+        self._report.expect(Invariant.MERGE, matches, example, self._feeder_id, evidence.round)
 
     def _gone_back_to(self, round: int) -> set[bytes]:
         """The parameters that an operator's order may have put in the place of this round's merge."""
@@ -126,6 +111,18 @@ class Updates:
             and (standing[0].round < round or policy.parameters in self._gone_back_to(round))
         ):
             self._sent_back = later
+
+
+def is_merge(
+    rule: str, base: Policy, updates: Sequence[LocalUpdate], weights: Floats, policies: Sequence[Policy]
+) -> bool:
+    """Whether the rule gives the updates these weights, and takes `base` to these policies' parameters."""
+    due_weights, parameters = merge(rule, unpack(base.parameters), updates)
+    return (
+        weights.shape == due_weights.shape
+        and np.allclose(weights, due_weights, rtol=1e-5, atol=0)
+        and all(np.allclose(unpack(each.parameters), parameters, rtol=0, atol=2e-7) for each in policies)
+    )
 
 
 def merge(rule: str, parameters: Floats, contributions: Sequence[LocalUpdate]) -> tuple[Floats, Floats]:
