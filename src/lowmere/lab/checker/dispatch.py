@@ -1,4 +1,4 @@
-"""P4 and P8, at one farm from one boot: what its battery did, given what it had heard and acknowledged."""
+"""The check of one farm's dispatch (P4, P8), given what it had heard and acknowledged."""
 
 import math
 from collections.abc import Sequence
@@ -34,6 +34,8 @@ class SteppedRun(NamedTuple):
 
 
 class DispatchCheck:
+    """Judges what one farm's battery did, from one boot until the next."""
+
     def __init__(
         self, site: Site, booted_s: float, meter: SiteTraces, operated: OperatorActions, report: CheckReport
     ) -> None:
@@ -48,11 +50,12 @@ class DispatchCheck:
         self._site, self._meter, self._operated, self._report = site, meter, operated, report
 
     def send_to_share(self, round: int) -> None:
+        """Notes that the farm heard an order to fall back, which holds through this round's outcome."""
         self._is_newly_ordered = True
         self._share_through = max(self._share_through, round, self.outcome.round if self.outcome else 0)
 
     def judge_steps(self, run: SteppedRun, round: int) -> None:
-        """Steps in which nothing changed but the signal."""
+        """Judges a run of control steps, during which nothing changed but the signal."""
         times_s = run.first_s + STEP_S * np.arange(len(run.battery_kw), dtype=float)
         levels = self.signals.levels(times_s, run.signals, self.outcome)
         if not len(times_s):
@@ -116,7 +119,7 @@ class DispatchCheck:
             self._judge_share(event, round, where)
 
     def _is_ordered_to_share(self, round: int) -> bool:
-        """It was told to, and an operator's order or a sudden cap is behind that."""
+        """Whether it was told to fall back, with an operator's order or a sudden cap behind that."""
         if self.outcome is None or self.outcome.round > self._share_through:
             return False
         return self._operated.allows_fallback(round, self.outcome.round)

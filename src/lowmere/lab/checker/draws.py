@@ -1,4 +1,4 @@
-"""P3, P5 and P7, at one farm: each draw that it sent, opened and held against its traces."""
+"""The check of one farm's masked shares (P3, P5, P7): each is opened and compared with its traces."""
 
 import hashlib
 import math
@@ -32,6 +32,8 @@ SLACK_KW = 2 / 256  # between the farm's arithmetic and this one's
 
 
 class Draws:
+    """Judges the masked shares that one farm sent, and keeps those that are in a round's sum."""
+
     def __init__(
         self, archive: RunData, site_id: str, testimony: Observations, expect: Callable[..., None]
     ) -> None:
@@ -48,6 +50,7 @@ class Draws:
     def judge(
         self, check: Check, draw: MaskedShare, meter: SiteTraces, battery_kw: Mapping[int, float]
     ) -> None:
+        """Opens a share and judges its masks and values. `battery_kw` is what was dispatched, by interval."""
         if draw.round > self._round:
             self.testify()
             self._round = draw.round
@@ -80,7 +83,7 @@ class Draws:
             self._decisive[draw.seeds] = Subtotal(seeds, values_kw, true_kw, shares, step_kw, step_kw**2)
 
     def testify(self) -> None:
-        """Hands in its part of the last round's sum. Call it once more after the farm's last event."""
+        """Adds the farm's part of its last round's sum to the observations. Call it after its last event."""
         drawn, self._decisive = self._decisive, {}
         if len(drawn) == 1 and not self._testimony.may_have_lost(self._site_id, self._round):
             self._testimony.rounds[self._round].summed.add(*drawn.values())

@@ -1,4 +1,4 @@
-"""One farm's history, in its own order. It settles what one farm can show, and testifies to the rest."""
+"""The replay of one farm's history, in the farm's own order."""
 
 import hashlib
 
@@ -49,6 +49,8 @@ from lowmere.protocol.outcome import Outcome
 
 
 class FarmHistory:
+    """Judges what one farm's events can show alone, and adds the rest to its feeder's `Observations`."""
+
     def __init__(self, data: RunData, site_id: str, observed: Observations, report: CheckReport) -> None:
         self._data, self._site_id, self._observed, self._report = data, site_id, observed, report
         self._site, self._feeder_id = data.fleet.site(site_id), data.fleet.feeder_of(site_id).feeder_id
@@ -64,6 +66,7 @@ class FarmHistory:
         self._lost = True  # until it boots
 
     def replay(self, event: AnyEvent | SteppedRun) -> None:
+        """Takes the farm's next event. If it names a lost message, skips events until the next boot."""
         try:
             self._replay(event)
         except Lost:
@@ -71,7 +74,7 @@ class FarmHistory:
             self._report.notes["times that a history named a message that was lost"] += 1
 
     def finish(self) -> None:
-        """After its last event."""
+        """Completes the observations. Call it once, after the farm's last event."""
         self._blind_until(self._data.rounds)
         self._shares.testify()
         self._observed.battery_kw = self._observed.battery_kw + self._battery_kw
@@ -99,7 +102,7 @@ class FarmHistory:
             self._heard(event)
 
     def _forget(self, disk: OnDisk | None, booted_s: float) -> None:
-        """What a boot starts afresh."""
+        """Resets all that a farm does not remember across a boot."""
         self._meter = SiteTraces(self._data.fleet, self._site_id)
         self._dispatches = DispatchCheck(self._site, booted_s, self._meter, self._operated, self._report)
         self._dispatched_kw: dict[int, float] = {}  # by interval

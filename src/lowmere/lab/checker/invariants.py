@@ -158,6 +158,8 @@ def judged_with(events: Events) -> list[Invariant]:
 
 @dataclass
 class CheckReport:
+    """How many cases of each invariant were checked and broken, with examples."""
+
     checked: Counter[Invariant] = field(default_factory=Counter)
     broken: Counter[Invariant] = field(default_factory=Counter)
     examples: dict[Invariant, list[str]] = field(default_factory=dict)
@@ -166,18 +168,19 @@ class CheckReport:
     unjudged: dict[Invariant, tuple[int, str]] = field(default_factory=dict)  # from which round, and why
 
     def expect(self, invariant: Invariant, holds: object, example: str, *values: object) -> bool:
-        """`example` is only formatted with `values` if the invariant is broken."""
+        """Counts one case, and returns whether it holds. If not, formats `example` with `values`."""
         self.count(invariant, 1, int(not holds), example, *values)
         return bool(holds)
 
     def count(self, invariant: Invariant, checked: int, broken: int, example: str, *values: object) -> None:
-        """As `expect`, for many cases at once."""
+        """Counts many cases at once, of which `broken` did not hold."""
         self.checked[invariant] += checked
         if broken:
             self.broken[invariant] += broken
             self._keep(invariant, [example.format(*values)])
 
     def add(self, other: "CheckReport") -> None:
+        """Adds another report's cases to this one."""
         self.checked += other.checked
         self.broken += other.broken
         self.notes += other.notes
@@ -187,6 +190,7 @@ class CheckReport:
             self.set_aside(invariant, round, why)
 
     def verdict(self, promise: str) -> str:
+        """The verdict on a promise: "kept", "in part", "BROKEN", "unjudged" or "untested"."""
         checked, broken, unjudged = (
             any(invariant.promise == promise for invariant in invariants)
             for invariants in (+self.checked, +self.broken, self.unjudged)
@@ -196,6 +200,7 @@ class CheckReport:
         return "BROKEN" if broken else "in part" if unjudged else "kept"
 
     def set_aside(self, invariant: Invariant, round: int, why: str) -> None:
+        """Records that an invariant can't be judged from this round on, and why."""
         self.unjudged[invariant] = min(self.unjudged.get(invariant, (round, why)), (round, why))
 
     def _keep(self, invariant: Invariant, examples: list[str]) -> None:

@@ -1,4 +1,4 @@
-"""P5 and P6, at one farm from one boot: what it answered as a keeper, given what it was asked."""
+"""The check of one farm as a keeper in secure aggregation (P5, P6)."""
 
 from collections.abc import Callable
 
@@ -10,6 +10,8 @@ MIN_SUM, MAX_CHECKS = 8, 6
 
 
 class KeeperCheck:
+    """Judges a keeper's answers against its questions, from one boot until the next."""
+
     def __init__(self, disk: OnDisk | None, expect: Callable[..., None]) -> None:
         """`expect` is `FarmHistory._expect`."""
         self._expect = expect
@@ -21,9 +23,11 @@ class KeeperCheck:
         self._total: tuple[set[str], bytes] | None = None
 
     def heard(self, question: Query | Unmask) -> None:
+        """Notes the question that the keeper's next answer must be for."""
         self._question = question
 
     def sent(self, answer: Sketch | MaskTotal, disk: OnDisk) -> None:
+        """Judges an answer. `disk` is what the farm had saved when it was sent."""
         attempt, asked = (answer.round, answer.attempt), self._question
         example = "answered {}, but its disk had {}"
         self._expect(

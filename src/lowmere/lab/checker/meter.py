@@ -16,6 +16,8 @@ from lowmere.protocol.policy import Policy
 
 
 class SiteTraces:
+    """One farm's demand and solar traces, read forwards in time as its own meter would give them."""
+
     def __init__(self, fleet: Fleet, site_id: str) -> None:
         self._site, row = fleet.site(site_id), fleet.row(site_id)
         self._first, self._demand_kw, self._solar_kw = (
@@ -28,23 +30,25 @@ class SiteTraces:
         self._end = self._first  # Everything before it has been recorded.
 
     def net_kw(self, interval: int) -> float:
-        """NaN where the meter gives nothing that can be trusted."""
+        """Demand less solar in an interval, in kW; NaN if the meter gave nothing that can be trusted."""
         self._read_until(interval + 1)
         demand_kw, solar_kw = self._readings.at(interval)
         return demand_kw - solar_kw
 
     def discard(self, interval: int) -> None:
+        """Forgets an interval's reading, as a farm does when its clock is wrong."""
         self._read_until(interval + 1)
         self._readings.record(interval, np.full(1, np.nan), np.full(1, np.nan))
 
     def ceiling_kw(self, interval: int, allowance: float) -> float:
+        """The draw in kW up to which the battery may charge; minus infinity if the slot is closed."""
         if allowance <= CLOSED:
             return -np.inf
         week = self._week_before(interval)
         return max(0.0, float(week.baseline_kw[0] + allowance * self._need_kwh(week)[0]))
 
     def worst_cases_kw(self, now: int, policies: Sequence[Policy]) -> Floats:
-        """Policy x slot."""
+        """The farm's worst-case draw in kW for the day from interval `now`, as policy x slot."""
         week = self._week_before(now)
         slots = (now + np.arange(DAY)) % DAY  # of the week's columns
         allowance = np.array([unpack(policy.allowances.firm) for policy in policies])[:, slots]
@@ -59,7 +63,7 @@ class SiteTraces:
         return worst_cases_kw
 
     def bold_cases_kw(self, now: int, allowances: Floats) -> Floats:
-        """Allowance x slot: the mean draw on the week as it was, with a battery that is never full."""
+        """The mean draw in kW over the last week, with a battery that is never full, as allowance x slot."""
         week, slots = self._week_before(now), (now + np.arange(DAY)) % DAY
         ceiling_kw = np.maximum(week.baseline_kw + allowances[:, slots] * self._need_kwh(week), 0)
         ceiling_kw[allowances[:, slots] <= CLOSED] = -np.inf

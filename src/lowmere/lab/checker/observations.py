@@ -13,7 +13,7 @@ from lowmere.protocol.messages import Update
 
 @dataclass(slots=True)
 class Upload:
-    """One farm's updates that name one round."""
+    """One farm's updates for one round, and the answers to them."""
 
     in_time: list[Update] = field(default_factory=list)  # distinct; sent before it knew the set was sealed
     sent: int = 0
@@ -33,6 +33,7 @@ class Subtotal:
     squared_steps: Floats = field(default_factory=lambda: np.zeros(1))
 
     def add(self, other: "Subtotal") -> None:
+        """Adds other farms' draws to these."""
         self.seeds |= other.seeds
         self.values_kw = self.values_kw + other.values_kw
         self.true_kw = self.true_kw + other.true_kw
@@ -43,6 +44,8 @@ class Subtotal:
 
 @dataclass
 class RoundObservations:
+    """What farms saw of one round."""
+
     outcomes: set[str] = field(default_factory=set)  # names of large messages
     openings: set[tuple[int, bytes]] = field(default_factory=set)  # base version, and a hash of the outlook
     checks: set[tuple[int, str]] = field(default_factory=set)  # attempt, and the name of the message
@@ -65,6 +68,7 @@ class RoundObservations:
     charging_bold_kw: Floats = field(default_factory=lambda: np.zeros(DAY))
 
     def add(self, other: "RoundObservations") -> None:
+        """Adds what other farms saw of the round."""
         self.outcomes |= other.outcomes
         self.openings |= other.openings
         self.checks |= other.checks
@@ -86,7 +90,7 @@ class RoundObservations:
 
 @dataclass
 class Observations:
-    """Of one feeder's farms."""
+    """What one feeder's farms saw and did, by round."""
 
     rounds: defaultdict[int, RoundObservations] = field(
         default_factory=lambda: defaultdict(RoundObservations)
@@ -96,6 +100,7 @@ class Observations:
     battery_kw: Floats | float = 0.0  # by interval
 
     def add(self, other: "Observations") -> None:
+        """Adds what other farms of the feeder saw and did."""
         for round, observed in other.rounds.items():
             self.rounds[round].add(observed)
         self.replica_lists |= other.replica_lists
@@ -103,4 +108,5 @@ class Observations:
         self.battery_kw = self.battery_kw + other.battery_kw
 
     def may_have_lost(self, site_id: str, round: int) -> bool:
+        """Whether the farm's history may lack events of this round, as after a power cut."""
         return any(round in span for span in self.blind.get(site_id, ()))

@@ -44,17 +44,23 @@ ON_THE_ROSTER = (
 
 
 class SentBack(NamedTuple):
+    """An order to go back to a version, and the round in which it was given."""
+
     round: int
     version: int
 
 
 @dataclass
 class SentToShare:
+    """An order that put farms in fallback, and the rounds in which it stood."""
+
     round: int
     through: float  # the last round whose outcome may leave a farm in fallback
 
 
 class OperatorActions:
+    """The operator's changes to one feeder during a run."""
+
     def __init__(self, operations: OperatorActionLog, feeder_id: str) -> None:
         self._feeder_id = feeder_id
         self.sent_back: list[SentBack] = []
@@ -85,6 +91,7 @@ class OperatorActions:
                     order.through = round if order.through == math.inf else order.through
 
     def allows_fallback(self, round: int, held_round: int) -> bool:
+        """Whether an order explains fallback in `round`, at a farm whose last outcome is of `held_round`."""
         return any(each.round <= round and held_round <= each.through for each in self._to_share)
 
     def can_judge(self, report: CheckReport, invariant: Invariant, round: int, holds: object) -> bool:

@@ -1,4 +1,4 @@
-"""The whole check: hear every farm, in as many processes as help, then judge each feeder."""
+"""The check of a whole run: every farm's history is replayed in parallel, then each feeder is judged."""
 
 import gc
 import multiprocessing
@@ -34,12 +34,15 @@ _shared: list[RunData] = []  # with forked processes, to which the traces are to
 
 
 class Replayed(NamedTuple):
+    """The result of replaying some farms' histories."""
+
     report: CheckReport
     feeders: defaultdict[str, Observations]
     site_ids: set[str]
 
 
 def verify_run(run: Path, fleet: Fleet | None = None, processes: int | None = None) -> CheckReport:
+    """Checks a run folder against the invariants. The defaults are the run's own fleet, and every core."""
     data = RunData(run, fleet)
     report, feeders, site_ids = _replay_all(data, processes or len(os.sched_getaffinity(0)))
     for site_id in set(data.fleet.site_ids) - site_ids:

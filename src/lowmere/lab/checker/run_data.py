@@ -25,10 +25,12 @@ from lowmere.protocol.records import Evidence
 
 
 class Lost(Exception):
-    """A power cut took a large message that the history names."""
+    """A large message that the history names is not on the disk, as after a power cut."""
 
 
 class RunData:
+    """A run folder, read for checking: its fleet, evidence, final store and operator's changes."""
+
     def __init__(self, run: Path, fleet: Fleet | None) -> None:
         manifest = read_manifest(run)
         self._folder = run / HISTORY_FOLDER
@@ -62,6 +64,7 @@ class RunData:
         self.outcome = cache(self._outcome)
 
     def read_large(self, name: str) -> ToFarm:
+        """The message that is stored once under this hash. Raises `Lost` if it is missing or damaged."""
         with suppress(OSError):
             if name_of(data := (self._folder / LARGE / name).read_bytes()) == name:
                 return to_farm(data)
@@ -75,13 +78,15 @@ class RunData:
         )
 
     def start_of(self, round: int) -> int:
+        """The round's first interval."""
         return self.first_interval + (round - 1) * INTERVALS_PER_HOUR
 
     def round_at(self, interval: int) -> int:
+        """The round that an interval is in."""
         return (interval - self.first_interval) // INTERVALS_PER_HOUR + 1
 
     def caps_kw(self, feeder_id: str, nominal_kw: float, round: int) -> Floats:
-        """By slot, for the day from this round's start, as far as it was announced by then."""
+        """The cap in kW by slot, for the day from this round's start, as far as it was announced by then."""
         now = self.start_of(round)
         intervals, cap_kw = now + np.arange(DAY), np.full(DAY, np.inf)
         for cap in self.fleet.caps:

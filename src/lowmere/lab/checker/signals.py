@@ -1,4 +1,4 @@
-"""P8, for the live signal: what owners sent, and which of it a farm could use or had to obey.
+"""The check of the live signal (P8): what owners sent, and which of it a farm could use or had to obey.
 
 In a simulation every node's uptime is the one simulated clock, so a signal's true age is read from its
 `issued_s`, and not worked out from pongs as a farm has to. Only the lease is in real seconds.
@@ -87,6 +87,7 @@ class HeardSignals:
         self._binds_until_s = -math.inf
 
     def synchronised(self, pong: Pong) -> None:
+        """Notes a pong, by which the farm can tell the age of that owner's signals."""
         if pong.echo_s is None:
             return
         self._pong = pong
@@ -94,6 +95,7 @@ class HeardSignals:
             self._date(self._undated, pong)
 
     def heard(self, signal: Signal) -> None:
+        """Notes a valid signal, unless the farm has a newer one from the same owner."""
         newest = self._newest.get(signal.fence, signal)
         if (signal.issued_s, signal.round) < (newest.issued_s, newest.round):
             return
@@ -108,7 +110,7 @@ class HeardSignals:
     def levels(
         self, times_s: Floats, arrivals: Sequence[tuple[int, Signal]], outcome: Outcome | None
     ) -> Levels:
-        """For steps at these times, among which each signal arrived after so many of them."""
+        """The signal's levels at each of `times_s`. An arrival is the steps before it, and the signal."""
         held = np.empty((len(arrivals) + 1, 7))
         held[0] = self._held(outcome)
         for row, (_, signal) in enumerate(arrivals, 1):

@@ -1,4 +1,4 @@
-"""P8, at one farm from one boot: each 5 s control step, against its limits and the signal that it had heard.
+"""The check of one farm's 5 s control steps (P8), against its limits and the signal that it had heard.
 
     room(limit) = limit - load, between 0 and the battery's kW
 
@@ -41,7 +41,7 @@ class Limits(NamedTuple):
 
 
 class Steps:
-    """Give it a farm's steps in order, and each interval's `Dispatched` after its steps."""
+    """Judges one farm's steps from one boot. Give it them in order, then each interval's `Dispatched`."""
 
     def __init__(self, site: Site, booted_s: float, operated: OperatorActions, report: CheckReport) -> None:
         self._site, self._booted_s, self._operated, self._report = site, booted_s, operated, report
@@ -58,7 +58,7 @@ class Steps:
         limits: Limits,
         levels: Levels,
     ) -> None:
-        """Consecutive steps of one interval. `stored_kwh` is the charge before the first."""
+        """Judges consecutive steps of one interval. `stored_kwh` is the charge before the first."""
         self._round, self._times_s = round, times_s
         before_kwh = self._judge_energy(stored_kwh, battery_kw)
         self._interval_kw = np.append(self._interval_kw, battery_kw)
@@ -69,7 +69,7 @@ class Steps:
         self._judge_discharging(battery_kw, before_kwh, limits, levels)
 
     def close(self, event: Dispatched, round: int) -> None:
-        """The interval's reported means must be those of its steps."""
+        """Ends an interval, and checks that its reported means are those of its steps."""
         steps_kw, self._interval_kw = self._interval_kw, np.zeros(0)
         if self._booted_s > event.interval * INTERVAL_S:
             return
@@ -82,7 +82,7 @@ class Steps:
         )
 
     def _judge_energy(self, stored_kwh: float, battery_kw: Floats) -> Floats:
-        """Returns the charge before each step."""
+        """Checks that the charge follows from the power, and returns the kWh stored before each step."""
         battery = self._site.battery
         gain_kwh = STEP_H * np.where(battery_kw > 0, battery.efficiency, 1 / battery.efficiency) * battery_kw
         after_kwh = stored_kwh + gain_kwh.cumsum()

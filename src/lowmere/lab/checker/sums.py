@@ -1,4 +1,4 @@
-"""P3, for one feeder: each published version and each bold allowance against the sum that the traces make."""
+"""The check of one feeder's sums (P3): each version and bold allowance, against the farms' traces."""
 
 import numpy as np
 from numpy.typing import NDArray
@@ -25,6 +25,8 @@ FLOAT32 = 1e-6  # of the cap
 
 
 class Sums:
+    """Judges one feeder's sums, reserves and named farms, round by round."""
+
     def __init__(self, archive: RunData, feeder: Feeder, testimony: Observations, tally: CheckReport) -> None:
         self._archive, self._feeder, self._testimony, self._tally = archive, feeder, testimony, tally
         self._peaks_kw = {site.site_id: np.zeros(DAY_PARTS) for site in feeder.sites}  # at least
@@ -33,11 +35,12 @@ class Sums:
         self._slack_kw = FLOAT32 * feeder.cap_kw + SLACK_KW
 
     def judge_sets(self) -> None:
+        """Judges every attempt's challenge and set of farms, in undecided rounds too."""
         for round, told in self._testimony.rounds.items():
             judge_attempts(round, told, self._expect)
 
     def judge(self, evidence: Evidence, counted: Choices) -> None:
-        """Rounds must come in order, since reported peaks are remembered."""
+        """Judges one round. Rounds must come in order, since reported peaks are remembered."""
         self._remember_peaks(counted)
         judge_farms(self._archive, evidence, self._testimony.rounds[evidence.round], self._expect)
         self._judge_named_over_listing(evidence)

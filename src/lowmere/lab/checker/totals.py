@@ -1,4 +1,4 @@
-"""P5 and P7, for one feeder: what keepers were asked and answered, who was summed, and who was named."""
+"""The check of one feeder's secure aggregation (P5, P7): keepers' totals, and who was summed or named."""
 
 from collections import Counter
 from collections.abc import Callable
@@ -31,14 +31,17 @@ Expect = Callable[[Invariant, object, int, str], None]  # the claim, whether it 
 
 
 class Recomputed(NamedTuple):
-    """Each as candidate x slot: the firm candidates, and then the bold."""
+    """A round's sum as the check finds it, in kW, as candidate x slot: firm candidates, then bold."""
 
     summed_kw: Floats  # what the owner should have found
     true_kw: Floats  # the farms' true values, cut to their connections, with the same noise
 
 
 def judge_attempts(round: int, told: RoundObservations, expect: Expect) -> None:
-    """Two sets for one attempt would give away the farms that differ, and each challenge shows a little."""
+    """Checks that each attempt of a round has one set of farms and one challenge.
+
+    Two sets would give away the farms that differ, and each challenge shows a little.
+    """
     for attempt, sets in Counter(attempt for attempt, *_ in told.sets).items():
         expect(Invariant.ONE_SET, sets == 1, round, f"{sets} sets for attempt {attempt}")
     for attempt, count in Counter(attempt for attempt, _ in told.challenges).items():
@@ -52,6 +55,7 @@ def judge_attempts(round: int, told: RoundObservations, expect: Expect) -> None:
 
 
 def judge_farms(archive: RunData, evidence: Evidence, told: RoundObservations, expect: Expect) -> None:
+    """Checks that no farm in a round's sum was out of range, and that no honest farm was named."""
     round = evidence.round
     _judge_ranges(round, evidence.attempts, set(evidence.checked), told, expect)
     # A message may be late, and is then held against its farm in the next round.

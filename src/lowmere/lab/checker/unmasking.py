@@ -66,12 +66,14 @@ class TableLayout:
         return lows.astype(np.int64), np.ceil(widths / TOP_LEVEL).clip(min=1).astype(np.int64)
 
     def levels(self, digits: IntegerArray) -> IntegerArray:
-        """Modulo PRIME, so it serves for a share of the digits too."""
+        """Each value's level, from its digits. It is modulo PRIME, so it serves for a share of them too."""
         levels: IntegerArray = digits[: self.length * len(PLACES)].reshape(self.length, -1) @ PLACES % PRIME
         return levels
 
 
 class OpenedShare(NamedTuple):
+    """One farm's share with its masks taken off."""
+
     digits: IntegerArray
     blinds: IntegerArray  # the random rows that keep the keepers' sketches from showing the digits
     seeds: tuple[bytes, ...]  # one for each group
@@ -79,6 +81,8 @@ class OpenedShare(NamedTuple):
 
 
 class Unmasker:
+    """Opens one farm's shares, with its secret."""
+
     def __init__(self, site_id: str, secret: bytes) -> None:
         self._site_id, self._deriving = site_id, hmac.digest(secret, b"lowmere masks", "sha256")
         self._private = X25519PrivateKey.from_private_bytes(secret)
@@ -86,7 +90,7 @@ class Unmasker:
         self._ciphers: dict[bytes, AESGCM] = {}
 
     def open(self, check: Check, draw: MaskedShare, layout: TableLayout) -> OpenedShare | None:
-        """None if the keepers could not open it either."""
+        """The share without its masks; None if the keepers could not open it either."""
         count, seeds = layout.digits + BLIND_ROWS * COLUMNS, tuple(self._seeds(check, draw, layout))
         if not 0 < len(seeds) == len(check.keepers) or len(draw.masked) < 4 * count:
             return None
@@ -129,6 +133,7 @@ def connection_of(site: Site) -> tuple[int, int]:
 
 
 def wrapped_seeds(data: bytes) -> list[bytes]:
+    """Splits a share's seeds into the encrypted seed for each keeper."""
     return [data[start : start + WRAPPED_BYTES] for start in range(0, len(data), WRAPPED_BYTES)]
 
 
@@ -143,7 +148,10 @@ def noise_of_group(layout: TableLayout, seeds: Iterable[bytes], noise_kw: float)
 
 
 def shows_through(words: NDArray[np.integer], most: float = 0.1) -> bool:
-    """Random words are uniform, so about 1 in 128 of them is this small; and every digit is."""
+    """Whether more than `most` of the words look unmasked.
+
+    Every digit is under 2**24, but only about 1 random word in 128 is.
+    """
     return bool((words < 2**24).mean() > most)
 
 

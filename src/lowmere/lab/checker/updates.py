@@ -1,4 +1,4 @@
-"""P2, for one feeder: who was counted, and each merge again from the equations in docs/merge.md."""
+"""The check of one feeder's updates (P2): who was counted, and each merge again by docs/merge.md."""
 
 import itertools
 from collections.abc import Sequence
@@ -29,6 +29,8 @@ Choices = dict[str, list[LocalUpdate]]  # for each counted farm, those that may 
 
 
 class Updates:
+    """Judges which updates each round of a feeder counted, and how it merged them."""
+
     def __init__(self, data: RunData, feeder_id: str, observed: Observations, report: CheckReport) -> None:
         self._data, self._feeder_id, self._observed, self._report = data, feeder_id, observed, report
         self._policies = {0: STARTING_POLICY} | {
@@ -99,7 +101,10 @@ class Updates:
         return {self._policies[version].parameters for version in versions if version in self._policies}
 
     def _spend_orders(self, evidence: Evidence) -> None:
-        """The newest order overwrites the others, and stands until a version is published after it."""
+        """Drops the orders to go back that this round ends.
+
+        The newest order overwrites the others, and stands until a version is published after it.
+        """
         round, policy = evidence.round, evidence.policy
         standing = [order for order in self._sent_back if order.round <= round][-1:]
         later = [order for order in self._sent_back if order.round > round]
@@ -126,7 +131,7 @@ def is_merge(
 
 
 def merge(rule: str, parameters: Floats, contributions: Sequence[LocalUpdate]) -> tuple[Floats, Floats]:
-    """The weights, and the new parameters."""
+    """The weight of each update, and the new parameters, by the equations in docs/merge.md."""
     if not (count := len(contributions)):
         return np.zeros(0), parameters
     weigh, learn = RULES[rule]
