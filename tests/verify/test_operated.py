@@ -20,7 +20,7 @@ from lowmere.lab.fleet.folder import read_fleet, write_fleet
 from lowmere.lab.fleet.synthetic import generate
 from lowmere.lab.run.folder import OPERATIONS, OPERATOR, stored_evidence, stored_operations
 from tests.cluster.runs import Run
-from tests.verify.test_planted_bugs import Bug, copy_source, plant
+from tests.verify.test_planted_bugs import LOWMERE, Bug, copy_source, plant
 
 pytestmark = pytest.mark.cluster
 
@@ -50,8 +50,7 @@ def operated(folder, rounds: int, commands: dict[int, str]) -> Run:
     def on_round(round: int) -> None:
         if round in commands:
             words = commands[round].format(**names).split()
-            program = [sys.executable, "-c", "from lowmere.cli.main import main; main()"]
-            subprocess.run([*program, *words, "--config", run.path / OPERATOR], check=True)
+            subprocess.run([*LOWMERE, *words, "--config", run.path / OPERATOR], check=True)
 
     options = SimulationOptions(rounds, replicas=1, farms_per_process=4, upload_window_s=30)
     Simulation(run.fleet, run.path, options).run(on_round)
@@ -78,11 +77,11 @@ def test_orders_are_judged_in_full(tmp_path):
     assert "back to version 1" in reasons
     assert "paused" in reasons
 
-    tally = verify_run(run.path, processes=1)
-    assert (tally.examples, tally.unjudged, len(tally.changes)) == ({}, {}, 4)
+    report = verify_run(run.path, processes=1)
+    assert (report.examples, report.unjudged, len(report.changes)) == ({}, {}, 4)
     assert (
-        tally.checked[Invariant.SHARE]
-        >= tally.notes["dispatches by farms that had been sent to their shares"]
+        report.checked[Invariant.SHARE]
+        >= report.notes["dispatches by farms that had been sent to their shares"]
         > 0
     )
 
@@ -116,18 +115,20 @@ def test_claims_that_rest_on_a_changed_cap_or_roster_are_named_and_not_judged(tm
 def test_a_change_excuses_no_breach_before_it_and_an_added_cap_none_after_it(tmp_path):
     commands = {0: "caps add {feeder} {kw}", 2: "farms change {farm} --wear-per-kwh 0.031"}
     run = operated_with(NO_CEILING, tmp_path, 3, commands)
-    tally = verify_run(run, processes=1)
+    report = verify_run(run, processes=1)
 
-    assert NO_CEILING.caught_by <= set(tally.broken)
-    assert tally.unjudged[Invariant.CEILING][0] == 3
+    assert NO_CEILING.caught_by <= set(report.broken)
+    assert report.unjudged[Invariant.CEILING][0] == 3
     assert CliRunner().invoke(app, ["verify", str(run)]).exit_code == 1
 
 
 def test_going_back_excuses_no_other_round_its_wrong_merge(tmp_path):
     run = operated_with(NO_LEARNING, tmp_path, 6, {3: "go-back {feeder} 1"})
     (back,) = [each.round for each in stored_evidence(run) if each.verdict.reason.startswith("back to")]
-    tally = verify_run(run, processes=1)
+    report = verify_run(run, processes=1)
 
     wrong = [2, 3, *range(back + 1, 7)]
-    assert tally.broken[Invariant.MERGE] == len(wrong) >= 3
-    assert all(f"round {n}:" in each for n, each in zip(wrong, tally.examples[Invariant.MERGE], strict=False))
+    assert report.broken[Invariant.MERGE] == len(wrong) >= 3
+    assert all(
+        f"round {n}:" in each for n, each in zip(wrong, report.examples[Invariant.MERGE], strict=False)
+    )

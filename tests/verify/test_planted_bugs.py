@@ -18,11 +18,12 @@ import lowmere
 from lowmere.errors import UserError
 from lowmere.lab.checker.invariants import CheckReport, Invariant
 from lowmere.lab.checker.run import verify_run
-from lowmere.lab.fleet.folder import write_fleet
+from lowmere.lab.fleet.folder import Fleet, write_fleet
 from lowmere.lab.fleet.synthetic import generate
 
 pytestmark = pytest.mark.cluster
 
+LOWMERE = [sys.executable, "-c", "from lowmere.cli.main import main; main()"]
 BEFORE_COMMIT = {"replica": "owner", "phase": "publish", "committed": False}
 # Rounds, replicas and the faults file.
 FAULTS = {
@@ -213,17 +214,18 @@ def broken_so_far(run: Path) -> set[Invariant]:
         return set()
 
 
-def simulate_and_verify(
-    folder: Path, faults: str, source: Path, stop_at: set[Invariant] | None = None
-) -> CheckReport:
+def simulating(folder: Path, fleet: Fleet, faults: dict, options: str) -> subprocess.Popen:
+    """Starts `lowmere simulate` from the folder's copy of the source."""
+    write_fleet(fleet, folder / "fleet")
+    (folder / "faults.json").write_text(json.dumps(faults))
+    command = [*LOWMERE, *f"simulate fleet --out run --faults faults.json {options}".split()]
+    return subprocess.Popen(command, cwd=folder, env=os.environ | {"PYTHONPATH": str(folder / "source")})
+
+
+def simulate_and_verify(folder: Path, faults: str, stop_at: set[Invariant] | None = None) -> CheckReport:
     rounds, replicas, file = FAULTS[faults]
-    write_fleet(generate(16, days=8, seed=7), folder / "fleet")
-    (folder / "faults.json").write_text(json.dumps(file))
-    options = f"--faults faults.json --rounds {rounds} --replicas {replicas} --farms-per-process 4"
-    program = [sys.executable, "-c", "from lowmere.cli.main import main; main()"]
-    environment = os.environ | {"PYTHONPATH": str(source)}
-    command = [*program, "simulate", "fleet", "--out", "run", *options.split()]
-    with subprocess.Popen(command, cwd=folder, env=environment) as run:
+    options = f"--rounds {rounds} --replicas {replicas} --farms-per-process 4"
+    with simulating(folder, generate(16, days=8, seed=7), file, options) as run:
         try:
             while stop_at and run.poll() is None and not stop_at <= broken_so_far(folder / "run"):
                 time.sleep(1)
@@ -238,19 +240,17 @@ def test_a_planted_bug_is_caught(tmp_path, name):
     bug = BUGS[name]
     copy_source(bug.faults, tmp_path / "source")
     plant(bug, tmp_path / "source")
-    tally = simulate_and_verify(
-        tmp_path, bug.faults, tmp_path / "source", bug.caught_by if bug.stalls else None
-    )
+    report = simulate_and_verify(tmp_path, bug.faults, bug.caught_by if bug.stalls else None)
 
-    print(name, {claim.name: count for claim, count in tally.broken.items()})
-    assert bug.caught_by <= set(tally.broken), tally.examples
+    print(name, {claim.name: count for claim, count in report.broken.items()})
+    assert bug.caught_by <= set(report.broken), report.examples
 
 
 @pytest.mark.parametrize("faults", FAULTS)
 def test_the_same_faults_break_nothing_without_a_bug(tmp_path, faults):
     copy_source(faults, tmp_path / "source")
-    tally = simulate_and_verify(tmp_path, faults, tmp_path / "source")
+    report = simulate_and_verify(tmp_path, faults)
 
-    assert tally.examples == {}
-    assert set(tally.notes) <= {"farm reboots"}, "something could not be checked"
-    assert all(bug.caught_by <= set(tally.checked) for bug in BUGS.values() if bug.faults == faults)
+    assert report.examples == {}
+    assert set(report.notes) <= {"farm reboots"}, "something could not be checked"
+    assert all(bug.caught_by <= set(report.checked) for bug in BUGS.values() if bug.faults == faults)

@@ -1,11 +1,6 @@
 """The history check can fail on a metered feeder. Each bug is planted as in test_planted_bugs.py."""
 
 import dataclasses
-import json
-import os
-import shutil
-import subprocess
-import sys
 from pathlib import Path
 from typing import NamedTuple
 
@@ -13,12 +8,11 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-import lowmere
 from lowmere.lab.checker.invariants import CheckReport, Invariant
 from lowmere.lab.checker.run import verify_run
-from lowmere.lab.fleet.folder import HISTORY, Fleet, write_fleet
+from lowmere.lab.fleet.folder import HISTORY, Fleet
 from lowmere.lab.fleet.synthetic import generate
-from tests.verify.test_planted_bugs import ADDING_SHARES, Bug, plant
+from tests.verify.test_planted_bugs import ADDING_SHARES, Bug, copy_source, plant, simulating
 
 pytestmark = pytest.mark.cluster
 
@@ -222,16 +216,12 @@ def congested_fleet(scenario: Scenario) -> Fleet:
 
 
 def simulate_and_verify(folder: Path, scenario: Scenario, bug: Bug | None) -> CheckReport:
-    shutil.copytree(Path(lowmere.__file__).parent, folder / "source/lowmere")
+    copy_source("", folder / "source")
     for each in filter(None, (scenario.provocation, bug)):
         plant(each, folder / "source")
-    write_fleet(congested_fleet(scenario), folder / "fleet")
     faults = {"meter": {"deaf": scenario.deaf}, "events": scenario.events}
-    (folder / "faults.json").write_text(json.dumps(faults))
-    options = f"--faults faults.json --rounds {scenario.rounds} --replicas {scenario.replicas}"
-    program = [sys.executable, "-c", "from lowmere.cli.main import main; main()"]
-    command = [*program, "simulate", "fleet", "--out", "run", "--farms-per-process", "8", *options.split()]
-    subprocess.run(command, cwd=folder, env=os.environ | {"PYTHONPATH": str(folder / "source")}, check=False)
+    options = f"--rounds {scenario.rounds} --replicas {scenario.replicas} --farms-per-process 8"
+    simulating(folder, congested_fleet(scenario), faults, options).wait()
     assert (folder / "run/history/store").exists(), "the run did not reach its end"
     return verify_run(folder / "run", processes=1)
 
@@ -239,17 +229,17 @@ def simulate_and_verify(folder: Path, scenario: Scenario, bug: Bug | None) -> Ch
 @pytest.mark.parametrize("name", BUGS)
 def test_a_planted_bug_is_caught(tmp_path, name):
     bug = BUGS[name]
-    tally = simulate_and_verify(tmp_path, SCENARIOS[bug.faults], bug)
+    report = simulate_and_verify(tmp_path, SCENARIOS[bug.faults], bug)
 
-    print(name, {claim.name: count for claim, count in tally.broken.items()})
-    assert bug.caught_by <= set(tally.broken), tally.examples
+    print(name, {claim.name: count for claim, count in report.broken.items()})
+    assert bug.caught_by <= set(report.broken), report.examples
 
 
 @pytest.mark.parametrize("scenario", SCENARIOS)
 def test_the_same_faults_break_nothing_without_a_bug(tmp_path, scenario):
-    tally = simulate_and_verify(tmp_path, SCENARIOS[scenario], None)
+    report = simulate_and_verify(tmp_path, SCENARIOS[scenario], None)
 
-    print(scenario, {claim.name: count for claim, count in tally.checked.items()}, tally.notes)
-    assert tally.examples == {}
-    assert tally.notes["control steps that charged beyond the firm limit"]
-    assert all(bug.caught_by <= set(tally.checked) for bug in BUGS.values() if bug.faults == scenario)
+    print(scenario, {claim.name: count for claim, count in report.checked.items()}, report.notes)
+    assert report.examples == {}
+    assert report.notes["control steps that charged beyond the firm limit"]
+    assert all(bug.caught_by <= set(report.checked) for bug in BUGS.values() if bug.faults == scenario)

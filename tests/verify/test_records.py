@@ -96,11 +96,11 @@ def test_what_a_power_cut_takes_is_noted_and_breaks_nothing(original, tmp_path):
     run = copy_of(original, tmp_path)
     data = (run / "history/host-0").read_bytes()
     (run / "history/host-0").write_bytes(data[: len(data) * 3 // 4] + bytes(100))
-    tally = verify_run(run, processes=2)
+    report = verify_run(run, processes=2)
 
-    assert tally.examples == {}
-    assert 0 < tally.checked[Invariant.SUM] < 4
-    assert tally.notes["sums not recomputed, for a lost history"] == 4 - tally.checked[Invariant.SUM]
+    assert report.examples == {}
+    assert 0 < report.checked[Invariant.SUM] < 4
+    assert report.notes["sums not recomputed, for a lost history"] == 4 - report.checked[Invariant.SUM]
 
     (run / "history/host-1").unlink()
     assert verify_run(run, processes=2).notes["farms with no history at all"] == 4
