@@ -41,7 +41,7 @@ from lowmere.protocol.records import Accepted, Attempted, Decided, Evidence, Ope
 from tests.schedules import history as events
 from tests.schedules import workload
 
-RECORDED = Events.ROUNDS | Events.WIRE | Events.DISKS | Events.COMMITS | Events.CALM
+RECORDED = ~(Events.HEARD | Events.FLEET | Events.SIGNALS | Events.CALLS)  # A live schedule has signals too.
 NOISE_TAIL = 30
 
 
@@ -207,9 +207,8 @@ class Checker:
         self._expect(Invariant.NAMED, evidence.named.keys() <= self._hostile, "an honest farm")
         self._rules.version_seen(outcome.version, policy_sha256(outcome.policy))
         if made:
-            self._expect(
-                Invariant.ONE_POLICY, evidence.version == outcome.version == entry.round, "its number"
-            )
+            bears_its_number = evidence.version == outcome.version == entry.round
+            self._expect(Invariant.ONE_POLICY, bears_its_number, "it does not bear its round's number")
             self._rules.version_seen(evidence.version, policy_sha256(evidence.policy))
             self._under_the_cap(round, evidence, outcome.policy)
             self._policy = evidence.policy

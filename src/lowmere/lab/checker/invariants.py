@@ -31,14 +31,16 @@ class Events(Flag):
     WIRE = auto()  # whole messages, the farms' secrets that open them, and each round's evidence
     DISKS = auto()  # farms' boots and saves
     HEARD = auto()  # all that each farm received, and all that the store held at the end
-    FLEET = auto()  # farms' real traces, caps and training, and their batteries' power
+    FLEET = auto()  # farms' real traces and training, and their batteries' power
+    ROSTER = auto()  # farms' connections and batteries, as they stood in each round
+    CAPS = auto()  # the feeder's caps, likewise
     SIGNALS = auto()  # live signals, and changes of owner
     COMMITS = auto()  # every transaction of the store, in one order with every message
     CALM = auto()  # when the faults ended, and any crash
     CALLS = auto()  # operators' and installers' calls, with their answers
 
 
-ROUNDS, WIRE, DISKS, HEARD, FLEET, SIGNALS, COMMITS, CALM, CALLS = Events
+ROUNDS, WIRE, DISKS, HEARD, FLEET, ROSTER, CAPS, SIGNALS, COMMITS, CALM, CALLS = Events
 
 
 class Invariant(Enum):
@@ -59,28 +61,28 @@ class Invariant(Enum):
     MERGE = "P2", WIRE, "merges are recomputed from the accepted updates"
     REPEAT = "P2", COMMITS, "exact repeats of a counted update are not rejected"
 
-    DRAW = "P3", WIRE, "draws are the farm's own worst case, rounded at random by under one step"
+    DRAW = "P3", WIRE | ROSTER, "draws are the farm's own worst case, rounded at random by under a step"
     CANDIDATE = "P3", WIRE, "published policies are made of checked candidates"
-    SUM = "P3", WIRE, "checked sums are recomputed from the traces"
-    UPPER_BOUND = "P3", WIRE, "checked sums are at least the farms' true sums plus their noise"
-    UNDER_CAP = "P3", FLEET, "published sums and their reserves are under the cap"
-    RESERVE = "P3", FLEET, "reserves hold the unchecked farms' peaks and charging"
-    WHOLE_FEEDER = "P3", WIRE, "published versions fit with unchecked farms' true worst cases"
-    BOLD_DRAW = "P3", FLEET, "bold draws, and the last hour's, are the farm's own, so rounded"
+    SUM = "P3", WIRE | ROSTER, "checked sums are recomputed from the traces"
+    UPPER_BOUND = "P3", WIRE | ROSTER, "checked sums are at least the farms' true sums plus their noise"
+    UNDER_CAP = "P3", FLEET | CAPS, "published sums and their reserves are under the cap"
+    RESERVE = "P3", FLEET | ROSTER, "reserves hold the unchecked farms' peaks and charging"
+    WHOLE_FEEDER = "P3", WIRE | CAPS, "published versions fit with unchecked farms' true worst cases"
+    BOLD_DRAW = "P3", FLEET | ROSTER, "bold draws, and the last hour's, are the farm's own, so rounded"
     BOLD_CANDIDATE = "P3", FLEET, "bold allowances are bounded by checked candidates, and not below firm"
-    BOLD_SUM = "P3", FLEET, "bold sums are recomputed from the traces"
-    BOLD_UNDER_CAP = "P3", FLEET, "bold sums and their reserves are under the cap"
-    BOLD_RESERVE = "P3", FLEET, "bold reserves hold the unchecked farms' peaks and charging"
-    BOLD_WHOLE_FEEDER = "P3", FLEET, "bold allowances fit with unchecked farms' true draws"
-    PEAK = "P3", FLEET, "checked peaks are the firm or bold total that is nearest to the cap"
+    BOLD_SUM = "P3", FLEET | ROSTER, "bold sums are recomputed from the traces"
+    BOLD_UNDER_CAP = "P3", FLEET | CAPS, "bold sums and their reserves are under the cap"
+    BOLD_RESERVE = "P3", FLEET | ROSTER, "bold reserves hold the unchecked farms' peaks and charging"
+    BOLD_WHOLE_FEEDER = "P3", FLEET | CAPS, "bold allowances fit with unchecked farms' true draws"
+    PEAK = "P3", FLEET | CAPS, "checked peaks are the firm or bold total that is nearest to the cap"
     REFUSAL = "P3", WIRE, "refusals keep the previous version"
     REPORTED_PEAK = "P3", CALLS, "published rounds report a checked peak that is under the cap"
 
     NEVER_BACK = "P4", ROUNDS, "acknowledgements and dispatches never go back, through reboots too"
     RUNS_ACKNOWLEDGED = "P4", DISKS, "dispatches run the version last saved; after a boot, none"
     FALLBACK = "P4", ROUNDS, "dispatches are in fallback exactly when they should be"
-    SHARE = "P4", FLEET, "dispatches in fallback keep to the share"
-    CEILING = "P4", FLEET, "charges stay under the allowance and the limit"
+    SHARE = "P4", FLEET | ROSTER, "dispatches in fallback keep to the share"
+    CEILING = "P4", FLEET | ROSTER, "charges stay under the allowance and the limit"
     WRONG_CLOCK = "P4", FLEET, "dispatches on a wrong clock are idle"
 
     SUMMARIES = "P5", FLEET, "updates hold only a step, two scalars and six peaks"
@@ -106,23 +108,23 @@ class Invariant(Enum):
     REPLICAS_HEAL = "P6", CALLS, "faults and replacements end with every replica voting and working"
 
     NAMED = "P7", WIRE, "rounds name for misconduct only farms that the faults file spoils or makes lie"
-    OVER_LISTING = "P7", FLEET, "rounds name as beyond their listings only farms that reported so"
-    IN_RANGE = "P7", WIRE, "sums hold no farm whose values are outside its connection"
+    OVER_LISTING = "P7", FLEET | ROSTER, "rounds name as over their listings only farms that reported so"
+    IN_RANGE = "P7", WIRE | ROSTER, "sums hold no farm whose values are outside its connection"
 
     SIGNAL = "P8", SIGNALS, "signals received bear a listed replica's signature, and a level from -1 to 1"
     LEASE = "P8", SIGNALS, "signals were issued by the owner, or within 3 s of its being replaced"
     LEVEL_USED = "P8", COMMITS | SIGNALS, "levels in use are the newest sent, fresh, and for the outcome"
-    BOLD_LIMIT = "P8", FLEET, "charging steps stay under the bold limit"
-    FIRM_LIMIT = "P8", FLEET, "charging steps with no fresh signal stay under the firm limit"
-    LEVEL = "P8", FLEET, "charging steps under a signal take at most its level of their room"
-    ASKED_DISCHARGE = "P8", FLEET, "steps under a negative level discharge as asked, as far as they can"
-    GIVE_BACK = "P8", FLEET, "steps after a signal has ended give back what the interval's mean requires"
-    CONNECTION = "P8", FLEET, "charges stay within the farm's connection"
-    BACKUP = "P8", FLEET, "discharges leave the backup in the battery"
+    BOLD_LIMIT = "P8", FLEET | ROSTER, "charging steps stay under the bold limit"
+    FIRM_LIMIT = "P8", FLEET | ROSTER, "charging steps with no fresh signal stay under the firm limit"
+    LEVEL = "P8", FLEET | ROSTER, "charging steps under a signal take at most its level of their room"
+    ASKED_DISCHARGE = "P8", FLEET | ROSTER, "steps under a negative level discharge as asked, if they can"
+    GIVE_BACK = "P8", FLEET | ROSTER, "steps after a signal's end give back what the mean requires"
+    CONNECTION = "P8", FLEET | ROSTER, "charges stay within the farm's connection"
+    BACKUP = "P8", FLEET | ROSTER, "discharges leave the backup in the battery"
     ENERGY = "P8", FLEET, "steps account for the battery's charge"
     MEANS = "P8", FLEET, "intervals' mean and cycled power are those of their steps"
 
-    NO_BREACH = "Cap", FLEET, "feeder intervals have no breach"
+    NO_BREACH = "Cap", FLEET | CAPS, "feeder intervals have no breach"
 
     # What docs/operating.md, docs/enrolment.md and docs/backup.md promise an operator.
     PAUSE = "Ops", CALLS, "rounds under a pause publish nothing"

@@ -7,40 +7,9 @@ import math
 from dataclasses import dataclass
 from typing import NamedTuple
 
-from lowmere.lab.checker.invariants import CheckReport, Invariant
+from lowmere.lab.checker.invariants import CheckReport, Events, Invariant
 from lowmere.lab.run.store_records import OperatorAction, OperatorActionLog
 from lowmere.store.audit import AuditKind
-
-# The invariants that take a fact from the fleet folder.
-ON_THE_CAP = (
-    Invariant.UNDER_CAP,
-    Invariant.WHOLE_FEEDER,
-    Invariant.BOLD_UNDER_CAP,
-    Invariant.BOLD_WHOLE_FEEDER,
-    Invariant.PEAK,
-    Invariant.NO_BREACH,
-)
-ON_THE_ROSTER = (
-    *ON_THE_CAP,
-    Invariant.DRAW,
-    Invariant.SUM,
-    Invariant.UPPER_BOUND,
-    Invariant.IN_RANGE,
-    Invariant.OVER_LISTING,
-    Invariant.RESERVE,
-    Invariant.BOLD_DRAW,
-    Invariant.BOLD_SUM,
-    Invariant.BOLD_RESERVE,
-    Invariant.SHARE,
-    Invariant.CEILING,
-    Invariant.BOLD_LIMIT,
-    Invariant.FIRM_LIMIT,
-    Invariant.LEVEL,
-    Invariant.ASKED_DISCHARGE,
-    Invariant.GIVE_BACK,
-    Invariant.CONNECTION,
-    Invariant.BACKUP,
-)
 
 
 class SentBack(NamedTuple):
@@ -96,10 +65,10 @@ class OperatorActions:
 
     def can_judge(self, report: CheckReport, invariant: Invariant, round: int, holds: object) -> bool:
         """Whether the fleet folder still settles the invariant in this round. If not, the report says so."""
-        if round >= self._roster_from and invariant in ON_THE_ROSTER:
+        if round >= self._roster_from and invariant.needs & (Events.ROSTER | Events.CAPS):
             fact = "roster"
         # An added cap can only be lower, so what is over the fleet folder's cap is over that one too.
-        elif invariant in ON_THE_CAP and (
+        elif Events.CAPS in invariant.needs and (
             round >= self._cancelled_from or (round >= self._capped_from and holds)
         ):
             fact = "caps"

@@ -28,7 +28,7 @@ from lowmere.lab.run.accounting import Accounting
 from lowmere.lab.run.history import AnyEvent, Booted, SignalSeen, Stepped, read_events
 from lowmere.protocol.messages import Signal
 
-RECORDED = Events.ROUNDS | Events.WIRE | Events.DISKS | Events.HEARD | Events.FLEET | Events.SIGNALS
+RECORDED = ~(Events.COMMITS | Events.CALM | Events.CALLS)  # the events that a run folder has
 
 _shared: list[RunData] = []  # with forked processes, to which the traces are too large to send
 
