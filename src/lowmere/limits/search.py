@@ -45,27 +45,25 @@ def search_points(expected: Floats, cap_kw: Floats, batteries: Group) -> Floats:
 
 
 def bold_points(expected: Floats, cap_kw: Floats, batteries: Group) -> Floats:
-    """As `search_points`, but the last lets farms draw no more than their baselines.
+    """As `search_points`, but the last allows next to no charging.
 
     After a jump in load it may be the only one to pass, and the bold allowance is then raised from it.
     """
     points = search_points(expected, cap_kw, batteries)
-    return np.vstack([points[:-1], points[-1].clip(max=settings.LOWEST_CENTRE)])
+    return np.vstack([points[:-1], points[-1].clip(max=2 * settings.LOWEST_CENTRE)])
 
 
 def next_centre(points: Floats, total_kw: Floats, cap_kw: Floats, batteries: Group) -> bytes:
     """The packed `SearchCentre` where the totals at the points (point x slot, in kW) would cross the cap.
 
-    It steps from the highest point that passed, or from the lowest if none did.
+    It follows the slope from the lowest point to the two near ones, whose mean has less noise than either.
     """
-    spare_kw, slots = cap_kw - total_kw, np.arange(DAY)
-    rows = np.where((spare_kw >= 0).any(0), (spare_kw >= 0).argmax(0), len(points) - 1)
-    crossing = _moved(points[rows, slots], spare_kw[rows, slots], batteries)
-    # From above, the steepest slope never overshoots either, and a failed point may be far nearer.
-    from_above = np.where(spare_kw < 0, points + spare_kw / max(batteries.kwh, 1.0), np.inf).min(0)
-    is_between = (spare_kw[rows, slots] >= 0) & np.isfinite(from_above)
-    crossing = np.where(is_between, (crossing + from_above) / 2, crossing)
-    return pack(SearchCentre(crossing.clip(CLOSED, OPEN), cap_kw, points[rows, slots], total_kw[rows, slots]))
+    near, near_kw, kwh = points[:2].mean(0), total_kw[:2].mean(0), max(batteries.kwh, 1.0)
+    slope = ((near_kw - total_kw[-1]) / (near - points[-1]).clip(1e-9)).clip(settings.LEAST_SLOPE * kwh, kwh)
+    crossing = near + (cap_kw - near_kw) / slope
+    below = _moved(points[-1], cap_kw - total_kw[-1], batteries)
+    crossing = np.where(total_kw.min(0) > cap_kw, np.minimum(crossing, below), crossing)
+    return pack(SearchCentre(crossing.clip(CLOSED, OPEN), cap_kw, near, near_kw))
 
 
 def _moved(allowance: Floats, by_kw: Floats, batteries: Group) -> Floats:

@@ -41,3 +41,4 @@ NEAR_STEP: Final = 0.025
 FAR_STEP: Final = 0.2
 LOWEST_CENTRE: Final = -0.3
 MISS_NOISE: Final = 1.0
+LEAST_SLOPE: Final = 0.4

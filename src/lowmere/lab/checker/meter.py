@@ -18,6 +18,8 @@ BACK_OFF_FROM = 1.3
 
 
 class SiteTraces:
+    """One farm's demand and solar traces, read forwards in time as its own meter would give them."""
+
     def __init__(self, fleet: Fleet, site_id: str) -> None:
         self._site, row = fleet.site(site_id), fleet.row(site_id)
         self._first, self._demand_kw, self._solar_kw = (
@@ -30,16 +32,18 @@ class SiteTraces:
         self._end = self._first  # Everything before it has been recorded.
 
     def net_kw(self, interval: int) -> float:
-        """NaN where the meter gives nothing that can be trusted."""
+        """Demand less solar in an interval, in kW; NaN if the meter gave nothing that can be trusted."""
         self._read_until(interval + 1)
         demand_kw, solar_kw = self._readings.at(interval)
         return demand_kw - solar_kw
 
     def discard(self, interval: int) -> None:
+        """Forgets an interval's reading, as a farm does when its clock is wrong."""
         self._read_until(interval + 1)
         self._readings.record(interval, np.full(1, np.nan), np.full(1, np.nan))
 
     def ceiling_kw(self, interval: int, allowance: float) -> float:
+        """The draw in kW up to which the battery may charge; minus infinity if the slot is closed."""
         if allowance <= CLOSED:
             return -np.inf
         week = self._week_before(interval)

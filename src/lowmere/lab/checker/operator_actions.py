@@ -7,54 +7,29 @@ import math
 from dataclasses import dataclass
 from typing import NamedTuple
 
-from lowmere.lab.checker.invariants import CheckReport, Invariant
+from lowmere.lab.checker.invariants import CheckReport, Events, Invariant
 from lowmere.lab.run.store_records import OperatorAction, OperatorActionLog
 from lowmere.store.audit import AuditKind
 
-# The claims that take a fact from the fleet folder.
-ON_THE_CAP = (
-    Invariant.UNDER_CAP,
-    Invariant.WHOLE_FEEDER,
-    Invariant.BOLD_UNDER_CAP,
-    Invariant.BOLD_WHOLE_FEEDER,
-    Invariant.PEAK,
-    Invariant.NO_BREACH,
-)
-ON_THE_ROSTER = (
-    *ON_THE_CAP,
-    Invariant.DRAW,
-    Invariant.SUM,
-    Invariant.UPPER_BOUND,
-    Invariant.IN_RANGE,
-    Invariant.OVER_LISTING,
-    Invariant.RESERVE,
-    Invariant.BOLD_DRAW,
-    Invariant.BOLD_SUM,
-    Invariant.BOLD_RESERVE,
-    Invariant.SHARE,
-    Invariant.CEILING,
-    Invariant.BOLD_LIMIT,
-    Invariant.FIRM_LIMIT,
-    Invariant.LEVEL,
-    Invariant.ASKED_DISCHARGE,
-    Invariant.GIVE_BACK,
-    Invariant.CONNECTION,
-    Invariant.BACKUP,
-)
-
 
 class SentBack(NamedTuple):
+    """An order to go back to a version, and the round in which it was given."""
+
     round: int
     version: int
 
 
 @dataclass
 class SentToShare:
+    """An order that put farms in fallback, and the rounds in which it stood."""
+
     round: int
     through: float  # the last round whose outcome may leave a farm in fallback
 
 
 class OperatorActions:
+    """The operator's changes to one feeder during a run."""
+
     def __init__(self, operations: OperatorActionLog, feeder_id: str) -> None:
         self._feeder_id = feeder_id
         self.sent_back: list[SentBack] = []
@@ -85,18 +60,19 @@ class OperatorActions:
                     order.through = round if order.through == math.inf else order.through
 
     def allows_fallback(self, round: int, held_round: int) -> bool:
+        """Whether an order explains fallback in `round`, at a farm whose last outcome is of `held_round`."""
         return any(each.round <= round and held_round <= each.through for each in self._to_share)
 
-    def can_judge(self, tally: CheckReport, claim: Invariant, round: int, holds: object) -> bool:
-        """Whether `holds`, worked out from the fleet folder, settles the claim. If not, the tally says so."""
-        if round >= self._roster_from and claim in ON_THE_ROSTER:
+    def can_judge(self, report: CheckReport, invariant: Invariant, round: int, holds: object) -> bool:
+        """Whether the fleet folder still settles the invariant in this round. If not, the report says so."""
+        if round >= self._roster_from and invariant.needs & (Events.ROSTER | Events.CAPS):
             fact = "roster"
         # An added cap can only be lower, so what is over the fleet folder's cap is over that one too.
-        elif claim in ON_THE_CAP and (
+        elif Events.CAPS in invariant.needs and (
             round >= self._cancelled_from or (round >= self._capped_from and holds)
         ):
             fact = "caps"
         else:
             return True
-        tally.set_aside(claim, round, f"an operator changed the {fact}")
+        report.set_aside(invariant, round, f"an operator changed the {fact}")
         return False
