@@ -12,11 +12,11 @@ from lowmere.coordinator.roster_sync import RosterSync
 from lowmere.devices.batteries.reloading import ReloadingDriver
 from lowmere.grid.site import Battery, Feeder, Site
 from lowmere.lab.cluster.clock import SimulatedClock
-from lowmere.protocol.farm.machine import SiteReading
+from lowmere.protocol.farm.state import SiteReading
 from lowmere.protocol.messages import Hello, SiteConfig, SiteConfigAck, to_farm
 from lowmere.secagg.mask_keys import Invitation, mask_public_key, public_key
 from lowmere.store.catalogue import Bootstrap, found
-from lowmere.store.credentials import read_register
+from lowmere.store.credentials import SHARE_RELEASE_S, read_register
 from tests.protocol.world import ENROLMENT, FIRST, SETTINGS, World
 from tests.schedules.etcd import Etcd
 
@@ -32,12 +32,6 @@ class Scene(Etcd):
     def __init__(self) -> None:
         super().__init__()
         self.heard, self.clock = [], SimulatedClock(0)
-
-    async def txn(self, conditions, then, otherwise=(), deadline_s=None):
-        return self.apply(conditions, then, otherwise)
-
-    async def read(self, *gets):
-        return self.apply((), gets, ()).items
 
     def write(self, framed: bytes) -> None:
         self.heard.append(to_farm(framed[4 if framed[1] == 126 else 2 :]))  # after the frame's header
@@ -57,6 +51,23 @@ async def scene():
     return scene
 
 
+async def test_changes_that_race_are_decided_again_on_what_the_other_stored(scene, monkeypatch):
+    """Each of the two shares fits under the cap, but not both."""
+
+    async def slow_txn(conditions, then, otherwise=(), deadline_s=None):
+        await asyncio.sleep(0)
+        return scene.apply(conditions, then, otherwise)
+
+    await scene.set_share("a", 20)
+    scene.clock.set(SHARE_RELEASE_S + 1)
+    monkeypatch.setattr(scene, "txn", slow_txn)
+    first, second = await asyncio.gather(
+        scene.set_share("a", 40), scene.set_share("b", 70), return_exceptions=True
+    )
+    assert first is None and isinstance(second, Conflict)
+    assert [site.share_kw for site in (await read_register(scene, "f")).feeder.sites] == [40, 50]
+
+
 async def test_an_unconfirmed_share_is_free_only_once_its_farm_can_no_longer_charge(scene):
     await scene.set_share("a", 10)
     scene.clock.set(24 * 3600 + 300)
@@ -68,27 +79,27 @@ async def test_an_unconfirmed_share_is_free_only_once_its_farm_can_no_longer_cha
 
 @pytest.mark.parametrize("owner_has_heard", [False, True])
 async def test_a_late_confirmation_of_an_earlier_cut_frees_nothing(scene, owner_has_heard):
-    registrar = RosterSync(scene, "f", {"a": scene})
-    freeing = asyncio.create_task(registrar.free_shares())
+    roster_sync = RosterSync(scene, "f", {"a": scene})
+    freeing = asyncio.create_task(roster_sync.free_shares())
     await scene.set_share("a", 10)
-    await registrar.refresh()
+    await roster_sync.refresh()
     await scene.set_share("a", 50)  # It may hear this from another owner.
     await scene.set_share("a", 10)
     if owner_has_heard:
-        await registrar.refresh()
-    registrar.noted("a", SiteConfigAck(scene.heard[0].edition))
+        await roster_sync.refresh()
+    roster_sync.confirmed("a", SiteConfigAck(scene.heard[0].edition))
     assert await scene.held_kw() == 50
-    registrar.noted("a", SiteConfigAck(scene.heard[1].edition))
+    roster_sync.confirmed("a", SiteConfigAck(scene.heard[1].edition))
     assert await scene.held_kw() == 0
     freeing.cancel()
 
 
 async def test_an_owner_that_is_behind_does_not_give_a_farm_its_old_share_back(scene):
-    registrar, hello = RosterSync(scene, "f", {}), Hello(None, False, None, replace(A, share_kw=10))
-    await registrar.refresh()
+    roster_sync, hello = RosterSync(scene, "f", {}), Hello(None, False, None, replace(A, share_kw=10))
+    await roster_sync.refresh()
     await scene.set_share("a", 10)
-    await registrar.catch_up(scene, hello)
-    registrar.greet(scene, hello)
+    await roster_sync.catch_up(scene, hello)
+    roster_sync.greet(scene, hello)
     assert [listing.site.share_kw for listing in scene.heard] == [10]
 
 

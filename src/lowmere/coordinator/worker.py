@@ -1,7 +1,6 @@
-"""A worker process: it beats, takes the feeders that fall to it, and sends other farms on."""
+"""A worker process: it sends heartbeats, takes the feeders that fall to it, and redirects other farms."""
 
 import asyncio
-import dataclasses
 import logging
 import secrets
 import time
@@ -13,12 +12,12 @@ from lowmere.coordinator import gateway, placement
 from lowmere.coordinator.clock_guard import ClockGuard, JumpDetector
 from lowmere.coordinator.config import ReplicaConfig
 from lowmere.coordinator.gateway import PeerSocket, frame
-from lowmere.coordinator.heartbeat import DEAD_AFTER_BEATS, ClusterView, FailureDetector
+from lowmere.coordinator.heartbeat import DEAD_AFTER_BEATS, ClusterView, HeartbeatSender, assign
 from lowmere.coordinator.meters import MeterServer
 from lowmere.coordinator.owner import FaultHook, Owner, read_clocks
 from lowmere.coordinator.placement import WorkerId
 from lowmere.coordinator.roster_sync import key_refusal, refusal
-from lowmere.coordinator.signing import read_credentials
+from lowmere.coordinator.signing import read_credentials, with_newest_list
 from lowmere.coordinator.status_records.live_draw import record_draws
 from lowmere.coordinator.status_records.progress import record_progress
 from lowmere.errors import UserError
@@ -41,8 +40,8 @@ RETAKE_S = 5.0
 DESERTED_AFTER_BEATS = 2  # are enough for a takeover, if most of the feeder's farms have come to ask for one
 
 
-async def _run_apart(owner: Owner) -> None:
-    """A fault in one feeder, such as in a merge rule from another package, must not stop the others."""
+async def _run_isolated(owner: Owner) -> None:
+    """Run an owner, and log any failure: one feeder's, as in a third party's rule, must not stop the rest."""
     try:
         await owner.run()
     except Exception:
@@ -51,25 +50,28 @@ async def _run_apart(owner: Owner) -> None:
 
 
 class Worker:
-    """Make it inside a running loop."""
+    """Serves farms' connections and runs the rounds of the feeders that it owns.
+
+    Create it inside a running event loop.
+    """
 
     def __init__(
-        self, config: ReplicaConfig, index: int, clock: Clock, probe: FaultHook | None = None
+        self, config: ReplicaConfig, index: int, clock: Clock, fault_hook: FaultHook | None = None
     ) -> None:
-        self._config, self._clock, self._probe = config, clock, probe
+        self._config, self._clock, self._fault_hook = config, clock, fault_hook
         self._port = config.farm_port + index
-        self._seat = WorkerId(config.member.name, index, f"{config.host}:{self._port}", secrets.token_hex(8))
+        self._id = WorkerId(config.member.name, index, f"{config.host}:{self._port}", secrets.token_hex(8))
         self._own, self._kept = read_credentials(config), config.kept_list()
         self._list_revision = -1  # of the stored list, when it was last compared with ours
         self._enrolment_key = bytes.fromhex(config.enrolment_key)
         self._client = Client(config.member.local_client_url, config.member.tls.client())
-        self._presence = FailureDetector(self._client)
+        self._heartbeats = HeartbeatSender(self._client, self._id)
         self._disk, self._marked_epoch = MemberDisk(config.member), 0
         self._ownerships: dict[str, tuple[Owner, asyncio.Task[None]]] = {}
         self._view: ClusterView | None = None
         self._view_asked_s = self._view_got_s = 0.0
         self._alive_s: dict[WorkerId, float] = {}  # Each has beaten since then.
-        self._stranded: defaultdict[str, set[str]] = defaultdict(set)  # farms that wait here, by feeder
+        self._waiting_farms: defaultdict[str, set[str]] = defaultdict(set)  # farms that wait here, by feeder
         self._standbys: dict[str, WorkerId] = {}
         self._registers: dict[str, Register | None] = {}  # as last read for a renewal, since that is costly
         self._timings = Timings(beat_s=0.25)  # until the store has been read
@@ -78,20 +80,12 @@ class Worker:
         self._jumps = JumpDetector(read_clocks(clock))
 
     async def run(self) -> None:
+        """Serve until cancelled."""
         host, tls = self._config.member.listen_host, self._config.farm_tls.server()
         try:
             async with asyncio.TaskGroup() as tasks:
-                tasks.create_task(
-                    gateway.serve(
-                        host,
-                        self._port,
-                        tls,
-                        self._converse,
-                        self._key_refusal,
-                        self._meters.converse,
-                        self._kept.headers,
-                    )
-                )
+                handlers = self._converse, self._key_refusal, self._meters.converse
+                tasks.create_task(gateway.serve(host, self._port, tls, *handlers, self._kept.headers))
                 tasks.create_task(self._meters.run())
                 tasks.create_task(record_progress(self._client, self.owners))
                 tasks.create_task(record_draws(self._client, self._clock, self.owners))
@@ -106,30 +100,29 @@ class Worker:
         return [owner for owner, _ in self._ownerships.values()]
 
     async def _turn(self, tasks: asyncio.TaskGroup) -> None:
+        """Send one heartbeat, and act on the state of the cluster that comes back with it."""
         asked_s = time.monotonic()
         has_given_up = self._view is None and self._view_got_s > 0
         try:
             deadline_s = max(2 * self._timings.beat_s, 0.5)
-            view = await self._presence.beat(
-                self._seat, deadline_s, self._standbys, has_given_up=has_given_up
-            )
+            view = await self._heartbeats.beat(deadline_s, self._standbys, has_given_up=has_given_up)
             if view is None:
                 # Every founder's copy of the rosters stays in etcd's memory. A later epoch awaits a restore.
-                if self._seat.index == 0 and self._config.founding and not self._disk.recovery_epoch():
+                if self._id.index == 0 and self._config.founding and not self._disk.recovery_epoch():
                     await found(self._client, decode(Path(self._config.founding).read_bytes(), Bootstrap))
                 return
             await self._follow_list(view)
             if self._view and view.notice != self._view.notice:
-                for owner, _ in self._ownerships.values():
+                for owner in self.owners():
                     owner.notice()
             self._view, self._timings = view, view.timings
             self._jumps.recent_jump_s(read_clocks(self._clock), view.settings)  # so that it can settle
             self._alive_s = {
-                seat: self._alive_s.get(seat, 0.0) if missed else self._view_asked_s
-                for seat, missed in view.missed.items()
+                worker: self._alive_s.get(worker, 0.0) if missed else self._view_asked_s
+                for worker, missed in view.missed.items()
             }
             self._view_asked_s, self._view_got_s = asked_s, time.monotonic()
-            for owner, _ in self._ownerships.values():  # Only now that the other workers can know it too.
+            for owner in self.owners():  # Only now that the other workers can know it too.
                 self._announce_standby(owner)
             await self._take_and_leave(view, tasks)
             self._choose_standbys(view)
@@ -150,32 +143,31 @@ class Worker:
             own = self._own
             self._kept.offer(await exchange_replica_list(self._client, own.replica_list, own.cluster_key))
             self._list_revision = view.list_revision
-        if self._kept.refresh().number > self._own.replicas.number and self._kept.signed:
-            self._own, self._list_revision = (
-                dataclasses.replace(self._own, replica_list=self._kept.signed),
-                -1,
-            )
+        if (newest := with_newest_list(self._own, self._kept)) is not self._own:
+            self._own, self._list_revision = newest, -1
             log.info("now going by replica list %d", self._own.replicas.number)
             for feeder_id in list(self._ownerships):
                 self._leave(feeder_id)
 
     async def _take_and_leave(self, view: ClusterView, tasks: asyncio.TaskGroup) -> None:
         for feeder_id, (owner, task) in list(self._ownerships.items()):
-            if task.done() or view.fences.get(feeder_id) != owner.fence or self._seat not in view.live:
+            if task.done() or view.fences.get(feeder_id) != owner.fence or self._id not in view.live:
                 self._leave(feeder_id)
-        # Read after the beat, so it is the epoch of the store that answered. A live worker's clock is sound.
-        if self._seat in view.live and (recovery_epoch := self._disk.recovery_epoch()) > self._marked_epoch:
+        # Read after the heartbeat, so it is that of the store that answered. A live worker's clock is sound.
+        if self._id in view.live and (recovery_epoch := self._disk.recovery_epoch()) > self._marked_epoch:
             await mark_recovery(self._client, recovery_epoch, view.settings, self._clock.now_s())
             self._marked_epoch = recovery_epoch
             return
-        heirs = {each: seat for each, seat in view.standbys.items() if view.owners[each] not in view.live}
-        owners = view.owners | {each: seat for each, seat in heirs.items() if seat in view.live}
-        for feeder_id, seat in placement.place(view.sizes, owners, view.live).items():
+        successors = {
+            each: worker for each, worker in view.standbys.items() if view.owners[each] not in view.live
+        }
+        owners = view.owners | {each: worker for each, worker in successors.items() if worker in view.live}
+        for feeder_id, worker in placement.place(view.sizes, owners, view.live).items():
             if feeder_id in self._ownerships or not (
-                seat == self._seat or self._is_deserted(view, feeder_id)
+                worker == self._id or self._is_deserted(view, feeder_id)
             ):
                 continue
-            if fence := await self._presence.assign(feeder_id, view.fences.get(feeder_id, 0), self._seat):
+            if fence := await assign(self._client, feeder_id, view.fences.get(feeder_id, 0), self._id):
                 log.info("took feeder %s", feeder_id, extra={"feeder": feeder_id})
                 owner = Owner(
                     feeder_id,
@@ -183,50 +175,53 @@ class Worker:
                     self._client,
                     self._own,
                     self._clock,
-                    self._probe,
+                    self._fault_hook,
                     compare_clocks=self._compare_clocks,
                     guard=ClockGuard(self._jumps),
                 )
-                self._ownerships[feeder_id] = owner, tasks.create_task(_run_apart(owner))
+                self._ownerships[feeder_id] = owner, tasks.create_task(_run_isolated(owner))
                 self._choose_standbys(view)
                 self._announce_standby(owner)
-        if self._ownerships and (move := placement.handover(view.sizes, view.owners, view.live, self._seat)):
+        if self._ownerships and (move := placement.handover(view.sizes, view.owners, view.live, self._id)):
             await self._hand_over(*move)
 
     def _is_deserted(self, view: ClusterView, feeder_id: str) -> bool:
-        """Neither sign is enough alone: beats are late on a busy machine, and farms may lie."""
+        """Whether a feeder's owner is overdue, and most of its farms have come here to ask for another.
+
+        Neither sign is enough alone: heartbeats are late on a busy machine, and farms may lie.
+        """
         owner = view.owners.get(feeder_id)
         overdue = owner in view.live and view.missed[owner] >= DESERTED_AFTER_BEATS
-        most_are_here = 2 * len(self._stranded[feeder_id]) > view.sizes[feeder_id]
-        return overdue and most_are_here and self._seat in view.live
+        most_are_here = 2 * len(self._waiting_farms[feeder_id]) > view.sizes[feeder_id]
+        return overdue and most_are_here and self._id in view.live
 
     def _choose_standbys(self, view: ClusterView) -> None:
-        owners = view.owners | dict.fromkeys(self._ownerships, self._seat)
+        owners = view.owners | dict.fromkeys(self._ownerships, self._id)
         chosen = (
-            placement.standbys(view.sizes, owners, view.live, self._seat.replica) if self._ownerships else {}
+            placement.standbys(view.sizes, owners, view.live, self._id.replica) if self._ownerships else {}
         )
         self._standbys = {
-            feeder_id: seat for feeder_id, seat in chosen.items() if feeder_id in self._ownerships
+            feeder_id: worker for feeder_id, worker in chosen.items() if feeder_id in self._ownerships
         }
 
     def _announce_standby(self, owner: Owner) -> None:
-        seat = self._standbys.get(owner.feeder_id)
+        worker = self._standbys.get(owner.feeder_id)
         replicas = placement.addresses(self._alive_s)
-        owner.announce(Welcome(seat.address if seat else None, self._timings.patience_s, replicas))
+        owner.announce(Welcome(worker.address if worker else None, self._timings.patience_s, replicas))
 
     async def _compare_clocks(self) -> None:
-        """By then every live worker has been seen afresh, and an outvoted one has lost its feeders."""
+        """Wait until every live worker has been seen afresh. One with a wrong clock then owns nothing."""
         for _ in range(DEAD_AFTER_BEATS + 1):
             since_s = time.monotonic()
             while self._view_got_s < since_s:
                 await self._news.wait()
 
     async def _hand_over(self, feeder_id: str, taker: WorkerId) -> None:
-        """Only between rounds, so that it costs the farms nothing but a new connection."""
+        """Give a feeder to another worker if it is between rounds, when that costs farms only a reconnect."""
         owner = self._owner_of(feeder_id)
         if owner and owner.machine and owner.machine.idle:
             log.info("handing feeder %s to %s", feeder_id, taker.address, extra=owner.fields)
-            await self._presence.assign(feeder_id, owner.fence, taker)
+            await assign(self._client, feeder_id, owner.fence, taker)
             self._leave(feeder_id)
 
     def _leave(self, feeder_id: str) -> None:
@@ -237,8 +232,8 @@ class Worker:
 
     def _key_refusal(self, site_id: str, fingerprint: bytes) -> str | None:
         """Why the key may not speak for the farm, if the farm is on a feeder that we own."""
-        for owner, _ in self._ownerships.values():
-            if (register := owner.registrar.register) and site_id in register.sites:
+        for owner in self.owners():
+            if (register := owner.roster_sync.register) and site_id in register.sites:
                 return key_refusal(register, site_id, fingerprint)
         return None
 
@@ -281,10 +276,10 @@ class Worker:
     async def _admit(self, connection: PeerSocket, hello: Hello) -> None:
         card, hello_s = hello.card, time.monotonic()
         if owner := await self._find_owner(hello, hello_s):
-            await owner.registrar.catch_up(connection, hello)
+            await owner.roster_sync.catch_up(connection, hello)
         if not owner or not owner.machine or not owner.welcome:
             connection.write(frame(Redirect(self._elsewhere(hello, hello_s))))
-        elif reason := refusal(owner.registrar.register, connection, card):
+        elif reason := refusal(owner.roster_sync.register, connection, card):
             connection.reject(Rejected(0, "unknown", reason))
         elif card.site_id not in owner.machine.config.site_ids:
             owner.heard_clock(card.site_id, hello.wall_s)  # That round may be waiting for farms' clocks.
@@ -293,12 +288,12 @@ class Worker:
             connection.write(
                 frame(Rejected(0, "unknown", "this farm is new, and takes part from the next round"))
             )
-        elif owner.is_checking_with_another(card):
+        elif owner.is_checking_with_older_card(card):
             connection.write(frame(Rejected(0, "unknown", "its new keys take part from the next round")))
         else:
             owner.heard_clock(card.site_id, hello.wall_s)
             connection.write(frame(owner.welcome))
-            owner.registrar.greet(connection, hello)
+            owner.roster_sync.greet(connection, hello)
             await owner.attend(owner.machine, connection, card)
 
     async def _find_owner(self, hello: Hello, hello_s: float) -> Owner | None:
@@ -314,16 +309,16 @@ class Worker:
                 return owner
             if not self._view or self._elsewhere(hello, hello_s):
                 break
-            self._stranded[feeder_id].add(site_id)
+            self._waiting_farms[feeder_id].add(site_id)
             try:
                 await self._news.wait()
             finally:
-                self._stranded[feeder_id].discard(site_id)
+                self._waiting_farms[feeder_id].discard(site_id)
         return None
 
     def _elsewhere(self, hello: Hello, hello_s: float) -> str | None:
         """The owner's address. If the farm has just lost it, only once we know that it is still there."""
-        seat = self._view.owners.get(hello.card.feeder_id) if self._view else None
-        if not self._view or seat not in self._view.live or seat == self._seat:
+        worker = self._view.owners.get(hello.card.feeder_id) if self._view else None
+        if not self._view or worker not in self._view.live or worker == self._id:
             return None
-        return seat.address if seat.address != hello.lost or self._alive_s[seat] > hello_s else None
+        return worker.address if worker.address != hello.lost or self._alive_s[worker] > hello_s else None

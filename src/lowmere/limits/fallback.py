@@ -9,7 +9,7 @@ passes the check's inequality with all farms cut off at once, under the lowest c
 `load` is the inequality's total with idle batteries and no sun, margin included. Each farm then solves the
 inequality again by itself, for a feeder whose load has grown as its own has, and with each day of silence:
 
-    growth          = its last day's demand over that before the outcome, less 1, + GROWTH_PER_DAY * days
+    growth          = its last day's demand over that before the outcome, less 1, + FALLBACK_GROWTH * days
     import limit(t) = min(its load, its usual demand) + (allowance(t) - growth * slope(t)) * its battery's kWh
 
 So a battery adds at most that many kW to its farm's load, and less by whatever the load is above the usual.
@@ -23,10 +23,9 @@ from lowmere.grid.arrays import Floats, pack, slots_from, unpack
 from lowmere.grid.history import Week
 from lowmere.grid.site import DAY, MAX_AMOUNT, Site
 from lowmere.grid.tariff import RoundInputs, caps_kw
+from lowmere.limits import settings
 from lowmere.limits.envelope import OperatingEnvelope, SafetyLimits
 from lowmere.limits.scales import CLOSED
-
-GROWTH_PER_DAY = 0.05
 
 
 def with_fallback(
@@ -59,7 +58,9 @@ def within_fallback(
     """
     slots, days = slots_from(now), (now + np.arange(DAY) - limits.issued) / DAY
     slope = unpack(limits.fallback_slope)[slots] if limits.fallback_slope else 0.0
-    allowance = unpack(limits.fallback_allowance)[slots] - (demand_rise + GROWTH_PER_DAY * days) * slope
+    allowance = (
+        unpack(limits.fallback_allowance)[slots] - (demand_rise + settings.FALLBACK_GROWTH * days) * slope
+    )
     expected_kw = np.append(net_kw, week.baseline_kw[1:])
     load_kw: Floats = np.minimum(expected_kw, week.demand_kw.mean(0)).clip(0)
     most_kw = np.where(allowance > 0, load_kw + allowance * site.battery.kwh, -np.inf)

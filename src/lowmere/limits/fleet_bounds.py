@@ -10,15 +10,11 @@ from lowmere.alarms import Alarm, AlarmKind
 from lowmere.grid.arrays import Floats, pack, unpack
 from lowmere.grid.history import MAX_READING_KW
 from lowmere.grid.site import DAY, Feeder
-from lowmere.limits.scales import DAY_PARTS, MAX_OVER_PEAK
+from lowmere.limits import settings
+from lowmere.limits.scales import DAY_PARTS
 from lowmere.secagg.ranges import GridConnection
 
-# In units of a farm's scale: the larger of its share and its battery's kW.
-UNREPORTED_PEAK = 1.5
 CONNECTION_SLACK = 1.1  # a report may be this far over the farm's connection, since it is rounded
-FULL = 0.95  # of the cap: the load that a feeder with unreported farms may already carry
-UNSEEN_GIANT = 3.0  # times the largest reported peak: the most that one unreported farm is taken to draw
-NEWCOMER = 3.0  # times the mean reported peak: the most for one that is checked, and will soon report
 OVER_LISTING = "it reports more load than its listed connection"  # why such a farm is named
 MOST_TOLD = 3  # farms beyond their connections that get an alarm each
 
@@ -29,14 +25,13 @@ class OverListing(NamedTuple):
     peaks_kw: Floats = np.zeros((0, DAY_PARTS))  # farm x part of the day
     import_kw: Floats = np.zeros(0)
 
-    def excess_kw(self, factor: float | Floats, counted: float | Floats = 1.0) -> Floats:
+    def excess_kw(self, factor: float, counted: float | Floats = 1.0) -> Floats:
         """Per slot, the sum over farms of max(factor * peak - counted * import_kw, 0).
 
         `counted` is the part of their connections that is in the sum or the reserve already.
         """
         raised_kw = factor * np.repeat(self.peaks_kw, DAY // DAY_PARTS, axis=1)
-        worst_kw = np.minimum(raised_kw, MAX_OVER_PEAK * self.peaks_kw.max(1, keepdims=True))
-        excess_kw: Floats = (worst_kw - counted * self.import_kw[:, None]).clip(0).sum(0)
+        excess_kw: Floats = (raised_kw - counted * self.import_kw[:, None]).clip(0).sum(0)
         return excess_kw
 
 
@@ -51,7 +46,6 @@ class Group:
         self.scale_kw = float(scale_kw.sum())
         self.peak_kw = np.repeat(peaks_kw.sum(0), DAY // DAY_PARTS)
         self.peak_squares = np.repeat((peaks_kw**2).sum(0), DAY // DAY_PARTS)
-        self._farms = kwh, kw, peaks_kw
         # What all would charge is concave in the allowance, with a bend where each reaches its full power.
         owners = (kwh > 0) & (kw > 0)
         order = np.argsort(kw[owners] / kwh[owners], kind="stable")
@@ -68,20 +62,12 @@ class Group:
         """The least allowance at which the group could charge `charging_kw`; 0 if that is not positive."""
         return np.asarray(np.interp(charging_kw, self._bends_kw, self._bends))
 
-    def unabsorbed_kw(self, rise: Floats, allowance: Floats) -> Floats:
-        """What gets past the import limits when each farm's load rises by `rise` times its peak."""
-        kwh, kw, peaks_kw = self._farms
-        rise_kw = rise[:, None] * np.repeat(peaks_kw.T, DAY // DAY_PARTS, axis=0)
-        room_kw = allowance.clip(0)[..., None] * kwh
-        above_usual_kw = room_kw.clip(rise_kw, rise_kw + kw).sum(-1)
-        return np.asarray(above_usual_kw - self.charging_kw(allowance))
-
 
 class Roster:
-    """A feeder's sites as arrays, to be split into the checked farms and the rest."""
+    """A feeder's installed farms as arrays, to be split into the checked farms and the rest."""
 
     def __init__(self, feeder: Feeder) -> None:
-        sites = feeder.sites
+        sites = feeder.installed_sites
         self._index = {site.site_id: index for index, site in enumerate(sites)}
         self._kwh = np.array([site.battery.kwh for site in sites], np.float64)
         self._kw = np.array([site.battery.kw for site in sites], np.float64)
@@ -92,7 +78,7 @@ class Roster:
         self._most_kw = CONNECTION_SLACK * self._import_kw
         self._overruled = self._index.keys() & feeder.overruled
         self.widest_kw = float(connections_kw.sum(1).max(initial=0))  # the most that one farm can move a sum
-        self._cap_kw = feeder.cap_kw
+        self._cap_kw = max(feeder.cap_kw - feeder.uninstalled_kw, 0.0)  # what installed farms can fill
         self.count = len(sites)
         self.kwh = float(self._kwh[self._kw > 0].sum())
         self.batteries = Group(self._kwh, self._kw, self._scale_kw, np.zeros((self.count, DAY_PARTS)))
@@ -133,7 +119,7 @@ class Roster:
 
     def split(self, peaks: Mapping[str, bytes], checked: Iterable[str]) -> tuple[Group, Group]:
         """The checked farms and the rest."""
-        peaks_kw = np.repeat(UNREPORTED_PEAK * self._scale_kw[:, None], DAY_PARTS, axis=1)
+        peaks_kw = np.repeat(settings.UNREPORTED_PEAK * self._scale_kw[:, None], DAY_PARTS, axis=1)
         ids = [site_id for site_id in peaks if site_id in self._index]
         peaks_kw[self._rows(ids)] = unpack(b"".join(peaks[i] for i in ids)).reshape(-1, DAY_PARTS)
         inside = np.zeros(self.count, bool)
@@ -147,7 +133,7 @@ class Roster:
         hidden_kw = self._hidden_kw(peaks_kw[~unreported], int(unreported.sum()))
         # A checked farm with no history put its scale in the sum, and the rest is reserved for.
         usual_kw = peaks_kw[~unreported].sum(0) / max(len(ids), 1)
-        newcomer_kw = np.minimum(hidden_kw, NEWCOMER * usual_kw)
+        newcomer_kw = np.minimum(hidden_kw, settings.UNREPORTED_MOST * usual_kw)
         newcomers_kw = (newcomer_kw - self._scale_kw[unreported & inside, None]).clip(0).sum(0)
         guesses_kw = self._guesses_kw(peaks_kw, unreported)
         peaks_kw[unreported] = np.maximum(guesses_kw, hidden_kw)
@@ -164,7 +150,7 @@ class Roster:
         guesses_kw: Floats = peaks_kw[unreported]
         if unreported.all() or not unreported.any():
             return guesses_kw
-        room_kw = FULL * self._cap_kw - peaks_kw[~unreported].sum(0)
+        room_kw = settings.FULL_FEEDER * self._cap_kw - peaks_kw[~unreported].sum(0)
         fit = (room_kw / np.maximum(guesses_kw.sum(0), 1e-9)).clip(0, 1)
         fitted_kw: Floats = np.maximum(fit * guesses_kw, self._share_kw[unreported, None])
         return fitted_kw
@@ -175,8 +161,10 @@ class Roster:
         total_kw = reported_kw.sum(0)
         if not unreported or total_kw.max() <= 0:
             return np.zeros(DAY_PARTS)
-        each_kw = (FULL * self._cap_kw - total_kw.max()) / unreported
-        hidden_kw: Floats = min(each_kw, UNSEEN_GIANT * reported_kw.max()) * total_kw / total_kw.max()
+        each_kw = (settings.FULL_FEEDER * self._cap_kw - total_kw.max()) / unreported
+        hidden_kw: Floats = (
+            min(each_kw, settings.UNREPORTED_MOST * reported_kw.max()) * total_kw / total_kw.max()
+        )
         return hidden_kw
 
     def _rows(self, site_ids: Iterable[str]) -> NDArray[np.intp]:

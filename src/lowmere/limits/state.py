@@ -21,12 +21,14 @@ class Jump(msgspec.Struct, frozen=True):
 
 
 class CheckState(msgspec.Struct, frozen=True):
-    """The reported peaks, the margins, and the allowances that farms may still hold."""
+    """The reported peaks, recent misses, and the allowances that farms may still hold."""
 
     peaks: dict[str, bytes] = {}  # the last plausible report of each farm
     search_centre: bytes = b""  # the rows of `SearchCentre`; empty before a first sum
-    time_shift_margin: bytes = b""  # per slot, the fraction that a shifted routine would add to demand
-    error: float = 0.0  # the fleet's demand above its forecast, as a fraction: the larger of the two below
+    # Shift x slot: what the design event last added with routines on time, late and early. A slot's values
+    # are dropped when it passes, so each shift is tried again on its new readings in the next three rounds.
+    event_adds_kw: bytes = b""
+    misses_kw: bytes = b""  # by slot, how far the draw was above its prediction when that hour last passed
     allowances: tuple[bytes, ...] = ()  # of the last LIMITS_IN_USE limits
     daily_fallbacks: dict[int, bytes] = {}  # the highest of each day whose limits a farm may still hold
     jumps: dict[str, Jump] = {}  # of the last day, by farm
@@ -34,11 +36,14 @@ class CheckState(msgspec.Struct, frozen=True):
     bold_centre: bytes = b""  # as `search_centre`, for the bold allowance
     live_rows: bytes = b""  # the arrays of `FeedbackInputs`
     reconciliation: Reconciliation = Reconciliation()
-    # On any feeder: the last sum's own error, and the fading maximum of those that were more than noise.
-    last_error: float = 0.0
-    lasting_error: float = 0.0
     forecasts_kw: tuple[bytes, ...] = ()  # of the last few sums: mean load and recent rise, by slot
     uninstalled_load: bytes = b""  # `Uninstalled.measured`
+
+    def event_adds(self) -> Floats:
+        """`event_adds_kw` as an array; infinite where that shift has yet to be tried."""
+        return (
+            unpack(self.event_adds_kw).reshape(-1, DAY) if self.event_adds_kw else np.full((3, DAY), np.inf)
+        )
 
     def recent_allowance(self) -> Floats:
         """The most that a farm which is not in fallback can hold."""

@@ -10,11 +10,13 @@ The operator's figure has no time of day, so it can stop charging, but refuses n
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from lowmere.alarms import Alarm, AlarmKind
-from lowmere.feedback.reconciliation import ALARMING_EXCESS, OTHER_LOAD_GAIN, FarmsDraw
+from lowmere.feedback.reconciliation import ALARMING_EXCESS, OTHER_LOAD_GAIN, FarmsDraw, Reconciliation
 from lowmere.grid.arrays import Floats, pack, unpack
 from lowmere.grid.site import DAY, INTERVALS_PER_HOUR, Feeder
+from lowmere.limits.inequality import Terms
 from lowmere.secagg.ranges import GridConnection
 
 
@@ -40,6 +42,19 @@ class Uninstalled(NamedTuple):
         """The measured load, and `unseen_kw` in slots that have none."""
         return np.nan_to_num(self._measured_kw(), nan=unseen_kw).clip(0)
 
+    def in_firm(self, terms: Terms, is_open: NDArray[np.bool_], rise: float) -> Terms:
+        """A firm allowance's terms with these sites, whose peak the design event raises by `rise`."""
+        return terms._replace(
+            uninstalled_kw=np.where(is_open, self.firm_kw, self.expected_kw(0.0)),
+            event_kw=terms.event_kw + is_open * rise * self.firm_kw,
+        )
+
+    def in_bold(self, terms: Terms, is_open: NDArray[np.bool_]) -> Terms:
+        """A bold allowance's terms with these sites."""
+        return terms._replace(
+            uninstalled_kw=np.where(is_open, self.expected_kw(self.stated_kw), self.expected_kw(0.0))
+        )
+
     def widened(self, farms: FarmsDraw, now: int) -> FarmsDraw:
         """The installed farms' draw in the hour before `now`, with all that these sites may have added."""
         return farms._replace(
@@ -48,11 +63,12 @@ class Uninstalled(NamedTuple):
             most_kw=farms.most_kw + self.firm_kw,
         )
 
-    def measured_again(self, now: int, rest_kw: Floats) -> bytes:
-        """`measured`, given what the meters showed beyond all other load in the hour before `now`."""
+    def measured_again(self, now: int, meter_kw: Floats, farms: FarmsDraw, meter: Reconciliation) -> bytes:
+        """`measured`, with what the meters showed beyond the installed `farms` in the hour before `now`."""
         if not self.stated_kw:
             return b""
         measured_kw, slots = self._measured_kw(), _last_hour(now)
+        rest_kw = meter.correction * meter_kw - farms.likely_kw - meter.other_load_kw()[slots]
         was_kw = np.where(np.isnan(measured_kw[slots]), rest_kw, measured_kw[slots])
         measured_kw[slots] = was_kw + OTHER_LOAD_GAIN * np.nan_to_num(rest_kw - was_kw)
         return pack(measured_kw)

@@ -1,11 +1,10 @@
 """What the operator tells a feeder's cap check: how careful to be, and what it may assume."""
 
 from msgspec import Struct
-from msgspec.structs import asdict, replace
+from msgspec.structs import replace
 
-from lowmere.admin.api.doubts import refuse_doubts
 from lowmere.admin.api.feeders import register_of
-from lowmere.admin.api.routes import Conflict, Done, RequestContext, Routes
+from lowmere.admin.api.routes import Conflict, Done, PartialChange, RequestContext, Routes, refuse_doubts
 from lowmere.grid.plausibility import check_setting_doubts
 from lowmere.grid.site import Amount, DesignRise, DesignShift, Safety
 from lowmere.protocol.codec import encode
@@ -29,7 +28,7 @@ class CheckSettings(Struct, frozen=True):
     is_peak_stated: bool  # If not, it is the sum of their shares.
 
 
-class CheckSettingsChange(Struct, frozen=True, forbid_unknown_fields=True):
+class CheckSettingsChange(PartialChange, frozen=True, forbid_unknown_fields=True):
     """What is left out stays as it is."""
 
     safety: Safety | None = None
@@ -37,13 +36,6 @@ class CheckSettingsChange(Struct, frozen=True, forbid_unknown_fields=True):
     design_shift_h: DesignShift | None = None
     firm_cap_kw: Amount | None = None
     uninstalled_peak_kw: Amount | None = None
-
-    def __post_init__(self) -> None:
-        if not self.given():
-            raise ValueError("give at least one thing to change")
-
-    def given(self) -> dict[str, float]:
-        return {key: value for key, value in asdict(self).items() if value is not None}
 
 
 @routes.get("/api/v1/feeders/{feeder_id}/check-settings", role="viewer")
@@ -73,16 +65,15 @@ async def set_check_settings(
     given = body.given()
     words = ", ".join(f"{key} {value:g}" for key, value in given.items())
     what = AuditEvent(f"set the cap check of feeder {feeder_id}: {words}", AuditKind.FEEDER, feeder_id)
-    while True:
-        register = await register_of(call, feeder_id)
-        feeder = replace(register.feeder, **given)
-        if (body.firm_cap_kw or 0) > feeder.cap_kw:
-            raise Conflict(
-                f"`firm_cap_kw`: found {body.firm_cap_kw:g}; expected at most the cap of {feeder.cap_kw:g}"
-            )
-        refuse_doubts((each for each in check_setting_doubts(feeder) if each.field in given), insist)
-        message = f"From the next round, the cap check of feeder {feeder_id} has {words}."
-        if feeder.lowest_cap_kw < register.feeder.lowest_cap_kw:
-            message += " Farms that are cut off keep a fallback that was sized under the old firm cap."
-        if await call.change(what, register.unchanged(), [Put(FeederKeys(feeder_id).roster, encode(feeder))]):
-            return Done(message)
+    register = await register_of(call, feeder_id)
+    feeder = replace(register.feeder, **given)
+    if (body.firm_cap_kw or 0) > feeder.cap_kw:
+        raise Conflict(
+            f"`firm_cap_kw`: found {body.firm_cap_kw:g}; expected at most the cap of {feeder.cap_kw:g}"
+        )
+    refuse_doubts((each for each in check_setting_doubts(feeder) if each.field in given), insist)
+    message = f"From the next round, the cap check of feeder {feeder_id} has {words}."
+    if feeder.lowest_cap_kw < register.feeder.lowest_cap_kw:
+        message += " Farms that are cut off keep a fallback that was sized under the old firm cap."
+    await call.commit(what, Put(FeederKeys(feeder_id).roster, encode(feeder)))
+    return Done(message)

@@ -28,7 +28,7 @@ from lowmere.admin.api import (
     status,
     tariff,
 )
-from lowmere.admin.api.connections import ConnectionLimiter
+from lowmere.admin.api.connections import LoginLimiter
 from lowmere.admin.api.login import Logins, bearer_token
 from lowmere.admin.api.openapi import describe
 from lowmere.admin.api.routes import Conflict, Failure, NoOwner, NotFound, RequestContext, Route
@@ -42,24 +42,9 @@ from lowmere.store.client import Client, StoreUnavailable
 
 log = logging.getLogger(__name__)
 
-ROUTES = [
-    *backup.routes,
-    *caps.routes,
-    *clock.routes,
-    *confirmation.routes,
-    *enrolment.routes,
-    *farms.routes,
-    *meters.routes,
-    *check_settings.routes,
-    *meter_readings.routes,
-    *operators.routes,
-    *overrides.routes,
-    *replicas.routes,
-    *rounds.routes,
-    *status.routes,
-    *tariff.routes,
-    *dashboard.routes,
-]
+_CHANGING = caps, clock, confirmation, enrolment, farms, meters, operators, overrides, replicas, tariff
+_OTHERS = backup, check_settings, dashboard, meter_readings, rounds, status
+ROUTES: list[Route] = [route for module in (*_CHANGING, *_OTHERS) for route in module.routes]
 MAX_BODY_BYTES = 16 * 2**20
 MAX_STRANGERS_BODY_BYTES = 64 * 2**10
 MAX_HEADERS = 64
@@ -69,16 +54,18 @@ STATUS_CODES: dict[type, int] = {NotFound: 404, Conflict: 409, WrongClock: 421, 
 
 
 class Api:
-    """Make it inside a running loop."""
+    """Serves the operator's API and dashboard for one replica. Create it inside a running event loop."""
+
+    _connections: LoginLimiter  # once it runs
 
     def __init__(self, config: ReplicaConfig, clock: Clock) -> None:
         self._config, self._clock = config, clock
         self._client = Client(config.member.local_client_url, config.member.tls.client(), STORE_DEADLINE_S)
         self._logins = Logins(self._client, Path(config.member.data_dir) / "operators")
-        self._connections = ConnectionLimiter()
         self._forwarder = meter_readings.Forwarder(config, self._client, clock)
 
     async def run(self) -> None:
+        """Serve until cancelled."""
         api, app = self._config.api, web.Application(client_max_size=MAX_STRANGERS_BODY_BYTES)
         for route in ROUTES:
             app.router.add_route(route.method, route.path, partial(self._handle, route))
@@ -97,11 +84,10 @@ class Api:
         )
         await runner.setup()
         assert runner.server
+        self._connections = LoginLimiter(api.tls(), runner.server)
         try:
             async with asyncio.TaskGroup() as tasks:
-                tasks.create_task(
-                    self._connections.serve(api.listen_host, api.port, api.tls(), runner.server)
-                )
+                tasks.create_task(self._connections.serve(api.listen_host, api.port))
                 tasks.create_task(self._forwarder.run())
                 while True:
                     with contextlib.suppress(StoreUnavailable):
@@ -146,7 +132,7 @@ class Api:
 
 
 def _is_our_fault(record: logging.LogRecord) -> bool:
-    """aiohttp logs a traceback for each request that it can't parse, so a stranger could fill the disk."""
+    """False for a request that can't be parsed. A traceback for each would let a stranger fill the disk."""
     error = record.exc_info[1] if record.exc_info else None
     return not isinstance(error, HttpProcessingError | web.RequestPayloadError)
 

@@ -1,4 +1,4 @@
-"""P4 and P8, at one farm from one boot: what its battery did, given what it had heard and acknowledged."""
+"""The check of one farm's dispatch (P4, P8), given what it had heard and acknowledged."""
 
 import math
 from collections.abc import Sequence
@@ -12,6 +12,7 @@ from lowmere.grid.site import DAY, INTERVALS_PER_HOUR, Site
 from lowmere.lab.checker.invariants import CheckReport, Invariant
 from lowmere.lab.checker.meter import SiteTraces
 from lowmere.lab.checker.operator_actions import OperatorActions
+from lowmere.lab.checker.rules import Rules, is_cut_off
 from lowmere.lab.checker.signals import HeardSignals
 from lowmere.lab.checker.steps import SLACK_KW, Limits, Steps
 from lowmere.lab.plant.feeder_meter import STEP_S
@@ -20,7 +21,6 @@ from lowmere.limits.scales import CLOSED
 from lowmere.protocol.messages import Signal
 from lowmere.protocol.outcome import Outcome
 
-CONTACT_ROUNDS = 3.5
 FALLBACK_DAYS = 7
 GROWTH_PER_DAY = 0.05  # of the feeder's load, which an ageing fallback must leave room for
 WAIT_ROUNDS = 0.25  # for the outcome of a round whose opening it has heard
@@ -36,46 +36,52 @@ class SteppedRun(NamedTuple):
 
 
 class DispatchCheck:
+    """Judges what one farm's battery did, from one boot until the next."""
+
     def __init__(
-        self, site: Site, booted_s: float, meter: SiteTraces, operated: OperatorActions, tally: CheckReport
+        self, site: Site, booted_s: float, meter: SiteTraces, operated: OperatorActions, report: CheckReport
     ) -> None:
         self.outcome: Outcome | None = None  # the last that it acknowledged since it booted
         self.open_round = 0
         self.wrong_clock = False
-        self.signals, self._steps = HeardSignals(), Steps(site, booted_s, operated, tally)
+        self.signals, self._steps = HeardSignals(), Steps(site, booted_s, operated, report)
         self._stepped_as: set[tuple[int | None, bool]] = set()  # in this interval: the version, and fallback
         self._booted_s = booted_s
         self._share_through = -1  # the last round whose outcome leaves it in fallback, by order
         self._is_newly_ordered = False  # sent to its share in this interval
-        self._site, self._meter, self._operated, self._tally = site, meter, operated, tally
+        self._site, self._meter, self._operated, self._report = site, meter, operated, report
 
     def send_to_share(self, round: int) -> None:
+        """Notes that the farm heard an order to fall back, which holds through this round's outcome."""
         self._is_newly_ordered = True
         self._share_through = max(self._share_through, round, self.outcome.round if self.outcome else 0)
 
     def judge_steps(self, run: SteppedRun, round: int) -> None:
-        """Steps in which nothing changed but the signal."""
+        """Judges a run of control steps, during which nothing changed but the signal."""
         times_s = run.first_s + STEP_S * np.arange(len(run.battery_kw), dtype=float)
         levels = self.signals.levels(times_s, run.signals, self.outcome)
         if not len(times_s):
             return
         interval = int(run.first_s // INTERVAL_S)
-        due = self._is_ordered_to_share(round) or self._rounds_of_silence(interval) >= CONTACT_ROUNDS
+        due = self._is_ordered_to_share(round) or is_cut_off(self._rounds_of_silence(interval))
         self._stepped_as.add((self.outcome.version if self.outcome else None, due))
         if self.wrong_clock:
             self._meter.discard(interval)
         share_kw = self._share_kw(interval) if due else math.inf
         most_kw = min(self._fallback_ceiling_kw(interval, due), share_kw, self._site.import_kw)
         firm_kw, bold_kw = (
-            min(self._meter.ceiling_kw(interval, allowance), most_kw)
-            for allowance in (self._allowance(interval), self._bold_allowance(interval, due))
+            min(ceiling_kw, most_kw)
+            for ceiling_kw in (
+                self._meter.firm_ceiling_kw(interval, self._allowance(interval)),
+                self._meter.ceiling_kw(interval, self._bold_allowance(interval, due)),
+            )
         )
         limits = Limits(self._meter.net_kw(interval), firm_kw, bold_kw, share_kw)
         self._steps.judge(round, times_s, run.stored_kwh, run.battery_kw, limits, levels)
 
-    def judge(self, event: Dispatched, round: int, highest_version: int) -> None:
-        """`highest_version` was acknowledged in this boot or an earlier one."""
-        expect, (battery_kw, version, fallback) = self._tally.expect, event.dispatch[:3]
+    def judge(self, event: Dispatched, round: int, rules: Rules) -> None:
+        """Judges one interval's dispatch, after its steps. `rules` remembers the farm's earlier boots."""
+        expect, (battery_kw, version, fallback) = self._report.expect, event.dispatch[:3]
         where = f"{event.site_id}, interval {event.interval}"
         held = self.outcome.version if self.outcome else None
         stepped_as, self._stepped_as = self._stepped_as, set()
@@ -84,26 +90,18 @@ class DispatchCheck:
         if stepped_as:
             self._steps.close(event, round)
         if self._booted_s > event.interval * INTERVAL_S:
-            self._tally.notes["intervals that a reboot cut short, judged only by their steps"] += 1
+            self._report.notes["intervals that a reboot cut short, judged only by their steps"] += 1
             return
         # If it changed in mid-interval, the dispatch is in fallback only if every step was.
-        is_earlier = (version, fallback) in stepped_as and version != held
-        newest = is_earlier or (version == held and (version is None or version >= highest_version))
-        example = "{}: ran {}, held {}, acknowledged {}"
-        expect(Invariant.RUNS_ACKNOWLEDGED, newest, example, where, version, held, highest_version)
-        silence = self._rounds_of_silence(event.interval)
-        ordered = self._is_ordered_to_share(round)
-        if ordered:
-            self._tally.notes["dispatches by farms that had been sent to their shares"] += 1
-        due = all(each for _, each in stepped_as) if stepped_as else ordered or silence >= CONTACT_ROUNDS
-        expect(
-            Invariant.FALLBACK,
-            fallback == due or (is_newly_ordered and not self._site.battery.kw),
-            "{}: fallback is {} after {} rounds",
-            where,
-            fallback,
-            silence,
-        )
+        if version == held or (version, fallback) not in stepped_as:
+            expect(Invariant.RUNS_ACKNOWLEDGED, version == held, "{}: ran {}, held {}", where, version, held)
+            rules.version_run(event.site_id, round, version)
+        if ordered := self._is_ordered_to_share(round):
+            self._report.notes["dispatches by farms that had been sent to their shares"] += 1
+        due = ordered or is_cut_off(self._rounds_of_silence(event.interval))
+        due = all(each for _, each in stepped_as) if stepped_as else due
+        if self._site.battery.kw or not is_newly_ordered:
+            rules.fallback_seen(event.site_id, round, fallback, due, exact=True)
         if self.wrong_clock:
             self._meter.discard(event.interval)
             expect(Invariant.WRONG_CLOCK, battery_kw == 0, "{}: {:.1f} kW", where, battery_kw)
@@ -112,7 +110,7 @@ class DispatchCheck:
             return
         if battery_kw > 0:
             draw_kw = self._meter.net_kw(event.interval) + battery_kw
-            most_kw = self._meter.ceiling_kw(event.interval, self._allowance(event.interval))
+            most_kw = self._meter.firm_ceiling_kw(event.interval, self._allowance(event.interval))
             most_kw = min(most_kw, self._fallback_ceiling_kw(event.interval, due))
             example = "{}: charged to {:.2f} kW, over {:.2f}"
             self._expect_under(Invariant.CEILING, round, example, where, draw_kw, most_kw=most_kw)
@@ -128,7 +126,7 @@ class DispatchCheck:
             self._judge_share(event, round, where)
 
     def _is_ordered_to_share(self, round: int) -> bool:
-        """It was told to, and an operator's order or a sudden cap is behind that."""
+        """Whether it was told to fall back, with an operator's order or a sudden cap behind that."""
         if self.outcome is None or self.outcome.round > self._share_through:
             return False
         return self._operated.allows_fallback(round, self.outcome.round)
@@ -150,11 +148,11 @@ class DispatchCheck:
         return spare_kwh * self._site.battery.efficiency * INTERVALS_PER_HOUR
 
     def _expect_under(
-        self, claim: Invariant, round: int, example: str, where: str, kw: float, *, most_kw: float
+        self, invariant: Invariant, round: int, example: str, where: str, kw: float, *, most_kw: float
     ) -> None:
         holds = kw <= most_kw + SLACK_KW
-        if self._operated.can_judge(self._tally, claim, round, holds):
-            self._tally.expect(claim, holds, example, where, kw, most_kw)
+        if self._operated.can_judge(self._report, invariant, round, holds):
+            self._report.expect(invariant, holds, example, where, kw, most_kw)
 
     def _allowance(self, interval: int) -> float:
         outcome, slot = self.outcome, interval % DAY

@@ -1,4 +1,4 @@
-"""P3, P5 and P7, at one farm: each draw that it sent, opened and held against its traces."""
+"""The check of one farm's masked shares (P3, P5, P7): each is opened and compared with its traces."""
 
 import hashlib
 import math
@@ -32,6 +32,8 @@ SLACK_KW = 2 / 256  # between the farm's arithmetic and this one's
 
 
 class Draws:
+    """Judges the masked shares that one farm sent, and keeps those that are in a round's sum."""
+
     def __init__(
         self, archive: RunData, site_id: str, testimony: Observations, expect: Callable[..., None]
     ) -> None:
@@ -48,6 +50,7 @@ class Draws:
     def judge(
         self, check: Check, draw: MaskedShare, meter: SiteTraces, battery_kw: Mapping[int, float]
     ) -> None:
+        """Opens a share and judges its masks and values. `battery_kw` is what was dispatched, by interval."""
         if draw.round > self._round:
             self.testify()
             self._round = draw.round
@@ -80,7 +83,7 @@ class Draws:
             self._decisive[draw.seeds] = Subtotal(seeds, values_kw, true_kw, shares, step_kw, step_kw**2)
 
     def testify(self) -> None:
-        """Hands in its part of the last round's sum. Call it once more after the farm's last event."""
+        """Adds the farm's part of its last round's sum to the observations. Call it after its last event."""
         drawn, self._decisive = self._decisive, {}
         if len(drawn) == 1 and not self._testimony.may_have_lost(self._site_id, self._round):
             self._testimony.rounds[self._round].summed.add(*drawn.values())
@@ -97,6 +100,7 @@ class Draws:
     ) -> None:
         now = self._archive.start_of(check.round)
         true_kw[layout.firm] = meter.worst_cases_kw(now, check.candidates).ravel()
+        true_kw[layout.event] = meter.event_cases_kw(now, check.candidates)[:-1].ravel()
         if bold := b"".join(each.allowances.bold for each in check.candidates):
             bold_kw = meter.bold_cases_kw(now, unpack(bold).reshape(-1, DAY))
             real_kw = meter.last_hour_kw(now, battery_kw)
@@ -110,7 +114,7 @@ class Draws:
         errors_kw = np.maximum(-dropped_kw, dropped_kw - steps_kw)
         example = "drew for a connection of {}, not {}"
         is_own = tuple(draw.connection) == self._connection
-        for claim, section in (Invariant.DRAW, layout.firm), (Invariant.BOLD_DRAW, layout.metered):
+        for claim, section in (Invariant.DRAW, layout.replayed), (Invariant.BOLD_DRAW, layout.metered):
             if not is_own:
                 self._expect(claim, False, draw.round, example, tuple(draw.connection), self._connection)
             elif errors_kw[section].size:

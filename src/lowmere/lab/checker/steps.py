@@ -1,4 +1,4 @@
-"""P8, at one farm from one boot: each 5 s control step, against its limits and the signal that it had heard.
+"""The check of one farm's 5 s control steps (P8), against its limits and the signal that it had heard.
 
     room(limit) = limit - load, between 0 and the battery's kW
 
@@ -41,10 +41,10 @@ class Limits(NamedTuple):
 
 
 class Steps:
-    """Give it a farm's steps in order, and each interval's `Dispatched` after its steps."""
+    """Judges one farm's steps from one boot. Give it them in order, then each interval's `Dispatched`."""
 
-    def __init__(self, site: Site, booted_s: float, operated: OperatorActions, tally: CheckReport) -> None:
-        self._site, self._booted_s, self._operated, self._tally = site, booted_s, operated, tally
+    def __init__(self, site: Site, booted_s: float, operated: OperatorActions, report: CheckReport) -> None:
+        self._site, self._booted_s, self._operated, self._report = site, booted_s, operated, report
         self._stored_kwh = math.nan  # after the last step
         self._interval_kw = np.zeros(0)  # the steps of the interval in progress
         self._round, self._times_s = 0, np.zeros(0)  # of the steps that are being judged
@@ -58,7 +58,7 @@ class Steps:
         limits: Limits,
         levels: Levels,
     ) -> None:
-        """Consecutive steps of one interval. `stored_kwh` is the charge before the first."""
+        """Judges consecutive steps of one interval. `stored_kwh` is the charge before the first."""
         self._round, self._times_s = round, times_s
         before_kwh = self._judge_energy(stored_kwh, battery_kw)
         self._interval_kw = np.append(self._interval_kw, battery_kw)
@@ -69,7 +69,7 @@ class Steps:
         self._judge_discharging(battery_kw, before_kwh, limits, levels)
 
     def close(self, event: Dispatched, round: int) -> None:
-        """The interval's reported means must be those of its steps."""
+        """Ends an interval, and checks that its reported means are those of its steps."""
         steps_kw, self._interval_kw = self._interval_kw, np.zeros(0)
         if self._booted_s > event.interval * INTERVAL_S:
             return
@@ -77,12 +77,12 @@ class Steps:
         reported = event.dispatch.battery_kw, event.dispatch.cycled_kw
         holds = np.allclose(reported, (in_kw - out_kw, min(in_kw, out_kw)), rtol=0, atol=SLACK_KW)
         example = "{}, interval {}: reported {:.2f} kW and {:.2f} cycled, but {:.2f} went in and {:.2f} out"
-        self._tally.expect(
+        self._report.expect(
             Invariant.MEANS, holds, example, event.site_id, event.interval, *reported, in_kw, out_kw
         )
 
     def _judge_energy(self, stored_kwh: float, battery_kw: Floats) -> Floats:
-        """Returns the charge before each step."""
+        """Checks that the charge follows from the power, and returns the kWh stored before each step."""
         battery = self._site.battery
         gain_kwh = STEP_H * np.where(battery_kw > 0, battery.efficiency, 1 / battery.efficiency) * battery_kw
         after_kwh = stored_kwh + gain_kwh.cumsum()
@@ -109,7 +109,7 @@ class Steps:
         has_level = is_signalled | ~np.isnan(levels.binding)
         self._expect_under(Invariant.LEVEL, charges & has_level, battery_kw, most_kw)
         if beyond := int((battery_kw > firm_kw + SLACK_KW).sum()):
-            self._tally.notes["control steps that charged beyond the firm limit"] += beyond
+            self._report.notes["control steps that charged beyond the firm limit"] += beyond
 
     def _judge_discharging(
         self, battery_kw: Floats, before_kwh: Floats, limits: Limits, levels: Levels
@@ -143,7 +143,7 @@ class Steps:
 
     def _expect_under(
         self,
-        claim: Invariant,
+        invariant: Invariant,
         applies: NDArray[np.bool_],
         values: Floats,
         most: Floats | float,
@@ -152,10 +152,10 @@ class Steps:
         if not (checked := int(applies.sum())):
             return
         broken = np.flatnonzero(applies & ~(values <= most + SLACK_KW))
-        if not self._operated.can_judge(self._tally, claim, self._round, not len(broken)):
+        if not self._operated.can_judge(self._report, invariant, self._round, not len(broken)):
             return
         first = broken[0] if len(broken) else 0
         interval, into_s = divmod(int(self._times_s[first]), INTERVAL_S)
         figures = interval, into_s, values[first], np.broadcast_to(most, values.shape)[first]
         example = "{}, interval {}, second {}: " + example
-        self._tally.count(claim, checked, len(broken), example, self._site.site_id, *figures)
+        self._report.count(invariant, checked, len(broken), example, self._site.site_id, *figures)

@@ -26,10 +26,9 @@ from lowmere.lab.cluster.fault_injector import FaultInjector
 from lowmere.lab.cluster.local import LocalCluster
 from lowmere.lab.cluster.lockstep import Lockstep, Patience
 from lowmere.lab.fleet.faults import Faults
-from lowmere.lab.run.final_store_state import last_look
 from lowmere.lab.run.folder import LOGS, RunFolder
-from lowmere.lab.run.operations import last_change_revision, read_operations
 from lowmere.lab.run.scenario import first_interval_of, tariff_days, temporary_caps
+from lowmere.lab.run.store_records import last_change_revision, last_look, read_operations
 from lowmere.protocol.farm.machine import Dispatch
 from lowmere.protocol.settings import Timings
 from lowmere.store.catalogue import put_caps, put_tariff
@@ -99,7 +98,8 @@ class Runner:
 
     async def _start(self) -> None:
         server = self._server
-        if not await server.until(lambda: len(server.connected) == len(self._fleet.site_ids), START_S):
+        installed = sum(len(feeder.installed_sites) for feeder in self._fleet.feeders)
+        if not await server.until(lambda: len(server.connected) == installed, START_S):
             raise UserError(f"only {len(server.connected)} farms connected; see {self._run.path / LOGS}")
         await self._await_voters()
         await persist(lambda _: self._cluster.ask(self._announce))
@@ -110,7 +110,7 @@ class Runner:
         await self._open(linked)
         await self._await_outcomes(linked)
         if self.injector.next_point(round):
-            await self.injector.strike(round, None, None)
+            await self.injector.inject(round, None, None)
         if self._pace:
             self._log_progress(time.monotonic() - began_s)
             await asyncio.sleep(began_s + self._pace.shortest_s - time.monotonic())
@@ -226,7 +226,7 @@ class Runner:
             await self._server.until(lambda: self._cluster.sound == self._cluster.replicas, None)
             return
         self._rejoining = False
-        await self.injector.ambush_rejoins(self._round)
+        await self.injector.kill_in_mid_rejoin(self._round)
         began_s = time.monotonic()
         while self._cluster.has_majority:
             voters = await self._cluster.voters()
@@ -290,7 +290,7 @@ class Runner:
     async def _inject_at_breakpoint(self) -> None:
         worker, held = self._server.held.pop(0)
         if held.round == self._round:
-            await self.injector.strike(held.round, held.point, self._cluster.replicas[worker.replica])
+            await self.injector.inject(held.round, held.point, self._cluster.replicas[worker.replica])
             self._tick()
         worker.channel.send(control.Release())
 

@@ -1,17 +1,52 @@
-"""What an operator did to a running simulation, which its fleet folder can't tell `lowmere verify`."""
+"""What a simulation copies from the store for `lowmere verify`: operators' actions, and its final state."""
 
+import zlib
 from collections.abc import Iterable, Mapping
 
 from msgspec import Struct
 
+from lowmere.lab.run.history import name_of
 from lowmere.protocol.codec import decode
+from lowmere.protocol.records import Evidence, Head
 from lowmere.store import layout
 from lowmere.store.audit import AuditEntry
 from lowmere.store.client import Client, Get, revision_of, under
 from lowmere.store.feeder_log import overrides_in
 
+PAGE = 20  # rounds of evidence in one answer
+
+
+class FinalStoreState(Struct, frozen=True):
+    """One feeder's log head, versions and evidence, as the store held them at the end."""
+
+    head: Head | None
+    versions: dict[int, str]  # each one's policy_sha256
+    evidence: dict[int, str]  # by round: the name of its encoding
+
+
+async def last_look(client: Client, feeder_ids: Iterable[str]) -> dict[str, FinalStoreState]:
+    """What the store holds now, by feeder."""
+    return {feeder_id: await _stored(client, layout.FeederKeys(feeder_id)) for feeder_id in feeder_ids}
+
+
+async def _stored(client: Client, keys: layout.FeederKeys) -> FinalStoreState:
+    heads, versions = await client.read(Get(keys.head), Get(keys.version(0), keys.version(layout.LAST)))
+    evidence: dict[int, str] = {}
+    while items := (
+        await client.read(Get(keys.evidence(max(evidence, default=0) + 1), keys.evidence(layout.LAST), PAGE))
+    )[0]:
+        for data in (zlib.decompress(item.value) for item in items):
+            evidence[decode(data, Evidence).round] = name_of(data)
+    return FinalStoreState(
+        decode(heads[0].value, Head) if heads else None,
+        {int(item.key.rpartition("/")[2]): item.value.hex() for item in versions},
+        evidence,
+    )
+
 
 class OperatorAction(Struct, frozen=True):
+    """One entry of the audit log, with what it may have changed."""
+
     change: AuditEntry
     round: int  # the first that had not ended when it was made
     rosters: tuple[str, ...]  # feeders whose roster it, or a change first seen with it, rewrote
@@ -33,7 +68,10 @@ def _round_of(revision: int, ended: Mapping[int, int]) -> int:
 async def read_operations(
     client: Client, feeder_ids: Iterable[str], known: OperatorActionLog, ended: Mapping[int, int]
 ) -> OperatorActionLog:
-    """`ended` has `last_change_revision` as each round ended. No clock is used, since any may be wrong."""
+    """`known`, and any operator's actions since.
+
+    `ended` has `last_change_revision` as each round ended. No clock is used, since any may be wrong.
+    """
     records, gap = await client.read(under(layout.CHANGES), Get(layout.GAP))
     revisions = {decode(item.value, AuditEntry): item.revision for item in records}
     for operation in known:
