@@ -62,7 +62,7 @@ def test_twelve_farms_of_thirty_publish_and_charge(meter, tmp_path):
     assert charging_kw(run, installed).max() > 0.1 * feeder.cap_kw
     assert not charging_kw(run, set(fleet.site_ids) - installed).any()
     report = verify_run(run.path, processes=1)
-    assert not report.broken and report.checked[Invariant.WHOLE_FEEDER]
+    assert not report.broken and report.checked[Invariant.RESERVE]
 
 
 def test_farms_cut_off_for_over_a_day_still_charge_and_keep_a_cap_that_they_never_heard_of(tmp_path):

@@ -139,15 +139,15 @@ def test_silent_farms(who):
     world.run(HOURS - 18, silent).assert_safe_and_still_charging()
 
 
-def test_with_everyone_silent_farms_charge_under_the_firm_cap_for_a_day_and_then_stop():
+def test_with_everyone_silent_farms_charge_under_the_firm_cap_for_days():
     world = World().run(18).run(24, silent=range(24))
     world.assert_safe_and_still_charging()
     world.run(HOURS - 42, silent=range(24))
-    # The last round heard is in hour 17: fallback starts in hour 21, and the limit lapses in hour 41.
+    # The last round heard is in hour 17: fallback starts in hour 21. tests/hard_fleets has the whole week.
     powers_kw, fallback = np.array(world.powers_kw), slice(21 * 4, None)
     assert powers_kw[fallback].max() > 0.1 * world.cap_kw
     assert world.draw_kw()[fallback][powers_kw[fallback] > 0].max() <= 0.5 * world.cap_kw
-    assert powers_kw[41 * 4 :].max() <= 0
+    assert 0.1 * world.cap_kw < powers_kw[45 * 4 :].max()
     assert not any(decision.policy for decision in world.decisions[18:])
     assert (world.draw_kw() <= world.cap_kw).all()
 

@@ -34,7 +34,7 @@ def issued(*caps, firm_cap_kw=800.0, allowance=OPEN):
     return with_fallback(limits, outlook(*caps), firm_cap_kw, np.full(DAY, 400.0), 4000.0)
 
 
-def charging_kw(days=0, last_day_kw=30.0, present_kw=30.0, site=SITE, state=(True,)):
+def charging_kw(days=0, last_day_kw=30.0, present_kw=30.0, site=SITE, state=(True,), limits=None):
     """What an empty battery takes in a cheap interval, at a farm that has long drawn 30 kW."""
     farm, now = Farm.of(site), NOW + days * DAY
     demand_kw = np.concatenate(
@@ -42,7 +42,9 @@ def charging_kw(days=0, last_day_kw=30.0, present_kw=30.0, site=SITE, state=(Tru
     )
     ripple_kw = 1e-4 * (np.arange(len(demand_kw)) % 2)  # A meter that never moves is taken to be stuck.
     farm.history.record(NOW - WEEK, demand_kw + ripple_kw, 0 * demand_kw)
-    return pytest.approx(farm.setpoint(now, 0.0, STARTING_POLICY, issued(), outlook(), *state), abs=0.01)
+    return pytest.approx(
+        farm.setpoint(now, 0.0, STARTING_POLICY, limits or issued(), outlook(), *state), abs=0.01
+    )
 
 
 @pytest.mark.parametrize(
@@ -53,14 +55,26 @@ def charging_kw(days=0, last_day_kw=30.0, present_kw=30.0, site=SITE, state=(Tru
         (issued(firm_cap_kw=400.0), CLOSED),
         (issued(allowance=0.05), 0.05),
         (issued(TemporaryCap(NOW, NOW + DAY, 600.0, NOW)), 0.05),
-        (issued(TemporaryCap(NOW + 6 * DAY, NOW + 6 * DAY + 1, 600.0, NOW)), 0.05),
-        (issued(TemporaryCap(NOW + 7 * DAY, NOW + 8 * DAY, 600.0, NOW)), 0.1),
-        (issued(TemporaryCap(NOW + 6 * DAY, NOW + 7 * DAY, 600.0, NOW + 1)), 0.1),
     ],
-    ids=["firm", "low", "full", "never over firm", "cut", "cut in six days", "cut after it", "unannounced"],
+    ids=["firm", "low", "full", "never over firm", "cut"],
 )
 def test_all_batteries_together_fit_under_the_lowest_cap_that_may_come(limits, allowance):
     assert unpack(limits.fallback_allowance) == pytest.approx(allowance)
+
+
+@pytest.mark.parametrize(
+    ("start", "cap_kw", "announced", "days"),
+    [
+        (3 * DAY, 799.0, 0, 3),
+        (DAY - 1, 799.0, 0, 1),
+        (3 * DAY, 800.0, 0, 7),
+        (3 * DAY, 1.0, 1, 7),
+        (8 * DAY, 1.0, 0, 7),
+    ],
+)
+def test_it_ends_where_an_announced_cut_below_the_firm_cap_starts(start, cap_kw, announced, days):
+    limits = issued(TemporaryCap(NOW + start, NOW + start + 8, cap_kw, NOW + announced))
+    assert charging_kw(days - 1, limits=limits) != 0 and charging_kw(days, limits=limits) == 0
 
 
 def test_it_leaves_room_for_a_twentieth_more_load_with_each_day_and_lapses_after_a_week():

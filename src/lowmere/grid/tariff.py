@@ -22,7 +22,7 @@ class RoundInputs(msgspec.Struct, frozen=True):
     export_price: bytes
     nominal_cap_kw: float
     cap_kw: bytes  # the HORIZON intervals from now, temporary caps applied
-    later_cap_kw: float | None = None  # the lowest temporary cap after those, within LATER_HORIZON
+    later_caps: tuple[tuple[int, float], ...] = ()  # the start and kW of each beyond those, to LATER_HORIZON
 
 
 def caps_kw(outlook: RoundInputs) -> Floats:

@@ -49,6 +49,7 @@ class SafetyLimits(msgspec.Struct, frozen=True):
     required_discharge: bytes  # the part of its import that a battery takes on, where load is over the cap
     bold_allowance: bytes = b""  # as `allowance`, for the version's bold one; empty if it is the same
     fallback_slope: bytes = b""  # by how much `fallback_allowance` falls if the feeder's load doubles
+    fallback_life: int = FALLBACK_LIFE  # intervals; fewer if a deep cut has been announced
 
 
 class OperatingEnvelope(NamedTuple):

@@ -13,7 +13,7 @@ inequality again by itself, for a feeder whose load has grown as its own has, an
     import limit(t) = min(its load, its usual demand) + (allowance(t) - growth * slope(t)) * its battery's kWh
 
 So a battery adds at most that many kW to its farm's load, and less by whatever the load is above the usual.
-The version's firm limit, and the share, hold as well.
+The version's firm limit, and the share, hold as well. It ends early, where a cut below the firm cap starts.
 """
 
 import numpy as np
@@ -25,21 +25,22 @@ from lowmere.grid.site import DAY, MAX_AMOUNT, Site
 from lowmere.grid.tariff import RoundInputs, caps_kw
 from lowmere.limits import settings
 from lowmere.limits.envelope import OperatingEnvelope, SafetyLimits
-from lowmere.limits.scales import CLOSED
+from lowmere.limits.scales import CLOSED, FALLBACK_LIFE
 
 
 def with_fallback(
     limits: SafetyLimits, outlook: RoundInputs, firm_cap_kw: float, load_kw: Floats, kwh: float
 ) -> SafetyLimits:
     """The limits with a fallback that fits on top of `load_kw`, for batteries of `kwh` in all."""
-    later_kw = np.inf if outlook.later_cap_kw is None else outlook.later_cap_kw
-    room_kw, kwh = np.minimum(caps_kw(outlook), min(firm_cap_kw, later_kw)) - load_kw, max(kwh, 1.0)
+    deep_cuts = (start - outlook.now for start, cap_kw in outlook.later_caps if cap_kw < firm_cap_kw)
+    room_kw, kwh = np.minimum(caps_kw(outlook), firm_cap_kw) - load_kw, max(kwh, 1.0)
     allowance = np.minimum(room_kw / kwh, unpack(limits.allowance))
     slope = (load_kw / kwh).clip(0, MAX_AMOUNT)
     return replace(
         limits,
         fallback_allowance=pack(np.where(allowance > 0, allowance, CLOSED)),
         fallback_slope=pack(slope),
+        fallback_life=min(deep_cuts, default=FALLBACK_LIFE),
     )
 
 
@@ -56,13 +57,16 @@ def within_fallback(
 
     `demand_rise` is the fraction by which its demand has risen since `limits` were issued.
     """
-    slots, days = slots_from(now), (now + np.arange(DAY) - limits.issued) / DAY
+    slots, age = slots_from(now), now + np.arange(DAY) - limits.issued
     slope = unpack(limits.fallback_slope)[slots] if limits.fallback_slope else 0.0
     allowance = (
-        unpack(limits.fallback_allowance)[slots] - (demand_rise + settings.FALLBACK_GROWTH * days) * slope
+        unpack(limits.fallback_allowance)[slots]
+        - (demand_rise + settings.FALLBACK_GROWTH * age / DAY) * slope
     )
     expected_kw = np.append(net_kw, week.baseline_kw[1:])
     load_kw: Floats = np.minimum(expected_kw, week.demand_kw.mean(0)).clip(0)
-    most_kw = np.where(allowance > 0, load_kw + allowance * site.battery.kwh, -np.inf)
+    most_kw = np.where(
+        (allowance > 0) & (age < limits.fallback_life), load_kw + allowance * site.battery.kwh, -np.inf
+    )
     limit_kw = np.minimum(envelope.import_limit_kw, most_kw)
     return envelope._replace(import_limit_kw=limit_kw, bold_limit_kw=limit_kw)

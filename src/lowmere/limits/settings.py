@@ -31,7 +31,7 @@ FULL_FEEDER: Final = 0.95
 # The fallback (fallback.py). journal/a-weeks-fallback.md has the runs.
 
 # A cut-off farm leaves room for the feeder's load to grow by this fraction a day. On measured homes in a real
-# cold spell, batteries that are never full passed a firm cap in 48 intervals at 0, 4 at 0.03, and none at 0.05.
+# cold spell, batteries that are never full passed a firm cap in 4 intervals at 0.03, and in none at 0.05.
 FALLBACK_GROWTH: Final = 0.05
 
 # Required discharge (safety_limits.py).

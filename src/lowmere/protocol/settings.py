@@ -126,9 +126,8 @@ def outlook_at(
 
     intervals = now + np.arange(HORIZON)
     temporary, announced = np.full(HORIZON, np.inf), [cap for cap in caps if cap.announced <= known_at]
-    later_kw = [
-        cap.cap_kw for cap in announced if cap.start < now + LATER_HORIZON and cap.end > now + HORIZON
-    ]
+    beyond = (cap for cap in announced if cap.start < now + LATER_HORIZON and cap.end > now + HORIZON)
+    later = tuple(sorted((max(cap.start, now + HORIZON), float(cap.cap_kw)) for cap in beyond))
     for cap in announced:
         during = (intervals >= cap.start) & (intervals < cap.end)
         temporary[during] = np.minimum(temporary[during], cap.cap_kw)
@@ -140,5 +139,5 @@ def outlook_at(
         prices[1, :known].tobytes(),
         cap_kw,
         coming_kw.tobytes(),
-        min(later_kw, default=None),
+        later,
     )

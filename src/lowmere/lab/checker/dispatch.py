@@ -5,6 +5,7 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 
 from lowmere.clock import INTERVAL_S
 from lowmere.grid.arrays import Floats, unpack
@@ -41,6 +42,8 @@ class DispatchCheck:
     def __init__(
         self, site: Site, booted_s: float, meter: SiteTraces, operated: OperatorActions, report: CheckReport
     ) -> None:
+        if not site.installed:  # Nothing steers whatever battery it is listed with.
+            site = replace(site, battery=replace(site.battery, kw=0.0))
         self.outcome: Outcome | None = None  # the last that it acknowledged since it booted
         self.open_round = 0
         self.wrong_clock = False
@@ -165,6 +168,8 @@ class DispatchCheck:
         outcome, slot = self.outcome, interval % DAY
         if outcome is None or not (fallback or self._has_missed_a_round(outcome, interval)):
             return math.inf
+        if interval - outcome.limit.issued >= outcome.limit.fallback_life:
+            return -math.inf
         limit, days = outcome.limit, (interval - outcome.limit.issued) / DAY
         fall = GROWTH_PER_DAY * days * unpack(limit.fallback_slope)[slot] if limit.fallback_slope else 0.0
         return self._meter.fallback_ceiling_kw(interval, float(unpack(limit.fallback_allowance)[slot] - fall))

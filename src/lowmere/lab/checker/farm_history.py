@@ -78,7 +78,8 @@ class FarmHistory:
         self._blind_until(self._data.rounds)
         self._shares.testify()
         self._observed.battery_kw = self._observed.battery_kw + self._battery_kw
-        self._account_for_absences()
+        if self._site.installed:  # `Sums` checks that the operator's figure for the others is reserved.
+            self._account_for_absences()
 
     def _replay(self, event: AnyEvent | SteppedRun) -> None:
         if isinstance(event, Booted):
