@@ -5,7 +5,6 @@ import json
 import re
 import shutil
 import subprocess
-import sys
 import time
 from pathlib import Path
 
@@ -16,6 +15,7 @@ import pytest
 from lowmere.grid.site import stored_after
 from lowmere.lab.checker.run import verify_run
 from lowmere.lab.cluster.ports import LOOPBACK, claim_ports
+from lowmere.lab.cluster.processes import LOWMERE
 from lowmere.lab.fleet.folder import write_fleet
 from lowmere.lab.fleet.synthetic import generate
 from lowmere.lab.run.history import Booted, Dispatched, read_events
@@ -23,7 +23,6 @@ from tests.cluster.runs import congested
 
 pytestmark = pytest.mark.cluster
 
-LOWMERE = Path(sys.executable).with_name("lowmere")
 ROUNDS = 40
 
 

@@ -3,32 +3,22 @@
 import json
 import signal
 import subprocess
-import sys
-import time
-from pathlib import Path
 
 import psutil
 import pytest
 
+from lowmere.lab.cluster.processes import LOWMERE
 from lowmere.lab.fleet.folder import write_fleet
 from lowmere.lab.fleet.synthetic import generate
+from tests.deployment.coop import eventually
 
 pytestmark = pytest.mark.cluster
-
-LOWMERE = Path(sys.executable).with_name("lowmere")
 
 
 @pytest.fixture
 def command(tmp_path):
     write_fleet(generate(10, days=30), tmp_path / "fleet")
     return [LOWMERE, "simulate", tmp_path / "fleet", "--out", tmp_path / "run"]
-
-
-def eventually(condition) -> None:
-    ends_s = time.monotonic() + 180
-    while not condition():
-        assert time.monotonic() < ends_s
-        time.sleep(0.05)
 
 
 def is_alive(process: psutil.Process) -> bool:
@@ -42,26 +32,26 @@ def is_alive(process: psutil.Process) -> bool:
 def test_no_process_is_left_behind_not_even_a_paused_one(command, tmp_path, number):
     faults = tmp_path / "faults.json"
     faults.write_text(json.dumps({"events": [{"round": 1, "do": "pause", "replica": 2, "rounds": 1000}]}))
-    director = psutil.Popen(
+    runner = psutil.Popen(
         [*command, "--faults", faults],
         stderr=subprocess.PIPE,
         preexec_fn=lambda: signal.signal(signal.SIGINT, signal.SIG_DFL),  # A background job ignores it.
     )
     try:
-        eventually(lambda: any(child.status() == psutil.STATUS_STOPPED for child in director.children()))
-        started = director.children(recursive=True)
+        eventually(lambda: any(child.status() == psutil.STATUS_STOPPED for child in runner.children()), 180)
+        started = runner.children(recursive=True)
         assert [process.name() for process in started].count("etcd") == 3
         assert len(started) > 10 + 3 * 3
-        director.send_signal(number)
-        _, errors = director.communicate(timeout=60)
+        runner.send_signal(number)
+        _, errors = runner.communicate(timeout=60)
     finally:
-        if director.poll() is None:
-            director.kill()
+        if runner.poll() is None:
+            runner.kill()
     if number == signal.SIGKILL:
-        eventually(lambda: not any(map(is_alive, started)))
+        eventually(lambda: not any(map(is_alive, started)), 180)
         return
     assert not any(map(is_alive, started))
-    assert (director.returncode, b"Traceback" in errors) == (130, False)
+    assert (runner.returncode, b"Traceback" in errors) == (130, False)
     assert not (tmp_path / "run/nodes").exists()
 
 

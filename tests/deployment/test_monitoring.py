@@ -88,6 +88,7 @@ def test_a_named_farm_is_in_status_why_and_the_metrics_until_it_is_mended(coop):
         eventually(lambda: not troubles())
 
 
+@pytest.mark.tools
 def test_a_viewer_scrapes_every_metric_that_an_alert_names(coop):
     now = int(time.time() // 3600)
     rows = [

@@ -10,7 +10,7 @@ from tests.deployment.coop import eventually, running_coop
 from tests.deployment.farms import running_farms
 from tests.deployment.test_monitoring import get
 
-pytestmark = pytest.mark.cluster
+pytestmark = [pytest.mark.cluster, pytest.mark.tools]
 
 
 def gauges(coop, replica) -> dict[str, float]:

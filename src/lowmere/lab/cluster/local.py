@@ -155,9 +155,7 @@ async def running_cluster(
         configs = stack.enter_context(cluster_folders(folder, keys, bootstrap, names, workers))
         servers, members = list(configs), []
         for number, (server, config) in enumerate(configs.items()):
-            _serve_plain_http(config, server)
-            if proxied:
-                _move_behind_proxy(config, server)
+            _adapt_config(config, server, proxied)
             members.append(Replica(number, config, address, logs))
             stack.push_async_callback(members[-1].client.close)
         cluster = LocalCluster(servers, members)
@@ -171,14 +169,12 @@ async def running_cluster(
         yield cluster
 
 
-def _serve_plain_http(path: Path, server: Server) -> None:
-    """No browser would trust a certificate that was made for one run."""
-    write_config(path, replace(read_config(path, ReplicaConfig), api=ApiConfig(LOOPBACK, server.api_port)))
-
-
-def _move_behind_proxy(path: Path, server: Server) -> None:
+def _adapt_config(path: Path, server: Server, proxied: bool) -> None:
+    """Serve the API as plain HTTP, since no browser would trust one run's certificate, and make room for
+    the proxy on the store's ports."""
     config, port = read_config(path, ReplicaConfig), server.port + _BEHIND_PROXY
-    member = replace(
+    moved = replace(
         config.member, listen_peer_port=port, listen_client_port=port + 1, listen_supervisor_port=port + 2
     )
-    write_config(path, replace(config, member=member))
+    api = ApiConfig(LOOPBACK, server.api_port)
+    write_config(path, replace(config, api=api, member=moved if proxied else config.member))
