@@ -71,16 +71,16 @@ def test_the_worst_of_110_feeders_comes_first_and_any_can_be_found_on_a_phone(pa
 
     ids = [MARKUP, *(f"feeder-{number}" for number in range(1, 110))]
     with running_coop(tmp_path, feeders=[feeder(*each) for each in enumerate(ids)], round_s=10) as coop:
-        # With no farms every round is refused, which is grave except where publishing is paused.
-        coop.ask("pause")
-        coop.ask("resume", "feeder-77")
+        # The others are only waiting for their farms, which is less grave.
+        coop.ask("to-share", "feeder-77")
         page.set_viewport_size({"width": 360, "height": 740})
         log_in(page, coop, coop.token)
         entries = page.locator("#feeders a")
         expect(entries).to_have_count(110)
         expect(entries.first).to_contain_text("feeder-77")
-        expect(entries.first).to_contain_text("rounds refused")
+        expect(entries.first).to_contain_text("Held to shares")
 
+        coop.ask("pause")
         page.get_by_label("Filter the feeders").fill("ONERROR")
         expect(entries).to_have_count(1)
         entries.click()
