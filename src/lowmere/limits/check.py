@@ -201,7 +201,7 @@ class CapCheck:
         terms = terms._replace(
             event_kw=terms.event_kw + is_open * event_kw,
             spread_kw=np.hypot(terms.spread_kw, is_open * spread_kw),
-            miss_kw=is_open * _miss_kw(state, now),
+            miss_kw=is_open * _miss_kw(state, now, values.demand_kw),
             one_off_kw=is_open * _one_off_kw(checked, absent),
         )
         return CheckedAllowance(tried, terms)
@@ -273,7 +273,7 @@ class CapCheck:
             terms = absent_terms(everyone, allowance, allowance, self._feeder.design_rise, self._shift)
             return terms._replace(
                 other_load_kw=terms.other_load_kw + state.reconciliation.other_load_kw(),
-                miss_kw=(allowance > CLOSED) * _miss_kw(state, outlook.now),
+                miss_kw=(allowance > CLOSED) * _miss_kw(state, outlook.now, everyone.peak_kw),
                 one_off_kw=(allowance > CLOSED) * _one_off_kw(nobody, everyone),
             )
 
@@ -348,11 +348,18 @@ class CapCheck:
         return search.next_centre(points.allowance, total_kw, cap_kw, self._roster.batteries)
 
 
-def _miss_kw(state: CheckState, now: int) -> Floats:
-    """The term for misses: in each slot the last one seen there, and in the coming few the last hour's."""
+def _miss_kw(state: CheckState, now: int, demand_kw: Floats) -> Floats:
+    """The term for misses: in each slot the last one seen there, or in the coming few the last hour's.
+
+    That one shrinks with the usual `demand_kw`: a cold milking says little of the quiet hours after it.
+    """
     misses_kw, slots = unpack(state.misses_kw) if state.misses_kw else np.zeros(DAY), slots_from(now)
-    coming = slots[: settings.RECENT]
-    misses_kw[coming] = np.maximum(misses_kw[coming], misses_kw[slots[-1]])
+    coming, last_hour = slots[: settings.RECENT], slots[-INTERVALS_PER_HOUR:]
+    part = (demand_kw[coming] / max(demand_kw[last_hour].mean(), 1e-9)).clip(0, 1) ** settings.TMP_POW
+    misses_kw *= np.where(np.isin(np.arange(DAY), last_hour), 1, 1)
+    last = misses_kw[slots[-1]]
+    misses_kw *= settings.TMP_YEST
+    misses_kw[coming] = np.maximum(misses_kw[coming], part * last)
     return settings.MISS_FACTOR * misses_kw
 
 
