@@ -12,6 +12,7 @@ from lowmere.cli.farm_text import _now
 from lowmere.farm import control_loop
 from lowmere.farm import database as logbook
 from lowmere.farm.summary import summarise_farm
+from lowmere.limits import settings
 from lowmere.protocol.messages import FallBack, SiteConfig
 from tests.farm.rig import CEILING_KW, CHEAP_FIRST, NOW, SITE, USUAL_KW, Rig
 
@@ -32,6 +33,13 @@ async def troubles(rig: Rig) -> dict[str, str]:
     return {part: text for part, text in (await rig.program.describe()).troubles.items() if part != "link"}
 
 
+@pytest.fixture
+def fixed_ceiling(monkeypatch):
+    """The firm limit does not fall as demand rises, so the mean draw has one figure to meet."""
+    monkeypatch.setattr(settings, "BACK_OFF_FROM", 1e9)
+
+
+@pytest.mark.usefixtures("fixed_ceiling")
 async def test_when_milking_starts_the_battery_backs_off_and_the_mean_stays_under_the_ceiling(rig):
     await rig.run(600)
     assert rig.draws_kw[-1] == approx(CEILING_KW, abs=0.01)
@@ -153,6 +161,7 @@ async def test_a_wrong_clock_means_no_charging_and_no_readings(rig):
     assert rig.logbook.last_entry(NOW + 1) is None
 
 
+@pytest.mark.usefixtures("fixed_ceiling")
 async def test_a_restart_in_mid_interval_keeps_its_readings_and_what_it_has_charged(rig):
     await rig.run(450)
     await rig.program.describe()

@@ -109,7 +109,9 @@ def test_relief_discharges_even_when_power_is_cheap():
 
 def baseline_of(demand_kw, solar_kw):
     earlier_kw, later_kw = (np.roll(demand_kw, shift) - demand_kw for shift in (4, -4))
-    return (demand_kw - solar_kw).mean(0) + np.maximum(earlier_kw[1:].mean(0), later_kw[:-1].mean(0)).clip(0)
+    return (demand_kw - solar_kw).mean(0) + np.maximum(earlier_kw[1:].mean(0), later_kw[:-1].mean(0)).clip(
+        0, 25
+    )
 
 
 def need_kwh(demand_kw, solar_kw, column):

@@ -10,6 +10,7 @@ import pytest
 from lowmere.grid.arrays import unpack
 from lowmere.lab.fleet.faults import Chances, Faults, SiteEvent, read_faults
 from lowmere.lab.fleet.synthetic import generate
+from lowmere.limits.check import CapCheck
 from lowmere.limits.fleet_bounds import OVER_LISTING
 from lowmere.provision.tables import BadInput
 from lowmere.secagg.masked_sum import OUT_OF_RANGE
@@ -57,14 +58,22 @@ def test_false_peaks_raise_an_alarm_and_refuse_no_round(fleet, tmp_path):
     assert run.manifest["summary"]["breaches"] == 0
 
 
-def test_lies_within_range_pass_unnamed_and_move_the_sum_by_at_most_the_connection(fleet, tmp_path):
+def test_lies_within_range_pass_unnamed_and_move_the_sum_by_at_most_the_connection(
+    fleet, tmp_path, monkeypatch
+):
+    sums, check = [], CapCheck.check
+
+    def recording(self, trial, active, outlook, checked, summed_kw, metering):
+        sums.append((trial.candidates[0].firm, trial.layout.unpack(summed_kw)["draw_kw"][0]))
+        return check(self, trial, active, outlook, checked, summed_kw, metering)
+
+    monkeypatch.setattr(CapCheck, "check", recording)
     lowest, highest = (spoilt(fleet, tmp_path, how) for how in ("lowest", "highest"))
     for run in lowest, highest:
         assert (column(run, "named"), column(run, "sites_checked")) == ([[]] * 4, [FARMS] * 4)
         assert run.manifest["summary"]["breaches"] == 0
-    low, high = (run.evidence[1] for run in (lowest, highest))
-    same = unpack(low.limit.allowance) == unpack(high.limit.allowance)
-    apart_kw = (unpack(high.verdict.summed_kw) - unpack(low.verdict.summed_kw))[same]
+    (low, low_kw), (high, high_kw) = sums[1], sums[5]  # round 2 of each run
+    apart_kw = (high_kw - low_kw)[unpack(low) == unpack(high)]
     import_kw, export_kw = GridConnection.of(fleet.site(fleet.site_ids[0]))
     assert export_kw > 0.2 * import_kw  # It is no part of the range in a slot that is open for charging.
     assert np.median(apart_kw) == pytest.approx(import_kw, rel=0.1)

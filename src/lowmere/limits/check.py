@@ -9,6 +9,7 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 from msgspec.structs import replace
+from numpy.typing import NDArray
 
 from lowmere.alarms import Alarm, AlarmKind
 from lowmere.feedback.interface import UNMEASURED, Metering
@@ -31,6 +32,10 @@ from lowmere.limits.worst_case import CheckVector, check_layout, read_check_vect
 from lowmere.secagg.layout import SumLayout
 
 _SEARCH = slice(-1 - search.POINTS, -1)  # the candidates of the line search
+# A sum has room for one shift of routine in each candidate's design event. All replay the one that last added
+# most, but for the search's second point, which tries the other two in turn. It is near enough to the first
+# for the worse of their two events to count for both.
+_TOP, _RIVAL = _SEARCH.start, _SEARCH.start + 1
 
 
 class CheckResult(msgspec.Struct, frozen=True):
@@ -93,7 +98,6 @@ class CapCheck:
         """`noise_kw` is the mean of the noise in each value of the secure sum."""
         self._feeder, self._proposer, self._noise_kw = feeder, proposer, noise_kw
         self._roster, self._shift = Roster(feeder), round(feeder.design_shift_h * INTERVALS_PER_HOUR)
-        self._shifts = np.array([0, -self._shift, self._shift])  # on time, late and early, in slots
 
     def propose(
         self,
@@ -125,8 +129,9 @@ class CapCheck:
         if self._feeder.metered:
             expected = self._expected(known.bold_centre or known.search_centre, before, known, cap_kw)
             bold[_SEARCH] = map(pack, search.bold_points(expected, cap_kw, batteries))
-        event = self._design_event(known)
-        candidates = tuple(Allowances(pack(row), each, event) for row, each in zip(rows, bold, strict=True))
+        events = [self._design_event(known.worst_shifts())] * len(rows)
+        events[_RIVAL] = self._design_event(_rival_shifts(known, outlook.now))
+        candidates = tuple(map(Allowances, map(pack, rows), bold, events))
         return CandidateSet(candidates, len(candidates) if is_search else len(own), dump_state(known))
 
     def check(
@@ -191,7 +196,8 @@ class CapCheck:
         values, checked, absent = summed
         tried = np.array([unpack(candidate.firm) for candidate in trial.candidates])
         terms, is_open = self._terms(tried, values.draw_kw, summed, state), tried > CLOSED
-        event_kw = (np.vstack([values.event_kw, values.draw_kw[-1]]) - values.draw_kw).clip(0)
+        event_kw = values.event_adds_kw().clip(0)
+        event_kw[[_TOP, _RIVAL]] = event_kw[[_TOP, _RIVAL]].max(0)
         unlisted_kw = checked.over_listing.excess_kw
         event_kw += highest_within(
             unlisted_kw(MOST_ROUNDED_DOWN * (1 + self._feeder.design_rise)), self._shift
@@ -201,7 +207,7 @@ class CapCheck:
         terms = terms._replace(
             event_kw=terms.event_kw + is_open * event_kw,
             spread_kw=np.hypot(terms.spread_kw, is_open * spread_kw),
-            miss_kw=is_open * _miss_kw(state, now, values.demand_kw),
+            miss_kw=is_open * _miss_kw(state, now),
             one_off_kw=is_open * _one_off_kw(checked, absent),
         )
         return CheckedAllowance(tried, terms)
@@ -273,7 +279,7 @@ class CapCheck:
             terms = absent_terms(everyone, allowance, allowance, self._feeder.design_rise, self._shift)
             return terms._replace(
                 other_load_kw=terms.other_load_kw + state.reconciliation.other_load_kw(),
-                miss_kw=(allowance > CLOSED) * _miss_kw(state, outlook.now, everyone.peak_kw),
+                miss_kw=(allowance > CLOSED) * _miss_kw(state, outlook.now),
                 one_off_kw=(allowance > CLOSED) * _one_off_kw(nobody, everyone),
             )
 
@@ -315,10 +321,9 @@ class CapCheck:
         misses_kw[slots_from(now)[-INTERVALS_PER_HOUR:]] = max(
             values.miss_kw(now) - settings.MISS_NOISE * self._noise_kw, 0.0
         )
-        adds_kw = state.event_adds()
-        adds_kw[adds_kw.argmax(0), np.arange(DAY)] = values.event_kw[0] - values.draw_kw[0]
-        adds_kw[:, slots_from(now)[-INTERVALS_PER_HOUR:]] = np.inf
-        state = replace(state, misses_kw=pack(misses_kw), event_adds_kw=pack(adds_kw))
+        adds_kw = values.event_adds_kw()
+        worst = np.where(adds_kw[_RIVAL] > adds_kw[_TOP], _rival_shifts(state, now), state.worst_shifts())
+        state = replace(state, misses_kw=pack(misses_kw), worst_shift=pack(worst))
         unreported, _ = self._roster.split(state.peaks, [i for i in ids if i not in state.peaks])
         state = alarms.with_forecast(state, values, now, unreported.scale_kw, self._noise_kw)
         if not len(values.last_hour_kw) or not metering.is_in_the_sum:
@@ -327,9 +332,9 @@ class CapCheck:
         found = reconciled(state.reconciliation, now, metering.measured_kw, farms, outlook.nominal_cap_kw)
         return replace(state, reconciliation=found)
 
-    def _design_event(self, state: CheckState) -> DesignEvent:
-        """The operator's event. A sum has room for one shift in each slot: the one that last added most."""
-        return DesignEvent(self._feeder.design_rise, pack(self._shifts[state.event_adds().argmax(0)]))
+    def _design_event(self, shifts: NDArray[np.intp]) -> DesignEvent:
+        """The operator's event, with routines on time (0), late (1) or early (2) in each slot."""
+        return DesignEvent(self._feeder.design_rise, pack(np.array([0, -self._shift, self._shift])[shifts]))
 
     def _expected(self, centre: bytes, before: CheckState, known: CheckState, cap_kw: Floats) -> Floats:
         """The allowance expected to meet the cap. It makes room for load newly reported beyond a listing."""
@@ -348,18 +353,16 @@ class CapCheck:
         return search.next_centre(points.allowance, total_kw, cap_kw, self._roster.batteries)
 
 
-def _miss_kw(state: CheckState, now: int, demand_kw: Floats) -> Floats:
-    """The term for misses: in each slot the last one seen there, or in the coming few the last hour's.
+def _rival_shifts(state: CheckState, now: int) -> NDArray[np.intp]:
+    """By slot, one of the two shifts that did not add most; the other has its turn in the next hour."""
+    return (state.worst_shifts() + 1 + now // INTERVALS_PER_HOUR % 2) % 3
 
-    That one shrinks with the usual `demand_kw`: a cold milking says little of the quiet hours after it.
-    """
+
+def _miss_kw(state: CheckState, now: int) -> Floats:
+    """The term for misses: in each slot the last one seen there, and in the coming few the last hour's."""
     misses_kw, slots = unpack(state.misses_kw) if state.misses_kw else np.zeros(DAY), slots_from(now)
-    coming, last_hour = slots[: settings.RECENT], slots[-INTERVALS_PER_HOUR:]
-    part = (demand_kw[coming] / max(demand_kw[last_hour].mean(), 1e-9)).clip(0, 1) ** settings.TMP_POW
-    misses_kw *= np.where(np.isin(np.arange(DAY), last_hour), 1, 1)
-    last = misses_kw[slots[-1]]
-    misses_kw *= settings.TMP_YEST
-    misses_kw[coming] = np.maximum(misses_kw[coming], part * last)
+    coming = slots[: settings.RECENT]
+    misses_kw[coming] = np.maximum(misses_kw[coming], misses_kw[slots[-1]])
     return settings.MISS_FACTOR * misses_kw
 
 

@@ -83,11 +83,13 @@ def envelope_for(
         )
     limited = unpack(limits.fallback_allowance if fallback else limits.allowance)
     allowance = np.minimum(unpack(allowances.firm), limited)[slots]
-    firm_kw = bold_kw = np.minimum(_import_limits_kw(site, week, claim_kwh, allowance), share_kw)
+    open_kw = _open_limits_kw(site, week, claim_kwh, allowance)
+    firm_kw = bold_kw = np.minimum(open_kw, np.minimum(share_kw, site.import_kw))
+    unused_kw = open_kw.clip(0) - firm_kw.clip(0)  # Backing off takes this first.
     if allowances.bold and limits.bold_allowance and not fallback:
         bold = np.minimum(unpack(allowances.bold), unpack(limits.bold_allowance))[slots]
-        bold_kw = np.maximum(firm_kw, _import_limits_kw(site, week, claim_kwh, bold))
-    return OperatingEnvelope(firm_kw, bold_kw, share_kw, discharge, back_off_from_kw(week))
+        bold_kw = np.maximum(firm_kw, _open_limits_kw(site, week, claim_kwh, bold).clip(max=site.import_kw))
+    return OperatingEnvelope(firm_kw, bold_kw, share_kw, discharge, back_off_from_kw(week) + unused_kw)
 
 
 def shares_kw(site: Site, now: int, limits: SafetyLimits | None, fallback: bool) -> Floats:
@@ -99,16 +101,17 @@ def shares_kw(site: Site, now: int, limits: SafetyLimits | None, fallback: bool)
     return site.share_kw * unpack(limits.share_scale)[slots_from(now)]
 
 
-def baseline_kw(week: Week) -> Floats:
+def baseline_kw(site: Site, week: Week) -> Floats:
     """By column of the week, the mean load, plus what demand is higher ROUTINE_SLACK earlier or later.
 
+    That is held to a part of the battery's kW, since room that it can't use would absorb no rise in load.
     Each difference is over the six days that are in the week both at a check and at dispatch, a day later.
     """
     readings_kw, slack = week.demand_kw.ravel(), settings.ROUTINE_SLACK
     later_kw = readings_kw[slack : slack - DAY] - readings_kw[:-DAY]
     earlier_kw = readings_kw[DAY - slack : -slack] - readings_kw[DAY:]
     higher_kw = np.reshape([later_kw, earlier_kw], (2, WEEK_DAYS - 1, DAY)).mean(1).max(0)
-    lifted_kw: Floats = week.baseline_kw + higher_kw.clip(0)
+    lifted_kw: Floats = week.baseline_kw + higher_kw.clip(0, settings.MOST_LIFT * site.battery.kw)
     return lifted_kw
 
 
@@ -123,7 +126,7 @@ def bounded_claim_kwh(site: Site, claim_kwh: Floats) -> Floats:
     return np.fmin(np.fmax(claim_kwh, 0.0), site.battery.kwh)
 
 
-def _import_limits_kw(site: Site, week: Week, claim_kwh: Floats, allowance: Floats) -> Floats:
+def _open_limits_kw(site: Site, week: Week, claim_kwh: Floats, allowance: Floats) -> Floats:
     # The check counts no export in an open slot, so storing one's own surplus costs it nothing.
-    open_kw = np.clip(baseline_kw(week) + allowance * bounded_claim_kwh(site, claim_kwh), 0.0, site.import_kw)
+    open_kw = (baseline_kw(site, week) + allowance * bounded_claim_kwh(site, claim_kwh)).clip(0)
     return np.where(allowance > CLOSED, open_kw, -np.inf)

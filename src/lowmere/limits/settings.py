@@ -42,5 +42,4 @@ FAR_STEP: Final = 0.2
 LOWEST_CENTRE: Final = -0.3
 MISS_NOISE: Final = 1.0
 LEAST_SLOPE: Final = 0.4
-TMP_POW = 1
-TMP_YEST = 1
+MOST_LIFT: Final = 0.5

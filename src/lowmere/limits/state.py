@@ -2,6 +2,7 @@
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
 from lowmere.feedback.reconciliation import Reconciliation
 from lowmere.grid.arrays import Floats, pack, unpack
@@ -25,9 +26,7 @@ class CheckState(msgspec.Struct, frozen=True):
 
     peaks: dict[str, bytes] = {}  # the last plausible report of each farm
     search_centre: bytes = b""  # the rows of `SearchCentre`; empty before a first sum
-    # Shift x slot: what the design event last added with routines on time, late and early. A slot's values
-    # are dropped when it passes, so each shift is tried again on its new readings in the next three rounds.
-    event_adds_kw: bytes = b""
+    worst_shift: bytes = b""  # by slot, the design event that added most: on time (0), late (1) or early (2)
     misses_kw: bytes = b""  # by slot, how far the draw was above its prediction when that hour last passed
     allowances: tuple[bytes, ...] = ()  # of the last LIMITS_IN_USE limits
     # The highest fallback allowances of this period of FALLBACK_LIFE and of the one before.
@@ -40,11 +39,9 @@ class CheckState(msgspec.Struct, frozen=True):
     reconciliation: Reconciliation = Reconciliation()
     forecasts_kw: tuple[bytes, ...] = ()  # of the last few sums: mean load and recent rise, by slot
 
-    def event_adds(self) -> Floats:
-        """`event_adds_kw` as an array; infinite where that shift has yet to be tried."""
-        return (
-            unpack(self.event_adds_kw).reshape(-1, DAY) if self.event_adds_kw else np.full((3, DAY), np.inf)
-        )
+    def worst_shifts(self) -> NDArray[np.intp]:
+        """`worst_shift` as an array."""
+        return (unpack(self.worst_shift) if self.worst_shift else np.zeros(DAY)).astype(np.intp)
 
     def recent_allowance(self) -> Floats:
         """The most that a farm which is not in fallback can hold."""

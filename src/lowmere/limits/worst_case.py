@@ -23,6 +23,7 @@ from lowmere.secagg.layout import SumLayout
 from lowmere.secagg.ranges import VARIANCE_UNIT_KW, ValueKind
 
 HALF_HOURS = DAY // 2
+_READINGS = np.arange(WEEK).reshape(WEEK_DAYS, DAY)
 
 
 class CheckVector(NamedTuple):
@@ -36,6 +37,11 @@ class CheckVector(NamedTuple):
     recent_draw_kw: float  # the draw that the last hour's load makes under the first candidate
     bold_kw: Floats  # bold candidate x slot: as `draw_kw`, but exports count; no rows with no meter
     last_hour_kw: Floats  # the real draw in each of the last four intervals; empty with no meter
+
+    def event_adds_kw(self) -> Floats:
+        """Candidate x slot: what its design event adds to its draw. It may be negative."""
+        adds_kw: Floats = np.vstack([self.event_kw, self.draw_kw[-1]]) - self.draw_kw
+        return adds_kw
 
     def miss_kw(self, now: int) -> float:
         """How far the hour before interval `now` was above what the six days before it predict."""
@@ -99,21 +105,22 @@ def worst_case_draw(
 ) -> dict[str, Floats]:
     """One farm's value for every section of `check_layout` but the last hour. `claim_kwh` is by interval.
 
-    In the first candidate's design event, each day's demand is moved and raised, and there is no sun.
+    In a candidate's design event, each day's demand is moved and raised, and there is no sun.
     Demand is counted as it is after any jump that matters on a feeder of `cap_kw`; the limit is not moved.
     """
-    slots, event, kw = slots_from(now), candidates[0].event, float(site.battery.kw)
+    slots, kw = slots_from(now), float(site.battery.kw)
     firm = unpack(b"".join(each.firm for each in candidates)).reshape(-1, DAY)[:, slots]
     bold = unpack(b"".join(each.bold for each in candidates)).reshape(-1, DAY)[:, slots]
     tried = np.vstack([firm, bold])
-    open_kw = (baseline_kw(week) + tried * bounded_claim_kwh(site, claim_kwh)).clip(0)
+    open_kw = (baseline_kw(site, week) + tried * bounded_claim_kwh(site, claim_kwh)).clip(0)
     firm_kw, bold_kw = np.split(np.where(tried > CLOSED, open_kw, -np.inf), [len(firm)])
 
     demand_kw = demand_after_jumps(week.demand_kw, cap_kw)
     load_kw, none = demand_kw - week.solar_kw, np.zeros_like(demand_kw)
-    moved = np.arange(WEEK).reshape(WEEK_DAYS, DAY) + unpack(event.shifts)[slots].astype(np.int64)
-    event_kw = (1 + event.rise) * demand_kw.take(moved, mode="wrap")
-    backed_off_kw = (event_kw - back_off_from_kw(week)).clip(0)
+    event_kw, back_off_kw = np.empty((len(firm) - 1, DAY)), back_off_from_kw(week)
+    for row, (rise, shifts) in enumerate((each.event.rise, each.event.shifts) for each in candidates[:-1]):
+        moved_kw = (1 + rise) * demand_kw.take(_READINGS + unpack(shifts)[slots].astype(np.intp), mode="wrap")
+        event_kw[row] = _draws_kw(moved_kw, (moved_kw - back_off_kw).clip(0), firm_kw[[row]], kw)[0].mean(0)
 
     days_kw = _draws_kw(load_kw, none, firm_kw, kw)
     days_kw = np.where(firm[:, None] > CLOSED, days_kw.clip(0), days_kw)
@@ -123,7 +130,7 @@ def worst_case_draw(
 
     return {
         "draw_kw": by_slot(days_kw.mean(1)),
-        "event_kw": by_slot(_draws_kw(event_kw, backed_off_kw, firm_kw[:-1], kw).mean(1)),
+        "event_kw": by_slot(event_kw),
         "variance": by_slot(days_kw[0].var(0, ddof=1) / VARIANCE_UNIT_KW).reshape(-1, 2).mean(1),
         "demand_kw": by_slot(demand_kw.mean(0)).reshape(-1, 2).mean(1),
         "recent_kw": demand_kw[-1, -settings.RECENT :].mean(),

@@ -100,7 +100,7 @@ class Draws:
     ) -> None:
         now = self._archive.start_of(check.round)
         true_kw[layout.firm] = meter.worst_cases_kw(now, check.candidates).ravel()
-        true_kw[layout.event] = meter.event_cases_kw(now, check.candidates)[:-1].ravel()
+        true_kw[layout.event] = np.ravel([meter.event_case_kw(now, each) for each in check.candidates[:-1]])
         if bold := b"".join(each.allowances.bold for each in check.candidates):
             bold_kw = meter.bold_cases_kw(now, unpack(bold).reshape(-1, DAY))
             real_kw = meter.last_hour_kw(now, battery_kw)

@@ -47,7 +47,9 @@ class SiteTraces:
         if allowance <= CLOSED:
             return -np.inf
         week = self._week_before(interval)
-        return max(0.0, float(_baseline_kw(week)[0] + allowance * self._need_kwh(week)[0]))
+        return max(
+            0.0, float(_baseline_kw(week, self._site.battery.kw)[0] + allowance * self._need_kwh(week)[0])
+        )
 
     def firm_ceiling_kw(self, interval: int, allowance: float) -> float:
         """As `ceiling_kw`, less the demand that is over BACK_OFF_FROM times the usual."""
@@ -65,19 +67,16 @@ class SiteTraces:
         """The mean draw in kW over the last week, with a battery that is never full, as allowance x slot."""
         return self._replayed_kw(now, allowances, counts_exports=True)
 
-    def event_cases_kw(self, now: int, policies: Sequence[Policy]) -> Floats:
-        """Policy x slot: the same mean in the first policy's design event."""
-        week, event = self._week_before(now), policies[0].allowances.event
-        shifts = np.roll(unpack(event.shifts), -now % DAY).astype(int)
+    def event_case_kw(self, now: int, policy: Policy) -> Floats:
+        """By slot, the same mean in the policy's design event."""
+        week, event = self._week_before(now), policy.allowances.event
+        columns = np.arange(DAY) + np.roll(unpack(event.shifts), -now % DAY).astype(int)
         readings_kw = self._after_jumps(week.demand_kw).ravel()
-        moved_kw = [np.roll(readings_kw, -shift)[column::DAY] for column, shift in enumerate(shifts)]
-        load_kw = (1 + event.rise) * np.transpose(moved_kw)
-        allowances = np.array([unpack(policy.allowances.firm) for policy in policies])
-        over_kw = (load_kw - BACK_OFF_FROM * week.demand_kw.mean(0)).clip(0)
-        charging_kw = (self._ceilings_kw(week, now, allowances) - over_kw - load_kw).clip(
-            0, self._site.battery.kw
-        )
-        draw_kw: Floats = np.roll((load_kw + charging_kw).mean(1), now % DAY, axis=1)
+        load_kw = (1 + event.rise) * np.array([np.roll(readings_kw, -day * DAY)[columns] for day in range(7)])
+        ceiling_kw = self._ceilings_kw(week, now, unpack(policy.allowances.firm)[None])[0]
+        ceiling_kw = ceiling_kw - (load_kw - BACK_OFF_FROM * week.demand_kw.mean(0)).clip(0)
+        days_kw = load_kw + (ceiling_kw - load_kw).clip(0, self._site.battery.kw)
+        draw_kw: Floats = np.roll(days_kw.mean(0), now % DAY)
         return draw_kw
 
     def _replayed_kw(self, now: int, allowances: Floats, counts_exports: bool) -> Floats:
@@ -94,7 +93,9 @@ class SiteTraces:
     def _ceilings_kw(self, week: Week, now: int, allowances: Floats) -> Floats:
         """Allowance x 1 x column of the week, from allowances by slot."""
         by_column = np.roll(allowances, -now % DAY, axis=1)[:, None]
-        ceiling_kw = np.maximum(_baseline_kw(week) + by_column * self._need_kwh(week), 0)
+        ceiling_kw = np.maximum(
+            _baseline_kw(week, self._site.battery.kw) + by_column * self._need_kwh(week), 0
+        )
         return np.where(by_column > CLOSED, ceiling_kw, -np.inf)
 
     def last_hour_kw(self, now: int, battery_kw: Mapping[int, float]) -> Floats:
@@ -139,8 +140,9 @@ class SiteTraces:
             self._end = end
 
 
-def _baseline_kw(week: Week) -> Floats:
+def _baseline_kw(week: Week, battery_kw: float) -> Floats:
     """By column: the mean load, plus the most by which demand is higher an hour earlier or later."""
     earlier_kw, later_kw = (np.roll(week.demand_kw, each) - week.demand_kw for each in (4, -4))
-    baseline_kw: Floats = week.baseline_kw + np.maximum(earlier_kw[1:].mean(0), later_kw[:-1].mean(0)).clip(0)
+    lift_kw = np.maximum(earlier_kw[1:].mean(0), later_kw[:-1].mean(0)).clip(0, battery_kw / 2)
+    baseline_kw: Floats = week.baseline_kw + lift_kw
     return baseline_kw

@@ -278,7 +278,7 @@ def firm_rises_kw(policy: Policy, check: Check, batteries: Iterable[Battery]) ->
     candidates = np.array([unpack(each.allowances.firm) for each in check.candidates])
     rise_kw = rises_kw(unpack(policy.allowances.firm), candidates, batteries)
     is_alike = all(
-        (each.parameters, each.allowances.event) == (policy.parameters, policy.allowances.event)
+        (each.parameters, each.allowances.event.rise) == (policy.parameters, policy.allowances.event.rise)
         for each in check.candidates
     )
     return rise_kw if is_alike and np.isfinite(rise_kw).any(0).all() else None
