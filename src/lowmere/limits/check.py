@@ -19,7 +19,7 @@ from lowmere.grid.site import DAY, INTERVALS_PER_HOUR, Feeder
 from lowmere.grid.tariff import RoundInputs, caps_kw
 from lowmere.limits import alarms, search, settings
 from lowmere.limits.envelope import Allowances, DesignEvent, SafetyLimits
-from lowmere.limits.fallback import FALLBACK_CAP_FRACTION, fallback_allowance
+from lowmere.limits.fallback import with_fallback
 from lowmere.limits.fleet_bounds import Group, Roster
 from lowmere.limits.for_feedback import farms_draw, live_rows
 from lowmere.limits.inequality import CheckedAllowance, Terms, highest_safe
@@ -28,6 +28,7 @@ from lowmere.limits.reserve import absent_terms, highest_within, load_shape, sta
 from lowmere.limits.safety_limits import required_discharge, share_scale
 from lowmere.limits.scales import CLOSED, OPEN
 from lowmere.limits.state import CheckState, dump_state, load_state
+from lowmere.limits.uninstalled import Uninstalled
 from lowmere.limits.worst_case import CheckVector, check_layout, read_check_vector
 from lowmere.secagg.layout import SumLayout
 
@@ -36,6 +37,7 @@ _SEARCH = slice(-1 - search.POINTS, -1)  # the candidates of the line search
 # most, but for the search's second point, which tries the other two in turn. It is near enough to the first
 # for the worse of their two events to count for both.
 _TOP, _RIVAL = _SEARCH.start, _SEARCH.start + 1
+_OPEN_AND_CLOSED = np.array([np.zeros(DAY), np.full(DAY, CLOSED)])  # the allowances to try with no search
 
 
 class CheckResult(msgspec.Struct, frozen=True):
@@ -98,6 +100,7 @@ class CapCheck:
         """`noise_kw` is the mean of the noise in each value of the secure sum."""
         self._feeder, self._proposer, self._noise_kw = feeder, proposer, noise_kw
         self._roster, self._shift = Roster(feeder), round(feeder.design_shift_h * INTERVALS_PER_HOUR)
+        self._listed_uninstalled = Uninstalled.of(feeder)
 
     def propose(
         self,
@@ -114,6 +117,7 @@ class CapCheck:
         known = alarms.with_peaks(before, self._roster.remember(before.peaks, peaks), outlook)
         if not self._feeder.metered:
             known = replace(known, bold_centre=b"", live_rows=b"", reconciliation=Reconciliation())
+            known = replace(known, uninstalled_load=b"")
         points = search.search_points(
             self._expected(known.search_centre, before, known, cap_kw), cap_kw, batteries
         )
@@ -164,11 +168,12 @@ class CapCheck:
         told = found.result.alarms + alarms.jump_alarms(state, outlook.now)
         told += self._roster.connection_alarms(over) + metering.alarms
         told += state.reconciliation.alarms(outlook.nominal_cap_kw)
+        told += self._uninstalled(state).alarms(outlook.nominal_cap_kw)
         return found._replace(result=replace(found.result, alarms=told, over_listing=tuple(over)))
 
     def after_gap(self, state: bytes, outlook: RoundInputs) -> bytes:
         """The state once the store has lost outcomes: farms may then hold any safety limits."""
-        fallback = FALLBACK_CAP_FRACTION * outlook.nominal_cap_kw / max(self._roster.kwh, 1.0)
+        fallback = self._feeder.lowest_cap_kw / max(self._roster.kwh, 1.0)
         lost = SafetyLimits(outlook.now, pack(np.full(DAY, OPEN)), pack(np.full(DAY, fallback)), b"", b"")
         return dump_state(load_state(state).after(lost))
 
@@ -189,12 +194,9 @@ class CapCheck:
             over_listing_kw=terms.over_listing_kw + checked.over_listing.excess_kw(MOST_ROUNDED_DOWN),
         )
 
-    def _firm_candidates(
-        self, trial: CandidateSet, summed: _Sum, state: CheckState, now: int
-    ) -> CheckedAllowance:
+    def _firm_candidates(self, tried: Floats, summed: _Sum, state: CheckState, now: int) -> CheckedAllowance:
         """Each firm candidate with all its terms."""
         values, checked, absent = summed
-        tried = np.array([unpack(candidate.firm) for candidate in trial.candidates])
         terms, is_open = self._terms(tried, values.draw_kw, summed, state), tried > CLOSED
         event_kw = values.event_adds_kw().clip(0)
         event_kw[[_TOP, _RIVAL]] = event_kw[[_TOP, _RIVAL]].max(0)
@@ -210,7 +212,32 @@ class CapCheck:
             miss_kw=is_open * _miss_kw(state, now),
             one_off_kw=is_open * _one_off_kw(checked, absent),
         )
-        return CheckedAllowance(tried, terms)
+        return CheckedAllowance(
+            tried, self._uninstalled(state).in_firm(terms, is_open, self._feeder.design_rise)
+        )
+
+    def _fallback_terms(self, summed: _Sum, state: CheckState, now: int) -> Terms:
+        """The firm terms before any charging, for farms that hear nothing.
+
+        They may store all their sun, and a fallback may leave too little charging to absorb any of the
+        design event, or of their spread.
+        """
+        values, checked, _ = summed
+        load_kw = np.maximum(values.expected_load_kw(now), values.demand_kw)
+        unabsorbed = values._replace(
+            draw_kw=np.array([load_kw, values.draw_kw[-1]]),
+            event_kw=(1 + self._feeder.design_rise) * highest_within(load_kw, self._shift)[None],
+            variance=np.maximum(values.variance, settings.ABSENT_SPREAD**2 * checked.peak_squares),
+        )
+        terms = (
+            self._firm_candidates(_OPEN_AND_CLOSED, summed._replace(values=unabsorbed), state, now)
+            .at(0)
+            .terms
+        )
+        return terms._replace(absent_charging_kw=np.zeros(DAY))
+
+    def _uninstalled(self, state: CheckState) -> Uninstalled:
+        return self._listed_uninstalled._replace(measured=state.uninstalled_load)
 
     def _bold_candidates(self, trial: CandidateSet, summed: _Sum, state: CheckState) -> CheckedAllowance:
         """The bold points, and then the firm candidates, with the terms that a live signal leaves.
@@ -225,7 +252,7 @@ class CapCheck:
             unpack(packed).reshape(-1, DAY),
             np.vstack([summed.values.bold_kw, summed.values.draw_kw]),
         )
-        terms = self._terms(tried, draw_kw, summed, state)
+        terms = self._uninstalled(state).in_bold(self._terms(tried, draw_kw, summed, state), tried > CLOSED)
         return CheckedAllowance(tried, terms._replace(event_kw=np.zeros_like(tried)))
 
     # The decisions.
@@ -241,7 +268,8 @@ class CapCheck:
     ) -> CheckDecision:
         """Each slot is checked by itself. If nothing that the rule offered passes in one, it is refused."""
         cap_kw, safety, (values, checked, absent) = caps_kw(outlook), self._feeder.safety, summed
-        candidates = self._firm_candidates(trial, summed, state, outlook.now)
+        tried = np.array([unpack(candidate.firm) for candidate in trial.candidates])
+        candidates = self._firm_candidates(tried, summed, state, outlook.now)
         firm = offered = highest_safe(candidates, cap_kw, safety, checked.kwh, absent.kwh)
         if trial.offered < len(trial.candidates):
             own = candidates.at(slice(trial.offered))
@@ -253,15 +281,16 @@ class CapCheck:
             bolder = self._bold_candidates(trial, summed, state)
             if metering.is_reading and not state.reconciliation.short_kw:
                 bold = highest_safe(bolder, cap_kw, safety, checked.kwh, absent.kwh)
-            rows = live_rows(load_kw + idle.other_load_kw, idle, firm, bold or firm, self._roster.kwh)
+            unmanaged_kw = idle.uninstalled_kw + idle.other_load_kw
+            rows = live_rows(load_kw + unmanaged_kw, idle, firm, bold or firm, self._roster.kwh)
             centre = self._next_centre(bolder.at(slice(search.POINTS)), cap_kw)
             state = replace(state, bold_centre=centre, live_rows=rows)
 
         guessed = idle._replace(absent_load_kw=idle.absent_load_kw + absent.hidden_kw)
         discharge = required_discharge(cap_kw, load_kw, guessed, checked.kwh)
-        # A farm in fallback may store all its surplus, so the sun can't be counted on.
-        sunless_kw = np.maximum(load_kw, values.demand_kw) + guessed.reserve_kw - idle.absent_charging_kw
-        limit = self._limit(outlook, firm.allowance, sunless_kw, discharge)
+        limit = self._limit(
+            outlook, firm.allowance, self._fallback_terms(summed, state, outlook.now), discharge
+        )
         limit = replace(limit, bold_allowance=pack(bold.allowance)) if bold else limit
         state_after, result = dump_state(state.after(limit)), _result(offered.terms, bold, cap_kw, safety)
         if (offered.terms.total_kw(safety) <= cap_kw).all():
@@ -277,14 +306,14 @@ class CapCheck:
 
         def terms_at(allowance: Floats) -> Terms:
             terms = absent_terms(everyone, allowance, allowance, self._feeder.design_rise, self._shift)
+            terms = self._uninstalled(state).in_firm(terms, allowance > CLOSED, self._feeder.design_rise)
             return terms._replace(
                 other_load_kw=terms.other_load_kw + state.reconciliation.other_load_kw(),
                 miss_kw=(allowance > CLOSED) * _miss_kw(state, outlook.now),
                 one_off_kw=(allowance > CLOSED) * _one_off_kw(nobody, everyone),
             )
 
-        tried = np.array([np.zeros(DAY), np.full(DAY, CLOSED)])
-        candidates = CheckedAllowance(tried, terms_at(tried))
+        candidates = CheckedAllowance(_OPEN_AND_CLOSED, terms_at(_OPEN_AND_CLOSED))
         safe = highest_safe(candidates, cap_kw, safety, 0.0, everyone.kwh).allowance
         # Nobody is known to be listening, so leave room for half to keep a more generous allowance.
         safe -= (held - safe).clip(0) / 2
@@ -294,7 +323,7 @@ class CapCheck:
         discharge = required_discharge(
             cap_kw, everyone.peak_kw, Terms(*np.zeros((len(Terms._fields), DAY))), 0
         )
-        limit = self._limit(outlook, safe, candidates.at(0).terms.total_kw(safety), discharge)
+        limit = self._limit(outlook, safe, candidates.at(0).terms, discharge)
         reported, _ = self._roster.split(state.peaks, state.peaks)
         result = replace(
             _result(terms_at(safe), None, cap_kw, safety),
@@ -304,11 +333,10 @@ class CapCheck:
         )
         return CheckDecision(None, limit, dump_state(state.after(limit)), result)
 
-    def _limit(self, outlook: RoundInputs, safe: Floats, load_kw: Floats, discharge: Floats) -> SafetyLimits:
-        fallback = fallback_allowance(outlook, safe, load_kw, self._roster.kwh)
-        return SafetyLimits(
-            outlook.now, pack(safe), pack(fallback), pack(share_scale(outlook)), pack(discharge)
-        )
+    def _limit(self, outlook: RoundInputs, safe: Floats, cut_off: Terms, discharge: Floats) -> SafetyLimits:
+        limit = SafetyLimits(outlook.now, pack(safe), b"", pack(share_scale(outlook)), pack(discharge))
+        load_kw = cut_off.total_kw(self._feeder.safety)
+        return with_fallback(limit, outlook, self._feeder.lowest_cap_kw, load_kw, self._roster.kwh)
 
     # What one round carries to the next.
 
@@ -329,8 +357,12 @@ class CapCheck:
         if not len(values.last_hour_kw) or not metering.is_in_the_sum:
             return state
         farms = farms_draw(values.last_hour_kw, self._noise_kw, checked, absent, self._roster.widest_kw, now)
-        found = reconciled(state.reconciliation, now, metering.measured_kw, farms, outlook.nominal_cap_kw)
-        return replace(state, reconciliation=found)
+        uninstalled, meter_kw = self._uninstalled(state), metering.measured_kw
+        found = reconciled(
+            state.reconciliation, now, meter_kw, uninstalled.widened(farms, now), outlook.nominal_cap_kw
+        )
+        measured = uninstalled.measured_again(now, meter_kw, farms, found)
+        return replace(state, reconciliation=found, uninstalled_load=measured)
 
     def _design_event(self, shifts: NDArray[np.intp]) -> DesignEvent:
         """The operator's event, with routines on time (0), late (1) or early (2) in each slot."""
@@ -342,7 +374,9 @@ class CapCheck:
             return search.expected_allowance(centre, cap_kw, self._roster.batteries)
         (_, was), (_, now) = (self._roster.split(state.peaks, ()) for state in (before, known))
         excess_kw, kwh = now.over_listing.excess_kw(1.0), max(self._roster.kwh, 1.0)
-        room_kw: Floats = cap_kw - (1 + self._feeder.design_rise) * (now.peak_kw + excess_kw)
+        room_kw: Floats = cap_kw - (1 + self._feeder.design_rise) * (
+            now.peak_kw + excess_kw + self._listed_uninstalled.stated_kw
+        )
         if not centre:
             return room_kw / kwh
         new_kw: Floats = (excess_kw - was.over_listing.excess_kw(1.0)).clip(0)

@@ -1,27 +1,72 @@
-"""The fallback allowance: what a farm may charge once it has missed a round.
+"""The fallback: how much of its share a farm may use while it hears nothing, for up to a week (P4).
 
-A cut-off farm can't hear of a temporary cap, so its fallback is fitted under a cap that may yet come:
+A cut-off farm can't hear of a temporary cap, or of the weather. So every outcome carries an allowance that
+passes the check's inequality with all farms cut off at once, under the lowest cap that may come:
 
-    firm cap = min(FALLBACK_CAP_FRACTION * nominal cap, any cap already announced)
+    allowance(t) = (lowest cap(t) - load(t)) / the feeder's battery kWh
+    slope(t)     = load(t) / the feeder's battery kWh
+
+`load` is the inequality's total with idle batteries and no sun, margin included. Each farm then solves the
+inequality again by itself, for a feeder whose load has grown as its own has, and with each day of silence:
+
+    growth          = its last day's demand over that before the outcome, less 1, + FALLBACK_GROWTH * days
+    import limit(t) = min(its load, its usual demand) + (allowance(t) - growth * slope(t)) * its battery's kWh
+
+So a battery adds at most that many kW to its farm's load, and less by whatever the load is above the usual.
+The version's firm limit, and the share, hold as well. It ends early, where a cut below the firm cap starts.
 """
 
 import numpy as np
+from msgspec.structs import replace
 
-from lowmere.grid.arrays import Floats
+from lowmere.grid.arrays import Floats, pack, slots_from, unpack
+from lowmere.grid.history import Week
+from lowmere.grid.site import DAY, MAX_AMOUNT, Site
 from lowmere.grid.tariff import RoundInputs, caps_kw
 from lowmere.limits import settings
-from lowmere.limits.reserve import highest_within
-from lowmere.limits.scales import CLOSED
-
-FALLBACK_CAP_FRACTION = 0.5  # of the nominal cap: the deepest cut that needs nobody to hear of it
-FALLBACK_PART = 0.6  # of the allowance; the rest is for load that grows while nobody can be told
-FALLBACK_SPARE = 0.05  # of the nominal cap
+from lowmere.limits.envelope import OperatingEnvelope, SafetyLimits
+from lowmere.limits.scales import CLOSED, FALLBACK_LIFE
 
 
-def fallback_allowance(outlook: RoundInputs, safe: Floats, load_kw: Floats, kwh: float) -> Floats:
-    """By slot, from the `safe` allowance, the feeder's load with idle batteries, and all batteries' kWh."""
-    firm_kw = np.minimum(caps_kw(outlook), FALLBACK_CAP_FRACTION * outlook.nominal_cap_kw)
-    firm_kw -= FALLBACK_SPARE * outlook.nominal_cap_kw
-    headroom_kw = firm_kw - highest_within(load_kw, settings.ROUTINE_SLACK)
-    fallback = np.minimum(FALLBACK_PART * safe, headroom_kw / max(kwh, 1.0))
-    return np.where(fallback > 0, fallback, CLOSED)
+def with_fallback(
+    limits: SafetyLimits, outlook: RoundInputs, firm_cap_kw: float, load_kw: Floats, kwh: float
+) -> SafetyLimits:
+    """The limits with a fallback that fits on top of `load_kw`, for batteries of `kwh` in all."""
+    deep_cuts = (start - outlook.now for start, cap_kw in outlook.later_caps if cap_kw < firm_cap_kw)
+    room_kw, kwh = np.minimum(caps_kw(outlook), firm_cap_kw) - load_kw, max(kwh, 1.0)
+    allowance = np.minimum(room_kw / kwh, unpack(limits.allowance))
+    slope = (load_kw / kwh).clip(0, MAX_AMOUNT)
+    return replace(
+        limits,
+        fallback_allowance=pack(np.where(allowance > 0, allowance, CLOSED)),
+        fallback_slope=pack(slope),
+        fallback_life=min(deep_cuts, default=FALLBACK_LIFE),
+    )
+
+
+def within_fallback(
+    envelope: OperatingEnvelope,
+    site: Site,
+    week: Week,
+    now: int,
+    limits: SafetyLimits,
+    net_kw: float,
+    demand_rise: float,
+) -> OperatingEnvelope:
+    """The envelope of a farm that has missed a round. `net_kw` is its load in interval `now`.
+
+    `demand_rise` is the fraction by which its demand has risen since `limits` were issued.
+    """
+    slots, age = slots_from(now), now + np.arange(DAY) - limits.issued
+    slope = unpack(limits.fallback_slope)[slots] if limits.fallback_slope else 0.0
+    allowance = (
+        unpack(limits.fallback_allowance)[slots]
+        - (demand_rise + settings.FALLBACK_GROWTH * age / DAY) * slope
+    )
+    expected_kw = np.append(net_kw, week.baseline_kw[1:])
+    load_kw: Floats = np.minimum(expected_kw, week.demand_kw.mean(0)).clip(0)
+    most_kw = np.where(
+        (allowance > 0) & (age < limits.fallback_life), load_kw + allowance * site.battery.kwh, -np.inf
+    )
+    limit_kw = np.minimum(envelope.import_limit_kw, most_kw)
+    return envelope._replace(import_limit_kw=limit_kw, bold_limit_kw=limit_kw)

@@ -2,7 +2,7 @@
 
     summed draw + reserve + margin <= cap                                        in every slot
 
-    reserve = absent load + absent charging + other load + load beyond listings
+    reserve = absent load + absent charging + uninstalled + other load + load beyond listings
     margin  = safety * sqrt(event^2 + spread^2 + miss^2 + one_off^2)
 
 The summed draw and the reserve are what is expected if every battery charges all that it may. The margin is
@@ -28,6 +28,7 @@ class Terms(NamedTuple):
     # The reserve.
     absent_load_kw: Floats  # of farms that are not in the sum, from the peaks that they last reported
     absent_charging_kw: Floats  # by those farms, and by checked ones that miss this outcome
+    uninstalled_kw: Floats  # the load of sites with no controller yet, by the operator's figure or the meters
     other_load_kw: Floats  # that is no member's, as the feeder's meter has shown it
     over_listing_kw: Floats  # load that farms report beyond their listed connections, which no sum holds
     # The margin.
@@ -39,7 +40,8 @@ class Terms(NamedTuple):
     @property
     def reserve_kw(self) -> Floats:
         """The draw that is expected, but is not in the sum."""
-        return self.absent_load_kw + self.absent_charging_kw + self.other_load_kw + self.over_listing_kw
+        absent_kw = self.absent_load_kw + self.absent_charging_kw
+        return absent_kw + self.uninstalled_kw + self.other_load_kw + self.over_listing_kw
 
     def margin_kw(self, safety: float) -> Floats:
         """The room that is kept for a draw above what is expected."""

@@ -31,6 +31,7 @@ def absent_terms(
         summed_kw=none,
         absent_load_kw=np.where(is_open, load_kw, idle_kw),
         absent_charging_kw=absent.charging_kw(np.maximum(allowance, held)),
+        uninstalled_kw=none,
         other_load_kw=none,
         over_listing_kw=excess_kw + none,
         event_kw=is_open * (in_event_kw - load_kw - excess_kw).clip(0),

@@ -8,7 +8,7 @@ import math
 
 import numpy as np
 
-from lowmere.grid.site import DAY, INTERVALS_PER_HOUR, MAX_DESIGN_RISE, MAX_DESIGN_SHIFT_H
+from lowmere.grid.site import DAY, INTERVALS_PER_HOUR, MAX_AMOUNT, MAX_DESIGN_RISE, MAX_DESIGN_SHIFT_H
 from lowmere.grid.tariff import HORIZON, PRICE_HISTORY, RoundInputs
 from lowmere.grid.time import INTERVAL_S
 from lowmere.learning.update import PARAMETERS
@@ -77,6 +77,8 @@ def validate_outcome(outcome: Outcome, timetable: Timetable) -> None:
     _require_row("limit.required_discharge", limit.required_discharge, 0, 1)
     if limit.bold_allowance:
         _require_row("limit.bold_allowance", limit.bold_allowance, CLOSED, OPEN)
+    if limit.fallback_slope:
+        _require_row("limit.fallback_slope", limit.fallback_slope, 0, MAX_AMOUNT)
     _validate_policy(outcome.policy)
 
 

@@ -7,7 +7,7 @@ import numpy as np
 from lowmere.clock import INTERVAL_S, MAX_SKEW_S
 from lowmere.grid.arrays import Floats, unpack
 from lowmere.grid.site import DAY, INTERVALS_PER_HOUR
-from lowmere.lab.checker.dispatch import DispatchCheck, SteppedRun
+from lowmere.lab.checker.dispatch import FALLBACK_DAYS, DispatchCheck, SteppedRun
 from lowmere.lab.checker.draws import Draws
 from lowmere.lab.checker.invariants import CheckReport, Invariant
 from lowmere.lab.checker.keeper import MAX_CHECKS, KeeperCheck
@@ -78,7 +78,8 @@ class FarmHistory:
         self._blind_until(self._data.rounds)
         self._shares.testify()
         self._observed.battery_kw = self._observed.battery_kw + self._battery_kw
-        self._account_for_absences()
+        if self._site.installed:  # `Sums` checks that the operator's figure for the others is reserved.
+            self._account_for_absences()
 
     def _replay(self, event: AnyEvent | SteppedRun) -> None:
         if isinstance(event, Booted):
@@ -248,8 +249,7 @@ class FarmHistory:
 
     def _most_generous(self, allowance: Floats, round: int) -> Floats:
         """The published allowance, or what this farm would go on with if it never heard of that."""
-        rounds_a_day = DAY // INTERVALS_PER_HOUR
-        for earlier in range(round - 1, round - rounds_a_day, -1):
+        for earlier in range(round - 1, round - FALLBACK_DAYS * DAY // INTERVALS_PER_HOUR, -1):
             if held := self._acknowledged.get(earlier):
                 limit = held.limit.allowance if earlier == round - 1 else held.limit.fallback_allowance
                 return np.maximum(allowance, np.minimum(unpack(held.policy.allowances.firm), unpack(limit)))

@@ -58,6 +58,15 @@ class SiteTraces:
         over_kw = self._readings.at(interval)[0] - BACK_OFF_FROM * usual_kw
         return self.ceiling_kw(interval, allowance) - float(np.fmax(over_kw, 0.0))
 
+    def fallback_ceiling_kw(self, interval: int, allowance: float) -> float:
+        """The highest draw that charging may cause once a round has been missed."""
+        if allowance <= 0:
+            return -np.inf
+        usual_kw = float(self._week_before(interval).demand_kw[:, 0].mean())
+        return (
+            float(np.fmax(np.fmin(self.net_kw(interval), usual_kw), 0)) + allowance * self._site.battery.kwh
+        )
+
     def worst_cases_kw(self, now: int, policies: Sequence[Policy]) -> Floats:
         """Policy x slot: as `bold_cases_kw` under the firm allowance, with no export in an open slot."""
         allowances = np.array([unpack(policy.allowances.firm) for policy in policies])

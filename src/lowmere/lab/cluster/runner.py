@@ -98,7 +98,8 @@ class Runner:
 
     async def _start(self) -> None:
         server = self._server
-        if not await server.until(lambda: len(server.connected) == len(self._fleet.site_ids), START_S):
+        installed = sum(len(feeder.installed_sites) for feeder in self._fleet.feeders)
+        if not await server.until(lambda: len(server.connected) == installed, START_S):
             raise UserError(f"only {len(server.connected)} farms connected; see {self._run.path / LOGS}")
         await self._await_voters()
         await persist(lambda _: self._cluster.ask(self._announce))
