@@ -16,20 +16,12 @@ from collections import deque
 from collections.abc import Collection
 from typing import Literal
 
+from lowmere.limits import settings
+
 MeterFault = Literal["silent", "late", "stuck", "impossible", "frozen", "higher", "lower"]
 BY_COMPARISON = ("frozen", "higher", "lower")  # the faults that only another meter shows
 
-SILENT_S = 12.0  # with no new reading
-LATE_S = 20.0  # from a reading's being taken until it arrives
-STUCK_S = 14.0  # of one value, which a live feeder never holds
 IMPOSSIBLE = 10  # times the feeder's usual cap
-RECENT = 5  # readings, whose trimmed mean takes out noise, and a spike that only one meter sampled
-MEMORY_S = 20.0  # the time constant with which a meter is found to be mostly under another
-STILL, MOVED = 0.0025, 0.04  # of the cap: one meter stays within the first, while another spans the second
-TOLERANCE, TOLERANCE_OF_CAP = 0.04, 0.01  # two sound meters differ by less than the sum of these parts
-MOST_DRAW = 2.0  # of the cap: more than any allowance and any load together reach
-CONTRADICTING = 3.0  # times another meter's reading
-COMPARABLE = 0.1  # of the cap: near zero, a meter agrees with another whatever its gain
 
 
 class FeederMeterMonitor:
@@ -39,13 +31,13 @@ class FeederMeterMonitor:
         self.measured_s, self.kw = -math.inf, math.nan  # the latest reading
         self.arrived_s = self._changed_s = -math.inf
         self._impossible_s = -math.inf  # when such a reading last arrived
-        self._recent: deque[tuple[float, float]] = deque(maxlen=RECENT)  # time and kW
+        self._recent: deque[tuple[float, float]] = deque(maxlen=settings.TRIMMED_READINGS)  # time and kW
         self._under = 0.0  # the part of the time lately that it was under another
         self._compared_s = -math.inf
         self._still_s = self._still_kw = math.inf  # the reading from which it has not moved
         # each other meter's least and most since then
         self._spans_kw: dict[FeederMeterMonitor, tuple[float, float]] = {}
-        self._left_behind_s = math.inf  # when one of those first spanned MOVED
+        self._left_behind_s = math.inf  # when one of those first spanned settings.METER_MISMATCH
         self._is_higher = False
 
     def note_impossible(self, now_s: float) -> None:
@@ -59,7 +51,7 @@ class FeederMeterMonitor:
         self._recent.append((measured_s, kw))
         if kw != self.kw:
             self._changed_s = measured_s
-        if abs(kw - self._still_kw) > STILL * scale_kw:
+        if abs(kw - self._still_kw) > settings.STILL * scale_kw:
             self._still_s, self._still_kw = measured_s, kw
             self._spans_kw, self._left_behind_s = {}, math.inf
         self.measured_s, self.kw, self.arrived_s = measured_s, kw, now_s
@@ -68,22 +60,28 @@ class FeederMeterMonitor:
         """Compare this meter with the others that have a fresh reading."""
         credible = [each for each in others if not each._is_higher]
         is_under = any(_is_under(self.kw, each.kw, scale_kw) for each in credible if not each._is_frozen)
-        elapsed_s, self._compared_s = min(self.measured_s - self._compared_s, SILENT_S), self.measured_s
-        self._under = is_under + (self._under - is_under) * math.exp(-elapsed_s / MEMORY_S)
+        elapsed_s, self._compared_s = (
+            min(self.measured_s - self._compared_s, settings.SILENT_S),
+            self.measured_s,
+        )
+        self._under = is_under + (self._under - is_under) * math.exp(-elapsed_s / settings.LATE_S)
         if not credible:
             return
         other_kw = max(each.kw for each in credible)
-        if self.kw > max(MOST_DRAW * scale_kw, CONTRADICTING * other_kw):
+        if self.kw > max(settings.MOST_DRAW * scale_kw, settings.CONTRADICTING * other_kw):
             self._is_higher = True
-        elif other_kw >= COMPARABLE * scale_kw and not _is_under(other_kw, self.kw, scale_kw):
+        elif other_kw >= settings.SMALL_DRAW * scale_kw and not _is_under(other_kw, self.kw, scale_kw):
             self._is_higher = False
         for each in credible:
-            if len(each._recent) < RECENT or each._recent[0][0] < self._still_s + STUCK_S:
+            if (
+                len(each._recent) < settings.TRIMMED_READINGS
+                or each._recent[0][0] < self._still_s + settings.STUCK_S
+            ):
                 continue  # It may only be showing, a little later, the last move of this one.
             middle_kw = sorted(kw for _, kw in each._recent)[1:-1]
             seen_kw = (*self._spans_kw.get(each, ()), sum(middle_kw) / len(middle_kw))
             self._spans_kw[each] = min(seen_kw), max(seen_kw)
-            if max(seen_kw) - min(seen_kw) >= MOVED * scale_kw:
+            if max(seen_kw) - min(seen_kw) >= settings.METER_MISMATCH * scale_kw:
                 self._left_behind_s = min(self._left_behind_s, each.measured_s)
 
     def forget_comparisons(self) -> None:
@@ -101,11 +99,11 @@ class FeederMeterMonitor:
 
     def fault(self, now_s: float) -> MeterFault | None:
         """The gravest thing that is wrong with it, if anything is."""
-        if not 0 <= now_s - self.arrived_s <= SILENT_S:
-            return "impossible" if 0 <= now_s - self._impossible_s <= SILENT_S else "silent"
-        if self.arrived_s - self.measured_s > LATE_S:
+        if not 0 <= now_s - self.arrived_s <= settings.SILENT_S:
+            return "impossible" if 0 <= now_s - self._impossible_s <= settings.SILENT_S else "silent"
+        if self.arrived_s - self.measured_s > settings.LATE_S:
             return "late"
-        if self.measured_s - self._changed_s >= STUCK_S:
+        if self.measured_s - self._changed_s >= settings.STUCK_S:
             return "stuck"
         if self._is_higher:
             return "higher"
@@ -115,9 +113,12 @@ class FeederMeterMonitor:
 
     @property
     def _is_frozen(self) -> bool:
-        return self.measured_s - self._left_behind_s >= STUCK_S
+        return self.measured_s - self._left_behind_s >= settings.STUCK_S
 
 
 def _is_under(kw: float, other_kw: float, scale_kw: float) -> bool:
     """Whether `kw` is less than `other_kw` by more than two sound meters differ."""
-    return other_kw - kw > TOLERANCE * max(abs(kw), abs(other_kw)) + TOLERANCE_OF_CAP * scale_kw
+    return (
+        other_kw - kw
+        > settings.METER_MISMATCH * max(abs(kw), abs(other_kw)) + settings.METER_ERROR * scale_kw
+    )

@@ -5,8 +5,8 @@ from collections.abc import Mapping
 from lowmere.alarms import Alarm, AlarmKind
 from lowmere.feedback.regulator import margin
 from lowmere.grid.site import MAX_RESPONSE_S, Feeder
+from lowmere.limits import settings
 
-LEFT_OUT = 0.1  # of the batteries' kW: so few slow ones can't make the feeder swing
 SLOW_BY_S = 10.0  # beyond the operator's setting, at which the operator is told
 
 
@@ -14,7 +14,7 @@ class ResponseTimes:
     """Each farm's last report: seconds, 0 if its battery is not steered, or None if it has yet to answer.
 
     The slowest farm is always left out, so one that lies can't take the result above every honest report.
-    Nor can it hide two slow farms that have over LEFT_OUT of the kW.
+    Nor can it hide two slow farms that have over settings.SLOW_BATTERIES of the kW.
     """
 
     def __init__(self) -> None:
@@ -66,7 +66,7 @@ class ResponseTimes:
 
 def _all_but_the_slowest(batteries: list[tuple[float, float]]) -> float:
     """The longest response time once the slowest are left out. Each battery is its seconds and its kW."""
-    spare_kw = LEFT_OUT * sum(kw for _, kw in batteries)
+    spare_kw = settings.SLOW_BATTERIES * sum(kw for _, kw in batteries)
     for rank, (response_s, kw) in enumerate(sorted(batteries, reverse=True)):
         spare_kw -= kw
         if rank and spare_kw < 0:
