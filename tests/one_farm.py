@@ -9,12 +9,8 @@ from lowmere.control.step import NO_SIGNAL, step
 from lowmere.control.tracking import ControlSample, new_states
 from lowmere.grid.arrays import pack
 from lowmere.grid.site import DAY
-<<<<<<< HEAD
-from lowmere.limits.envelope import Allowances, DesignEvent
-=======
 from lowmere.lab.plant.site import SimulatedSite
-from lowmere.limits.envelope import Allowances
->>>>>>> main
+from lowmere.limits.envelope import Allowances, DesignEvent
 from lowmere.limits.worst_case import read_check_vector
 from lowmere.protocol.farm import local
 from lowmere.protocol.farm.local import StandaloneFarm

@@ -7,7 +7,7 @@ asks their batteries to take on that part of their load. The cap applies to an i
     target = aim - max((mean so far - aim) * covered / left, -CATCH_UP * cap)
     effect <- effect + gain * (target - draw - what earlier levels have yet to change)
 
-where `effect` is the level in kW: times the bold allowance's charging above 0, and FULL_DISCHARGE * cap below.
+where `effect` is the level in kW: times the bold charging above 0, and FULL_DISCHARGE * cap below.
 Taking off what is still on its way (a Smith predictor) keeps the loop stable with slow batteries. Only a
 bound on their delay is known, so of all the delays up to that, the one that asks for the least change counts.
 """

@@ -96,7 +96,7 @@ class Feeder(msgspec.Struct, frozen=True):
     safety: Safety = 1.0  # multiplies the check's margin
     # The design event, which the firm allowance must withstand with no warning: all farms' demand rises by
     # this fraction, and their routines move by this many hours, either way.
-    design_rise: DesignRise = 0.27
+    design_rise: DesignRise = 0.28
     design_shift_h: DesignShift = 1.0
     firm_cap_kw: Amount | None = None  # the network operator's word that no temporary cap is lower
     uninstalled_peak_kw: Amount | None = None  # the highest summed load of the sites that are not installed

@@ -194,14 +194,14 @@ class CapCheck:
             over_listing_kw=terms.over_listing_kw + checked.over_listing.excess_kw(MOST_ROUNDED_DOWN),
         )
 
-    def _firm_candidates(self, tried: Floats, summed: _Sum, state: CheckState, now: int) -> CheckedAllowance:
-        """Each firm candidate with all its terms."""
+    def _firm_candidates(
+        self, tried: Floats, adds_kw: Floats, summed: _Sum, state: CheckState, now: int
+    ) -> CheckedAllowance:
+        """Each firm candidate with all its terms. `adds_kw` is what the design event adds to the sum."""
         values, checked, absent = summed
         terms, is_open = self._terms(tried, values.draw_kw, summed, state), tried > CLOSED
-        event_kw = values.event_adds_kw().clip(0)
-        event_kw[[_TOP, _RIVAL]] = event_kw[[_TOP, _RIVAL]].max(0)
         unlisted_kw = checked.over_listing.excess_kw
-        event_kw += highest_within(
+        event_kw = adds_kw.clip(0) + highest_within(
             unlisted_kw(MOST_ROUNDED_DOWN * (1 + self._feeder.design_rise)), self._shift
         )
         event_kw -= unlisted_kw(MOST_ROUNDED_DOWN)
@@ -230,7 +230,9 @@ class CapCheck:
             variance=np.maximum(values.variance, settings.ABSENT_SPREAD**2 * checked.peak_squares),
         )
         terms = (
-            self._firm_candidates(_OPEN_AND_CLOSED, summed._replace(values=unabsorbed), state, now)
+            self._firm_candidates(
+                _OPEN_AND_CLOSED, unabsorbed.event_adds_kw(), summed._replace(values=unabsorbed), state, now
+            )
             .at(0)
             .terms
         )
@@ -269,7 +271,9 @@ class CapCheck:
         """Each slot is checked by itself. If nothing that the rule offered passes in one, it is refused."""
         cap_kw, safety, (values, checked, absent) = caps_kw(outlook), self._feeder.safety, summed
         tried = np.array([unpack(candidate.firm) for candidate in trial.candidates])
-        candidates = self._firm_candidates(tried, summed, state, outlook.now)
+        adds_kw = values.event_adds_kw()
+        adds_kw[[_TOP, _RIVAL]] = adds_kw[[_TOP, _RIVAL]].max(0)
+        candidates = self._firm_candidates(tried, adds_kw, summed, state, outlook.now)
         firm = offered = highest_safe(candidates, cap_kw, safety, checked.kwh, absent.kwh)
         if trial.offered < len(trial.candidates):
             own = candidates.at(slice(trial.offered))
@@ -346,9 +350,7 @@ class CapCheck:
         """The state with what this sum shows of the last hour's miss, the design event and the meters."""
         (values, checked, absent), now = summed, outlook.now
         misses_kw = unpack(state.misses_kw) if state.misses_kw else np.zeros(DAY)
-        misses_kw[slots_from(now)[-INTERVALS_PER_HOUR:]] = max(
-            values.miss_kw(now) - settings.MISS_NOISE * self._noise_kw, 0.0
-        )
+        misses_kw[slots_from(now)[-INTERVALS_PER_HOUR:]] = max(values.miss_kw(now) - self._noise_kw, 0.0)
         adds_kw = values.event_adds_kw()
         worst = np.where(adds_kw[_RIVAL] > adds_kw[_TOP], _rival_shifts(state, now), state.worst_shifts())
         state = replace(state, misses_kw=pack(misses_kw), worst_shift=pack(worst))
@@ -393,11 +395,11 @@ def _rival_shifts(state: CheckState, now: int) -> NDArray[np.intp]:
 
 
 def _miss_kw(state: CheckState, now: int) -> Floats:
-    """The term for misses: in each slot the last one seen there, and in the coming few the last hour's."""
+    """The term for misses: yesterday's in each slot, and in the coming few a multiple of the last hour's."""
     misses_kw, slots = unpack(state.misses_kw) if state.misses_kw else np.zeros(DAY), slots_from(now)
     coming = slots[: settings.RECENT]
-    misses_kw[coming] = np.maximum(misses_kw[coming], misses_kw[slots[-1]])
-    return settings.MISS_FACTOR * misses_kw
+    misses_kw[coming] = np.maximum(misses_kw[coming], settings.MISS_FACTOR * misses_kw[slots[-1]])
+    return misses_kw
 
 
 def _one_off_kw(checked: Group, absent: Group) -> Floats:

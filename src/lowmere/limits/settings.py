@@ -8,7 +8,7 @@ from typing import Final
 # The margin (inequality.py).
 
 SPREAD_SIGMAS: Final = 4.0
-MISS_FACTOR: Final = 2.0
+MISS_FACTOR: Final = 3.0
 ONE_OFF_FARMS: Final = 2.5
 RECENT: Final = 8
 
@@ -46,7 +46,6 @@ MAX_DEMAND_LEVEL: Final = 1.25
 NEAR_STEP: Final = 0.025
 FAR_STEP: Final = 0.2
 LOWEST_CENTRE: Final = -0.3
-MISS_NOISE: Final = 1.0
 LEAST_SLOPE: Final = 0.4
 MOST_LIFT: Final = 0.5
 

@@ -13,9 +13,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from lowmere.alarms import Alarm, AlarmKind
-from lowmere.feedback.reconciliation import ALARMING_EXCESS, OTHER_LOAD_GAIN, FarmsDraw, Reconciliation
+from lowmere.feedback.reconciliation import ALARMING_EXCESS, FarmsDraw, Reconciliation
 from lowmere.grid.arrays import Floats, pack, unpack
 from lowmere.grid.site import DAY, INTERVALS_PER_HOUR, Feeder
+from lowmere.limits import settings
 from lowmere.limits.inequality import Terms
 from lowmere.secagg.ranges import GridConnection
 
@@ -70,7 +71,7 @@ class Uninstalled(NamedTuple):
         measured_kw, slots = self._measured_kw(), _last_hour(now)
         rest_kw = meter.correction * meter_kw - farms.likely_kw - meter.other_load_kw()[slots]
         was_kw = np.where(np.isnan(measured_kw[slots]), rest_kw, measured_kw[slots])
-        measured_kw[slots] = was_kw + OTHER_LOAD_GAIN * np.nan_to_num(rest_kw - was_kw)
+        measured_kw[slots] = was_kw + settings.OTHER_LOAD_GAIN * np.nan_to_num(rest_kw - was_kw)
         return pack(measured_kw)
 
     def alarms(self, cap_kw: float) -> tuple[Alarm, ...]:
