@@ -7,7 +7,7 @@ asks their batteries to take on that part of their load. The cap applies to an i
     target = aim - max((mean so far - aim) * covered / left, -CATCH_UP * cap)
     effect <- effect + gain * (target - draw - what earlier levels have yet to change)
 
-where `effect` is the level in kW: times the bold allowance's charging above 0, and DISCHARGE * cap below.
+where `effect` is the level in kW: times the bold charging above 0, and FULL_DISCHARGE * cap below.
 Taking off what is still on its way (a Smith predictor) keeps the loop stable with slow batteries. Only a
 bound on their delay is known, so of all the delays up to that, the one that asks for the least change counts.
 """
@@ -17,19 +17,14 @@ from collections import deque
 
 from lowmere.grid.site import MAX_RESPONSE_S
 from lowmere.grid.time import INTERVAL_S
+from lowmere.limits import settings
 
 PERIOD_S = 5.0  # between levels
-GAIN, GAIN_OVER_CAP = 0.35, 1.0
-SUDDEN = 1.03  # of the cap: more than a reading's noise can explain
-CATCH_UP = 0.005  # of the cap: the most by which charging may pass the aim, to make up for a low mean
-DISCHARGE = 0.6  # of the cap: roughly what level -1 takes off a feeder that is near its cap
-LEAST_SPAN = 0.1  # of the cap: a smaller span would make the gain too high
-LEAST_LEFT_S = 90.0  # or noise would be chased ever harder as the interval ends
 
 
 def margin(lag_s: float) -> float:
     """The part of the cap kept for a meter's error, and a step in load that waits `lag_s` for an answer."""
-    return 0.01 + 0.001 * max(lag_s, 10.0)
+    return settings.METER_ERROR + settings.MARGIN_PER_S * max(lag_s, 2 * PERIOD_S)
 
 
 class Regulator:
@@ -71,15 +66,18 @@ class Regulator:
         """
         (measured_s, draw_kw), (covered_s, mean_kw) = reading, so_far
         cap_kw, lag_s = max(cap_kw, 1.0), now_s - measured_s + self.response_s
-        up_kw, down_kw = max(span_kw, LEAST_SPAN * cap_kw), DISCHARGE * max(cap_kw, draw_kw)
+        up_kw, down_kw = (
+            max(span_kw, settings.SMALL_DRAW * cap_kw),
+            settings.FULL_DISCHARGE * max(cap_kw, draw_kw),
+        )
         aim_kw = (1 - margin(lag_s)) * cap_kw
-        left_s = max(INTERVAL_S - now_s % INTERVAL_S, LEAST_LEFT_S)
+        left_s = max(INTERVAL_S - now_s % INTERVAL_S, settings.LEAST_LEFT_S)
         target_kw = aim_kw - max(
-            (mean_kw - aim_kw) * covered_s / left_s, -CATCH_UP * cap_kw * (self.level > 0)
+            (mean_kw - aim_kw) * covered_s / left_s, -settings.CATCH_UP * cap_kw * (self.level > 0)
         )
 
         # After a sudden load, taking back charging that nobody uses would cut nothing.
-        if self._last_kw <= cap_kw and draw_kw > SUDDEN * cap_kw:
+        if self._last_kw <= cap_kw and draw_kw > settings.SUDDEN * cap_kw:
             used = max(self._last_kw - idle_kw, 0.0) / up_kw
             if self.level > used:
                 self.level, self._sent = used, deque([(-math.inf, used)])
@@ -91,7 +89,7 @@ class Regulator:
         seen_kw = shown_kw[0]
         # The draw may show any of those levels. Move only as far as is right whichever it shows.
         least_kw, most_kw = (each + target_kw - draw_kw for each in (min(shown_kw), max(shown_kw)))
-        gain = GAIN_OVER_CAP if draw_kw > cap_kw else GAIN
+        gain = 1.0 if draw_kw > cap_kw else settings.GAIN
         effect_kw += gain * (min(max(effect_kw, least_kw), most_kw) - effect_kw)
         if self._cuts_have_failed(now_s, draw_kw - cap_kw, lag_s):
             effect_kw = min(effect_kw, min(seen_kw, 0.0) + min(target_kw - draw_kw, 0.0))

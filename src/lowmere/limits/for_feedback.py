@@ -6,12 +6,11 @@ from lowmere.feedback.interface import FeedbackInputs
 from lowmere.feedback.reconciliation import FarmsDraw
 from lowmere.grid.arrays import Floats, pack, unpack
 from lowmere.grid.site import DAY, INTERVALS_PER_HOUR
+from lowmere.limits import settings
 from lowmere.limits.fleet_bounds import Group
 from lowmere.limits.inequality import CheckedAllowance, Terms
 from lowmere.limits.scales import OPEN
 from lowmere.limits.state import CheckState
-
-UNLIKE = 2.0  # Once absent farms are half of the feeder, the checked farms say nothing about them.
 
 
 def live_rows(
@@ -46,7 +45,9 @@ def farms_draw(
     low_kw, high_kw = -absent.export_kw, (absent.peak_kw + absent.charging_kw(np.full(DAY, OPEN)))[slots]
     peak_kw, checked_peak_kw = absent.peak_kw[slots].clip(1e-9), checked.peak_kw[slots].clip(1e-9)
     likely_kw = np.clip(checked_kw * peak_kw / checked_peak_kw, low_kw, high_kw)
-    doubt = np.sqrt(absent.peak_squares[slots]) / peak_kw + UNLIKE * peak_kw / (peak_kw + checked_peak_kw)
+    doubt = np.sqrt(absent.peak_squares[slots]) / peak_kw + settings.ABSENT_UNLIKE * peak_kw / (
+        peak_kw + checked_peak_kw
+    )
     unlisted_kw = checked.over_listing.excess_kw(1.0) + absent.over_listing.excess_kw(1.0)
     least_kw = np.maximum(likely_kw - doubt * (high_kw - low_kw), low_kw)
     most_kw = np.minimum(likely_kw + doubt * (high_kw - low_kw), high_kw) + unlisted_kw[slots]

@@ -8,7 +8,7 @@ from typing import Final
 # The margin (inequality.py).
 
 SPREAD_SIGMAS: Final = 4.0
-MISS_FACTOR: Final = 2.0
+MISS_FACTOR: Final = 3.0
 ONE_OFF_FARMS: Final = 2.5
 RECENT: Final = 8
 
@@ -46,5 +46,33 @@ MAX_DEMAND_LEVEL: Final = 1.25
 NEAR_STEP: Final = 0.025
 FAR_STEP: Final = 0.2
 LOWEST_CENTRE: Final = -0.3
-MISS_NOISE: Final = 1.0
 LEAST_SLOPE: Final = 0.4
+MOST_LIFT: Final = 0.5
+
+METER_ERROR: Final = 0.01
+METER_MISMATCH: Final = 0.04
+SMALL_DRAW: Final = 0.1
+SILENT_S: Final = 12.0
+STUCK_S: Final = 14.0
+LATE_S: Final = 20.0
+TRIMMED_READINGS: Final = 5
+STILL: Final = 0.0025
+MOST_DRAW: Final = 2.0
+CONTRADICTING: Final = 3.0
+NOISE_SIGMAS: Final = 5.0
+MAX_ABSENT_ERROR: Final = 0.06
+ABSENT_UNLIKE: Final = 2.0
+MOST_AT_FIRST: Final = 0.3
+MOST_LEARNED: Final = 0.1
+OTHER_LOAD_GAIN: Final = 0.3
+CONFIRMING_PART: Final = 0.8
+MOST_BIAS: Final = 0.15
+BIAS_FADE: Final = 0.98
+PRIOR_HOURS: Final = 0.5
+MARGIN_PER_S: Final = 0.001
+GAIN: Final = 0.35
+SUDDEN: Final = 1.03
+CATCH_UP: Final = 0.005
+FULL_DISCHARGE: Final = 0.6
+LEAST_LEFT_S: Final = 90.0
+SLOW_BATTERIES: Final = 0.1
