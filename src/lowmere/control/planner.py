@@ -15,7 +15,7 @@ from lowmere.grid.history import WEEK_DAYS
 from lowmere.grid.site import DAY, INTERVALS_PER_HOUR, Site
 
 CELLS = 64  # a marginal value is kept for each 64th of the battery
-_TIE = 1e-7  # between equal prices act now: later is less certain
+TIE = 1e-7  # between equal prices act now: later is less certain
 _STANDBY = 0.002  # of the battery's kW: a load too small to make stored energy worth having
 _MAX_SLOPES = 4 * DAY + 1
 
@@ -182,9 +182,9 @@ def targets_at(cells, inputs, step, battery):  # type: ignore[no-untyped-def]
     """The `Targets` for one step, from the marginal values after it."""
     surplus_cost, grid_cost, gain = _prices(inputs, step, battery)
     return Targets(
-        _worth_holding_kwh(cells, gain + _TIE, battery.kwh),
-        _worth_holding_kwh(cells, surplus_cost - _TIE, battery.kwh),
-        _worth_holding_kwh(cells, grid_cost - _TIE, battery.kwh),
+        _worth_holding_kwh(cells, gain + TIE, battery.kwh),
+        _worth_holding_kwh(cells, surplus_cost - TIE, battery.kwh),
+        _worth_holding_kwh(cells, grid_cost - TIE, battery.kwh),
         inputs.required_discharge[step],
         inputs.import_price[step],
         inputs.export_price[step],

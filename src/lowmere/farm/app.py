@@ -120,10 +120,10 @@ class FarmApp:
             why = "it could not answer the last check"
         elif machine.limits.in_fallback(moment):
             why = "it is in fallback"
-        elif not (machine.outcome and machine.outcome.limit.bold_allowance):
-            why = "the last round allowed no more, as on a feeder with no meter"
+        elif not (machine.outcome and machine.outcome.limit.cleared):
+            why = "the last round took no bids, as on a feeder with no meter"
         elif bounds.bold_kw <= bounds.firm_kw:
-            why = "the bold limit is no higher at present"
+            why = "its bids were awarded no more at present"
         elif level is not None and machine.battery.signal.is_firm_only:
             why = "only one of the feeder's meters reports"
         elif level is not None:

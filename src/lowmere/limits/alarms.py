@@ -15,13 +15,13 @@ import numpy as np
 from msgspec.structs import replace
 
 from lowmere.alarms import Alarm, AlarmKind
-from lowmere.grid.arrays import Floats, pack, unpack
+from lowmere.grid.arrays import Floats, pack, slots_from, unpack
 from lowmere.grid.site import DAY
 from lowmere.grid.tariff import RoundInputs, caps_kw
 from lowmere.limits import settings
 from lowmere.limits.fleet_bounds import Group
 from lowmere.limits.load_jumps import large_load_kw
-from lowmere.limits.scales import DAY_PARTS
+from lowmere.limits.scales import BID_SPAN, DAY_PARTS
 from lowmere.limits.state import CheckState, Jump
 from lowmere.limits.worst_case import CheckVector, read_check_vector
 from lowmere.secagg.layout import SumLayout
@@ -153,11 +153,14 @@ def implausible_sum(
         return "the sum is implausible: it is not a row of finite values of the right length"
     sections = layout.unpack(summed_kw)
     summed = read_check_vector(sections)
-    idle_kw, draws_kw = summed.draw_kw[-1], np.vstack([summed.draw_kw, summed.bold_kw])
+    idle_kw = summed.draw_kw[-1]
+    charging_kw = np.append(
+        summed.draw_kw - idle_kw, summed.bid_kw - idle_kw[slots_from(outlook.now)[:BID_SPAN]]
+    )
     if np.abs(idle_kw).max() > 5 * outlook.nominal_cap_kw + slack_kw:
         return "the sum is implausible: the load is many times the cap"
     least_kw = min(sections["demand_kw"].min(), summed.recent_kw, summed.event_kw.min(initial=0))
-    if (draws_kw < idle_kw - slack_kw).any() or least_kw < -slack_kw:
+    if charging_kw.min() < -slack_kw or least_kw < -slack_kw:
         return "the sum is implausible: it falls as charging rises, or holds a negative amount"
     if idle_kw.max() < 0.1 * min(checked.peak_kw.max(), checked.scale_kw):
         return "the sum is implausible: the load is far below the peaks that the same farms reported"

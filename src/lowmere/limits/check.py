@@ -18,6 +18,8 @@ from lowmere.grid.arrays import Floats, pack, slots_from, unpack
 from lowmere.grid.site import DAY, INTERVALS_PER_HOUR, Feeder
 from lowmere.grid.tariff import RoundInputs, caps_kw
 from lowmere.limits import alarms, search, settings
+from lowmere.limits.bids import NO_SALE, ceilings
+from lowmere.limits.clearing import cleared, with_price
 from lowmere.limits.envelope import Allowances, DesignEvent, SafetyLimits
 from lowmere.limits.fallback import with_fallback
 from lowmere.limits.fleet_bounds import Group, Roster
@@ -26,7 +28,7 @@ from lowmere.limits.inequality import CheckedAllowance, Terms, highest_safe
 from lowmere.limits.peaks import MOST_ROUNDED_DOWN
 from lowmere.limits.reserve import absent_terms, highest_within, load_shape, stale_charging_kw
 from lowmere.limits.safety_limits import required_discharge, share_scale
-from lowmere.limits.scales import CLOSED, OPEN
+from lowmere.limits.scales import BID_SPAN, CLOSED, OPEN
 from lowmere.limits.state import CheckState, dump_state, load_state
 from lowmere.limits.uninstalled import Uninstalled
 from lowmere.limits.worst_case import CheckVector, check_layout, read_check_vector
@@ -49,7 +51,7 @@ class CheckResult(msgspec.Struct, frozen=True):
     summed_kw: bytes  # empty without a usable sum
     reserve_kw: bytes  # all that is added to the sum: the reserve and the margin
     alarms: tuple[Alarm, ...]
-    # The same for the bold allowance, if there is one.
+    # The same for the bold limits, if there is a sale. They are the firm ones in slots that it leaves out.
     bold_summed_kw: bytes = b""
     bold_reserve_kw: bytes = b""
     over_listing: tuple[str, ...] = ()  # farms that report more load than their listed connections
@@ -62,8 +64,8 @@ class CheckResult(msgspec.Struct, frozen=True):
 class CandidateSet(NamedTuple):
     """The allowances that one round checks."""
 
-    # The rule's own if any, the line search, and last no charging. On a metered feeder each point of the
-    # line search has a bold allowance too, from a search of its own.
+    # The rule's own if any, the line search, and last no charging. On a metered feeder the first has the
+    # headroom, which asks farms for bids.
     candidates: tuple[Allowances, ...]
     offered: int  # how many of them, from the first, the rule would publish
     state: bytes
@@ -116,7 +118,9 @@ class CapCheck:
         before, cap_kw, batteries = load_state(state), caps_kw(outlook), self._roster.batteries
         known = alarms.with_peaks(before, self._roster.remember(before.peaks, peaks), outlook)
         if not self._feeder.metered:
-            known = replace(known, bold_centre=b"", live_rows=b"", reconciliation=Reconciliation())
+            known = replace(
+                known, unsold_kw=b"", usual_price=b"", live_rows=b"", reconciliation=Reconciliation()
+            )
             known = replace(known, uninstalled_load=b"")
         points = search.search_points(
             self._expected(known.search_centre, before, known, cap_kw), cap_kw, batteries
@@ -129,13 +133,12 @@ class CapCheck:
         # The line search is checked under every rule, because the safety limits are read from it.
         is_search = np.array_equal(own, points)
         rows = [*([] if is_search else own), *points, np.full(DAY, CLOSED)]
-        bold = [b""] * len(rows)
-        if self._feeder.metered:
-            expected = self._expected(known.bold_centre or known.search_centre, before, known, cap_kw)
-            bold[_SEARCH] = map(pack, search.bold_points(expected, cap_kw, batteries))
         events = [self._design_event(known.worst_shifts())] * len(rows)
         events[_RIVAL] = self._design_event(_rival_shifts(known, outlook.now))
-        candidates = tuple(map(Allowances, map(pack, rows), bold, events))
+        headroom = [b""] * len(rows)
+        if self._feeder.metered:
+            headroom[0] = self._headroom(before, known, cap_kw)
+        candidates = tuple(map(Allowances, map(pack, rows), headroom, events))
         return CandidateSet(candidates, len(candidates) if is_search else len(own), dump_state(known))
 
     def check(
@@ -241,21 +244,18 @@ class CapCheck:
     def _uninstalled(self, state: CheckState) -> Uninstalled:
         return self._listed_uninstalled._replace(measured=state.uninstalled_load)
 
-    def _bold_candidates(self, trial: CandidateSet, summed: _Sum, state: CheckState) -> CheckedAllowance:
-        """The bold points, and then the firm candidates, with the terms that a live signal leaves.
+    def _bid_terms(self, headroom: bytes, summed: _Sum, state: CheckState, now: int) -> Terms:
+        """Step x slot, with NO_SALE last: the terms that a live signal leaves.
 
+        A farm can't know whether its bids were in the sum, so absent farms are reserved for at the ceilings.
         The signal answers for all that may differ from the week. What is left of the margin is the spread
         of absent farms, since P3 is about their true load, and their peaks only suggest it.
         """
-        packed = b"".join(
-            [*(each.bold for each in trial.candidates), *(each.firm for each in trial.candidates)]
-        )
-        tried, draw_kw = (
-            unpack(packed).reshape(-1, DAY),
-            np.vstack([summed.values.bold_kw, summed.values.draw_kw]),
-        )
+        tried = np.vstack([ceilings(unpack(headroom)), np.zeros(DAY)])
+        draw_kw = np.tile(summed.values.draw_kw[-1], (len(tried), 1))
+        draw_kw[:NO_SALE, slots_from(now)[:BID_SPAN]] = summed.values.bid_kw
         terms = self._uninstalled(state).in_bold(self._terms(tried, draw_kw, summed, state), tried > CLOSED)
-        return CheckedAllowance(tried, terms._replace(event_kw=np.zeros_like(tried)))
+        return terms._replace(event_kw=np.zeros_like(tried))
 
     # The decisions.
 
@@ -281,24 +281,30 @@ class CapCheck:
         state = replace(state, search_centre=self._next_centre(candidates.at(_SEARCH), cap_kw))
 
         idle, load_kw, bold = candidates.at(-1).terms, values.expected_load_kw(outlook.now), None
-        if len(values.bold_kw):
-            bolder = self._bold_candidates(trial, summed, state)
+        sale = b""
+        if headroom := trial.candidates[0].headroom:
+            steps = self._bid_terms(headroom, summed, state, outlook.now)
             if metering.is_reading and not state.reconciliation.short_kw:
-                bold = highest_safe(bolder, cap_kw, safety, checked.kwh, absent.kwh)
-            unmanaged_kw = idle.uninstalled_kw + idle.other_load_kw
-            rows = live_rows(load_kw + unmanaged_kw, idle, firm, bold or firm, self._roster.kwh)
-            centre = self._next_centre(bolder.at(slice(search.POINTS)), cap_kw)
-            state = replace(state, bold_centre=centre, live_rows=rows)
+                step, bold = cleared(steps, firm.terms, cap_kw, safety, outlook.now)
+                sale, state = (
+                    pack(step),
+                    replace(state, usual_price=with_price(state.usual_price, step, outlook.now)),
+                )
+            rows = live_rows(
+                load_kw + idle.uninstalled_kw + idle.other_load_kw, idle, firm, bold or firm.terms
+            )
+            unsold_kw = steps.total_kw(safety)[NO_SALE] - steps.absent_charging_kw[NO_SALE]
+            state = replace(state, unsold_kw=pack(unsold_kw), live_rows=rows)
 
         guessed = idle._replace(absent_load_kw=idle.absent_load_kw + absent.hidden_kw)
         discharge = required_discharge(cap_kw, load_kw, guessed, checked.kwh)
         limit = self._limit(
             outlook, firm.allowance, self._fallback_terms(summed, state, outlook.now), discharge
         )
-        limit = replace(limit, bold_allowance=pack(bold.allowance)) if bold else limit
+        limit = replace(limit, cleared=sale, usual_price=state.usual_price) if sale else limit
         state_after, result = dump_state(state.after(limit)), _result(offered.terms, bold, cap_kw, safety)
         if (offered.terms.total_kw(safety) <= cap_kw).all():
-            passed = replace(trial.candidates[0], firm=pack(offered.allowance), bold=limit.bold_allowance)
+            passed = replace(trial.candidates[0], firm=pack(offered.allowance))
             return CheckDecision(passed, limit, state_after, result)
         notices = alarms.refusal_notices(unpack(active.firm), firm.allowance, idle.total_kw(safety) <= cap_kw)
         return CheckDecision(None, limit, state_after, replace(result, alarms=notices))
@@ -384,6 +390,14 @@ class CapCheck:
         new_kw: Floats = (excess_kw - was.over_listing.excess_kw(1.0)).clip(0)
         return search.expected_allowance(centre, cap_kw, self._roster.batteries) - new_kw / kwh
 
+    def _headroom(self, before: CheckState, known: CheckState, cap_kw: Floats) -> bytes:
+        """The packed room under the cap for each kWh of battery: by the last sum, or else by the peaks."""
+        if known.unsold_kw:
+            headroom = (cap_kw - unpack(known.unsold_kw)) / max(self._roster.kwh, 1.0)
+        else:
+            headroom = self._expected(b"", before, known, cap_kw)
+        return pack(headroom.clip(0, OPEN))
+
     def _next_centre(self, points: CheckedAllowance, cap_kw: Floats) -> bytes:
         total_kw = points.terms.total_kw(self._feeder.safety)
         return search.next_centre(points.allowance, total_kw, cap_kw, self._roster.batteries)
@@ -408,10 +422,10 @@ def _one_off_kw(checked: Group, absent: Group) -> Floats:
     return np.full(DAY, settings.ONE_OFF_FARMS * average_kw)
 
 
-def _result(firm: Terms, bold: CheckedAllowance | None, cap_kw: Floats, safety: float) -> CheckResult:
+def _result(firm: Terms, bold: Terms | None, cap_kw: Floats, safety: float) -> CheckResult:
     total_kw = firm_kw = firm.total_kw(safety)
     if bold:
-        total_kw = np.maximum(firm_kw, bold.terms.total_kw(safety))
+        total_kw = np.maximum(firm_kw, bold.total_kw(safety))
     slot = int((total_kw - cap_kw).argmax())
     peak_kw, slot_cap_kw = float(total_kw[slot]), float(cap_kw[slot])
     # Never "under the cap": this is a forecast, and only a meter can say that.
@@ -423,7 +437,7 @@ def _result(firm: Terms, bold: CheckedAllowance | None, cap_kw: Floats, safety: 
         return result
     return replace(
         result,
-        bold_summed_kw=pack(bold.terms.summed_kw),
-        bold_reserve_kw=pack(bold.terms.total_kw(safety) - bold.terms.summed_kw),
-        bold_terms=bold.terms.stored(),
+        bold_summed_kw=pack(bold.summed_kw),
+        bold_reserve_kw=pack(bold.total_kw(safety) - bold.summed_kw),
+        bold_terms=bold.stored(),
     )

@@ -8,8 +8,9 @@ battery's kWh, which is the public bound for a farm that isn't in the sum. The c
 if its claim at dispatch is no higher than the one that it put in the sum. An envelope binds the battery, not
 the farm's load.
 
-There are two import limits: a bold one that holds only while there is a fresh live signal, and a firm one.
-With no signal to react for it, a farm whose demand is far above its usual lowers the firm one by the excess.
+That is the firm limit. With no signal to react for it, a farm whose demand is far above its usual lowers it
+by the excess. On a metered feeder there is also a bold limit, which holds only while there is a fresh live
+signal: the farm's load plus what its bids were awarded (bids.py).
 """
 
 from typing import NamedTuple
@@ -35,28 +36,30 @@ class Allowances(msgspec.Struct, frozen=True):
     """The feeder-wide coefficients that size each farm's envelope. Each is packed, one value per slot."""
 
     firm: bytes  # kW above the baseline for each kWh of claim, from CLOSED to OPEN
-    bold: bytes = b""  # as `firm`, with a fresh live signal; empty if there is nothing beyond `firm`
+    # kW under the cap with idle batteries, for each kWh of battery. It sizes bids; empty with no meter.
+    headroom: bytes = b""
     event: DesignEvent = DesignEvent()  # that `firm` was checked against
 
 
 class SafetyLimits(msgspec.Struct, frozen=True):
-    """Bounds that travel with every outcome, and can only tighten the active version. Arrays are per slot."""
+    """Bounds that travel with every outcome, by slot. All but the sale can only tighten the version."""
 
     issued: int  # interval
     allowance: bytes  # a farm obeys the lower of this and its version's
     fallback_allowance: bytes  # kW of charging for each kWh of battery, once a round is missed
     share_scale: bytes  # below 1 under a temporary cap
     required_discharge: bytes  # the part of its import that a battery takes on, where load is over the cap
-    bold_allowance: bytes = b""  # as `allowance`, for the version's bold one; empty if it is the same
+    cleared: bytes = b""  # the price's step in each of BID_SPAN intervals from `issued`; empty with no sale
     fallback_slope: bytes = b""  # by how much `fallback_allowance` falls if the feeder's load doubles
     fallback_life: int = FALLBACK_LIFE  # intervals; fewer if a deep cut has been announced
+    usual_price: bytes = b""  # of congestion, as a part of the mean import price; only for plans
 
 
 class OperatingEnvelope(NamedTuple):
     """One farm's bounds in each of the DAY intervals from now."""
 
     import_limit_kw: Floats  # the highest draw that charging may cause; -inf where it is disabled
-    bold_limit_kw: Floats  # the same, with a fresh live signal
+    planned_limit_kw: Floats  # the same as a plan expects it, with a live signal and the bids to come
     share_kw: Floats  # the battery discharges to keep the draw under this; inf unless in fallback
     required_discharge: Floats  # the fraction of the farm's import that the battery must take on
     back_off_from_kw: Floats  # the farm's demand above which the firm limit falls, kW for kW
@@ -85,12 +88,12 @@ def envelope_for(
         )
     allowance = np.minimum(unpack(allowances.firm), unpack(limits.allowance))[slots]
     open_kw = _open_limits_kw(site, week, claim_kwh, allowance)
-    firm_kw = bold_kw = np.minimum(open_kw, np.minimum(share_kw, site.import_kw))
+    firm_kw = planned_kw = np.minimum(open_kw, np.minimum(share_kw, site.import_kw))
     unused_kw = open_kw.clip(0) - firm_kw.clip(0)  # Backing off takes this first.
-    if allowances.bold and limits.bold_allowance and not fallback:
-        bold = np.minimum(unpack(allowances.bold), unpack(limits.bold_allowance))[slots]
-        bold_kw = np.maximum(firm_kw, _open_limits_kw(site, week, claim_kwh, bold).clip(max=site.import_kw))
-    return OperatingEnvelope(firm_kw, bold_kw, share_kw, discharge, back_off_from_kw(week) + unused_kw)
+    if allowances.headroom and limits.cleared and not fallback:
+        even_kw = unpack(allowances.headroom)[slots] * bounded_claim_kwh(site, claim_kwh)
+        planned_kw = (week.baseline_kw + settings.PLANNED_SHARES * even_kw).clip(0, site.import_kw)
+    return OperatingEnvelope(firm_kw, planned_kw, share_kw, discharge, back_off_from_kw(week) + unused_kw)
 
 
 def shares_kw(site: Site, now: int, limits: SafetyLimits | None, fallback: bool) -> Floats:

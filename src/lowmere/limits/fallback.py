@@ -69,4 +69,4 @@ def within_fallback(
         (allowance > 0) & (age < limits.fallback_life), load_kw + allowance * site.battery.kwh, -np.inf
     )
     limit_kw = np.minimum(envelope.import_limit_kw, most_kw)
-    return envelope._replace(import_limit_kw=limit_kw, bold_limit_kw=limit_kw)
+    return envelope._replace(import_limit_kw=limit_kw, planned_limit_kw=limit_kw)

@@ -13,12 +13,17 @@ from lowmere.limits.scales import OPEN
 from lowmere.limits.state import CheckState
 
 
-def live_rows(
-    load_kw: Floats, idle: Terms, firm: CheckedAllowance, bold: CheckedAllowance, kwh: float
-) -> bytes:
-    """The arrays of `FeedbackInputs`, packed, from the expected load and the terms with no charging."""
-    span_kw, firm_span_kw = ((each.terms.summed_kw - idle.summed_kw).clip(0) for each in (bold, firm))
-    return pack([load_kw, span_kw, (bold.allowance - firm.allowance) * kwh, firm_span_kw])
+def live_rows(load_kw: Floats, idle: Terms, firm: CheckedAllowance, bold: Terms) -> bytes:
+    """The arrays of `FeedbackInputs`, packed, from the expected load and the terms with no charging.
+
+    An award may be above one farm's firm limit even where the awards' sum is under the firm one. So all of
+    a sale needs the signal, unless the firm allowance restrains nobody.
+    """
+    span_kw, firm_span_kw = ((each.summed_kw - idle.summed_kw).clip(0) for each in (bold, firm.terms))
+    is_sold = bold.summed_kw != firm.terms.summed_kw
+    return pack(
+        [load_kw, span_kw, span_kw * is_sold * (firm.allowance < OPEN), firm_span_kw.clip(max=span_kw)]
+    )
 
 
 def feedback_inputs(state: CheckState) -> FeedbackInputs | None:

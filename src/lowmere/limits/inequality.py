@@ -18,7 +18,7 @@ from lowmere.grid.arrays import Floats, pack
 from lowmere.grid.site import DAY
 from lowmere.limits.scales import CLOSED, OPEN
 
-_UNUSED = 1e-4  # of the cap: left spare, since allowances and terms are stored in 32 bits
+UNUSED = 1e-4  # of the cap: left spare, since allowances and terms are stored in 32 bits
 
 
 class Terms(NamedTuple):
@@ -84,7 +84,7 @@ def highest_safe(
     """
     tried, terms = candidates
     spare_kw = cap_kw - terms.total_kw(safety)
-    rise = (spare_kw - _UNUSED * cap_kw).clip(0) * (tried > CLOSED) / max(checked_kwh + absent_kwh, 1.0)
+    rise = (spare_kw - UNUSED * cap_kw).clip(0) * (tried > CLOSED) / max(checked_kwh + absent_kwh, 1.0)
     raised = _rounded_down(np.minimum(tried + rise, most))
     rise = raised - tried
     bounds = terms._replace(

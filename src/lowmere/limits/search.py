@@ -15,7 +15,7 @@ from lowmere.limits import settings
 from lowmere.limits.fleet_bounds import Group
 from lowmere.limits.scales import CLOSED, OPEN
 
-POINTS = 3  # of each line search
+POINTS = 3  # of the line search
 
 
 class SearchCentre(NamedTuple):
@@ -42,15 +42,6 @@ def search_points(expected: Floats, cap_kw: Floats, batteries: Group) -> Floats:
     steps = np.outer([0, settings.NEAR_STEP, settings.FAR_STEP], cap_kw / max(batteries.kwh, 1.0))
     points: Floats = np.maximum(expected, settings.LOWEST_CENTRE) - steps
     return points.clip(CLOSED, OPEN)
-
-
-def bold_points(expected: Floats, cap_kw: Floats, batteries: Group) -> Floats:
-    """As `search_points`, but the last allows next to no charging.
-
-    After a jump in load it may be the only one to pass, and the bold allowance is then raised from it.
-    """
-    points = search_points(expected, cap_kw, batteries)
-    return np.vstack([points[:-1], points[-1].clip(max=2 * settings.LOWEST_CENTRE)])
 
 
 def next_centre(points: Floats, total_kw: Floats, cap_kw: Floats, batteries: Group) -> bytes:

@@ -32,7 +32,8 @@ class CheckState(msgspec.Struct, frozen=True):
     daily_fallbacks: dict[int, bytes] = {}  # the highest of each day whose limits a farm may still hold
     jumps: dict[str, Jump] = {}  # of the last day, by farm
     # Only on a metered feeder.
-    bold_centre: bytes = b""  # as `search_centre`, for the bold allowance
+    unsold_kw: bytes = b""  # by slot, the inequality's left side with no bid awarded; empty before a sum
+    usual_price: bytes = b""  # as in `SafetyLimits`
     live_rows: bytes = b""  # the arrays of `FeedbackInputs`
     reconciliation: Reconciliation = Reconciliation()
     forecasts_kw: tuple[bytes, ...] = ()  # of the last few sums: mean load and recent rise, by slot

@@ -16,9 +16,10 @@ from lowmere.grid.arrays import Floats, slots_from, unpack
 from lowmere.grid.history import WEEK, WEEK_DAYS, Week
 from lowmere.grid.site import DAY, INTERVALS_PER_HOUR, Site
 from lowmere.limits import settings
+from lowmere.limits.bids import STEPS, Bids
 from lowmere.limits.envelope import Allowances, back_off_from_kw, baseline_kw, bounded_claim_kwh
 from lowmere.limits.load_jumps import demand_after_jumps
-from lowmere.limits.scales import CLOSED
+from lowmere.limits.scales import BID_SPAN, CLOSED
 from lowmere.secagg.layout import SumLayout
 from lowmere.secagg.ranges import VARIANCE_UNIT_KW, ValueKind
 
@@ -35,7 +36,7 @@ class CheckVector(NamedTuple):
     demand_kw: Floats  # by slot: the mean demand
     recent_kw: float  # demand over the last RECENT intervals
     recent_draw_kw: float  # the draw that the last hour's load makes under the first candidate
-    bold_kw: Floats  # bold candidate x slot: as `draw_kw`, but exports count; no rows with no meter
+    bid_kw: Floats  # step x BID_SPAN intervals: the mean draw if the bids are awarded; no rows with no meter
     last_hour_kw: Floats  # the real draw in each of the last four intervals; empty with no meter
 
     def event_adds_kw(self) -> Floats:
@@ -65,14 +66,14 @@ def check_layout(candidates: Sequence[Allowances]) -> SumLayout:
     An open slot's range starts at zero, so no farm can prove an export there to make room for charging.
     """
     is_open = np.array([unpack(candidate.firm) > CLOSED for candidate in candidates])
-    bold_count = sum(bool(candidate.bold) for candidate in candidates)
+    is_metered = bool(candidates[0].headroom)
     return SumLayout(
         {
             "draw_kw": np.where(is_open, ValueKind.BOUND, ValueKind.NET_BOUND),
             "event_kw": ValueKind.BOUND,
             "variance": ValueKind.VARIANCE,
             **dict.fromkeys(("demand_kw", "recent_kw"), ValueKind.DEMAND),
-            **dict.fromkeys(("recent_draw_kw", "bold_kw"), ValueKind.NET_BOUND),
+            **dict.fromkeys(("recent_draw_kw", "bid_kw"), ValueKind.NET_BOUND),
         },
         draw_kw=(len(candidates), DAY),
         event_kw=(len(candidates) - 1, DAY),
@@ -80,8 +81,8 @@ def check_layout(candidates: Sequence[Allowances]) -> SumLayout:
         demand_kw=(HALF_HOURS,),
         recent_kw=(),
         recent_draw_kw=(),
-        bold_kw=(bold_count, DAY),
-        last_hour_kw=(INTERVALS_PER_HOUR if bold_count else 0,),
+        bid_kw=(STEPS * is_metered, BID_SPAN),
+        last_hour_kw=(INTERVALS_PER_HOUR * is_metered,),
     )
 
 
@@ -95,13 +96,19 @@ def read_check_vector(sections: Mapping[str, Floats]) -> CheckVector:
         demand_kw=np.interp(np.arange(DAY), middles, sections["demand_kw"], period=DAY),
         recent_kw=float(sections["recent_kw"]),
         recent_draw_kw=float(sections["recent_draw_kw"]),
-        bold_kw=sections["bold_kw"],
+        bid_kw=sections["bid_kw"],
         last_hour_kw=sections["last_hour_kw"],
     )
 
 
 def worst_case_draw(
-    site: Site, week: Week, now: int, claim_kwh: Floats, candidates: Sequence[Allowances], cap_kw: float
+    site: Site,
+    week: Week,
+    now: int,
+    claim_kwh: Floats,
+    candidates: Sequence[Allowances],
+    cap_kw: float,
+    bids: Bids | None = None,
 ) -> dict[str, Floats]:
     """One farm's value for every section of `check_layout` but the last hour. `claim_kwh` is by interval.
 
@@ -110,10 +117,8 @@ def worst_case_draw(
     """
     slots, kw = slots_from(now), float(site.battery.kw)
     firm = unpack(b"".join(each.firm for each in candidates)).reshape(-1, DAY)[:, slots]
-    bold = unpack(b"".join(each.bold for each in candidates)).reshape(-1, DAY)[:, slots]
-    tried = np.vstack([firm, bold])
-    open_kw = (baseline_kw(site, week) + tried * bounded_claim_kwh(site, claim_kwh)).clip(0)
-    firm_kw, bold_kw = np.split(np.where(tried > CLOSED, open_kw, -np.inf), [len(firm)])
+    open_kw = (baseline_kw(site, week) + firm * bounded_claim_kwh(site, claim_kwh)).clip(0)
+    firm_kw = np.where(firm > CLOSED, open_kw, -np.inf)
 
     demand_kw = demand_after_jumps(week.demand_kw, cap_kw)
     load_kw, none = demand_kw - week.solar_kw, np.zeros_like(demand_kw)
@@ -125,6 +130,9 @@ def worst_case_draw(
     days_kw = _draws_kw(load_kw, none, firm_kw, kw)
     days_kw = np.where(firm[:, None] > CLOSED, days_kw.clip(0), days_kw)
 
+    coming_kw = load_kw[:, :BID_SPAN]
+    rooms_kw = bids.rooms_kw(coming_kw) if bids else np.zeros((STEPS * bool(candidates[0].headroom), 1, 1))
+
     def by_slot(kw: Floats) -> Floats:
         return np.roll(kw, now % DAY, axis=-1)
 
@@ -135,7 +143,7 @@ def worst_case_draw(
         "demand_kw": by_slot(demand_kw.mean(0)).reshape(-1, 2).mean(1),
         "recent_kw": demand_kw[-1, -settings.RECENT :].mean(),
         "recent_draw_kw": days_kw[0, -1, -INTERVALS_PER_HOUR:].mean(),
-        "bold_kw": by_slot(_draws_kw(load_kw, none, bold_kw, kw).mean(1)),
+        "bid_kw": (coming_kw + rooms_kw).mean(1),
     }
 
 

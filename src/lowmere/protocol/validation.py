@@ -8,11 +8,13 @@ import math
 
 import numpy as np
 
-from lowmere.grid.site import DAY, INTERVALS_PER_HOUR, MAX_AMOUNT, MAX_DESIGN_RISE, MAX_DESIGN_SHIFT_H
+from lowmere.grid.site import DAY, INTERVALS_PER_HOUR, MAX_DESIGN_RISE, MAX_DESIGN_SHIFT_H
 from lowmere.grid.tariff import HORIZON, PRICE_HISTORY, RoundInputs
 from lowmere.grid.time import INTERVAL_S
 from lowmere.learning.update import PARAMETERS
-from lowmere.limits.scales import CLOSED, OPEN
+from lowmere.limits.bids import NO_SALE
+from lowmere.limits.scales import BID_SPAN, CLOSED, OPEN
+from lowmere.limits.settings import BID_PRICES
 from lowmere.protocol.codec import Malformed
 from lowmere.protocol.messages import Check, Open
 from lowmere.protocol.outcome import Outcome
@@ -75,10 +77,10 @@ def validate_outcome(outcome: Outcome, timetable: Timetable) -> None:
     _require_row("limit.fallback_allowance", limit.fallback_allowance, CLOSED, OPEN)
     _require_row("limit.share_scale", limit.share_scale, 0, 1)
     _require_row("limit.required_discharge", limit.required_discharge, 0, 1)
-    if limit.bold_allowance:
-        _require_row("limit.bold_allowance", limit.bold_allowance, CLOSED, OPEN)
-    if limit.fallback_slope:
-        _require_row("limit.fallback_slope", limit.fallback_slope, 0, MAX_AMOUNT)
+    if limit.cleared:
+        _require_row("limit.cleared", limit.cleared, 0, NO_SALE, BID_SPAN)
+    if limit.usual_price:
+        _require_row("limit.usual_price", limit.usual_price, 0, 2 * max(BID_PRICES))
     _validate_policy(outcome.policy)
 
 
@@ -98,8 +100,8 @@ def _validate_policy(policy: Policy) -> None:
     event, most_shift = policy.allowances.event, MAX_DESIGN_SHIFT_H * INTERVALS_PER_HOUR
     _require_between("policy.allowances.event.rise", event.rise, 0, MAX_DESIGN_RISE)
     _require_row("policy.allowances.event.shifts", event.shifts, -most_shift, most_shift)
-    if policy.allowances.bold:
-        _require_row("policy.allowances.bold", policy.allowances.bold, CLOSED, OPEN)
+    if policy.allowances.headroom:
+        _require_row("policy.allowances.headroom", policy.allowances.headroom, 0, OPEN)
 
 
 def _require_within_round(field: str, interval: int, round: int, timetable: Timetable) -> None:

@@ -8,22 +8,31 @@ from typing import NamedTuple, Protocol
 import numpy as np
 from msgspec.structs import replace
 
+from lowmere.control.demand_curve import demand_curve_kw
 from lowmere.control.dispatch import Forecast, above_backup_kwh, day_ahead, has_battery
 from lowmere.control.meter_validator import SiteRatings
 from lowmere.control.planner import BatteryParams, Plan, PlanInputs, Targets, targets_at
 from lowmere.control.step import NO_SIGNAL, Bounds, StepInputs, turn
 from lowmere.control.tracking import new_states
-from lowmere.grid.arrays import Floats, pack, unpack
+from lowmere.grid.arrays import Floats, pack, slots_from, unpack
 from lowmere.grid.history import MeterHistory, Week
 from lowmere.grid.site import DAY, INTERVALS_PER_HOUR, Battery, Site
 from lowmere.grid.tariff import RoundInputs, prices
 from lowmere.learning.model import Model, ScenarioPlanner
 from lowmere.learning.update import LocalUpdate, flaw
-from lowmere.limits.envelope import OperatingEnvelope, SafetyLimits, envelope_for, shares_kw
+from lowmere.limits import settings
+from lowmere.limits.bids import NO_SALE, STEPS, Bids, bounded_bids
+from lowmere.limits.envelope import (
+    OperatingEnvelope,
+    SafetyLimits,
+    bounded_claim_kwh,
+    envelope_for,
+    shares_kw,
+)
 from lowmere.limits.fallback import within_fallback
 from lowmere.limits.peaks import reported_peaks_kw
 from lowmere.limits.safety_limits import share_scale
-from lowmere.limits.scales import OPEN
+from lowmere.limits.scales import BID_SPAN, OPEN
 from lowmere.limits.worst_case import worst_case_draw
 from lowmere.protocol.policy import STARTING_POLICY, Policy, sum_layout
 from lowmere.secagg.proof import warm_up_proofs
@@ -37,6 +46,8 @@ class ActiveLimits(NamedTuple):
     outlook: RoundInputs | None
     fallback: bool
     has_missed_round: bool = False  # It then charges as in fallback, but is not yet held to its share.
+    bids: Bids | None = None  # that it made in the round of `limit`
+    awaits_sale_until: int = 0  # the interval after those that it has bid for in a later round
 
 
 class LocalFarm(Protocol):
@@ -77,15 +88,41 @@ def local_update(
     days = [envelope_of(farm, each, now, policy, limit, False) for each in (before, week)]
     inputs = PlanInputs(
         *tariff,
-        np.concatenate([day.bold_limit_kw for day in days]),
+        np.concatenate([day.planned_limit_kw for day in days]),
         np.concatenate([day.required_discharge for day in days]),
     )
     update = farm.model.train(parameters, site, before, week, inputs, above_backup_kwh(site, stored_kwh), rng)
     return no_step if flaw(update) else replace(update, peaks=peaks)  # A flawed one would get it named.
 
 
+def bids_for(farm: LocalFarm, candidate: Policy, now: int, stored_kwh: float, active: ActiveLimits) -> Bids:
+    """The farm's bids from interval `now`, planned with the candidate's parameters and the `active` prices.
+
+    With no prices, or a meter that seems to hide load, the battery will be idle, and it bids nothing.
+    """
+    site, history, wanted_kw = farm.site, farm.history, np.zeros((STEPS, BID_SPAN))
+    week, parameters = history.week_before(now), unpack(candidate.parameters)
+    read_in = next((each for each in (now, now - 1) if not math.isnan(history.as_read(each)[0])), None)
+    reading = None if read_in is None else history.at(read_in)
+    tariff = prices(active.outlook, now, DAY)
+    if has_battery(site) and tariff and not (reading and math.isnan(reading[0])):
+        envelope = envelope_of(farm, week, now, active.policy, active.limit, False)
+        inputs = _plan_inputs(tariff, envelope, active.limit, now, INTERVALS_PER_HOUR)
+        plan = farm.model.plan(parameters, site, week, reading, inputs, BID_SPAN)
+        plan = plan._replace(inputs=inputs._replace(import_price=tariff[0]))
+        extra_price = np.abs(tariff[0]).mean() * np.array(settings.BID_PRICES)
+        wanted_kw = demand_curve_kw(plan, BatteryParams.of(site), stored_kwh - site.backup_kwh, extra_price)
+        wanted_kw[0], wanted_kw[1:3] = site.battery.kw, wanted_kw[1:3] * [[4], [2]]
+    claim_kwh = bounded_claim_kwh(site, farm.model.claim(parameters, site, week))
+    return bounded_bids(site, week, now, claim_kwh, candidate.allowances.headroom, wanted_kw)
+
+
 def check_vector(
-    farm: LocalFarm, candidates: Sequence[Policy], outlook: RoundInputs, attempt: int = 1
+    farm: LocalFarm,
+    candidates: Sequence[Policy],
+    outlook: RoundInputs,
+    attempt: int = 1,
+    bids: Bids | None = None,
 ) -> Floats:
     """What the farm adds to the secure sum, before noise, in the order of `sum_layout`.
 
@@ -95,8 +132,10 @@ def check_vector(
     first, week = candidates[0], farm.history.week_before(outlook.now)
     claim_kwh = farm.model.claim(unpack(first.parameters), farm.site, week)
     allowances = [candidate.allowances for candidate in candidates]
-    sections = worst_case_draw(farm.site, week, outlook.now, claim_kwh, allowances, outlook.nominal_cap_kw)
-    last_hour_kw = _last_hour_kw(farm, week, outlook.now) if len(sections["bold_kw"]) else np.empty(0)
+    sections = worst_case_draw(
+        farm.site, week, outlook.now, claim_kwh, allowances, outlook.nominal_cap_kw, bids
+    )
+    last_hour_kw = _last_hour_kw(farm, week, outlook.now) if first.allowances.headroom else np.empty(0)
     return sum_layout(candidates).pack(last_hour_kw=last_hour_kw * (attempt == 1), **sections)
 
 
@@ -126,14 +165,28 @@ def step_inputs(farm: LocalFarm, interval: int, active: ActiveLimits) -> StepInp
         return StepInputs(Targets(), bounds, battery)
     plan, envelope = _plan(farm, interval, active, tariff, 1)
     targets = targets_at(plan.values[0], plan.inputs, 0, battery)
+    demand_kw, solar_kw = farm.history.at(interval)
+    firm_kw, bold_kw = _limits_kw(envelope.firm_now_kw(demand_kw), demand_kw - solar_kw, interval, active)
     return StepInputs(
         targets._replace(import_price=float(tariff[0][0]), export_price=float(tariff[1][0])),
-        bounds._replace(
-            firm_kw=envelope.firm_now_kw(farm.history.at(interval)[0]),
-            bold_kw=float(envelope.bold_limit_kw[0]),
-        ),
+        bounds._replace(firm_kw=firm_kw, bold_kw=min(bold_kw, bounds.import_kw)),
         battery,
     )
+
+
+def _limits_kw(firm_kw: float, load_kw: float, interval: int, active: ActiveLimits) -> tuple[float, float]:
+    """The import limits in an interval with no live signal, and with one.
+
+    A sale was checked with every farm at its award, so the award binds with no signal too. A farm that has
+    bid, but has not heard the price, may have been awarded nothing. So may one that has lost its bids.
+    """
+    limit, bold_kw = active.limit, firm_kw
+    if limit and limit.cleared and 0 <= interval - limit.issued < BID_SPAN:
+        step, bold_kw = float(unpack(limit.cleared)[interval - limit.issued]), -math.inf
+        if active.bids and active.bids.first == limit.issued and step < NO_SALE:
+            bold_kw = load_kw + active.bids.award_kw(step, interval, load_kw)
+    firm_kw = -math.inf if interval < active.awaits_sale_until else min(firm_kw, bold_kw)
+    return firm_kw, firm_kw if active.fallback or active.has_missed_round else bold_kw
 
 
 def forecast(farm: LocalFarm, interval: int, stored_kwh: float, active: ActiveLimits) -> Forecast | None:
@@ -141,7 +194,8 @@ def forecast(farm: LocalFarm, interval: int, stored_kwh: float, active: ActiveLi
     tariff = prices(active.outlook, interval, DAY)
     if not has_battery(farm.site) or math.isnan(farm.history.at(interval)[0]) or tariff is None:
         return None
-    return day_ahead(farm.site, _plan(farm, interval, active, tariff, DAY)[0], stored_kwh)
+    expected = day_ahead(farm.site, _plan(farm, interval, active, tariff, DAY)[0], stored_kwh)
+    return expected._replace(import_price=tariff[0])
 
 
 def _plan(
@@ -154,8 +208,30 @@ def _plan(
     if active.limit and (active.fallback or active.has_missed_round):
         rise, net_kw = farm.history.demand_rise(active.limit.issued, interval), reading[0] - reading[1]
         envelope = within_fallback(envelope, farm.site, week, interval, active.limit, net_kw, rise)
-    inputs = PlanInputs(*tariff, envelope.bold_limit_kw, envelope.required_discharge)
+    limit = None if active.fallback or active.has_missed_round else active.limit
+    sold = max(limit.issued + INTERVALS_PER_HOUR - interval, 1) if limit else 0
+    inputs = _plan_inputs(tariff, envelope, limit, interval, sold)
     return farm.model.plan(unpack(policy.parameters), farm.site, week, reading, inputs, steps), envelope
+
+
+def _plan_inputs(
+    tariff: tuple[Floats, Floats],
+    envelope: OperatingEnvelope,
+    limit: SafetyLimits | None,
+    now: int,
+    sold: int,
+) -> PlanInputs:
+    """The tariff and envelope from interval `now`. After the first `sold`, congestion adds to the prices."""
+    extra_price = np.zeros(DAY)
+    if limit and limit.usual_price:
+        usual_price = unpack(limit.usual_price)[slots_from(now)] * np.abs(tariff[0]).mean()
+        extra_price[sold:] = settings.PLANNED_PRICE * usual_price[sold:]
+    return PlanInputs(
+        tariff[0] + extra_price,
+        tariff[1] + extra_price,
+        envelope.planned_limit_kw,
+        envelope.required_discharge,
+    )
 
 
 @dataclass

@@ -1,5 +1,6 @@
 """A farm's part in a round of federated learning: it trains, and adds its masked draw to the check."""
 
+import dataclasses
 import hashlib
 from collections.abc import Callable
 
@@ -7,6 +8,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from lowmere.grid.tariff import RoundInputs
+from lowmere.limits.bids import Bids
 from lowmere.protocol.codec import encode
 from lowmere.protocol.farm import local
 from lowmere.protocol.farm.active_limits import LimitSelector
@@ -36,6 +38,7 @@ class FarmRound:
 
     # What it computes from its site, history and model. A test of the protocol alone can replace these.
     _local_update = staticmethod(local.local_update)
+    _bids_for = staticmethod(local.bids_for)
     _check_vector = staticmethod(local.check_vector)
 
     def __init__(self, trust: Trust, limits: LimitSelector, battery: BatteryController) -> None:
@@ -88,7 +91,10 @@ class FarmRound:
             refuse_if_outgrown(trust.listed, trust.installed)
             if drawn != trust.saved.drawn and drawn[:2] <= trust.saved.drawn[:2]:
                 raise Refusal(f"round {check.round}, attempt {check.attempt} is past, or had another check")
-            self._draw, self._drawn = self._masked_draw(check, outlook), drawn
+            self._draw, self._drawn = (
+                self._masked_draw(check, outlook, self._bids(moment, check, outlook)),
+                drawn,
+            )
         if drawn != self._drawn:  # The draw would fail that check's proof, and get this farm named.
             return Reaction()
         # Saved first, so that a reboot does not renew the round's budget.
@@ -103,14 +109,29 @@ class FarmRound:
         """Drop its answers in a later round, and cut its record of them back to the end of `latest`."""
         if self._limits.open_round > latest:
             self._limits.open_round, self._update, self._draw = 0, None, None
+        self._limits.bids = {round: bids for round, bids in self._limits.bids.items() if round <= latest}
         if self._trust.saved.drawn[0] > latest:
             self._trust.saved = replace(self._trust.saved, drawn=(latest, LAST_ATTEMPT, b""))
 
-    def _masked_draw(self, check: Check, outlook: RoundInputs) -> MaskedShare:
+    def _bids(self, moment: Clocks, check: Check, outlook: RoundInputs) -> Bids | None:
+        """Its bids, if the check asks for any. They hold for the round, since any attempt may decide it."""
+        limits, battery, first = self._limits, self._battery, check.candidates[0]
+        if not first.allowances.headroom:
+            return None
+        if check.round not in limits.bids:
+            bids = self._bids_for(
+                battery, first, outlook.now, battery.stored_kwh, limits.active_limits(moment)
+            )
+            # If it bid before a reboot, only bids of nothing are sure to be no higher than those.
+            is_again = self._trust.saved.drawn[0] == check.round
+            limits.keep_bids(check.round, dataclasses.replace(bids, kw=0 * bids.kw) if is_again else bids)
+        return limits.bids[check.round]
+
+    def _masked_draw(self, check: Check, outlook: RoundInputs, bids: Bids | None) -> MaskedShare:
         trust, battery, terms = self._trust, self._battery, sum_context(self._trust.feeder_id, check)
         # As listed, or a load between the two connections would be clipped, and not reserved for.
         connection = GridConnection.of(trust.listed).on_feeder(outlook.nominal_cap_kw)
-        values = self._check_vector(battery, check.candidates, outlook, check.attempt)
+        values = self._check_vector(battery, check.candidates, outlook, check.attempt, bids)
         levels = trust.keyring.levels(values, connection, terms)  # clipped, so no reading keeps it out
         if self.levels_hook:
             levels = self.levels_hook(levels, connection, terms, outlook.nominal_cap_kw)

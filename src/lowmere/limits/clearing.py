@@ -1,0 +1,43 @@
+"""The owner's side of the bids: the lowest congestion price at which the inequality holds.
+
+Arrays are by slot, or step x slot. `bids.py` has the farm's side.
+"""
+
+import numpy as np
+
+from lowmere.grid.arrays import Floats, pack, slots_from, unpack
+from lowmere.grid.site import DAY, INTERVALS_PER_HOUR
+from lowmere.limits import settings
+from lowmere.limits.bids import NO_SALE, price_at
+from lowmere.limits.inequality import UNUSED, Terms
+from lowmere.limits.scales import BID_SPAN
+
+
+def cleared(steps: Terms, firm: Terms, cap_kw: Floats, safety: float, now: int) -> tuple[Floats, Terms]:
+    """The step that clears each of the BID_SPAN intervals from `now`, and the terms of that sale by slot.
+
+    `steps` has a row for each step and for NO_SALE. The first that passes is mixed with the one before, until
+    the cap is met. Slots with no sale have the `firm` terms, since no farm goes beyond firm in them.
+    """
+    slots = slots_from(now)[:BID_SPAN]
+    spare_kw = ((1 - UNUSED) * cap_kw - steps.total_kw(safety))[:, slots]
+    passing, passes = (spare_kw >= 0).argmax(0), (spare_kw >= 0).any(0)
+    before, columns = (passing - 1).clip(0), np.arange(BID_SPAN)
+    fall_kw = spare_kw[passing, columns] - spare_kw[before, columns]
+    step = unpack(
+        pack(np.where(passes, passing - spare_kw[passing, columns] / fall_kw.clip(1e-9), NO_SALE).clip(0))
+    )
+    terms, is_sold = Terms(*(kw.copy() for kw in firm)), step < NO_SALE
+    for kw, by_step_kw in zip(terms, steps, strict=True):
+        mixed_kw = by_step_kw[passing, slots] + (passing - step) * (
+            by_step_kw[before, slots] - by_step_kw[passing, slots]
+        )
+        kw[slots[is_sold]] = mixed_kw[is_sold]
+    return step, terms
+
+
+def with_price(usual_price: bytes, step: Floats, now: int) -> bytes:
+    """The packed fading mean of each slot's price, with that of the hour which has just cleared at `step`."""
+    price, hour = unpack(usual_price) if usual_price else np.zeros(DAY), slots_from(now)[:INTERVALS_PER_HOUR]
+    price[hour] += settings.PRICE_GAIN * (price_at(step[:INTERVALS_PER_HOUR]).mean() - price[hour])
+    return pack(price)
