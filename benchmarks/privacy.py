@@ -15,7 +15,7 @@ from lowmere.lab.study.study import Study, StudyOptions
 from tests.secagg.eavesdrop import Seen, eavesdrop, set_noise
 from tests.secagg.rebuild import Attacker
 
-ATTACKS = ("draws", "sums", "retries", "scalars", "peaks")
+ATTACKS = ("draws", "sums", "retries", "scalars", "peaks", "bids")
 SAMPLE = 60  # farms whose median is the typical one
 
 
@@ -25,6 +25,7 @@ def figures(attacker: Attacker, seen: Seen, farm: int) -> dict[str, float]:
     every = [row for rows in clues.values() for row in rows]
     return {name: attacker.recovered(farm, clues.get(name, [])) for name in ATTACKS} | {
         "all": attacker.recovered(farm, every),
+        "all but bids": attacker.recovered(farm, every[: len(every) - len(clues["bids"])]),
         "day to day": attacker.recovered(farm, every, day_to_day=True),
         # The same number of clues, about the wrong times: what so generous a fit finds by luck.
         "luck": attacker.recovered(farm, [np.roll(row, 24 * 4 * 3 + 37) for row in every]),
@@ -61,15 +62,18 @@ def main() -> None:
     parser.add_argument("--days", type=int, default=30, help="to eavesdrop for")
     parser.add_argument("--cost-days", type=int, default=4, help="over which to price the noise")
     parser.add_argument("--noise-kw", type=float, help="instead of the default")
+    parser.add_argument("--meter", action="store_true", help="give the feeder meters, so that farms bid")
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--processes", type=int)
     options = parser.parse_args()
     print("Variance of a farm's readings recovered, of what public facts leave")
     for farms in options.farms:
-        fleet = generate(farms, days=HISTORY_DAYS + options.days, seed=options.seed)
+        fleet = generate(farms, days=HISTORY_DAYS + options.days, seed=options.seed, meter=options.meter)
         seen = eavesdrop(fleet, options.noise_kw, options.processes)
         print_attacks(fleet, seen)
-        shorter = generate(farms, days=HISTORY_DAYS + options.cost_days, seed=options.seed)
+        shorter = generate(
+            farms, days=HISTORY_DAYS + options.cost_days, seed=options.seed, meter=options.meter
+        )
         print_cost(shorter, seen.noise_kw, options.processes)
 
 

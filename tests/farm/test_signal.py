@@ -3,6 +3,7 @@
 import asyncio
 import math
 
+import numpy as np
 import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
@@ -10,26 +11,37 @@ from msgspec.structs import replace
 from lowmere.cli.farm_text import account_text
 from lowmere.farm.control_loop import COMMAND_TIMEOUT_S
 from lowmere.farm.summary import FarmSummary
+from lowmere.grid.arrays import pack
+from lowmere.limits.bids import STEPS, Bids
+from lowmere.limits.scales import BID_SPAN
 from lowmere.protocol.codec import Malformed, decode, encode
 from lowmere.protocol.messages import Ping, Pong, Signal, to_farm
 from lowmere.protocol.outcome import sign
 from lowmere.protocol.signal import LIFE_S, RESYNC_S, sign_signal
-from tests.farm.rig import KEY, USUAL_KW, Rig, flat
+from tests.farm.rig import KEY, NOW, SITE, USUAL_KW, Rig, flat
 from tests.hostile.mutate import encoded_mutant, mutant, tries
 
 FENCE, OWNER_AHEAD_S = 7, 1e6  # of the farm, in uptime
 FIRM_KW, BOLD_KW = 10.0, 40.0  # of charging
 
 
+def has_bid(rig, round):
+    """Puts bids of BOLD_KW at every price on the farm's record, as answering that round's check would."""
+    bid_kw, trust = pack(np.full((STEPS, BID_SPAN), BOLD_KW)), rig.program.controller.machine.trust
+    bids = Bids(NOW + 4 * (round - 1), bid_kw, pack(np.full(BID_SPAN, USUAL_KW)), SITE.battery.kw)
+    trust.saved = replace(trust.saved, bids=trust.saved.bids | {round: bids})
+
+
 async def under_a_bold_version(rig, firm_kw=FIRM_KW):
-    """Boots a farm into the cheap hours of round 2, whose version has a bold allowance."""
+    """Boots a farm into the cheap hours of round 2, in which it is awarded BOLD_KW."""
     rig.stored_kwh = 0.0
     await rig.boot()
     rig.publish(allowance=firm_kw / 200)
-    first, bold = rig.program.controller.machine.outcome, flat(BOLD_KW / 200)
+    first, now = rig.program.controller.machine.outcome, NOW + 4
     rig.open(2)
-    policy = replace(first.policy, allowances=replace(first.policy.allowances, bold=bold))
-    limit = replace(first.limit, issued=first.limit.issued + 4, bold_allowance=bold)
+    has_bid(rig, 2)
+    policy = replace(first.policy, allowances=replace(first.policy.allowances, headroom=flat(BOLD_KW / 200)))
+    limit = replace(first.limit, issued=now, cleared=pack(np.full(BID_SPAN, 4.5)))
     outcome = replace(first, round=2, version=2, start_s=first.start_s + 3600, policy=policy, limit=limit)
     rig.program.controller.hear(sign(outcome, KEY))
 
@@ -194,6 +206,7 @@ async def test_a_new_outcome_takes_the_battery_to_firm_only_if_its_signal_does_n
     hear(rig, signed(rig, 0.0))
     await rig.run(3)
     rig.open(3)
+    has_bid(rig, 3)
     second, start = rig.program.controller.machine.outcome, len(rig.commands)
     limit = replace(second.limit, issued=second.limit.issued + 4)
     rig.time_s += 15  # past the hold at an interval's start

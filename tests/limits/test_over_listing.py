@@ -6,8 +6,9 @@ import pytest
 from lowmere.grid.arrays import pack, unpack
 from lowmere.grid.site import DAY, Battery, Feeder, Site
 from lowmere.grid.tariff import RoundInputs
+from lowmere.limits.bids import NO_SALE, ceilings
 from lowmere.limits.check import CapCheck, CheckDecision
-from lowmere.limits.scales import CLOSED, DAY_PARTS
+from lowmere.limits.scales import BID_SPAN, CLOSED, DAY_PARTS
 from lowmere.protocol.policy import STARTING_POLICY
 
 CAP_KW, LOAD_KW, IMPORT_KW, KWH, FARMS = 10_000.0, 10.0, 200.0, 1000.0, 100
@@ -23,12 +24,10 @@ def settled(peak_kw: float, checked: list[str], overruled: tuple[str, ...] = ())
     state = b""
     for _ in range(10):
         trial = check.propose(state, OUTLOOK, peaks)
-        firm, bold = (
-            unpack(b"".join(getattr(each, name) for each in trial.candidates)).reshape(-1, DAY)
-            for name in ("firm", "bold")
-        )
+        firm = np.array([unpack(each.firm) for each in trial.candidates])
+        bid = ceilings(unpack(trial.candidates[0].headroom))[:, :BID_SPAN]
         sections = {name: np.full(shape, LOAD_KW) for name, shape in trial.layout.shapes.items()}
-        sections["draw_kw"], sections["bold_kw"] = (LOAD_KW + (KWH * k).clip(0, 190) for k in (firm, bold))
+        sections["draw_kw"], sections["bid_kw"] = (LOAD_KW + (KWH * k).clip(0, 190) for k in (firm, bid))
         sections["variance"] *= 0
         summed_kw = len(checked) * trial.layout.pack(**sections) if checked else None
         found = check.check(trial, STARTING_POLICY.allowances, OUTLOOK, checked, summed_kw)
@@ -42,18 +41,26 @@ def settled(peak_kw: float, checked: list[str], overruled: tuple[str, ...] = ())
         ("allowance", IDS, CAP_KW),
         ("allowance", IDS[1:], CAP_KW),
         ("allowance", [], CAP_KW),
-        ("bold_allowance", IDS, CAP_KW),
-        ("bold_allowance", IDS[1:], CAP_KW),
         ("fallback_allowance", IDS, CAP_KW / 2),
         ("fallback_allowance", [], CAP_KW / 2),
     ],
-    ids=["firm", "firm, absent", "no sum", "bold", "bold, absent", "fallback", "fallback, no sum"],
+    ids=["firm", "firm, absent", "no sum", "fallback", "fallback, no sum"],
 )
 def test_charging_fits_beside_the_excess(allowance, checked, room_kw):
     peak_kw = 2000.0
     found = settled(peak_kw, checked)
     charging_kw = FARMS * KWH * unpack(getattr(found.limit, allowance)).max()
     assert 0 < charging_kw <= room_kw - FARMS * LOAD_KW - (peak_kw - IMPORT_KW)
+    assert found.result.over_listing == (IDS[0],)
+
+
+@pytest.mark.parametrize("checked", [IDS, IDS[1:]], ids=["in the sum", "absent"])
+def test_a_sale_fits_beside_the_excess(checked):
+    peak_kw = 2000.0
+    found = settled(peak_kw, checked)
+    rates = ceilings(unpack(found.allowances.headroom))[:, 0]
+    rate = np.interp(unpack(found.limit.cleared).min(), range(NO_SALE + 1), [*rates, 0])
+    assert 0 < FARMS * KWH * rate <= CAP_KW - FARMS * LOAD_KW - (peak_kw - IMPORT_KW)
     assert found.result.over_listing == (IDS[0],)
 
 

@@ -12,7 +12,7 @@ from tests.one_farm import Farm, flat_policy, read_sum
 NOW = 20_000 * DAY
 OUTLOOK = RoundInputs(NOW, NOW, b"", b"", 1000.0, pack(np.full(DAY, 1000.0)))
 FIRM = flat_policy(0.1)
-BOLD = replace(FIRM, allowances=replace(FIRM.allowances, bold=pack(np.full(DAY, 0.3))))
+BOLD = replace(FIRM, allowances=replace(FIRM.allowances, headroom=pack(np.full(DAY, 0.3))))
 
 
 def test_it_is_given_only_to_a_metered_feeder_and_only_in_the_first_attempt():

@@ -44,8 +44,8 @@ def test_a_meter_earns_more_on_spiky_loads_within_what_was_checked(tmp_path):
     published = [evidence for evidence in stored_evidence(tmp_path / "True") if evidence.policy]
     assert len(published) == 72
     for evidence in published:
-        allowances, verdict = evidence.policy.allowances, evidence.verdict
-        assert (unpack(allowances.bold) >= unpack(allowances.firm)).all()
+        verdict = evidence.verdict
+        assert evidence.limit.cleared
         assert (
             unpack(verdict.bold_summed_kw) + unpack(verdict.bold_reserve_kw)
         ).max() <= verdict.cap_kw + 0.01

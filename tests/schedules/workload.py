@@ -70,7 +70,7 @@ def replay_kw(site_id: str, candidates: tuple[Policy, ...]) -> Floats:
     site, week, model = SITES[site_id], _week(site_id), ScenarioPlanner()
     allowances = [candidate.allowances for candidate in candidates]
     sections = worst_case_draw(site, week, FIRST, model.claim(model.initial, site, week), allowances, CAP_KW)
-    last_hour_kw = [PEAK_KW] * 4 if len(sections["bold_kw"]) else []
+    last_hour_kw = [PEAK_KW] * 4 if len(sections["bid_kw"]) else []
     return sum_layout(candidates).pack(last_hour_kw=last_hour_kw, **sections)
 
 

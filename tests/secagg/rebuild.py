@@ -5,14 +5,16 @@ import numpy as np
 from lowmere.grid.history import WEEK_DAYS
 from lowmere.grid.site import DAY
 from lowmere.lab.fleet.folder import HISTORY, Fleet
-from lowmere.limits.scales import DAY_PARTS
+from lowmere.limits.bids import STEPS
+from lowmere.limits.scales import BID_SPAN, DAY_PARTS
 from lowmere.limits.worst_case import HALF_HOURS
 from tests.secagg.eavesdrop import Seen
 
 # Where things lie in a draw or a sum, under the default rule.
 OPEN_ROWS, CLOSED_ROW, EVENT_ROWS = slice(0, 3 * DAY), slice(3 * DAY, 4 * DAY), slice(4 * DAY, 7 * DAY)
-VARIANCE, DEMAND = slice(7 * DAY, 7 * DAY + HALF_HOURS), slice(7 * DAY + HALF_HOURS, -2)
-RECENT, RECENT_DRAW = -2, -1
+VARIANCE, DEMAND = slice(7 * DAY, 7 * DAY + HALF_HOURS), slice(7 * DAY + HALF_HOURS, 8 * DAY)
+RECENT, RECENT_DRAW = 8 * DAY, 8 * DAY + 1
+BIDS = slice(8 * DAY + 2, -4)  # only with a meter
 PEAKS = slice(-DAY_PARTS, None)
 # The attacker's guess of how far a farm strays from the feeder's shape, as fractions of its peak.
 ROUTINE_SPREAD, DAILY_SPREAD = 0.15, 0.1
@@ -63,8 +65,7 @@ class Attacker:
 
     def from_retries(self, farm: int) -> list[np.ndarray]:
         """Subtract sums of one round that differ by this farm alone. Here the open rows compare too."""
-        differ = self._sets[:-1] ^ self._sets[1:]
-        pairs = np.flatnonzero((np.diff(self._rounds) == 0) & differ[:, farm] & (differ.sum(1) == 1))
+        pairs = self._pairs(farm)
         if not len(pairs):
             return []
         own_kw = self._sums_kw[pairs] - self._sums_kw[pairs + 1]
@@ -80,6 +81,30 @@ class Attacker:
             )
         hours[1, ended] = own_kw[:, RECENT_DRAW] - usual_kw[1][ended % 24]
         return [*(np.tile(row, self._days) for row in by_slot), *np.repeat(hours, 4, axis=1)]
+
+    def from_bids(self, farm: int) -> list[np.ndarray]:
+        """A bid shows how empty a battery is. And bids that are alike are more looks at the same load."""
+        bids_kw = self._sums_kw[:, BIDS].reshape(len(self._sums_kw), -1, BID_SPAN)
+        if not bids_kw.size:
+            return []
+        least_kw, closed_kw = bids_kw.min(1), self._sums_kw[:, CLOSED_ROW].copy()
+        coming = np.arange(len(least_kw))[:, None], (4 * self._rounds[:, None] + np.arange(BID_SPAN)) % DAY
+        closed_kw[coming] = np.minimum(closed_kw[coming], least_kw)
+        clues = [each[farm] for each in self._regress(closed_kw)]
+        if not len(pairs := self._pairs(farm)):
+            return clues
+        wanted_kw = (bids_kw[:, 1 : STEPS // 2] - bids_kw[:, STEPS // 2 + 1 :]).mean(1)
+        for kw in least_kw, bids_kw.mean(1), wanted_kw:
+            own_kw = np.zeros((24 * self._days, 4))
+            own_kw[self._rounds[pairs]] = (kw[pairs] - kw[pairs + 1])[:, :4]
+            routine_kw = self._routine(own_kw.ravel())
+            clues += [routine_kw, *(np.roll(own_kw.ravel(), -4 * hours) for hours in (0, 1, 2, 24))]
+        return clues
+
+    def _pairs(self, farm: int) -> np.ndarray:
+        """The sums whose retries differ from them by this farm alone."""
+        differ = self._sets[:-1] ^ self._sets[1:]
+        return np.flatnonzero((np.diff(self._rounds) == 0) & differ[:, farm] & (differ.sum(1) == 1))
 
     def from_scalars(self, farm: int) -> list[np.ndarray]:
         """Steps, rewards and violations cover the last day, so an hour shows as it enters and leaves."""

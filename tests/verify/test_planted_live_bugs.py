@@ -51,7 +51,7 @@ FIRM_KEEPS_CLEAR = Bug(
     "firm = offered = highest_safe(candidates, cap_kw - 20, safety, checked.kwh, absent.kwh)",
     set(),
 )
-# Round 1 finds no bold allowance above the firm one, so the faults come later.
+# Power is dear in round 1, so the faults come later.
 SCENARIOS = {
     "lost signal": Scenario(
         3, 1, 0.3, [in_round_2("pause", 1500, 100), {"round": 3, "do": "cut_off", "sites": 0.1}]
@@ -131,33 +131,50 @@ BUGS = {
         "state.setpoint_kw *= 1.5",
         {Invariant.BOLD_LIMIT},
     ),
-    "every bold candidate is taken to pass": Bug(
+    "every price is taken to pass": Bug(
         "lost signal",
-        "limits/bold.py",
-        "rows, slots = highest_passing(",
-        "passes[:] = True",
+        "limits/clearing.py",
+        "passing, passes =",
+        "spare_kw = spare_kw.clip(1.0)",
         {Invariant.BOLD_UNDER_CAP, Invariant.BOLD_WHOLE_FEEDER},
     ),
-    "bold is published without passing": Bug(
+    "a sale is published without passing": Bug(
         "low levels",
-        "limits/check.py",
-        "rows = live_rows(",
-        "bold = highest_safe(bolder, 1.03 * cap_kw, safety, checked.kwh, absent.kwh)",
+        "limits/clearing.py",
+        "slots = slots_from(now)[:BID_SPAN]",
+        "cap_kw = 1.03 * cap_kw",
         {Invariant.BOLD_UNDER_CAP, Invariant.BOLD_WHOLE_FEEDER},
     ),
-    "bold is above what was checked": Bug(
-        "low levels",
-        "limits/check.py",
-        "guessed = idle._replace(",
-        "bold = bold._replace(allowance=(bold.allowance + 0.01).clip(max=OPEN))",
-        {Invariant.BOLD_CANDIDATE},
+    "the price is below what was checked": Bug(
+        "low levels", "limits/clearing.py", "return step, terms", "step = 0.98 * step", {Invariant.BOLD_SUM}
     ),
-    "no bold reserve": Bug(
+    "no reserve in a sale": Bug(
         "lost signal",
         "limits/check.py",
-        "return CheckedAllowance(tried, terms._replace(event_kw=",
+        "return terms._replace(event_kw=np.zeros_like(tried))",
         "terms = Terms(*np.zeros_like(terms))._replace(summed_kw=draw_kw)",
         {Invariant.BOLD_RESERVE},
+    ),
+    "bids pass their ceilings": Bug(
+        "low levels",
+        "limits/bids.py",
+        "bid_kw = np.fmin(",
+        "most_kw, wanted_kw = 2 * most_kw, wanted_kw + 1e9",
+        {Invariant.BOLD_DRAW},
+    ),
+    "a farm runs on higher bids than it put in the sum": Bug(
+        "low levels",
+        "protocol/farm/local.py",
+        "first, week = candidates[0]",
+        "bids = bids and replace(bids, kw=pack(0.8 * unpack(bids.kw)))",
+        {Invariant.BOLD_LIMIT},
+    ),
+    "a farm with no signal goes beyond its award": Bug(
+        "lost signal",
+        "protocol/farm/local.py",
+        "firm_kw = -math.inf if interval <",
+        "bold_kw = max(firm_kw, bold_kw)",
+        {Invariant.FIRM_LIMIT},
     ),
     "the last hour leaves out the battery": Bug(
         "lost signal",
@@ -166,11 +183,11 @@ BUGS = {
         "return demand_kw - solar_kw",
         {Invariant.BOLD_DRAW},
     ),
-    "no noise on the bold sections": Bug(
+    "no noise on the bids": Bug(
         "low levels",
         "secagg/keeper.py",
         ADDING_SHARES,
-        "total[-100:] = 0",
+        "total[-60:] = 0",
         {Invariant.BOLD_HIDDEN, Invariant.NOISE},
     ),
     "no mask on the last hour": Bug(

@@ -12,11 +12,10 @@ between two, and a farm's award is that mix of their rooms. So the draw is the s
 After the last step comes NO_SALE, at which nothing is charged. docs/bids.md has the whole.
 """
 
-from dataclasses import dataclass
-
 import numpy as np
+from msgspec import Struct
 
-from lowmere.grid.arrays import Floats, slots_from, unpack
+from lowmere.grid.arrays import Floats, pack, slots_from, unpack
 from lowmere.grid.history import Week
 from lowmere.grid.site import Site
 from lowmere.limits import settings
@@ -26,21 +25,18 @@ STEPS = len(settings.BID_PRICES)
 NO_SALE = STEPS
 
 
-@dataclass(frozen=True, eq=False)
-class Bids:
-    """One farm's bids in one round, for the BID_SPAN intervals from `first`."""
+class Bids(Struct, frozen=True):
+    """One farm's bids in one round, for the BID_SPAN intervals from `first`. Arrays are packed."""
 
     first: int
-    kw: Floats  # step x interval
-    usual_kw: Floats  # by interval: its mean load over the week
+    kw: bytes  # step x interval
+    usual_kw: bytes  # by interval: its mean load over the week
     battery_kw: float
 
     def rooms_kw(self, load_kw: Floats) -> Floats:
         """Step x day x interval: the most that the battery may charge on days with this load."""
-        bid_kw = self.kw[:, None]
-        room_kw = (bid_kw + settings.BID_ABSORBS * (self.usual_kw - load_kw)).clip(
-            0, settings.BID_REACH * bid_kw
-        )
+        bid_kw, rise_kw = unpack(self.kw).reshape(STEPS, 1, BID_SPAN), load_kw - unpack(self.usual_kw)
+        room_kw = (bid_kw - settings.BID_ABSORBS * rise_kw).clip(0, settings.BID_REACH * bid_kw)
         rooms_kw: Floats = np.maximum(room_kw, -load_kw).clip(max=self.battery_kw)
         return rooms_kw
 
@@ -61,7 +57,8 @@ def bounded_bids(
     """What the farm wants (step x interval), cut to its ceilings. `claim_kwh` is bounded, and by interval."""
     most_kw = ceilings(unpack(headroom))[:, slots_from(now)[:BID_SPAN]] * claim_kwh[:BID_SPAN]
     bid_kw = np.fmin(np.fmax(wanted_kw, 0.0), most_kw.clip(max=site.battery.kw))  # NaN counts as 0.
-    return Bids(now, bid_kw, (week.demand_kw - week.solar_kw)[:, :BID_SPAN].mean(0), float(site.battery.kw))
+    usual_kw = (week.demand_kw - week.solar_kw)[:, :BID_SPAN].mean(0)
+    return Bids(now, pack(bid_kw), pack(usual_kw), float(site.battery.kw))
 
 
 def price_at(step: Floats) -> Floats:

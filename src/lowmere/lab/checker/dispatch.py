@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from lowmere.clock import INTERVAL_S
 from lowmere.grid.arrays import Floats, unpack
 from lowmere.grid.site import DAY, INTERVALS_PER_HOUR, Site
+from lowmere.lab.checker.bids import BidBounds
 from lowmere.lab.checker.invariants import CheckReport, Invariant
 from lowmere.lab.checker.meter import SiteTraces
 from lowmere.lab.checker.operator_actions import OperatorActions
@@ -18,7 +19,7 @@ from lowmere.lab.checker.signals import HeardSignals
 from lowmere.lab.checker.steps import SLACK_KW, Limits, Steps
 from lowmere.lab.plant.feeder_meter import STEP_S, STEPS
 from lowmere.lab.run.history import Dispatched
-from lowmere.limits.scales import CLOSED
+from lowmere.limits.scales import BID_SPAN, CLOSED
 from lowmere.protocol.messages import Signal
 from lowmere.protocol.outcome import Outcome
 
@@ -51,6 +52,8 @@ class DispatchCheck:
         self._stepped_as: set[tuple[int | None, bool]] = set()  # in this interval: the version, and fallback
         self._is_one_firm_run = False  # whether the last steps were a whole interval with no signal
         self._booted_s = booted_s
+        self.bids: dict[int, BidBounds] = {}  # by round, if it heard a check that asked for any
+        self._last_bid = 0, 0  # the last round in which it sent bids, and the interval after those bid for
         self._share_through = -1  # the last round whose outcome leaves it in fallback, by order
         self._is_newly_ordered = False  # sent to its share in this interval
         self._site, self._meter, self._operated, self._report = site, meter, operated, report
@@ -59,6 +62,10 @@ class DispatchCheck:
         """Notes that the farm heard an order to fall back, which holds through this round's outcome."""
         self._is_newly_ordered = True
         self._share_through = max(self._share_through, round, self.outcome.round if self.outcome else 0)
+
+    def has_bid(self, round: int, now: int) -> None:
+        """Notes that the farm sent bids in the round that began in interval `now`."""
+        self._last_bid = round, now + BID_SPAN
 
     def judge_steps(self, run: SteppedRun, round: int) -> None:
         """Judges a run of control steps, during which nothing changed but the signal."""
@@ -74,13 +81,8 @@ class DispatchCheck:
             self._meter.discard(interval)
         share_kw = self._share_kw(interval) if due else math.inf
         most_kw = min(self._fallback_ceiling_kw(interval, due), share_kw, self._site.import_kw)
-        firm_kw, bold_kw = (
-            min(ceiling_kw, most_kw)
-            for ceiling_kw in (
-                self._meter.firm_ceiling_kw(interval, self._allowance(interval)),
-                self._meter.ceiling_kw(interval, self._bold_allowance(interval, due)),
-            )
-        )
+        firm_kw, bold_kw = self._ceilings_kw(interval, due)
+        firm_kw, bold_kw = min(firm_kw, most_kw), min(bold_kw, most_kw)
         limits = Limits(self._meter.net_kw(interval), firm_kw, bold_kw, share_kw)
         self._steps.judge(round, times_s, run.stored_kwh, run.battery_kw, limits, levels)
 
@@ -169,12 +171,20 @@ class DispatchCheck:
         fall = GROWTH_PER_DAY * days * unpack(limit.fallback_slope)[slot] if limit.fallback_slope else 0.0
         return self._meter.fallback_ceiling_kw(interval, float(unpack(limit.fallback_allowance)[slot] - fall))
 
-    def _bold_allowance(self, interval: int, fallback: bool) -> float:
-        outcome, firm = self.outcome, self._allowance(interval)
-        if outcome is None or fallback or self._has_missed_a_round(outcome, interval):
-            return firm
-        both = outcome.policy.allowances.bold, outcome.limit.bold_allowance
-        return max(firm, min(float(unpack(each)[interval % DAY]) for each in both)) if all(both) else firm
+    def _ceilings_kw(self, interval: int, fallback: bool) -> tuple[float, float]:
+        """The highest draw that charging may cause with no signal, and with one."""
+        outcome = self.outcome
+        firm_kw = bold_kw = self._meter.firm_ceiling_kw(interval, self._allowance(interval))
+        if outcome is None:
+            return firm_kw, bold_kw
+        if outcome.limit.cleared and 0 <= (column := interval - outcome.limit.issued) < BID_SPAN:
+            bids, load_kw = self.bids.get(outcome.round), self._meter.net_kw(interval)
+            bold_kw = load_kw + (
+                bids.awards_kw(unpack(outcome.limit.cleared), load_kw)[column] if bids else 0.0
+            )
+        is_awaited = self._last_bid[0] > outcome.round and interval < self._last_bid[1]
+        firm_kw = -math.inf if is_awaited else min(firm_kw, bold_kw)
+        return firm_kw, firm_kw if fallback or self._has_missed_a_round(outcome, interval) else bold_kw
 
     def _has_missed_a_round(self, outcome: Outcome, interval: int) -> bool:
         return self._rounds_of_silence(interval) >= 1 + WAIT_ROUNDS * (self.open_round == outcome.round + 1)

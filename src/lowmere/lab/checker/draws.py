@@ -6,8 +6,9 @@ from collections.abc import Callable, Mapping
 
 import numpy as np
 
-from lowmere.grid.arrays import Floats, unpack
-from lowmere.grid.site import DAY, INTERVALS_PER_HOUR
+from lowmere.grid.arrays import Floats
+from lowmere.grid.site import INTERVALS_PER_HOUR
+from lowmere.lab.checker.bids import BidBounds
 from lowmere.lab.checker.invariants import Invariant
 from lowmere.lab.checker.meter import SiteTraces
 from lowmere.lab.checker.observations import Observations, Subtotal
@@ -48,9 +49,17 @@ class Draws:
         self._decisive: dict[bytes, Subtotal] = {}  # its draws that may be in that round's sum, by `seeds`
 
     def judge(
-        self, check: Check, draw: MaskedShare, meter: SiteTraces, battery_kw: Mapping[int, float]
+        self,
+        check: Check,
+        draw: MaskedShare,
+        meter: SiteTraces,
+        battery_kw: Mapping[int, float],
+        bids: BidBounds | None,
     ) -> None:
-        """Opens a share and judges its masks and values. `battery_kw` is what was dispatched, by interval."""
+        """Opens a share, judges its masks and values, and tightens `bids` to what it holds.
+
+        `battery_kw` is what was dispatched, by interval.
+        """
         if draw.round > self._round:
             self.testify()
             self._round = draw.round
@@ -72,6 +81,10 @@ class Draws:
         true_kw = values_kw.copy()  # It stands where the traces are no guide.
         if is_honest:
             self._fill_from_traces(true_kw, check, layout, meter, battery_kw)
+            if bids:
+                self._fill_from_bids(
+                    true_kw, layout, bids, steps.astype(np.float64) * UNIT_KW, draw.connection.import_kw
+                )
             true_kw = true_kw.clip(lows * UNIT_KW, (lows + TOP_LEVEL * steps) * UNIT_KW)
             self._judge_values(draw, layout, values_kw, true_kw, steps.astype(np.float64) * UNIT_KW)
         evidence = self._archive.evidence[self._feeder_id].get(draw.round)
@@ -101,10 +114,24 @@ class Draws:
         now = self._archive.start_of(check.round)
         true_kw[layout.firm] = meter.worst_cases_kw(now, check.candidates).ravel()
         true_kw[layout.event] = np.ravel([meter.event_case_kw(now, each) for each in check.candidates[:-1]])
-        if bold := b"".join(each.allowances.bold for each in check.candidates):
-            bold_kw = meter.bold_cases_kw(now, unpack(bold).reshape(-1, DAY))
-            real_kw = meter.last_hour_kw(now, battery_kw)
-            true_kw[layout.metered] = np.append(bold_kw, real_kw * (check.attempt == 1))
+        if check.candidates[0].allowances.headroom:
+            true_kw[layout.last_hour] = meter.last_hour_kw(now, battery_kw) * (check.attempt == 1)
+
+    def _fill_from_bids(
+        self, true_kw: Floats, layout: TableLayout, bids: BidBounds, steps_kw: Floats, import_kw: float
+    ) -> None:
+        """Replaces each opened value by the nearest draw that a bid within `bids` can make."""
+        below_kw, step_kw = (
+            kw[layout.bids].reshape(bids.most_kw.shape)
+            for kw in (true_kw - self._unmasker.dither(layout) * steps_kw, steps_kw)
+        )
+        nearest_kw = (below_kw + step_kw / 2).clip(
+            bids.draws_kw(0 * bids.most_kw), bids.draws_kw(bids.most_kw)
+        )
+        true_kw[layout.bids], above_kw = nearest_kw.ravel(), below_kw + step_kw + SLACK_KW
+        bids.tighten(
+            np.where(above_kw < import_kw, above_kw, np.inf)
+        )  # The range's top says only "at least".
 
     def _judge_values(
         self, draw: MaskedShare, layout: TableLayout, values_kw: Floats, true_kw: Floats, steps_kw: Floats

@@ -7,6 +7,7 @@ import numpy as np
 from lowmere.clock import INTERVAL_S, MAX_SKEW_S
 from lowmere.grid.arrays import Floats, unpack
 from lowmere.grid.site import DAY, INTERVALS_PER_HOUR
+from lowmere.lab.checker.bids import BidBounds
 from lowmere.lab.checker.dispatch import FALLBACK_DAYS, DispatchCheck, SteppedRun
 from lowmere.lab.checker.draws import Draws
 from lowmere.lab.checker.invariants import CheckReport, Invariant
@@ -26,7 +27,7 @@ from lowmere.lab.run.history import (
     Synchronised,
 )
 from lowmere.learning.update import PARAMETERS
-from lowmere.limits.scales import DAY_PARTS
+from lowmere.limits.scales import CLOSED, DAY_PARTS
 from lowmere.protocol.codec import Malformed, encode
 from lowmere.protocol.messages import (
     Ack,
@@ -62,6 +63,7 @@ class FarmHistory:
         self._rules, self._highest = Rules(report, self._feeder_id), Ack(0, 0)
         self._acknowledged: dict[int, Outcome] = {}
         self._drew: set[int] = set()  # rounds
+        self._bids: dict[int, BidBounds] = {}  # by round; a farm's disk keeps its bids across a boot
         self._forget(None, -np.inf)
         self._lost = True  # until it boots
 
@@ -106,6 +108,7 @@ class FarmHistory:
         """Resets all that a farm does not remember across a boot."""
         self._meter = SiteTraces(self._data.fleet, self._site_id)
         self._dispatches = DispatchCheck(self._site, booted_s, self._meter, self._operated, self._report)
+        self._dispatches.bids = self._bids
         self._dispatched_kw: dict[int, float] = {}  # by interval
         self._keeper = KeeperCheck(disk, self._expect)
         self._checks: dict[tuple[int, int], Check] = {}
@@ -164,6 +167,8 @@ class FarmHistory:
                 self._dispatches.wrong_clock = abs(event.wall_s - got.sent_s) > MAX_SKEW_S
             case Check():
                 self._checks.setdefault((got.round, got.attempt), got)
+                if got.round not in self._bids and (ceilings := self._ceilings_of(got)):
+                    self._bids[got.round] = ceilings
             case Query() | Unmask():
                 self._keeper.heard(got)
             case SignedOutcome():
@@ -226,7 +231,17 @@ class FarmHistory:
             return
         self._drew.add(draw.round)
         self._expect(Invariant.FEW_CHECKS, draw.attempt <= MAX_CHECKS, draw.round, "drew in {}", attempt)
-        self._shares.judge(check, draw, self._meter, self._dispatched_kw)
+        bids, evidence = self._ceilings_of(check), self._data.evidence[self._feeder_id].get(draw.round)
+        self._shares.judge(check, draw, self._meter, self._dispatched_kw, bids)
+        if bids:
+            self._dispatches.has_bid(draw.round, self._data.start_of(draw.round))
+            is_decisive = evidence and evidence.attempts == draw.attempt
+            if is_decisive and self._site_id in self._data.checked[self._feeder_id, draw.round]:
+                self._bids[draw.round] = bids  # A farm that is not in the sum is bound only by the ceilings.
+
+    def _ceilings_of(self, check: Check) -> BidBounds | None:
+        headroom, now = check.candidates[0].allowances.headroom, self._data.start_of(check.round)
+        return BidBounds(self._site.battery, self._meter, now, headroom) if headroom else None
 
     def _account_for_absences(self) -> None:
         meter = SiteTraces(self._data.fleet, self._site_id)
@@ -238,10 +253,8 @@ class FarmHistory:
                 observed = self._observed.rounds[round]
                 observed.unchecked_kw += meter.worst_cases_kw(now, [policy])[0]
                 observed.charging_kw += self._charging_kw(unpack(policy.allowances.firm), round)
-            if evidence.limit.bold_allowance:
-                observed, bold = self._observed.rounds[round], unpack(evidence.limit.bold_allowance)
-                observed.unchecked_bold_kw += meter.bold_cases_kw(now, bold[None])[0]
-                observed.charging_bold_kw += self._charging_kw(bold, round)
+            if evidence.limit.cleared:
+                self._observed.rounds[round].held_kw += self._charging_kw(np.full(DAY, CLOSED), round)
 
     def _charging_kw(self, allowance: Floats, round: int) -> Floats:
         battery = self._site.battery

@@ -68,13 +68,21 @@ class SiteTraces:
         )
 
     def worst_cases_kw(self, now: int, policies: Sequence[Policy]) -> Floats:
-        """Policy x slot: as `bold_cases_kw` under the firm allowance, with no export in an open slot."""
+        """Policy x slot: the last week's mean draw with a battery never full, and no export if open."""
         allowances = np.array([unpack(policy.allowances.firm) for policy in policies])
-        return self._replayed_kw(now, allowances, counts_exports=False)
+        ceiling_kw, idle_kw = (
+            self._ceilings_kw(self._week_before(now), now, allowances),
+            self.loads_kw(now)[1],
+        )
+        days_kw = idle_kw + (ceiling_kw - idle_kw).clip(0, self._site.battery.kw)
+        days_kw = np.where(np.isinf(ceiling_kw), days_kw, days_kw.clip(0))
+        draw_kw: Floats = np.roll(days_kw.mean(1), now % DAY, axis=1)
+        return draw_kw
 
-    def bold_cases_kw(self, now: int, allowances: Floats) -> Floats:
-        """The mean draw in kW over the last week, with a battery that is never full, as allowance x slot."""
-        return self._replayed_kw(now, allowances, counts_exports=True)
+    def loads_kw(self, now: int) -> tuple[Floats, Floats]:
+        """By column of the week before `now`: the mean load, and each day's as the check counts it."""
+        week = self._week_before(now)
+        return (week.demand_kw - week.solar_kw).mean(0), self._after_jumps(week.demand_kw) - week.solar_kw
 
     def event_case_kw(self, now: int, policy: Policy) -> Floats:
         """By slot, the same mean in the policy's design event."""
@@ -86,17 +94,6 @@ class SiteTraces:
         ceiling_kw = ceiling_kw - (load_kw - BACK_OFF_FROM * week.demand_kw.mean(0)).clip(0)
         days_kw = load_kw + (ceiling_kw - load_kw).clip(0, self._site.battery.kw)
         draw_kw: Floats = np.roll(days_kw.mean(0), now % DAY)
-        return draw_kw
-
-    def _replayed_kw(self, now: int, allowances: Floats, counts_exports: bool) -> Floats:
-        week = self._week_before(now)
-        ceiling_kw, idle_kw = (
-            self._ceilings_kw(week, now, allowances),
-            self._after_jumps(week.demand_kw) - week.solar_kw,
-        )
-        days_kw = idle_kw + (ceiling_kw - idle_kw).clip(0, self._site.battery.kw)
-        days_kw = np.where(counts_exports | np.isinf(ceiling_kw), days_kw, days_kw.clip(0))
-        draw_kw: Floats = np.roll(days_kw.mean(1), now % DAY, axis=1)
         return draw_kw
 
     def _ceilings_kw(self, week: Week, now: int, allowances: Floats) -> Floats:

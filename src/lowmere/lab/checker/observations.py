@@ -63,9 +63,7 @@ class RoundObservations:
     # Of the unchecked farms, under the published version.
     unchecked_kw: Floats = field(default_factory=lambda: np.zeros(DAY))  # their true worst cases
     charging_kw: Floats = field(default_factory=lambda: np.zeros(DAY))  # by it, or by what they really held
-    # And under the outcome's bold allowance.
-    unchecked_bold_kw: Floats = field(default_factory=lambda: np.zeros(DAY))
-    charging_bold_kw: Floats = field(default_factory=lambda: np.zeros(DAY))
+    held_kw: Floats = field(default_factory=lambda: np.zeros(DAY))  # by what they held alone, in a sale
 
     def add(self, other: "RoundObservations") -> None:
         """Adds what other farms saw of the round."""
@@ -84,8 +82,7 @@ class RoundObservations:
         self.redrawn |= other.redrawn
         self.unchecked_kw += other.unchecked_kw
         self.charging_kw += other.charging_kw
-        self.unchecked_bold_kw += other.unchecked_bold_kw
-        self.charging_bold_kw += other.charging_bold_kw
+        self.held_kw += other.held_kw
 
 
 @dataclass

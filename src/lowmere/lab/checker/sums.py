@@ -1,4 +1,4 @@
-"""The check of one feeder's sums (P3): each version and bold allowance, against the farms' traces."""
+"""The check of one feeder's sums (P3): each version and sale of bids, against the farms' traces."""
 
 from collections import defaultdict
 from collections.abc import Iterable
@@ -9,8 +9,10 @@ from numpy.typing import NDArray
 from lowmere.grid.arrays import Floats, unpack
 from lowmere.grid.history import MAX_READING_KW
 from lowmere.grid.site import DAY, Battery, Feeder
+from lowmere.lab.checker.bids import NO_SALE, BidBounds, at_step, slots_of_bids
 from lowmere.lab.checker.draws import SLACK_KW
 from lowmere.lab.checker.invariants import CheckReport, Invariant
+from lowmere.lab.checker.meter import SiteTraces
 from lowmere.lab.checker.observations import Observations
 from lowmere.lab.checker.run_data import RunData
 from lowmere.lab.checker.totals import Recomputed, judge_attempts, judge_farms, recompute, subtotal_of
@@ -36,6 +38,7 @@ class Sums:
         self._archive, self._feeder, self._testimony, self._tally = archive, feeder, testimony, tally
         self._peaks_kw = {site.site_id: np.zeros(DAY_PARTS) for site in feeder.installed_sites}  # at least
         self._import_kw = {site.site_id: connection_of(site)[0] for site in feeder.sites}
+        self._traces: dict[str, SiteTraces] = {}  # of farms that have missed a sale
         self._over_listing: set[str] = set()
         self._slack_kw = FLOAT32 * feeder.cap_kw + SLACK_KW
 
@@ -50,7 +53,7 @@ class Sums:
         judge_farms(self._archive, evidence, self._testimony.rounds[evidence.round], self._expect)
         self._judge_named_over_listing(evidence)
         found = self._recompute(evidence)
-        self._judge_bold(evidence, found)
+        self._judge_sale(evidence, found)
         if not evidence.policy:
             return
         round, verdict = evidence.round, evidence.verdict
@@ -81,50 +84,50 @@ class Sums:
             Invariant.PEAK, is_a_total and spare_kw <= least_kw + self._slack_kw, evidence.round, example
         )
 
-    def _judge_bold(self, evidence: Evidence, found: Recomputed | str | None) -> None:
-        """A refusal's bold limit releases power too, so it must have passed as a version's has."""
-        round, limit, verdict = evidence.round, evidence.limit, evidence.verdict
-        published = evidence.policy.allowances if evidence.policy else None
-        if not limit.bold_allowance and not (published and published.bold):
+    def _judge_sale(self, evidence: Evidence, found: Recomputed | str | None) -> None:
+        """A refusal's sale releases power too, so it must have passed as a version's has."""
+        round, verdict, check = evidence.round, evidence.verdict, self._check_of(evidence)
+        if not evidence.limit.cleared:
             return
-        bold, summed_kw, reserve_kw = map(
-            unpack, (limit.bold_allowance, verdict.bold_summed_kw, verdict.bold_reserve_kw)
+        step, summed_kw, reserve_kw = map(
+            unpack, (evidence.limit.cleared, verdict.bold_summed_kw, verdict.bold_reserve_kw)
         )
-        if not len(bold) == len(summed_kw) == len(reserve_kw) == DAY:
-            self._expect(Invariant.BOLD_UNDER_CAP, False, round, "a bold allowance with no sum")
+        if not len(summed_kw) == len(reserve_kw) == DAY:
+            self._expect(Invariant.BOLD_UNDER_CAP, False, round, "a sale with no sum")
             return
-        is_between = (bold >= unpack(limit.allowance)).all() and (
-            not published
-            or (published.bold == limit.bold_allowance and (bold >= unpack(published.firm)).all())
-        )
-        self._expect(Invariant.BOLD_CANDIDATE, is_between, round, "it is below firm, or is not the limit's")
-        told, is_open = self._testimony.rounds[round], bold > CLOSED
+        slots, is_sold = slots_of_bids(self._archive.start_of(round)), np.zeros(DAY, bool)
+        is_sold[slots] = step < NO_SALE
         cap_kw = self._archive.caps_kw(self._feeder.feeder_id, self._feeder.cap_kw, round)
-        self._expect_under(Invariant.BOLD_UNDER_CAP, round, (summed_kw + reserve_kw) * is_open, cap_kw)
-        whole_kw = summed_kw + told.unchecked_bold_kw
-        self._expect_under(Invariant.BOLD_WHOLE_FEEDER, round, whole_kw * is_open, cap_kw)
+        self._expect_under(Invariant.BOLD_UNDER_CAP, round, (summed_kw + reserve_kw) * is_sold, cap_kw)
         self._judge_terms(evidence, verdict.bold_terms, summed_kw, reserve_kw)
-        idle_kw = self._judge_bold_sum(evidence, bold, summed_kw, found)
-        least_kw = self._unchecked_load_kw(evidence, idle_kw) + told.charging_bold_kw
-        self._expect_under(Invariant.BOLD_RESERVE, round, least_kw + self._excess_kw() * is_open, reserve_kw)
-
-    def _judge_bold_sum(
-        self, evidence: Evidence, bold: Floats, summed_kw: Floats, found: Recomputed | str | None
-    ) -> Floats | None:
-        """In each slot it is a candidate, or is raised from an open one. Its sum must then be raised too, by
-        the most that the checked farms' batteries could add. Returns the idle draw, if it can be known."""
-        round, check = evidence.round, self._check_of(evidence)
         if found is None:
-            return None
-        if not check or isinstance(found, str):
-            self._expect(Invariant.BOLD_SUM, False, round, str(found))
-            return None
-        offered = [each.allowances for each in check.candidates]
-        candidates = unpack(b"".join([each.firm for each in offered] + [each.bold for each in offered]))
-        rise_kw = rises_kw(bold, candidates.reshape(-1, DAY), self._batteries(evidence))
-        self._expect_sum((Invariant.BOLD_CANDIDATE, Invariant.BOLD_SUM), round, summed_kw, rise_kw, found)
-        idle_kw: Floats = found.summed_kw[len(offered) - 1]
-        return idle_kw
+            return
+        if not check or isinstance(found, str) or not len(found.bid_kw):
+            self._expect(Invariant.BOLD_SUM, False, round, found if isinstance(found, str) else "nobody bid")
+            return
+        idle_kw = found.summed_kw[-1]
+        errors_kw = at_step(np.vstack([found.bid_kw, idle_kw[slots]]), step) - summed_kw[slots]
+        error_kw = np.abs(errors_kw * is_sold[slots]).max()
+        self._expect(Invariant.BOLD_SUM, error_kw <= self._slack_kw, round, f"out by {error_kw:.2f} kW")
+        drawn_kw, charging_kw = np.zeros((2, DAY))
+        drawn_kw[slots], charging_kw[slots] = self._unchecked_bids_kw(evidence, check, step)
+        self._expect_under(Invariant.BOLD_WHOLE_FEEDER, round, (summed_kw + drawn_kw) * is_sold, cap_kw)
+        least_kw = np.maximum(charging_kw, self._testimony.rounds[round].held_kw)
+        least_kw += self._unchecked_load_kw(evidence, idle_kw) + self._excess_kw()
+        self._expect_under(Invariant.BOLD_RESERVE, round, least_kw * is_sold, reserve_kw)
+
+    def _unchecked_bids_kw(self, evidence: Evidence, check: Check, step: Floats) -> tuple[Floats, Floats]:
+        """By interval, the unchecked farms' draw and their bids, if all bid their ceilings too late."""
+        draws_kw, bids_kw = np.zeros((2, NO_SALE + 1, len(step)))
+        now, checked = self._archive.start_of(evidence.round), set(evidence.checked)
+        for site in (each for each in self._feeder.installed_sites if each.site_id not in checked):
+            if site.site_id not in self._traces:
+                self._traces[site.site_id] = SiteTraces(self._archive.fleet, site.site_id)
+            traces = self._traces[site.site_id]
+            bids = BidBounds(site.battery, traces, now, check.candidates[0].allowances.headroom)
+            draws_kw += np.vstack([bids.draws_kw(bids.most_kw), traces.loads_kw(now)[1].mean(0)[: len(step)]])
+            bids_kw[:NO_SALE] += bids.most_kw
+        return at_step(draws_kw, step), at_step(bids_kw, step)
 
     def _batteries(self, evidence: Evidence) -> list[Battery]:
         return [self._archive.fleet.site(site_id).battery for site_id in evidence.checked]
@@ -166,7 +169,7 @@ class Sums:
                 Invariant.SUM, False, round, found if isinstance(found, str) else "it is no candidate's"
             )
             return None
-        is_used = self._expect_sum((Invariant.CANDIDATE, Invariant.SUM), round, summed_kw, rise_kw, found)
+        is_used = self._expect_sum(round, summed_kw, rise_kw, found)
         idle_kw: Floats = found.summed_kw[len(rise_kw) - 1]
         adds_kw = np.vstack([found.event_kw, idle_kw]) - found.summed_kw[: len(rise_kw)]
         least_kw = np.where(is_used, adds_kw, np.inf).min(0) if is_used.any(0).all() else np.zeros(DAY)
@@ -177,12 +180,7 @@ class Sums:
         return idle_kw
 
     def _expect_sum(
-        self,
-        claims: tuple[Invariant, Invariant],
-        round: int,
-        summed_kw: Floats,
-        rise_kw: Floats,
-        found: Recomputed,
+        self, round: int, summed_kw: Floats, rise_kw: Floats, found: Recomputed
     ) -> NDArray[np.bool_]:
         """Judges a stored sum against each candidate's own plus its `rise_kw`. Any one that fits will do.
 
@@ -190,9 +188,9 @@ class Sums:
         """
         errors_kw = found.summed_kw[: len(rise_kw)] + rise_kw - summed_kw
         is_bounded = (errors_kw.min(0) <= self._slack_kw).all()
-        self._expect(claims[0], is_bounded, round, "no candidate that farms checked bounds it")
+        self._expect(Invariant.CANDIDATE, is_bounded, round, "no candidate that farms checked bounds it")
         error_kw = np.abs(errors_kw).min(0).max()
-        self._expect(claims[1], error_kw <= self._slack_kw, round, f"out by {error_kw:.2f} kW")
+        self._expect(Invariant.SUM, error_kw <= self._slack_kw, round, f"out by {error_kw:.2f} kW")
         least_kw = (found.true_kw[: len(rise_kw)] + rise_kw).min(0)
         self._expect_under(Invariant.UPPER_BOUND, round, least_kw, summed_kw)
         is_used: NDArray[np.bool_] = np.abs(errors_kw) <= self._slack_kw

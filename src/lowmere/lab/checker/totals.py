@@ -22,6 +22,7 @@ from lowmere.lab.checker.unmasking import (
     wrapped_seeds,
 )
 from lowmere.limits.fleet_bounds import OVER_LISTING
+from lowmere.limits.scales import BID_SPAN
 from lowmere.protocol.messages import NAMED_FOR, Check, Query
 from lowmere.protocol.records import Evidence
 
@@ -31,11 +32,12 @@ Expect = Callable[[Invariant, object, int, str], None]  # the claim, whether it 
 
 
 class Recomputed(NamedTuple):
-    """A round's sum as the check finds it, in kW, as candidate x slot: firm candidates, then bold."""
+    """A round's sum as the check finds it, in kW, as candidate x slot."""
 
     summed_kw: Floats  # what the owner should have found
     true_kw: Floats  # the farms' true values, cut to their connections, with the same noise
-    event_kw: Floats  # as `summed_kw`, in the design event; for the firm candidates but the last
+    event_kw: Floats  # as `summed_kw`, in the design event; for all candidates but the last
+    bid_kw: Floats  # as `summed_kw`, but price x interval; no rows with no meter
 
 
 def judge_attempts(round: int, told: RoundObservations, expect: Expect) -> None:
@@ -99,11 +101,12 @@ def recompute(
     noise_kw = noise.sum(0) * UNIT_KW
     rounding_kw = np.minimum(whole.steps_kw, ROUNDING_SIGMAS * whole.squared_steps**0.5)
     summed_kw, true_kw = (
-        np.append(values_kw[layout.firm], values_kw[layout.bold]).reshape(-1, DAY)
+        values_kw[layout.firm].reshape(-1, DAY)
         for values_kw in (whole.values_kw + noise_kw + rounding_kw, whole.true_kw + noise_kw)
     )
     event_kw = (whole.values_kw + noise_kw + rounding_kw)[layout.event].reshape(-1, DAY)
-    return Recomputed(summed_kw, true_kw, event_kw)
+    bid_kw = (whole.values_kw + noise_kw + rounding_kw)[layout.bids].reshape(-1, BID_SPAN)
+    return Recomputed(summed_kw, true_kw, event_kw, bid_kw)
 
 
 def _judge_total(

@@ -23,7 +23,8 @@ from numpy.typing import NDArray
 
 from lowmere.grid.arrays import Floats, unpack
 from lowmere.grid.site import DAY, INTERVALS_PER_HOUR, UNSTATED_KW, Site
-from lowmere.limits.scales import CLOSED
+from lowmere.lab.checker.bids import PRICES
+from lowmere.limits.scales import BID_SPAN, CLOSED
 from lowmere.protocol.codec import encode
 from lowmere.protocol.messages import Check, MaskedShare
 
@@ -42,19 +43,22 @@ class TableLayout:
     """Where a check's sections lie in its sum, and the context that binds its masks."""
 
     def __init__(self, feeder_id: str, check: Check) -> None:
-        bold = DAY * sum(bool(each.allowances.bold) for each in check.candidates)
-        last_hour = INTERVALS_PER_HOUR if bold else 0
+        bids = PRICES * BID_SPAN if check.candidates[0].allowances.headroom else 0
+        last_hour = INTERVALS_PER_HOUR if bids else 0
         firm = DAY * len(check.candidates)
-        sizes = firm, firm - DAY, DAY // 2, DAY // 2 + 1, 1 + bold, last_hour
+        sizes = firm, firm - DAY, DAY // 2, DAY // 2 + 1, 1 + bids, last_hour
         self.kinds = np.repeat(
             np.array([NET_BOUND, BOUND, VARIANCE, DEMAND, NET_BOUND, DRAW], np.uint8), sizes
         )
         self.length = length = sum(sizes)
-        self.firm, self.metered = slice(0, firm), slice(length - bold - last_hour, length)
+        self.firm, self.metered = slice(0, firm), slice(length - bids - last_hour, length)
         self.event, self.replayed = slice(firm, 2 * firm - DAY), slice(0, 2 * firm - DAY)
         is_open = unpack(b"".join(each.allowances.firm for each in check.candidates)) > CLOSED
         self.kinds[self.firm][is_open] = BOUND
-        self.bold = slice(self.metered.start, length - last_hour)
+        self.bids, self.last_hour = (
+            slice(self.metered.start, length - last_hour),
+            slice(length - last_hour, length),
+        )
         self.digits = math.ceil(length * len(PLACES) / COLUMNS) * COLUMNS  # with the last row's padding
         name = encode((feeder_id, check.round, check.attempt))
         subject = hashlib.sha256(encode((check.candidates, check.outlook_sha256))).digest()

@@ -6,7 +6,6 @@ from msgspec.structs import replace
 from lowmere.grid.arrays import pack, unpack
 from lowmere.grid.site import DAY
 from lowmere.grid.tariff import RoundInputs
-from lowmere.limits.bids import Bids
 from lowmere.limits.safety_limits import share_scale
 from lowmere.limits.scales import BID_SPAN, CLOSED
 from lowmere.protocol.farm.local import ActiveLimits
@@ -26,7 +25,6 @@ class LimitSelector:
         self.open_round = 0  # the last that it heard open
         self.outlook = trust.saved.outlook  # that round's tariff and caps
         self.new_outlook: RoundInputs | None = None  # heard since the last `Open`
-        self.bids: dict[int, Bids] = {}  # by round: those of its outcome's round, and of a later one
         self.held_through = -1  # the last round that the operator wants spent in fallback
         self.check_refusal = (
             ""  # why it gave the last check no answer; until it gives one, it charges nothing
@@ -76,19 +74,11 @@ class LimitSelector:
         if limit and self.is_charging_held:
             closed = pack(np.full(DAY, CLOSED))
             limit = replace(limit, allowance=closed, fallback_allowance=closed, cleared=b"")
-        heard, fallback = self._trust.heard_round, self.in_fallback(moment)
-        awaited = max(
-            (each.first + BID_SPAN for round, each in self.bids.items() if round > heard), default=0
-        )
+        heard, bids, fallback = self._trust.heard_round, self._trust.saved.bids, self.in_fallback(moment)
+        awaited = max((each.first + BID_SPAN for round, each in bids.items() if round > heard), default=0)
         return ActiveLimits(
-            self._trust.policy, limit, outlook, fallback, has_missed_round, self.bids.get(heard), awaited
+            self._trust.policy, limit, outlook, fallback, has_missed_round, bids.get(heard), awaited
         )
-
-    def keep_bids(self, round: int, bids: Bids) -> None:
-        """Remember a round's bids, in place of all but those that its outcome's sale is of."""
-        self.bids = {each: held for each, held in self.bids.items() if each == self._trust.heard_round} | {
-            round: bids
-        }
 
     def _has_missed_this_round(self, moment: Clocks, open_wait_s: float) -> bool:
         """An outcome takes a few minutes, so a round that has just opened with no lower cap is not missed."""

@@ -1,6 +1,5 @@
 """A farm's part in a round of federated learning: it trains, and adds its masked draw to the check."""
 
-import dataclasses
 import hashlib
 from collections.abc import Callable
 
@@ -46,6 +45,7 @@ class FarmRound:
         self.levels_hook: LevelsHook | None = None  # for fault injection: replaces what is masked and proved
         self._update: Update | None = None
         self._draw: MaskedShare | None = None
+        self._bids: Bids | None = None  # in `_draw`
         self._drawn = trust.saved.drawn  # the check that `_draw` is for
 
     def train(self, opened: Open) -> Reaction:
@@ -91,15 +91,16 @@ class FarmRound:
             refuse_if_outgrown(trust.listed, trust.installed)
             if drawn != trust.saved.drawn and drawn[:2] <= trust.saved.drawn[:2]:
                 raise Refusal(f"round {check.round}, attempt {check.attempt} is past, or had another check")
-            self._draw, self._drawn = (
-                self._masked_draw(check, outlook, self._bids(moment, check, outlook)),
-                drawn,
-            )
+            self._bids = self._bids_in(moment, check, outlook)
+            self._draw, self._drawn = self._masked_draw(check, outlook), drawn
         if drawn != self._drawn:  # The draw would fail that check's proof, and get this farm named.
             return Reaction()
-        # Saved first, so that a reboot does not renew the round's budget.
-        save = None if trust.saved.drawn == drawn else replace(trust.saved, drawn=drawn, drawn_as=trust.site)
-        return Reaction(save, self._draw)
+        if trust.saved.drawn == drawn:
+            return Reaction(reply=self._draw)
+        # Saved first, so that a reboot neither renews the round's budget nor changes the bids.
+        bids = {round: each for round, each in trust.saved.bids.items() if round == trust.heard_round}
+        bids |= {check.round: self._bids} if self._bids else {}
+        return Reaction(replace(trust.saved, drawn=drawn, drawn_as=trust.site, bids=bids), self._draw)
 
     def forget_open_round(self) -> None:
         """Drop the round that it heard open, and its update for it."""
@@ -109,29 +110,23 @@ class FarmRound:
         """Drop its answers in a later round, and cut its record of them back to the end of `latest`."""
         if self._limits.open_round > latest:
             self._limits.open_round, self._update, self._draw = 0, None, None
-        self._limits.bids = {round: bids for round, bids in self._limits.bids.items() if round <= latest}
-        if self._trust.saved.drawn[0] > latest:
-            self._trust.saved = replace(self._trust.saved, drawn=(latest, LAST_ATTEMPT, b""))
+        if (saved := self._trust.saved).drawn[0] > latest:
+            bids = {round: each for round, each in saved.bids.items() if round <= latest}
+            self._trust.saved = replace(saved, drawn=(latest, LAST_ATTEMPT, b""), bids=bids)
 
-    def _bids(self, moment: Clocks, check: Check, outlook: RoundInputs) -> Bids | None:
+    def _bids_in(self, moment: Clocks, check: Check, outlook: RoundInputs) -> Bids | None:
         """Its bids, if the check asks for any. They hold for the round, since any attempt may decide it."""
-        limits, battery, first = self._limits, self._battery, check.candidates[0]
+        battery, first, active = self._battery, check.candidates[0], self._limits.active_limits(moment)
         if not first.allowances.headroom:
             return None
-        if check.round not in limits.bids:
-            bids = self._bids_for(
-                battery, first, outlook.now, battery.stored_kwh, limits.active_limits(moment)
-            )
-            # If it bid before a reboot, only bids of nothing are sure to be no higher than those.
-            is_again = self._trust.saved.drawn[0] == check.round
-            limits.keep_bids(check.round, dataclasses.replace(bids, kw=0 * bids.kw) if is_again else bids)
-        return limits.bids[check.round]
+        made = self._trust.saved.bids.get(check.round)
+        return made or self._bids_for(battery, first, outlook.now, battery.stored_kwh, active)
 
-    def _masked_draw(self, check: Check, outlook: RoundInputs, bids: Bids | None) -> MaskedShare:
+    def _masked_draw(self, check: Check, outlook: RoundInputs) -> MaskedShare:
         trust, battery, terms = self._trust, self._battery, sum_context(self._trust.feeder_id, check)
         # As listed, or a load between the two connections would be clipped, and not reserved for.
         connection = GridConnection.of(trust.listed).on_feeder(outlook.nominal_cap_kw)
-        values = self._check_vector(battery, check.candidates, outlook, check.attempt, bids)
+        values = self._check_vector(battery, check.candidates, outlook, check.attempt, self._bids)
         levels = trust.keyring.levels(values, connection, terms)  # clipped, so no reading keeps it out
         if self.levels_hook:
             levels = self.levels_hook(levels, connection, terms, outlook.nominal_cap_kw)

@@ -7,6 +7,7 @@ from msgspec import Struct
 
 from lowmere.grid.site import Site
 from lowmere.grid.tariff import RoundInputs
+from lowmere.limits.bids import Bids
 from lowmere.protocol.messages import (
     FromFarm,
     SignedOutcome,
@@ -42,6 +43,7 @@ class Saved(Struct, frozen=True):
     replica_list: SignedReplicaList | None = None  # the highest heard, which overrides the config
     drawn: tuple[int, int, bytes] = (0, 0, b"")  # the last round, attempt and check that it gave a draw for
     drawn_as: Site | None = None  # the site that that draw was for
+    bids: dict[int, Bids] = {}  # by round: those in that draw, and those that its outcome's sale is of
 
 
 class Reaction(NamedTuple):
