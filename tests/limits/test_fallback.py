@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from lowmere.grid.arrays import pack, unpack
 from lowmere.grid.history import WEEK
 from lowmere.grid.site import DAY, Battery, Site
+from lowmere.grid.tariff import UsualPrices, prices
 from lowmere.limits.envelope import SafetyLimits
 from lowmere.limits.fallback import with_fallback
 from lowmere.limits.scales import CLOSED, OPEN
@@ -106,3 +107,14 @@ def test_the_check_reserves_for_a_fallback_for_as_long_as_a_farm_may_hold_it():
         state = state.after(replace(closed, issued=NOW + DAY + 4 * hour))
         held.append(state.any_allowance().max() > 0)
     assert all(held[: 7 * 24]) and not any(held[8 * 24 :])
+
+
+def test_a_cut_off_farm_plans_by_the_last_prices_and_then_by_the_usual_ones():
+    usual = UsualPrices()
+    days = [Prices(NOW + day * DAY, pack(CHEAP_FIRST), flat(0.0), 0) for day in range(7)]
+    days.append(Prices(NOW + 7 * DAY, flat(0.25), flat(0.0), 0))
+    for hour in range(7 * 24):
+        usual.hear(last := outlook_at(NOW + 4 * hour, 1000.0, days, ()))
+    bought, sold = prices(usual.after(last), NOW + 7 * DAY, 4 * DAY)
+    assert bought[:DAY] == pytest.approx(0.25) and not sold.any()
+    assert bought[DAY:] == pytest.approx(np.tile(0.8 * CHEAP_FIRST + 0.2 * 0.25, 3), abs=0.005)

@@ -4,12 +4,13 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from lowmere.grid.arrays import Floats, unpack
+from lowmere.grid.arrays import Floats, pack, unpack
 from lowmere.grid.site import DAY
 
 HORIZON = DAY  # intervals that a check looks ahead
 LATER_HORIZON = 7 * DAY  # and in which a cap is known to the fallback that the check issues
 PRICE_HISTORY = DAY  # intervals of past prices that a farm needs in order to train
+PRICE_FADE = 6 / 7  # a day: a cut-off farm's usual prices are those of about the last week
 STEEP = 0.1  # a fall in price that batteries wait for, as a part of the day's range of prices
 
 
@@ -49,6 +50,39 @@ def prices(outlook: RoundInputs | None, first: int, count: int) -> tuple[Floats,
     source = np.where(exact, wanted, latest[wanted % DAY])
     # Index -1 is the mean, which is appended for this.
     return np.append(bought, bought[known].mean())[source], np.append(sold, sold[known].mean())[source]
+
+
+class UsualPrices:
+    """A fading mean of the prices that a farm has heard, by slot.
+
+    A cut-off farm plans by it, since on a market the last day heard may be unlike any that follows.
+    """
+
+    def __init__(self) -> None:
+        self._end = 0  # the interval after the last price heard
+        self._sums = np.zeros((3, DAY), np.float32)  # of import prices, export prices, and their weights
+
+    def hear(self, outlook: RoundInputs) -> None:
+        """Takes in those of its prices that are later than any heard before."""
+        end = outlook.first + min(len(outlook.import_price), len(outlook.export_price)) // 4
+        for first in range(max(self._end, outlook.first), end, DAY):
+            count = min(DAY, end - first)
+            if tariff := prices(outlook, first, count):
+                slots = (first + np.arange(count)) % DAY
+                self._sums[:, slots] = PRICE_FADE * self._sums[:, slots] + [*tariff, np.ones(count)]
+        self._end = end
+
+    def after(self, outlook: RoundInputs) -> RoundInputs:
+        """The last outlook heard with one more day of the usual prices, which `prices` then repeats."""
+        if not self._sums[2].all():
+            return outlook
+        bought, sold = np.roll(self._sums[:2] / self._sums[2], -self._end, axis=1)
+        known = 4 * (self._end - outlook.first)
+        return msgspec.structs.replace(
+            outlook,
+            import_price=outlook.import_price[:known] + pack(bought),
+            export_price=outlook.export_price[:known] + pack(sold),
+        )
 
 
 def steep_falls(outlook: RoundInputs) -> NDArray[np.bool_]:

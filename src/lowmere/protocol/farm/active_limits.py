@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from lowmere.grid.arrays import pack, unpack
 from lowmere.grid.site import DAY
-from lowmere.grid.tariff import RoundInputs
+from lowmere.grid.tariff import RoundInputs, UsualPrices
 from lowmere.limits.safety_limits import share_scale
 from lowmere.limits.scales import CLOSED
 from lowmere.protocol.farm.local import ActiveLimits
@@ -21,7 +21,7 @@ class LimitSelector:
     """Chooses a farm's `ActiveLimits`, from its outcome, its clocks and what the owner has said since."""
 
     def __init__(self, trust: Trust) -> None:
-        self._trust = trust
+        self._trust, self._usual_prices = trust, UsualPrices()
         self.open_round = 0  # the last that it heard open
         self.outlook = trust.saved.outlook  # that round's tariff and caps
         self.new_outlook: RoundInputs | None = None  # heard since the last `Open`
@@ -62,7 +62,8 @@ class LimitSelector:
 
         Only a caller that asks again every few seconds may wait.
         """
-        outlook = self.new_outlook or self.outlook
+        if outlook := self.new_outlook or self.outlook:
+            self._usual_prices.hear(outlook)
         if self.running_version(moment) is None:  # Neutral parameters, and with no limit it doesn't charge.
             return ActiveLimits(STARTING_POLICY, None, outlook, fallback=True)
         limit = self._trust.limit
@@ -71,7 +72,9 @@ class LimitSelector:
         if limit and self.is_charging_held:
             closed = pack(np.full(DAY, CLOSED))
             limit = replace(limit, allowance=closed, fallback_allowance=closed, bold_allowance=b"")
-        return ActiveLimits(self._trust.policy, limit, outlook, self.in_fallback(moment), has_missed_round)
+        if (fallback := self.in_fallback(moment)) and outlook:
+            outlook = self._usual_prices.after(outlook)
+        return ActiveLimits(self._trust.policy, limit, outlook, fallback, has_missed_round)
 
     def _has_missed_this_round(self, moment: Clocks, open_wait_s: float) -> bool:
         """An outcome takes a few minutes, so a round that has just opened with no lower cap is not missed."""
