@@ -60,7 +60,7 @@ class UsualPrices:
 
     def __init__(self) -> None:
         self._end = 0  # the interval after the last price heard
-        self._sums = np.zeros((3, DAY), np.float32)  # of import prices, export prices, and their weights
+        self._sums = np.zeros((3, DAY))  # of import prices, export prices, and their weights
 
     def hear(self, outlook: RoundInputs) -> None:
         """Takes in those of its prices that are later than any heard before."""
