@@ -9,6 +9,7 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 from msgspec.structs import replace
+from numpy.typing import NDArray
 
 from lowmere.alarms import Alarm, AlarmKind
 from lowmere.feedback.interface import UNMEASURED, Metering
@@ -32,6 +33,10 @@ from lowmere.limits.worst_case import CheckVector, check_layout, read_check_vect
 from lowmere.secagg.layout import SumLayout
 
 _SEARCH = slice(-1 - search.POINTS, -1)  # the candidates of the line search
+# A sum has room for one shift of routine in each candidate's design event. All replay the one that last added
+# most, but for the search's second point, which tries the other two in turn. It is near enough to the first
+# for the worse of their two events to count for both.
+_TOP, _RIVAL = _SEARCH.start, _SEARCH.start + 1
 _OPEN_AND_CLOSED = np.array([np.zeros(DAY), np.full(DAY, CLOSED)])  # the allowances to try with no search
 
 
@@ -96,7 +101,6 @@ class CapCheck:
         self._feeder, self._proposer, self._noise_kw = feeder, proposer, noise_kw
         self._roster, self._shift = Roster(feeder), round(feeder.design_shift_h * INTERVALS_PER_HOUR)
         self._listed_uninstalled = Uninstalled.of(feeder)
-        self._shifts = np.array([0, -self._shift, self._shift])  # on time, late and early, in slots
 
     def propose(
         self,
@@ -129,8 +133,9 @@ class CapCheck:
         if self._feeder.metered:
             expected = self._expected(known.bold_centre or known.search_centre, before, known, cap_kw)
             bold[_SEARCH] = map(pack, search.bold_points(expected, cap_kw, batteries))
-        event = self._design_event(known)
-        candidates = tuple(Allowances(pack(row), each, event) for row, each in zip(rows, bold, strict=True))
+        events = [self._design_event(known.worst_shifts())] * len(rows)
+        events[_RIVAL] = self._design_event(_rival_shifts(known, outlook.now))
+        candidates = tuple(map(Allowances, map(pack, rows), bold, events))
         return CandidateSet(candidates, len(candidates) if is_search else len(own), dump_state(known))
 
     def check(
@@ -189,13 +194,14 @@ class CapCheck:
             over_listing_kw=terms.over_listing_kw + checked.over_listing.excess_kw(MOST_ROUNDED_DOWN),
         )
 
-    def _firm_candidates(self, tried: Floats, summed: _Sum, state: CheckState, now: int) -> CheckedAllowance:
-        """Each firm candidate with all its terms."""
+    def _firm_candidates(
+        self, tried: Floats, adds_kw: Floats, summed: _Sum, state: CheckState, now: int
+    ) -> CheckedAllowance:
+        """Each firm candidate with all its terms. `adds_kw` is what the design event adds to the sum."""
         values, checked, absent = summed
         terms, is_open = self._terms(tried, values.draw_kw, summed, state), tried > CLOSED
-        event_kw = (np.vstack([values.event_kw, values.draw_kw[-1]]) - values.draw_kw).clip(0)
         unlisted_kw = checked.over_listing.excess_kw
-        event_kw += highest_within(
+        event_kw = adds_kw.clip(0) + highest_within(
             unlisted_kw(MOST_ROUNDED_DOWN * (1 + self._feeder.design_rise)), self._shift
         )
         event_kw -= unlisted_kw(MOST_ROUNDED_DOWN)
@@ -224,7 +230,9 @@ class CapCheck:
             variance=np.maximum(values.variance, settings.ABSENT_SPREAD**2 * checked.peak_squares),
         )
         terms = (
-            self._firm_candidates(_OPEN_AND_CLOSED, summed._replace(values=unabsorbed), state, now)
+            self._firm_candidates(
+                _OPEN_AND_CLOSED, unabsorbed.event_adds_kw(), summed._replace(values=unabsorbed), state, now
+            )
             .at(0)
             .terms
         )
@@ -263,7 +271,9 @@ class CapCheck:
         """Each slot is checked by itself. If nothing that the rule offered passes in one, it is refused."""
         cap_kw, safety, (values, checked, absent) = caps_kw(outlook), self._feeder.safety, summed
         tried = np.array([unpack(candidate.firm) for candidate in trial.candidates])
-        candidates = self._firm_candidates(tried, summed, state, outlook.now)
+        adds_kw = values.event_adds_kw()
+        adds_kw[[_TOP, _RIVAL]] = adds_kw[[_TOP, _RIVAL]].max(0)
+        candidates = self._firm_candidates(tried, adds_kw, summed, state, outlook.now)
         firm = offered = highest_safe(candidates, cap_kw, safety, checked.kwh, absent.kwh)
         if trial.offered < len(trial.candidates):
             own = candidates.at(slice(trial.offered))
@@ -340,13 +350,10 @@ class CapCheck:
         """The state with what this sum shows of the last hour's miss, the design event and the meters."""
         (values, checked, absent), now = summed, outlook.now
         misses_kw = unpack(state.misses_kw) if state.misses_kw else np.zeros(DAY)
-        misses_kw[slots_from(now)[-INTERVALS_PER_HOUR:]] = max(
-            values.miss_kw(now) - settings.MISS_NOISE * self._noise_kw, 0.0
-        )
-        adds_kw = state.event_adds()
-        adds_kw[adds_kw.argmax(0), np.arange(DAY)] = values.event_kw[0] - values.draw_kw[0]
-        adds_kw[:, slots_from(now)[-INTERVALS_PER_HOUR:]] = np.inf
-        state = replace(state, misses_kw=pack(misses_kw), event_adds_kw=pack(adds_kw))
+        misses_kw[slots_from(now)[-INTERVALS_PER_HOUR:]] = max(values.miss_kw(now) - self._noise_kw, 0.0)
+        adds_kw = values.event_adds_kw()
+        worst = np.where(adds_kw[_RIVAL] > adds_kw[_TOP], _rival_shifts(state, now), state.worst_shifts())
+        state = replace(state, misses_kw=pack(misses_kw), worst_shift=pack(worst))
         unreported, _ = self._roster.split(state.peaks, [i for i in ids if i not in state.peaks])
         state = alarms.with_forecast(state, values, now, unreported.scale_kw, self._noise_kw)
         if not len(values.last_hour_kw) or not metering.is_in_the_sum:
@@ -359,9 +366,9 @@ class CapCheck:
         measured = uninstalled.measured_again(now, meter_kw, farms, found)
         return replace(state, reconciliation=found, uninstalled_load=measured)
 
-    def _design_event(self, state: CheckState) -> DesignEvent:
-        """The operator's event. A sum has room for one shift in each slot: the one that last added most."""
-        return DesignEvent(self._feeder.design_rise, pack(self._shifts[state.event_adds().argmax(0)]))
+    def _design_event(self, shifts: NDArray[np.intp]) -> DesignEvent:
+        """The operator's event, with routines on time (0), late (1) or early (2) in each slot."""
+        return DesignEvent(self._feeder.design_rise, pack(np.array([0, -self._shift, self._shift])[shifts]))
 
     def _expected(self, centre: bytes, before: CheckState, known: CheckState, cap_kw: Floats) -> Floats:
         """The allowance expected to meet the cap. It makes room for load newly reported beyond a listing."""
@@ -382,12 +389,17 @@ class CapCheck:
         return search.next_centre(points.allowance, total_kw, cap_kw, self._roster.batteries)
 
 
+def _rival_shifts(state: CheckState, now: int) -> NDArray[np.intp]:
+    """By slot, one of the two shifts that did not add most; the other has its turn in the next hour."""
+    return (state.worst_shifts() + 1 + now // INTERVALS_PER_HOUR % 2) % 3
+
+
 def _miss_kw(state: CheckState, now: int) -> Floats:
-    """The term for misses: in each slot the last one seen there, and in the coming few the last hour's."""
+    """The term for misses: yesterday's in each slot, and in the coming few a multiple of the last hour's."""
     misses_kw, slots = unpack(state.misses_kw) if state.misses_kw else np.zeros(DAY), slots_from(now)
     coming = slots[: settings.RECENT]
-    misses_kw[coming] = np.maximum(misses_kw[coming], misses_kw[slots[-1]])
-    return settings.MISS_FACTOR * misses_kw
+    misses_kw[coming] = np.maximum(misses_kw[coming], settings.MISS_FACTOR * misses_kw[slots[-1]])
+    return misses_kw
 
 
 def _one_off_kw(checked: Group, absent: Group) -> Floats:
