@@ -19,7 +19,7 @@ from lowmere.grid.site import DAY, INTERVALS_PER_HOUR, Feeder
 from lowmere.grid.tariff import RoundInputs, caps_kw
 from lowmere.limits import alarms, search, settings
 from lowmere.limits.envelope import Allowances, DesignEvent, SafetyLimits
-from lowmere.limits.fallback import with_fallback
+from lowmere.limits.fallback import site_tag, with_fallback
 from lowmere.limits.fleet_bounds import Group, Roster
 from lowmere.limits.for_feedback import farms_draw, live_rows
 from lowmere.limits.inequality import CheckedAllowance, Terms, highest_safe
@@ -27,7 +27,7 @@ from lowmere.limits.peaks import MOST_ROUNDED_DOWN
 from lowmere.limits.reserve import absent_terms, highest_within, load_shape, stale_charging_kw
 from lowmere.limits.safety_limits import required_discharge, share_scale
 from lowmere.limits.scales import CLOSED, OPEN
-from lowmere.limits.state import CheckState, dump_state, load_state
+from lowmere.limits.state import LIMITS_IN_USE, MOST_CUT_OFF, CheckState, dump_state, load_state
 from lowmere.limits.uninstalled import Uninstalled
 from lowmere.limits.worst_case import CheckVector, check_layout, read_check_vector
 from lowmere.secagg.layout import SumLayout
@@ -89,6 +89,7 @@ class _Sum(NamedTuple):
     values: CheckVector
     checked: Group
     absent: Group
+    fallback: Floats | float = OPEN  # the most that this outcome's fallback allowance will be
 
 
 class CapCheck:
@@ -175,21 +176,27 @@ class CapCheck:
         """The state once the store has lost outcomes: farms may then hold any safety limits."""
         fallback = self._feeder.lowest_cap_kw / max(self._roster.kwh, 1.0)
         lost = SafetyLimits(outlook.now, pack(np.full(DAY, OPEN)), pack(np.full(DAY, fallback)), b"", b"")
-        return dump_state(load_state(state).after(lost))
+        return dump_state(replace(load_state(state), sums_missed={}).after(lost))
 
     # The terms.
 
     def _terms(self, tried: Floats, draw_kw: Floats, summed: _Sum, state: CheckState) -> Terms:
         """The terms that firm and bold share: the sum, the reserve, and absent farms' margin."""
-        values, checked, absent = summed
+        values, checked, absent, _ = summed
         shape = load_shape(values.draw_kw[-1], absent.count / max(self._roster.count, 1))
         terms = absent_terms(
             absent, tried, state.any_allowance(), self._feeder.design_rise, self._shift, shape
         )
         stale_kw = stale_charging_kw(checked, tried, state.recent_allowance())
+        # The last outcome listed these too, so none that they can be running gives them more than a fallback.
+        cut_off = self._roster.batteries_of(state.having_missed(LIMITS_IN_USE + 1))
+        unusable_kw = cut_off.charging_kw(np.maximum(tried, state.any_allowance()))
+        unusable_kw -= cut_off.charging_kw(
+            np.maximum(np.minimum(tried, summed.fallback), state.any_fallback())
+        )
         return terms._replace(
             summed_kw=draw_kw,
-            absent_charging_kw=terms.absent_charging_kw + stale_kw,
+            absent_charging_kw=terms.absent_charging_kw + stale_kw - unusable_kw,
             other_load_kw=terms.other_load_kw + state.reconciliation.other_load_kw(),
             over_listing_kw=terms.over_listing_kw + checked.over_listing.excess_kw(MOST_ROUNDED_DOWN),
         )
@@ -198,7 +205,7 @@ class CapCheck:
         self, tried: Floats, adds_kw: Floats, summed: _Sum, state: CheckState, now: int
     ) -> CheckedAllowance:
         """Each firm candidate with all its terms. `adds_kw` is what the design event adds to the sum."""
-        values, checked, absent = summed
+        values, checked, absent, _ = summed
         terms, is_open = self._terms(tried, values.draw_kw, summed, state), tried > CLOSED
         unlisted_kw = checked.over_listing.excess_kw
         event_kw = adds_kw.clip(0) + highest_within(
@@ -222,7 +229,7 @@ class CapCheck:
         They may store all their sun, and a fallback may leave too little charging to absorb any of the
         design event, or of their spread.
         """
-        values, checked, _ = summed
+        values, checked, *_ = summed
         load_kw = np.maximum(values.expected_load_kw(now), values.demand_kw)
         unabsorbed = values._replace(
             draw_kw=np.array([load_kw, values.draw_kw[-1]]),
@@ -269,10 +276,16 @@ class CapCheck:
         metering: Metering,
     ) -> CheckDecision:
         """Each slot is checked by itself. If nothing that the rule offered passes in one, it is refused."""
-        cap_kw, safety, (values, checked, absent) = caps_kw(outlook), self._feeder.safety, summed
+        cap_kw, safety, (values, checked, absent, _) = caps_kw(outlook), self._feeder.safety, summed
         tried = np.array([unpack(candidate.firm) for candidate in trial.candidates])
         adds_kw = values.event_adds_kw()
         adds_kw[[_TOP, _RIVAL]] = adds_kw[[_TOP, _RIVAL]].max(0)
+        all_cut_off = self._fallback_terms(summed, state, outlook.now)
+        summed = summed._replace(
+            fallback=unpack(
+                self._limit(outlook, np.full(DAY, OPEN), all_cut_off, np.zeros(DAY)).fallback_allowance
+            )
+        )
         candidates = self._firm_candidates(tried, adds_kw, summed, state, outlook.now)
         firm = offered = highest_safe(candidates, cap_kw, safety, checked.kwh, absent.kwh)
         if trial.offered < len(trial.candidates):
@@ -292,9 +305,9 @@ class CapCheck:
 
         guessed = idle._replace(absent_load_kw=idle.absent_load_kw + absent.hidden_kw)
         discharge = required_discharge(cap_kw, load_kw, guessed, checked.kwh)
-        limit = self._limit(
-            outlook, firm.allowance, self._fallback_terms(summed, state, outlook.now), discharge
-        )
+        limit = self._limit(outlook, firm.allowance, all_cut_off, discharge)
+        tags = [site_tag(site_id) for site_id in state.having_missed(LIMITS_IN_USE)]
+        limit = replace(limit, cut_off=np.array(tags, "<u4").tobytes())
         limit = replace(limit, bold_allowance=pack(bold.allowance)) if bold else limit
         state_after, result = dump_state(state.after(limit)), _result(offered.terms, bold, cap_kw, safety)
         if (offered.terms.total_kw(safety) <= cap_kw).all():
@@ -306,6 +319,7 @@ class CapCheck:
     def _without_a_sum(self, state: CheckState, outlook: RoundInputs, doubt: Alarm | None) -> CheckDecision:
         """A refusal, whose limit keeps the inequality with every farm absent and at its peak."""
         cap_kw, safety, held = caps_kw(outlook), self._feeder.safety, state.any_allowance()
+        state = replace(state, sums_missed={})  # This outcome lists nobody as cut off.
         nobody, everyone = self._roster.split(state.peaks, ())
 
         def terms_at(allowance: Floats) -> Terms:
@@ -348,12 +362,16 @@ class CapCheck:
         self, state: CheckState, outlook: RoundInputs, summed: _Sum, ids: Sequence[str], metering: Metering
     ) -> CheckState:
         """The state with what this sum shows of the last hour's miss, the design event and the meters."""
-        (values, checked, absent), now = summed, outlook.now
+        (values, checked, absent, _), now = summed, outlook.now
         misses_kw = unpack(state.misses_kw) if state.misses_kw else np.zeros(DAY)
         misses_kw[slots_from(now)[-INTERVALS_PER_HOUR:]] = max(values.miss_kw(now) - self._noise_kw, 0.0)
         adds_kw = values.event_adds_kw()
         worst = np.where(adds_kw[_RIVAL] > adds_kw[_TOP], _rival_shifts(state, now), state.worst_shifts())
         state = replace(state, misses_kw=pack(misses_kw), worst_shift=pack(worst))
+        missing = sorted(self._roster.missing_from(ids), key=lambda i: -state.sums_missed.get(i, 0))
+        state = replace(
+            state, sums_missed={i: state.sums_missed.get(i, 0) + 1 for i in missing[:MOST_CUT_OFF]}
+        )
         unreported, _ = self._roster.split(state.peaks, [i for i in ids if i not in state.peaks])
         state = alarms.with_forecast(state, values, now, unreported.scale_kw, self._noise_kw)
         if not len(values.last_hour_kw) or not metering.is_in_the_sum:

@@ -50,6 +50,7 @@ class SafetyLimits(msgspec.Struct, frozen=True):
     bold_allowance: bytes = b""  # as `allowance`, for the version's bold one; empty if it is the same
     fallback_slope: bytes = b""  # by how much `fallback_allowance` falls if the feeder's load doubles
     fallback_life: int = FALLBACK_LIFE  # intervals; fewer if a deep cut has been announced
+    cut_off: bytes = b""  # the `site_tag` of each farm that must keep to its fallback even if it hears this
 
 
 class OperatingEnvelope(NamedTuple):

@@ -14,7 +14,12 @@ inequality again by itself, for a feeder whose load has grown as its own has, an
 
 So a battery adds at most that many kW to its farm's load, and less by whatever the load is above the usual.
 The version's firm limit, and the share, hold as well. It ends early, where a cut below the firm cap starts.
+
+An outcome lists the farms that have long been missing from the sums. One that comes back keeps to its
+fallback until a sum has had it again, so the check need reserve no more than that for them.
 """
+
+import zlib
 
 import numpy as np
 from msgspec.structs import replace
@@ -42,6 +47,16 @@ def with_fallback(
         fallback_slope=pack(slope),
         fallback_life=min(deep_cuts, default=FALLBACK_LIFE),
     )
+
+
+def site_tag(site_id: str) -> int:
+    """32 bits that stand for a farm in `SafetyLimits.cut_off`. A clash only makes a farm more careful."""
+    return zlib.crc32(site_id.encode())
+
+
+def is_listed(site_id: str, limits: SafetyLimits) -> bool:
+    """Whether these limits were checked with the farm taken to be cut off."""
+    return site_tag(site_id) in np.frombuffer(limits.cut_off, "<u4", len(limits.cut_off) // 4)
 
 
 def within_fallback(

@@ -117,6 +117,15 @@ class Roster:
             texts.append(f"more farms report peaks beyond their listed connections: {more}")
         return tuple(Alarm(AlarmKind.BEYOND_CONNECTION, text) for text in texts)
 
+    def missing_from(self, checked: Iterable[str]) -> list[str]:
+        """The farms with batteries that are not among these."""
+        return sorted(i for i in self._index.keys() - set(checked) if self._kwh[self._index[i]])
+
+    def batteries_of(self, site_ids: Iterable[str]) -> Group:
+        """These farms, with no load."""
+        rows = self._rows(site_ids)
+        return Group(self._kwh[rows], self._kw[rows], self._scale_kw[rows], np.zeros((len(rows), DAY_PARTS)))
+
     def split(self, peaks: Mapping[str, bytes], checked: Iterable[str]) -> tuple[Group, Group]:
         """The checked farms and the rest."""
         peaks_kw = np.repeat(settings.UNREPORTED_PEAK * self._scale_kw[:, None], DAY_PARTS, axis=1)

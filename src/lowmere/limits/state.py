@@ -10,6 +10,7 @@ from lowmere.grid.site import DAY
 from lowmere.limits.envelope import SafetyLimits
 from lowmere.limits.scales import CLOSED, FALLBACK_LIFE
 
+MOST_CUT_OFF = 2048  # farms that an outcome lists, at four bytes each; any more are reserved for in full
 LIMITS_IN_USE = 4  # a farm that missed more outcomes than this is in fallback
 _ALL_CLOSED = pack(np.full(DAY, CLOSED))
 
@@ -37,6 +38,7 @@ class CheckState(msgspec.Struct, frozen=True):
     reconciliation: Reconciliation = Reconciliation()
     forecasts_kw: tuple[bytes, ...] = ()  # of the last few sums: mean load and recent rise, by slot
     uninstalled_load: bytes = b""  # `Uninstalled.measured`
+    sums_missed: dict[str, int] = {}  # in a row, by each of the farms that missed the last
 
     def worst_shifts(self) -> NDArray[np.intp]:
         """`worst_shift` as an array."""
@@ -46,9 +48,17 @@ class CheckState(msgspec.Struct, frozen=True):
         """The most that a farm which is not in fallback can hold."""
         return _highest(_ALL_CLOSED, *self.allowances)
 
+    def any_fallback(self) -> Floats:
+        """The highest fallback allowance that a farm can hold."""
+        return _highest(_ALL_CLOSED, *self.daily_fallbacks.values())
+
+    def having_missed(self, sums: int) -> list[str]:
+        """The farms that have missed at least so many sums in a row."""
+        return [site_id for site_id, missed in self.sums_missed.items() if missed >= sums]
+
     def any_allowance(self) -> Floats:
         """The most that any farm can hold, however long it has been silent."""
-        return _highest(_ALL_CLOSED, *self.allowances, *self.daily_fallbacks.values())
+        return np.maximum(self.recent_allowance(), self.any_fallback())
 
     def after(self, limit: SafetyLimits) -> "CheckState":
         """The state once `limit` has been issued."""

@@ -18,6 +18,7 @@ from lowmere.lab.checker.signals import HeardSignals
 from lowmere.lab.checker.steps import SLACK_KW, Limits, Steps
 from lowmere.lab.plant.feeder_meter import STEP_S, STEPS
 from lowmere.lab.run.history import Dispatched
+from lowmere.limits.fallback import is_listed
 from lowmere.limits.scales import CLOSED
 from lowmere.protocol.messages import Signal
 from lowmere.protocol.outcome import Outcome
@@ -177,6 +178,8 @@ class DispatchCheck:
         return max(firm, min(float(unpack(each)[interval % DAY]) for each in both)) if all(both) else firm
 
     def _has_missed_a_round(self, outcome: Outcome, interval: int) -> bool:
+        if is_listed(self._site.site_id, outcome.limit):
+            return True
         return self._rounds_of_silence(interval) >= 1 + WAIT_ROUNDS * (self.open_round == outcome.round + 1)
 
     def _rounds_of_silence(self, interval: int) -> float:

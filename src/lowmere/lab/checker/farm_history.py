@@ -26,7 +26,8 @@ from lowmere.lab.run.history import (
     Synchronised,
 )
 from lowmere.learning.update import PARAMETERS
-from lowmere.limits.scales import DAY_PARTS
+from lowmere.limits.fallback import is_listed
+from lowmere.limits.scales import CLOSED, DAY_PARTS
 from lowmere.protocol.codec import Malformed, encode
 from lowmere.protocol.messages import (
     Ack,
@@ -234,6 +235,15 @@ class FarmHistory:
             if self._site_id in self._data.checked[self._feeder_id, round]:
                 continue
             now, policy = self._data.start_of(round), evidence.policy
+            if is_listed(self._site_id, evidence.limit):  # Even if it hears, it keeps to its fallback.
+                observed = self._observed.rounds[round]
+                charging_kw = self._charging_kw(unpack(evidence.limit.fallback_allowance), round)
+                draw_kw = meter.bold_cases_kw(now, np.full((1, DAY), CLOSED))[0].clip(0) + charging_kw
+                observed.unchecked_kw += draw_kw
+                observed.unchecked_bold_kw += draw_kw
+                observed.charging_kw += charging_kw
+                observed.charging_bold_kw += charging_kw
+                continue
             if policy:
                 observed = self._observed.rounds[round]
                 observed.unchecked_kw += meter.worst_cases_kw(now, [policy])[0]
@@ -251,7 +261,8 @@ class FarmHistory:
         """The published allowance, or what this farm would go on with if it never heard of that."""
         for earlier in range(round - 1, round - FALLBACK_DAYS * DAY // INTERVALS_PER_HOUR, -1):
             if held := self._acknowledged.get(earlier):
-                limit = held.limit.allowance if earlier == round - 1 else held.limit.fallback_allowance
+                is_current = earlier == round - 1 and not is_listed(self._site_id, held.limit)
+                limit = held.limit.allowance if is_current else held.limit.fallback_allowance
                 return np.maximum(allowance, np.minimum(unpack(held.policy.allowances.firm), unpack(limit)))
         return allowance
 

@@ -6,6 +6,7 @@ from msgspec.structs import replace
 from lowmere.grid.arrays import pack, unpack
 from lowmere.grid.site import DAY
 from lowmere.grid.tariff import RoundInputs, UsualPrices
+from lowmere.limits.fallback import is_listed
 from lowmere.limits.safety_limits import share_scale
 from lowmere.limits.scales import CLOSED
 from lowmere.protocol.farm.local import ActiveLimits
@@ -71,7 +72,9 @@ class LimitSelector:
             return ActiveLimits(STARTING_POLICY, None, outlook, fallback=True)
         limit = self._trust.limit
         # A missed round may have brought a lower cap. The version stays, but within fallback's allowance.
-        has_missed_round = bool(limit) and self._has_missed_this_round(moment, open_wait_s)
+        has_missed_round = limit is not None and (
+            self._has_missed_this_round(moment, open_wait_s) or is_listed(self._trust.site.site_id, limit)
+        )
         if limit and self.is_charging_held:
             closed = pack(np.full(DAY, CLOSED))
             limit = replace(limit, allowance=closed, fallback_allowance=closed, bold_allowance=b"")
