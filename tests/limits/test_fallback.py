@@ -9,11 +9,12 @@ from lowmere.grid.history import WEEK
 from lowmere.grid.site import DAY, Battery, Site
 from lowmere.grid.tariff import UsualPrices, prices
 from lowmere.limits.envelope import SafetyLimits
-from lowmere.limits.fallback import with_fallback
+from lowmere.limits.fallback import is_listed, with_fallback
 from lowmere.limits.scales import CLOSED, OPEN
 from lowmere.limits.state import CheckState
 from lowmere.protocol.policy import STARTING_POLICY
 from lowmere.protocol.settings import Prices, TemporaryCap, outlook_at
+from tests.limits.test_check import World
 from tests.one_farm import Farm
 
 NOW = 20_000 * DAY
@@ -118,3 +119,12 @@ def test_a_cut_off_farm_plans_by_the_last_prices_and_then_by_the_usual_ones():
     bought, sold = prices(usual.after(last), NOW + 7 * DAY, 4 * DAY)
     assert bought[:DAY] == pytest.approx(0.25) and not sold.any()
     assert bought[DAY:] == pytest.approx(np.tile(0.8 * CHEAP_FIRST + 0.2 * 0.25, 3), abs=0.005)
+
+
+def test_long_absent_farms_are_listed_before_less_is_reserved_for_them_and_unlisted_on_their_return():
+    world, silent = World().run(1), range(0, 24, 2)
+    world.run(5, silent).run(1)
+    listed = [[i for i in range(24) if is_listed(world.ids[i], each.limit)] for each in world.decisions]
+    assert listed == [[]] * 4 + [list(silent)] * 2 + [[]]
+    night_kw = [unpack(each.verdict.terms["absent_charging_kw"])[8] for each in world.decisions[4:6]]
+    assert night_kw[1] < 0.7 * night_kw[0]

@@ -106,3 +106,17 @@ def test_a_farm_that_misses_a_round_keeps_its_version_but_charges_less():
     full, held = (one_farm.dispatch(world.farms[ONE], at(3), FIRST + 8, reading) for world in (heard, deaf))
     assert (held.version, held.fallback) == (2, False)
     assert held.battery_kw < 0.5 * full.battery_kw
+
+
+def test_a_farm_that_an_outcome_lists_as_cut_off_keeps_to_its_fallback_until_a_sum_has_it_again():
+    world = World()
+    linked, world.network = (
+        world.network,
+        lambda site, m: [] if site == ONE and isinstance(m, MaskedShare) else [m],
+    )
+    for round in range(1, 5):
+        world.play(round)
+        assert world.farms[ONE].limits.active_limits(at(round)).has_missed_round == (round == 4)
+    world.network = linked
+    world.play(5)
+    assert not world.farms[ONE].limits.active_limits(at(5)).has_missed_round
