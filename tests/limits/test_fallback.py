@@ -123,8 +123,8 @@ def test_a_cut_off_farm_plans_by_the_last_prices_and_then_by_the_usual_ones():
 
 def test_long_absent_farms_are_listed_before_less_is_reserved_for_them_and_unlisted_on_their_return():
     world, silent = World().run(1), range(0, 24, 2)
-    world.run(5, silent).run(1)
+    world.run(3, silent).run(1)
     listed = [[i for i in range(24) if is_listed(world.ids[i], each.limit)] for each in world.decisions]
-    assert listed == [[]] * 4 + [list(silent)] * 2 + [[]]
-    night_kw = [unpack(each.verdict.terms["absent_charging_kw"])[8] for each in world.decisions[4:6]]
+    assert listed == [[]] * 2 + [list(silent)] * 2 + [[]]
+    night_kw = [unpack(each.verdict.terms["absent_charging_kw"])[8] for each in world.decisions[2:4]]
     assert night_kw[1] < 0.7 * night_kw[0]

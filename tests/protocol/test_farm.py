@@ -116,7 +116,7 @@ def test_a_farm_that_an_outcome_lists_as_cut_off_keeps_to_its_fallback_until_a_s
     )
     for round in range(1, 5):
         world.play(round)
-        assert world.farms[ONE].limits.active_limits(at(round)).has_missed_round == (round == 4)
+        assert world.farms[ONE].limits.active_limits(at(round)).has_missed_round == (round > 1)
     world.network = linked
     world.play(5)
     assert not world.farms[ONE].limits.active_limits(at(5)).has_missed_round

@@ -27,7 +27,7 @@ from lowmere.limits.peaks import MOST_ROUNDED_DOWN
 from lowmere.limits.reserve import absent_terms, highest_within, load_shape, stale_charging_kw
 from lowmere.limits.safety_limits import required_discharge, share_scale
 from lowmere.limits.scales import CLOSED, OPEN
-from lowmere.limits.state import LIMITS_IN_USE, MOST_CUT_OFF, CheckState, dump_state, load_state
+from lowmere.limits.state import CUT_OFF_AFTER, MOST_CUT_OFF, CheckState, dump_state, load_state
 from lowmere.limits.uninstalled import Uninstalled
 from lowmere.limits.worst_case import CheckVector, check_layout, read_check_vector
 from lowmere.secagg.layout import SumLayout
@@ -188,8 +188,8 @@ class CapCheck:
             absent, tried, state.any_allowance(), self._feeder.design_rise, self._shift, shape
         )
         stale_kw = stale_charging_kw(checked, tried, state.recent_allowance())
-        # The last outcome listed these too, so none that they can be running gives them more than a fallback.
-        cut_off = self._roster.batteries_of(state.having_missed(LIMITS_IN_USE + 1))
+        # The last outcome listed these too, and any older one leaves a farm only its fallback.
+        cut_off = self._roster.batteries_of(state.having_missed(CUT_OFF_AFTER + 1))
         unusable_kw = cut_off.charging_kw(np.maximum(tried, state.any_allowance()))
         unusable_kw -= cut_off.charging_kw(
             np.maximum(np.minimum(tried, summed.fallback), state.any_fallback())
@@ -306,7 +306,7 @@ class CapCheck:
         guessed = idle._replace(absent_load_kw=idle.absent_load_kw + absent.hidden_kw)
         discharge = required_discharge(cap_kw, load_kw, guessed, checked.kwh)
         limit = self._limit(outlook, firm.allowance, all_cut_off, discharge)
-        tags = [site_tag(site_id) for site_id in state.having_missed(LIMITS_IN_USE)]
+        tags = [site_tag(site_id) for site_id in state.having_missed(CUT_OFF_AFTER)]
         limit = replace(limit, cut_off=np.array(tags, "<u4").tobytes())
         limit = replace(limit, bold_allowance=pack(bold.allowance)) if bold else limit
         state_after, result = dump_state(state.after(limit)), _result(offered.terms, bold, cap_kw, safety)

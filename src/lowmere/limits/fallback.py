@@ -15,7 +15,7 @@ inequality again by itself, for a feeder whose load has grown as its own has, an
 So a battery adds at most that many kW to its farm's load, and less by whatever the load is above the usual.
 The version's firm limit, and the share, hold as well. It ends early, where a cut below the firm cap starts.
 
-An outcome lists the farms that have long been missing from the sums. One that comes back keeps to its
+An outcome lists the farms that have missed two sums or more. One that comes back keeps to its
 fallback until a sum has had it again, so the check need reserve no more than that for them.
 """
 

@@ -10,6 +10,7 @@ from lowmere.grid.site import DAY
 from lowmere.limits.envelope import SafetyLimits
 from lowmere.limits.scales import CLOSED, FALLBACK_LIFE
 
+CUT_OFF_AFTER = 2  # sums missed in a row. One alone is an ordinary dropped connection
 MOST_CUT_OFF = 2048  # farms that an outcome lists, at four bytes each; any more are reserved for in full
 LIMITS_IN_USE = 4  # a farm that missed more outcomes than this is in fallback
 _ALL_CLOSED = pack(np.full(DAY, CLOSED))
