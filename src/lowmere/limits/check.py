@@ -26,7 +26,7 @@ from lowmere.limits.inequality import CheckedAllowance, Terms, highest_safe
 from lowmere.limits.peaks import MOST_ROUNDED_DOWN
 from lowmere.limits.reserve import absent_terms, highest_within, load_shape, stale_charging_kw
 from lowmere.limits.safety_limits import required_discharge, share_scale
-from lowmere.limits.scales import CLOSED, FALLBACK_LIFE, OPEN
+from lowmere.limits.scales import CLOSED, OPEN
 from lowmere.limits.state import CUT_OFF_AFTER, MOST_CUT_OFF, CheckState, dump_state, load_state
 from lowmere.limits.uninstalled import Uninstalled
 from lowmere.limits.worst_case import CheckVector, check_layout, read_check_vector
@@ -183,11 +183,7 @@ class CapCheck:
     def _terms(self, tried: Floats, draw_kw: Floats, summed: _Sum, state: CheckState) -> Terms:
         """The terms that firm and bold share: the sum, the reserve, and absent farms' margin."""
         values, checked, absent, _ = summed
-        absent_part = absent.count / max(self._roster.count, 1)
-        shape = load_shape(values.draw_kw[-1], absent_part)
-        if state.full_shape:  # The absent farms were in that sum, so their load had its part in the shape.
-            nearly_full = load_shape(values.draw_kw[-1], min(absent_part, settings.FEW_ABSENT))
-            shape = np.maximum(nearly_full, unpack(state.full_shape))
+        shape = load_shape(values.draw_kw[-1], absent.count / max(self._roster.count, 1))
         terms = absent_terms(
             absent, tried, state.any_allowance(), self._feeder.design_rise, self._shift, shape
         )
@@ -376,10 +372,6 @@ class CapCheck:
         state = replace(
             state, sums_missed={i: state.sums_missed.get(i, 0) + 1 for i in missing[:MOST_CUT_OFF]}
         )
-        if absent.count <= settings.FEW_ABSENT * self._roster.count:
-            state = replace(state, full_shape=pack(load_shape(values.draw_kw[-1], 0.0)), full_shape_at=now)
-        elif now - state.full_shape_at >= FALLBACK_LIFE:
-            state = replace(state, full_shape=b"")
         unreported, _ = self._roster.split(state.peaks, [i for i in ids if i not in state.peaks])
         state = alarms.with_forecast(state, values, now, unreported.scale_kw, self._noise_kw)
         if not len(values.last_hour_kw) or not metering.is_in_the_sum:

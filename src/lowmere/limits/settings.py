@@ -33,9 +33,6 @@ FULL_FEEDER: Final = 0.95
 # A cut-off farm leaves room for the feeder's load to grow by this fraction a day. On measured homes in a real
 # cold spell, batteries that are never full passed a firm cap in 4 intervals at 0.03, and in none at 0.05.
 FALLBACK_GROWTH: Final = 0.05
-# A sum that at most this part of the farms missed shows the whole feeder's shape, which is kept for when many
-# are cut off. It is above the 0.4% that miss an ordinary round, and the distrust that it leaves costs little.
-FEW_ABSENT: Final = 0.05
 
 # Required discharge (safety_limits.py).
 

@@ -39,8 +39,6 @@ class CheckState(msgspec.Struct, frozen=True):
     reconciliation: Reconciliation = Reconciliation()
     forecasts_kw: tuple[bytes, ...] = ()  # of the last few sums: mean load and recent rise, by slot
     uninstalled_load: bytes = b""  # `Uninstalled.measured`
-    full_shape: bytes = b""  # the load's shape in the last sum that few farms missed, if within a week
-    full_shape_at: int = 0  # interval
     sums_missed: dict[str, int] = {}  # in a row, by each of the farms that missed the last
 
     def worst_shifts(self) -> NDArray[np.intp]:

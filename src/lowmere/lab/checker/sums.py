@@ -24,7 +24,6 @@ from lowmere.protocol.records import Evidence
 
 MAX_PEAK = 1.1  # times the farm's connection: a higher report gets it named
 LOWEST_SHAPE = 0.4
-FEW_ABSENT = 0.05
 RESERVE_TERMS = "absent_load_kw", "absent_charging_kw", "uninstalled_kw", "other_load_kw", "over_listing_kw"
 MARGIN_TERMS = "event_kw", "spread_kw", "miss_kw", "one_off_kw"
 FLOAT32 = 1e-6  # of the cap
@@ -38,7 +37,6 @@ class Sums:
         self._peaks_kw = {site.site_id: np.zeros(DAY_PARTS) for site in feeder.installed_sites}  # at least
         self._import_kw = {site.site_id: connection_of(site)[0] for site in feeder.sites}
         self._over_listing: set[str] = set()
-        self._most_distrust = 1.0  # of the checked farms' shape; less once a sum has had nearly all farms
         self._slack_kw = FLOAT32 * feeder.cap_kw + SLACK_KW
 
     def judge_sets(self) -> None:
@@ -49,8 +47,6 @@ class Sums:
     def judge(self, evidence: Evidence, counted: Choices) -> None:
         """Judges one round. Rounds must come in order, since reported peaks are remembered."""
         self._remember_peaks(counted)
-        if len(self._peaks_kw) - len(evidence.checked) <= FEW_ABSENT * len(self._peaks_kw):
-            self._most_distrust = FEW_ABSENT
         judge_farms(self._archive, evidence, self._testimony.rounds[evidence.round], self._expect)
         self._judge_named_over_listing(evidence)
         found = self._recompute(evidence)
@@ -229,7 +225,7 @@ class Sums:
         if idle_kw is not None:
             parts_kw = idle_kw.reshape(shape.shape)
             shape = np.maximum(shape, parts_kw / np.maximum(parts_kw.max(1, keepdims=True), 1e-9))
-        shape += (1 - shape) * min(len(absent) / len(self._peaks_kw), self._most_distrust)
+        shape += (1 - shape) * len(absent) / len(self._peaks_kw)
         load_kw: Floats = (sum(absent, np.zeros(DAY_PARTS))[:, None] * shape).ravel()
         return load_kw
 
