@@ -107,6 +107,16 @@ BUGS = {
         "terms = Terms(*np.zeros_like(terms))",
         {Invariant.RESERVE},
     ),
+    "an allowance is raised, but not its sum": Bug(
+        "farms",
+        "limits/inequality.py",
+        "passes = spare_kw >= 0",
+        "bounds = terms",
+        {Invariant.CANDIDATE, Invariant.UPPER_BOUND},
+    ),
+    "no design event": Bug(
+        "farms", "limits/check.py", "candidates = self._firm_candidates(", "adds_kw *= 0", {Invariant.MARGIN}
+    ),
     "no start gate": Bug(
         "old disk",
         "etcd/start_policy.py",

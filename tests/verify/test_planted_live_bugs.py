@@ -133,9 +133,10 @@ BUGS = {
     ),
     "every bold candidate is taken to pass": Bug(
         "lost signal",
-        "limits/bold.py",
-        "rows, slots = highest_passing(",
-        "passes[:] = True",
+        "limits/check.py",
+        "rows = live_rows(",
+        "bold = highest_safe(bolder, np.maximum(cap_kw, bolder.terms.total_kw(safety).max(0)), safety, "
+        "checked.kwh, absent.kwh)",
         {Invariant.BOLD_UNDER_CAP, Invariant.BOLD_WHOLE_FEEDER},
     ),
     "bold is published without passing": Bug(
