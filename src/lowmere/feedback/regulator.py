@@ -4,7 +4,7 @@ The level is one number for all farms. From 1 down to 0 it scales their charging
 asks their batteries to take on that part of their load. The cap applies to an interval's mean, so
 
     aim    = (1 - margin) * cap
-    target = aim - max((mean so far - aim) * covered / left, -CATCH_UP * cap)
+    target = aim - max(mean so far - aim, 0) * covered / left
     effect <- effect + gain * (target - draw - what earlier levels have yet to change)
 
 where `effect` is the level in kW: times the bold charging above 0, and FULL_DISCHARGE * cap below.
@@ -72,9 +72,7 @@ class Regulator:
         )
         aim_kw = (1 - margin(lag_s)) * cap_kw
         left_s = max(INTERVAL_S - now_s % INTERVAL_S, settings.LEAST_LEFT_S)
-        target_kw = aim_kw - max(
-            (mean_kw - aim_kw) * covered_s / left_s, -settings.CATCH_UP * cap_kw * (self.level > 0)
-        )
+        target_kw = aim_kw - max(mean_kw - aim_kw, 0.0) * covered_s / left_s
 
         # After a sudden load, taking back charging that nobody uses would cut nothing.
         if self._last_kw <= cap_kw and draw_kw > settings.SUDDEN * cap_kw:

@@ -1,29 +1,51 @@
 """Every tuned number of the cap check and the live loop, with the evidence for it.
 
-The operator's own settings, the safety factor and the design event, are fields of `Feeder`.
+The operator's own settings, the safety factor and the design event, are fields of `Feeder`. Thresholds that
+only decide when an alarm is raised stand beside their alarms.
+
+Shares are of the optimum, and are from journal/one-inequality.md. "Tested" means that a test in tests/limits
+or tests/live_loop fails without the mechanism. "Chosen" means that nothing has shown the value to matter.
 """
 
 from typing import Final
 
-# The margin (inequality.py).
+# The margin (inequality.py, check.py).
 
+# Standard deviations of the farms' own draws. At 3, 30 homes gain 0.05 and 269 gain 0.01. Tested.
 SPREAD_SIGMAS: Final = 4.0
+# Times the last hour's miss. After a shock, measured homes reached 1.11 of the cap at 0, 1.02 at 2, and
+# 0.97 at 3. From 2 to 3 costs them 0.03. Tested.
 MISS_FACTOR: Final = 3.0
+# Average farms' peaks. With none, 15 homes breached; at 2.5, two of 18 feeders of 8 homes did. Tested.
 ONE_OFF_FARMS: Final = 2.5
+# Intervals that count as recent or near: for a miss, the level of demand, and a jump. Applying a miss to the
+# whole day cost 0.005 and was no safer.
 RECENT: Final = 8
 
 # A farm's import limit and its replay of the week (envelope.py, load_jumps.py).
 
+# Intervals by which a routine may move within the baseline, as at a clock change. With no such room, homes
+# breached after a shock (1.03 against 0.99), and 900 dairy farms lost 0.016. Tested.
 ROUTINE_SLACK: Final = 4
+# Of the battery's kW: the most of that room. At 2 no share moved by over 0.003, but a limit could then be
+# beyond the battery's reach, which tests/hard_fleets/test_dirty_meters.py forbids.
+MOST_LIFT: Final = 0.5
+# Times the usual demand. Without backing off, 900 dairy farms lost 0.014, and a shock would have breached
+# on 3 days of 12 and not on none. 1.15 and 1.5 gave the same within 0.003 there. Tested.
 BACK_OFF_FROM: Final = 1.3
+# A large load is the root of this times the cap, in kW; JUMP_SIZES scales it down for a jump's first day, and
+# up for a load that comes and goes. See journal/load-jumps.md and tests/hard_fleets/test_load_jumps.py.
 LARGE_LOAD_KW_PER_CAP: Final = 20.0
 JUMP_SIZES: Final = 4.0
 
 # The reserve for farms that are not in the sum (reserve.py, fleet_bounds.py).
 
-ABSENT_SPREAD: Final = 0.25
-LOWEST_SHAPE: Final = 0.4
-MISSING_THE_OUTCOME: Final = 0.1
+ABSENT_SPREAD: Final = 0.25  # of its peak: the standard deviation of an absent farm's load. Tested.
+LOWEST_SHAPE: Final = 0.4  # of its peak: the least that it is taken to draw. See journal/reserve.md.
+MISSING_THE_OUTCOME: Final = 0.1  # of the checked farms: as many as are expected to be late. Tested.
+# A farm that never reported has a peak of UNREPORTED_PEAK times its share or its battery's kW. Together, such
+# farms are taken to fill the feeder to FULL_FEEDER, each up to UNREPORTED_MOST times another's peak. Without
+# the second guess, 200 farms whose largest were never heard breached 21 times: see journal/hard-fleets.md.
 UNREPORTED_PEAK: Final = 1.5
 UNREPORTED_MOST: Final = 3.0
 FULL_FEEDER: Final = 0.95
@@ -34,45 +56,51 @@ FULL_FEEDER: Final = 0.95
 # cold spell, batteries that are never full passed a firm cap in 4 intervals at 0.03, and in none at 0.05.
 FALLBACK_GROWTH: Final = 0.05
 
-# Required discharge (safety_limits.py).
+# Required discharge (safety_limits.py). The hard fleets with deep caps need it: see journal/hard-fleets.md.
 
-DISCHARGE_FROM: Final = 0.98
-DISCHARGE_GAIN: Final = 2.0
-DISCHARGEABLE: Final = 0.025
-MAX_DEMAND_LEVEL: Final = 1.25
+DISCHARGE_FROM: Final = 0.98  # of the cap. Chosen.
+DISCHARGE_GAIN: Final = 2.0  # times the excess is asked for, since some batteries are empty. Chosen.
+DISCHARGEABLE: Final = 0.025  # of hearing farms' kWh: if cancelling takes more, no load is shaved. Chosen.
+MAX_DEMAND_LEVEL: Final = 1.25  # a higher ratio of recent to usual demand is a shifted routine. Chosen.
 
-# The search (search.py). These can cost saving, but can't cause a breach.
+# The search (search.py). Its points are judged by the inequality, so these only move the saving.
 
-NEAR_STEP: Final = 0.025
-FAR_STEP: Final = 0.2
-LOWEST_CENTRE: Final = -0.3
-LEAST_SLOPE: Final = 0.4
-MOST_LIFT: Final = 0.5
+NEAR_STEP: Final = 0.025  # of the cap, from the first point to the second. 0.012 lost 0.004.
+FAR_STEP: Final = 0.2  # and to the third. At 0.12, a first round on 12 farms closed most slots.
+LOWEST_CENTRE: Final = -0.3  # kW per kWh. -0.15 gave the same within 0.002.
+LEAST_SLOPE: Final = 0.4  # of the batteries' kWh: the flattest that the draw is taken to be. 0.7 is as good.
 
-METER_ERROR: Final = 0.01
-METER_MISMATCH: Final = 0.04
-SMALL_DRAW: Final = 0.1
-SILENT_S: Final = 12.0
-STUCK_S: Final = 14.0
-LATE_S: Final = 20.0
-TRIMMED_READINGS: Final = 5
-STILL: Final = 0.0025
-MOST_DRAW: Final = 2.0
-CONTRADICTING: Final = 3.0
-NOISE_SIGMAS: Final = 5.0
-MAX_ABSENT_ERROR: Final = 0.06
-ABSENT_UNLIKE: Final = 2.0
-MOST_AT_FIRST: Final = 0.3
-MOST_LEARNED: Final = 0.1
-OTHER_LOAD_GAIN: Final = 0.3
-CONFIRMING_PART: Final = 0.8
-MOST_BIAS: Final = 0.15
-BIAS_FADE: Final = 0.98
-PRIOR_HOURS: Final = 0.5
-MARGIN_PER_S: Final = 0.001
-GAIN: Final = 0.35
-SUDDEN: Final = 1.03
-CATCH_UP: Final = 0.005
-FULL_DISCHARGE: Final = 0.6
-LEAST_LEFT_S: Final = 90.0
-SLOW_BATTERIES: Final = 0.1
+# Feeder meters, each by itself and against the others (feedback/meter_monitor.py, docs/live-loop.md).
+
+METER_ERROR: Final = 0.01  # a sound meter's own error, as a fraction. Tested.
+METER_MISMATCH: Final = 0.04  # a difference from another meter, or the farms, that shows a fault. Chosen.
+SMALL_DRAW: Final = 0.1  # of the cap: too little to judge a meter by, or to scale a level by. Chosen.
+SILENT_S: Final = 12.0  # with no new reading: two signals' time, and a little more. Chosen.
+STUCK_S: Final = 14.0  # of one value, which a live feeder never holds. 12 passes the tests too.
+LATE_S: Final = 20.0  # from a reading's being taken until it arrives; and a comparison's memory. Chosen.
+TRIMMED_READINGS: Final = 5  # whose trimmed mean takes out noise, and a spike at one meter. 3 fails a test.
+STILL: Final = 0.0025  # of the cap: a meter that stays within this while another moves is frozen. Tested.
+MOST_DRAW: Final = 2.0  # of the cap: more than any allowance and any load together reach. Tested.
+CONTRADICTING: Final = 3.0  # times another meter's reading, at which one above MOST_DRAW is dropped. Chosen.
+
+# Meters against the farms' summed draw (feedback/reconciliation.py, for_feedback.py).
+
+NOISE_SIGMAS: Final = 5.0  # of the sum's noise, which has a long upper tail. Tested.
+MAX_ABSENT_ERROR: Final = 0.06  # of the cap: a wider range of the farms' draw has no useful middle. Tested.
+ABSENT_UNLIKE: Final = 2.0  # so that once half the farms are absent, the rest say nothing of them. Tested.
+MOST_AT_FIRST: Final = 0.3  # of the cap: other load that is believed when an hour is first seen. Tested.
+MOST_LEARNED: Final = 0.1  # of the cap: by which a later day can raise it. Chosen.
+OTHER_LOAD_GAIN: Final = 0.3  # the part of an hour's error that is learned. Tested.
+CONFIRMING_PART: Final = 0.8  # of the farms' draw, which a doubted meter must read again. Tested.
+MOST_BIAS: Final = 0.15  # a larger correction could cost more than keeping to firm limits does. Tested.
+BIAS_FADE: Final = 0.98  # an hour: of the evidence on a bias, and of one that no sum shows. Tested.
+PRIOR_HOURS: Final = 0.5  # at the cap: the evidence that a new meter is taken to have for it. Chosen.
+
+# The regulator (feedback/regulator.py, feedback/response_time.py, journal/slow-batteries.md).
+
+MARGIN_PER_S: Final = 0.001  # of the cap, for each second until batteries answer a reading. Tested.
+GAIN: Final = 0.35  # the part of an error that is corrected at each level, while under the cap. Chosen.
+SUDDEN: Final = 1.03  # of the cap: more than a reading's noise can explain. Chosen.
+FULL_DISCHARGE: Final = 0.6  # of the cap: roughly what level -1 takes off a feeder near its cap. Chosen.
+LEAST_LEFT_S: Final = 90.0  # or noise would be chased ever harder as the interval ends. Chosen.
+SLOW_BATTERIES: Final = 0.1  # of the batteries' kW: so few slow ones can't make the feeder swing. Chosen.
