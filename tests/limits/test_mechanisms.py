@@ -122,6 +122,15 @@ def test_a_small_feeder_keeps_room_for_a_load_that_the_week_never_showed(is_on, 
 
 
 @on_and_off
+def test_a_large_feeder_keeps_room_for_one_large_farm(is_on, monkeypatch):
+    if not is_on:
+        monkeypatch.setattr(settings, "LEAST_ONE_OFF", 0.0)
+    demand_kw = traces(FLAT_KW)
+    demand_kw[1, NOW + 2] += 200
+    assert Checked(demand_kw, **NO_EVENT).breaches() != is_on
+
+
+@on_and_off
 def test_the_safety_setting_widens_the_margin(is_on):
     demand_kw = traces(FLAT_KW)
     assert Checked(demand_kw, safety=1.5 if is_on else 1.0).breaches(1.4 * demand_kw) != is_on

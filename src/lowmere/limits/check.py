@@ -62,8 +62,8 @@ class CheckResult(msgspec.Struct, frozen=True):
 class CandidateSet(NamedTuple):
     """The allowances that one round checks."""
 
-    # The rule's own if any, the line search, and last no charging. On a metered feeder each point of the
-    # line search has a bold allowance too, from a search of its own.
+    # The rule's own if any, the line search, and last no charging. On a metered feeder each of the last
+    # four has a bold allowance too, from a search of its own.
     candidates: tuple[Allowances, ...]
     offered: int  # how many of them, from the first, the rule would publish
     state: bytes
@@ -132,7 +132,7 @@ class CapCheck:
         bold = [b""] * len(rows)
         if self._feeder.metered:
             expected = self._expected(known.bold_centre or known.search_centre, before, known, cap_kw)
-            bold[_SEARCH] = map(pack, search.bold_points(expected, cap_kw, batteries))
+            bold[_SEARCH.start :] = map(pack, search.bold_points(expected, cap_kw, batteries))
         events = [self._design_event(known.worst_shifts())] * len(rows)
         events[_RIVAL] = self._design_event(_rival_shifts(known, outlook.now))
         candidates = tuple(map(Allowances, map(pack, rows), bold, events))
@@ -210,7 +210,7 @@ class CapCheck:
             event_kw=terms.event_kw + is_open * event_kw,
             spread_kw=np.hypot(terms.spread_kw, is_open * spread_kw),
             miss_kw=is_open * _miss_kw(state, now),
-            one_off_kw=is_open * _one_off_kw(checked, absent),
+            one_off_kw=is_open * self._one_off_kw(checked, absent),
         )
         return CheckedAllowance(
             tried, self._uninstalled(state).in_firm(terms, is_open, self._feeder.design_rise)
@@ -237,6 +237,13 @@ class CapCheck:
             .terms
         )
         return terms._replace(absent_charging_kw=np.zeros(DAY))
+
+    def _one_off_kw(self, checked: Group, absent: Group) -> Floats:
+        """The term for a load that the week never showed, or that one farm hides: a few farms' peaks."""
+        average_kw = (checked.peak_kw + absent.peak_kw).max() / max(checked.count + absent.count, 1)
+        return np.full(
+            DAY, max(settings.ONE_OFF_FARMS * average_kw, settings.LEAST_ONE_OFF * self._feeder.cap_kw)
+        )
 
     def _uninstalled(self, state: CheckState) -> Uninstalled:
         return self._listed_uninstalled._replace(measured=state.uninstalled_load)
@@ -271,7 +278,7 @@ class CapCheck:
         """Each slot is checked by itself. If nothing that the rule offered passes in one, it is refused."""
         cap_kw, safety, (values, checked, absent) = caps_kw(outlook), self._feeder.safety, summed
         tried = np.array([unpack(candidate.firm) for candidate in trial.candidates])
-        adds_kw = values.event_adds_kw()
+        adds_kw = values.event_adds_kw() - self._noise_kw  # The summed draw is already higher by that.
         adds_kw[[_TOP, _RIVAL]] = adds_kw[[_TOP, _RIVAL]].max(0)
         candidates = self._firm_candidates(tried, adds_kw, summed, state, outlook.now)
         firm = offered = highest_safe(candidates, cap_kw, safety, checked.kwh, absent.kwh)
@@ -314,7 +321,7 @@ class CapCheck:
             return terms._replace(
                 other_load_kw=terms.other_load_kw + state.reconciliation.other_load_kw(),
                 miss_kw=(allowance > CLOSED) * _miss_kw(state, outlook.now),
-                one_off_kw=(allowance > CLOSED) * _one_off_kw(nobody, everyone),
+                one_off_kw=(allowance > CLOSED) * self._one_off_kw(nobody, everyone),
             )
 
         candidates = CheckedAllowance(_OPEN_AND_CLOSED, terms_at(_OPEN_AND_CLOSED))
@@ -400,12 +407,6 @@ def _miss_kw(state: CheckState, now: int) -> Floats:
     coming = slots[: settings.RECENT]
     misses_kw[coming] = np.maximum(misses_kw[coming], settings.MISS_FACTOR * misses_kw[slots[-1]])
     return misses_kw
-
-
-def _one_off_kw(checked: Group, absent: Group) -> Floats:
-    """The term for a load that the week never showed: a few average farms' peaks."""
-    average_kw = (checked.peak_kw + absent.peak_kw).max() / max(checked.count + absent.count, 1)
-    return np.full(DAY, settings.ONE_OFF_FARMS * average_kw)
 
 
 def _result(firm: Terms, bold: CheckedAllowance | None, cap_kw: Floats, safety: float) -> CheckResult:

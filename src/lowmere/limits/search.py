@@ -45,12 +45,12 @@ def search_points(expected: Floats, cap_kw: Floats, batteries: Group) -> Floats:
 
 
 def bold_points(expected: Floats, cap_kw: Floats, batteries: Group) -> Floats:
-    """As `search_points`, but the last allows next to no charging.
+    """`search_points`, and one more that allows next to no charging.
 
     After a jump in load it may be the only one to pass, and the bold allowance is then raised from it.
     """
     points = search_points(expected, cap_kw, batteries)
-    return np.vstack([points[:-1], points[-1].clip(max=2 * settings.LOWEST_CENTRE)])
+    return np.vstack([points, points[-1].clip(max=2 * settings.LOWEST_CENTRE)])
 
 
 def next_centre(points: Floats, total_kw: Floats, cap_kw: Floats, batteries: Group) -> bytes:

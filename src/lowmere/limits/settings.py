@@ -11,13 +11,15 @@ from typing import Final
 
 # The margin (inequality.py, check.py).
 
-# Standard deviations of the farms' own draws. At 3, 30 homes gain 0.05 and 269 gain 0.01. Tested.
-SPREAD_SIGMAS: Final = 4.0
+# Standard deviations of the farms' own draws. From 4 to 3, 30 homes gain 0.05, and 269 gain 0.01. Tested.
+SPREAD_SIGMAS: Final = 3.5
 # Times the last hour's miss. After a shock, measured homes reached 1.11 of the cap at 0, 1.02 at 2, and
 # 0.97 at 3. From 2 to 3 costs them 0.03. Tested.
 MISS_FACTOR: Final = 3.0
-# Average farms' peaks. With none, 15 homes breached; at 2.5, two of 18 feeders of 8 homes did. Tested.
-ONE_OFF_FARMS: Final = 2.5
+# Average farms' peaks. Feeders of 8 homes reached 1.04 of the cap at 2.5, 1.01 at 3 and 0.97 at 3.5. Tested.
+ONE_OFF_FARMS: Final = 3.5
+# Of the cap. Without it, 900 farms whose largest hid its draw reached 0.999 of the cap.
+LEAST_ONE_OFF: Final = 0.025
 # Intervals that count as recent or near: for a miss, the level of demand, and a jump. Applying a miss to the
 # whole day cost 0.005 and was no safer.
 RECENT: Final = 8
