@@ -24,6 +24,13 @@ NO_EVENT = {"design_rise": 0.0, "design_shift_h": 0.0}
 on_and_off = pytest.mark.parametrize("is_on", [True, False], ids=["on", "off"])
 
 
+@pytest.fixture
+def no_one_off(monkeypatch):
+    """That term would hide the loss of a small one."""
+    monkeypatch.setattr(settings, "ONE_OFF_FARMS", 0.0)
+    monkeypatch.setattr(settings, "LEAST_ONE_OFF", 0.0)
+
+
 def traces(load_kw, farms=200, spread=0.01):
     return load_kw * np.random.default_rng(0).lognormal(-(spread**2) / 2, spread, (farms, len(load_kw)))
 
@@ -87,6 +94,7 @@ def test_each_slot_finds_the_shift_of_routine_that_adds_most(is_on, shift, monke
 
 
 @on_and_off
+@pytest.mark.usefixtures("no_one_off")
 def test_the_spread_covers_farms_own_differences_from_day_to_day(is_on, monkeypatch):
     if not is_on:
         monkeypatch.setattr(settings, "SPREAD_SIGMAS", 0.0)
@@ -147,6 +155,7 @@ def test_the_design_event_counts_for_absent_farms_too(is_on, monkeypatch):
 
 
 @on_and_off
+@pytest.mark.usefixtures("no_one_off")
 def test_absent_farms_have_a_spread_too(is_on, monkeypatch):
     if not is_on:
         monkeypatch.setattr(settings, "ABSENT_SPREAD", 0.0)
@@ -157,6 +166,7 @@ def test_absent_farms_have_a_spread_too(is_on, monkeypatch):
 
 
 @on_and_off
+@pytest.mark.usefixtures("no_one_off")
 def test_room_is_kept_for_checked_farms_that_miss_a_lower_allowance(is_on, monkeypatch):
     if not is_on:
         monkeypatch.setattr(settings, "MISSING_THE_OUTCOME", 0.0)
