@@ -14,7 +14,7 @@ from lowmere.limits.check import CapCheck
 from lowmere.limits.peaks import reported_peaks_kw
 from lowmere.limits.scales import CLOSED, DAY_PARTS, OPEN
 from lowmere.limits.search import SearchCentre
-from lowmere.limits.state import CheckState, dump_state
+from lowmere.limits.state import CheckState, dump_state, load_state
 from lowmere.protocol.farm.local import StandaloneFarm, check_vector
 from lowmere.protocol.policy import STARTING_POLICY, sum_layout
 
@@ -38,7 +38,8 @@ def last_check(absent, bold_noise=0.0, jump=0.0):
 
     cap_check, state = CapCheck(feeder, noise_kw=0.0), b""
     for round in range(1, ROUNDS + 1):
-        trial = cap_check.propose(state, outlook, peaks)
+        # They have only just gone missing, so they are not listed as cut off, and may use the bold allowance.
+        trial = cap_check.propose(dump_state(replace(load_state(state), sums_missed={})), outlook, peaks)
         candidates = [replace(STARTING_POLICY, allowances=each) for each in trial.candidates]
         summed_kw = sum(check_vector(farms[site_id], candidates, outlook) for site_id in checked)
         sections, jump_kw = sum_layout(candidates).unpack(summed_kw), jump * feeder.cap_kw * (round == ROUNDS)
