@@ -15,6 +15,7 @@ from lowmere.limits.bids import NO_SALE, STEPS, Bids, bounded_bids, ceilings
 from lowmere.limits.check import CapCheck
 from lowmere.limits.peaks import reported_peaks_kw
 from lowmere.limits.scales import BID_SPAN
+from lowmere.limits.state import dump_state, load_state
 from lowmere.protocol.farm.local import ActiveLimits, StandaloneFarm, bids_for, check_vector, step_inputs
 from lowmere.protocol.messages import Open
 from lowmere.protocol.policy import STARTING_POLICY, sum_layout
@@ -55,7 +56,8 @@ class Sale:
             ActiveLimits(STARTING_POLICY, None, outlook, False),
         )
         for round in range(1, ROUNDS + 1):
-            trial = cap_check.propose(state, outlook, peaks)
+            # They have only just gone missing, so they are not listed as cut off.
+            trial = cap_check.propose(dump_state(replace(load_state(state), sums_missed={})), outlook, peaks)
             candidates = [replace(STARTING_POLICY, allowances=each) for each in trial.candidates]
             self.bids = {
                 i: bids_for(farm, candidates[0], now, stored * farm.site.battery.kwh, self.active)
@@ -200,7 +202,7 @@ def test_a_farm_makes_one_set_of_bids_in_a_round_through_retries_and_reboots():
     def bid(attempt, stored):
         replicas.tell(target, Open(1, 0, replicas.outlook, 0.0, 0.0, None))
         farm, check = replicas.farms[target], replicas.check(attempt)
-        first, *rest = check.candidates
+        first, *rest = check.candidates[:4]
         first = replace(first, allowances=replace(first.allowances, headroom=pack(np.full(DAY, 0.1))))
         farm.battery.stored_kwh = stored * farm.site.battery.kwh
         return replicas.tell(target, replace(check, candidates=(first, *rest))), farm.trust.saved.bids[1]

@@ -146,7 +146,11 @@ BUGS = {
         {Invariant.BOLD_UNDER_CAP, Invariant.BOLD_WHOLE_FEEDER},
     ),
     "the price is below what was checked": Bug(
-        "low levels", "limits/clearing.py", "return step, terms", "step = 0.98 * step", {Invariant.BOLD_SUM}
+        "low levels",
+        "limits/clearing.py",
+        "return pack(step), terms",
+        "step = 0.98 * step",
+        {Invariant.BOLD_SUM},
     ),
     "no reserve in a sale": Bug(
         "lost signal",

@@ -52,6 +52,7 @@ class SafetyLimits(msgspec.Struct, frozen=True):
     cleared: bytes = b""  # the price's step in each of BID_SPAN intervals from `issued`; empty with no sale
     fallback_slope: bytes = b""  # by how much `fallback_allowance` falls if the feeder's load doubles
     fallback_life: int = FALLBACK_LIFE  # intervals; fewer if a deep cut has been announced
+    cut_off: bytes = b""  # the `site_tag` of each farm that must keep to its fallback even if it hears this
     usual_price: bytes = b""  # of congestion, as a part of the mean import price; only for plans
 
 

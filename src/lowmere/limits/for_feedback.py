@@ -13,12 +13,13 @@ from lowmere.limits.scales import OPEN
 from lowmere.limits.state import CheckState
 
 
-def live_rows(load_kw: Floats, idle: Terms, firm: CheckedAllowance, bold: Terms) -> bytes:
+def live_rows(load_kw: Floats, idle: Terms, firm: CheckedAllowance, sale: Terms | None) -> bytes:
     """The arrays of `FeedbackInputs`, packed, from the expected load and the terms with no charging.
 
     An award may be above one farm's firm limit even where the awards' sum is under the firm one. So all of
     a sale needs the signal, unless the firm allowance restrains nobody.
     """
+    bold = sale or firm.terms
     span_kw, firm_span_kw = ((each.summed_kw - idle.summed_kw).clip(0) for each in (bold, firm.terms))
     is_sold = bold.summed_kw != firm.terms.summed_kw
     return pack(

@@ -18,6 +18,7 @@ from lowmere.lab.checker.run_data import RunData
 from lowmere.lab.checker.totals import Recomputed, judge_attempts, judge_farms, recompute, subtotal_of
 from lowmere.lab.checker.unmasking import connection_of
 from lowmere.lab.checker.updates import Choices
+from lowmere.limits.fallback import is_listed
 from lowmere.limits.fleet_bounds import OVER_LISTING
 from lowmere.limits.scales import CLOSED, DAY_PARTS
 from lowmere.protocol.messages import Check
@@ -111,16 +112,19 @@ class Sums:
         self._expect(Invariant.BOLD_SUM, error_kw <= self._slack_kw, round, f"out by {error_kw:.2f} kW")
         drawn_kw, charging_kw = np.zeros((2, DAY))
         drawn_kw[slots], charging_kw[slots] = self._unchecked_bids_kw(evidence, check, step)
+        drawn_kw += self._testimony.rounds[round].listed_kw
         self._expect_under(Invariant.BOLD_WHOLE_FEEDER, round, (summed_kw + drawn_kw) * is_sold, cap_kw)
         least_kw = np.maximum(charging_kw, self._testimony.rounds[round].held_kw)
         least_kw += self._unchecked_load_kw(evidence, idle_kw) + self._excess_kw()
         self._expect_under(Invariant.BOLD_RESERVE, round, least_kw * is_sold, reserve_kw)
 
     def _unchecked_bids_kw(self, evidence: Evidence, check: Check, step: Floats) -> tuple[Floats, Floats]:
-        """By interval, the unchecked farms' draw and their bids, if all bid their ceilings too late."""
+        """By interval, the draw and the bids of unchecked farms that may have bid their ceilings too late."""
         draws_kw, bids_kw = np.zeros((2, NO_SALE + 1, len(step)))
         now, checked = self._archive.start_of(evidence.round), set(evidence.checked)
-        for site in (each for each in self._feeder.installed_sites if each.site_id not in checked):
+        for site in self._feeder.installed_sites:
+            if site.site_id in checked or is_listed(site.site_id, evidence.limit):
+                continue
             if site.site_id not in self._traces:
                 self._traces[site.site_id] = SiteTraces(self._archive.fleet, site.site_id)
             traces = self._traces[site.site_id]
