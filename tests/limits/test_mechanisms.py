@@ -134,7 +134,7 @@ def test_a_large_feeder_keeps_room_for_one_large_farm(is_on, monkeypatch):
     if not is_on:
         monkeypatch.setattr(settings, "LEAST_ONE_OFF", 0.0)
     demand_kw = traces(FLAT_KW)
-    demand_kw[1, NOW + 2] += 200
+    demand_kw[1, NOW + 2] += 170
     assert Checked(demand_kw, **NO_EVENT).breaches() != is_on
 
 
