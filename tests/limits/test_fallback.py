@@ -7,12 +7,14 @@ from msgspec.structs import replace
 from lowmere.grid.arrays import pack, unpack
 from lowmere.grid.history import WEEK
 from lowmere.grid.site import DAY, Battery, Site
+from lowmere.grid.tariff import UsualPrices, prices
 from lowmere.limits.envelope import SafetyLimits
-from lowmere.limits.fallback import with_fallback
+from lowmere.limits.fallback import is_listed, with_fallback
 from lowmere.limits.scales import CLOSED, OPEN
 from lowmere.limits.state import CheckState
 from lowmere.protocol.policy import STARTING_POLICY
 from lowmere.protocol.settings import Prices, TemporaryCap, outlook_at
+from tests.limits.test_check import World
 from tests.one_farm import Farm
 
 NOW = 20_000 * DAY
@@ -106,3 +108,23 @@ def test_the_check_reserves_for_a_fallback_for_as_long_as_a_farm_may_hold_it():
         state = state.after(replace(closed, issued=NOW + DAY + 4 * hour))
         held.append(state.any_allowance().max() > 0)
     assert all(held[: 7 * 24]) and not any(held[8 * 24 :])
+
+
+def test_a_cut_off_farm_plans_by_the_last_prices_and_then_by_the_usual_ones():
+    usual = UsualPrices()
+    days = [Prices(NOW + day * DAY, pack(CHEAP_FIRST), flat(0.0), 0) for day in range(7)]
+    days.append(Prices(NOW + 7 * DAY, flat(0.25), flat(0.0), 0))
+    for hour in range(7 * 24):
+        usual.hear(last := outlook_at(NOW + 4 * hour, 1000.0, days, ()))
+    bought, sold = prices(usual.after(last), NOW + 7 * DAY, 4 * DAY)
+    assert bought[:DAY] == pytest.approx(0.25) and not sold.any()
+    assert bought[DAY:] == pytest.approx(np.tile(0.8 * CHEAP_FIRST + 0.2 * 0.25, 3), abs=0.005)
+
+
+def test_long_absent_farms_are_listed_before_less_is_reserved_for_them_and_unlisted_on_their_return():
+    world, silent = World().run(1), range(0, 24, 2)
+    world.run(3, silent).run(1)
+    listed = [[i for i in range(24) if is_listed(world.ids[i], each.limit)] for each in world.decisions]
+    assert listed == [[]] * 2 + [list(silent)] * 2 + [[]]
+    night_kw = [unpack(each.verdict.terms["absent_charging_kw"])[8] for each in world.decisions[2:4]]
+    assert night_kw[1] < 0.7 * night_kw[0]
