@@ -160,7 +160,7 @@ class Sums:
             self._tally.notes["sums not recomputed, for a lost history"] += 1
             return None
         rise_kw = firm_rises_kw(policy, check, self._batteries(evidence)) if check else None
-        if rise_kw is None or isinstance(found, str):
+        if not check or rise_kw is None or isinstance(found, str):
             self._expect(Invariant.CANDIDATE, rise_kw is not None, round, "no farm was asked to check it")
             self._expect(
                 Invariant.SUM, False, round, found if isinstance(found, str) else "it is no candidate's"
@@ -168,7 +168,7 @@ class Sums:
             return None
         is_used = self._expect_sum((Invariant.CANDIDATE, Invariant.SUM), round, summed_kw, rise_kw, found)
         idle_kw: Floats = found.summed_kw[len(rise_kw) - 1]
-        adds_kw = np.vstack([found.event_kw, idle_kw]) - found.summed_kw[: len(rise_kw)]
+        adds_kw = np.vstack([found.event_kw, idle_kw]) - found.summed_kw[: len(rise_kw)] - check.noise_kw
         least_kw = np.where(is_used, adds_kw, np.inf).min(0) if is_used.any(0).all() else np.zeros(DAY)
         event_kw = unpack(evidence.verdict.terms.get("event_kw", bytes(4 * DAY)))
         self._expect_under(
