@@ -51,7 +51,7 @@ class CheckResult(msgspec.Struct, frozen=True):
     summed_kw: bytes  # empty without a usable sum
     reserve_kw: bytes  # all that is added to the sum: the reserve and the margin
     alarms: tuple[Alarm, ...]
-    # The same for the bold limits, if there is a sale. They are the firm ones in slots that it leaves out.
+    # The same for a sale of bids, if there is one. In slots that it doesn't sell they are the firm ones.
     bold_summed_kw: bytes = b""
     bold_reserve_kw: bytes = b""
     over_listing: tuple[str, ...] = ()  # farms that report more load than their listed connections
