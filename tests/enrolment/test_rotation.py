@@ -262,6 +262,8 @@ async def test_all_farms_rotate_while_their_owner_is_killed_and_rounds_go_on(coo
             await publishes(coop, controllers)
             assert not any(farm["must_rotate"] for farm in coop.farms("all").values())
             assert not any([await coop.admits(each) for each in old])
+    coop.replicas[owner].start()  # The module's other tests share this cluster, in any order.
+    coop.await_quorum()
 
 
 def replica_at(coop, address):
