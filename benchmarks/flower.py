@@ -1,6 +1,6 @@
 """Flower and Lowmere, one after the other on this machine, at the same size.
 
-Flower's two programs run in an environment of their own, which is made on first use.
+Flower's program runs in an environment of its own, which is made on first use.
 """
 
 import argparse
@@ -30,8 +30,6 @@ DIFFERENCES = """\
 Flower, plain    Timed from sending 64 parameters until the updates are averaged and 672 values from each
                  client are summed: two exchanges over gRPC streams, with the server on one core. Clients
                  compute nothing, and none is late or reconnects. No TLS, storage, replicas or private sum.
-Flower, SecAgg+  One private sum of 672 values, with new keys, over pipes. No client drops out. It needs no
-                 keepers and adds no noise. Its time grows faster than the number of shares.
 Lowmere          Timed from the updates' deadline until each farm has saved the signed outcome: the check,
                  the keepers' answers and the outcome. Training and uploading come before that, and are in
                  the round's length. Mutual TLS, three replicas with etcd, real replays, a private sum, 5% of
@@ -64,18 +62,11 @@ def plain_row(given: argparse.Namespace) -> str:
     return row("Flower, plain", *np.quantile(rounds_s, [0.5, 0.99]), note)
 
 
-def secagg_row(given: argparse.Namespace) -> str:
-    took = run_flower("flower_secagg.py", given.farms, given.shares)
-    note = f"one round with {given.shares} shares, {took['server_s']:.1f} s of it in the server"
-    return row("Flower, SecAgg+", took["round_s"], took["round_s"], note)
-
-
 def parse() -> argparse.Namespace:
     parser = parser_for("flower", __doc__)
     parser.add_argument("farms", type=int, nargs="?", default=900, help="and as many Flower clients")
     parser.add_argument("--rounds", type=int, default=24, help="of Lowmere and of plain Flower")
     parser.add_argument("--threads", type=int, default=16, help="in which Flower's server awaits clients")
-    parser.add_argument("--shares", type=int, default=11, help="of each SecAgg+ key; 0 leaves SecAgg+ out")
     parser.add_argument("--seed", type=int, default=0, help="of Lowmere's fleet and faults")
     return parser.parse_args()
 
@@ -83,7 +74,7 @@ def parse() -> argparse.Namespace:
 def main() -> None:
     given = parse()
     install()
-    rows = [plain_row(given), *([secagg_row(given)] if given.shares else [])]
+    rows = [plain_row(given)]
     ours = lowmere_round.measure(
         lowmere_round.parse([str(given.farms), f"--rounds={given.rounds}", f"--seed={given.seed}"])
     )
