@@ -13,10 +13,10 @@ from lowmere.grid.time import INTERVAL_S
 from lowmere.lab.checker.run import verify_run
 from lowmere.lab.fleet.faults import NO_FAULTS, Faults, MeterEvent, read_faults
 from lowmere.lab.fleet.folder import Fleet
-from lowmere.lab.fleet.random_faults import random_faults
 from lowmere.lab.fleet.synthetic import generate
 from lowmere.lab.study.study import Study, StudyOptions
 from lowmere.protocol.signal import LIFE_S
+from tests.cluster.random_faults import random_faults
 from tests.cluster.runs import Run, congested, simulate
 
 pytestmark = pytest.mark.cluster

@@ -3,9 +3,9 @@
 import pytest
 
 from lowmere.lab.checker.run import verify_run
-from lowmere.lab.fleet.random_faults import random_faults
 from lowmere.lab.fleet.synthetic import generate
 from lowmere.secagg.keepers import draw_keepers
+from tests.cluster.random_faults import random_faults
 from tests.cluster.runs import simulate
 
 pytestmark = pytest.mark.cluster
