@@ -7,8 +7,8 @@ import itertools
 import pytest
 from msgspec.structs import replace
 
-from lowmere.coordinator.lease import LEASE_S, RENEW_S
 from lowmere.coordinator.owner import Owner
+from lowmere.coordinator.signal_sender import LEASE_S, RENEW_S
 from lowmere.coordinator.signing import Signer
 from lowmere.grid.site import Battery
 from lowmere.protocol.messages import Ping, Pong, Signal, SignedOutcome, to_farm

@@ -18,7 +18,7 @@ from msgspec.structs import replace
 from lowmere.client.connection import dialler
 from lowmere.client.meter_session import MeterSession
 from lowmere.clock import INTERVAL_S, WallClock
-from lowmere.coordinator.lease import LEASE_S
+from lowmere.coordinator.signal_sender import LEASE_S
 from lowmere.farm.config import read_farm_config
 from lowmere.farm.database import FarmDatabase
 from lowmere.farm.round_client import RoundClient

@@ -14,7 +14,7 @@ from pytest import approx
 
 from lowmere.config import BadConfig
 from lowmere.devices import batteries
-from lowmere.devices.mqtt_topics import Setpoint, StoredEnergy
+from lowmere.devices.mqtt import Setpoint, StoredEnergy
 from tests.drivers.rig import driver_for, opened
 
 DOCS = Path(__file__).parents[2] / "docs"

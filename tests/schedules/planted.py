@@ -7,7 +7,7 @@ from collections.abc import Callable
 import pytest
 from msgspec.structs import replace
 
-from lowmere.coordinator.lease import Lease
+from lowmere.coordinator.signal_sender import Lease
 from lowmere.limits import check
 from lowmere.protocol import signal
 from lowmere.protocol.farm import active_limits

@@ -195,7 +195,7 @@ BUGS = {
     ),
     "an old owner keeps signalling": Bug(
         "cut-off owner",
-        "coordinator/lease.py",
+        "coordinator/signal_sender.py",
         "now, asked = self._read_clocks()",
         "return True",
         {Invariant.LEASE},

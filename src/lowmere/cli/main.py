@@ -18,12 +18,11 @@ from lowmere.cli.meter import meter
 from lowmere.cli.operators import changes, operators
 from lowmere.cli.remote import with_api_options
 from lowmere.cli.replicas import replica, replicas
-from lowmere.cli.report import compare, report
+from lowmere.cli.report import compare, report, verify
 from lowmere.cli.rounds import confirm_clock, go_back, pause, resume, rounds, to_share, why
 from lowmere.cli.simulate import simulate, study
 from lowmere.cli.status import status
 from lowmere.cli.tariff import tariff
-from lowmere.cli.verify import verify
 from lowmere.errors import UserError
 
 app = typer.Typer(

@@ -13,9 +13,8 @@ from msgspec.structs import replace
 from lowmere.clock import INTERVAL_S, Clock
 from lowmere.coordinator.clock_guard import ClockGuard, ClockReading, is_in_the_future
 from lowmere.coordinator.gateway import PeerSocket, frame
-from lowmere.coordinator.lease import Lease
 from lowmere.coordinator.roster_sync import RosterSync
-from lowmere.coordinator.signal_sender import SignalSender, read_last_signal
+from lowmere.coordinator.signal_sender import Lease, SignalSender, read_last_signal
 from lowmere.feedback.controller import FeederController
 from lowmere.grid.time import MAX_SKEW_S
 from lowmere.protocol.messages import (

@@ -17,8 +17,7 @@ from paho.mqtt.properties import Properties
 from lowmere.config import BadConfig
 from lowmere.devices.batteries import DriverContext, DriverFactory
 from lowmere.devices.batteries.home_assistant import HomeAssistant
-from lowmere.devices.mqtt import Broker, BrokerConnection
-from lowmere.devices.mqtt_topics import Power, Setpoint, StoredEnergy, Topic, TopicSource
+from lowmere.devices.mqtt import Broker, BrokerConnection, Power, Setpoint, StoredEnergy, Topic, TopicSource
 from lowmere.grid.samples import DeviceSample
 
 

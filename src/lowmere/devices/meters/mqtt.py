@@ -15,8 +15,7 @@ from aiomqtt import Client, Message, MqttError
 
 from lowmere.clock import Clock
 from lowmere.devices.config import DriverFactory, Sign, check_scale
-from lowmere.devices.mqtt import Broker, BrokerConnection
-from lowmere.devices.mqtt_topics import Power, Topic, value_at
+from lowmere.devices.mqtt import Broker, BrokerConnection, Power, Topic, value_at
 from lowmere.grid.samples import FeederSample
 from lowmere.protocol.meter_messages import StampedAges
 
