@@ -13,21 +13,8 @@ from typing import NoReturn, Protocol
 from lowmere.client.addresses import Addresses
 from lowmere.client.connection import Connection, Connector, StandbyConnection
 from lowmere.feedback.regulator import PERIOD_S
+from lowmere.protocol import messages
 from lowmere.protocol.codec import Malformed, NewerFormat
-from lowmere.protocol.messages import (
-    FromFarm,
-    HealthReport,
-    Hello,
-    NewRoundInputs,
-    Ping,
-    Redirect,
-    Rejected,
-    Renew,
-    Renewed,
-    Signal,
-    ToFarm,
-    Welcome,
-)
 from lowmere.protocol.signal import LIFE_S
 from lowmere.secagg.mask_keys import SignedMaskKey
 
@@ -50,10 +37,10 @@ SIGNAL_LATE_S, SIGNAL_LATE = 1.0, 0.2
 class MessageHandler(Protocol):
     """What a `Session` gives the owner's messages to."""
 
-    def hello(self, lost: str | None) -> Hello:
+    def hello(self, lost: str | None) -> messages.Hello:
         """The first message of a connection. `lost` is the address of the owner that we last knew of."""
 
-    def hear(self, message: ToFarm) -> FromFarm | None:
+    def hear(self, message: messages.ToFarm) -> messages.FromFarm | None:
         """Take a message, and return the reply to send, if there is one."""
 
     def is_owed_a_message(self) -> bool:
@@ -87,13 +74,13 @@ class Session:
         self._failures = self._timeouts = 0
         self._heard_s = 0.0
         self._signalled_s = -math.inf  # when the last live signal came, unless it was a withdrawal
-        self._report: HealthReport | None = None
+        self._report: messages.HealthReport | None = None
         self._report_is_due = asyncio.Event()
         self._deadline: asyncio.Timeout | None = None  # of the connection to `owner`
         self._has_hung_up = False  # since it last dialled
         self._first_patience_s = patience_s
 
-    def report(self, report: HealthReport) -> None:
+    def report(self, report: messages.HealthReport) -> None:
         """Tell the owner of this if it is news, and tell every later owner too."""
         if report != self._report:
             self._report = report
@@ -115,11 +102,11 @@ class Session:
     async def new_certificate(self, card: SignedMaskKey, address: str, tls_key: bytes = b"") -> bytes:
         """One worker's certificate for `tls_key`, or else for our present key, as PEM. It is not checked."""
         async with asyncio.timeout(RENEWAL_S), self._dial(address) as connection:
-            await connection.send(Renew(card, tls_key))
+            await connection.send(messages.Renew(card, tls_key))
             answer = await connection.receive()
-        if not isinstance(answer, Renewed):
+        if not isinstance(answer, messages.Renewed):
             raise ConnectionRefusedError(
-                answer.detail if isinstance(answer, Rejected) else "it has no quorum"
+                answer.detail if isinstance(answer, messages.Rejected) else "it has no quorum"
             )
         return answer.certificate
 
@@ -170,16 +157,17 @@ class Session:
             deadline.reschedule(asyncio.get_running_loop().time() + answer_s)
             await connection.send(self._handler.hello(self._lost))
             answer = await connection.receive()
-            if isinstance(answer, NewRoundInputs):  # A new farm gets its prices before it can take part.
+            # A new farm gets its prices before it can take part.
+            if isinstance(answer, messages.NewRoundInputs):
                 self._handler.hear(answer)
                 answer = await connection.receive()
-            if isinstance(answer, Redirect):
+            if isinstance(answer, messages.Redirect):
                 self._follow(answer)
                 return answer.owner is not None
-            if isinstance(answer, Rejected):
+            if isinstance(answer, messages.Rejected):
                 self.trouble = f"{address} turned us away: {answer.detail}"
                 log.error("%s", self.trouble)
-            if not isinstance(answer, Welcome) or self._has_hung_up:
+            if not isinstance(answer, messages.Welcome) or self._has_hung_up:
                 return False
             deadline.reschedule(None)
             self._deadline = deadline
@@ -218,7 +206,7 @@ class Session:
     def _wait_s(self, patiences: int, doublings: int) -> float:
         return min(patiences * self._patience_s * 2.0 ** min(doublings, 13), MAX_CONNECT_S)
 
-    def _follow(self, redirect: Redirect) -> None:
+    def _follow(self, redirect: messages.Redirect) -> None:
         self._named = redirect.owner
         if redirect.owner:
             self._next = [redirect.owner, *(other for other in self._next if other != redirect.owner)]
@@ -226,7 +214,7 @@ class Session:
         else:  # Our line works and nobody is busy as the owner, so longer waits would gain nothing.
             self._timeouts = 0
 
-    def _take_welcome(self, welcome: Welcome) -> None:
+    def _take_welcome(self, welcome: messages.Welcome) -> None:
         self._next = [address for address in (self.owner, welcome.standby) if address]
         self._named = welcome.standby
         self._patience_s = min(max(welcome.patience_s, MIN_PATIENCE_S), MAX_PATIENCE_S)
@@ -237,12 +225,12 @@ class Session:
             message = await connection.receive()
             if self._has_hung_up:
                 raise ConnectionResetError("connecting again")
-            if isinstance(message, Welcome):
+            if isinstance(message, messages.Welcome):
                 self._take_welcome(message)
                 continue
             reply = self._handler.hear(message)
             self._heard_s = time.monotonic()
-            if isinstance(message, Signal):
+            if isinstance(message, messages.Signal):
                 self._signalled_s = -math.inf if message.level is None else self._heard_s
             if reply:
                 await connection.send(reply)
@@ -272,7 +260,7 @@ class Session:
     async def _answers_a_ping(self, connection: Connection, answer_s: float) -> bool:
         heard_s = self._heard_s
         async with asyncio.timeout(self._patience_s):  # `wait_for` can swallow our cancellation.
-            await connection.send(Ping(time.time()))
+            await connection.send(messages.Ping(time.time()))
         for _ in range(4):
             await asyncio.sleep(answer_s / 4)
             if self._heard_s != heard_s:

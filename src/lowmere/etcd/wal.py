@@ -13,15 +13,7 @@ from pathlib import Path
 from msgspec import Struct
 
 from lowmere.etcd.protobuf import ProtobufMessage, encode
-from lowmere.etcd.wal_records import (
-    ENTRY,
-    SNAPSHOT,
-    STATE,
-    Damaged,
-    WalRecord,
-    append_records,
-    read_records,
-)
+from lowmere.etcd.wal_records import ENTRY, SNAPSHOT, STATE, Damaged, WalRecord, append_records, read_records
 
 _CONF_CHANGE = 1  # raftpb.Entry.Type
 _ADD_VOTER, _REMOVE, _ADD_LEARNER = 0, 1, 3  # raftpb.ConfChange.Type

@@ -11,17 +11,7 @@ from lowmere.protocol.codec import encode
 from lowmere.protocol.settings import Settings
 from lowmere.store import layout
 from lowmere.store.audit import AuditEvent, AuditKind, change
-from lowmere.store.client import (
-    Client,
-    Delete,
-    Get,
-    Item,
-    Operation,
-    Put,
-    unchanged,
-    under,
-    value_of,
-)
+from lowmere.store.client import Client, Delete, Get, Item, Operation, Put, unchanged, under, value_of
 from lowmere.store.credentials import SHARE_RELEASE_S
 
 

@@ -14,42 +14,31 @@ from lowmere.admin.replica import run_replica
 from lowmere.coordinator.config import ReplicaConfig, read_replica_config
 from lowmere.coordinator.signing import run_signer
 from lowmere.coordinator.worker import Worker
+from lowmere.lab.cluster import control_messages as control
 from lowmere.lab.cluster.clock import MachineClock
-from lowmere.lab.cluster.control_messages import (
-    AskSignals,
-    BreakpointHit,
-    Channel,
-    FaultPoint,
-    Owned,
-    Ownership,
-    Release,
-    SetTime,
-    Tick,
-    WorkerHello,
-)
 from lowmere.logs import log_to_stderr
 from lowmere.protocol.records import Accepted, Decided, Entry, Sealed, Summed
 
 # By the kind of entry, and whether it is stored yet.
-POINTS: dict[tuple[type[Entry], bool], FaultPoint] = {
-    (Accepted, True): FaultPoint.COLLECT,
-    (Sealed, True): FaultPoint.MERGE,
-    (Summed, False): FaultPoint.CHECK,
-    (Decided, False): FaultPoint.BEFORE_COMMIT,
-    (Decided, True): FaultPoint.AFTER_COMMIT,
+POINTS: dict[tuple[type[Entry], bool], control.FaultPoint] = {
+    (Accepted, True): control.FaultPoint.COLLECT,
+    (Sealed, True): control.FaultPoint.MERGE,
+    (Summed, False): control.FaultPoint.CHECK,
+    (Decided, False): control.FaultPoint.BEFORE_COMMIT,
+    (Decided, True): control.FaultPoint.AFTER_COMMIT,
 }
 
 
 class PacedProcess:
     """The runner's hold on one of a replica's processes: it sets the clock, and stops at breakpoints."""
 
-    def __init__(self, runner: Channel, tick: Tick) -> None:
+    def __init__(self, runner: control.Channel, tick: control.Tick) -> None:
         self.clock = MachineClock(tick.now_s)
         self.worker: Worker | None = None  # unless this is the API's process or the signer's
         self._runner, self._released = runner, asyncio.Event()
         self._obey(tick)
 
-    def _obey(self, tick: Tick) -> None:
+    def _obey(self, tick: control.Tick) -> None:
         self._breakpoint = tick.breakpoint
         if tick.wall_s is not None:
             self.clock.compare(tick.wall_s)
@@ -58,26 +47,26 @@ class PacedProcess:
     async def follow(self) -> None:
         """Do as the runner says, until it hangs up."""
         while message := await self._runner.receive():
-            if isinstance(message, Tick):
+            if isinstance(message, control.Tick):
                 self._obey(message)
-            elif isinstance(message, Release):
+            elif isinstance(message, control.Release):
                 self._released.set()
-            elif isinstance(message, SetTime):
+            elif isinstance(message, control.SetTime):
                 self.clock.set_without_waking(message.now_s)
                 self._runner.send(self._owned())
-            elif isinstance(message, AskSignals):
+            elif isinstance(message, control.AskSignals):
                 self.clock.wake_sleepers()
                 await asyncio.sleep(0)  # so that an owner that has had no reading ticks by its timer
                 self._runner.send(self._owned())
 
-    def _owned(self) -> Owned:
+    def _owned(self) -> control.Owned:
         feeders = {}
         for owner in self.worker.owners() if self.worker else ():
             if owner.machine and (signals := owner.signals):
                 # The operator may have said that the feeder has no meter, and then no lease is needed.
                 has_lease = signals.has_lease or not owner.machine.config.feeder.metered
-                feeders[owner.feeder_id] = Ownership(owner.fence, has_lease, signals.last)
-        return Owned(feeders)
+                feeders[owner.feeder_id] = control.Ownership(owner.fence, has_lease, signals.last)
+        return control.Owned(feeders)
 
     async def probe(self, feeder_id: str, entry: Entry, stored: bool) -> None:
         """The owner's `FaultHook`: wait for the runner if this log entry is at or past the breakpoint."""
@@ -87,7 +76,7 @@ class PacedProcess:
         point = POINTS.get((type(entry), stored))
         if point and point >= breakpoint.point:
             self._released.clear()
-            self._runner.send(BreakpointHit(entry.round, point))
+            self._runner.send(control.BreakpointHit(entry.round, point))
             await self._released.wait()
 
 
@@ -114,10 +103,10 @@ async def sign(address: str, replica: int, config: ReplicaConfig) -> None:
 async def _paced(
     address: str, replica: int, body: Callable[[PacedProcess], Coroutine[None, None, None]]
 ) -> None:
-    runner = await Channel.connect(address)
-    runner.send(WorkerHello(replica))
+    runner = await control.Channel.connect(address)
+    runner.send(control.WorkerHello(replica))
     tick = await runner.receive()
-    if isinstance(tick, Tick):
+    if isinstance(tick, control.Tick):
         paced = PacedProcess(runner, tick)
         async with asyncio.TaskGroup() as tasks:
             task = tasks.create_task(body(paced))
