@@ -74,17 +74,13 @@ def _host(stem: Path, queue: Any, marked: int) -> None:
 class _Farm:
     def __init__(self, folder: Path, record: Recorder, marked: int) -> None:
         config = read_farm_config(folder / "farm.toml")
-        self._record, self._marked, self._names = (
-            record,
-            marked,
-            {"farm": folder.name, "site": config.site.site_id},
-        )
+        self._record = record
+        self._marked = marked
+        self._names = {"farm": folder.name, "site": config.site.site_id}
         self._real_dial, self.cut_until_s, self._opened = dialler(config.tls.client()), 0.0, 0
         self.controller = RoundClient(config, WallClock(), self._dial)
-        first, rng = (
-            int(time.time() // INTERVAL_S) - 8 * DAY,
-            np.random.default_rng(list(folder.name.encode())),
-        )
+        first = int(time.time() // INTERVAL_S) - 8 * DAY
+        rng = np.random.default_rng(list(folder.name.encode()))
         day = np.sin((first + np.arange(9 * DAY)) * 2 * np.pi / DAY)
         demand_kw = rng.uniform(0.7, 1.3, len(day)) * (14 + 6 * day)
         self.controller.machine.battery.history.record(first, demand_kw[: 8 * DAY + 1], np.zeros(8 * DAY + 1))

@@ -24,11 +24,9 @@ class Faults:
         until_s = time.time() + for_s
         while time.time() < until_s:
             await asyncio.sleep(self._random.uniform(0.5, 2) * self._coop.round_s)
-            kind, name, start = (
-                next(self._kinds),
-                self._random.choice(sorted(self._coop.running)),
-                time.time(),
-            )
+            kind = next(self._kinds)
+            name = self._random.choice(sorted(self._coop.running))
+            start = time.time()
             await self._inject(kind, name, self._random.uniform(0.2, 1.5) * self._coop.round_s)
             await self._coop.settle()
             self._coop.record("fault", what=kind, replica=name, start=start)

@@ -160,10 +160,8 @@ class Workload:
         if rng.random() < 0.1:
             await self._set_cap(who, coop.cap_kw + rng.randrange(-8, 8))
         else:
-            site, kw = (
-                rng.choice(coop.sites[:RACED_FARMS]),
-                round(SHARE_KW + rng.randrange(-15, 25) + mark, 3),
-            )
+            site = rng.choice(coop.sites[:RACED_FARMS])
+            kw = round(SHARE_KW + rng.randrange(-15, 25) + mark, 3)
             fields = {"audit": ["farm_changed", site, kw], "sets": {f"share/{site}": kw}}
             await coop.call(who, "share", f"POST /farms/{site}", {"share_kw": kw}, **fields)
         await self._rounds(rng.uniform(0, 0.1))

@@ -33,10 +33,8 @@ from lowmere.store.credentials import read_register
 from tests.deployment.coop import store_of, until
 
 pytestmark = pytest.mark.cluster
-REPLICAS, FEEDERS = (
-    1,
-    ["all", "race", "lost", "void", "card", "api", "renew", "revoke", "move", "to", "short"],
-)
+REPLICAS = 1
+FEEDERS = ["all", "race", "lost", "void", "card", "api", "renew", "revoke", "move", "to", "short"]
 
 
 async def test_a_farm_joins_by_command_and_its_private_keys_are_nowhere_else(coop):

@@ -129,10 +129,8 @@ def virtual_time(monkeypatch):
 
 
 def test_the_standby_named_last_is_dialled_while_the_owner_is_silent_and_greeted_after(virtual_time):
-    owner, standby = (
-        Scripted(Welcome("old", PATIENCE_S), Welcome("new", PATIENCE_S)),
-        Scripted(Redirect(None)),
-    )
+    owner = Scripted(Welcome("old", PATIENCE_S), Welcome("new", PATIENCE_S))
+    standby = Scripted(Redirect(None))
     wires = iter([owner, standby])
     made = dials(lambda address: next(wires, None), 3)
     assert made[0][1] < 1.5 * PATIENCE_S

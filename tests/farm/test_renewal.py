@@ -17,11 +17,9 @@ def test_a_certificate_that_would_lock_its_holder_out_is_refused(tmp_path, meter
     ours.save(tmp_path / "farms")
     ours.issue("hill", tmp_path / "own", meter_of=meter_of)
     files = TlsFiles("own.crt", "own.key", "farms.crt").within(tmp_path)
-    key, held, tls = (
-        load_key(Path(files.key)).public_key(),
-        Path(files.certificate).read_bytes(),
-        files.client(),
-    )
+    key = load_key(Path(files.key)).public_key()
+    held = Path(files.certificate).read_bytes()
+    tls = files.client()
 
     def answer(**options):
         certificate = ours.sign("hill", key, meter_of=meter_of, **options)

@@ -93,18 +93,14 @@ def test_a_damaged_saved_file_counts_as_an_empty_disk(tmp_path, record_property,
 def test_a_damaged_config_is_read_or_explained(program, tmp_path, record_property):
     world, keys, server = played(), CoopKeys.create(), Server("only", "127.0.0.1", 1000, 1)
     if program == "farm":
-        path, read = (
-            write_farm(
-                tmp_path / "a", keys, "f", world.sites[ONE], [server], bytes(32), world.terms.settings
-            ),
-            read_farm_config,
+        path = write_farm(
+            tmp_path / "a", keys, "f", world.sites[ONE], [server], bytes(32), world.terms.settings
         )
+        read = read_farm_config
     else:
         founding = Bootstrap(SETTINGS, (world.terms.feeder,))
-        path, read = (
-            write_replica(tmp_path / "a", keys, founding, server, [server], "::"),
-            read_replica_config,
-        )
+        path = write_replica(tmp_path / "a", keys, founding, server, [server], "::")
+        read = read_replica_config
     lines = path.read_bytes().splitlines(keepends=True)
     for rng in tries(program, 500, record_property):
         at = rng.randrange(len(lines))

@@ -152,10 +152,8 @@ def call(co, url, path, token, body=None):
 
 
 def test_a_control_system_posts_to_any_replica_with_a_token_that_can_do_nothing_else(co):
-    operator, token = (
-        read_operator_config(co.operator),
-        co.ask("meters", "add", "scada", "rtu", "--api")["token"],
-    )
+    operator = read_operator_config(co.operator)
+    token = co.ask("meters", "add", "scada", "rtu", "--api")["token"]
     co.ask("meters", "add", "other", "rtu", "--api")
     path, url = "/api/v1/feeders/scada/meters/rtu/readings", operator.replicas[0]
 

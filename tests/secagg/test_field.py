@@ -82,11 +82,9 @@ def test_sketches_and_totals_of_any_words(word):
         assert Challenge(shape, number).sketch(share).tolist() == [
             at(each, point) for each in columns + proofs
         ]
-    total, kinds, steps = (
-        np.full(11, P - 1),
-        np.arange(11, dtype=np.uint8) % 4,
-        np.array([1, 7, 999, 250_490]),
-    )
+    total = np.full(11, P - 1)
+    kinds = np.arange(11, dtype=np.uint8) % 4
+    steps = np.array([1, 7, 999, 250_490])
     add_levels(total, share, kinds, steps)
     levels = [low + 8 * middle + 64 * high for low, middle, high in share[:33].reshape(-1, 3).tolist()]
     assert total.tolist() == [(level * int(steps[n % 4]) - 1) % P for n, level in enumerate(levels)]

@@ -63,10 +63,8 @@ def direct(
         Server(f"replica-{number}", *_address(each, "--replica"), workers)
         for number, each in enumerate(replica)
     )
-    timings, pace = (
-        Timings(upload_window, check_window, grace, patience, beat),
-        Pace(shortest_round, longest_round),
-    )
+    timings = Timings(upload_window, check_window, grace, patience, beat)
+    pace = Pace(shortest_round, longest_round)
     remote = RemoteOptions(*_address(listen, "--listen"), servers, farm_parts, timings, pace)
     farms = reviewed_fleet(fleet, insist)
     planned = read_faults(faults, farms, len(servers)) if faults else NO_FAULTS

@@ -183,11 +183,9 @@ class Supervisor:
         if member_list.number <= self._member_list.number:
             return False
         save_member_list(self._config, member_list)
-        self._member_list, self._sponsor, self.status = (
-            member_list,
-            "",
-            replace(self.status, member_list=member_list),
-        )
+        self._member_list = member_list
+        self._sponsor = ""
+        self.status = replace(self.status, member_list=member_list)
         logger.info(
             "%s: the replicas are %s", self._config.name, ", ".join(peer.name for peer in member_list.peers)
         )

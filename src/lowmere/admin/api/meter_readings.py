@@ -108,10 +108,8 @@ class Forwarder:
             if meters.refusal(*holder[1:]) or not meters.enrolments[meter_id].posts_to_api:
                 raise web.HTTPUnauthorized(text=_UNKNOWN)
         if holder not in self._posters:  # Another request may have made it meanwhile.
-            tls, first_worker = (
-                self._tls(feeder_id, meter_id, key),
-                f"{self._config.host}:{self._config.farm_port}",
-            )
+            tls = self._tls(feeder_id, meter_id, key)
+            first_worker = f"{self._config.host}:{self._config.farm_port}"
             self._posters[holder] = _Poster(MeterSession([first_worker], tls, self._clock, self._kept))
         request[_POSTER] = poster = self._posters[holder]
         poster.used_s = time.monotonic()

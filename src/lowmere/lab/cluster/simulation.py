@@ -126,11 +126,9 @@ class Simulation:
             out.resolve(), fleet, self.rounds, msgspec.to_builtins(vars(options) | manifest)
         )
         (self.folder.path / LOGS).mkdir()
-        self._nodes, self._keys, self._run_id = (
-            self.folder.path / NODES,
-            CoopKeys.create(),
-            secrets.randbits(32),
-        )
+        self._nodes = self.folder.path / NODES
+        self._keys = CoopKeys.create()
+        self._run_id = secrets.randbits(32)
         operator, self._token = new_operator("simulation", "operator")
         settings = Settings(first_interval_of(fleet, 1) * INTERVAL_S, rule=options.rule, timings=self.timings)
         feeders = tuple(map(with_noise_floor, fleet.feeders))

@@ -95,10 +95,8 @@ class Findings:
     def tightest(self) -> tuple[int, int]:
         """The feeder and interval of the worst breach, or else where draw or load pressed the cap hardest."""
         accounts, draw_kw = self.accounts, self.lowmere.draw_kw
-        strain, breached = (
-            accounts.over_cap(np.maximum(draw_kw, accounts.idle_kw)),
-            accounts.breached(draw_kw),
-        )
+        strain = accounts.over_cap(np.maximum(draw_kw, accounts.idle_kw))
+        breached = accounts.breached(draw_kw)
         return divmod(int((strain * breached if breached.any() else strain).argmax()), accounts.intervals)
 
     @property

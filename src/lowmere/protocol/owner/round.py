@@ -283,9 +283,8 @@ class RoundMachine:
         if log is self._log and site_id in self._unstored:
             if update.contribution != self._unstored[site_id]:
                 return "duplicate"
-            self._publisher.rejections.note(
-                site_id, "duplicate"
-            )  # The first one's receipt will answer it too.
+            # The first one's receipt will answer it too.
+            self._publisher.rejections.note(site_id, "duplicate")
             return None
         if log is not self._log or self.phase is not Phase.COLLECTING or now >= self._closes_s(log):
             return "late"
