@@ -36,6 +36,8 @@ class Machines:
             *("--farm-parts=2", "--farms-per-process=5", f"--rounds={rounds}", "--upload-window=0.5"),
             "--shortest-round=0.4",
         )
+        for part in ("replica", 0), ("replica", 1), ("replica", 2), ("farms", 0), ("farms", 1):
+            self.start(*part)
 
     def start(self, role: str, number: int) -> None:
         folder = self._folder / f"{role}-{number}"
@@ -72,8 +74,6 @@ def test_parts_carry_on_after_a_kill_and_their_outputs_are_joined(tmp_path):
     write_fleet(fleet, tmp_path / "fleet")
     with contextlib.ExitStack() as stack:
         machines = Machines(tmp_path, stack)
-        for part in ("replica", 0), ("replica", 1), ("replica", 2), ("farms", 0), ("farms", 1):
-            machines.start(*part)
         machines.await_line("round 6: 1 of 1")
         machines.kill("farms", 1)
         machines.kill("replica", 0)
@@ -113,8 +113,6 @@ def test_a_metered_feeder_is_stepped_on_while_parts_are_killed(tmp_path):
     write_fleet(fleet, tmp_path / "fleet")
     with contextlib.ExitStack() as stack:
         machines = Machines(tmp_path, stack, rounds)
-        for part in ("replica", 0), ("replica", 1), ("replica", 2), ("farms", 0), ("farms", 1):
-            machines.start(*part)
         machines.await_line("round 2: 1 of 1")
         machines.kill("farms", 1)
         machines.kill("replica", 0)

@@ -201,3 +201,12 @@ async def new_cluster(root: Path, size: int, **settings: int) -> AsyncIterator[C
             replica.kill()
         for client in cluster.clients:
             await client.close()
+
+
+@contextlib.asynccontextmanager
+async def started_cluster(root: Path, size: int, **settings: int) -> AsyncIterator[Cluster]:
+    """A `new_cluster` whose replicas have all started, vote, and hold every confirmed write."""
+    async with new_cluster(root, size, **settings) as cluster:
+        cluster.start(*cluster.all)
+        await cluster.check()
+        yield cluster

@@ -13,7 +13,7 @@ from lowmere.etcd.protobuf import ProtobufMessage, encode
 from lowmere.etcd.recovery import recover
 from lowmere.etcd.wal_records import ENTRY, encode_records, read_records
 from lowmere.store.client import Delete, Get, Put, StoreUnavailable, with_checksum
-from tests.store.cluster import PATIENCE_S, Cluster, new_cluster
+from tests.store.cluster import PATIENCE_S, Cluster, new_cluster, started_cluster
 from tests.store.test_supervisor import break_etcd, start_all
 
 pytestmark = pytest.mark.cluster
@@ -98,8 +98,7 @@ async def test_all_restart_with_no_operator_though_one_is_damaged(tmp_path: Path
 
 
 async def test_a_torn_write_on_every_replica_is_no_damage(tmp_path: Path) -> None:
-    async with new_cluster(tmp_path, 3) as cluster:
-        await start_all(cluster)
+    async with started_cluster(tmp_path, 3) as cluster:
         cluster.kill(*cluster.all)
         for config, lost in zip(cluster.configs, (0, 1, 2), strict=True):
             [file] = wal.segments(MemberDisk(config).wal_dir)
@@ -131,8 +130,7 @@ async def test_recovery_passes_over_damaged_logs(tmp_path: Path) -> None:
 
 
 async def test_recovery_does_not_go_on_from_a_member_that_fails(tmp_path: Path) -> None:
-    async with new_cluster(tmp_path, 3) as cluster:
-        await start_all(cluster)
+    async with started_cluster(tmp_path, 3) as cluster:
         await stop_writing(cluster)
         cluster.kill(0)
         await cluster.write(1)
@@ -153,8 +151,7 @@ async def test_recovery_does_not_go_on_from_a_member_that_fails(tmp_path: Path) 
 
 
 async def test_a_value_that_fails_its_checksum_is_not_given_out(tmp_path: Path) -> None:
-    async with new_cluster(tmp_path, 1) as cluster:
-        await start_all(cluster)
+    async with started_cluster(tmp_path, 1) as cluster:
         client = cluster.clients[0]
         flipped = {"key": b"/a", "value": b"0" + with_checksum(b"/a", b"1")[1:]}
         await client.call("kv/put", flipped, dict, PATIENCE_S)
@@ -165,8 +162,7 @@ async def test_a_value_that_fails_its_checksum_is_not_given_out(tmp_path: Path) 
 async def test_a_busy_database_is_never_called_damaged(tmp_path: Path) -> None:
     """Deletions and compactions split and merge its pages."""
     rng = random.Random(0)
-    async with new_cluster(tmp_path, 1, snapshot_entries=50, compaction_s=1) as cluster:
-        await start_all(cluster)
+    async with started_cluster(tmp_path, 1, snapshot_entries=50, compaction_s=1) as cluster:
         for _ in range(40):
             keys = {f"/busy/{rng.randrange(3000):04}" for _ in range(200)}
             puts = [Put(key, rng.randbytes(rng.choice([0, 30, 300, 9000]))) for key in sorted(keys)]

@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 
 from lowmere.etcd.reconfigure import against_adding, against_removing, against_replacing
-from tests.store.cluster import PATIENCE_S, Cluster, new_cluster
+from tests.store.cluster import PATIENCE_S, Cluster, started_cluster
 
 pytestmark = pytest.mark.cluster
 
@@ -46,9 +46,7 @@ def roll_back(cluster: Cluster, i: int, disk: int) -> None:
 
 
 async def test_one_grows_to_five_and_restarts_at_every_size(tmp_path: Path) -> None:
-    async with new_cluster(tmp_path, 1) as cluster:
-        cluster.start(0)
-        await cluster.check()
+    async with started_cluster(tmp_path, 1) as cluster:
         for size in range(2, 6):
             await grow(cluster)
             assert len((await cluster.membership(0)).members) == size
@@ -60,9 +58,7 @@ async def test_one_grows_to_five_and_restarts_at_every_size(tmp_path: Path) -> N
 
 
 async def test_a_disk_from_when_it_was_alone_does_not_start_alone(tmp_path: Path) -> None:
-    async with new_cluster(tmp_path, 1) as cluster:
-        cluster.start(0)
-        await cluster.check()
+    async with started_cluster(tmp_path, 1) as cluster:
         alone = cluster.copy_disk(0)
         await grow(cluster)
         await grow(cluster)
@@ -79,9 +75,7 @@ async def test_a_disk_from_when_it_was_alone_does_not_start_alone(tmp_path: Path
 async def test_a_whole_machine_from_when_it_was_alone_is_told_better(
     tmp_path: Path, is_cut_off: bool
 ) -> None:
-    async with new_cluster(tmp_path, 1) as cluster:
-        cluster.start(0)
-        await cluster.check()
+    async with started_cluster(tmp_path, 1) as cluster:
         alone = cluster.copy_disk(0)
         await grow(cluster)
         await grow(cluster)
@@ -105,9 +99,7 @@ async def test_a_whole_machine_from_when_it_was_alone_is_told_better(
 
 
 async def test_two_of_five_go_back_to_when_they_were_a_majority_of_three(tmp_path: Path) -> None:
-    async with new_cluster(tmp_path, 3) as cluster:
-        cluster.start(0, 1, 2)
-        await cluster.check()
+    async with started_cluster(tmp_path, 3) as cluster:
         old = [cluster.copy_disk(i) for i in (0, 1)]
         await grow(cluster)
         await grow(cluster)
@@ -124,9 +116,7 @@ async def test_two_of_five_go_back_to_when_they_were_a_majority_of_three(tmp_pat
 
 
 async def test_an_addition_is_interrupted_by_the_death_of_all(tmp_path: Path) -> None:
-    async with new_cluster(tmp_path, 3) as cluster:
-        cluster.start(0, 1, 2)
-        await cluster.check()
+    async with started_cluster(tmp_path, 3) as cluster:
         first, second = await waiting_newcomer(cluster), await waiting_newcomer(cluster)
         membership = await cluster.membership(0)
         cluster.kill(first)
@@ -145,9 +135,7 @@ async def test_an_addition_is_interrupted_by_the_death_of_all(tmp_path: Path) ->
 
 
 async def test_a_replica_moves_and_its_old_machine_comes_back(tmp_path: Path) -> None:
-    async with new_cluster(tmp_path, 3) as cluster:
-        cluster.start(0, 1, 2)
-        await cluster.check()
+    async with started_cluster(tmp_path, 3) as cluster:
         moved = cluster.prepare(name="r2")
         assert "still running" in await attempt(cluster, moved, against_replacing, through=0)
         cluster.kill(2)
@@ -178,9 +166,7 @@ async def remove(cluster: Cluster, i: int, through: int) -> str | None:
 
 
 async def test_five_shrink_to_two_and_restart_at_every_size(tmp_path: Path) -> None:
-    async with new_cluster(tmp_path, 5) as cluster:
-        cluster.start(*cluster.all)
-        await cluster.check()
+    async with started_cluster(tmp_path, 5) as cluster:
         cluster.kill(0, 1)
         await cluster.check(2, 3, 4)
         assert "needs a majority, 3" in await remove(cluster, 2, through=4)

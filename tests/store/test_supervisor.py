@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from lowmere.etcd.config import SetupError
 from lowmere.etcd.process import find_etcd
 from lowmere.etcd.recovery import mark_new_cluster, recover
-from tests.store.cluster import PATIENCE_S, Cluster, new_cluster
+from tests.store.cluster import PATIENCE_S, Cluster, new_cluster, started_cluster
 
 pytestmark = pytest.mark.cluster
 
@@ -44,8 +44,7 @@ async def stall_in_rejoin(cluster: Cluster, i: int) -> None:
 
 
 async def test_one_replica_alone_restarts_but_never_founds_twice(tmp_path: Path) -> None:
-    async with new_cluster(tmp_path, 1) as cluster:
-        await start_all(cluster)
+    async with started_cluster(tmp_path, 1) as cluster:
         cluster.kill(0)
         with pytest.raises(SetupError, match="already holds"):
             mark_new_cluster(cluster.configs[0])
@@ -58,8 +57,7 @@ async def test_one_replica_alone_restarts_but_never_founds_twice(tmp_path: Path)
 
 
 async def test_etcd_is_restarted_and_dies_with_its_supervisor(tmp_path: Path) -> None:
-    async with new_cluster(tmp_path, 3) as cluster:
-        await start_all(cluster)
+    async with started_cluster(tmp_path, 3) as cluster:
         [before], old_id = await cluster.voting(0), await member_id(cluster, 0)
         os.kill(before.etcd_pid, signal.SIGKILL)
         [after] = await cluster.until(lambda s: s.state == "voting" and s.etcd_pid != before.etcd_pid, 0)
@@ -120,8 +118,7 @@ async def test_all_restart_and_one_replica_has_the_only_copy(tmp_path: Path, dis
 
 
 async def test_an_old_disk_does_not_join_a_member_that_slept_through_writes(tmp_path: Path) -> None:
-    async with new_cluster(tmp_path, 3) as cluster:
-        await start_all(cluster)
+    async with started_cluster(tmp_path, 3) as cluster:
         old = cluster.copy_disk(1)
         cluster.signal(signal.SIGSTOP, 2)
         await cluster.write(0, 50)
@@ -136,8 +133,7 @@ async def test_an_old_disk_does_not_join_a_member_that_slept_through_writes(tmp_
 
 
 async def test_a_paused_leader_and_a_wiped_member_catch_up_by_snapshot(tmp_path: Path) -> None:
-    async with new_cluster(tmp_path, 3, snapshot_entries=100) as cluster:
-        await start_all(cluster)
+    async with started_cluster(tmp_path, 3, snapshot_entries=100) as cluster:
         leader = max(enumerate(await cluster.voting()), key=lambda pair: pair[1].is_leader)[0]
         other = (leader + 1) % 3
         cluster.signal(signal.SIGSTOP, leader)
@@ -157,8 +153,7 @@ async def test_a_paused_leader_and_a_wiped_member_catch_up_by_snapshot(tmp_path:
 
 
 async def test_two_come_back_at_once_on_five(tmp_path: Path) -> None:
-    async with new_cluster(tmp_path, 5) as cluster:
-        await start_all(cluster)
+    async with started_cluster(tmp_path, 5) as cluster:
         old = cluster.copy_disk(3)
         await cluster.write(0)
         cluster.kill(3, 4)
@@ -176,8 +171,7 @@ async def test_two_come_back_at_once_on_five(tmp_path: Path) -> None:
 
 
 async def test_a_replica_that_dies_in_mid_rejoin_does_not_block_another(tmp_path: Path) -> None:
-    async with new_cluster(tmp_path, 5) as cluster:
-        await start_all(cluster)
+    async with started_cluster(tmp_path, 5) as cluster:
         await stall_in_rejoin(cluster, 4)
         cluster.kill(3)
         cluster.start(3)
@@ -189,8 +183,7 @@ async def test_a_replica_that_dies_in_mid_rejoin_does_not_block_another(tmp_path
 
 
 async def test_a_replica_that_keeps_failing_to_rejoin_does_not_block_another(tmp_path: Path) -> None:
-    async with new_cluster(tmp_path, 5) as cluster:
-        await start_all(cluster)
+    async with started_cluster(tmp_path, 5) as cluster:
         cluster.kill(4)
         break_etcd(cluster, 4, "false")
         cluster.start(4)
@@ -201,8 +194,7 @@ async def test_a_replica_that_keeps_failing_to_rejoin_does_not_block_another(tmp
 
 
 async def test_a_voter_dies_in_mid_rejoin_and_returns_with_an_old_disk(tmp_path: Path) -> None:
-    async with new_cluster(tmp_path, 3) as cluster:
-        await start_all(cluster)
+    async with started_cluster(tmp_path, 3) as cluster:
         old = cluster.copy_disk(1)
         cluster.kill(2)  # The old disk will not even know the id of the other voter.
         cluster.start(2)
@@ -216,8 +208,7 @@ async def test_a_voter_dies_in_mid_rejoin_and_returns_with_an_old_disk(tmp_path:
 
 
 async def test_recovery_after_a_voter_is_lost_in_mid_rejoin(tmp_path: Path) -> None:
-    async with new_cluster(tmp_path, 3) as cluster:
-        await start_all(cluster)
+    async with started_cluster(tmp_path, 3) as cluster:
         with pytest.raises(SetupError, match="needs no recovery"):
             await recover(cluster.configs[0])
         await stall_in_rejoin(cluster, 0)
@@ -240,8 +231,7 @@ async def test_recovery_after_a_voter_is_lost_in_mid_rejoin(tmp_path: Path) -> N
 
 @pytest.mark.parametrize("count", [3, 5])
 async def test_recovery_from_one_log_with_several_empty_replicas_running(tmp_path: Path, count: int) -> None:
-    async with new_cluster(tmp_path, count) as cluster:
-        await start_all(cluster)
+    async with started_cluster(tmp_path, count) as cluster:
         while cluster.writers:  # A recovery may lose what the one log had not yet been sent.
             cluster.writers.pop().cancel()
         await cluster.write(0)
