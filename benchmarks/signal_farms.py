@@ -45,7 +45,7 @@ class TimedFarm(RoundClient):
             self.signals, self._fence = self.signals + 1, message.fence
         if isinstance(message, Signal | Pong) and self._fence != self.resumed[0]:
             moment = self.moment()
-            # or the level is the last owner's
+            # Until the signal is dated, the level is the last owner's.
             is_dated = not self.machine.battery.signal.needs_sync(moment.uptime_s)
             if is_dated and math.isfinite(self.machine.battery.signal_level(moment)):
                 self.resumed = self._fence, time.monotonic()

@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 from lowmere.grid.site import DAY, Battery, Feeder, Site
+from lowmere.lab.checker.run import verify_run
 from lowmere.lab.fleet.faults import Faults, SiteFaults
 from lowmere.lab.fleet.folder import Fleet
 from lowmere.lab.fleet.synthetic import generate
@@ -13,6 +14,7 @@ pytestmark = pytest.mark.cluster
 
 # Long enough for every farm on a busy machine. A round closes sooner once all are in.
 PATIENT_S = 30.0
+FARMS = 40  # A fifth of the cap is then beyond any one farm's connection.
 
 
 def safe_alone_but_not_together() -> Fleet:
@@ -87,3 +89,46 @@ def test_a_farm_falls_back_after_more_than_two_missed_rounds_and_not_sooner(tmp_
     assert by_round(long, "mode") == [{"policy"}] * 4 + [{"policy", "fallback"}, {"fallback"}, {"policy"}]
     assert by_round(long, "version") == [{1}] + [{2}] * 5 + [{7}]
     run.assert_promises_kept()
+
+
+# Each kind of `spoil`, on the real cluster.
+
+
+@pytest.mark.parametrize(
+    ("how", "is_named", "is_checked"),
+    [
+        ("garbage", True, False),
+        ("understate", True, False),
+        ("overstate", True, False),
+        ("false_peaks", True, False),
+        ("lowest", False, True),
+        ("highest", False, True),
+    ],
+)
+def test_one_farm_stops_no_round_and_causes_no_breach(tmp_path, how, is_named, is_checked):
+    fleet = generate(FARMS, 1, 8, 3)
+    bad = fleet.site_ids[0]
+    faults = {"events": [{"round": 2, "do": "spoil", "sites": [bad], "how": how}]}
+    run = simulate(fleet, tmp_path, faults, rounds=3, upload_window_s=30, farms_per_process=10)
+    run.assert_promises_kept()
+    assert run.published_rounds() == [1, 2, 3]
+    assert [row["named"] for row in run.rows("rounds")] == [[], [bad] * is_named, []]
+    assert [bad in each.checked for each in run.evidence] == [True, is_checked, True]
+    assert (f"{bad} reports a peak of" in str(run.evidence[1].verdict.alarms)) == (how == "false_peaks")
+
+
+# Farms that come back with old disks, on the real cluster.
+
+
+def test_a_farm_that_loses_its_disk_and_then_gets_an_old_one_neither_runs_nor_saves_an_older_version(
+    tmp_path,
+):
+    fleet = generate(16, 1, days=8, seed=0)
+    crash = {"do": "crash", "sites": list(fleet.site_ids[:2])}
+    events = [crash | {"round": 5, "disk": "corrupt"}, crash | {"round": 6, "disk": "old", "rounds": 2}]
+    run = simulate(fleet, tmp_path, {"events": events}, rounds=8, replicas=1, upload_window_s=2.0)
+    run.assert_promises_kept(crashed=crash["sites"])
+    for site_id in crash["sites"]:
+        hours = [row["version"] for row in run.rows("dispatch") if row["site_id"] == site_id][::4]
+        assert hours[3:] == [4, None, None, None, 8]
+    assert not verify_run(run.path, fleet, 2).broken

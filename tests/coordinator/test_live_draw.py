@@ -22,8 +22,8 @@ from lowmere.store import layout
 from lowmere.store.client import Delete
 from lowmere.store.credentials import MeterEnrolment
 from lowmere.store.feeder_log import read_evidence
-from tests.coordinator.test_clock_jump import OWNER_KEY
 from tests.coordinator.test_monitor import QUICK, ROSTER, WORKER_IDS, scene  # noqa: F401
+from tests.coordinator.test_worker import OWNER_KEY
 
 CAP_KW = ROSTER.cap_kw
 

@@ -21,7 +21,7 @@ from lowmere.provision.keys import CoopKeys
 from lowmere.secagg.mask_keys import public_key
 from lowmere.store import layout
 from lowmere.store.catalogue import Bootstrap, found
-from tests.coordinator.test_clock_jump import OWNER_KEY, SETTINGS
+from tests.coordinator.test_worker import OWNER_KEY, SETTINGS
 from tests.schedules import workload
 from tests.schedules.etcd import Etcd
 

@@ -15,8 +15,8 @@ from examples import trial
 from lowmere.lab.cluster.ports import LOOPBACK, claim_ports
 from tests.deployment.coop import eventually
 from tests.deployment.guide import Machine, build, commands
+from tests.devices.modbus import SubstationMeter, exported_watts
 from tests.devices.mqtt import Broker, MqttFarm
-from tests.devices.substation import SubstationMeter, exported_watts
 from tests.devices.sunspec import SunSpecFarm
 
 pytestmark = [pytest.mark.cluster, pytest.mark.timeout(1500)]

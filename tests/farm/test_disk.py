@@ -1,13 +1,17 @@
+"""The farm's state file and database, on a disk that fails."""
+
 import errno
 import os
 
 import pytest
 
 from lowmere.config import BadConfig
+from lowmere.farm.database import FarmDatabase
 from lowmere.farm.state_file import StateFile
 from lowmere.protocol.farm.machine import Saved
 
 SAVED = Saved(kept=(3, 1, b"set"))
+EXTRA = 3
 
 
 def test_what_was_saved_is_loaded(tmp_path):
@@ -75,3 +79,9 @@ def test_a_later_lowmeres_file_is_refused_at_the_start(tmp_path, monkeypatch):
         StateFile(tmp_path).save(SAVED)
     with pytest.raises(BadConfig, match=r"`data_dir`.*format 2.*upgrade"):
         StateFile(tmp_path).check_format()
+
+
+def test_a_commit_syncs_the_removal_of_its_journal(tmp_path):
+    """Only a real power cut shows the loss, so this pins the setting that prevents it."""
+    with FarmDatabase(tmp_path)._open(write=True) as database:
+        assert database.execute("PRAGMA synchronous").fetchone() == (EXTRA,)

@@ -1,19 +1,28 @@
-"""The farm's link, on a wire that the test plays the other end of."""
+"""A farm's link: finding its owner, keeping addresses, and renewing its certificate."""
 
 import asyncio
 import contextlib
 import gc
 import itertools
+import random
+from datetime import timedelta
+from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
 
 from lowmere.client import session
+from lowmere.client.addresses import MAX_LEARNT, Addresses
+from lowmere.client.renewal import install_renewal
 from lowmere.client.session import Session
+from lowmere.pki.authority import Authority, certificate_pem, load_key, new_key
+from lowmere.pki.tls import TlsFiles
+from lowmere.protocol.codec import Malformed
 from lowmere.protocol.messages import Ping, Pong, Redirect, Signal, Welcome
 from tests.schedules.loop import JumpingLoop
 
 PATIENCE_S = 1.0
+CHANCE = random.Random(0)
 
 
 class BreaksAtPing:
@@ -197,3 +206,69 @@ def test_signals_need_no_pings_and_their_silence_sends_a_farm_to_the_standby_wit
 def test_when_a_live_owner_stops_signalling_the_farm_stays_and_soon_stops_asking(virtual_time, last, pings):
     pings_s, greeted_s = between_rounds(64, [0.5, last], True)
     assert (len(pings_s), greeted_s) == (pings, [])
+
+
+def test_a_farm_keeps_new_addresses_and_forgets_those_that_were_left(tmp_path: Path) -> None:
+    addresses = Addresses(["a:2"], tmp_path)
+    addresses.learn([["a:1", "a:2"]], CHANCE)
+    assert not list(tmp_path.iterdir())
+    addresses.learn([["a:1", "a:2"], ["b:1"], ["c:1"]], CHANCE)
+    addresses.learn([], CHANCE)  # as from an older replica
+    assert Addresses(["a:2"], tmp_path).all() == ["a:2", "b:1", "c:1"]
+    addresses.learn([["a:1", "a:2"], ["moved:1"], ["c:1"]], CHANCE)
+    assert Addresses(["a:2"], tmp_path).all() == ["a:2", "moved:1", "c:1"]
+
+
+def test_a_damaged_or_unwritable_file_costs_only_what_was_learnt(tmp_path: Path) -> None:
+    (tmp_path / "replicas.json").write_text("{")
+    assert Addresses(["a:1"], tmp_path).all() == ["a:1"]
+    addresses = Addresses(["a:1"], tmp_path / "missing")
+    addresses.learn([["b:1"]], CHANCE)
+    assert addresses.all() == ["a:1", "b:1"]
+
+
+def test_an_owner_can_neither_hide_the_other_replicas_nor_bury_them(tmp_path: Path) -> None:
+    addresses = Addresses(["a:1"], tmp_path)
+    addresses.learn([["a:1"], ["b:1"], ["c:1"]], CHANCE, adds=True)
+    addresses.learn([[f"false:{port}"] for port in range(1000)], CHANCE, adds=True)
+    kept = Addresses(["a:1"], tmp_path).all()
+    assert kept[:3] == ["a:1", "b:1", "c:1"] and len(kept) == MAX_LEARNT
+    addresses.distrust()
+    addresses.learn([["b:1"], ["c:1"]], CHANCE, adds=True)
+    assert addresses.all() == ["a:1", "b:1", "c:1"]
+
+
+# Every replica holds the farms' authority, so a farm or meter checks a new certificate before it uses it.
+
+
+@pytest.mark.parametrize("meter_of", [None, "north"])
+def test_a_certificate_that_would_lock_its_holder_out_is_refused(tmp_path, meter_of):
+    ours, other = Authority.create("farms"), Authority.create("farms")
+    ours.save(tmp_path / "farms")
+    ours.issue("hill", tmp_path / "own", meter_of=meter_of)
+    files = TlsFiles("own.crt", "own.key", "farms.crt").within(tmp_path)
+    key = load_key(Path(files.key)).public_key()
+    held = Path(files.certificate).read_bytes()
+    tls = files.client()
+
+    def answer(**options):
+        certificate = ours.sign("hill", key, meter_of=meter_of, **options)
+        return certificate_pem(certificate) + certificate_pem(ours.certificate)
+
+    for bad in (
+        answer(life=timedelta(minutes=1)),
+        answer(life=timedelta(days=9999)),
+        answer(hosts=["another-use"]),
+        other.renew("hill", key, meter_of),
+        Authority(other.key, ours.certificate).renew("hill", key, meter_of),
+        ours.renew("glen", key, meter_of),
+        ours.renew("hill", key, "south"),
+        ours.renew("hill", new_key().public_key(), meter_of),
+        certificate_pem(other.sign("hill", key, meter_of=meter_of)),
+        b"junk",
+    ):
+        with pytest.raises(Malformed):
+            install_renewal(files, bad, tls)
+        assert Path(files.certificate).read_bytes() == held
+    install_renewal(files, answer(), tls)
+    assert Path(files.certificate).read_bytes() != held

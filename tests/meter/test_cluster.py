@@ -31,7 +31,7 @@ from lowmere.provision.operator import read_operator_config
 from lowmere.store.backup import unpack
 from lowmere.store.layout import FeederKeys
 from tests.deployment.coop import eventually, in_background, until
-from tests.devices.substation import SubstationMeter, exported_watts
+from tests.devices.modbus import SubstationMeter, exported_watts
 from tests.enrolment.conftest import coop  # noqa: F401
 
 pytestmark = pytest.mark.cluster

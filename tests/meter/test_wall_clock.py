@@ -16,8 +16,8 @@ import pytest
 from examples import trial
 from lowmere.farm import status
 from tests.deployment.coop import eventually
+from tests.devices.modbus import SubstationMeter, exported_watts
 from tests.devices.mqtt import Broker, MqttFarm
-from tests.devices.substation import SubstationMeter, exported_watts
 from tests.devices.sunspec import SunSpecFarm
 from tests.enrolment.conftest import InitialisedCoop
 

@@ -14,7 +14,7 @@ from tests.deployment.control_system import posting_readings
 from tests.deployment.coop import FEEDER, SITES, Coop, eventually, running_coop
 from tests.deployment.farms import running_farms, spoiling
 from tests.deployment.test_monitoring import get
-from tests.deployment.test_signers import make_unwritable
+from tests.deployment.test_signatures import make_unwritable
 
 pytestmark = pytest.mark.cluster
 

@@ -12,16 +12,20 @@ from lowmere.secagg import masks
 from lowmere.secagg.field import WORD
 from lowmere.secagg.keeper import KeeperSession
 from lowmere.secagg.keepers import MIN_SUM, draw_keepers
+from lowmere.secagg.layout import SumLayout
 from lowmere.secagg.mask_keys import mask_public_key, public_key, sign_card
 from lowmere.secagg.masked_sum import MaskedSum, Share, agreed_total
 from lowmere.secagg.masks import MAX_VALUES, SEED_BYTES, Keyring, Refusal, SumContext
+from lowmere.secagg.noise import group_noise, noise_for
 from lowmere.secagg.proof import SKETCH_WORDS
-from lowmere.secagg.ranges import MAX_CONNECTION_KW, TOP_LEVEL, GridConnection, ValueKind
+from lowmere.secagg.ranges import MAX_CONNECTION_KW, TOP_LEVEL, UNITS_PER_KW, GridConnection, ValueKind
 
 ENROLMENT = os.urandom(32)
 LENGTH, CHALLENGE = 500, 123_456_789
 CONNECTION = GridConnection(511, 511)  # so that a step is 2 kW
 STEP_KW = 2
+SITES = [f"farm-{n}" for n in range(900)]
+LAYOUT = SumLayout(table=(2, 2), absent=(0,), number=())
 
 
 def terms_of(kind=ValueKind.NET_BOUND, name=b"round 1, attempt 1", subject=b"", noise_kw=0.0) -> SumContext:
@@ -285,3 +289,52 @@ def test_the_noise_is_as_large_in_a_small_sum_as_in_a_large_one(count):
     farms = Farms(count, kind=ValueKind.DRAW, noise_kw=100.0)
     noise_kw = farms.reveal(farms.collect(np.ones((count, LENGTH)))) - count
     assert noise_kw.min() >= 0 and (noise_kw.mean(), noise_kw.std()) == pytest.approx((100, 100), rel=0.2)
+
+
+def keepers(feeder_id, day, present):
+    return {site for group in draw_keepers(feeder_id, day, present) for site in group}
+
+
+@pytest.mark.parametrize(
+    ("count", "sizes"), [(2, []), (5, []), (6, [2, 2, 2]), (8, [3, 3, 2]), (900, [3, 3, 3])]
+)
+def test_groups_are_disjoint_and_smaller_on_small_feeders(count, sizes):
+    present = SITES[:count]
+    assert [len(group) for group in draw_keepers("f", 1, present)] == sizes
+    assert len(keepers("f", 1, present)) == sum(sizes)
+    assert draw_keepers("f", 1, present[::-1] * 2) == draw_keepers("f", 1, present)
+
+
+def test_keepers_who_are_present_stay_keepers_all_day():
+    assert keepers("f", 1, SITES) & set(SITES[::2]) <= keepers("f", 1, SITES[::2])
+
+
+def test_keepers_change_with_the_day_and_the_feeder():
+    assert len(keepers("f", 1, SITES) | keepers("f", 2, SITES) | keepers("g", 1, SITES)) > 24
+
+
+def test_noise_is_never_negative_and_its_sum_has_the_size_asked_for():
+    shares = np.array([group_noise(bytes([group] * 32), 5000, 100.0) for group in range(3)]) / UNITS_PER_KW
+    assert shares.min() >= 0
+    assert shares.sum(axis=0).std() == pytest.approx(100, rel=0.08)
+    assert shares.sum(axis=0).mean() == pytest.approx(100, rel=0.08)
+
+
+def test_default_noise_shrinks_with_small_feeders_and_does_not_grow_with_large_ones():
+    assert [noise_for(cap_kw) for cap_kw in (450, 45_000, 500_000)] == pytest.approx([6.75, 200, 200])
+
+
+def test_sections_keep_the_layouts_order_and_shapes():
+    vector = LAYOUT.pack(number=5, absent=[], table=[[1, 2], [3, 4]])
+    assert vector.tolist() == [1, 2, 3, 4, 5] and LAYOUT.length == 5
+    sections = {name: values.tolist() for name, values in LAYOUT.unpack(vector).items()}
+    assert sections == {"table": [[1, 2], [3, 4]], "absent": [], "number": 5}
+
+
+def test_a_missing_or_misshapen_section_and_a_short_vector_are_refused():
+    with pytest.raises(ValueError, match="the sections are"):
+        LAYOUT.pack(number=5, absent=[])
+    with pytest.raises(ValueError, match="the sections are"):
+        LAYOUT.pack(number=5, absent=[], table=[1, 2, 3, 4])
+    with pytest.raises(ValueError, match="must be"):
+        LAYOUT.unpack(np.zeros(4))

@@ -1,18 +1,30 @@
 """Backups and restores against a real etcd, with writes and failures between their transactions."""
 
+import asyncio
 import contextlib
 import itertools
 import os
+import time
+from types import SimpleNamespace
 
 import pytest
 
+from lowmere.admin.api import enrolment, farms, routes
+from lowmere.admin.api.routes import Conflict, RequestContext
+from lowmere.coordinator import heartbeat
+from lowmere.coordinator.heartbeat import Heartbeat
+from lowmere.coordinator.placement import WorkerId
 from lowmere.errors import UserError
+from lowmere.grid.site import Battery, Feeder, Site
+from lowmere.lab.cluster.clock import SimulatedClock
+from lowmere.lab.run.store_records import last_change_revision, read_operations
 from lowmere.protocol.codec import encode
+from lowmere.store import audit, layout
 from lowmere.store import backup as backing_up
-from lowmere.store import layout
 from lowmere.store import restore as restoring
 from lowmere.store.audit import AuditEvent, change
 from lowmere.store.backup import Backup, read_store
+from lowmere.store.catalogue import Bootstrap, found
 from lowmere.store.client import (
     MAX_OPERATIONS,
     MAX_REQUEST_BYTES,
@@ -23,7 +35,7 @@ from lowmere.store.client import (
     RevisionIs,
     under,
 )
-from lowmere.store.credentials import SHARE_RELEASE_S
+from lowmere.store.credentials import SHARE_RELEASE_S, read_register
 from lowmere.store.recovery_marker import RecoveryMarker, marker_in
 from lowmere.store.restore import restore
 from tests.protocol.world import SETTINGS, World
@@ -32,6 +44,7 @@ from tests.store.cluster import new_cluster
 pytestmark = pytest.mark.cluster
 
 KEYS, NOW_S = layout.FeederKeys("feeder"), SETTINGS.start_of(9) + 60
+FEEDER = Feeder("f", 100, tuple(Site(name, 50, Battery(100, 50, 0.95, 0)) for name in "ab"))
 
 
 class Killed(Exception):
@@ -167,3 +180,101 @@ async def test_110_feeders_that_fit_in_no_one_transaction(client, heads):
         values |= {keys.version(number): os.urandom(32) for number in range(MAX_OPERATIONS // 50)}
     await restore(client, Backup("test", NOW_S, values), "someone", NOW_S, force=False)
     assert values.items() <= (await read_store(client)).items()
+
+
+# Changes while a restore runs, after a forced one, and through a replica with a wrong clock.
+
+
+@pytest.fixture
+def call(client) -> RequestContext:
+    return RequestContext("me", client, None, SimulatedClock(NOW_S), None)
+
+
+async def lose_a_change(call: RequestContext) -> Backup:
+    """Returns a backup that has it."""
+    await wipe(call.client)
+    await found(call.client, Bootstrap(SETTINGS, (FEEDER,)))
+    await farms.change_farm(call, "a", farms.FarmChange(40))
+    backup = Backup("test", NOW_S, await read_store(call.client))
+    await wipe(call.client)
+    await found(call.client, Bootstrap(SETTINGS, (FEEDER,)))
+    return backup
+
+
+async def test_a_revocation_at_any_moment_of_a_restore_is_refused_or_kept(call, monkeypatch):
+    monkeypatch.setattr(routes, "RESTORE_LOOKS", 1)  # The restore stands still while we wait for it.
+    answers = []
+    for moment in itertools.count():
+        backup, count = await lose_a_change(call), itertools.count()
+
+        async def revoke(count=count, moment=moment) -> None:
+            if next(count) == moment:
+                answers.append(False)
+                with contextlib.suppress(Conflict):
+                    answers[-1] = bool(await enrolment.revoke_farm(call, "b"))
+
+        with contextlib.suppress(UserError):
+            await restore(Meddled(call.client, revoke), backup, "me", NOW_S, force=False)
+        if len(answers) == moment:
+            break
+        assert (await read_register(call.client, "f")).of("b").revoked == answers[-1], moment
+    assert set(answers) == {True, False}
+
+
+async def test_a_change_waits_for_a_restore_and_is_then_made(call):
+    backup, waiting = await lose_a_change(call), []
+
+    async def revoke_once_it_has_begun() -> None:
+        if not waiting and (await gap_of(call.client)).is_restoring:
+            waiting.append(asyncio.create_task(enrolment.revoke_farm(call, "b")))
+            assert not (await asyncio.wait(waiting, timeout=0.5))[0]
+
+    await restore(Meddled(call.client, revoke_once_it_has_begun), backup, "me", NOW_S, force=False)
+    await waiting[0]
+    register = await read_register(call.client, "f")
+    assert (register.of("b").revoked, register.sites["a"].share_kw) == (True, 40)
+
+
+async def test_a_feeder_that_a_forced_restore_undid_can_be_added_again(call):
+    backup = await lose_a_change(call)
+    await farms.add_feeder(call, farms.NewFeeder("g", 10))
+    await restore(call.client, backup, "me", NOW_S, force=True)
+    await asyncio.wait_for(farms.add_feeder(call, farms.NewFeeder("g", 20)), 60)
+    assert (await read_register(call.client, "g")).feeder.cap_kw == 20
+
+
+@pytest.mark.parametrize(
+    ("ahead_s", "is_sound"), [((0, 0, 600), True), ((0, 600, 600), False), ((0,), False)]
+)
+async def test_a_clock_is_sound_if_most_replicas_beats_agree_with_it(call, monkeypatch, ahead_s, is_sound):
+    monkeypatch.setattr(heartbeat, "CLOCK_LOOKS", 1)
+    for name, each_s in zip("abc", ahead_s, strict=False):
+        beat = heartbeat.Heartbeat(WorkerId(name, 0, name, name), time.time() + each_s)
+        await call.client.txn((), [Put(f"{layout.WORKERS}{name}/0", encode(beat))])
+    with contextlib.nullcontext() if is_sound else pytest.raises(heartbeat.WrongClock):
+        await heartbeat.check_clock(call.client, replicas=3)
+
+
+# The order of changes, and the rounds that a simulation files them under, when clocks are wrong.
+
+
+async def test_changes_keep_their_order_and_their_rounds_whatever_the_clock(client, monkeypatch):
+    await wipe(client)
+    ended = {}
+    for round, error_s in enumerate([0, 86400, -600, 0], 1):
+        monkeypatch.setattr(audit, "time", SimpleNamespace(time=lambda s=error_s: time.time() + s))
+        await audit.change(client, "me", AuditEvent(str(round)), [], [])
+        ended[round] = await last_change_revision(client)
+    assert [each.what for each in await audit.read_changes(client, 10)] == list("4321")
+    operations = await read_operations(client, [], (), ended)
+    assert [(each.change.what, each.round) for each in operations] == [(str(n), n) for n in range(1, 5)]
+
+
+async def test_stopped_replicas_last_beats_date_no_change(client):
+    await wipe(client)
+    for name in "ab":
+        beat = Heartbeat(WorkerId(name, 0, name, name), time.time() - 86400)
+        await client.txn((), [Put(f"{layout.WORKERS}{name}/0", encode(beat))])
+    began_s = time.time()
+    await audit.change(client, "me", AuditEvent("something"), [], [])
+    assert (await audit.read_changes(client, 1))[0].time_s >= began_s

@@ -4,6 +4,7 @@ import asyncio
 import os
 import signal
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
@@ -11,6 +12,7 @@ from msgspec.structs import replace
 from lowmere.etcd.config import SetupError
 from lowmere.etcd.process import find_etcd
 from lowmere.etcd.recovery import mark_new_cluster, recover
+from lowmere.etcd.supervisor import Supervisor
 from tests.store.cluster import PATIENCE_S, Cluster, new_cluster, started_cluster
 
 pytestmark = pytest.mark.cluster
@@ -242,3 +244,23 @@ async def test_recovery_from_one_log_with_several_empty_replicas_running(tmp_pat
         await cluster.until(lambda status: "no working voter" in status.sentence, *cluster.all)
         assert await recover(cluster.configs[0]) == "r0"
         await cluster.check()
+
+
+# etcd can't say that its disk is full, since its log is on that disk.
+
+
+@pytest.mark.parametrize(
+    ("free_bytes", "words"), [(10**6, "only 1 MB free. Make room"), (10**10, "etcd.log")]
+)
+async def test_a_failing_member_names_a_full_disk(tmp_path: Path, monkeypatch, free_bytes, words) -> None:
+    monkeypatch.setattr("shutil.disk_usage", lambda _: SimpleNamespace(free=free_bytes))
+    async with new_cluster(tmp_path, 1) as cluster:
+        break_etcd(cluster, 0, "false")
+        supervisor = Supervisor(cluster.configs[0])
+        running = asyncio.create_task(supervisor.run())
+        async with asyncio.timeout(PATIENCE_S):
+            while not supervisor.status.is_failing:
+                await asyncio.sleep(0.02)
+        running.cancel()
+        await asyncio.wait([running])
+    assert words in supervisor.status.sentence

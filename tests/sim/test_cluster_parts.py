@@ -1,14 +1,54 @@
-"""The recorder's packed control steps and live signals."""
+"""Small parts of a simulated cluster: its ports, control channel, clocks and history."""
 
+import asyncio
+import socket
+import struct
+import time
 import zlib
 from types import SimpleNamespace
 
 import numpy as np
+import pytest
 
 from lowmere.lab.cluster.clock import SimulatedClock
+from lowmere.lab.cluster.control_messages import Adoption, Channel
+from lowmere.lab.cluster.ports import BLOCK, blocks_below
+from lowmere.lab.cluster.runner import on_our_clock
 from lowmere.lab.run.history import History, HistoryRecorder, SignalSeen, Stepped, read_events
 from lowmere.protocol.farm.machine import Dispatch, SiteReading
 from lowmere.protocol.messages import Pong, Signal
+
+
+@pytest.mark.parametrize("ephemeral", [16384, 32768])
+def test_no_outgoing_connection_can_take_the_port_of_a_replica_that_is_down(ephemeral):
+    assert max(blocks_below(ephemeral)) + BLOCK <= ephemeral
+
+
+def test_there_are_ports_even_if_all_are_ephemeral():
+    assert len(blocks_below(1024)) > 5
+
+
+# Messages between the processes of a simulation.
+
+
+async def test_a_reset_leaves_no_exception_for_asyncio_to_log():
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        reader, writer = await asyncio.open_connection(*listener.getsockname())
+        with listener.accept()[0] as other:
+            other.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+    assert await Channel(reader, writer).receive() is None
+    assert isinstance(reader.exception(), ConnectionResetError)
+    # Whether it would be logged depends on the order of garbage collection, so look at the flag itself.
+    assert not writer._protocol._closed._log_traceback
+
+
+@pytest.mark.parametrize("error_s", [-3600, 0, 3600])
+def test_a_farms_wrong_wall_clock_is_taken_out_of_its_adoptions(error_s):
+    held_s = time.time() - 7.5
+    assert on_our_clock(Adoption(1, "", held_s + error_s)).held_s == pytest.approx(held_s, abs=1e-3)
+
+
+# The recorder's packed control steps and live signals.
 
 
 def recorder_of(history, folder, site_id):
