@@ -24,3 +24,6 @@ would never have published again, since a farm that was behind sat out the check
 
 A wrong guess: I expected the old test of clocks that are all ahead to contradict the second fix. Its future round is a refusal, so
 it stands unchanged.
+
+Another: we took it that a version would soon follow a restore. On a feeder whose rounds are all refused, a farm that rebooted took no outcome ever again; the
+test of the deployment guide found it. The flag is now the first round after the restore, and a farm whose disk holds an outcome from then on is not held back.

@@ -84,3 +84,14 @@ def test_a_farm_that_lost_its_disk_takes_no_older_version_from_a_restored_store(
     world.take_over(first_round=3, gap_end=3)
     assert len(world.play(4).checked) == len(world.sites)
     assert {farm.limits.running_version(world.moment) for farm in world.farms.values()} == {4}
+
+
+def test_a_farm_that_has_followed_a_restored_store_still_does_after_a_reboot():
+    world, site_id = World(), "farm-00"
+    world.play(1)
+    world.take_over(first_round=2, gap_end=2)
+    world.owner.set_overrides(Overrides(paused=True))
+    assert world.play(2).version is None
+    world.farms[site_id] = world.boot(site_id)
+    assert world.play(3).version is None
+    assert world.farms[site_id].heard_round == 3

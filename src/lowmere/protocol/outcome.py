@@ -27,8 +27,8 @@ class Outcome(Struct, frozen=True, array_like=True):
     version: Number  # the active one: this round's, or an earlier one if it was refused
     policy: Policy
     limit: SafetyLimits
-    # The version is from before a restore or recovery, so a farm may have acknowledged a later, lost one.
-    may_be_superseded: bool = False
+    # The first round after the last restore or recovery, or 0. Versions before it may have been lost.
+    lost_before: Number = 0
 
     @property
     def published(self) -> bool:

@@ -79,7 +79,8 @@ class Trust:
         outcome = self._screened(verify(signed, self.replicas))
         validate_round(outcome.round, self.timetable, moment.now_s)
         is_old = outcome.round < self.timetable.earliest_round(moment.now_s) - 1
-        if self.rebooted and (is_old or outcome.may_be_superseded):
+        may_be_superseded = max(outcome.version, self.heard_round) < outcome.lost_before
+        if self.rebooted and (is_old or may_be_superseded):
             return Reaction()  # A disk that it has lost may have held a later version.
         if outcome.round < self.heard_round or outcome.version < self.version:
             return Reaction()

@@ -139,7 +139,7 @@ class Publisher:
             version,
             policy,
             decision.limit,
-            may_be_superseded=version < self._gap_end,
+            lost_before=self._gap_end,
         )
         rejections, self.rejections = self.rejections, RejectionLog()
         verdict = replace(verdict, alarms=verdict.alarms + _naming_alarms(config, log, rejections))
