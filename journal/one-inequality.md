@@ -1,0 +1,70 @@
+# One inequality for the cap check
+
+**Problem.** The check had 14 stacked margins, most added for one failing case, and nobody could say why an allowance was safe. It still breached
+after a shock (demand up a quarter, and an hour late), and on 30 measured homes it got 0.30 of the optimum. An earlier prototype added four
+margins in quadrature. It gained on small feeders, but breached on 15 homes and lost on 900 dairy farms.
+
+**Method.** A model on arrays, with the real planner, the sum's noise, and every farm in every sum: first with the rule written out, then with
+`limits/` itself. Seeds 0 to 3, one run a cell; `autumn` moves by 0.02 between runs that differ in nothing else of note.
+One shock on one day says little, so each run also replays the first hour of a shock at the start of *every* day's cheapest hours ("what if").
+That showed that the old check would have breached on 92% of days at 900 farms, by up to 11%, and the prototype on 54%. Both had passed by the luck of the day.
+
+## What was tried
+
+| option | result | kept |
+|---|---|---|
+| Baseline raised to the demand an hour either side | 900 farms 0.873 → 0.889; `autumn` after a shock 1.03 → 0.99 | yes |
+| Baseline of demand with no sun, or plus a standard deviation | within 0.02, and no safer | no |
+| Limit held to the usual load plus the battery's kW | no change | no |
+| Backing off once demand is 1.3 times the usual | 900 farms 0.868 → 0.882, and what-if breaches 23% → 0% of days | yes |
+| Design rise of 0.20, 0.25, 0.30, before backing off | 900 farms 0.889, 0.868, 0.844; what-if 1.05, 1.03, 0.99 | 0.28 |
+| Recent demand raises the design event, in place of a miss in kW | safer on dairy farms, but a round late: `autumn` breached in a shock's second hour, and `winter` lost 0.02 to 0.06 | no |
+| No miss | `winter` +0.06; 8 breaches in three shocks | no |
+| Each farm picks its own worst shift | safest: what-if under 1 on homes. `autumn` 0.75 → 0.57, `winter` 0.58 → 0.38 | no |
+| One-off of the largest farm's peak | `quarter` −0.04 and `drift` −0.02 against two average peaks | no |
+| One-off of 3.5 average peaks, and at least 2% of the cap | no breach on 36 feeders of 8 and 15 homes (highest 0.98) | yes |
+| Three candidates, raised by the bound, against four | within 0.01, but for `autumn`'s noise | yes |
+
+Backing off is a droop, which had been put off as too small a gain. It is the only thing tried that moved the trade between saving and a shock at 900 farms.
+The replay of the week takes no credit for it, so P3 does not rest on it; only the design event does.
+
+## A wrong turn: the search decided safety
+
+A sum has room for one shift of routine for each candidate. Choosing it by the fleet's demand picked the wrong one on homes, whose heaters are switched in groups.
+So each slot tried the three in turn, in its first three rounds, and kept the one that had added most (the commit "Check P3 for allowances between candidates, and replay
+the shift that adds most"). Then a faster search was put in, and 900 farms rose to 0.906. That was no gain: the three were now compared at different
+allowances, the wrong one was kept, and what-if rose to 1.07. Now two shifts are compared in the same sum, at nearly the same allowance, in every round
+("Try a second shift of routine in every sum"). All three for every candidate would be exact, but 1,346 values long.
+
+## What it costs
+
+- The sum grew from 578 to 770 values, and with a meter from 966 to 1,158. Turnaround was not measured again.
+- **900 dairy farms get under the 0.885 that was asked for.** Each point of design rise costs 0.005 there, and at 0.25 a shock would have breached on 4 days of 12.
+- After a shock the design event is laid on top of the shocked load, so `window` then saves 0.07 less than before. The miss is about 0.03 of that.
+- Privacy, on 30 farms for 30 days, all clues together, before and after: typical 53.5% and 54.2%, largest 74.5% and 74.0%, middling 86.9% and 86.9%,
+  cut off 44.2% and 49.2%; day to day, within 0.3 points for each. That is one seed, and the attack gained two clues for the new values.
+
+## What was deleted, and what was not
+
+Gone: the demand margin with its three error fields, the ratio for the time shift, absent farms' overshoot and what their limits can't absorb, the bold reserve,
+the search's damping, the tightening after an implausible sum, and the regulator's catching up. `tests/limits/test_mechanisms.py` runs each margin term with and without it.
+
+`settings.py` has 51 numbers, and the aim was 45; 26 are the live loop's. Of 24 of those that were switched off or changed in turn, 13 failed a test in `tests/live_loop`
+(its whole studies left out). Catching up was deleted, as it can only add draw. The other ten were kept and marked "Chosen", since most guard against a breach, and no
+study was run without them. The guesses for farms that never reported, the floor of absent farms' shape, jumps and required discharge were not knocked out again.
+
+## Results
+
+Whole studies, scored by an outside scorer, on seeds that were used in development: 0, or 1 for `autumn` after a shock. The one-off term's floor was then 2.5% of the cap.
+None had a breach, a refused round, or a farm worse off.
+
+| | `autumn` | `winter` | 30 homes | `summer` | `january` | `window` | `window`, shock | `autumn`, shock |
+|---|---|---|---|---|---|---|---|---|
+| no meter, before | 0.719 | 0.500 | 0.303 | 0.817 | 0.625 | 0.834 | 0.835 | 0.555, 4 breaches |
+| no meter | 0.709 | 0.555 | 0.604 | 0.847 | 0.720 | 0.833 | 0.761 | 0.537 |
+| meter, before | 0.892 | | 0.866 | | 0.861 | 0.924 | | |
+| meter | 0.880 | | 0.866 | | 0.870 | 0.917 | | |
+
+With only three bold candidates, the metered runs had lost 0.03 to 0.08, so the fourth came back.
+In the model, `window` at 900 farms got 0.865 over three seeds, with no breach there or after three shocks (highest 0.977); a whole study just before the last
+changes got 0.875. With its largest farm hiding its draw for two weeks, it reached 0.985 and 0.992.
