@@ -7,10 +7,10 @@ from typing import Annotated, Any
 import typer
 
 from lowmere.cli.remote import ApiClient, feeder_path
+from lowmere.cli.terms_text import slot_at, terms_lines, tightest_lines
 from lowmere.errors import UserError
 
 OneOrAll = Annotated[str | None, typer.Argument(help="Every feeder, if left out.", show_default=False)]
-WORST_SLOTS = 8
 
 
 def rounds(
@@ -32,19 +32,27 @@ def why(
     api: ApiClient,
     feeder: str,
     round: Annotated[int | None, typer.Argument(help="The latest, if left out.", show_default=False)] = None,
+    at: Annotated[
+        str | None,
+        typer.Option(metavar="HH:MM", help="The time of day to break down, in UTC; by default the tightest."),
+    ] = None,
 ) -> None:
-    """Explain how a round ended. Exits with 1 if it was refused."""
+    """Explain how a round ended, and break its allowances down into the cap check's terms.
+
+    Exits with 1 if it was refused.
+    """
+    slot = None if at is None else slot_at(at)
     if round is None:
         latest = api.ask("GET", f"{feeder_path(feeder)}/rounds?limit=1")
         if not latest:
             raise UserError(f"no round of {feeder} has been decided yet")
         round = latest[0]["round"]
     found = api.ask("GET", f"{feeder_path(feeder)}/rounds/{round}")
-    api.show(found, "\n".join(_explanation(found)))
+    api.show(found, "\n".join(_explanation(found, slot)))
     raise typer.Exit(int(found["outcome"] == "refused"))
 
 
-def _explanation(found: dict[str, Any]) -> list[str]:
+def _explanation(found: dict[str, Any], slot: int | None) -> list[str]:
     lines = [
         f"Round {found['round']} was {found['outcome']}: {found['reason']}.",
         f"Version {found['version']} is active. {found['updates_counted']} updates were counted, "
@@ -54,14 +62,8 @@ def _explanation(found: dict[str, Any]) -> list[str]:
         *(f"  named {site_id}: {reason}" for site_id, reason in found["named"].items()),
     ]
     if not found["summed_kw"]:
-        return [*lines, "There was no usable sum. One needs at least 8 farms, and their keepers' answers."]
-    slots = list(enumerate(zip(found["summed_kw"], found["reserve_kw"], found["caps_kw"], strict=True)))
-    worst = sorted(slots, key=lambda each: each[1][2] - each[1][0] - each[1][1])[:WORST_SLOTS]
-    lines += ["With the least to spare, in kW:", "    UTC   checked   reserve       cap     spare"]
-    for slot, (summed_kw, reserve_kw, cap_kw) in sorted(worst):
-        figures = summed_kw, reserve_kw, cap_kw, cap_kw - summed_kw - reserve_kw
-        lines.append(f"  {slot // 4:02}:{slot % 4 * 15:02}" + "".join(f"{kw:10.0f}" for kw in figures))
-    return lines
+        lines.append("There was no usable sum. One needs at least 8 farms, and their keepers' answers.")
+    return [*lines, "", *terms_lines(found, slot), "", *tightest_lines(found)]
 
 
 def pause(api: ApiClient, feeder: OneOrAll = None) -> None:

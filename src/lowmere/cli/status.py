@@ -42,7 +42,7 @@ def status(
     health = asyncio.run(_examine(replica)) if replica else _ask(api)
     if feeder:
         detail = api.ask("GET", feeder_path(feeder), into=FeederDetail)
-        api.show(detail, "\n".join(_detail_lines(detail)))
+        api.show(detail, "\n".join(_detail_lines(detail, health.is_charging_held)))
     else:
         api.show(health, "\n".join(_lines(health)))
     needs_attention = health.alarms or any(each.is_over_cap for each in health.feeders)
@@ -85,10 +85,10 @@ def _lines(health: "Health") -> Iterator[str]:
     if health.tariff_until_s:
         yield f"prices until {datetime.fromtimestamp(health.tariff_until_s, UTC):%Y-%m-%d %H:%M} UTC"
     for feeder in health.feeders:
-        yield from _feeder_lines(feeder)
+        yield from _feeder_lines(feeder, health.is_charging_held)
 
 
-def _feeder_lines(feeder: "FeederHealth") -> Iterator[str]:
+def _feeder_lines(feeder: "FeederHealth", is_charging_held: bool) -> Iterator[str]:
     from lowmere.secagg.keepers import MIN_SUM
 
     back = "" if feeder.orders.going_back is None else f", going back to {feeder.orders.going_back}"
@@ -103,7 +103,7 @@ def _feeder_lines(feeder: "FeederHealth") -> Iterator[str]:
     yield f"  {_cap_line(feeder)}"
     if feeder.awaits_farms:
         yield f"  waiting for farms: the first version needs {MIN_SUM} in the check"
-    yield from (f"  {line}" for line in _draw_lines(feeder.live))
+    yield from (f"  {line}" for line in _draw_lines(feeder.live, is_charging_held))
     if software := feeder.reports.software:
         unreported = max(feeder.farms - sum(software.values()), 0)
         counts = [f"{farms} on {each}" for each, farms in software.items()]
@@ -130,7 +130,7 @@ def _cap_line(feeder: "FeederHealth") -> str:
     return line
 
 
-def _draw_lines(live: "LiveDraw | None") -> Iterator[str]:
+def _draw_lines(live: "LiveDraw | None", is_charging_held: bool) -> Iterator[str]:
     if not live:
         yield "draw: not measured, since the feeder has no meter"
         return
@@ -148,15 +148,17 @@ def _draw_lines(live: "LiveDraw | None") -> Iterator[str]:
     yield f"signal: not sent; {now.why_no_signal}" if now.level is None else f"signal: level {now.level:.2f}"
     if now.firm_only:
         yield "allowance: firm only, since too few meters report"
-    if now.bold_room_kw is not None:
+    if is_charging_held:
+        yield "room to charge: none, since charging is held until `lowmere replicas confirm`"
+    elif now.bold_room_kw is not None:
         yield f"room to charge: {now.firm_room_kw:.0f} kW firm, {now.bold_room_kw:.0f} kW bold"
     yield f"batteries: allowed {now.response_s:g} s to answer the signal"
     meters = [f"{name} ({fault or 'sound'})" for name, fault in sorted(now.meters.items())]
     yield f"meters: {', '.join(meters) or 'none has been heard'}"
 
 
-def _detail_lines(detail: "FeederDetail") -> Iterator[str]:
-    yield from _feeder_lines(detail.feeder)
+def _detail_lines(detail: "FeederDetail", is_charging_held: bool) -> Iterator[str]:
+    yield from _feeder_lines(detail.feeder, is_charging_held)
     for what, farms in ("late", detail.late), ("silent", detail.silent), ("in fallback", detail.in_fallback):
         yield f"{what}: {', '.join(farms) or 'none'}"
     faults = [f"{farm} ({', '.join(flags)})" for farm, flags in detail.faults.items()]

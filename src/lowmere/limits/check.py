@@ -52,6 +52,8 @@ class CheckResult(msgspec.Struct, frozen=True):
     terms: dict[str, bytes] = {}
     bold_terms: dict[str, bytes] = {}
     safety: float = 1.0  # the feeder's, by which the margin was multiplied
+    allowance: bytes = b""  # the firm one that `terms` are for. `bold_terms` are for the safety limits'.
+    tightest_slot: int = 0  # that `checked_peak_kw` is in
 
 
 class CandidateSet(NamedTuple):
@@ -286,7 +288,7 @@ class CapCheck:
             outlook, firm.allowance, self._fallback_terms(summed, state, outlook.now), discharge
         )
         limit = replace(limit, bold_allowance=pack(bold.allowance)) if bold else limit
-        state_after, result = dump_state(state.after(limit)), _result(offered.terms, bold, cap_kw, safety)
+        state_after, result = dump_state(state.after(limit)), _result(offered, bold, cap_kw, safety)
         if (offered.terms.total_kw(safety) <= cap_kw).all():
             passed = replace(trial.candidates[0], firm=pack(offered.allowance), bold=limit.bold_allowance)
             return CheckDecision(passed, limit, state_after, result)
@@ -320,7 +322,7 @@ class CapCheck:
         limit = self._limit(outlook, safe, candidates.at(0).terms, discharge)
         reported, _ = self._roster.split(state.peaks, state.peaks)
         result = replace(
-            _result(terms_at(safe), None, cap_kw, safety),
+            _result(CheckedAllowance(safe, terms_at(safe)), None, cap_kw, safety),
             reason=doubt.text if doubt else "no sum could be had",
             summed_kw=b"",
             alarms=((doubt,) if doubt else ()) + alarms.unchecked_alarms(reported.peak_kw, outlook),
@@ -396,7 +398,10 @@ def _one_off_kw(checked: Group, absent: Group) -> Floats:
     return np.full(DAY, settings.ONE_OFF_FARMS * average_kw)
 
 
-def _result(firm: Terms, bold: CheckedAllowance | None, cap_kw: Floats, safety: float) -> CheckResult:
+def _result(
+    offered: CheckedAllowance, bold: CheckedAllowance | None, cap_kw: Floats, safety: float
+) -> CheckResult:
+    allowance, firm = offered
     total_kw = firm_kw = firm.total_kw(safety)
     if bold:
         total_kw = np.maximum(firm_kw, bold.terms.total_kw(safety))
@@ -407,6 +412,7 @@ def _result(firm: Terms, bold: CheckedAllowance | None, cap_kw: Floats, safety: 
     reason = f"{side}: {peak_kw:.0f} of {slot_cap_kw:.0f} kW at {alarms.slot_in_words(slot)}"
     parts = pack(firm.summed_kw), pack(firm_kw - firm.summed_kw)
     result = CheckResult(reason, peak_kw, slot_cap_kw, *parts, (), terms=firm.stored(), safety=safety)
+    result = replace(result, allowance=pack(allowance), tightest_slot=slot)
     if not bold:
         return result
     return replace(

@@ -10,11 +10,11 @@ for what may differ from that. Its four terms have separate causes, so they add 
 closed has no margin, since batteries that don't charge can't cause a breach.
 """
 
-from typing import NamedTuple
+from typing import Literal, NamedTuple
 
 import numpy as np
 
-from lowmere.grid.arrays import Floats, pack
+from lowmere.grid.arrays import Floats, pack, unpack
 from lowmere.grid.site import DAY
 from lowmere.limits.scales import CLOSED, OPEN
 
@@ -55,6 +55,41 @@ class Terms(NamedTuple):
     def stored(self) -> dict[str, bytes]:
         """Each term, packed, by its name. One that is zero throughout is left out."""
         return {name: pack(kw) for name, kw in self._asdict().items() if kw.any()}
+
+    @classmethod
+    def from_stored(cls, stored: dict[str, bytes]) -> "Terms":
+        """The terms, by slot, that `stored` packed."""
+        return cls(**dict.fromkeys(cls._fields, np.zeros(DAY)) | {n: unpack(kw) for n, kw in stored.items()})
+
+
+Part = Literal["summed", "reserve", "margin"]
+
+
+class TermWords(NamedTuple):
+    """How a term is shown to an operator."""
+
+    part: Part  # of the inequality
+    label: str
+    meaning: str
+
+
+# The API, `lowmere why` and the page know the terms only from here.
+TERM_WORDS = {
+    "summed_kw": TermWords("summed", "Checked farms' draw", "on their last week, charging all that they may"),
+    "absent_load_kw": TermWords("reserve", "Absent farms' load", "from the peaks that they last reported"),
+    "absent_charging_kw": TermWords(
+        "reserve", "Absent farms' charging", "and that of checked farms that miss this outcome"
+    ),
+    "uninstalled_kw": TermWords(
+        "reserve", "Uninstalled farms' load", "by the operator's figure, or the feeder's meter"
+    ),
+    "other_load_kw": TermWords("reserve", "Other load", "no member's, as the feeder's meter has shown it"),
+    "over_listing_kw": TermWords("reserve", "Load beyond listings", "reported above a listed connection"),
+    "event_kw": TermWords("margin", "Design event", "more demand, at other times, and no sun"),
+    "spread_kw": TermWords("margin", "Spread", "farms' own differences from day to day"),
+    "miss_kw": TermWords("margin", "Recent misses", "from draws that were above their prediction"),
+    "one_off_kw": TermWords("margin", "One-off load", "that the last week never showed"),
+}
 
 
 class CheckedAllowance(NamedTuple):

@@ -7,6 +7,7 @@ from typing import Annotated, Literal
 from msgspec import Meta, Struct
 from msgspec.structs import asdict
 
+from lowmere.admin.api.breakdown import Breakdown, breakdowns
 from lowmere.admin.api.feeders import named_feeders
 from lowmere.admin.api.routes import NotFound, RequestContext, Routes
 from lowmere.alarms import Alarm, only_alarms, only_notices
@@ -48,11 +49,15 @@ class RoundDetail(RoundSummary, frozen=True):
     """A round's summary, with the check's sums. A list by slot has 96 values, from 00:00 UTC."""
 
     summed_kw: list[float]  # by slot; empty if there was no usable sum
-    reserve_kw: list[float]  # by slot
+    reserve_kw: list[float]  # by slot; the reserve and the margin together
     caps_kw: list[float]  # by slot
     attempts: int
     rejected: dict[str, int]  # messages, by reason
     named: dict[str, str]  # the farms that were surely at fault, and why
+    safety: float  # the feeder's safety factor in this round
+    tightest_slot: int  # where there was least to spare, firm or bold
+    firm: Breakdown
+    bold: Breakdown | None  # None unless the round checked a bold allowance
 
 
 @routes.get("/api/v1/feeders/{feeder_id}/rounds", role="viewer")
@@ -68,8 +73,9 @@ async def list_rounds(
 
 @routes.get("/api/v1/feeders/{feeder_id}/rounds/{round}", role="viewer")
 async def explain_round(call: RequestContext, feeder_id: str, round: Number) -> RoundDetail:
-    """Why a round was published or refused."""
+    """Why a round was published or refused, with every term of the cap check in each slot."""
     evidence = await evidence_of(call.client, feeder_id, round)
+    firm, bold = breakdowns(evidence)
     return RoundDetail(
         **asdict(_round(evidence)),
         summed_kw=unpack(evidence.verdict.summed_kw).round(1).tolist(),
@@ -78,6 +84,10 @@ async def explain_round(call: RequestContext, feeder_id: str, round: Number) -> 
         attempts=evidence.attempts,
         rejected=evidence.rejected,
         named=evidence.named,
+        safety=evidence.verdict.safety,
+        tightest_slot=evidence.verdict.tightest_slot,
+        firm=firm,
+        bold=bold,
     )
 
 

@@ -28,12 +28,11 @@ const kwAxis = (levels, y, left, width) => [
   ]),
 ];
 
-/** `slots` are consecutive: {start_s, draw_kw, reserve_kw, cap_kw, is_cut}. */
-export function dayChart(slots, now_s, width) {
+/** `slots` are consecutive: {start_s, draw_kw, reserve_kw, total_kw, cap_kw, is_cut}. Each links to `linkAt(time)`. */
+export function dayChart(slots, now_s, width, linkAt) {
   const [left, top, bottom] = [50, 18, 236];
-  const total = (slot) => slot.draw_kw + slot.reserve_kw;
   const low_kw = Math.min(0, ...slots.map((slot) => slot.draw_kw));
-  const high_kw = 1.06 * Math.max(...slots.map((slot) => Math.max(total(slot), slot.cap_kw)));
+  const high_kw = 1.06 * Math.max(...slots.map((slot) => Math.max(slot.total_kw, slot.cap_kw)));
   const levels = ticks(low_kw, high_kw, 8).filter((level) => level >= low_kw && level <= high_kw);
   const [from_s, to_s] = [slots[0].start_s, slots.at(-1).start_s + SLOT_S];
   const x = scale(from_s, to_s, left, width);
@@ -50,14 +49,18 @@ export function dayChart(slots, now_s, width) {
     });
   const column = (slot) => {
     const pointer = bar("slot", slot, low_kw, high_kw);
-    const figures = `draw ${kw(slot.draw_kw)}, reserve ${kw(slot.reserve_kw)}, cap ${kw(slot.cap_kw)}`;
+    const expected_kw = slot.draw_kw + slot.reserve_kw;
+    const figures =
+      `draw ${kw(slot.draw_kw)}, reserve ${kw(slot.reserve_kw)}, ` +
+      `total ${kw(slot.total_kw)} with the margin, cap ${kw(slot.cap_kw)}`;
     pointer.append(svg("title", `${clock(slot.start_s)}: ${figures}`));
     return [
       slot.is_cut && bar("cut", slot, low_kw, high_kw, 0),
       bar("draw", slot, 0, slot.draw_kw),
-      bar("reserve", slot, slot.draw_kw, total(slot)),
-      total(slot) > slot.cap_kw && bar("over", slot, slot.cap_kw, total(slot)),
-      pointer,
+      bar("reserve", slot, slot.draw_kw, expected_kw),
+      bar("margin", slot, expected_kw, slot.total_kw),
+      slot.total_kw > slot.cap_kw && bar("over", slot, slot.cap_kw, slot.total_kw),
+      svg("a", { href: linkAt(clock(slot.start_s)), tabindex: -1 }, pointer),
     ];
   };
   const cap = slots.map(
@@ -67,7 +70,7 @@ export function dayChart(slots, now_s, width) {
   return chart(
     width,
     bottom + 20,
-    "The checked draw and the reserve against the cap, for each quarter-hour",
+    "The checked draw, the reserve and the margin against the cap, for each quarter-hour",
     kwAxis(levels, y, left, width),
     labelled.map((slot) => text(x(slot.start_s), bottom + 16, "middle", clock(slot.start_s))),
     slots.map(column),

@@ -24,8 +24,8 @@ export function showFeeder(view, health) {
   showRounds(view);
 }
 
-const link = (feeder, round) =>
-  `#${new URLSearchParams({ feeder: feeder.feeder_id, ...(round && { round }) })}`;
+const link = (feeder, round, at) =>
+  `#${new URLSearchParams({ feeder: feeder.feeder_id, ...(round && { round }), ...(at && { at }) })}`;
 
 function showHeading({ feeder, caps }, { now_s }) {
   const { paused, to_share, going_back, shares_until_round } = feeder.orders;
@@ -124,7 +124,8 @@ function daySlots(why, caps) {
     return {
       start_s,
       draw_kw: why.summed_kw[slot] ?? 0,
-      reserve_kw: why.reserve_kw[slot],
+      reserve_kw: why.firm.reserve_kw[slot],
+      total_kw: why.firm.total_kw[slot],
       cap_kw: Math.min(why.caps_kw[slot], temporary_kw),
       is_cut: why.caps_kw[slot] < highest_kw || temporary_kw < Infinity,
       is_unchecked: temporary_kw < why.caps_kw[slot] - 0.1, // The API rounds to a tenth.
@@ -145,21 +146,23 @@ function showDay({ feeder, why, latest, caps }, { now_s }) {
   const legend = [
     h("li.draw", "Checked draw"),
     h("li.reserve", "Reserve"),
+    h("li.margin", "Margin"),
     h("li.cap", "Cap"),
     slots.some((slot) => slot.is_cut) && h("li.cut", "Temporary cap"),
-    slots.some((slot) => slot.draw_kw + slot.reserve_kw > slot.cap_kw) && h("li.over", "Forecast over the cap"),
+    slots.some((slot) => slot.total_kw > slot.cap_kw) && h("li.over", "Forecast over the cap"),
   ];
   show(
     "day",
     heading,
     h("ul.legend", legend),
-    dayChart(slots, now_s, roomIn("day")),
+    dayChart(slots, now_s, roomIn("day"), (at) => link(feeder, !isLatest && why.round, at)),
     h(
       "p.note",
       why.outcome === "refused" && "No farm runs this refused candidate. ",
       "This is no meter reading: it is what the checked farms would take if all charged as far as allowed. ",
       feeder.live && "It is the firm allowance's check; the live signal may release more. ",
-      "The reserve is for error, and for farms that were not checked. Times are UTC.",
+      "The reserve is for load that is not in the sum, and the margin for error. ",
+      "Click a quarter-hour for its terms. Times are UTC.",
     ),
   );
 }

@@ -24,7 +24,7 @@ export function aged(feeder, held_s) {
   return { ...feeder, live: { ...live, now: held_s > HELD_FOR_S ? null : { ...live.now, age_s } } };
 }
 
-export function showLive(view, { now_s }) {
+export function showLive(view, { now_s, is_charging_held }) {
   const { live } = view.feeder;
   byId("feeder").classList.toggle("unmetered", !live);
   if (!live) {
@@ -32,7 +32,7 @@ export function showLive(view, { now_s }) {
     return show("live", h("h2", "Real draw"), h("p", h("b", "Not measured. "), words));
   }
   showDraw(live, measuredSlots(view), now_s);
-  showSignal(live);
+  showSignal(live, is_charging_held);
 }
 
 const figure = (words, value, level) => h("li", h(level ? `b.${level}` : "b", value), h("span.note", words));
@@ -96,7 +96,7 @@ function levelInWords({ level, firm_only }) {
   return `No charging. Batteries are asked to take on ${percent(-level)} of their farms' load.`;
 }
 
-function showSignal({ now, alarms }) {
+function showSignal({ now, alarms }, isHeld) {
   const level = (fault) => (fault ? "warn" : "good");
   const meter = ([name, fault]) =>
     h("p.row", h("span", name), h(`span.state.${level(fault)}`, FAULTS[fault] ?? "sound"));
@@ -108,12 +108,14 @@ function showSignal({ now, alarms }) {
     "signal",
     h("h2", "Live signal"),
     isSent ? h("p.verdict", `Level ${twoPlaces(now.level)}`) : h("p.verdict.unknown", unsent),
-    now && h("p", isSent ? levelInWords(now) : sentence(now.why_no_signal)),
+    isHeld && h("p.warn", "Charging is held, so there is no room to charge at any level."),
+    now && !(isHeld && isSent && now.level >= 0) && h("p", isSent ? levelInWords(now) : sentence(now.why_no_signal)),
     now?.firm_only && h("p.warn", "Too few meters report, so the bold allowance is not released."),
     now && h("p.note", `Batteries are allowed ${now.response_s} s to answer it.`),
     h(
       "ul.entries",
-      now?.bold_room_kw != null &&
+      !isHeld &&
+        now?.bold_room_kw != null &&
         h(
           "li",
           h("h3", "Room to charge ", h("span.note", "all farms, this quarter-hour")),

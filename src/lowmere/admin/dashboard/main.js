@@ -8,6 +8,7 @@ import { dayAndClock, duration, sentence } from "./format.js";
 import { showLearning } from "./learning.js";
 import { aged, showLive } from "./live.js";
 import { worstFirst } from "./standing.js";
+import { offerSlots, showTerms } from "./terms.js";
 
 const POLL_MS = 2000;
 const STALE_MS = 10_000; // A paused replica neither answers nor hangs up.
@@ -66,6 +67,7 @@ function render() {
   const feeders = picture.health.feeders.map((feeder) => aged(feeder, held_s));
   showFeeders(feeders, view.feeder.feeder_id, byId("filter").value.trim().toLowerCase());
   showFeeder(view, picture.health);
+  showTerms(view, wanted().get("at"));
   showLive(view, picture.health);
   showLearning(view);
   showChanges(picture.changes);
@@ -131,6 +133,12 @@ byId("logout").addEventListener("click", () =>
     () => alert("You are still logged in, because this replica does not answer. Close the browser instead."),
   ),
 );
+offerSlots((at) => {
+  const address = wanted();
+  at ? address.set("at", at) : address.delete("at");
+  location.hash = address;
+  render();
+});
 byId("filter").addEventListener("input", render);
 addEventListener("resize", () => health && render());
 addEventListener("hashchange", followAddress);

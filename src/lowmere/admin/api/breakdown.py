@@ -1,0 +1,69 @@
+"""A round's allowances, broken down into the terms of the cap check's inequality."""
+
+from msgspec import Struct
+
+from lowmere.grid.arrays import Floats, unpack
+from lowmere.limits.inequality import TERM_WORDS, Part, Terms
+from lowmere.limits.scales import CLOSED
+from lowmere.protocol.records import Evidence
+
+_FIRM = "The firm allowance holds with no live signal."
+_REFUSED = "The firm figures are the best that this round offered. No version was made of them."
+_NO_SUM = (
+    "With no sum, every farm counts as absent. The firm figures are for the round's limit, which leaves more "
+    "room where farms may still hold a higher allowance."
+)
+_BOLD = "The bold one holds only with a fresh signal, which stands in for most of the margin."
+
+
+class Term(Struct, frozen=True):
+    """One term of the inequality."""
+
+    name: str
+    part: Part
+    label: str
+    meaning: str
+    kw: list[float]  # by slot
+
+
+class Breakdown(Struct, frozen=True):
+    """One allowance and its check. Lists are by slot, and each figure in kW is rounded to 0.1 by itself.
+
+    The total is the summed term, plus the reserve, plus the margin.
+    """
+
+    note: str  # what this allowance is
+    allowance: list[float | None]  # kW above a farm's baseline for each kWh of its claim; None: no charging
+    terms: list[Term]
+    reserve_kw: list[float]  # the sum of the reserve's terms
+    margin_kw: list[float]  # the safety factor times the root of the sum of the squares of the margin's terms
+    total_kw: list[float]
+    spare_kw: list[float]  # the cap less the total
+
+
+def breakdowns(evidence: Evidence) -> tuple[Breakdown, Breakdown | None]:
+    """The round's firm allowance, and its bold one if it checked one."""
+    verdict, limit = evidence.verdict, evidence.limit
+    cap_kw = evidence.nominal_cap_kw * unpack(limit.share_scale)
+
+    def breakdown(note: str, allowance: bytes, terms: Terms) -> Breakdown:
+        total_kw = terms.total_kw(verdict.safety)
+        return Breakdown(
+            note,
+            [round(each, 4) if each > CLOSED else None for each in unpack(allowance).tolist()],
+            [Term(name, *TERM_WORDS[name], _rounded(kw)) for name, kw in terms._asdict().items()],
+            reserve_kw=_rounded(terms.reserve_kw),
+            margin_kw=_rounded(terms.margin_kw(verdict.safety)),
+            total_kw=_rounded(total_kw),
+            spare_kw=_rounded(cap_kw - total_kw),
+        )
+
+    note = _NO_SUM if not verdict.summed_kw else _FIRM if evidence.policy else _REFUSED
+    firm = breakdown(note, verdict.allowance, Terms.from_stored(verdict.terms))
+    if not verdict.bold_summed_kw:
+        return firm, None
+    return firm, breakdown(_BOLD, limit.bold_allowance, Terms.from_stored(verdict.bold_terms))
+
+
+def _rounded(kw: Floats) -> list[float]:
+    return [round(each, 1) + 0.0 for each in kw.tolist()]  # Adding zero turns -0.0 into 0.0.

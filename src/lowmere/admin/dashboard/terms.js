@@ -1,0 +1,76 @@
+// The panel that breaks a round's allowances down, in one quarter-hour, into the terms that the API names.
+
+import { byId, h, show } from "./dom.js";
+import { SLOT_S, clock } from "./format.js";
+
+const TIMES = Array.from({ length: 96 }, (_, slot) => clock(slot * SLOT_S));
+
+const places = (value, digits) =>
+  value.toLocaleString("en", { minimumFractionDigits: digits, maximumFractionDigits: digits }).replace("-", "−");
+
+/** Fills the list of quarter-hours. `pick` is given a time of day, or "" for the tightest. */
+export function offerSlots(pick) {
+  byId("slot").append(h("option", { value: "" }, "Tightest"), ...TIMES.map((time) => h("option", time)));
+  byId("slot").addEventListener("change", (event) => pick(event.target.value));
+}
+
+/** `at` is the time of day that the reader picked, if any. */
+export function showTerms({ why }, at) {
+  byId("terms").hidden = !why;
+  if (!why) return;
+  const picked = TIMES.includes(at) ? at : "";
+  if (byId("slot").value !== picked) byId("slot").value = picked;
+  const slot = picked ? TIMES.indexOf(picked) : why.tightest_slot;
+  const columns = [why.firm, why.bold].filter(Boolean);
+
+  const row = (kind, label, meaning, cell) =>
+    h(kind, h("th", { scope: "row" }, label, " ", meaning && h("span.note", meaning)), columns.map(cell));
+  const kwOf = (list) => (column) => h("td", places(list(column)[slot], 1));
+  const terms = (sign, part) =>
+    why.firm.terms.map(
+      (term, index) =>
+        term.part === part &&
+        row("tr", sign + term.label, term.meaning, kwOf((column) => column.terms[index].kw)),
+    );
+  const margin = kwOf((column) => column.margin_kw);
+  // With no sum the total rests on guesses, so being over the cap is no alarm.
+  const spare = ({ spare_kw }) =>
+    h(spare_kw[slot] < 0 && why.summed_kw.length ? "td.bad" : "td", places(spare_kw[slot], 1));
+  const allowance = ({ allowance }) => h("td", allowance[slot] === null ? "closed" : places(allowance[slot], 4));
+  const table = (title, ...rows) =>
+    h("table", h("thead", h("tr", h("th", title), h("th", "Firm"), why.bold && h("th", "Bold"))), h("tbody", rows));
+
+  show("terms-heading", h("h2", "Why this allowance?", h("small", `round ${why.round}, at ${TIMES[slot]} UTC`)));
+  show(
+    "terms-body",
+    h(
+      "div.tables",
+      table(
+        "The check, in kW",
+        terms("", "summed"),
+        terms("+ ", "reserve"),
+        row("tr", "+ Margin", "", margin),
+        row("tr.result", "= Total", "", kwOf((column) => column.total_kw)),
+        row("tr", "Cap", "", kwOf(() => why.caps_kw)),
+        row("tr", "Spare", "the cap less the total", spare),
+        row("tr.result", "Allowance", "kW above a farm's baseline, per kWh of its claim", allowance),
+      ),
+      table(
+        "The margin, in kW",
+        terms("", "margin"),
+        row(
+          "tr.result",
+          "Margin",
+          `the safety factor, ${why.safety}, times the root of the sum of their squares`,
+          margin,
+        ),
+      ),
+    ),
+    h(
+      "p.note",
+      columns.map((column) => `${column.note} `),
+      columns.some((column) => column.allowance[slot] === null) &&
+        "No battery charges in a closed quarter-hour, so it needs no margin.",
+    ),
+  );
+}

@@ -1,0 +1,75 @@
+"""The tables of `lowmere why`, from the API's account of a round."""
+
+import textwrap
+from collections.abc import Iterable, Iterator
+from datetime import datetime
+from typing import Any
+
+from lowmere.errors import UserError
+
+TIGHTEST_SLOTS = 8
+_WIDTH = 100
+
+
+def slot_at(time_of_day: str) -> int:
+    """The slot that holds a time such as 17:30."""
+    try:
+        at = datetime.strptime(time_of_day, "%H:%M")
+    except ValueError:
+        raise UserError(f"--at is {time_of_day!r}, but must be a time of day such as 17:30") from None
+    return at.hour * 4 + at.minute // 15
+
+
+def terms_lines(found: dict[str, Any], picked: int | None) -> Iterator[str]:
+    """Every term in one slot, by default the tightest, with a column for each allowance."""
+    slot = found["tightest_slot"] if picked is None else picked
+    columns = {name: found[name] for name in ("firm", "bold") if found[name]}
+    allowances = [each["allowance"][slot] for each in columns.values()]
+
+    def row(label: str, cells: Iterable[str], meaning: str = "") -> str:
+        return f"{label:<28}{''.join(f'{cell:>10}' for cell in cells)}  {meaning}".rstrip()
+
+    def kw_row(label: str, lists: Iterable[list[float]], meaning: str = "") -> str:
+        return row(label, (f"{kw[slot]:.1f}" for kw in lists), meaning)
+
+    def result(label: str, field: str, meaning: str = "") -> str:
+        return kw_row(label, (each[field] for each in columns.values()), meaning)
+
+    def terms(sign: str, part: str) -> Iterator[str]:
+        for term in zip(*(each["terms"] for each in columns.values()), strict=True):
+            if term[0]["part"] == part:
+                yield kw_row(f"{sign} {term[0]['label']}", (each["kw"] for each in term), term[0]["meaning"])
+
+    which = "the tightest; --at picks another" if picked is None else ""
+    yield row(f"At {_clock(slot)} UTC, in kW", columns, which)
+    yield from terms(" ", "summed")
+    yield from terms("+", "reserve")
+    yield result("+ Margin", "margin_kw", "worked out below")
+    yield result("= Total", "total_kw")
+    yield kw_row("  Cap", [found["caps_kw"]] * len(columns))
+    yield result("  Spare", "spare_kw", "the cap less the total")
+    cells = ("closed" if each is None else f"{each:.4f}" for each in allowances)
+    yield row("  Allowance", cells, "kW above a farm's baseline, per kWh of its claim")
+    yield ""
+    yield f"The margin is the safety factor, {found['safety']:g}, times the root of the summed squares of:"
+    yield from terms(" ", "margin")
+    yield ""
+    notes = [each["note"] for each in columns.values()]
+    if None in allowances:
+        notes.append("No battery charges in a closed slot, so it needs no margin.")
+    yield from textwrap.wrap(" ".join(notes), _WIDTH)
+
+
+def tightest_lines(found: dict[str, Any]) -> Iterator[str]:
+    """The parts of the inequality in the slots where the firm allowance has the least to spare."""
+    firm = found["firm"]
+    checked_kw = found["summed_kw"] or [0.0] * len(found["caps_kw"])
+    columns = checked_kw, firm["reserve_kw"], firm["margin_kw"], found["caps_kw"], firm["spare_kw"]
+    yield "Where the firm allowance has the least to spare, in kW:"
+    yield "    UTC   checked   reserve    margin       cap     spare"
+    for slot in sorted(sorted(range(len(checked_kw)), key=firm["spare_kw"].__getitem__)[:TIGHTEST_SLOTS]):
+        yield f"  {_clock(slot)}" + "".join(f"{kw[slot]:10.1f}" for kw in columns)
+
+
+def _clock(slot: int) -> str:
+    return f"{slot // 4:02}:{slot % 4 * 15:02}"
