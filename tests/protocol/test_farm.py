@@ -6,6 +6,7 @@ from lowmere.protocol.codec import Malformed
 from lowmere.protocol.farm.machine import Clocks, SiteReading
 from lowmere.protocol.messages import MaskedShare, Query, Unmask
 from lowmere.protocol.outcome import sign
+from tests import one_farm
 from tests.protocol.world import FIRST, SETTINGS, SIGNING, World, of_type
 
 ONE = "farm-03"
@@ -102,6 +103,20 @@ def test_a_farm_that_misses_a_round_keeps_its_version_but_charges_less():
         for round in rounds:
             world.play(round)
     reading = SiteReading(demand_kw=20, solar_kw=0, stored_kwh=0)
-    full, held = (world.farms[ONE].battery.dispatch(at(3), FIRST + 8, reading) for world in (heard, deaf))
+    full, held = (one_farm.dispatch(world.farms[ONE], at(3), FIRST + 8, reading) for world in (heard, deaf))
     assert (held.version, held.fallback) == (2, False)
     assert held.battery_kw < 0.5 * full.battery_kw
+
+
+def test_a_farm_that_an_outcome_lists_as_cut_off_keeps_to_its_fallback_until_a_sum_has_it_again():
+    world = World()
+    linked, world.network = (
+        world.network,
+        lambda site, m: [] if site == ONE and isinstance(m, MaskedShare) else [m],
+    )
+    for round in range(1, 5):
+        world.play(round)
+        assert world.farms[ONE].limits.active_limits(at(round)).has_missed_round == (round > 1)
+    world.network = linked
+    world.play(5)
+    assert not world.farms[ONE].limits.active_limits(at(5)).has_missed_round

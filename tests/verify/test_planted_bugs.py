@@ -107,6 +107,16 @@ BUGS = {
         "terms = Terms(*np.zeros_like(terms))",
         {Invariant.RESERVE},
     ),
+    "an allowance is raised, but not its sum": Bug(
+        "farms",
+        "limits/inequality.py",
+        "passes = spare_kw >= 0",
+        "bounds = terms",
+        {Invariant.CANDIDATE, Invariant.UPPER_BOUND},
+    ),
+    "no design event": Bug(
+        "farms", "limits/check.py", "candidates = self._firm_candidates(", "adds_kw *= 0", {Invariant.MARGIN}
+    ),
     "no start gate": Bug(
         "old disk",
         "etcd/start_policy.py",
@@ -173,9 +183,9 @@ BUGS = {
     ),
     "runs what is on its disk": Bug(
         "farms",
-        "protocol/farm/battery_controller.py",
-        "return Dispatch(battery_kw, self._limits.running_version(",
-        "return Dispatch(battery_kw, self._trust.version, self._limits.in_fallback(moment))",
+        "lab/plant/site.py",
+        "self._hour.append(Dispatch(",
+        "self._running = machine.version, self._running[1]",
         {Invariant.RUNS_ACKNOWLEDGED},
     ),
     "no fallback": Bug(

@@ -9,6 +9,7 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 from msgspec.structs import replace
+from numpy.typing import NDArray
 
 from lowmere.alarms import Alarm, AlarmKind
 from lowmere.feedback.interface import UNMEASURED, Metering
@@ -18,7 +19,7 @@ from lowmere.grid.site import DAY, INTERVALS_PER_HOUR, Feeder
 from lowmere.grid.tariff import RoundInputs, caps_kw
 from lowmere.limits import alarms, search, settings
 from lowmere.limits.envelope import Allowances, DesignEvent, SafetyLimits
-from lowmere.limits.fallback import with_fallback
+from lowmere.limits.fallback import site_tag, with_fallback
 from lowmere.limits.fleet_bounds import Group, Roster
 from lowmere.limits.for_feedback import farms_draw, live_rows
 from lowmere.limits.inequality import CheckedAllowance, Terms, highest_safe
@@ -26,12 +27,16 @@ from lowmere.limits.peaks import MOST_ROUNDED_DOWN
 from lowmere.limits.reserve import absent_terms, highest_within, load_shape, stale_charging_kw
 from lowmere.limits.safety_limits import required_discharge, share_scale
 from lowmere.limits.scales import CLOSED, OPEN
-from lowmere.limits.state import CheckState, dump_state, load_state
+from lowmere.limits.state import CUT_OFF_AFTER, MOST_CUT_OFF, CheckState, dump_state, load_state
 from lowmere.limits.uninstalled import Uninstalled
 from lowmere.limits.worst_case import CheckVector, check_layout, read_check_vector
 from lowmere.secagg.layout import SumLayout
 
 _SEARCH = slice(-1 - search.POINTS, -1)  # the candidates of the line search
+# A sum has room for one shift of routine in each candidate's design event. All replay the one that last added
+# most, but for the search's second point, which tries the other two in turn. It is near enough to the first
+# for the worse of their two events to count for both.
+_TOP, _RIVAL = _SEARCH.start, _SEARCH.start + 1
 _OPEN_AND_CLOSED = np.array([np.zeros(DAY), np.full(DAY, CLOSED)])  # the allowances to try with no search
 
 
@@ -59,8 +64,8 @@ class CheckResult(msgspec.Struct, frozen=True):
 class CandidateSet(NamedTuple):
     """The allowances that one round checks."""
 
-    # The rule's own if any, the line search, and last no charging. On a metered feeder each point of the
-    # line search has a bold allowance too, from a search of its own.
+    # The rule's own if any, the line search, and last no charging. On a metered feeder each of the last
+    # four has a bold allowance too, from a search of its own.
     candidates: tuple[Allowances, ...]
     offered: int  # how many of them, from the first, the rule would publish
     state: bytes
@@ -86,6 +91,7 @@ class _Sum(NamedTuple):
     values: CheckVector
     checked: Group
     absent: Group
+    fallback: Floats | float = OPEN  # the most that this outcome's fallback allowance will be
 
 
 class CapCheck:
@@ -98,7 +104,6 @@ class CapCheck:
         self._feeder, self._proposer, self._noise_kw = feeder, proposer, noise_kw
         self._roster, self._shift = Roster(feeder), round(feeder.design_shift_h * INTERVALS_PER_HOUR)
         self._listed_uninstalled = Uninstalled.of(feeder)
-        self._shifts = np.array([0, -self._shift, self._shift])  # on time, late and early, in slots
 
     def propose(
         self,
@@ -130,9 +135,10 @@ class CapCheck:
         bold = [b""] * len(rows)
         if self._feeder.metered:
             expected = self._expected(known.bold_centre or known.search_centre, before, known, cap_kw)
-            bold[_SEARCH] = map(pack, search.bold_points(expected, cap_kw, batteries))
-        event = self._design_event(known)
-        candidates = tuple(Allowances(pack(row), each, event) for row, each in zip(rows, bold, strict=True))
+            bold[_SEARCH.start :] = map(pack, search.bold_points(expected, cap_kw, batteries))
+        events = [self._design_event(known.worst_shifts())] * len(rows)
+        events[_RIVAL] = self._design_event(_rival_shifts(known, outlook.now))
+        candidates = tuple(map(Allowances, map(pack, rows), bold, events))
         return CandidateSet(candidates, len(candidates) if is_search else len(own), dump_state(known))
 
     def check(
@@ -172,32 +178,39 @@ class CapCheck:
         """The state once the store has lost outcomes: farms may then hold any safety limits."""
         fallback = self._feeder.lowest_cap_kw / max(self._roster.kwh, 1.0)
         lost = SafetyLimits(outlook.now, pack(np.full(DAY, OPEN)), pack(np.full(DAY, fallback)), b"", b"")
-        return dump_state(load_state(state).after(lost))
+        return dump_state(replace(load_state(state), sums_missed={}).after(lost))
 
     # The terms.
 
     def _terms(self, tried: Floats, draw_kw: Floats, summed: _Sum, state: CheckState) -> Terms:
         """The terms that firm and bold share: the sum, the reserve, and absent farms' margin."""
-        values, checked, absent = summed
+        values, checked, absent, _ = summed
         shape = load_shape(values.draw_kw[-1], absent.count / max(self._roster.count, 1))
         terms = absent_terms(
             absent, tried, state.any_allowance(), self._feeder.design_rise, self._shift, shape
         )
         stale_kw = stale_charging_kw(checked, tried, state.recent_allowance())
+        # The last outcome listed these too, and any older one leaves a farm only its fallback.
+        cut_off = self._roster.batteries_of(state.having_missed(CUT_OFF_AFTER + 1))
+        unusable_kw = cut_off.charging_kw(np.maximum(tried, state.any_allowance()))
+        unusable_kw -= cut_off.charging_kw(
+            np.maximum(np.minimum(tried, summed.fallback), state.any_fallback())
+        )
         return terms._replace(
             summed_kw=draw_kw,
-            absent_charging_kw=terms.absent_charging_kw + stale_kw,
+            absent_charging_kw=terms.absent_charging_kw + stale_kw - unusable_kw,
             other_load_kw=terms.other_load_kw + state.reconciliation.other_load_kw(),
             over_listing_kw=terms.over_listing_kw + checked.over_listing.excess_kw(MOST_ROUNDED_DOWN),
         )
 
-    def _firm_candidates(self, tried: Floats, summed: _Sum, state: CheckState, now: int) -> CheckedAllowance:
-        """Each firm candidate with all its terms."""
-        values, checked, absent = summed
+    def _firm_candidates(
+        self, tried: Floats, adds_kw: Floats, summed: _Sum, state: CheckState, now: int
+    ) -> CheckedAllowance:
+        """Each firm candidate with all its terms. `adds_kw` is what the design event adds to the sum."""
+        values, checked, absent, _ = summed
         terms, is_open = self._terms(tried, values.draw_kw, summed, state), tried > CLOSED
-        event_kw = (np.vstack([values.event_kw, values.draw_kw[-1]]) - values.draw_kw).clip(0)
         unlisted_kw = checked.over_listing.excess_kw
-        event_kw += highest_within(
+        event_kw = adds_kw.clip(0) + highest_within(
             unlisted_kw(MOST_ROUNDED_DOWN * (1 + self._feeder.design_rise)), self._shift
         )
         event_kw -= unlisted_kw(MOST_ROUNDED_DOWN)
@@ -206,7 +219,7 @@ class CapCheck:
             event_kw=terms.event_kw + is_open * event_kw,
             spread_kw=np.hypot(terms.spread_kw, is_open * spread_kw),
             miss_kw=is_open * _miss_kw(state, now),
-            one_off_kw=is_open * _one_off_kw(checked, absent),
+            one_off_kw=is_open * self._one_off_kw(checked, absent),
         )
         return CheckedAllowance(
             tried, self._uninstalled(state).in_firm(terms, is_open, self._feeder.design_rise)
@@ -218,7 +231,7 @@ class CapCheck:
         They may store all their sun, and a fallback may leave too little charging to absorb any of the
         design event, or of their spread.
         """
-        values, checked, _ = summed
+        values, checked, *_ = summed
         load_kw = np.maximum(values.expected_load_kw(now), values.demand_kw)
         unabsorbed = values._replace(
             draw_kw=np.array([load_kw, values.draw_kw[-1]]),
@@ -226,11 +239,20 @@ class CapCheck:
             variance=np.maximum(values.variance, settings.ABSENT_SPREAD**2 * checked.peak_squares),
         )
         terms = (
-            self._firm_candidates(_OPEN_AND_CLOSED, summed._replace(values=unabsorbed), state, now)
+            self._firm_candidates(
+                _OPEN_AND_CLOSED, unabsorbed.event_adds_kw(), summed._replace(values=unabsorbed), state, now
+            )
             .at(0)
             .terms
         )
         return terms._replace(absent_charging_kw=np.zeros(DAY))
+
+    def _one_off_kw(self, checked: Group, absent: Group) -> Floats:
+        """The term for a load that the week never showed, or that one farm hides: a few farms' peaks."""
+        average_kw = (checked.peak_kw + absent.peak_kw).max() / max(checked.count + absent.count, 1)
+        return np.full(
+            DAY, max(settings.ONE_OFF_FARMS * average_kw, settings.LEAST_ONE_OFF * self._feeder.cap_kw)
+        )
 
     def _uninstalled(self, state: CheckState) -> Uninstalled:
         return self._listed_uninstalled._replace(measured=state.uninstalled_load)
@@ -263,9 +285,17 @@ class CapCheck:
         metering: Metering,
     ) -> CheckDecision:
         """Each slot is checked by itself. If nothing that the rule offered passes in one, it is refused."""
-        cap_kw, safety, (values, checked, absent) = caps_kw(outlook), self._feeder.safety, summed
+        cap_kw, safety, (values, checked, absent, _) = caps_kw(outlook), self._feeder.safety, summed
         tried = np.array([unpack(candidate.firm) for candidate in trial.candidates])
-        candidates = self._firm_candidates(tried, summed, state, outlook.now)
+        adds_kw = values.event_adds_kw() - self._noise_kw  # The summed draw is already higher by that.
+        adds_kw[[_TOP, _RIVAL]] = adds_kw[[_TOP, _RIVAL]].max(0)
+        all_cut_off = self._fallback_terms(summed, state, outlook.now)
+        summed = summed._replace(
+            fallback=unpack(
+                self._limit(outlook, np.full(DAY, OPEN), all_cut_off, np.zeros(DAY)).fallback_allowance
+            )
+        )
+        candidates = self._firm_candidates(tried, adds_kw, summed, state, outlook.now)
         firm = offered = highest_safe(candidates, cap_kw, safety, checked.kwh, absent.kwh)
         if trial.offered < len(trial.candidates):
             own = candidates.at(slice(trial.offered))
@@ -284,9 +314,9 @@ class CapCheck:
 
         guessed = idle._replace(absent_load_kw=idle.absent_load_kw + absent.hidden_kw)
         discharge = required_discharge(cap_kw, load_kw, guessed, checked.kwh)
-        limit = self._limit(
-            outlook, firm.allowance, self._fallback_terms(summed, state, outlook.now), discharge
-        )
+        limit = self._limit(outlook, firm.allowance, all_cut_off, discharge)
+        tags = [site_tag(site_id) for site_id in state.having_missed(CUT_OFF_AFTER)]
+        limit = replace(limit, cut_off=np.array(tags, "<u4").tobytes())
         limit = replace(limit, bold_allowance=pack(bold.allowance)) if bold else limit
         state_after, result = dump_state(state.after(limit)), _result(offered, bold, cap_kw, safety)
         if (offered.terms.total_kw(safety) <= cap_kw).all():
@@ -298,6 +328,7 @@ class CapCheck:
     def _without_a_sum(self, state: CheckState, outlook: RoundInputs, doubt: Alarm | None) -> CheckDecision:
         """A refusal, whose limit keeps the inequality with every farm absent and at its peak."""
         cap_kw, safety, held = caps_kw(outlook), self._feeder.safety, state.any_allowance()
+        state = replace(state, sums_missed={})  # This outcome lists nobody as cut off.
         nobody, everyone = self._roster.split(state.peaks, ())
 
         def terms_at(allowance: Floats) -> Terms:
@@ -306,7 +337,7 @@ class CapCheck:
             return terms._replace(
                 other_load_kw=terms.other_load_kw + state.reconciliation.other_load_kw(),
                 miss_kw=(allowance > CLOSED) * _miss_kw(state, outlook.now),
-                one_off_kw=(allowance > CLOSED) * _one_off_kw(nobody, everyone),
+                one_off_kw=(allowance > CLOSED) * self._one_off_kw(nobody, everyone),
             )
 
         candidates = CheckedAllowance(_OPEN_AND_CLOSED, terms_at(_OPEN_AND_CLOSED))
@@ -340,15 +371,16 @@ class CapCheck:
         self, state: CheckState, outlook: RoundInputs, summed: _Sum, ids: Sequence[str], metering: Metering
     ) -> CheckState:
         """The state with what this sum shows of the last hour's miss, the design event and the meters."""
-        (values, checked, absent), now = summed, outlook.now
+        (values, checked, absent, _), now = summed, outlook.now
         misses_kw = unpack(state.misses_kw) if state.misses_kw else np.zeros(DAY)
-        misses_kw[slots_from(now)[-INTERVALS_PER_HOUR:]] = max(
-            values.miss_kw(now) - settings.MISS_NOISE * self._noise_kw, 0.0
+        misses_kw[slots_from(now)[-INTERVALS_PER_HOUR:]] = max(values.miss_kw(now) - self._noise_kw, 0.0)
+        adds_kw = values.event_adds_kw()
+        worst = np.where(adds_kw[_RIVAL] > adds_kw[_TOP], _rival_shifts(state, now), state.worst_shifts())
+        state = replace(state, misses_kw=pack(misses_kw), worst_shift=pack(worst))
+        missing = sorted(self._roster.missing_from(ids), key=lambda i: -state.sums_missed.get(i, 0))
+        state = replace(
+            state, sums_missed={i: state.sums_missed.get(i, 0) + 1 for i in missing[:MOST_CUT_OFF]}
         )
-        adds_kw = state.event_adds()
-        adds_kw[adds_kw.argmax(0), np.arange(DAY)] = values.event_kw[0] - values.draw_kw[0]
-        adds_kw[:, slots_from(now)[-INTERVALS_PER_HOUR:]] = np.inf
-        state = replace(state, misses_kw=pack(misses_kw), event_adds_kw=pack(adds_kw))
         unreported, _ = self._roster.split(state.peaks, [i for i in ids if i not in state.peaks])
         state = alarms.with_forecast(state, values, now, unreported.scale_kw, self._noise_kw)
         if not len(values.last_hour_kw) or not metering.is_in_the_sum:
@@ -361,9 +393,9 @@ class CapCheck:
         measured = uninstalled.measured_again(now, meter_kw, farms, found)
         return replace(state, reconciliation=found, uninstalled_load=measured)
 
-    def _design_event(self, state: CheckState) -> DesignEvent:
-        """The operator's event. A sum has room for one shift in each slot: the one that last added most."""
-        return DesignEvent(self._feeder.design_rise, pack(self._shifts[state.event_adds().argmax(0)]))
+    def _design_event(self, shifts: NDArray[np.intp]) -> DesignEvent:
+        """The operator's event, with routines on time (0), late (1) or early (2) in each slot."""
+        return DesignEvent(self._feeder.design_rise, pack(np.array([0, -self._shift, self._shift])[shifts]))
 
     def _expected(self, centre: bytes, before: CheckState, known: CheckState, cap_kw: Floats) -> Floats:
         """The allowance expected to meet the cap. It makes room for load newly reported beyond a listing."""
@@ -384,18 +416,17 @@ class CapCheck:
         return search.next_centre(points.allowance, total_kw, cap_kw, self._roster.batteries)
 
 
+def _rival_shifts(state: CheckState, now: int) -> NDArray[np.intp]:
+    """By slot, one of the two shifts that did not add most; the other has its turn in the next hour."""
+    return (state.worst_shifts() + 1 + now // INTERVALS_PER_HOUR % 2) % 3
+
+
 def _miss_kw(state: CheckState, now: int) -> Floats:
-    """The term for misses: in each slot the last one seen there, and in the coming few the last hour's."""
+    """The term for misses: yesterday's in each slot, and in the coming few a multiple of the last hour's."""
     misses_kw, slots = unpack(state.misses_kw) if state.misses_kw else np.zeros(DAY), slots_from(now)
     coming = slots[: settings.RECENT]
-    misses_kw[coming] = np.maximum(misses_kw[coming], misses_kw[slots[-1]])
-    return settings.MISS_FACTOR * misses_kw
-
-
-def _one_off_kw(checked: Group, absent: Group) -> Floats:
-    """The term for a load that the week never showed: a few average farms' peaks."""
-    average_kw = (checked.peak_kw + absent.peak_kw).max() / max(checked.count + absent.count, 1)
-    return np.full(DAY, settings.ONE_OFF_FARMS * average_kw)
+    misses_kw[coming] = np.maximum(misses_kw[coming], settings.MISS_FACTOR * misses_kw[slots[-1]])
+    return misses_kw
 
 
 def _result(

@@ -2,6 +2,7 @@
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
 from lowmere.feedback.reconciliation import Reconciliation
 from lowmere.grid.arrays import Floats, pack, unpack
@@ -9,6 +10,8 @@ from lowmere.grid.site import DAY
 from lowmere.limits.envelope import SafetyLimits
 from lowmere.limits.scales import CLOSED, FALLBACK_LIFE
 
+CUT_OFF_AFTER = 2  # sums missed in a row. One alone is an ordinary dropped connection
+MOST_CUT_OFF = 2048  # farms that an outcome lists, at four bytes each; any more are reserved for in full
 LIMITS_IN_USE = 4  # a farm that missed more outcomes than this is in fallback
 _ALL_CLOSED = pack(np.full(DAY, CLOSED))
 
@@ -25,9 +28,7 @@ class CheckState(msgspec.Struct, frozen=True):
 
     peaks: dict[str, bytes] = {}  # the last plausible report of each farm
     search_centre: bytes = b""  # the rows of `SearchCentre`; empty before a first sum
-    # Shift x slot: what the design event last added with routines on time, late and early. A slot's values
-    # are dropped when it passes, so each shift is tried again on its new readings in the next three rounds.
-    event_adds_kw: bytes = b""
+    worst_shift: bytes = b""  # by slot, the design event that added most: on time (0), late (1) or early (2)
     misses_kw: bytes = b""  # by slot, how far the draw was above its prediction when that hour last passed
     allowances: tuple[bytes, ...] = ()  # of the last LIMITS_IN_USE limits
     daily_fallbacks: dict[int, bytes] = {}  # the highest of each day whose limits a farm may still hold
@@ -38,20 +39,27 @@ class CheckState(msgspec.Struct, frozen=True):
     reconciliation: Reconciliation = Reconciliation()
     forecasts_kw: tuple[bytes, ...] = ()  # of the last few sums: mean load and recent rise, by slot
     uninstalled_load: bytes = b""  # `Uninstalled.measured`
+    sums_missed: dict[str, int] = {}  # in a row, by each of the farms that missed the last
 
-    def event_adds(self) -> Floats:
-        """`event_adds_kw` as an array; infinite where that shift has yet to be tried."""
-        return (
-            unpack(self.event_adds_kw).reshape(-1, DAY) if self.event_adds_kw else np.full((3, DAY), np.inf)
-        )
+    def worst_shifts(self) -> NDArray[np.intp]:
+        """`worst_shift` as an array."""
+        return (unpack(self.worst_shift) if self.worst_shift else np.zeros(DAY)).astype(np.intp)
 
     def recent_allowance(self) -> Floats:
         """The most that a farm which is not in fallback can hold."""
         return _highest(_ALL_CLOSED, *self.allowances)
 
+    def any_fallback(self) -> Floats:
+        """The highest fallback allowance that a farm can hold."""
+        return _highest(_ALL_CLOSED, *self.daily_fallbacks.values())
+
+    def having_missed(self, sums: int) -> list[str]:
+        """The farms that have missed at least so many sums in a row."""
+        return [site_id for site_id, missed in self.sums_missed.items() if missed >= sums]
+
     def any_allowance(self) -> Floats:
         """The most that any farm can hold, however long it has been silent."""
-        return _highest(_ALL_CLOSED, *self.allowances, *self.daily_fallbacks.values())
+        return np.maximum(self.recent_allowance(), self.any_fallback())
 
     def after(self, limit: SafetyLimits) -> "CheckState":
         """The state once `limit` has been issued."""

@@ -16,8 +16,9 @@ from lowmere.alarms import Alarm, AlarmKind, only_alarms, only_notices
 from lowmere.clock import INTERVAL_S, Clock
 from lowmere.coordinator.owner import Owner
 from lowmere.feedback.controller import ALARM_AFTER_S, LiveStatus, MeasuredInterval
-from lowmere.feedback.meter_monitor import STUCK_S, MeterFault
+from lowmere.feedback.meter_monitor import MeterFault
 from lowmere.grid.site import INTERVALS_PER_HOUR
+from lowmere.limits.settings import STUCK_S
 from lowmere.protocol.codec import encode
 from lowmere.store.client import Client, Delete, Operation, Put, RevisionIs, StoreUnavailable, read_record
 from lowmere.store.credentials import read_meters
