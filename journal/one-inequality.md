@@ -44,6 +44,10 @@ allowances, the wrong one was kept, and what-if rose to 1.07. Now two shifts are
 - Privacy, on 30 farms for 30 days, all clues together, before and after: typical 53.5% and 54.2%, largest 74.5% and 74.0%, middling 86.9% and 86.9%,
   cut off 44.2% and 49.2%; day to day, within 0.3 points for each. That is one seed, and the attack gained two clues for the new values.
 
+The wider one-off term failed the test of a deep cap on a roomy feeder: charging fell to 36% of a steady feeder's, and it asks for 50%. The cause was
+room kept for four rounds for checked farms that might hold an old allowance. Such a farm can hold only the last one, or an earlier one's fallback, so that is now reserved for.
+The results below are from before this change.
+
 ## What was deleted, and what was not
 
 Gone: the demand margin with its three error fields, the ratio for the time shift, absent farms' overshoot and what their limits can't absorb, the bold reserve,

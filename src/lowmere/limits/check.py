@@ -189,7 +189,7 @@ class CapCheck:
         terms = absent_terms(
             absent, tried, state.any_allowance(), self._feeder.design_rise, self._shift, shape
         )
-        stale_kw = stale_charging_kw(checked, tried, state.recent_allowance())
+        stale_kw = stale_charging_kw(checked, tried, state.stale_allowance())
         # The last outcome listed these too, and any older one leaves a farm only its fallback.
         cut_off = self._roster.batteries_of(state.having_missed(CUT_OFF_AFTER + 1))
         unusable_kw = cut_off.charging_kw(np.maximum(tried, state.any_allowance()))

@@ -57,6 +57,14 @@ class CheckState(msgspec.Struct, frozen=True):
         """The farms that have missed at least so many sums in a row."""
         return [site_id for site_id, missed in self.sums_missed.items() if missed >= sums]
 
+    def stale_allowance(self) -> Floats:
+        """The most that a farm which answers this round's check can hold, if it then misses the outcome.
+
+        That is the last outcome's allowance. If it missed that one too, it is on an earlier one's fallback.
+        """
+        last = _highest(_ALL_CLOSED, *self.allowances[-1:])
+        return np.maximum(last, np.minimum(self.any_fallback(), self.recent_allowance()))
+
     def any_allowance(self) -> Floats:
         """The most that any farm can hold, however long it has been silent."""
         return np.maximum(self.recent_allowance(), self.any_fallback())
