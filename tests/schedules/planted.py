@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from lowmere.coordinator.lease import Lease
+from lowmere.coordinator.signal_sender import Lease
 from lowmere.limits import check
 from lowmere.limits.inequality import Terms
 from lowmere.protocol import signal
