@@ -182,8 +182,8 @@ def test_whatever_a_planner_asks_for_is_cut_to_the_ceilings(sale, wanted_kw):
 
 def test_a_rise_in_a_farms_load_comes_partly_off_its_award_and_its_surplus_is_its_own():
     bids = Bids(0, pack(np.full((STEPS, BID_SPAN), 5.0)), pack(np.full(BID_SPAN, 40.0)), battery_kw=50.0)
-    awards_kw = [bids.award_kw(4.5, 0, load_kw) for load_kw in (60, 45, 40, 30, 0, -30, -80)]
-    assert awards_kw == pytest.approx([0, 2.5, 5, 10, 20, 30, 50])
+    awards_kw = [bids.award_kw(4.5, 0, load_kw) for load_kw in (60, 44, 40, 32, 0, -30, -80)]
+    assert awards_kw == pytest.approx([0, 2, 5, 11, 20, 30, 50])
 
 
 def test_a_farm_makes_one_set_of_bids_in_a_round_through_retries_and_reboots():

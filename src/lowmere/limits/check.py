@@ -59,6 +59,8 @@ class CheckResult(msgspec.Struct, frozen=True):
     terms: dict[str, bytes] = {}
     bold_terms: dict[str, bytes] = {}
     safety: float = 1.0  # the feeder's, by which the margin was multiplied
+    allowance: bytes = b""  # the firm one that `terms` are for
+    tightest_slot: int = 0  # that `checked_peak_kw` is in
 
 
 class CandidateSet(NamedTuple):
@@ -190,7 +192,7 @@ class CapCheck:
         terms = absent_terms(
             absent, tried, state.any_allowance(), self._feeder.design_rise, self._shift, shape
         )
-        stale_kw = stale_charging_kw(checked, tried, state.recent_allowance())
+        stale_kw = stale_charging_kw(checked, tried, state.stale_allowance())
         # The last outcome listed these too, and any older one leaves a farm only its fallback.
         cut_off = self._roster.batteries_of(state.having_missed(CUT_OFF_AFTER + 1))
         unusable_kw = cut_off.charging_kw(np.maximum(tried, state.any_allowance()))
@@ -317,7 +319,7 @@ class CapCheck:
         tags = [site_tag(site_id) for site_id in state.having_missed(CUT_OFF_AFTER)]
         limit = replace(limit, cut_off=np.array(tags, "<u4").tobytes())
         limit = replace(limit, cleared=sale, usual_price=state.usual_price) if sale else limit
-        state_after, result = dump_state(state.after(limit)), _result(offered.terms, bold, cap_kw, safety)
+        state_after, result = dump_state(state.after(limit)), _result(offered, bold, cap_kw, safety)
         if (offered.terms.total_kw(safety) <= cap_kw).all():
             passed = replace(trial.candidates[0], firm=pack(offered.allowance))
             return CheckDecision(passed, limit, state_after, result)
@@ -352,7 +354,7 @@ class CapCheck:
         limit = self._limit(outlook, safe, candidates.at(0).terms, discharge)
         reported, _ = self._roster.split(state.peaks, state.peaks)
         result = replace(
-            _result(terms_at(safe), None, cap_kw, safety),
+            _result(CheckedAllowance(safe, terms_at(safe)), None, cap_kw, safety),
             reason=doubt.text if doubt else "no sum could be had",
             summed_kw=b"",
             alarms=((doubt,) if doubt else ()) + alarms.unchecked_alarms(reported.peak_kw, outlook),
@@ -436,7 +438,8 @@ def _miss_kw(state: CheckState, now: int) -> Floats:
     return misses_kw
 
 
-def _result(firm: Terms, bold: Terms | None, cap_kw: Floats, safety: float) -> CheckResult:
+def _result(offered: CheckedAllowance, bold: Terms | None, cap_kw: Floats, safety: float) -> CheckResult:
+    allowance, firm = offered
     total_kw = firm_kw = firm.total_kw(safety)
     if bold:
         total_kw = np.maximum(firm_kw, bold.total_kw(safety))
@@ -447,6 +450,7 @@ def _result(firm: Terms, bold: Terms | None, cap_kw: Floats, safety: float) -> C
     reason = f"{side}: {peak_kw:.0f} of {slot_cap_kw:.0f} kW at {alarms.slot_in_words(slot)}"
     parts = pack(firm.summed_kw), pack(firm_kw - firm.summed_kw)
     result = CheckResult(reason, peak_kw, slot_cap_kw, *parts, (), terms=firm.stored(), safety=safety)
+    result = replace(result, allowance=pack(allowance), tightest_slot=slot)
     if not bold:
         return result
     return replace(

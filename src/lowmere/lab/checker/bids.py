@@ -13,7 +13,7 @@ from lowmere.limits.scales import BID_SPAN, OPEN
 
 CEILINGS = 8.0, 4.0, 3.0, 2.4, 2.0, 1.7, 1.4, 1.1, 0.8  # times the headroom, at each price but the first
 PRICES = NO_SALE = 1 + len(CEILINGS)
-ABSORBS, REACH = 0.5, 4.0
+ABSORBS, REACH = 0.75, 4.0
 _HALVINGS = 24
 
 
