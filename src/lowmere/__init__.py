@@ -1,4 +1,34 @@
-"""Lowmere: federated learning for farms' batteries, under a checked cap on their feeder."""
+"""Lowmere: federated learning for farms' batteries, under a checked cap on their feeder.
+
+One update's way from a farm's meter to its battery, in the order in which to read it:
+
+    read, store       devices/batteries/ -> farm/control_loop.py -> farm/database.py, grid/history.py
+    train, upload     farm/round_client.py -> protocol/farm/round.py -> protocol/farm/local.py -> learning/
+    merge             coordinator/owner.py -> protocol/owner/round.py -> protocol/merge.py
+    check             protocol/owner/secagg_session.py -> secagg/, and then limits/check.py
+    sign, publish     protocol/owner/publisher.py -> coordinator/signing.py -> store/votes.py
+    verify, save      protocol/farm/trust.py -> farm/state_file.py
+    live signal       feedback/controller.py -> coordinator/signal_sender.py -> protocol/signal.py
+    command           protocol/farm/battery_controller.py -> control/step.py -> devices/batteries/
+
+Words that are used throughout. P1 to P8 are the promises in docs/guarantees.md.
+
+    interval, slot    a quarter-hour, numbered from the Unix epoch; and its time of day, 0 to 95
+    load, draw        a farm's demand less its solar; and that plus its battery, which is what the grid gives
+    cap, share        the most kW that the whole feeder may draw; and one farm's fixed part of it
+    roster, listing   the operator's list of a feeder's farms; and one farm's figures in it
+    replica, owner    one of the coordinator's machines; and the process on one that runs a feeder's rounds
+    store, fence      the replicas' etcd; and the fencing token that keeps an earlier owner from writing to it
+    round, outlook    one cycle of training and checking, hourly by default; and its prices and caps
+    policy, version   the learned parameters with the allowances; and a policy that a round has published
+    allowance         how far above its usual load a farm may draw in order to charge, by slot
+    firm, bold        the allowance that needs no live signal; and the higher one that needs a fresh one
+    live signal       a level from -1 to 1, sent every few seconds, that scales all batteries' charging
+    outcome           a round's signed result: the version in force, and safety limits that can tighten it
+    fallback          a farm's mode without a recent outcome, in which it keeps to its share
+    keeper, card      a farm that holds others' mask seeds in secure aggregation; a farm's signed public key
+    to name a farm    to record it as surely at fault
+"""
 
 from lowmere.compile_cache import make_cache_optional
 

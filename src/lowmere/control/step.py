@@ -1,6 +1,6 @@
 """The control step: one sample of a farm's meter goes in, and the battery's kW comes out.
 
-`turn` is the only dispatch path: it validates a sample, and takes a `step` on it. A real farm calls it every
+Every setpoint comes from `turn`: it validates a sample, and takes a `step` on it. A real farm calls it every
 3 s, and the simulators every 5 s. It does no I/O, and keeps what it remembers in a `STATE` record.
 
 The planner thinks in quarter-hour means, but a milking plant starts in a second. So at every sample, with
@@ -13,6 +13,9 @@ The planner thinks in quarter-hour means, but a milking plant starts in a second
     battery <= signal * min(load, battery kW)         if it is not: the feeder asks for discharge
     battery >= -load                                  it never discharges into the grid, or below its backup
     room(bound) = bound - load + (bound - mean draw so far) * covered / left
+
+`covered` and `left` are the sampled and the remaining time of the interval, `charged` is the net energy
+that the battery has taken in it so far, and `soon` is about SOON_S.
 
 `room` is the power that ends the interval with its mean draw at the bound, if the load stays. So when the
 load jumps or the signal lapses, the battery first backs off and then gives back what it has charged in this
@@ -50,9 +53,8 @@ RESPONSES = 3.0
 # Of the connection: a smaller excess may be a meter's noise, while the battery charges right up to it.
 METER_NOISE = 0.02
 LEAST_LEFT_S = 6.0  # a command lasts a few seconds, however little of the interval is left
-BACKUP_TAPER_S = (
-    45.0  # Discharge tapers towards the backup, so that a late gauge or a last command spares it.
-)
+# Discharge slows as the charge nears `backup_kwh`, so that a late gauge or a last command can't go below it.
+BACKUP_TAPER_S = 45.0
 # Of the battery: a backup that is short by less is not refilled, or a coarse gauge would make it cycle.
 REFILL_SLACK = 0.02
 

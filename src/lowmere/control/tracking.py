@@ -10,12 +10,13 @@ import numpy as np
 
 from lowmere.grid.time import INTERVAL_S
 
+# A figure is one device's reported value. It is late if it trails the other device's.
 # The load is the meter less the battery, and the two are not read at one instant. If our own charging is
 # taken for a fall in the load, that invites more. So the worst load of this long counts.
 STEADY_S = 15.0
 LATE_S = 13.0  # by which one of the two figures may trail the other: ten seconds, and a sample
 LONGEST_GAP_S = 30.0  # between samples; nothing is known of a longer one
-_FADE = 0.999  # a sample, of what is known of lateness: half in about half an hour
+_FADE = 0.999  # by which each sample multiplies `meter_sync_score`: it halves in about half an hour
 _MOST_RECENT = 24
 
 TIME, DRAW, FIGURE, SETPOINT, LOAD = range(5)  # columns of a recent sample; FIGURE is the battery's kW

@@ -146,7 +146,7 @@ class Owner:
                 connection.close()
 
     async def attend(self, machine: RoundMachine, connection: PeerSocket, card: SignedMaskKey) -> None:
-        """Serve one farm until its connection ends."""
+        """Serve one farm until its connection ends. Its update and its other messages come in here."""
         site_id = card.site_id
         if earlier := self._connections.get(site_id):
             earlier.close()
@@ -266,7 +266,7 @@ class Owner:
             await self._log.append(entry, machine.config.settings)
             if self._fault_hook:
                 await self._fault_hook(self.feeder_id, entry, True)
-            if isinstance(entry, Decided):
+            if isinstance(entry, Decided):  # Each replica now signs it from the store: see signing.py.
                 entry = replace(entry, head=(await self._count_votes(entry.head)).head or entry.head)
             if isinstance(entry, Opened):
                 for site_id in sorted(self._connections.keys() - machine.config.site_ids):
@@ -284,6 +284,7 @@ class Owner:
                 log.info("feeder %s, round %d: %s", self.feeder_id, entry.round, reason, extra=fields)
 
     async def _count_votes(self, head: Head | None) -> Count:
+        """Wait until a majority of the replicas has signed the stored outcome, or refused to."""
         count = await count_votes(self._log, FeederKeys(self.feeder_id), head, self._own)
         if count.refusals:
             message = "the last outcome of feeder %s is not sent, since no majority signed it (%s)"
@@ -315,9 +316,8 @@ class Owner:
         self.roster_sync.round = settings.round_at(now_s)
         notices = self._notices
         stored = await self._read_feeder(now_s)
-        await persist(
-            self.roster_sync.refresh
-        )  # so that no farm hears this round's outcome before its listing
+        # Read first, so that no farm gets this round's outcome before its own figures in the roster.
+        await persist(self.roster_sync.refresh)
         self.roster_sync.begin(may_raise=now_s >= stored.gap.no_rises_until_s)
         if is_held:
             return

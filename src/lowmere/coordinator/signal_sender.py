@@ -102,7 +102,7 @@ class SignalSender:
         """Tick until cancelled, or Fenced. A feeder that has had no meter costs no timer and no read."""
         await self._was_metered.wait()
         async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(self._lease.keep_renewed(self._make_up_tick))
+            tasks.create_task(self._lease.keep_renewed(self._send_missed_tick))
             tasks.create_task(self._keep_ticking())
 
     def follow_roster(self) -> None:
@@ -121,7 +121,7 @@ class SignalSender:
             self.tick()
 
     def greet(self, connection: PeerSocket) -> None:
-        """Give a farm that has just joined the last signal. It is dated, so the farm knows its age."""
+        """Send one farm the last signal: when it joins, and at each tick. The signal carries its own time."""
         if self._framed and connection.site_id in self._with_battery:
             connection.write(self._framed)
 
@@ -141,7 +141,7 @@ class SignalSender:
             for connection in self._connections.values():
                 self.greet(connection)
 
-    def _make_up_tick(self) -> None:
+    def _send_missed_tick(self) -> None:
         if self._awaits_lease:
             self.tick()
 

@@ -31,7 +31,7 @@ log = logging.getLogger(__name__)
 LOOK_S = 0.5  # between looks at the store, unless it reports a new outcome sooner
 RETRY_S = 0.05
 DEADLINE_S = 0.5  # at first, in case the store's leader died with our request; then longer
-AT_ONCE = 8  # feeders
+AT_ONCE = 8  # the most feeders that are voted on at one time
 
 
 class SigningRecord(Struct, frozen=True):
@@ -121,7 +121,7 @@ class Signer:
         self._client, self._clock, self._disk = client, clock, disk
         self._credentials, self._recovery_epoch = credentials, recovery_epoch
         self._record = self._saved = disk.load()
-        self._saving, self._room = asyncio.Lock(), asyncio.Semaphore(AT_ONCE)
+        self._saving, self._vote_slots = asyncio.Lock(), asyncio.Semaphore(AT_ONCE)
         self._settled: dict[str, tuple[int, ...]] = {}  # by feeder: epoch, and revisions of digest and vote
         self._deadline_s = DEADLINE_S
         self._wakeup = asyncio.Event()
@@ -163,7 +163,7 @@ class Signer:
 
     async def _try_to_vote(self, feeder_id: str) -> bool:
         try:
-            async with self._room:
+            async with self._vote_slots:
                 await self._vote(feeder_id)
         except StoreUnavailable:
             return False

@@ -26,7 +26,7 @@ from lowmere.protocol.farm import local
 from lowmere.protocol.messages import HealthReport
 
 HEALTH_EVERY_S = 1.0
-ASK_FOR_LISTS_S = 3600.0  # the longest that a revoked replica can keep a farm that is connected to it
+ASK_FOR_LISTS_S = 3600.0  # between requests for the replica list, so that a revoked replica is left
 
 
 class FarmApp:
@@ -39,6 +39,7 @@ class FarmApp:
         self._tls = config.tls.client()
         self._list_cache = config.kept_list()
         dial = self._writer.recording(dialler(self._tls, self._list_cache))
+        # The client for rounds. What steers the battery is `controller.machine.battery`.
         self.controller = RoundClient(config, clock, dial, list_cache=self._list_cache)
         driver = ReloadingDriver(driver_for, self.controller.machine)
         self.loop = ControlLoop(self.controller, driver, self._writer, clock, config.shadow)
@@ -81,7 +82,7 @@ class FarmApp:
 
     async def describe(self) -> RunningStatus:
         """What the farm is doing now, for `lowmere farm status`."""
-        await self._writer.write(4 * SEND_WAIT_S)  # The asker reads the saving and the messages from there.
+        await self._writer.write(4 * SEND_WAIT_S)  # The command reads savings and messages from the file.
         machine, loop, limit = self.controller.machine, self.loop, self._import_limit()
         sample, command, bounds = loop.sample, loop.command, loop.command.bounds
         ceiling_kw = bounds and (bounds.bold_kw if limit.kind == "bold" else bounds.firm_kw)

@@ -31,7 +31,7 @@ from lowmere.protocol.messages import (
 
 log = logging.getLogger(__name__)
 
-WRITE_S = 180.0  # Seldom, for an SD card's sake; yet after a power cut an interval still has enough.
+WRITE_S = 180.0  # Seldom, to spare an SD card; but a power cut still leaves an interval ENOUGH_S of samples.
 SEND_WAIT_S = 0.5  # for a message's record to reach the disk
 MOST_UNWRITTEN = 20_000  # entries, and messages
 

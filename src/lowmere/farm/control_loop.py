@@ -26,16 +26,16 @@ class ControlLoop:
     def __init__(
         self, controller: RoundClient, driver: Driver, writer: BufferedWriter, clock: Clock, shadow: bool
     ) -> None:
-        self.troubles: dict[str, str] = {}  # by part, in the last turn
+        self.troubles: dict[str, str] = {}  # of the last turn: a sentence for each part, such as "meter"
         self.turned_s: float | None = None  # the uptime at which that turn ended
-        self.remark = ""  # the driver's, on a sample that was still good
+        self.remark = ""  # the driver's warning about a sample that could still be used
         self.command = BatteryCommand({})  # of the last turn
         self.sample = DeviceSample(math.nan, math.nan, math.nan, math.nan)  # of the last turn
         self.battery = controller.machine.battery
         self.battery.control_state["is_shadow"] = shadow
-        self._controller, self._driver, self._writer = controller, driver, writer
+        self._round_client, self._driver, self._writer = controller, driver, writer
         self._clock, self._shadow, self._commanded_s = clock, shadow, clock.uptime_s()
-        self._recalled: tuple[int, int] | None = None
+        self._history_loaded_for: tuple[int, int] | None = None  # the interval, and the database's mtime
 
     async def resume(self) -> None:
         """Take up the readings, and the interval in progress, from before a restart."""
@@ -50,13 +50,13 @@ class ControlLoop:
         await self.recall()
 
     async def recall(self) -> None:
-        """Give the planner the logbook's readings, if an import or the clock may have changed them."""
+        """Load the planner's history from the database, if the interval or the file has changed."""
         now = int(self._clock.now_s() // INTERVAL_S)
-        if (state := (now, self._writer.last_change_ns())) != self._recalled:
+        if (state := (now, self._writer.last_change_ns())) != self._history_loaded_for:
             with contextlib.suppress(OSError):  # The planner keeps what it has, and we try again.
                 history = await self._writer.history(now)
                 self.battery.recall(*history)
-                self._recalled = state
+                self._history_loaded_for = state
 
     async def keep_recalling(self) -> None:
         """Call `recall` every few seconds."""
@@ -67,12 +67,12 @@ class ControlLoop:
     async def run(self) -> None:
         """Take a turn every SAMPLE_S, and at once when the limits or the signal change."""
         while True:
-            self._controller.news.clear()
+            self._round_client.news.clear()
             await self.turn()
             with contextlib.suppress(TimeoutError):
                 # Just after a multiple of SAMPLE_S, and so at the start of each interval.
                 async with asyncio.timeout(SAMPLE_S - self._clock.now_s() % SAMPLE_S + 0.01):
-                    await self._controller.news.wait()
+                    await self._round_client.news.wait()
 
     async def stop(self) -> None:
         """Close the driver, which zeroes the battery. If it can't, the last command runs out by itself."""
@@ -82,11 +82,11 @@ class ControlLoop:
             log.error("the battery may run for up to %g s more: %s", COMMAND_TIMEOUT_S, error)
 
     async def turn(self) -> None:
-        """Read one sample, decide, and command the battery."""
+        """One pass of the loop: read a sample, decide, record the interval's means, and send the command."""
         sample = await self._read()
-        await self._controller.await_due_signal()
+        await self._round_client.await_due_signal()
         self.sample = sample = self._as_if_commanded(sample) if self._shadow else sample
-        self.command = command = self._controller.turn(sample, self._controller.open_wait_s)
+        self.command = command = self._round_client.turn(sample, self._round_client.open_wait_s)
         for each in tracking.interval_means(self.battery.control_state) if command.is_tracked else ():
             self._writer.note(IntervalRecord(each, sample.stored_kwh, self._shadow))
         self.remark = "" if command.troubles else sample.trouble
@@ -114,7 +114,7 @@ class ControlLoop:
         return sample._replace(stored_kwh=battery.stored_kwh) if math.isfinite(sample.stored_kwh) else sample
 
     async def _send(self, command: BatteryCommand) -> dict[str, str]:
-        """Returns the trouble, if any."""
+        """Send the setpoint to the battery. Returns the trouble by part; empty if it was taken."""
         if self.battery.site.battery.kwh and not self._shadow:
             now_s = self._clock.uptime_s()
             hold_s = max(math.floor(min(COMMAND_TIMEOUT_S, command.ends_s - now_s)), 1)

@@ -20,7 +20,7 @@ from lowmere.grid.site import DAY
 
 FORMAT = 1
 ENOUGH_S = INTERVAL_S / 2  # of an interval, for its mean to count as a reading
-# Bounds in rows, not in age, so that a wrong clock deletes nothing.
+# Old rows are dropped by their count, not by their age, so that a wrong clock deletes nothing.
 KEPT_READINGS = 5 * 366 * DAY
 KEPT_MESSAGES = 100_000  # two months
 LOCK_WAIT_S = 5.0
@@ -49,7 +49,7 @@ class IntervalRecord(NamedTuple):
 
     means: IntervalMean
     stored_kwh: float
-    shadow: bool  # The battery's part in it is make-believe.
+    shadow: bool  # Taken in shadow mode, so the battery's power and the saving are simulated.
 
 
 class SentMessage(msgspec.Struct, frozen=True):

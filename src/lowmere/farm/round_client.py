@@ -57,7 +57,7 @@ class RoundClient:
         disk: StateFile | None = None,
         list_cache: ReplicaListCache | None = None,
     ) -> None:
-        """`list_cache` is the replica list that `dial` goes by."""
+        """`list_cache` holds the list of replicas that `dial` may connect to."""
         self._list_cache = list_cache or config.kept_list()
         self._clock, self._on_saved = clock, on_saved
         self._identity = config.identity()
@@ -76,12 +76,12 @@ class RoundClient:
         self._open: Open | None = None
         self._quiet_until_s = -math.inf  # Once our update is in, nothing is due before the deadline.
         self._deadline_s = -math.inf
-        self._true_boot_s: float | None = None
+        self._true_boot_s: float | None = None  # when this machine booted, by the coordinator's clock
         self.outcome_trouble = ""  # why it refused the last outcome
         self.signal_trouble = ""  # why it refused the last live signal
         self._signal_due_s = -math.inf
         self._missed_by_clock = False  # An outcome may have gone unused because the clocks differed.
-        self.save_trouble = ""  # with the last save
+        self.save_trouble = ""  # why the last save failed
         self.news = asyncio.Event()  # set when what the battery must obey may have changed
         self._list_cache.on_change.add(self._take_list)
         self._take_list()
@@ -147,7 +147,7 @@ class RoundClient:
             case Signal() | Pong():
                 return self._take_signal(message)
             case Open():
-                self._note(message)
+                self._note_open(message)
             case Receipt() if self._open and self._open.round == message.round:
                 self._quiet_until_s = self._deadline_s
             case Check() | SignedOutcome():
@@ -165,7 +165,7 @@ class RoundClient:
         return reply
 
     async def await_due_signal(self) -> None:
-        """Returns at once, unless a new outcome has just ended a signal; its own follows shortly.
+        """Wait briefly for a new outcome's first live signal, if that outcome has just voided the last one.
 
         A command between the two would take every battery on the feeder to its firm limit and back.
         """
@@ -193,7 +193,7 @@ class RoundClient:
         return time.monotonic() >= self._quiet_until_s
 
     def _take_signal(self, message: Signal | Pong) -> Ping | None:
-        """Wakes the live loop if the level has changed. Only a signal is answered, so pings can't loop."""
+        """Wakes the control loop if the level has changed. A pong gets no answer, so pings can't loop."""
         receiver, uptime_s = self.machine.battery.signal, self._clock.uptime_s()
         was = receiver.level(uptime_s, self.machine.outcome), receiver.is_firm_only
         if isinstance(message, Pong):
@@ -212,7 +212,7 @@ class RoundClient:
         must_ping = isinstance(message, Signal) and receiver.needs_sync(uptime_s)
         return Ping(time.time(), uptime_s) if must_ping else None
 
-    def _note(self, opened: Open) -> None:
+    def _note_open(self, opened: Open) -> None:
         self._open, self._quiet_until_s = opened, -math.inf
         self._deadline_s = time.monotonic() + (opened.seconds_left or 0)
         self._true_boot_s = _boot_s() - (time.time() - opened.sent_s)
@@ -221,6 +221,7 @@ class RoundClient:
             log.error("our clock is %+.0f s from the coordinator's, so the battery stays idle", self.skew_s)
 
     def _react(self, message: Instruction) -> FromFarm | None:
+        """Give the machine a message, save what it asks to, and only then return its reply."""
         try:
             save, reply = self.machine.received(self.moment(), message)
             self._log_discarded()

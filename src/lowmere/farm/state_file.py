@@ -49,7 +49,7 @@ class StateFile:
             return
 
     def load(self) -> Saved:
-        """The saved state. A damaged file counts as an empty disk: all of it can be heard again."""
+        """The saved state. A damaged file counts as an empty disk: the owner sends all of it again."""
         try:
             if newest := self._newest():
                 return decode(newest.data, Saved)

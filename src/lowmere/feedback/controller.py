@@ -106,7 +106,7 @@ class FeederController:
         self._price_falls = np.zeros(DAY, bool)  # by slot: whether power turns much cheaper at its start
         self._resumed = -math.inf, Broadcast(None)  # when the last owner's signal expires, and that signal
         self._span_kw = 0.0  # the bold allowance's, at the last tick
-        self._all_start = False  # at the next tick
+        self._all_start = False  # whether farms have just left fallback, and may all start charging
         self._under_cap_s = math.inf  # when the draw was last not known to be over the cap
 
     @property

@@ -35,7 +35,7 @@ class FeedbackInputs(NamedTuple):
     idle_kw: Floats  # the feeder's expected draw with idle batteries
     span_kw: Floats  # what batteries could add to that under the bold allowance
     beyond_firm_kw: Floats  # the part of the span that needs a signal
-    firm_span_kw: Floats  # the span under the firm allowance; only for show
+    firm_span_kw: Floats  # the span under the firm allowance
     correction: float  # by which readings are multiplied, since the meter may read low
     is_trusted: bool  # False while the farms' summed draw shows the meter to be far too low
 

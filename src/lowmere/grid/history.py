@@ -101,6 +101,7 @@ class MeterHistory:
 
 @numba.njit(cache=True)
 def _span(intervals, kw, first, count):  # type: ignore[no-untyped-def]
+    """Demand and solar for `count` intervals from `first`, out of the ring buffer; NaN where missing."""
     demand, solar, place = np.empty(count), np.empty(count), first % KEPT
     for index in range(count):
         held = intervals[place] == first + index
@@ -111,7 +112,10 @@ def _span(intervals, kw, first, count):  # type: ignore[no-untyped-def]
 
 @numba.njit(cache=True)
 def _hides_load(intervals, kw, interval):  # type: ignore[no-untyped-def]
-    """Dead for a day, or dead or stuck at under half of what the farm has drawn at this time of day."""
+    """Whether the meter seems to show too little load in this interval.
+
+    It does if it has shown none for a day, or is dead or stuck at under half of a recent day's at this time.
+    """
     demand, _ = _span(intervals, kw, interval - DAY + 1, DAY)
     if _alive(demand)[-1]:
         return False
@@ -126,6 +130,7 @@ def _hides_load(intervals, kw, interval):  # type: ignore[no-untyped-def]
 
 @numba.njit(cache=True)
 def _alive(demand):  # type: ignore[no-untyped-def]
+    """Which readings are positive, and not in a run of STUCK equal ones."""
     alive, run = np.empty(len(demand), np.bool_), 0
     for index in range(len(demand)):
         alive[index] = demand[index] > 0

@@ -38,7 +38,10 @@ class Decision(msgspec.Struct, frozen=True):
 
 
 class CheckedMerge:
-    """A rule's strategy and a `CapCheck`, joined into policies. Neither sees the other's half."""
+    """A rule's strategy and a `CapCheck`, joined into policies.
+
+    The first sets only the learned parameters, and the second only the allowances.
+    """
 
     def __init__(
         self, feeder: Feeder, rule: str = "default", noise_kw: float = 100.0, check: bool = True
@@ -88,7 +91,7 @@ class CheckedMerge:
         return Decision(first, limit, found.state, result)
 
     def after_gap(self, proposal: Proposal, outlook: RoundInputs) -> Proposal:
-        """The proposal once the store has lost outcomes."""
+        """The proposal, allowing for any limits that farms may hold from outcomes that the store has lost."""
         return replace(proposal, state=self._cap_check.after_gap(proposal.state, outlook))
 
 

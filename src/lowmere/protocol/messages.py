@@ -24,7 +24,7 @@ Address = Annotated[str, Meta(max_length=300)]  # host:port
 Reason = Literal[
     "malformed", "oversized", "non_finite", "duplicate", "stale", "late", "unexpected", "unknown"
 ]
-# No honest farm sends these, so the sender is named, in these words.
+# No honest farm earns these rejections, so the sender is recorded as at fault, in these words.
 NAMED_FOR: dict[Reason, str] = {
     "malformed": "it sent a message that can't be read, or has the wrong size",
     "oversized": "it sent a message over the size limit",
@@ -92,7 +92,7 @@ class Pong(Message, frozen=True):
     """The owner's answer. A farm dates live signals by it: see signal.py."""
 
     echo_s: float | None = None  # the ping's `uptime_s`
-    fence: int = 0  # the owner's
+    fence: int = 0  # the owner's fencing token, which tells it from earlier and later owners
     uptime_s: float = 0.0  # the owner's
 
 
@@ -127,7 +127,7 @@ class SiteConfig(Message, frozen=True):
 
     site: Site
     round: Number  # the last that may have been checked with other figures
-    edition: int  # of the register
+    edition: int  # the store's revision of the feeder's roster and enrolments
 
 
 class SiteConfigAck(Message, frozen=True):
@@ -208,7 +208,10 @@ class Check(Message, frozen=True):
 
 
 class MaskedShare(Message, frozen=True):
-    """A farm's answer to `Check`. `seeds` lets each keeper make its share of the mask."""
+    """A farm's answer to `Check`. `seeds` lets each keeper make its share of the mask.
+
+    This is a share as in secret sharing, and not the farm's share of the cap.
+    """
 
     round: Number
     attempt: Number
@@ -218,7 +221,7 @@ class MaskedShare(Message, frozen=True):
 
 
 class Query(Message, frozen=True):
-    """Asks a keeper to sketch its shares of these farms. A large set comes in several parts."""
+    """Asks a keeper for its part in checking these farms' range proofs. A large set comes in parts."""
 
     round: Number
     attempt: Number
@@ -242,7 +245,7 @@ class Sketch(Message, frozen=True):
 
 
 class Unmask(Message, frozen=True):
-    """Asks a keeper for its total over the farms that it was queried about, but for these."""
+    """Asks a keeper for the total of its masks over the farms that it was queried about, less `left_out`."""
 
     round: Number
     attempt: Number
@@ -270,7 +273,7 @@ class SignedOutcome(Message, frozen=True):
 
     body: bytes
     signatures: Annotated[tuple[Signature, ...], Meta(max_length=32)] = ()
-    replica_list: SignedReplicaList | None = None  # of which they are a majority
+    replica_list: SignedReplicaList | None = None  # the list of which the signers are a majority
 
 
 class FallBack(Message, frozen=True):

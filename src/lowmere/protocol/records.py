@@ -57,7 +57,7 @@ class Attempted(Record, frozen=True):
 
 
 class Summed(Record, frozen=True):
-    """The farms whose draws were taken. Stored before any keeper is asked about them."""
+    """The farms whose masked draws came in; no sum is known yet. Stored before any keeper is asked."""
 
     attempt: int
     sites: tuple[str, ...]
@@ -97,11 +97,12 @@ class Evidence(Struct, frozen=True):
 
 
 class Head(Struct, frozen=True):
-    """All that the next round needs of the earlier ones."""
+    """A feeder's latest outcome and merge state: all that the next round needs of the earlier ones."""
 
     outcome: SignedOutcome  # stored unsigned, since replicas sign only what they have read from the store
     merge_state: bytes
-    withdrawn_from: int = 0  # If set, the outcome is from the future and not sent; rounds go on from this.
+    # If set, a wrong clock dated the outcome in the future. It is not sent, and rounds resume at this one.
+    withdrawn_from: int = 0
     basis: SignedOutcome | None = None  # the last that a majority signed, whose version is the active one
 
     def signed(self, outcome: SignedOutcome) -> "Head":

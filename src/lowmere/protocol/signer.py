@@ -1,8 +1,9 @@
 """A replica's decision whether to sign the outcome that it has read from the store (P7).
 
-Signing each round once is not enough. Of three replicas, a thief could have one honest replica sign an
-outcome, rewrite the store, and have the other sign a second; its own key makes both a majority. So a replica
-signs only if it knows that no earlier write of the feeder's digest held this round or a later one.
+Signing each round once is not enough. An attacker who holds one of three replicas could have one honest
+replica sign an outcome, rewrite the store, and have the other sign a second; the stolen key makes both a
+majority. So a replica signs only if it knows that no earlier write of the feeder's `Digest` held this round
+or a later one.
 
 etcd counts the writes of each key, and no client can set that count back. With each write that it reads, a
 replica stores an attestation of what the key has held so far. An attestation of the write before is proof
@@ -32,7 +33,10 @@ _PURPOSE = b"lowmere attestation"
 
 
 class Digest(Struct, frozen=True, array_like=True):
-    """Names the one outcome that may be signed now. Before a feeder's first round it names none."""
+    """A key in the store, with the start and hash of the one outcome that may be signed now.
+
+    Before a feeder's first round it names none.
+    """
 
     start_s: float = -math.inf
     body_sha256: str = ""

@@ -15,7 +15,7 @@ from lowmere.secagg.masks import Refusal, SumContext
 
 # Attempts in one round, by all its owners together. Each is another noisy look at the same readings.
 MAX_CHECKS = 6
-MAX_GROWTH = 2.0  # of a battery or a connection, on the replicas' word alone
+MAX_GROWTH = 2.0  # how many times the installed battery or connection a farm lets the roster list
 
 
 def outlook_digest(outlook: RoundInputs) -> bytes:

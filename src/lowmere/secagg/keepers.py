@@ -6,7 +6,7 @@ from collections.abc import Iterable
 
 import msgspec
 
-GROUPS = 3  # A farm's draw stays hidden while one group has no member on the replicas' side.
+GROUPS = 3  # A farm's draw stays hidden while one group has no member that colludes with replicas.
 GROUP_SIZE = 3  # A sum can be opened while each group has two members that agree.
 LEAST_KEEPERS = 2 * GROUPS
 MIN_SUM = 8  # Keepers open no sum over fewer farms.

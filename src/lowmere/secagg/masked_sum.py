@@ -1,7 +1,7 @@
 """The owner's part in one secure sum: it holds the masked shares, judges their proofs, and adds them up.
 
 No one keeper's word counts for anything. A farm passes on the word of two keepers of each group. It is named
-only if it fails whichever keepers are believed, since one of a group's three is honest even if two are not.
+only if it fails whichever keepers are believed, since at least one of a group's three is taken to be honest.
 """
 
 import itertools
@@ -49,7 +49,8 @@ class MaskedSum:
         """`keepers` are in the order in which farms wrap their seeds."""
         self.context, self.shares = context, dict[str, Share]()
         self._offsets = {keeper: place * SEED_BYTES for place, keeper in enumerate(keepers)}
-        self._own: list[tuple[Words, np.ndarray]] = []  # each farm's sketch and weights, once closed
+        # Each farm's sketch and weights. It is empty until the set is closed.
+        self._owner_sketches: list[tuple[Words, np.ndarray]] = []
 
     @property
     def sites(self) -> tuple[str, ...]:
@@ -59,7 +60,7 @@ class MaskedSum:
     def add(self, site_id: str, share: Share) -> bool:
         """Take a share. False, and no change, if its size is wrong, it is a second, or the set is closed."""
         sizes = 4 * self.context.shape.words, SEED_BYTES * len(self._offsets)
-        if self._own or site_id in self.shares or (len(share.masked), len(share.seeds)) != sizes:
+        if self._owner_sketches or site_id in self.shares or (len(share.masked), len(share.seeds)) != sizes:
             return False
         self.shares[site_id] = share
         return True
@@ -70,7 +71,7 @@ class MaskedSum:
         for site_id in self.sites:
             masked, seeds, connection = self.shares[site_id]
             weights = weights_for(masked[table], commitment(self.context, site_id, connection, seeds))
-            self._own.append((at.sketch(np.frombuffer(masked, WORD)), weights))
+            self._owner_sketches.append((at.sketch(np.frombuffer(masked, WORD)), weights))
 
     def seed_for(self, keeper: str, site_id: str) -> bytes:
         """A farm's seed, as it was wrapped for this keeper."""
@@ -95,7 +96,7 @@ class MaskedSum:
 
     def _holds(self, farm: int, sketches: Words) -> bool:
         """Whether the farm's proofs are true, given one sketch from each group."""
-        own, weights = self._own[farm]
+        own, weights = self._owner_sketches[farm]
         return UNREADABLE not in sketches[:, 0] and holds(sketches.sum(0, dtype=np.int64) + own, weights)
 
     def _fault(self, farm: int, groups: Sequence[Mapping[str, Words]]) -> str | None:

@@ -60,7 +60,7 @@ class SunSpecDriver:
         self._meter = self._device("meter", config.meter)
         self._solar = config.solar and self._device("solar inverter", config.solar)
         self._commanded = False
-        self._turn = asyncio.Lock()
+        self._modbus_lock = asyncio.Lock()
 
     async def read(self) -> DeviceSample:
         """The devices' present readings, with NaN for any that is missing."""
@@ -73,7 +73,7 @@ class SunSpecDriver:
                 troubles[device] = f"{device.name} {error}"
                 return math.nan
 
-        async with self._turn:
+        async with self._modbus_lock:
             # The meter and the battery's power come one after the other, as the load is their difference.
             solar_w = await measure(self._solar, models.INVERTER_W) if self._solar else 0.0
             grid_w = await measure(self._meter, models.METER_W) * self._config.meter.sign
@@ -89,7 +89,7 @@ class SunSpecDriver:
     async def command(self, battery_kw: float, hold_s: float) -> None:
         """Run the battery at `battery_kw`, charging if positive, for at most `hold_s`."""
         self._commanded = True
-        async with self._turn:
+        async with self._modbus_lock:
             try:
                 await self._run(-battery_kw * 1e3, math.ceil(hold_s))
             except OSError as error:
@@ -101,7 +101,7 @@ class SunSpecDriver:
         """Stop the battery, if it was commanded, and hang up."""
         try:
             if self._commanded:
-                async with self._turn:
+                async with self._modbus_lock:
                     await self._stop()
         except OSError as error:
             raise OSError(f"{self._battery.name} {error}") from None
@@ -110,7 +110,7 @@ class SunSpecDriver:
                 connection.close()
 
     async def _run(self, setpoint_w: float, hold_s: int) -> None:
-        """Power is asked for only while the timer is seen to run, so we may die between any two writes."""
+        """Arm the revert timer, and only then write the setpoint, so that a crash at any point is safe."""
         controls = await self._controls()
         if math.isnan(models.REVERT_AFTER_S.value(controls) + models.REVERT_LEFT_S.value(controls)):
             raise OSError("has no revert timer in model 704, so it is not run")
@@ -118,19 +118,20 @@ class SunSpecDriver:
         if not _is_armed(controls, hold_s):
             await self._battery.write(controls, {models.REVERT_W: 0})
             await self._battery.write(controls, timer)
-            await self._battery.write(controls, _at(0))
+            await self._battery.write(controls, _setpoint_points(0))
             await self._read_back(
                 lambda now: _is_armed(now, hold_s), "does not start its revert timer, so it is not run"
             )
         elif not _holds(controls, timer):
             await self._battery.write(controls, timer)
-        await self._battery.write(controls, _at(setpoint_w))
+        await self._battery.write(controls, _setpoint_points(setpoint_w))
         await self._read_back(
-            lambda now: _is_armed(now, hold_s) and _holds(now, _at(setpoint_w)), "does not keep its setpoint"
+            lambda now: _is_armed(now, hold_s) and _holds(now, _setpoint_points(setpoint_w)),
+            "does not keep its setpoint",
         )
 
     async def _stop(self) -> None:
-        await self._battery.write(await self._controls(), _at(0))
+        await self._battery.write(await self._controls(), _setpoint_points(0))
 
     async def _controls(self) -> list[int]:
         return await self._battery.model(models.CONTROLS, up_to=models.SETPOINT_W)
@@ -147,13 +148,16 @@ class SunSpecDriver:
         return Device(role, self._connections.setdefault((host, port), ModbusClient(host, port)), unit)
 
 
-def _at(setpoint_w: float) -> dict[models.Point, float]:
-    """With the enable in the same write, since some devices start the timer again only on that."""
+def _setpoint_points(setpoint_w: float) -> dict[models.Point, float]:
+    """The points to write for a setpoint. Some devices restart the timer only if the enable is with it."""
     return {models.ENABLED: 1, models.IN_WATTS: 1, models.SETPOINT_W: setpoint_w}
 
 
 def _is_armed(controls: list[int], hold_s: int) -> bool:
-    """Some devices take a revert time and never count it down, so the time left is what we believe."""
+    """Whether the revert timer is running, and will idle the battery within `hold_s`.
+
+    It goes by the time left, since some devices take a revert time and never count it down.
+    """
     longest_s = models.REVERT_AFTER_S.value(controls)
     return 0 < models.REVERT_LEFT_S.value(controls) <= longest_s <= hold_s and _holds(
         controls, _REVERT_TO_IDLE

@@ -30,9 +30,8 @@ REPLAN_AFTER = 0.02  # of the battery's kW: a change in the interval's mean load
 class BatteryCommand(NamedTuple):
     """What one turn decided."""
 
-    troubles: dict[
-        str, str
-    ]  # sentences by part: meter, solar, battery or clock. With any, the battery idles.
+    # A sentence for each faulty part: meter, solar, battery or clock. With any, the battery idles.
+    troubles: dict[str, str]
     setpoint_kw: float = 0.0  # positive is charging
     ends_s: float = math.inf  # the uptime by which it must have run out, since the signal behind it lapses
     bounds: Bounds | None = None  # None if it could not plan
@@ -61,12 +60,12 @@ class BatteryController:
         return self._trust.site
 
     def recall(self, first_interval: int, demand_kw: Floats, solar_kw: Floats) -> None:
-        """File the means of earlier intervals, and plan again at the next sample."""
+        """Add stored means of earlier intervals to the history, and plan again at the next sample."""
         self.history.record(first_interval, demand_kw, solar_kw)
         self._planned_for = ()
 
     def observe(self, interval: int, reading: SiteReading) -> None:
-        """File an interval's means, as far as it has run."""
+        """Put an interval's means so far in the history, which is in memory."""
         self.history.observe(interval, reading.demand_kw, reading.solar_kw, reading.battery_kw)
         self.stored_kwh = reading.stored_kwh
 
@@ -113,6 +112,7 @@ class BatteryController:
         state, interval, inputs = self.control_state, int(moment.now_s // INTERVAL_S), IDLE
         given = tuple(map(float, moment)), tuple(map(float, sample[:4])), SiteRatings.of(self.site)
         trial = state.copy()  # The plan needs the interval's means with this sample in them.
+        # This is `control.step.turn`. Its verdicts up to HUGE_IMPORT mean that the sample is believed.
         if turn(trial, *given, IDLE, NO_SIGNAL, False) <= HUGE_IMPORT:
             mean = interval_means(trial)[-1].mean
             # The mean can be under 0 early in an interval, while a late figure has yet to show a step.
@@ -122,6 +122,7 @@ class BatteryController:
             inputs = self.plan(moment, interval, open_wait_s)
         level = self.signal_level(moment)
         verdict = turn(state, *given, inputs, float(level), self.signal.is_firm_only)
+        # A verdict of 0 is SOUND.
         if not verdict and not math.isnan(self.history.at(interval)[0]):
             ends_s = math.inf if math.isnan(level) else self.signal.commands_end_s
             return BatteryCommand({}, float(state["setpoint_kw"]), ends_s, inputs.bounds, is_tracked=True)

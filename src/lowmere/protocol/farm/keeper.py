@@ -29,7 +29,10 @@ class FarmKeeper:
         self._keeping: tuple[tuple[int, int, bytes], KeeperSession] | None = None  # keyed as `Saved.kept`
 
     def sketch(self, moment: Clocks, query: Query) -> Reaction:
-        """Its answer to a challenge. After a reboot it gives none in an attempt that it had begun."""
+        """Its part in checking farms' range proofs: its shares of them, evaluated at the owner's challenge.
+
+        After a reboot it gives none in an attempt that it had begun.
+        """
         trust = self._trust
         validate_round(query.round, trust.timetable, moment.now_s)
         enforce_privacy_budget(query, trust.timetable, moment.now_s, trust.identity.least_noise_kw)

@@ -51,7 +51,7 @@ class LocalFarm(Protocol):
 def envelope_of(
     farm: LocalFarm, week: Week, now: int, policy: Policy, limit: SafetyLimits | None, fallback: bool
 ) -> OperatingEnvelope:
-    """The farm's operating envelope from interval `now`, for the claim that its model makes."""
+    """The farm's operating envelope from interval `now`, for the kWh a day that its model asks to shift."""
     claim_kwh = farm.model.claim(unpack(policy.parameters), farm.site, week)
     return envelope_for(farm.site, week, now, claim_kwh, policy.allowances, limit, fallback)
 
@@ -79,7 +79,7 @@ def local_update(
         np.concatenate([day.required_discharge for day in days]),
     )
     update = farm.model.train(parameters, site, before, week, inputs, above_backup_kwh(site, stored_kwh), rng)
-    return no_step if flaw(update) else replace(update, peaks=peaks)  # A flawed one would get it named.
+    return no_step if flaw(update) else replace(update, peaks=peaks)  # A flawed one is held as a fault.
 
 
 def check_vector(
@@ -145,7 +145,7 @@ def forecast(farm: LocalFarm, interval: int, stored_kwh: float, active: ActiveLi
 def _plan(
     farm: LocalFarm, interval: int, active: ActiveLimits, tariff: tuple[Floats, Floats], steps: int
 ) -> tuple[Plan, OperatingEnvelope]:
-    """The plan from `interval`, with values for `steps` intervals. It counts on the live signal."""
+    """The plan from `interval`, with values for `steps` intervals. It plans to the bold import limit."""
     policy, week = active.policy, farm.history.week_before(interval)
     envelope = envelope_of(farm, week, interval, policy, active.limit, active.fallback)
     inputs = PlanInputs(*tariff, envelope.bold_limit_kw, envelope.required_discharge)

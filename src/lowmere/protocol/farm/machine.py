@@ -121,10 +121,11 @@ class FarmMachine:
                 self.battery.signal.heard(moment.uptime_s, message)
 
     def _open(self, moment: Clocks, opened: Open) -> Reaction:
-        """Trains, after giving up whatever a wrong clock or a hostile replica has dated in the future.
+        """Train for a round that has opened, after discarding any saved state that is dated in the future.
 
-        That needs the owner to have opened the round that our own clock shows: our clock alone may have been
-        set back. What holds the battery or a keeper back is not dropped, but cut to the present round.
+        A wrong clock or a hostile replica can leave such state. It is discarded only if the owner's round
+        agrees with our clock, which alone may have been set back. An order to fall back, and the record of
+        sums answered, are not dropped: their round is lowered to the present one.
         """
         timetable = self.trust.timetable
         validate_open(opened, timetable)

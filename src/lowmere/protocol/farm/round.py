@@ -27,6 +27,7 @@ from lowmere.protocol.validation import (
 from lowmere.secagg.masks import Refusal, SumContext
 from lowmere.secagg.ranges import GridConnection, Integers
 
+# A level here is a value quantised for the secure sum, and has nothing to do with the live signal's.
 # Takes a farm's clipped levels, its connection, the sum's terms and the feeder's cap in kW.
 LevelsHook = Callable[[Integers, GridConnection, SumContext, float], Integers]
 
@@ -67,7 +68,7 @@ class FarmRound:
         return Reaction(reply=self._update)
 
     def evaluate(self, moment: Clocks, check: Check) -> Reaction:
-        """Its masked draw under each of a check's candidates."""
+        """The farm's worst-case draw, in kW, under each candidate, masked for the secure sum."""
         trust, outlook = self._trust, self._limits.outlook
         validate_check(check)
         # A farm that is behind takes part: the candidates are whole policies, and it may be waiting for one.
@@ -76,7 +77,7 @@ class FarmRound:
             or check.base_version < trust.version
         ):
             return Reaction()
-        if trust.saved.drawn[:2] == (check.round, LAST_ATTEMPT):  # Its record was cut back to this round.
+        if trust.saved.drawn[:2] == (check.round, LAST_ATTEMPT):  # See `discard_rounds_after`.
             return Reaction()
         assert outlook
         answered = (self._draw.round, self._draw.attempt) if self._draw else (0, 0)
@@ -108,10 +109,11 @@ class FarmRound:
 
     def _masked_draw(self, check: Check, outlook: RoundInputs) -> MaskedShare:
         trust, battery, terms = self._trust, self._battery, sum_context(self._trust.feeder_id, check)
-        # As listed, or a load between the two connections would be clipped, and not reserved for.
+        # Values are clipped to the roster's connection, not the installed one, which may be smaller. Load
+        # between the two would be in neither the sum nor the owner's reserve.
         connection = GridConnection.of(trust.listed).on_feeder(outlook.nominal_cap_kw)
         values = self._check_vector(battery, check.candidates, outlook, check.attempt)
-        levels = trust.keyring.levels(values, connection, terms)  # clipped, so no reading keeps it out
+        levels = trust.keyring.levels(values, connection, terms)  # clipped, so its range proof always holds
         if self.levels_hook:
             levels = self.levels_hook(levels, connection, terms, outlook.nominal_cap_kw)
         masked, seeds = trust.keyring.mask(levels, connection, check.keepers, terms)

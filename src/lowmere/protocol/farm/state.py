@@ -36,9 +36,10 @@ class Saved(Struct, frozen=True):
 
     outcome: SignedOutcome | None = None
     outlook: RoundInputs | None = None
+    # `kept` and `drawn` stop a farm that restarts from answering twice, which could reveal readings.
     kept: tuple[int, int, bytes] = (0, 0, b"")  # the last round, attempt and challenge answered as keeper
     site: Site | None = None  # the last listing; see `stricter_of` for what it can't override
-    refitted_round: int = 0  # the last whose limit may have been made for another battery or connection
+    refitted_round: int = 0  # the last round whose limits may be for a battery or connection since changed
     replica_list: SignedReplicaList | None = None  # the highest heard, which overrides the config
     drawn: tuple[int, int, bytes] = (0, 0, b"")  # the last round, attempt and check that it gave a draw for
     drawn_as: Site | None = None  # the site that that draw was for

@@ -75,7 +75,10 @@ class Trust:
         self.keyring = Keyring(identity.secret, identity.card, identity.enrolment_key)
 
     def adopt(self, moment: Clocks, signed: SignedOutcome, outlook: RoundInputs | None) -> Reaction:
-        """Verify an outcome. If it is newer, ask for it to be saved with `outlook`, and then acknowledged."""
+        """Verify an outcome. If it is newer, ask for it to be saved with `outlook`, and then acknowledged.
+
+        It takes effect only in `on_saved`.
+        """
         outcome = self._screened(verify(signed, self.replicas))
         validate_round(outcome.round, self.timetable, moment.now_s)
         is_old = outcome.round < self.timetable.earliest_round(moment.now_s) - 1
@@ -154,6 +157,7 @@ class Trust:
         self.outcome = self.heard_uptime_s = None
 
     def _screened(self, outcome: Outcome) -> Outcome:
+        """The outcome. Raises Malformed if it is for another feeder, or has a value out of range."""
         if outcome.feeder_id != self.feeder_id:
             raise Malformed(f"the outcome is for feeder {outcome.feeder_id}, not {self.feeder_id}")
         validate_outcome(outcome, self.timetable)

@@ -64,6 +64,6 @@ class KeeperCommittee:
             for first in range(len(divided) + 1)
         )
         groups = next(filter(None, draws), ())
-        # No farm could wrap a seed for such a keeper, so none would draw.
+        # No farm could encrypt a seed for a keeper with an unusable key, so none could answer the check.
         unusable = {keeper for group in groups for keeper in group if not present[keeper].has_a_usable_key()}
         return self._draw(opened, eligible - unusable, present) if unusable else groups

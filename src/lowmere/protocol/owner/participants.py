@@ -35,9 +35,8 @@ class Participants:
         """
         self._awaited[site_id] = math.inf
         self._extensions[site_id] += 1
-        if (
-            self._extensions[site_id] <= EXTENSIONS_PER_FARM
-        ):  # or two that chatter could keep everyone waiting
+        # Limited, since two farms that never stop sending could otherwise keep everyone waiting.
+        if self._extensions[site_id] <= EXTENSIONS_PER_FARM:
             last_s, last_site_id = self._last_heard
             if site_id != last_site_id:
                 self._quiet_since_s = last_s

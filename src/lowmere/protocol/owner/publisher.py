@@ -41,7 +41,10 @@ class RejectionLog:
 
 
 class Publisher:
-    """Keeps a feeder's active version, and makes each round's candidates and outcome."""
+    """Keeps a feeder's active version, and makes each round's candidates and outcome.
+
+    It neither signs nor sends an outcome. Replicas sign it once it is stored, and `RoundMachine` sends it.
+    """
 
     def __init__(self, own: Credentials, first_round: int, timetable: Timetable, gap_end: int = 0) -> None:
         """No round before `first_round` is run. Those before `gap_end` may have been run, and then lost
@@ -85,7 +88,7 @@ class Publisher:
         return outcome if outcome and outcome.feeder_id == feeder_id else None
 
     def take_back(self, held: SignedOutcome, feeder_id: str, opened: Opened) -> bool:
-        """Whether a farm's outcome proves that the store has lost a later version.
+        """Recover a version from a farm. Returns whether its outcome proves that the store has lost one.
 
         If so, this round is refused, and its outcome names that version, which passed its own check.
         """
@@ -166,6 +169,7 @@ class Publisher:
             measured_kw=pack(metering.measured_kw) if config.feeder.metered else b"",
             named=dict(sorted((over_listing | rejections.named | log.named).items())),
         )
+        # With no keys, `sign` only encodes the outcome.
         return Decided(opened.round, Head(sign(outcome), decision.state, basis=self._basis), evidence)
 
 

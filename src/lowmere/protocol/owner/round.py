@@ -166,12 +166,12 @@ class RoundMachine:
         self.participants = Participants(now, config.settings.timings.grace_s, seen or config.site_ids)
         self._returning = self.participants.awaited()  # farms that have yet to find this owner
         self._taken_over_s = now
-        self._gathered_s = math.inf  # when it stopped waiting for them
+        self._gathered_s = math.inf  # when it stopped waiting for the farms in `_returning`
 
     # What goes in.
 
     def begin(self, round: int, outlook: RoundInputs, config: RoundConfig) -> None:
-        """Note that the clock has reached `round`. One still in progress is out of time, and is refused."""
+        """Note that the clock has reached `round`. An earlier round still running gets no version."""
         if round > self.round:
             self._coming, self._revised = (round, outlook, config), None
 
@@ -393,6 +393,7 @@ class RoundMachine:
         return self._attempts_here >= MAX_ATTEMPTS or log.attempts >= MAX_CHECKS
 
     def _close_check(self, now: float, log: RoundLog, session: SecAggSession) -> Entry | None:
+        """Stop taking masked draws, once all are in or their time is up."""
         if not self._reached(now, min(session.ends_s, self.participants.wait_until(session.missing))):
             return None
         session.closed = True
@@ -421,6 +422,7 @@ class RoundMachine:
         return Verified(log.opened.round, session.check.attempt, left_out, verdict.named)
 
     def _finish_check(self, now: float, log: RoundLog, session: SecAggSession) -> Entry | None:
+        """Unmask the sum once every group of keepers agrees on its total, and decide the round with it."""
         if len(session.passed) < MIN_SUM:
             return self._refuse(now, log)
         if not (undecided := session.undecided()):
