@@ -45,7 +45,7 @@ Share of the optimum through that outage, with a cut to the firm cap that the si
 | the week's fallback, on the old check | 0.868, 0.912 | 0.893 |
 | on the new check, with usual prices | 0.902, 0.932, 0.905 | 0.920, 0.943, 0.916 |
 | and cut-off farms listed, after four sums | 0.913, 0.939, 0.908 | 0.928, 0.945 |
-| **listed after two sums** | 0.930, –, 0.921 | |
+| **listed after two sums** | 0.930, 0.943, 0.921 | |
 | that, and the remembered shape described below | 0.934, –, 0.921 | |
 
 Before the list was added, the same outage gave 0.593 on measured homes in autumn, 0.555 in winter and 0.711 on factories in January, with no breach.
