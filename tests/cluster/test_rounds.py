@@ -54,8 +54,9 @@ class Scripted(Faults, frozen=True):
         return self.others if int(site_id[-2:]) % 3 else self.some
 
 
-def test_duplicate_and_stale_uploads_leave_the_merged_bytes_as_they_would_be_without_them(tmp_path):
-    fleet, options = generate(12, days=8, seed=1), {"rounds": 4, "upload_window_s": 3.0}
+@pytest.mark.parametrize("rule", ["default", "default-mean"])
+def test_duplicate_and_stale_uploads_leave_the_merged_bytes_as_they_would_be_without_them(rule, tmp_path):
+    fleet, options = generate(12, days=8, seed=1), {"rounds": 4, "upload_window_s": 3.0, "rule": rule}
     # A late farm sends nothing until the merge is over.
     without = simulate(fleet, tmp_path / "a", Scripted(some=SiteFaults(late=True)), **options)
     noisy = Scripted(some=SiteFaults(stale_base=True, duplicate=True), others=SiteFaults(duplicate=True))
@@ -66,7 +67,10 @@ def test_duplicate_and_stale_uploads_leave_the_merged_bytes_as_they_would_be_wit
     assert all(each.rejected["stale"] >= 4 for each in among.evidence)
     assert sum(each.rejected.get("duplicate", 0) for each in among.evidence) >= 4
     assert sum(each.rejected.get("late", 0) for each in without.evidence) >= 12
-    assert len({each.policy.parameters for each in among.evidence}) > 1, "the updates changed nothing"
+    # A vote of 8 farms moves a parameter only if nearly all agree. A mean shows every update in every round.
+    if rule == "default-mean":
+        assert len({each.policy.parameters for each in among.evidence}) == 4, "the updates changed nothing"
+    assert [each.weights for each in among.evidence] == [each.weights for each in without.evidence]
     assert [each.policy for each in among.evidence] == [each.policy for each in without.evidence]
     assert among.rows("dispatch") == without.rows("dispatch")
 

@@ -66,7 +66,7 @@ class Substation:
         return {s.name.removeprefix("lowmere_feeder_"): s.value for each in families for s in each.samples}
 
     async def status(self):
-        return "\n".join(_feeder_lines(await self.scene.feeder()))
+        return "\n".join(_feeder_lines(await self.scene.feeder(), is_charging_held=False))
 
 
 @pytest.fixture

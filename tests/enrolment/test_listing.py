@@ -71,10 +71,10 @@ async def test_changes_that_race_are_decided_again_on_what_the_other_stored(scen
 
 async def test_an_unconfirmed_share_is_free_only_once_its_farm_can_no_longer_charge(scene):
     await scene.set_share("a", 10)
-    scene.clock.set(24 * 3600 + 300)
+    scene.clock.set(7 * 24 * 3600 + 300)  # A fallback lasts a week.
     with pytest.raises(Conflict):
         await scene.set_share("b", 90)
-    scene.clock.set(25 * 3600)
+    scene.clock.set(7 * 24 * 3600 + 3600)
     await scene.set_share("b", 90)
 
 

@@ -109,6 +109,7 @@ class Feeder(msgspec.Struct, frozen=True):
 
     @property
     def installed_sites(self) -> tuple[Site, ...]:
+        """The sites that have a controller, and so take part in rounds."""
         return tuple(site for site in self.sites if site.installed)
 
     @property

@@ -33,11 +33,13 @@ from lowmere.limits.worst_case import CheckVector, check_layout, read_check_vect
 from lowmere.secagg.layout import SumLayout
 
 _SEARCH = slice(-1 - search.POINTS, -1)  # the candidates of the line search
-# A sum has room for one shift of routine in each candidate's design event. All replay the one that last added
-# most, but for the search's second point, which tries the other two in turn. It is near enough to the first
-# for the worse of their two events to count for both.
+# The design event is the disturbance that an allowance must withstand: more demand, with farms' routines on
+# time, late or early. A farm's check vector holds only one of those three time shifts for each candidate. So
+# every candidate uses the shift that last added most draw, except the search's second point (the rival). That
+# tries the other two in turn, and is so close to the first (the top) that the worse event counts for both.
 _TOP, _RIVAL = _SEARCH.start, _SEARCH.start + 1
-_OPEN_AND_CLOSED = np.array([np.zeros(DAY), np.full(DAY, CLOSED)])  # the allowances to try with no search
+# The allowances to try with no search: charging up to the baseline, and none.
+_ZERO_AND_CLOSED = np.array([np.zeros(DAY), np.full(DAY, CLOSED)])
 
 
 class CheckResult(msgspec.Struct, frozen=True):
@@ -47,7 +49,7 @@ class CheckResult(msgspec.Struct, frozen=True):
     checked_peak_kw: float  # the inequality's left side, in the slot with the least to spare
     cap_kw: float  # in that slot
     summed_kw: bytes  # empty without a usable sum
-    reserve_kw: bytes  # all that is added to the sum: the reserve and the margin
+    reserve_kw: bytes  # all that is added to the sum: `Terms.reserve_kw` plus the margin
     alarms: tuple[Alarm, ...]
     # The same for the bold allowance, if there is one.
     bold_summed_kw: bytes = b""
@@ -162,17 +164,17 @@ class CapCheck:
             found = self._without_a_sum(state, outlook, Alarm(AlarmKind.SUM_IMPLAUSIBLE, doubt))
         else:
             summed = _Sum(read_check_vector(trial.layout.unpack(summed_kw)), present, absent)
-            state = self._learn(state, outlook, summed, checked, metering)
+            state = self._updated_state(state, outlook, summed, checked, metering)
             found = self._with_a_sum(trial, state, active, outlook, summed, metering)
-            told = alarms.overload_alarms(state, outlook, self._noise_kw)
-            told += alarms.overstated_peaks(state.peaks, checked, summed.values)
-            found = found._replace(result=replace(found.result, alarms=told + found.result.alarms))
+            raised = alarms.overload_alarms(state, outlook, self._noise_kw)
+            raised += alarms.overstated_peaks(state.peaks, checked, summed.values)
+            found = found._replace(result=replace(found.result, alarms=raised + found.result.alarms))
         over = self._roster.over_connection(state.peaks)
-        told = found.result.alarms + alarms.jump_alarms(state, outlook.now)
-        told += self._roster.connection_alarms(over) + metering.alarms
-        told += state.reconciliation.alarms(outlook.nominal_cap_kw)
-        told += self._uninstalled(state).alarms(outlook.nominal_cap_kw)
-        return found._replace(result=replace(found.result, alarms=told, over_listing=tuple(over)))
+        raised = found.result.alarms + alarms.jump_alarms(state, outlook.now)
+        raised += self._roster.connection_alarms(over) + metering.alarms
+        raised += state.reconciliation.alarms(outlook.nominal_cap_kw)
+        raised += self._uninstalled(state).alarms(outlook.nominal_cap_kw)
+        return found._replace(result=replace(found.result, alarms=raised, over_listing=tuple(over)))
 
     def after_gap(self, state: bytes, outlook: RoundInputs) -> bytes:
         """The state once the store has lost outcomes: farms may then hold any safety limits."""
@@ -190,10 +192,11 @@ class CapCheck:
             absent, tried, state.any_allowance(), self._feeder.design_rise, self._shift, shape
         )
         stale_kw = stale_charging_kw(checked, tried, state.stale_allowance())
-        # The last outcome listed these too, and any older one leaves a farm only its fallback.
-        cut_off = self._roster.batteries_of(state.having_missed(CUT_OFF_AFTER + 1))
-        unusable_kw = cut_off.charging_kw(np.maximum(tried, state.any_allowance()))
-        unusable_kw -= cut_off.charging_kw(
+        # A farm that has missed this many sums has only its fallback allowance: the last outcome listed it as
+        # cut off, and older ones have lapsed. `unusable_kw` is the charging reserved for it beyond that.
+        in_fallback = self._roster.batteries_of(state.having_missed(CUT_OFF_AFTER + 1))
+        unusable_kw = in_fallback.charging_kw(np.maximum(tried, state.any_allowance()))
+        unusable_kw -= in_fallback.charging_kw(
             np.maximum(np.minimum(tried, summed.fallback), state.any_fallback())
         )
         return terms._replace(
@@ -240,7 +243,7 @@ class CapCheck:
         )
         terms = (
             self._firm_candidates(
-                _OPEN_AND_CLOSED, unabsorbed.event_adds_kw(), summed._replace(values=unabsorbed), state, now
+                _ZERO_AND_CLOSED, unabsorbed.event_adds_kw(), summed._replace(values=unabsorbed), state, now
             )
             .at(0)
             .terms
@@ -340,9 +343,10 @@ class CapCheck:
                 one_off_kw=(allowance > CLOSED) * self._one_off_kw(nobody, everyone),
             )
 
-        candidates = CheckedAllowance(_OPEN_AND_CLOSED, terms_at(_OPEN_AND_CLOSED))
+        candidates = CheckedAllowance(_ZERO_AND_CLOSED, terms_at(_ZERO_AND_CLOSED))
         safe = highest_safe(candidates, cap_kw, safety, 0.0, everyone.kwh).allowance
-        # Nobody is known to be listening, so leave room for half to keep a more generous allowance.
+        # Some farms may miss this outcome and keep the higher allowance that they hold. With no sum to count
+        # them by, lower the new one by half of the difference, which offsets up to a third of the farms' kWh.
         safe -= (held - safe).clip(0) / 2
         if doubt and state.allowances:  # Spoiling a sum must gain nobody anything.
             safe = np.minimum(safe, unpack(state.allowances[-1]))
@@ -354,20 +358,22 @@ class CapCheck:
         reported, _ = self._roster.split(state.peaks, state.peaks)
         result = replace(
             _result(CheckedAllowance(safe, terms_at(safe)), None, cap_kw, safety),
-            reason=doubt.text if doubt else "no sum could be had",
+            reason=doubt.text if doubt else "no secure sum",
             summed_kw=b"",
             alarms=((doubt,) if doubt else ()) + alarms.unchecked_alarms(reported.peak_kw, outlook),
         )
         return CheckDecision(None, limit, dump_state(state.after(limit)), result)
 
-    def _limit(self, outlook: RoundInputs, safe: Floats, cut_off: Terms, discharge: Floats) -> SafetyLimits:
+    def _limit(
+        self, outlook: RoundInputs, safe: Floats, all_cut_off: Terms, discharge: Floats
+    ) -> SafetyLimits:
         limit = SafetyLimits(outlook.now, pack(safe), b"", pack(share_scale(outlook)), pack(discharge))
-        load_kw = cut_off.total_kw(self._feeder.safety)
+        load_kw = all_cut_off.total_kw(self._feeder.safety)
         return with_fallback(limit, outlook, self._feeder.lowest_cap_kw, load_kw, self._roster.kwh)
 
     # What one round carries to the next.
 
-    def _learn(
+    def _updated_state(
         self, state: CheckState, outlook: RoundInputs, summed: _Sum, ids: Sequence[str], metering: Metering
     ) -> CheckState:
         """The state with what this sum shows of the last hour's miss, the design event and the meters."""
@@ -422,7 +428,10 @@ def _rival_shifts(state: CheckState, now: int) -> NDArray[np.intp]:
 
 
 def _miss_kw(state: CheckState, now: int) -> Floats:
-    """The term for misses: yesterday's in each slot, and in the coming few a multiple of the last hour's."""
+    """The margin's term for forecast errors, or "misses": by how much the draw was above its prediction.
+
+    Each slot gets yesterday's error, and the coming few at least a multiple of the last hour's.
+    """
     misses_kw, slots = unpack(state.misses_kw) if state.misses_kw else np.zeros(DAY), slots_from(now)
     coming = slots[: settings.RECENT]
     misses_kw[coming] = np.maximum(misses_kw[coming], settings.MISS_FACTOR * misses_kw[slots[-1]])

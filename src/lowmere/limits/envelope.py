@@ -28,7 +28,7 @@ class DesignEvent(msgspec.Struct, frozen=True):
     """What a firm allowance must withstand with no warning: more demand, at other times, and no sun."""
 
     rise: float = 0.0  # the fraction by which every farm's demand rises
-    shifts: bytes = pack(np.zeros(DAY))  # by slot, how many slots later is the demand that moves there
+    shifts: bytes = pack(np.zeros(DAY))  # slot t gets the demand of slot t + shifts[t]: above 0 is early
 
 
 class Allowances(msgspec.Struct, frozen=True):
@@ -44,7 +44,9 @@ class SafetyLimits(msgspec.Struct, frozen=True):
 
     issued: int  # interval
     allowance: bytes  # a farm obeys the lower of this and its version's
-    fallback_allowance: bytes  # kW of charging for each kWh of battery, once a round is missed
+    # For a farm that has missed a round. Its unit is not that of `allowance`, which is draw above the
+    # baseline for each kWh of claim: it is kW of charging for each kWh of battery.
+    fallback_allowance: bytes
     share_scale: bytes  # below 1 under a temporary cap
     required_discharge: bytes  # the part of its import that a battery takes on, where load is over the cap
     bold_allowance: bytes = b""  # as `allowance`, for the version's bold one; empty if it is the same
@@ -87,7 +89,9 @@ def envelope_for(
     allowance = np.minimum(unpack(allowances.firm), unpack(limits.allowance))[slots]
     open_kw = _open_limits_kw(site, week, claim_kwh, allowance)
     firm_kw = bold_kw = np.minimum(open_kw, np.minimum(share_kw, site.import_kw))
-    unused_kw = open_kw.clip(0) - firm_kw.clip(0)  # Backing off takes this first.
+    # The part of the allowance that the share or the connection cuts off. A farm with high demand gives that
+    # up before its firm limit starts to fall.
+    unused_kw = open_kw.clip(0) - firm_kw.clip(0)
     if allowances.bold and limits.bold_allowance and not fallback:
         bold = np.minimum(unpack(allowances.bold), unpack(limits.bold_allowance))[slots]
         bold_kw = np.maximum(firm_kw, _open_limits_kw(site, week, claim_kwh, bold).clip(max=site.import_kw))
@@ -106,7 +110,8 @@ def shares_kw(site: Site, now: int, limits: SafetyLimits | None, fallback: bool)
 def baseline_kw(site: Site, week: Week) -> Floats:
     """By column of the week, the mean load, plus what demand is higher ROUTINE_SLACK earlier or later.
 
-    That is held to a part of the battery's kW, since room that it can't use would absorb no rise in load.
+    A battery offsets a rise in load by charging less, which it can do only while it charges at its limit. So
+    the addition is at most MOST_LIFT of the battery's kW, to keep the limit within the battery's reach.
     Each difference is over the six days that are in the week both at a check and at dispatch, a day later.
     """
     readings_kw, slack = week.demand_kw.ravel(), settings.ROUTINE_SLACK

@@ -17,9 +17,10 @@ def share_scale(outlook: RoundInputs) -> Floats:
 def required_discharge(cap_kw: Floats, hearing_kw: Floats, idle: Terms, hearing_kwh: float) -> Floats:
     """By slot, the part of its import that each battery must take on, where the feeder would be over its cap.
 
-    `hearing_kw` is the load of the farms that can be told, and `idle` has the reserve with no charging. If
-    their batteries can't do both, they cancel absent farms' charging, which prevents a breach, and don't
-    shave load. Load beyond a listing rests on one farm's word, so it calls only for that cancelling.
+    `hearing_kw` and `hearing_kwh` are the load and batteries of the farms in the sum, which will hear this
+    outcome. `idle` has the terms when they don't charge. Discharge has two uses: to cancel absent farms'
+    charging, which prevents a breach, and to shave load that is over the cap by itself. If the batteries are
+    too small for both, they only cancel. So too for load beyond a listing, which rests on one farm's word.
     """
     over_kw = hearing_kw + idle.reserve_kw - settings.DISCHARGE_FROM * cap_kw
     cancelling_kw = over_kw.clip(0, idle.absent_charging_kw)

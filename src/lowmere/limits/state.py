@@ -12,7 +12,9 @@ from lowmere.limits.scales import CLOSED, FALLBACK_LIFE
 
 CUT_OFF_AFTER = 2  # sums missed in a row. One alone is an ordinary dropped connection
 MOST_CUT_OFF = 2048  # farms that an outcome lists, at four bytes each; any more are reserved for in full
-LIMITS_IN_USE = 4  # a farm that missed more outcomes than this is in fallback
+# Outcomes whose `SafetyLimits` a farm may hold without being in fallback. It must be at least CONTACT_ROUNDS
+# in protocol/farm/active_limits.py.
+LIMITS_IN_USE = 4
 _ALL_CLOSED = pack(np.full(DAY, CLOSED))
 
 
@@ -27,7 +29,7 @@ class CheckState(msgspec.Struct, frozen=True):
     """The reported peaks, recent misses, and the allowances that farms may still hold."""
 
     peaks: dict[str, bytes] = {}  # the last plausible report of each farm
-    search_centre: bytes = b""  # the rows of `SearchCentre`; empty before a first sum
+    search_centre: bytes = b""  # a packed `SearchCentre`: where the last check met the cap; empty at first
     worst_shift: bytes = b""  # by slot, the design event that added most: on time (0), late (1) or early (2)
     misses_kw: bytes = b""  # by slot, how far the draw was above its prediction when that hour last passed
     allowances: tuple[bytes, ...] = ()  # of the last LIMITS_IN_USE limits
@@ -35,7 +37,7 @@ class CheckState(msgspec.Struct, frozen=True):
     jumps: dict[str, Jump] = {}  # of the last day, by farm
     # Only on a metered feeder.
     bold_centre: bytes = b""  # as `search_centre`, for the bold allowance
-    live_rows: bytes = b""  # the arrays of `FeedbackInputs`
+    live_rows: bytes = b""  # what the live loop needs from the last check: `FeedbackInputs`, packed
     reconciliation: Reconciliation = Reconciliation()
     forecasts_kw: tuple[bytes, ...] = ()  # of the last few sums: mean load and recent rise, by slot
     uninstalled_load: bytes = b""  # `Uninstalled.measured`

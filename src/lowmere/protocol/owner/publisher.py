@@ -120,13 +120,17 @@ class Publisher:
         checked: tuple[str, ...],
         summed_kw: Floats | None,
         metering: Metering = UNMEASURED,
+        cause: str = "",
     ) -> Decided:
-        """The round's outcome and evidence, from the sum of the `checked` farms; None means no sum."""
+        """The round's outcome and evidence, from the `checked` farms' sum; or from none, for a `cause`."""
         assert log.sealed and log.proposal
         opened, proposal, feeder_id = log.opened, log.proposal, config.feeder.feeder_id
         if self.lost or self.first_round > max(self.round, 1):
             proposal = config.merge.after_gap(proposal, opened.outlook)
         decision = config.merge.decide(proposal, self._policy, opened.outlook, checked, summed_kw, metering)
+        if cause:
+            reason = f"{decision.verdict.reason}: {cause}"
+            decision = replace(decision, verdict=replace(decision.verdict, reason=reason))
         decision = self.orders.applied(decision, proposal, self.version)
         new, verdict = decision.policy, decision.verdict
         version, policy = (opened.round, new) if new else (self.version, self._policy)

@@ -321,7 +321,8 @@ class RoundMachine:
             return self._open(now)
         assert log
         if Decided in TRANSITIONS[self.phase] and (self._coming or self._publisher.lost):
-            return self._refuse(now, log)  # It is out of time, or its base is not the newest version.
+            cause = "farms hold a newer version" if self._publisher.lost else "the round ran out of time"
+            return self._refuse(now, log, cause)
         match self.phase:
             case Phase.COLLECTING:
                 return self._collect(now, log)
@@ -380,13 +381,15 @@ class RoundMachine:
         present = self.participants.present.keys()
         expected = present & self.participants.awaited()
         if self._is_last_attempt(log):
-            return self._refuse(now, log)
+            return self._refuse(now, log, f"its keepers did not finish it in {log.attempts} attempts")
         keepers = self._committee.select(log.opened, expected, self.participants.present)
         if len(expected) < MIN_SUM or not keepers:
             absent = self.participants.awaited() - present
             if not self._reached(now, min(self.participants.wait_until(absent), self._last_call_s(log))):
                 return None
-            return self._refuse(now, log)
+            if len(expected) >= MIN_SUM:
+                return self._refuse(now, log, f"too few of the {len(expected)} farms present can be keepers")
+            return self._refuse(now, log, _too_few(len(expected), "were present"))
         return Attempted(log.opened.round, log.attempts + 1, keepers)
 
     def _is_last_attempt(self, log: RoundLog) -> bool:
@@ -399,7 +402,7 @@ class RoundMachine:
         session.closed = True
         self.participants.give_up_on(session.missing)
         if len(session.sites) < MIN_SUM:
-            return self._refuse(now, log)
+            return self._refuse(now, log, _too_few(len(session.sites), "answered"))
         return Summed(log.opened.round, session.check.attempt, session.sites)
 
     def _verify(self, now: float, log: RoundLog, session: SecAggSession) -> Entry | None:
@@ -424,7 +427,7 @@ class RoundMachine:
     def _finish_check(self, now: float, log: RoundLog, session: SecAggSession) -> Entry | None:
         """Unmask the sum once every group of keepers agrees on its total, and decide the round with it."""
         if len(session.passed) < MIN_SUM:
-            return self._refuse(now, log)
+            return self._refuse(now, log, _too_few(len(session.passed), "proved their values"))
         if not (undecided := session.undecided()):
             summed_kw, metering = session.reveal(), self._metering(log)
             return self._publisher.decide(now, self.config, log, session.passed, summed_kw, metering)
@@ -450,9 +453,9 @@ class RoundMachine:
         self.session = None
         self._move(AttemptFailed)
 
-    def _refuse(self, now: float, log: RoundLog) -> Decided:
-        """The outcome of a round that has no sum: the active version stays."""
-        return self._publisher.decide(now, self.config, log, (), None, self._metering(log))
+    def _refuse(self, now: float, log: RoundLog, cause: str) -> Decided:
+        """The outcome of a round that has no sum, for this `cause`: the active version stays."""
+        return self._publisher.decide(now, self.config, log, (), None, self._metering(log), cause)
 
     def _metering(self, log: RoundLog) -> Metering:
         if not self.config.feeder.metered:
@@ -593,3 +596,7 @@ class RoundMachine:
     def _last_call_s(self, log: RoundLog) -> float:
         """When to stop waiting for enough farms to check with."""
         return self._closes_s(log) + self.config.settings.timings.check_window_s
+
+
+def _too_few(farms: int, did: str) -> str:
+    return f"it needs {MIN_SUM} farms, and {farms} {did}"
