@@ -13,7 +13,7 @@ from lowmere.lab.checker import unmasking
 from lowmere.lab.checker.invariants import CheckReport, Events, Invariant
 from lowmere.lab.checker.keeper import MAX_CHECKS, MIN_SUM
 from lowmere.lab.checker.rules import Rules, is_cut_off
-from lowmere.lab.checker.sums import candidates_in
+from lowmere.lab.checker.sums import firm_rises_kw
 from lowmere.lab.checker.updates import is_merge
 from lowmere.lab.checker.versions import is_majority_signed
 from lowmere.learning.update import LocalUpdate
@@ -221,13 +221,16 @@ class Checker:
         self._expect(Invariant.SUM, round.passed.get(evidence.attempts) == evidence.checked, "not stored")
         draws_kw = {site_id: workload.replay_kw(site_id, (policy,))[:DAY] for site_id in workload.SITES}
         check, summed_kw = round.checks[evidence.attempts], unpack(evidence.verdict.summed_kw)
-        rows, (due_kw, rounding_kw) = candidates_in(policy, check), self._sums_kw(check, evidence.checked)
-        self._expect(Invariant.CANDIDATE, rows is not None, "no farm checked the policy")
-        right = np.where(rows, np.abs(due_kw - summed_kw), np.inf).min(0).max() < 0.03
+        rise_kw = firm_rises_kw(policy, check, (workload.SITES[each].battery for each in evidence.checked))
+        due_kw, rounding_kw = self._sums_kw(check, evidence.checked)
+        self._expect(Invariant.CANDIDATE, rise_kw is not None, "no farm checked the policy")
+        right = np.abs(due_kw + rise_kw - summed_kw).min(0).max() < 0.03
         self._expect(Invariant.SUM, right, "it is not the checked farms' draws and their noise")
         if not self._hostile.intersection(evidence.checked):
-            noise_kw = summed_kw - sum(draws_kw[each] for each in evidence.checked)
+            tried_kw = sum(workload.replay_kw(each, check.candidates) for each in evidence.checked)
+            noise_kw = due_kw.ravel() - tried_kw[: due_kw.size]
             fits = noise_kw.min() > -0.01 and noise_kw.max() < NOISE_TAIL * check.noise_kw + 2 * rounding_kw
+            fits &= (summed_kw - sum(draws_kw[each] for each in evidence.checked)).min() > -0.01
             self._expect(Invariant.UPPER_BOUND, fits, "the noise is out of range")
         on_the_feeder = frozenset.intersection(*self._rosters) | set(evidence.checked)
         outlook = round.opened.outlook

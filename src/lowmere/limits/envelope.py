@@ -2,12 +2,14 @@
 
     import limit(t) = clip(baseline(t) + allowance(t) * claim(t), 0, import_kw)    charging stops at this draw
 
-The baseline is the farm's mean net load at that time of day over the seven days before. The claim is the kWh
-that the farm asks to shift in a day. It is an input, and is only clipped here to the battery's kWh, which is
-the public bound for a farm that isn't in the sum. The check bounds a farm's draw only if its claim at
-dispatch is no higher than the one that it put in the sum. An envelope binds the battery, not the farm's load.
+The baseline is the farm's usual load at that time of day, with room for its routine to run early or late. The
+claim is the kWh that the farm asks to shift in a day. It is an input, and is only clipped here to the
+battery's kWh, which is the public bound for a farm that isn't in the sum. The check bounds a farm's draw only
+if its claim at dispatch is no higher than the one that it put in the sum. An envelope binds the battery, not
+the farm's load.
 
-There are two import limits: a firm one, and a bold one that holds only while there is a fresh live signal.
+There are two import limits: a bold one that holds only while there is a fresh live signal, and a firm one.
+With no signal to react for it, a farm whose demand is far above its usual lowers the firm one by the excess.
 """
 
 from typing import NamedTuple
@@ -15,18 +17,26 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
-from lowmere.grid.arrays import Floats, slots_from, unpack
-from lowmere.grid.history import Week
+from lowmere.grid.arrays import Floats, pack, slots_from, unpack
+from lowmere.grid.history import WEEK_DAYS, Week
 from lowmere.grid.site import DAY, Site
+from lowmere.limits import settings
 from lowmere.limits.scales import CLOSED, FALLBACK_LIFE
+
+
+class DesignEvent(msgspec.Struct, frozen=True):
+    """What a firm allowance must withstand with no warning: more demand, at other times, and no sun."""
+
+    rise: float = 0.0  # the fraction by which every farm's demand rises
+    shifts: bytes = pack(np.zeros(DAY))  # by slot, how many slots later is the demand that moves there
 
 
 class Allowances(msgspec.Struct, frozen=True):
     """The feeder-wide coefficients that size each farm's envelope. Each is packed, one value per slot."""
 
     firm: bytes  # kW above the baseline for each kWh of claim, from CLOSED to OPEN
-    demand_margin: bytes  # the check raises demand by this fraction wherever charging is allowed
     bold: bytes = b""  # as `firm`, with a fresh live signal; empty if there is nothing beyond `firm`
+    event: DesignEvent = DesignEvent()  # that `firm` was checked against
 
 
 class SafetyLimits(msgspec.Struct, frozen=True):
@@ -47,6 +57,11 @@ class OperatingEnvelope(NamedTuple):
     bold_limit_kw: Floats  # the same, with a fresh live signal
     share_kw: Floats  # the battery discharges to keep the draw under this; inf unless in fallback
     required_discharge: Floats  # the fraction of the farm's import that the battery must take on
+    back_off_from_kw: Floats  # the farm's demand above which the firm limit falls, kW for kW
+
+    def firm_now_kw(self, demand_kw: float) -> float:
+        """The firm import limit in the first interval, if the farm's mean demand in it is this."""
+        return float(self.import_limit_kw[0] - max(demand_kw - self.back_off_from_kw[0], 0.0))
 
 
 def envelope_for(
@@ -63,14 +78,16 @@ def envelope_for(
     # In fallback the share says when to discharge, and the limits' forecast may be days old.
     discharge = np.zeros(DAY) if limits is None or fallback else unpack(limits.required_discharge)[slots]
     if limits is None or now - limits.issued >= FALLBACK_LIFE:
-        return OperatingEnvelope(np.full(DAY, -np.inf), np.full(DAY, -np.inf), share_kw, discharge)
+        return OperatingEnvelope(
+            np.full(DAY, -np.inf), np.full(DAY, -np.inf), share_kw, discharge, back_off_from_kw(week)
+        )
     limited = unpack(limits.fallback_allowance if fallback else limits.allowance)
     allowance = np.minimum(unpack(allowances.firm), limited)[slots]
     firm_kw = bold_kw = np.minimum(_import_limits_kw(site, week, claim_kwh, allowance), share_kw)
     if allowances.bold and limits.bold_allowance and not fallback:
         bold = np.minimum(unpack(allowances.bold), unpack(limits.bold_allowance))[slots]
         bold_kw = np.maximum(firm_kw, _import_limits_kw(site, week, claim_kwh, bold))
-    return OperatingEnvelope(firm_kw, bold_kw, share_kw, discharge)
+    return OperatingEnvelope(firm_kw, bold_kw, share_kw, discharge, back_off_from_kw(week))
 
 
 def shares_kw(site: Site, now: int, limits: SafetyLimits | None, fallback: bool) -> Floats:
@@ -82,12 +99,31 @@ def shares_kw(site: Site, now: int, limits: SafetyLimits | None, fallback: bool)
     return site.share_kw * unpack(limits.share_scale)[slots_from(now)]
 
 
+def baseline_kw(week: Week) -> Floats:
+    """By column of the week, the mean load, plus what demand is higher ROUTINE_SLACK earlier or later.
+
+    Each difference is over the six days that are in the week both at a check and at dispatch, a day later.
+    """
+    readings_kw, slack = week.demand_kw.ravel(), settings.ROUTINE_SLACK
+    later_kw = readings_kw[slack : slack - DAY] - readings_kw[:-DAY]
+    earlier_kw = readings_kw[DAY - slack : -slack] - readings_kw[DAY:]
+    higher_kw = np.reshape([later_kw, earlier_kw], (2, WEEK_DAYS - 1, DAY)).mean(1).max(0)
+    lifted_kw: Floats = week.baseline_kw + higher_kw.clip(0)
+    return lifted_kw
+
+
+def back_off_from_kw(week: Week) -> Floats:
+    """By column of the week, the demand above which the firm import limit falls, kW for kW."""
+    from_kw: Floats = settings.BACK_OFF_FROM * week.demand_kw.mean(0)
+    return from_kw
+
+
 def bounded_claim_kwh(site: Site, claim_kwh: Floats) -> Floats:
     """The claim, held between 0 and the battery's kWh. NaN counts as 0."""
     return np.fmin(np.fmax(claim_kwh, 0.0), site.battery.kwh)
 
 
 def _import_limits_kw(site: Site, week: Week, claim_kwh: Floats, allowance: Floats) -> Floats:
-    # The check assumes no sun in an open slot, so storing one's own surplus costs it nothing.
-    open_kw = np.clip(week.baseline_kw + allowance * bounded_claim_kwh(site, claim_kwh), 0.0, site.import_kw)
+    # The check counts no export in an open slot, so storing one's own surplus costs it nothing.
+    open_kw = np.clip(baseline_kw(week) + allowance * bounded_claim_kwh(site, claim_kwh), 0.0, site.import_kw)
     return np.where(allowance > CLOSED, open_kw, -np.inf)

@@ -4,13 +4,22 @@ import numpy as np
 
 from lowmere.feedback.interface import FeedbackInputs
 from lowmere.feedback.reconciliation import FarmsDraw
-from lowmere.grid.arrays import Floats, unpack
+from lowmere.grid.arrays import Floats, pack, unpack
 from lowmere.grid.site import DAY, INTERVALS_PER_HOUR
 from lowmere.limits.fleet_bounds import Group
+from lowmere.limits.inequality import CheckedAllowance, Terms
 from lowmere.limits.scales import OPEN
 from lowmere.limits.state import CheckState
 
 UNLIKE = 2.0  # Once absent farms are half of the feeder, the checked farms say nothing about them.
+
+
+def live_rows(
+    load_kw: Floats, idle: Terms, firm: CheckedAllowance, bold: CheckedAllowance, kwh: float
+) -> bytes:
+    """The arrays of `FeedbackInputs`, packed, from the expected load and the terms with no charging."""
+    span_kw, firm_span_kw = ((each.terms.summed_kw - idle.summed_kw).clip(0) for each in (bold, firm))
+    return pack([load_kw, span_kw, (bold.allowance - firm.allowance) * kwh, firm_span_kw])
 
 
 def feedback_inputs(state: CheckState) -> FeedbackInputs | None:

@@ -20,12 +20,9 @@ import numpy as np
 from lowmere.grid.arrays import Floats
 from lowmere.grid.history import LONGEST_SPIKE, WEEK, WEEK_DAYS
 from lowmere.grid.site import DAY
+from lowmere.limits import settings
 
 LASTING = LONGEST_SPIKE + 1  # intervals that a rise must have lasted
-NEAR = 8  # intervals either side: a routine that has only moved is no jump
-FIRST_DAY_PART = 0.25  # of a large load; no variance covers a jump on its first day, so less counts then
-HUGE = 4.0  # times a large load: its variance would cost more than its highest day
-_LARGE_PER_CAP_KW = 20.0
 
 
 def large_load_kw(cap_kw: float) -> float:
@@ -33,18 +30,18 @@ def large_load_kw(cap_kw: float) -> float:
 
     Independent loads add in quadrature, so it grows as the root of the cap: 170 kW at 1.5 MW, 950 at 45 MW.
     """
-    return math.sqrt(_LARGE_PER_CAP_KW * cap_kw)
+    return math.sqrt(settings.LARGE_LOAD_KW_PER_CAP * cap_kw)
 
 
 def demand_after_jumps(demand_kw: Floats, cap_kw: float) -> Floats:
     """A week's demand (day x column, oldest first) as it would be had its jumps been there throughout."""
-    counted_kw: Floats = _after_jumps(demand_kw, large_load_kw(cap_kw))
+    counted_kw: Floats = _after_jumps(demand_kw, large_load_kw(cap_kw), settings.JUMP_SIZES, settings.RECENT)
     return counted_kw
 
 
 @numba.njit(cache=True)
-def _after_jumps(demand, large_kw):  # type: ignore[no-untyped-def]
-    counted, rise_kw = demand.copy(), _lasting_rise_kw(demand, FIRST_DAY_PART * large_kw)
+def _after_jumps(demand, large_kw, times, near):  # type: ignore[no-untyped-def]
+    counted, rise_kw = demand.copy(), _lasting_rise_kw(demand, large_kw / times, near)
     spans_kw = np.zeros(DAY)
     for column in range(DAY):
         days = counted[:, column]
@@ -58,21 +55,24 @@ def _after_jumps(demand, large_kw):  # type: ignore[no-untyped-def]
         lows_kw[day], means_kw[day] = demand[day].min(), demand[day].mean()
     has_jumped = max(np.ptp(lows_kw), np.ptp(means_kw)) > large_kw
     for column in range(DAY):
-        if spans_kw[column] > (large_kw if has_jumped else HUGE * large_kw):
+        if spans_kw[column] > (large_kw if has_jumped else times * large_kw):
             counted[:, column] = counted[:, column].max()
     return counted
 
 
 @numba.njit(cache=True)
-def _lasting_rise_kw(demand, least_kw):  # type: ignore[no-untyped-def]
-    """How far the last hour is above its usual level; 0 unless all of it is out of the ordinary."""
+def _lasting_rise_kw(demand, least_kw, near):  # type: ignore[no-untyped-def]
+    """How far the last hour is above its usual level; 0 unless all of it is out of the ordinary.
+
+    A routine that has only moved, by up to `near` intervals, is no jump.
+    """
     readings, rise_kw = demand.ravel(), 0.0
     for index in range(WEEK - LASTING, WEEK):
         highest_kw = -np.inf
         for day in range(1, WEEK_DAYS):
             then = index - day * DAY
             # Nothing of the last day is compared with, since the jump may be in it.
-            highest_kw = max(highest_kw, readings[then - NEAR : min(then + NEAR + 1, WEEK - DAY)].max())
+            highest_kw = max(highest_kw, readings[then - near : min(then + near + 1, WEEK - DAY)].max())
         if readings[index] < highest_kw + least_kw:
             return 0.0
         rise_kw += (readings[index] - demand[:-1, index % DAY].mean()) / LASTING

@@ -23,7 +23,7 @@ class Policy(msgspec.Struct, frozen=True):
 
 
 # Version 0 leaves the allowance to the safety limits, and a farm that has heard none doesn't charge.
-STARTING_POLICY = Policy(INITIAL_PARAMETERS, Allowances(pack(np.full(DAY, OPEN)), pack(np.zeros(DAY))))
+STARTING_POLICY = Policy(INITIAL_PARAMETERS, Allowances(pack(np.full(DAY, OPEN))))
 
 
 def sum_layout(candidates: Sequence[Policy]) -> SumLayout:

@@ -8,11 +8,11 @@ import math
 
 import numpy as np
 
-from lowmere.grid.site import DAY
+from lowmere.grid.site import DAY, INTERVALS_PER_HOUR, MAX_DESIGN_RISE, MAX_DESIGN_SHIFT_H
 from lowmere.grid.tariff import HORIZON, PRICE_HISTORY, RoundInputs
 from lowmere.grid.time import INTERVAL_S
 from lowmere.learning.update import PARAMETERS
-from lowmere.limits.scales import CLOSED, MAX_DEMAND_MARGIN, OPEN
+from lowmere.limits.scales import CLOSED, OPEN
 from lowmere.protocol.codec import Malformed
 from lowmere.protocol.messages import Check, Open
 from lowmere.protocol.outcome import Outcome
@@ -93,7 +93,9 @@ def _validate_policy(policy: Policy) -> None:
     _require_row("policy.parameters", policy.parameters, -1, 1, len(PARAMETERS))
     _require_between("len(policy.price)", len(policy.price), 0, 0)
     _require_row("policy.allowances.firm", policy.allowances.firm, CLOSED, OPEN)
-    _require_row("policy.allowances.demand_margin", policy.allowances.demand_margin, 0, MAX_DEMAND_MARGIN)
+    event, most_shift = policy.allowances.event, MAX_DESIGN_SHIFT_H * INTERVALS_PER_HOUR
+    _require_between("policy.allowances.event.rise", event.rise, 0, MAX_DESIGN_RISE)
+    _require_row("policy.allowances.event.shifts", event.shifts, -most_shift, most_shift)
     if policy.allowances.bold:
         _require_row("policy.allowances.bold", policy.allowances.bold, CLOSED, OPEN)
 

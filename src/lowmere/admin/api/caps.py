@@ -13,9 +13,8 @@ from lowmere.admin.api.routes import Done, NotFound, RequestContext, Routes, ref
 from lowmere.clock import INTERVAL_S
 from lowmere.errors import UserError
 from lowmere.grid.plausibility import temporary_cap_doubts
-from lowmere.grid.site import DAY, Feeder
+from lowmere.grid.site import Feeder
 from lowmere.grid.time import MAX_SKEW_S, time_at
-from lowmere.limits.safety_limits import FALLBACK_CAP_FRACTION
 from lowmere.protocol.codec import decode, encode
 from lowmere.protocol.settings import TemporaryCap
 from lowmere.store import layout
@@ -64,15 +63,18 @@ async def add_cap(call: RequestContext, feeder_id: str, body: NewTemporaryCap, i
     await named_feeders(call.client, feeder_id)
     keys = layout.FeederKeys(feeder_id)
     (roster,), stored = await call.read(keys.roster, keys.caps)
-    nominal_kw = decode(roster.value, Feeder).cap_kw
-    cap = _checked(body, call.clock.now_s(), nominal_kw)
-    refuse_doubts(temporary_cap_doubts(cap.cap_kw, nominal_kw), insist)
+    feeder = decode(roster.value, Feeder)
+    cap = _checked(body, call.clock.now_s(), feeder.cap_kw)
+    refuse_doubts(temporary_cap_doubts(cap.cap_kw, feeder.cap_kw), insist)
     writes, consequence = await fall_back_until_checked(call, feeder_id, cap.start * INTERVAL_S)
     writes.append(Put(keys.caps, encode([*_caps_in(stored, cap.announced), cap])))
     words = _in_words(cap)
     message = f"{feeder_id} is capped at {words}.{consequence}"
-    if cap.cap_kw < FALLBACK_CAP_FRACTION * nominal_kw and cap.start < cap.announced + DAY:
-        message += " Warning: so deep a cut at under a day's notice holds only once farms have heard of it."
+    if cap.cap_kw < feeder.lowest_cap_kw:
+        message += (
+            f" Warning: a cut below the firm cap of {feeder.lowest_cap_kw:g} kW holds only once farms "
+            "have heard of it."
+        )
     what = AuditEvent(f"capped {feeder_id} at {words}", AuditKind.CAP, feeder_id, cap.cap_kw)
     await call.commit(what, *writes)
     return Done(message)

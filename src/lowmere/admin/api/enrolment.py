@@ -17,14 +17,14 @@ from lowmere.coordinator.signing import read_credentials
 from lowmere.errors import UserError
 from lowmere.etcd.member_list import current_peers
 from lowmere.pki.authority import certificate_pem, fingerprint, offered_key
-from lowmere.protocol.codec import decode
+from lowmere.protocol.codec import decode, encode
 from lowmere.protocol.joining import JOIN_PATH, Admission, Application
 from lowmere.secagg.mask_keys import Key
 from lowmere.secagg.noise import NoiseFloor
 from lowmere.store import layout
 from lowmere.store.audit import AuditEvent, AuditKind
 from lowmere.store.catalogue import exchange_replica_list
-from lowmere.store.client import StoreUnavailable, under
+from lowmere.store.client import Put, StoreUnavailable, under
 from lowmere.store.credentials import Enrolment, MeterEnrolment, Register
 from lowmere.store.recovery_marker import marker_in
 
@@ -82,7 +82,7 @@ async def invite_farms(call: RequestContext, feeder_id: str, body: Invitations) 
 
 @routes.post(JOIN_PATH, role=None)
 async def join(call: RequestContext, body: Application) -> Admission:
-    """Use up an invitation, and get the farm's certificate. The same keys may ask again."""
+    """Use up an invitation, get a certificate, and count as installed. The same keys may ask again."""
     card, enrolment_key = body.card, bytes.fromhex(call.config.enrolment_key)
     if not card.is_signed_by(enrolment_key) or not card.claims(body.tls_key, body.claim):
         raise UserError("this token was not made by this co-op")
@@ -102,8 +102,10 @@ async def join(call: RequestContext, body: Application) -> Admission:
             enrolment, key=key, mask_key=card.key, revoked=False, invited_until_s=0.0, must_rotate=False
         )
         what = AuditEvent("joined", AuditKind.JOIN, site_id)
-        await call.commit(what, register.put({site_id: joined}), who=f"farm {site_id}")
-    site, settings, (gaps,) = register.sites[site_id], await read_settings(call), await call.read(layout.GAP)
+        writes = register.put({site_id: joined}), *_marked_as_installed(register, site_id)
+        await call.commit(what, *writes, who=f"farm {site_id}")
+    site = replace(register.sites[site_id], installed=True)
+    settings, (gaps,) = await read_settings(call), await call.read(layout.GAP)
     own = read_credentials(call.config)
     return Admission(
         site=site if call.clock.now_s() >= marker_in(gaps).no_rises_until_s else replace(site, share_kw=0.0),
@@ -147,6 +149,15 @@ async def rotate_farms(call: RequestContext, body: EveryFarm) -> Done:
     """Ask every farm that has joined, and is not revoked, to replace its keys."""
     count = sum([await _rotate_feeder(call, each) for each in await named_feeders(call.client, None)])
     return Done(f"{count} farm(s) are asked to rotate their keys. `lowmere farms list` shows which have not.")
+
+
+def _marked_as_installed(register: Register, site_id: str) -> list[Put]:
+    """The roster in which this farm is installed, if that is a change."""
+    if register.sites[site_id].installed:
+        return []
+    feeder = register.feeder
+    sites = tuple(replace(site, installed=site.installed or site.site_id == site_id) for site in feeder.sites)
+    return [Put(layout.FeederKeys(feeder.feeder_id).roster, encode(replace(feeder, sites=sites)))]
 
 
 @update

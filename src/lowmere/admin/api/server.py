@@ -13,6 +13,7 @@ from aiohttp.http import HttpProcessingError
 from lowmere.admin.api import (
     backup,
     caps,
+    check_settings,
     clock,
     confirmation,
     dashboard,
@@ -42,7 +43,7 @@ from lowmere.store.client import Client, StoreUnavailable
 log = logging.getLogger(__name__)
 
 _CHANGING = caps, clock, confirmation, enrolment, farms, meters, operators, overrides, replicas, tariff
-_OTHERS = backup, dashboard, meter_readings, rounds, status
+_OTHERS = backup, check_settings, dashboard, meter_readings, rounds, status
 ROUTES: list[Route] = [route for module in (*_CHANGING, *_OTHERS) for route in module.routes]
 MAX_BODY_BYTES = 16 * 2**20
 MAX_STRANGERS_BODY_BYTES = 64 * 2**10

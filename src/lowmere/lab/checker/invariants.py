@@ -62,10 +62,11 @@ class Invariant(Enum):
     REPEAT = "P2", COMMITS, "exact repeats of a counted update are not rejected"
 
     DRAW = "P3", WIRE | ROSTER, "draws are the farm's own worst case, rounded at random by under a step"
-    CANDIDATE = "P3", WIRE, "published policies are made of checked candidates"
+    CANDIDATE = "P3", WIRE, "published policies are bounded by checked candidates"
     SUM = "P3", WIRE | ROSTER, "checked sums are recomputed from the traces"
     UPPER_BOUND = "P3", WIRE | ROSTER, "checked sums are at least the farms' true sums plus their noise"
     UNDER_CAP = "P3", FLEET | CAPS, "published sums and their reserves are under the cap"
+    MARGIN = "P3", FLEET | ROSTER, "stored terms make the checked totals, with the design event as replayed"
     RESERVE = "P3", FLEET | ROSTER, "reserves hold the unchecked farms' peaks and charging"
     WHOLE_FEEDER = "P3", WIRE | CAPS, "published versions fit with unchecked farms' true worst cases"
     BOLD_DRAW = "P3", FLEET | ROSTER, "bold draws, and the last hour's, are the farm's own, so rounded"

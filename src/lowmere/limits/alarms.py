@@ -1,6 +1,6 @@
-"""What the cap check tells the operator about the feeder's own load. All of it is forecast, and says so.
+"""What the cap check tells the operator about the feeder's load, its farms and its sums.
 
-Only one finding pages: that load will be over the cap with idle batteries, which no policy can cure. One
+Only one forecast pages: that load will be over the cap with idle batteries, which no policy can cure. One
 sum can't show that, since it is noisy and scales the whole day by the last two hours' demand. So:
 
     forecast(t) = lowest week's mean load(t) + lowest rise for recent demand(t) - what noise could still add
@@ -18,26 +18,33 @@ from lowmere.alarms import Alarm, AlarmKind
 from lowmere.grid.arrays import Floats, pack, unpack
 from lowmere.grid.site import DAY
 from lowmere.grid.tariff import RoundInputs, caps_kw
-from lowmere.limits.safety_limits import MAX_LEVEL, expected_load_kw
+from lowmere.limits import settings
+from lowmere.limits.fleet_bounds import Group
+from lowmere.limits.load_jumps import large_load_kw
 from lowmere.limits.scales import DAY_PARTS
-from lowmere.limits.state import CheckState
-from lowmere.limits.worst_case import CheckVector
+from lowmere.limits.state import CheckState, Jump
+from lowmere.limits.worst_case import CheckVector, read_check_vector
+from lowmere.secagg.layout import SumLayout
 
 SUMS = 3
+MOST_NAMED = 3  # farms whose jumps get a notice each
+NOISE_TAIL = 30  # standard deviations that the sum's noise never reaches
 NOISE_BOUND = 9.0  # times its mean: one value of noise in 8,000 is larger
 # A quarter-hour is at most twice its half-hour's mean, which is at most 4/3 of what is interpolated from
 # it, and a peak is rounded up by at most 5%.
 PEAK_OVER_SUM = 2 * 4 / 3 * 1.05
 
 
-def with_forecast(state: CheckState, summed: CheckVector, assumed_kw: float, noise_kw: float) -> CheckState:
+def with_forecast(
+    state: CheckState, summed: CheckVector, now: int, assumed_kw: float, noise_kw: float
+) -> CheckState:
     """The state with this sum's expected load, less what was `assumed_kw` for farms with no readings.
 
     Noise in the recent demand would scale the whole day, most of all in a quiet hour, so it is taken off.
     """
     recent_kw = summed.recent_kw - NOISE_BOUND * noise_kw / SUMS
-    rise_kw = expected_load_kw(summed._replace(recent_kw=recent_kw)) - summed.draw_kw[-1]
-    forecast_kw = pack([summed.draw_kw[-1] - MAX_LEVEL * assumed_kw, rise_kw])
+    rise_kw = summed._replace(recent_kw=recent_kw).expected_load_kw(now) - summed.draw_kw[-1]
+    forecast_kw = pack([summed.draw_kw[-1] - settings.MAX_DEMAND_LEVEL * assumed_kw, rise_kw])
     return replace(state, forecasts_kw=(*state.forecasts_kw, forecast_kw)[-SUMS:])
 
 
@@ -99,6 +106,62 @@ def refusal_notices(active: Floats, safe: Floats, idle_passes: np.ndarray) -> tu
         text = f"the forecast of load, with its reserve, fails the check with no charging, first at {first}"
         notices.append(Alarm(AlarmKind.NO_ROOM_TO_CHARGE, text))
     return tuple(notices)
+
+
+def with_peaks(state: CheckState, peaks: dict[str, bytes], outlook: RoundInputs) -> CheckState:
+    """The state with these peaks, and with the jumps of the last day that they still show."""
+    ids = [site_id for site_id in peaks if site_id in state.peaks]
+    old_kw, new_kw = (
+        unpack(b"".join(each[site_id] for site_id in ids)).reshape(-1, DAY_PARTS).max(1)
+        for each in (state.peaks, peaks)
+    )
+    least_kw = large_load_kw(outlook.nominal_cap_kw) / 2
+    new = {ids[i]: Jump(outlook.now, float(old_kw[i])) for i in np.flatnonzero(new_kw > old_kw + least_kw)}
+    lasting = {
+        site_id: jump
+        for site_id, jump in state.jumps.items()
+        if site_id in peaks
+        and outlook.now - jump.interval < DAY
+        and unpack(peaks[site_id]).max() > jump.from_kw + least_kw
+    }
+    return replace(state, peaks=peaks, jumps=new | lasting)
+
+
+def jump_alarms(state: CheckState, now: int) -> tuple[Alarm, ...]:
+    """A notice for each of the largest jumps that have lasted until interval `now`.
+
+    A load that only switches on and off has usually gone by then.
+    """
+    lasting = [site_id for site_id, jump in state.jumps.items() if now - jump.interval >= settings.RECENT]
+    peaks_kw = {site_id: float(unpack(state.peaks[site_id]).max()) for site_id in lasting}
+    largest = sorted(peaks_kw, key=lambda i: (state.jumps[i].from_kw - peaks_kw[i], i))[:MOST_NAMED]
+    return tuple(
+        Alarm(
+            AlarmKind.LOAD_JUMPED,
+            f"the peak that {site_id} reports has jumped from {state.jumps[site_id].from_kw:.0f} kW to "
+            f"{peaks_kw[site_id]:.0f} kW, which leaves less room for charging",
+        )
+        for site_id in largest
+    )
+
+
+def implausible_sum(
+    summed_kw: Floats, layout: SumLayout, checked: Group, outlook: RoundInputs, slack_kw: float
+) -> str | None:
+    """Why honest farms can't have made this sum, if they can't. Noise and one liar explain `slack_kw`."""
+    if summed_kw.shape != (layout.length,) or not np.isfinite(summed_kw).all():
+        return "the sum is implausible: it is not a row of finite values of the right length"
+    sections = layout.unpack(summed_kw)
+    summed = read_check_vector(sections)
+    idle_kw, draws_kw = summed.draw_kw[-1], np.vstack([summed.draw_kw, summed.bold_kw])
+    if np.abs(idle_kw).max() > 5 * outlook.nominal_cap_kw + slack_kw:
+        return "the sum is implausible: the load is many times the cap"
+    least_kw = min(sections["demand_kw"].min(), summed.recent_kw, summed.event_kw.min(initial=0))
+    if (draws_kw < idle_kw - slack_kw).any() or least_kw < -slack_kw:
+        return "the sum is implausible: it falls as charging rises, or holds a negative amount"
+    if idle_kw.max() < 0.1 * min(checked.peak_kw.max(), checked.scale_kw):
+        return "the sum is implausible: the load is far below the peaks that the same farms reported"
+    return None
 
 
 def slot_in_words(slot: int) -> str:
