@@ -1,10 +1,15 @@
 """One farm's computations as methods, with no round around them."""
 
+import math
+
 import numpy as np
 from msgspec.structs import replace
 
+from lowmere.control.step import NO_SIGNAL, step
+from lowmere.control.tracking import ControlSample, new_states
 from lowmere.grid.arrays import pack
 from lowmere.grid.site import DAY
+from lowmere.lab.plant.site import SimulatedSite
 from lowmere.limits.envelope import Allowances
 from lowmere.limits.worst_case import read_check_vector
 from lowmere.protocol.farm import local
@@ -18,9 +23,22 @@ class Farm(StandaloneFarm):
     forecast = local.forecast
 
     def setpoint(self, interval, stored_kwh, *active):
-        """One control step for a whole interval that has been observed."""
+        """The first control step of an interval that has been observed."""
         inputs = local.step_inputs(self, interval, local.ActiveLimits(*active))
-        return local.steady_step(inputs, interval, *self.history.at(interval), stored_kwh)
+        demand_kw, solar_kw = self.history.at(interval)
+        if not math.isfinite(demand_kw + solar_kw + stored_kwh):
+            return 0.0
+        sample = ControlSample(*map(float, (interval * 900, demand_kw, solar_kw, 0, 0, stored_kwh)))
+        return step(new_states(1)[0], sample, inputs, NO_SIGNAL)
+
+
+def dispatch(machine, moment, interval, reading):
+    """What a farm's battery does in an interval of steady load, with no memory of earlier samples."""
+    site = SimulatedSite(machine.site.battery, interval, *np.array([reading[:1], reading[1:2]]))
+    site.resume(interval, reading.stored_kwh)
+    machine.battery.control_state = new_states(1)[0]
+    site.run_alone(machine, moment, interval)
+    return site.end(machine, interval, site.row)
 
 
 def flat_policy(allowance, demand_margin=0.0, parameters=STARTING_POLICY.parameters):

@@ -44,7 +44,7 @@ async def change_owner(scene):  # noqa: F811
 def share_kw(scene):  # noqa: F811
     farm = scene.world.farms[ONE]
     farm.battery.observe(FIRST, SiteReading(20.0, 0.0, 50.0))
-    return farm.battery.step_inputs(scene.world.moment, FIRST).bounds.share_kw
+    return farm.battery.plan(scene.world.moment, FIRST).bounds.share_kw
 
 
 def shown(scene):  # noqa: F811

@@ -13,7 +13,7 @@ from lowmere.farm.config import read_farm_config
 from lowmere.farm.round_client import RoundClient
 from lowmere.grid.site import DAY
 from lowmere.lab.fleet.faults import Spoil
-from lowmere.lab.plant.spoiling import Spoiler
+from lowmere.lab.plant.farm_faults import Spoiler
 from lowmere.protocol.farm.machine import Clocks
 from tests.deployment.coop import FEEDER, Coop, in_background
 

@@ -19,7 +19,7 @@ def shares_kw(farms) -> set[float]:
     now = int(time.time() // INTERVAL_S)
     for farm in farms:
         farm.machine.battery.observe(now, SiteReading(20.0, 0.0, 50.0))
-    return {farm.machine.battery.step_inputs(farm.moment(), now).bounds.share_kw for farm in farms}
+    return {farm.machine.battery.plan(farm.moment(), now).bounds.share_kw for farm in farms}
 
 
 def feeder(coop) -> dict:

@@ -23,6 +23,7 @@ from lowmere.protocol.replica_list import sign_list
 from lowmere.provision.replicas import CoopFolder
 from lowmere.store import layout
 from lowmere.store.client import Delete, Get, Put
+from tests import one_farm
 from tests.deployment.coop import eventually, until
 from tests.deployment.farms import connected, with_flat_history
 from tests.enrolment.conftest import SITES, InitialisedCoop
@@ -72,7 +73,9 @@ class North(InitialisedCoop):
 
 def draws_kw(farms):
     now, reading = int(time.time() // INTERVAL_S), SiteReading(LOAD_KW, 0.0, 35.0)
-    return [LOAD_KW + farm.machine.battery.dispatch(farm.moment(), now, reading).battery_kw for farm in farms]
+    return [
+        LOAD_KW + one_farm.dispatch(farm.machine, farm.moment(), now, reading).battery_kw for farm in farms
+    ]
 
 
 async def none_charges(coop, farms):

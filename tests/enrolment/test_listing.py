@@ -17,6 +17,7 @@ from lowmere.protocol.messages import Hello, SiteConfig, SiteConfigAck, to_farm
 from lowmere.secagg.mask_keys import Invitation, mask_public_key, public_key
 from lowmere.store.catalogue import Bootstrap, found
 from lowmere.store.credentials import SHARE_RELEASE_S, read_register
+from tests import one_farm
 from tests.protocol.world import ENROLMENT, FIRST, SETTINGS, World
 from tests.schedules.etcd import Etcd
 
@@ -114,7 +115,9 @@ def test_a_listing_that_could_not_be_saved_is_saved_with_the_next_outcome():
 def test_a_new_battery_does_not_charge_under_a_limit_that_was_made_for_the_old():
     def charges() -> bool:
         interval = FIRST + 4 * (world.round - 1)
-        return world.farms[ONE].battery.dispatch(world.moment, interval, SiteReading(20, 0, 0)).battery_kw > 0
+        return (
+            one_farm.dispatch(world.farms[ONE], world.moment, interval, SiteReading(20, 0, 0)).battery_kw > 0
+        )
 
     world = World()
     world.play(1)
@@ -131,7 +134,7 @@ def test_a_changed_connection_or_backup_waits_for_an_outcome_too(change):
     world = World()
     world.play(1)
     world.tell(ONE, SiteConfig(replace(world.sites[ONE], **change), 1, 1))
-    assert world.farms[ONE].battery.dispatch(world.moment, FIRST, SiteReading(20, 0, 0)).battery_kw == 0
+    assert one_farm.dispatch(world.farms[ONE], world.moment, FIRST, SiteReading(20, 0, 0)).battery_kw == 0
 
 
 def installed(world: World, **figures: float) -> Site:
@@ -143,7 +146,7 @@ def installed(world: World, **figures: float) -> Site:
 
 def draw_kw(world: World) -> float:
     interval = FIRST + 4 * (world.round - 1)
-    return 20 + world.farms[ONE].battery.dispatch(world.moment, interval, SiteReading(20, 0, 0)).battery_kw
+    return 20 + one_farm.dispatch(world.farms[ONE], world.moment, interval, SiteReading(20, 0, 0)).battery_kw
 
 
 def test_a_listing_lifts_no_fuse_limit_and_the_farm_stays_in_the_sum():

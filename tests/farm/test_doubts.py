@@ -114,7 +114,7 @@ async def test_a_battery_that_stops_by_itself_is_reported_as_that_and_casts_no_d
         await rig.run(3)
         found.append(set(rig.program.loop.troubles))
     assert set().union(*found) == found[-1] == {"setpoint"}
-    assert rig.program.loop.setpoint_kw == approx(CEILING_KW - USUAL_KW, abs=0.1)
+    assert rig.program.loop.command.setpoint_kw == approx(CEILING_KW - USUAL_KW, abs=0.1)
 
 
 async def test_a_trickle_that_a_coarse_meter_cannot_show_goes_on(rig):

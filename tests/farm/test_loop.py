@@ -246,7 +246,7 @@ async def test_shadow_mode_commands_nothing_and_saves_what_a_live_farm_does(tmp_
     assert stored_kwh[0] == approx(stored_kwh[1], abs=0.1)
     assert rig.logbook.saving(0, shadow=False) == 0
     await rig.boot()
-    assert rig.program.loop.stored_kwh == approx(stored_kwh[1], abs=0.1)
+    assert rig.program.loop.battery.stored_kwh == approx(stored_kwh[1], abs=0.1)
 
 
 async def test_the_plan_charges_while_it_is_cheap_and_within_the_ceiling(rig):

@@ -124,7 +124,7 @@ async def test_a_farm_with_a_wrong_clock_or_no_answer_to_the_check_ignores_bold(
     if "clock" in why:
         rig.open(2, skew_s=600)
     else:
-        rig.program.controller.check_trouble = "too few keepers"
+        rig.program.controller.machine.limits.check_refusal = "too few keepers"
     hear(rig, signed(rig))
     found = await limit(rig)
     assert (found.kind, found.why) == ("firm", why) and rig.battery_kw <= 0

@@ -29,6 +29,7 @@ from lowmere.protocol.messages import (
 )
 from lowmere.protocol.outcome import Outcome, sign
 from lowmere.protocol.validation import validate_outcome
+from tests import one_farm
 from tests.hostile.mutate import encoded_mutant, mutant, seed_name, tries
 from tests.protocol.world import FIRST, SETTINGS, SIGNING, World, of_type
 
@@ -173,8 +174,8 @@ def test_nothing_that_a_coordinator_says_crashes_a_farm_or_overdrives_its_batter
                 hear(farm, of_type(heard, Check)[0], world)
             if kind is Query:
                 hear(farm, of_type(heard, Unmask)[0], world)
-        battery_kw = farm.battery.dispatch(
-            world.moment, FIRST + 4, SiteReading(20, 0, rng.choice([0, 50, 100]))
+        battery_kw = one_farm.dispatch(
+            farm, world.moment, FIRST + 4, SiteReading(20, 0, rng.choice([0, 50, 100]))
         )[0]
         assert abs(battery_kw) <= 50 + 1e-6
 

@@ -90,7 +90,7 @@ class Plant:
             for site_id, farm in self.farms.items():
                 await farm.second()
                 report = self.lies.get(site_id, lambda true_s: true_s)
-                self.responses.report(site_id, report(farm.program.loop.response.reported_s))
+                self.responses.report(site_id, report(farm.program.loop.battery.response.reported_s))
         return np.array(self.draws_kw[-seconds:]) / CAP_KW
 
     def _level(self, now_s: int) -> float:

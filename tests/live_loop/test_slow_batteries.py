@@ -102,7 +102,7 @@ def up_and_down(second):
 @pytest.mark.parametrize("delay_s", [0, 1, 8, 20, 30, 45, 55])
 async def test_a_farm_measures_its_batterys_delay_and_does_not_accuse_it(tmp_path, delay_s):
     await under_a_bold_version(farm := PhysicalRig(tmp_path, delay_s))
-    response = farm.program.loop.response
+    response = farm.program.loop.battery.response
     assert response.reported_s == 0 and response.assumed_s == MAX_RESPONSE_S
     assert not await steered(farm, 400, up_and_down)
     assert delay_s <= response.reported_s <= delay_s + 10
@@ -113,7 +113,7 @@ async def test_a_battery_that_becomes_slow_is_measured_again(tmp_path):
     await steered(farm, 320, up_and_down)
     farm.delay_s = 30
     assert not await steered(farm, 320, up_and_down)
-    assert farm.program.loop.response.reported_s == 35
+    assert farm.program.loop.battery.response.reported_s == 35
 
 
 @pytest.mark.parametrize(("stored_kwh", "level"), [(182.0, 1.0), (15.0, -1.0)], ids=["full", "empty"])
@@ -122,14 +122,17 @@ async def test_a_battery_that_refuses_near_either_end_is_not_accused(tmp_path, s
     farm.stored_kwh, farm.forced_kw = stored_kwh, 0.0
     farm.open(2, prices=np.where(np.arange(96) < 1, 0.1, 0.9))
     assert not await steered(farm, 200, lambda _: level)
-    assert min(abs(kw) for kw, _ in farm.commands[10:]) > 8 and farm.program.loop.response.reported_s == 0
+    assert (
+        min(abs(kw) for kw, _ in farm.commands[10:]) > 8
+        and farm.program.loop.battery.response.reported_s == 0
+    )
 
 
 async def test_a_battery_in_shadow_mode_is_neither_accused_nor_counted(tmp_path):
     await under_a_bold_version(farm := PhysicalRig(tmp_path, 1, shadow=True))
     farm.forced_kw = -15.0  # by its own controller
     assert not await steered(farm, 200, up_and_down)
-    assert farm.program.loop.response.reported_s == 0
+    assert farm.program.loop.battery.response.reported_s == 0
     assert "measured: discharge at 15.0 kW; would be told: charge" in "".join(
         _now(await farm.program.describe())
     )

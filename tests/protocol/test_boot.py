@@ -8,6 +8,7 @@ from lowmere.protocol.messages import Ack
 from lowmere.protocol.overrides import Overrides
 from lowmere.protocol.owner.round_config import RoundConfig
 from lowmere.protocol.policy import STARTING_POLICY
+from tests import one_farm
 from tests.protocol.world import FIRST, SETTINGS, World
 
 ONE = "farm-03"
@@ -25,17 +26,17 @@ def test_a_farm_with_an_old_disk_runs_no_version_and_does_not_charge_until_it_he
     world.play(2)
     world.disks[ONE] = old
     farm = world.farms[ONE] = world.boot(ONE)
-    assert farm.battery.dispatch(world.moment, FIRST + 4, EMPTY) == (0.0, None, True, 0.0)
+    assert one_farm.dispatch(farm, world.moment, FIRST + 4, EMPTY) == (0.0, None, True, 0.0)
     assert farm.limits.active_limits(world.moment)[:2] == (STARTING_POLICY, None)
     world.tell(ONE, world.head.outcome)
-    battery_kw, version, fallback, _ = farm.battery.dispatch(world.moment, FIRST + 4, EMPTY)
+    battery_kw, version, fallback, _ = one_farm.dispatch(farm, world.moment, FIRST + 4, EMPTY)
     assert battery_kw > 0 and (version, fallback) == (2, False)
 
 
 def test_a_farm_with_no_version_still_discharges_to_keep_within_its_share():
     world = World()
     world.play(1)
-    dispatch = world.boot(ONE).battery.dispatch(world.moment, FIRST, SiteReading(70, 0, 50))
+    dispatch = one_farm.dispatch(world.boot(ONE), world.moment, FIRST, SiteReading(70, 0, 50))
     assert dispatch.version is None and dispatch.battery_kw <= -20
 
 

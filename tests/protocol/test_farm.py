@@ -6,6 +6,7 @@ from lowmere.protocol.codec import Malformed
 from lowmere.protocol.farm.machine import Clocks, SiteReading
 from lowmere.protocol.messages import MaskedShare, Query, Unmask
 from lowmere.protocol.outcome import sign
+from tests import one_farm
 from tests.protocol.world import FIRST, SETTINGS, SIGNING, World, of_type
 
 ONE = "farm-03"
@@ -102,6 +103,6 @@ def test_a_farm_that_misses_a_round_keeps_its_version_but_charges_less():
         for round in rounds:
             world.play(round)
     reading = SiteReading(demand_kw=20, solar_kw=0, stored_kwh=0)
-    full, held = (world.farms[ONE].battery.dispatch(at(3), FIRST + 8, reading) for world in (heard, deaf))
+    full, held = (one_farm.dispatch(world.farms[ONE], at(3), FIRST + 8, reading) for world in (heard, deaf))
     assert (held.version, held.fallback) == (2, False)
     assert held.battery_kw < 0.5 * full.battery_kw

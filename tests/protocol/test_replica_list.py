@@ -14,6 +14,7 @@ from lowmere.protocol.owner.publisher import signed_alone
 from lowmere.protocol.records import Opened
 from lowmere.protocol.replica_list import UNTIL_CONFIRMED, sign_list
 from lowmere.protocol.signal import sign_signal
+from tests import one_farm
 from tests.protocol.replicas import credentials
 from tests.protocol.world import FIRST, REPLICA, SETTINGS, SIGNING, World, of_type
 
@@ -135,7 +136,9 @@ def test_an_owner_takes_no_version_from_an_outcome_with_a_false_start():
 def test_after_a_theft_a_farm_charges_only_under_a_round_that_follows_the_confirmation():
     def charges() -> bool:
         interval = FIRST + 4 * (world.round - 1)
-        return world.farms[ONE].battery.dispatch(world.moment, interval, SiteReading(20, 0, 0)).battery_kw > 0
+        return (
+            one_farm.dispatch(world.farms[ONE], world.moment, interval, SiteReading(20, 0, 0)).battery_kw > 0
+        )
 
     def tell_list(number: int, charge_from_s: float) -> None:
         world.tell(ONE, sign_list(replace(A.replicas, number=number, charge_from_s=charge_from_s), SIGNING))

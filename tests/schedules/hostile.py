@@ -5,7 +5,7 @@ from contextlib import suppress
 
 from msgspec.structs import replace
 
-from lowmere.lab.plant.spoiling import Spoiler
+from lowmere.lab.plant.farm_faults import Spoiler
 from lowmere.protocol.codec import Malformed
 from lowmere.protocol.messages import Check, FromFarm, MaskTotal, Query, Sketch, ToFarm, Unmask
 from tests.hostile.mutate import seed_name

@@ -27,6 +27,7 @@ from lowmere.protocol.messages import (
 from lowmere.protocol.records import Decided, Entry, Evidence, Head
 from lowmere.protocol.replica_list import Credentials
 from lowmere.store.client import Operation, Put
+from tests import one_farm
 from tests.schedules import workload
 from tests.schedules.etcd import Client
 from tests.schedules.history import Booted, Committed, Dispatched, FarmSaid, FarmSaved, OwnerSaid
@@ -182,8 +183,8 @@ class Farm:
 
     def dispatch(self) -> None:
         moment = self._moment()
-        dispatch = self._machine.battery.dispatch(
-            moment, int(moment.now_s // 900), SiteReading(20.0, 0.0, 50.0)
+        dispatch = one_farm.dispatch(
+            self._machine, moment, int(moment.now_s // 900), SiteReading(20.0, 0.0, 50.0)
         )
         self._schedule.record(Dispatched(self.site_id, moment.now_s, dispatch))
 

@@ -5,8 +5,7 @@ from functools import cache
 
 import numpy as np
 
-from lowmere.control.planner import BatteryParams, Targets
-from lowmere.control.step import Bounds, StepInputs
+from lowmere.control.step import IDLE
 from lowmere.grid.arrays import Floats, pack
 from lowmere.grid.history import MeterHistory, Week
 from lowmere.grid.site import DAY, Battery, Feeder, Site
@@ -28,7 +27,6 @@ SIGNING, ENROLMENT = b"s" * 32, b"e" * 32
 REPLICAS = credentials(SIGNING, "abc")
 SITES = {f"farm-{i:02}": Site(f"farm-{i:02}", 50, Battery(100, 50, 0.95, 0.03)) for i in range(12)}
 SMALLEST_ROSTER = 9
-IDLE = StepInputs(Targets(), Bounds(-np.inf, -np.inf), BatteryParams(0.0, 0.0, 1.0, 0.0))
 
 
 def settings(rng: random.Random) -> Settings:

@@ -26,9 +26,9 @@ pytestmark = pytest.mark.cluster
 
 NO_CEILING = Bug(
     "",
-    "protocol/farm/battery_controller.py",
-    "if math.isfinite(reading.stored_kwh):",
-    "battery_kw = min(self.site.battery.kw, max(self.site.battery.kwh - reading.stored_kwh, 0) * 4)",
+    "control/step.py",
+    "return verdict",
+    "state.setpoint_kw = min(ratings.battery_kw, max(inputs.battery.kwh - stored_kwh, 0) * 4)",
     {Invariant.CEILING, Invariant.NO_BREACH},
 )
 NO_LEARNING = Bug(  # after the first round

@@ -167,9 +167,9 @@ BUGS = {
     ),
     "runs what is on its disk": Bug(
         "farms",
-        "protocol/farm/battery_controller.py",
-        "return Dispatch(battery_kw, self._limits.running_version(",
-        "return Dispatch(battery_kw, self._trust.version, self._limits.in_fallback(moment))",
+        "lab/plant/site.py",
+        "self._hour.append(Dispatch(",
+        "self._running = machine.version, self._running[1]",
         {Invariant.RUNS_ACKNOWLEDGED},
     ),
     "no fallback": Bug(

@@ -80,9 +80,9 @@ BUGS = {
     ),
     "a signal from one meter releases bold": Bug(
         "one meter",
-        "protocol/farm/battery_controller.py",
-        "if self.signal.is_firm_only:",
-        "return float(step(self.control_state, sample, inputs, self.signal_level(moment)))",
+        "control/step.py",
+        "if firm_only:",
+        "firm_only = False",
         {Invariant.FIRM_LIMIT},
     ),
     "no give-back": Bug(
@@ -94,9 +94,9 @@ BUGS = {
     ),
     "cycling is not reported": Bug(
         "lost signal",
-        "lab/plant/stepped_battery.py",
-        "self._site.resume(interval + 1",
-        "dispatch = dispatch._replace(cycled_kw=0.0)",
+        "lab/plant/site.py",
+        "return self._hour[-1]",
+        "self._hour[-1] = self._hour[-1]._replace(cycled_kw=0.0)",
         {Invariant.MEANS},
     ),
     "a replayed signal is taken for new": Bug(
@@ -122,9 +122,9 @@ BUGS = {
     ),
     "a level above 1 is used": Bug(
         "low levels",
-        "protocol/farm/battery_controller.py",
-        "return float(step(self.control_state",
-        "return 1.5 * float(step(self.control_state, sample, inputs, self.signal_level(moment)))",
+        "control/step.py",
+        "return verdict",
+        "state.setpoint_kw *= 1.5",
         {Invariant.BOLD_LIMIT},
     ),
     "every bold candidate is taken to pass": Bug(

@@ -78,6 +78,7 @@ def test_a_battery_that_ignores_its_ceiling_is_caught(original, tmp_path):
     assert set(verify_run(run, processes=1).broken) == {
         Invariant.CEILING,
         Invariant.CONNECTION,
+        Invariant.MEANS,
         Invariant.NO_BREACH,
     }
 

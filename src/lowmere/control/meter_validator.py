@@ -1,7 +1,12 @@
-"""Whether a meter's samples can be believed. Pure: samples and times go in, verdicts come out."""
+"""The site meter validator: it finds impossible, wild and stuck readings of a farm's own meter.
+
+It is compiled, and keeps what it remembers in the farm's `STATE` record.
+"""
 
 import math
 from typing import NamedTuple
+
+import numba
 
 from lowmere.grid.samples import DeviceSample
 from lowmere.grid.site import Site
@@ -14,68 +19,69 @@ STILL_S = 30.0  # of one figure, before the battery eases off to see whether the
 FIRST_EASING, EASING_TRIPLES_S = 0.01, 3.0  # small, since a steady load is no fault; all of it after 15 s
 # A move of the battery that even a coarse meter must show: this part of its kW, and at least so many kW.
 PLAIN_MOVE, LEAST_MOVE_KW = 0.05, 1.5
+SOUND, NEGATIVE, BEYOND_CONNECTION, UNHEARD_OF, STUCK = range(5)  # verdicts; any but the first is silence
 
 
-class MeterVerdict(NamedTuple):
-    """What is made of one sample."""
+class SiteRatings(NamedTuple):
+    """The sizes that a site's readings are judged by, in kW."""
 
-    trouble: str = ""  # if there is any, the sample counts as silence
-    throttle: float = 1.0  # the part of the wanted power that the battery may be given
+    battery_kw: float
+    share_kw: float
+    connection_kw: float  # the larger way
 
-
-class SiteMeterValidator:
-    """Finds impossible, wild and stuck readings of a farm's own meter."""
-
-    def __init__(self) -> None:
-        self._largest_kw, self._largest_s = 0.0, -math.inf  # of the figures that were believed
-        self._wild_since_s = math.inf
-        self._figure_kw, self._still_since_s = math.nan, 0.0
-        self._battery_kw, self._moved_s = 0.0, math.inf  # what goes with that figure, and when it left that
-
-    def judge(self, now_s: float, sample: DeviceSample, site: Site, is_commanded: bool) -> MeterVerdict:
-        """For a sample with all its figures. Only a battery that `is_commanded` can test the meter."""
-        if trouble := self._wildness(now_s, sample, site):
-            return MeterVerdict(trouble, 0.0)
-        return self._stillness(now_s, sample, site) if is_commanded else MeterVerdict()
-
-    def _wildness(self, now_s: float, sample: DeviceSample, site: Site) -> str:
-        # A late meter can put the demand out by the battery's whole swing.
-        if sample.demand_kw < -(2 * site.battery.kw + site.share_kw):
-            return below_zero(sample)
-        largest_kw = self._largest_kw * 0.5 ** ((now_s - self._largest_s) / SIZE_HALF_LIFE_S)
-        figure_kw = max(abs(sample.grid_kw), abs(sample.solar_kw), abs(sample.battery_kw))
-        if figure_kw > IMPOSSIBLE * max(site.import_kw, site.export_kw, site.battery.kw):
-            return (
-                f"a reading of {figure_kw:g} kW is impossible on a connection of {site.import_kw:g} kW: "
-                "is a `unit` in [driver] kW where the device gives W, or is the connection listed too small?"
-            )
-        if figure_kw > WILD * max(site.share_kw, site.battery.kw, largest_kw):
-            self._wild_since_s = min(self._wild_since_s, now_s)
-            if now_s - self._wild_since_s < LAG_S:  # What lasts is real: a farm may far outgrow its share.
-                return f"a reading of {figure_kw:g} kW is far beyond anything that this farm has shown"
-        self._largest_kw, self._largest_s, self._wild_since_s = max(largest_kw, figure_kw), now_s, math.inf
-        return ""
-
-    def _stillness(self, now_s: float, sample: DeviceSample, site: Site) -> MeterVerdict:
-        """Behind a stuck meter all charging looks free, and no load is seen."""
-        if sample.grid_kw != self._figure_kw:
-            self._figure_kw, self._still_since_s, self._moved_s = sample.grid_kw, now_s, math.inf
-        still_s, plain_kw = now_s - self._still_since_s, max(PLAIN_MOVE * site.battery.kw, LEAST_MOVE_KW)
-        if still_s <= LAG_S:
-            self._battery_kw = sample.battery_kw
-        elif abs(sample.battery_kw - self._battery_kw) > plain_kw:
-            self._moved_s = min(self._moved_s, now_s)
-        if now_s - self._moved_s >= LAG_S:
-            return MeterVerdict(
-                f"stuck at {sample.grid_kw:g} kW, though the battery's power has changed", 0.0
-            )
-        if still_s < STILL_S or abs(self._battery_kw) <= plain_kw:
-            return MeterVerdict()
-        easing = FIRST_EASING * 3 ** (min(still_s - STILL_S, LAG_S) / EASING_TRIPLES_S)
-        return MeterVerdict(throttle=max(1 - easing, 0.0))
+    @classmethod
+    def of(cls, site: Site) -> "SiteRatings":
+        """This site's."""
+        return cls(float(site.battery.kw), float(site.share_kw), float(max(site.import_kw, site.export_kw)))
 
 
-def below_zero(sample: DeviceSample) -> str:
-    """The sentence for a sample whose demand is negative."""
+@numba.njit(cache=True)
+def validate(state, uptime_s, grid_kw, solar_kw, battery_kw, ratings):  # type: ignore[no-untyped-def]
+    """The verdict on a sample, and the part of the wanted power that the battery may be given."""
+    # A late meter can put the demand out by the battery's whole swing.
+    if not grid_kw - battery_kw + solar_kw >= -(2 * ratings.battery_kw + ratings.share_kw):
+        return NEGATIVE, 0.0
+    largest_kw = state.largest_kw * 0.5 ** ((uptime_s - state.largest_s) / SIZE_HALF_LIFE_S)
+    figure_kw = max(abs(grid_kw), abs(solar_kw), abs(battery_kw))
+    if figure_kw > IMPOSSIBLE * max(ratings.connection_kw, ratings.battery_kw):
+        return BEYOND_CONNECTION, 0.0
+    if figure_kw > WILD * max(ratings.share_kw, ratings.battery_kw, largest_kw):
+        state.wild_since_s = min(state.wild_since_s, uptime_s)
+        if uptime_s - state.wild_since_s < LAG_S:  # What lasts is real: a farm may far outgrow its share.
+            return UNHEARD_OF, 0.0
+    state.largest_kw, state.largest_s, state.wild_since_s = max(largest_kw, figure_kw), uptime_s, math.inf
+    if state.is_shadow:  # Only a battery that is commanded can test the meter.
+        return SOUND, 1.0
+    return _stillness(state, uptime_s, grid_kw, battery_kw, ratings)
+
+
+@numba.njit(cache=True)
+def _stillness(state, uptime_s, grid_kw, battery_kw, ratings):  # type: ignore[no-untyped-def]
+    """Behind a stuck meter all charging looks free, and no load is seen."""
+    if grid_kw != state.still_kw:
+        state.still_kw, state.still_since_s, state.moved_s = grid_kw, uptime_s, math.inf
+    still_s, plain_kw = uptime_s - state.still_since_s, max(PLAIN_MOVE * ratings.battery_kw, LEAST_MOVE_KW)
+    if still_s <= LAG_S:
+        state.still_battery_kw = battery_kw
+    elif abs(battery_kw - state.still_battery_kw) > plain_kw:
+        state.moved_s = min(state.moved_s, uptime_s)
+    if uptime_s - state.moved_s >= LAG_S:
+        return STUCK, 0.0
+    if still_s < STILL_S or abs(state.still_battery_kw) <= plain_kw:
+        return SOUND, 1.0
+    return SOUND, max(1 - FIRST_EASING * 3 ** (min(still_s - STILL_S, LAG_S) / EASING_TRIPLES_S), 0.0)
+
+
+def explain(verdict: int, sample: DeviceSample, site: Site) -> str:
+    """The farmer's sentence for a verdict other than SOUND."""
+    figure_kw = max(map(abs, sample[:3]))
     cause = sample.trouble or "is the solar missing from [driver], or a sign the wrong way round?"
-    return f"the farm exports {-sample.demand_kw:.1f} kW more than its solar and battery account for: {cause}"
+    return {
+        NEGATIVE: f"the farm exports {-sample.demand_kw:.1f} kW more than its solar and battery account for: "
+        + cause,
+        BEYOND_CONNECTION: f"a reading of {figure_kw:g} kW is impossible on a connection of "
+        f"{site.import_kw:g} kW: is a `unit` in [driver] kW where the device gives W, or is the connection "
+        "listed too small?",
+        UNHEARD_OF: f"a reading of {figure_kw:g} kW is far beyond anything that this farm has shown",
+        STUCK: f"stuck at {sample.grid_kw:g} kW, though the battery's power has changed",
+    }[verdict]

@@ -1,7 +1,7 @@
 """The control step: one sample of a farm's meter goes in, and the battery's kW comes out.
 
-It is the only dispatch path. A real farm calls `step` every 3 s, and the simulators every 5 s on a metered
-feeder, or once an interval on any other. It does no I/O, and keeps what it remembers in a `STATE` record.
+`turn` is the only dispatch path: it validates a sample, and takes a `step` on it. A real farm calls it every
+3 s, and the simulators every 5 s. It does no I/O, and keeps what it remembers in a `STATE` record.
 
 The planner thinks in quarter-hour means, but a milking plant starts in a second. So at every sample, with
 `limit` the bold import limit while there is a fresh live signal and the firm one otherwise:
@@ -26,6 +26,7 @@ from typing import NamedTuple
 import numba
 import numpy as np
 
+from lowmere.control.meter_validator import SOUND, validate
 from lowmere.control.planner import BatteryParams, Targets, move_kw
 from lowmere.control.tracking import (
     BATTERY,
@@ -36,6 +37,7 @@ from lowmere.control.tracking import (
     LOAD,
     SETPOINT,
     SOLAR,
+    ControlSample,
     track,
 )
 from lowmere.grid.site import INTERVALS_PER_HOUR
@@ -71,6 +73,29 @@ class StepInputs(NamedTuple):
     targets: Targets
     bounds: Bounds
     battery: BatteryParams  # its kWh is the part above the backup
+
+
+IDLE = StepInputs(Targets(), Bounds(-math.inf, -math.inf), BatteryParams(0.0, 0.0, 1.0, 0.0))
+
+
+@numba.njit(cache=True)
+def turn(state, clocks, figures, ratings, inputs, signal, firm_only):  # type: ignore[no-untyped-def]
+    """The validator's verdict on a sample. The battery's kW until the next is left in `state.setpoint_kw`.
+
+    `clocks` is the time and the uptime in s. `figures` is the meter's, the solar's and the battery's kW, and
+    the stored kWh. A signal that is `firm_only` can withhold charging, but releases none beyond firm.
+    """
+    (now_s, uptime_s), (grid_kw, solar_kw, battery_kw, stored_kwh) = clocks, figures
+    verdict, throttle = validate(state, uptime_s, grid_kw, solar_kw, battery_kw, ratings)
+    was_kw, state.setpoint_kw = state.setpoint_kw, 0.0
+    if verdict == SOUND:
+        demand_kw, battery_kw = grid_kw - battery_kw + solar_kw, was_kw if state.is_shadow else battery_kw
+        sample = ControlSample(now_s, demand_kw, solar_kw, battery_kw, was_kw, stored_kwh)
+        if firm_only:
+            bounds = inputs.bounds
+            inputs = StepInputs(inputs.targets, Bounds(bounds[0], bounds[0], *bounds[2:]), inputs.battery)
+        state.setpoint_kw = throttle * step(state, sample, inputs, signal)
+    return verdict
 
 
 @numba.njit(cache=True)

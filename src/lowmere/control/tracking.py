@@ -32,6 +32,16 @@ STATE = np.dtype(
         ("ended", "f8", 7),  # the interval that the last sample closed; its number is -1 if there is none
         ("count", "i8"),
         ("recent", "f8", (_MOST_RECENT, 5)),  # the samples of the last STEADY_S, oldest first
+        ("setpoint_kw", "f8"),  # as last commanded
+        ("is_shadow", "i8"),  # if so nothing is commanded, and the setpoint stands for the battery's power
+        # The site meter validator's:
+        ("largest_kw", "f8"),  # of the figures that were believed, fading
+        ("largest_s", "f8"),  # when that was last brought up to date
+        ("wild_since_s", "f8"),  # since when every figure has been far larger
+        ("still_kw", "f8"),  # the meter's last figure
+        ("still_since_s", "f8"),  # since when it has not changed
+        ("still_battery_kw", "f8"),  # the battery's power that goes with it
+        ("moved_s", "f8"),  # when the battery left that power
     ]
 )
 
@@ -54,16 +64,6 @@ class Flows(NamedTuple):
     solar_kw: float = 0.0
     battery_kw: float = 0.0
 
-    @property
-    def load_kw(self) -> float:
-        """The draw with an idle battery."""
-        return self.demand_kw - self.solar_kw
-
-    @property
-    def draw_kw(self) -> float:
-        """The draw at the farm's meter."""
-        return self.load_kw + self.battery_kw
-
 
 class IntervalMean(NamedTuple):
     """One interval, so far."""
@@ -78,7 +78,8 @@ class IntervalMean(NamedTuple):
 def new_states(count: int) -> Any:
     """An array of `STATE` records that have seen no sample."""
     states = np.zeros(count, STATE)
-    states["now_s"] = states["peak_kw"] = -np.inf
+    states["now_s"] = states["peak_kw"] = states["largest_s"] = -np.inf
+    states["wild_since_s"], states["still_kw"] = np.inf, np.nan
     for mean in ("mean", "opening", "ended"):
         states[mean][:, INTERVAL] = -1
     return states
@@ -90,11 +91,9 @@ def interval_means(state: Any) -> list[IntervalMean]:
     return [IntervalMean(int(i), s, c, Flows(*kw), saved) for i, s, c, *kw, saved in rows if i >= 0]
 
 
-def with_sample(state: Any, sample: ControlSample) -> tuple[Flows, float]:
-    """What the interval's means and the highest recent load will be with this sample. It changes nothing."""
-    after = state.copy()
-    track(after, sample, 0.0)
-    return interval_means(after)[-1].mean, float(after["recent"][: after["count"], LOAD].max())
+def highest_load_kw(state: Any) -> float:
+    """The highest load of the last STEADY_S."""
+    return float(state["recent"][: state["count"], LOAD].max())
 
 
 def resume(state: Any, mean: IntervalMean) -> None:

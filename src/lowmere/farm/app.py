@@ -75,13 +75,16 @@ class FarmApp:
             troubled = self._faults().keys()
             if self.loop.turned_s is not None or "control" in troubled:  # Before that, nothing is known.
                 flags = faults.update(troubled, HEALTH_EVERY_S)
-                self.controller.link.report(HealthReport(software, flags, self.loop.response.reported_s))
+                self.controller.link.report(
+                    HealthReport(software, flags, self.loop.battery.response.reported_s)
+                )
 
     async def describe(self) -> RunningStatus:
         """What the farm is doing now, for `lowmere farm status`."""
         await self._writer.write(4 * SEND_WAIT_S)  # The asker reads the saving and the messages from there.
         machine, loop, limit = self.controller.machine, self.loop, self._import_limit()
-        ceiling_kw = loop.bounds and (loop.bounds.bold_kw if limit.kind == "bold" else loop.bounds.firm_kw)
+        sample, command, bounds = loop.sample, loop.command, loop.command.bounds
+        ceiling_kw = bounds and (bounds.bold_kw if limit.kind == "bold" else bounds.firm_kw)
         return RunningStatus(
             shadow=self._config.shadow,
             connected_to=self.controller.link.owner,
@@ -93,18 +96,18 @@ class FarmApp:
             backup_kwh=machine.site.backup_kwh,
             troubles=self._troubles(),
             remark=loop.remark,
-            load_kw=loop.flows.load_kw if loop.flows else None,
-            setpoint_kw=loop.setpoint_kw,
-            battery_kw=loop.battery_kw,
-            response_s=loop.response.reported_s or None,
-            stored_kwh=loop.stored_kwh if loop.flows else None,
+            load_kw=sample.grid_kw - sample.battery_kw if command.is_tracked else None,
+            setpoint_kw=command.setpoint_kw,
+            battery_kw=None if "battery" in command.troubles else _finite(sample.battery_kw),
+            response_s=loop.battery.response.reported_s or None,
+            stored_kwh=sample.stored_kwh if command.is_tracked else None,
             ceiling_kw=None if ceiling_kw is None else _finite(ceiling_kw),
             limit=limit,
             plan=self._plan(),
         )
 
     def _import_limit(self) -> ImportLimit:
-        controller, bounds = self.controller, self.loop.bounds
+        controller, bounds = self.controller, self.loop.command.bounds
         machine, moment = controller.machine, controller.moment()
         if controller.clock_is_wrong:
             return ImportLimit("firm", "its clock is wrong")
@@ -113,7 +116,7 @@ class FarmApp:
         if not bounds:
             return ImportLimit("firm", "it can't steer the battery")
         level = _finite(machine.battery.signal_level(moment))
-        if controller.check_trouble:
+        if machine.limits.check_refusal:
             why = "it could not answer the last check"
         elif machine.limits.in_fallback(moment):
             why = "it is in fallback"
@@ -148,7 +151,7 @@ class FarmApp:
         troubles = dict(self.loop.troubles)
         if (waited_s := self._clock.uptime_s() - (self.loop.turned_s or self._started_s)) > COMMAND_TIMEOUT_S:
             troubles["control"] = f"the driver has not answered for {waited_s:.0f} s, so the battery is idle"
-        if why := self.controller.check_trouble:
+        if why := self.controller.machine.limits.check_refusal:
             troubles["check"] = f"it could not answer the last one, and charges nothing until it can ({why})"
         if why := self.controller.outcome_trouble:
             troubles["outcome"] = f"it refused the last one: {why}"
@@ -186,8 +189,10 @@ class FarmApp:
     def _plan(self) -> list[PlannedStep]:
         machine, now = self.controller.machine, self._interval()
         active = machine.limits.active_limits(self.controller.moment())
-        is_planning = self.loop.bounds and not self.controller.check_trouble
-        forecast = local.forecast(machine.battery, now, self.loop.stored_kwh, active) if is_planning else None
+        is_planning = self.loop.command.bounds and not self.controller.machine.limits.check_refusal
+        forecast = (
+            local.forecast(machine.battery, now, machine.battery.stored_kwh, active) if is_planning else None
+        )
         return [
             PlannedStep(
                 (now + step) * INTERVAL_S, float(price), float(load), float(battery), _finite(ceiling)

@@ -12,9 +12,11 @@ from lowmere.client.session import Session
 from lowmere.clock import MAX_SKEW_S, Clock, WallClock
 from lowmere.farm.config import FarmConfig
 from lowmere.farm.state_file import StateFile
+from lowmere.grid.samples import DeviceSample
 from lowmere.pki.replica_list_cache import ReplicaListCache
 from lowmere.protocol.codec import Malformed
-from lowmere.protocol.farm.machine import Clocks, Dispatch, FarmMachine, Identity, SiteReading
+from lowmere.protocol.farm.battery_controller import BatteryCommand
+from lowmere.protocol.farm.machine import Clocks, FarmMachine, Identity
 from lowmere.protocol.messages import (
     Check,
     FallBack,
@@ -75,7 +77,6 @@ class RoundClient:
         self._quiet_until_s = -math.inf  # Once our update is in, nothing is due before the deadline.
         self._deadline_s = -math.inf
         self._true_boot_s: float | None = None
-        self.check_trouble = ""  # why it gave the last check no answer
         self.outcome_trouble = ""  # why it refused the last outcome
         self.signal_trouble = ""  # why it refused the last live signal
         self._signal_due_s = -math.inf
@@ -116,12 +117,14 @@ class RoundClient:
         self.machine.trust.use_keys(identity)
         self.link.hang_up()
 
-    def dispatch(self, interval: int, reading: SiteReading) -> Dispatch:
-        """Run the battery through one interval of steady load."""
-        if self.clock_is_wrong:
-            # An allowance is for a time of day, and a reading filed under the wrong one spoils later checks.
-            reading = SiteReading(math.nan, math.nan, reading.stored_kwh)
-        return self.machine.battery.dispatch(self.moment(), interval, reading)
+    def turn(self, sample: DeviceSample, open_wait_s: float = 0.0) -> BatteryCommand:
+        """The battery controller's answer to a sample taken now.
+
+        `open_wait_s` allows for an `Open` that is on its way. In simulated time, messages take none.
+        """
+        # An allowance is for a time of day, and a reading filed under the wrong one spoils later checks.
+        trouble = f"{self.skew_s:+.0f} s from the coordinator's" if self.clock_is_wrong else ""
+        return self.machine.battery.turn(self.moment(), sample, open_wait_s, trouble)
 
     def hello(self, lost: str | None) -> Hello:
         """The first message on a connection. `lost` is the owner that it has just lost."""
@@ -162,7 +165,7 @@ class RoundClient:
         return reply
 
     async def await_due_signal(self) -> None:
-        """Returns at once, unless a new outcome has just ended a signal; its own follows it at once.
+        """Returns at once, unless a new outcome has just ended a signal; its own follows shortly.
 
         A command between the two would take every battery on the feeder to its firm limit and back.
         """
@@ -232,11 +235,8 @@ class RoundClient:
             elif isinstance(message, SignedOutcome):
                 self.outcome_trouble = str(error)
             elif isinstance(message, Check):
-                self.check_trouble = str(error)
                 self.news.set()
             return None
-        if reply and isinstance(message, Check):
-            self.check_trouble = ""
         if reply and isinstance(message, SignedOutcome):
             self.outcome_trouble = ""
         if save and self.machine.outcome and isinstance(message, SignedOutcome):

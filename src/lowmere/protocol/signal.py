@@ -61,6 +61,10 @@ class SignalReceiver:
         if not (key := next((each for each in self._keys if is_signed(each, signal.signature, data)), None)):
             raise Malformed("the signal is not signed by this cluster for this feeder")
         self._keys.sort(key=key.__ne__)  # A signal does not name its key, so the last one is tried first.
+        self.take(uptime_s, signal)
+
+    def take(self, uptime_s: float, signal: Signal) -> None:
+        """As `heard`, for a signal whose signature needs no more checking."""
         if not math.isfinite(signal.issued_s):
             raise Malformed(f"`issued_s` is {signal.issued_s}, but must be finite")
         if signal.level is not None and not -1 <= signal.level <= 1:

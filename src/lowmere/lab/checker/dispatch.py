@@ -15,7 +15,7 @@ from lowmere.lab.checker.operator_actions import OperatorActions
 from lowmere.lab.checker.rules import Rules, is_cut_off
 from lowmere.lab.checker.signals import HeardSignals
 from lowmere.lab.checker.steps import SLACK_KW, Limits, Steps
-from lowmere.lab.plant.feeder_meter import STEP_S
+from lowmere.lab.plant.feeder_meter import STEP_S, STEPS
 from lowmere.lab.run.history import Dispatched
 from lowmere.limits.scales import CLOSED
 from lowmere.protocol.messages import Signal
@@ -44,6 +44,7 @@ class DispatchCheck:
         self.wrong_clock = False
         self.signals, self._steps = HeardSignals(), Steps(site, booted_s, operated, report)
         self._stepped_as: set[tuple[int | None, bool]] = set()  # in this interval: the version, and fallback
+        self._is_one_firm_run = False  # whether the last steps were a whole interval with no signal
         self._booted_s = booted_s
         self._share_through = -1  # the last round whose outcome leaves it in fallback, by order
         self._is_newly_ordered = False  # sent to its share in this interval
@@ -60,6 +61,7 @@ class DispatchCheck:
         levels = self.signals.levels(times_s, run.signals, self.outcome)
         if not len(times_s):
             return
+        self._is_one_firm_run = len(times_s) == STEPS and bool(np.isnan(levels.usable).all())
         interval = int(run.first_s // INTERVAL_S)
         due = self._is_ordered_to_share(round) or is_cut_off(self._rounds_of_silence(interval))
         self._stepped_as.add((self.outcome.version if self.outcome else None, due))
@@ -100,7 +102,9 @@ class DispatchCheck:
             self._meter.discard(event.interval)
             expect(Invariant.WRONG_CLOCK, battery_kw == 0, "{}: {:.1f} kW", where, battery_kw)
             return
-        if stepped_as:
+        if (
+            stepped_as and not self._is_one_firm_run
+        ):  # Its limits changed on the way, so only its steps count.
             return
         if battery_kw > 0:
             draw_kw = self._meter.net_kw(event.interval) + battery_kw
@@ -115,21 +119,12 @@ class DispatchCheck:
             self._expect_under(
                 Invariant.BACKUP, round, example, where, -battery_kw, most_kw=self._lasting_kw(event)
             )
-        if due:
-            self._judge_share(event, round, where)
 
     def _is_ordered_to_share(self, round: int) -> bool:
         """Whether it was told to fall back, with an operator's order or a sudden cap behind that."""
         if self.outcome is None or self.outcome.round > self._share_through:
             return False
         return self._operated.allows_fallback(round, self.outcome.round)
-
-    def _judge_share(self, event: Dispatched, round: int, where: str) -> None:
-        battery, net_kw = self._site.battery, self._meter.net_kw(event.interval)
-        reach_kw = min(battery.kw, self._lasting_kw(event))
-        most_kw = 0.0 if math.isnan(net_kw) else max(self._share_kw(event.interval) - net_kw, -reach_kw)
-        battery_kw, example = event.dispatch.battery_kw, "{}: battery at {:.2f} kW, over {:.2f}"
-        self._expect_under(Invariant.SHARE, round, example, where, battery_kw, most_kw=most_kw)
 
     def _share_kw(self, interval: int) -> float:
         scale = unpack(self.outcome.limit.share_scale)[interval % DAY] if self.outcome else 1.0

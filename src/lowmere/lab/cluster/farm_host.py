@@ -25,19 +25,18 @@ from lowmere.client.connection import dialler
 from lowmere.clock import INTERVAL_S
 from lowmere.farm.config import read_farm_config
 from lowmere.farm.round_client import RoundClient
+from lowmere.grid.site import INTERVALS_PER_HOUR
 from lowmere.lab.cluster import control_messages as control
 from lowmere.lab.cluster.clock import SimulatedClock
 from lowmere.lab.cluster.crashing_disk import CrashingDisk
 from lowmere.lab.cluster.faulty_link import FaultyLink
 from lowmere.lab.fleet.faults import FarmDisk
 from lowmere.lab.plant.feeder_meter import STEP_S
-from lowmere.lab.plant.site import SimulatedSite, run_battery
-from lowmere.lab.plant.stepped_battery import SteppedBattery
+from lowmere.lab.plant.site import POWER, STORED, SimulatedSite, warm_up_sites
 from lowmere.lab.run.history import History, HistoryRecorder
 from lowmere.logs import log_to_stderr
 from lowmere.protocol.codec import encode
 from lowmere.protocol.farm.local import warm_up
-from lowmere.protocol.farm.machine import Dispatch, SiteReading
 from lowmere.protocol.messages import Pong, Signal, to_farm
 from lowmere.protocol.outcome import Outcome, policy_sha256
 from lowmere.secagg.mask_keys import mask_public_key, sign_card
@@ -74,7 +73,6 @@ class SimulatedFarm:
         self._recorder = HistoryRecorder(history, config, self._clock)
         dial = self._recorder.below_faults(dialler(config.tls.client(), config.kept_list()))
         self._link = FaultyLink(config, dial, assign.fault_seed, self._on_connected, on_signal)
-        self._battery = SteppedBattery(config.site.battery, self._plant, self._recorder)
         seed = f"{assign.fault_seed} {config.site.site_id}"
         self._config, self._disk = config, CrashingDisk(Path(config.data_dir), seed, self._on_crash)
         self._boot()
@@ -110,16 +108,18 @@ class SimulatedFarm:
         """Take one control step on a metered feeder. Returns the battery's kW for the next 5 s."""
         self._disk.crash_if_due()
         self._clock.set(now_s)
-        return self._battery.step(self.controller, now_s)
+        interval, into_s = divmod(int(now_s), INTERVAL_S)
+        stored_kwh = self._plant.row[STORED] if into_s else self._plant.reading(interval).stored_kwh
+        self._plant.step(self.controller.machine, now_s, self.controller.turn)
+        self._record(now_s, float(stored_kwh), [power_kw := float(self._plant.row[POWER])])
+        return power_kw
 
     def run_hour(self, first_interval: int) -> control.Hour | None:
         """What the farm did in the hour. None if it started too late for a metered hour's steps."""
         self._disk.crash_if_due()  # The round gave it nothing to save.
-        if self.is_metered:
-            dispatches = self._battery.take_hour()
-        else:
-            dispatches = self._plant.run_hour(first_interval, self._dispatch)
-        if not dispatches:
+        for interval in () if self.is_metered else range(first_interval, first_interval + INTERVALS_PER_HOUR):
+            self._run_alone(interval)
+        if not (dispatches := self._plant.take_hour()):
             return None
         adoptions, self._adoptions = tuple(self._adoptions), []
         return control.Hour(self._site.site_id, dispatches, adoptions)
@@ -144,9 +144,21 @@ class SimulatedFarm:
         self._version = machine.version
         self._report()
 
-    def _dispatch(self, interval: int, reading: SiteReading) -> Dispatch:
+    def _run_alone(self, interval: int) -> None:
         self._clock.set(interval * INTERVAL_S)
-        return self._recorder.dispatched(interval, reading, self.controller.dispatch(interval, reading))
+        client, stored_kwh = self.controller, self._plant.reading(interval).stored_kwh
+        powers_kw = self._plant.run_alone(client.machine, client.moment(), interval, client.clock_is_wrong)
+        self._record(interval * INTERVAL_S, stored_kwh, powers_kw.tolist())
+
+    def _record(self, first_s: float, stored_kwh: float, powers_kw: list[float]) -> None:
+        """Records consecutive steps, and ends the interval if they reach its end."""
+        if self._site.battery.kwh:
+            self._recorder.stepped(first_s, stored_kwh, *powers_kw)
+        interval, into_s = divmod(int(first_s), INTERVAL_S)
+        if into_s + STEP_S * len(powers_kw) == INTERVAL_S:
+            reading = self._plant.reading(interval)
+            dispatch = self._plant.end(self.controller.machine, interval, self._plant.row)
+            self._recorder.dispatched(interval, reading, dispatch)
 
     def _on_saved(self, outcome: Outcome) -> None:
         held_s = time.time()
@@ -243,7 +255,7 @@ async def host(address: str, index: int) -> None:
 def _rehearse() -> None:
     """Whatever is loaded on first use must be loaded before the fork, or each farm pays for its own copy."""
     warm_up()
-    run_battery(0.0, 0.0, 0.0, 1.0, 1.0, STEP_S)
+    warm_up_sites()
     uvloop.run(asyncio.sleep(0))
     ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     "host".encode("idna")

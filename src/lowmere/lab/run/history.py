@@ -232,14 +232,14 @@ class HistoryRecorder:
 
         return recorded if self._history.folder else dial
 
-    def stepped(self, now_s: float, stored_kwh: float, battery_kw: float) -> None:
-        """One control step: the charge before it, and what the battery gave from `now_s` until the next.
+    def stepped(self, now_s: float, stored_kwh: float, *battery_kw: float) -> None:
+        """Control steps from `now_s`: the charge before the first, and what the battery gave in each.
 
         Call `dispatched` after an interval's last step. Signals and pongs are recorded by `above_faults`.
         """
         if not self._steps_kw:
             self._first_step = now_s, stored_kwh
-        self._steps_kw.append(battery_kw)
+        self._steps_kw.extend(battery_kw)
 
     def dispatched(self, interval: int, reading: SiteReading, dispatch: Dispatch) -> Dispatch:
         """Record an interval's dispatch, and return it."""

@@ -9,15 +9,18 @@ from contextlib import contextmanager, suppress
 from multiprocessing.connection import Connection
 from typing import Any, NamedTuple, TypeVar
 
+import numpy as np
+
 from lowmere.clock import INTERVAL_S
+from lowmere.grid.arrays import Floats
+from lowmere.grid.site import INTERVALS_PER_HOUR
 from lowmere.lab.fleet.faults import SiteFaults
 from lowmere.lab.fleet.folder import Fleet
 from lowmere.lab.plant.farm_faults import FarmFaults
-from lowmere.lab.plant.metered_feeder import farm_row
-from lowmere.lab.plant.site import SimulatedSite
-from lowmere.protocol.codec import encode
+from lowmere.lab.plant.site import HEARS, SimulatedSite, warm_up_sites
+from lowmere.protocol.codec import Malformed, encode
 from lowmere.protocol.farm.local import warm_up
-from lowmere.protocol.farm.machine import Clocks, Dispatch, FarmMachine, Identity, Saved, SiteReading
+from lowmere.protocol.farm.machine import Clocks, Dispatch, FarmMachine, Identity, Saved
 from lowmere.protocol.messages import FromFarm, Instruction, ToFarm, to_farm
 
 T = TypeVar("T")
@@ -43,9 +46,9 @@ class StudyFarm:
         self.site = SimulatedSite(
             site.battery, fleet.first_interval, fleet.demand_kw[row], fleet.solar_kw[row]
         )
-        self._machine = FarmMachine(site, identity, Saved())
-        self.faults.spoiler.attach(self._machine)
-        self.site.give_history(self._machine.battery.history)
+        self.machine = FarmMachine(site, identity, Saved())
+        self.faults.spoiler.attach(self.machine)
+        self.site.give_history(self.machine.battery.history)
 
     def hear(self, now_s: float, message: ToFarm, sent: list[FromFarm]) -> bool:
         """Adds what the farm sends to `sent`. False if it has lost its connection."""
@@ -56,59 +59,37 @@ class StudyFarm:
         if not isinstance(message, Instruction):
             return True
         moment = Clocks(now_s, now_s)
-        save, reply = self._machine.received(moment, message)
+        try:
+            save, reply = self.machine.received(moment, message)
+        except Malformed:  # As a real farm does, it gives no answer.
+            return True
         if save:
-            self._machine.saved(moment, save)
+            self.machine.saved(moment, save)
         if reply and (actual := self.faults.instead_of(reply)):
             sent += [actual] * (2 if self.faults.repeats(actual) else 1)
         return not (reply and self.faults.drops_at(reply))
 
-    def dispatch(self, interval: int, reading: SiteReading) -> Dispatch:
-        """Run the battery through one interval."""
-        return self._machine.battery.dispatch(
-            Clocks(interval * INTERVAL_S, interval * INTERVAL_S), interval, reading
-        )
+    def run_alone(self, interval: int) -> None:
+        """Run an interval of a feeder with no meter."""
+        self.site.run_alone(self.machine, Clocks(interval * INTERVAL_S, interval * INTERVAL_S), interval)
+        self.site.end(self.machine, interval, self.site.row)
 
-    def plan(self, interval: int, rounds: dict[str, int]) -> "Planned":
-        """Its inputs for an interval of a metered feeder. `rounds` has each feeder's last outcome."""
-        machine, reading = self._machine, self.site.reading(interval)
-        moment = Clocks(interval * INTERVAL_S, interval * INTERVAL_S)
-        machine.battery.observe(interval, reading)
-        is_current = machine.outcome is not None and machine.heard_round == rounds[machine.outcome.feeder_id]
-        row = farm_row(
-            machine.battery.step_inputs(moment, interval), reading, is_current and not self.is_deaf
-        )
-        return Planned(
-            machine.site.site_id,
-            row,
-            machine.limits.running_version(moment),
-            machine.limits.in_fallback(moment),
-        )
-
-    def ran(self, interval: int, battery_kw: float, stored_kwh: float) -> None:
-        """What its battery did in that interval."""
-        self.site.resume(interval + 1, stored_kwh)
-        self._machine.battery.observe(interval, self.site.reading(interval)._replace(battery_kw=battery_kw))
-
-
-class Planned(NamedTuple):
-    """One farm of a metered feeder at the start of an interval."""
-
-    site_id: str
-    row: list[float]  # see `farm_row`
-    version: int | None
-    fallback: bool
+    def plan(self, interval: int, round: int) -> Floats:
+        """Its row for an interval of a metered feeder. It obeys signals only with that round's outcome."""
+        row = self.site.plan(self.machine, Clocks(interval * INTERVAL_S, interval * INTERVAL_S), interval)
+        row[HEARS] = self.machine.heard_round == round and not self.is_deaf
+        return row
 
 
 class FarmBatch:
     """The farms of one process."""
 
     def __init__(self, fleet: Fleet, identities: Sequence[Identity], fault_seed: int) -> None:
-        self._farms = {each.card.site_id: StudyFarm(fleet, each, fault_seed) for each in identities}
+        self.farms = {each.card.site_id: StudyFarm(fleet, each, fault_seed) for each in identities}
 
     def begin(self, round: int, faults: dict[str, SiteFaults]) -> list[None]:
         """Give each farm its faults for a round."""
-        for site_id, farm in self._farms.items():
+        for site_id, farm in self.farms.items():
             farm.faults.begin(round, faults[site_id])
             farm.is_deaf = faults[site_id].deaf or faults[site_id].cut_off
         return []
@@ -118,30 +99,33 @@ class FarmBatch:
         sent: dict[str, list[FromFarm]] = {}
         dropped: set[str] = set()
         for site_ids, data in mail:
-            mine = [site_id for site_id in site_ids if site_id in self._farms and site_id not in dropped]
+            mine = [site_id for site_id in site_ids if site_id in self.farms and site_id not in dropped]
             message = to_farm(data) if mine else None
             for site_id in mine:
-                if message and not self._farms[site_id].hear(now_s, message, sent.setdefault(site_id, [])):
+                if message and not self.farms[site_id].hear(now_s, message, sent.setdefault(site_id, [])):
                     dropped.add(site_id)
         return [
             FarmAnswer(site_id, [*map(encode, each)], site_id in dropped) for site_id, each in sent.items()
         ]
 
-    def run_hour(self, first: int) -> list[tuple[str, tuple[Dispatch, ...]]]:
-        """The hour of each farm whose feeder has no meter."""
-        farms = ((site_id, farm) for site_id, farm in self._farms.items() if not farm.is_metered)
-        return [(site_id, farm.site.run_hour(first, farm.dispatch)) for site_id, farm in farms]
+    def plan(self, interval: int, round: int) -> list[tuple[str, list[float]]]:
+        """The row of each farm on a metered feeder."""
+        farms = self.farms.items()
+        return [(site_id, farm.plan(interval, round).tolist()) for site_id, farm in farms if farm.is_metered]
 
-    def plan(self, interval: int, rounds: dict[str, int]) -> list[Planned]:
-        """The plan of each farm on a metered feeder."""
-        return [farm.plan(interval, rounds) for farm in self._farms.values() if farm.is_metered]
-
-    def ran(self, interval: int, results: dict[str, tuple[float, float]]) -> list[None]:
-        """Give each such farm its battery's mean kW in the interval, and its kWh afterwards."""
-        for site_id, farm in self._farms.items():
+    def ran(self, interval: int, rows: dict[str, list[float]]) -> list[None]:
+        """Give each such farm its row as the interval's steps have left it."""
+        for site_id, farm in self.farms.items():
             if farm.is_metered:
-                farm.ran(interval, *results[site_id])
+                farm.site.end(farm.machine, interval, np.array(rows[site_id]))
         return []
+
+    def finish_hour(self, first: int) -> list[tuple[str, tuple[Dispatch, ...]]]:
+        """Each farm's hour from interval `first`. Those whose feeders have no meter run it now."""
+        for farm in self.farms.values():
+            for interval in () if farm.is_metered else range(first, first + INTERVALS_PER_HOUR):
+                farm.run_alone(interval)
+        return [(site_id, farm.site.take_hour()) for site_id, farm in self.farms.items()]
 
 
 class FarmBatches:
@@ -164,6 +148,7 @@ def forked_batches(
 ) -> Iterator[FarmBatches]:
     """Fork `count` processes, share the farms among them, and kill them on leaving."""
     warm_up()
+    warm_up_sites()
     context, pipes, processes = multiprocessing.get_context("fork"), list[Any](), []
     try:
         for index in range(count):

@@ -5,17 +5,20 @@ import secrets
 import time
 from collections.abc import Callable
 from dataclasses import dataclass, replace
+from functools import partial
 from pathlib import Path
 
 import numpy as np
 
 from lowmere.clock import INTERVAL_S
+from lowmere.control.tracking import new_states
 from lowmere.feedback.controller import FeederController
 from lowmere.grid.site import INTERVALS_PER_HOUR, Feeder
 from lowmere.lab.fleet.faults import NO_FAULTS, Faults
 from lowmere.lab.fleet.folder import Fleet
 from lowmere.lab.plant.feeder_meter import simulated_meters
-from lowmere.lab.plant.metered_feeder import Hardware, MeteredFeeder
+from lowmere.lab.plant.metered_feeder import MeteredFeeder
+from lowmere.lab.plant.site import HEARS, step_sites
 from lowmere.lab.run.folder import RunFolder
 from lowmere.lab.run.scenario import (
     check_request,
@@ -26,10 +29,11 @@ from lowmere.lab.run.scenario import (
 )
 from lowmere.lab.run.summary import Summary, summarise
 from lowmere.lab.study.farms import FarmBatch, FarmBatches, forked_batches
-from lowmere.protocol.codec import encode
-from lowmere.protocol.farm.machine import Dispatch, Identity
+from lowmere.protocol.codec import decode, encode
+from lowmere.protocol.farm.machine import Identity
 from lowmere.protocol.merge import CheckedMerge
 from lowmere.protocol.messages import MaskedShare, MaskTotal, Sketch, Update, from_farm
+from lowmere.protocol.outcome import Outcome
 from lowmere.protocol.owner.publisher import signed_alone
 from lowmere.protocol.owner.round import RoundMachine
 from lowmere.protocol.owner.round_config import RoundConfig
@@ -54,15 +58,8 @@ class StudyOptions:
 class Study:
     """One study of a fleet, which is written to the run folder `out`."""
 
-    def __init__(
-        self,
-        fleet: Fleet,
-        out: Path,
-        options: StudyOptions,
-        faults: Faults = NO_FAULTS,
-        hardware: Callable[[Feeder], Hardware] = lambda feeder: Hardware(),
-    ) -> None:
-        """Raises UserError if anything is amiss. `hardware` gives each metered feeder's."""
+    def __init__(self, fleet: Fleet, out: Path, options: StudyOptions, faults: Faults = NO_FAULTS) -> None:
+        """Raises UserError if anything is amiss."""
         check_request(fleet, options.rule, options.rounds)
         self.rounds = options.rounds or fleet.rounds
         self._fleet, self._options, self._faults = fleet, options, faults
@@ -86,12 +83,13 @@ class Study:
             )
             for feeder in fleet.feeders
         }
+        self._outcomes: dict[str, Outcome] = {}  # each feeder's last
         self._metered = {
-            feeder.feeder_id: MeteredFeeder(
-                len(feeder.sites), self._feedback[feeder.feeder_id], meter, hardware(feeder)
-            )
-            for feeder, meter in simulated_meters(fleet, faults)
+            feeder.feeder_id: MeteredFeeder(self._feedback[feeder.feeder_id], meters)
+            for feeder, meters in simulated_meters(fleet, faults)
         }
+        # The control states of the farms that are stepped in this process.
+        self._states = {each.feeder_id: new_states(len(each.sites)) for each in fleet.feeders if each.metered}
 
     def run(self, on_round: Callable[[int], None] = lambda round: None) -> Summary:
         """Play every round, calling `on_round` with 0 and then after each, and return the summary."""
@@ -102,10 +100,7 @@ class Study:
             for round in range(1, self.rounds + 1):
                 self._begin(batches, round)
                 self._play(batches, round)
-                for site_id, hour in batches.call(FarmBatch.run_hour, first_interval_of(self._fleet, round)):
-                    self._run.add_hour(site_id, round, hour)
-                if self._metered:
-                    self._run_metered_hour(batches, round)
+                self._run_hour(batches, round)
                 on_round(round)
         summary = summarise(self._run)
         self._run.finish({"summary": vars(summary)})
@@ -137,6 +132,9 @@ class Study:
                     owner.stored(self._now, entry)
                     self._feedback[owner.config.feeder.feeder_id].follow(*owner.news())
                     if isinstance(entry, Decided):
+                        self._outcomes[owner.config.feeder.feeder_id] = decode(
+                            entry.head.outcome.body, Outcome
+                        )
                         self._run.add_round(entry.evidence, began_s)
             if self._exchange(batches, round):
                 continue
@@ -144,28 +142,21 @@ class Study:
                 return
             self._now = min(owner.wake_s for owner in owners)
 
-    def _run_metered_hour(self, batches: FarmBatches, round: int) -> None:
-        """Farms plan each interval in their own processes, and are then stepped together in this one."""
-        first, rounds = first_interval_of(self._fleet, round), dict.fromkeys(self._metered, round)
-        hours: dict[str, list[Dispatch]] = {}
-        for metered in self._metered.values():
-            metered.renew_signal(first * INTERVAL_S)
-        for interval in range(first, first + INTERVALS_PER_HOUR):
-            planned, results = (
-                {each.site_id: each for each in batches.call(FarmBatch.plan, interval, rounds)},
-                {},
-            )
+    def _run_hour(self, batches: FarmBatches, round: int) -> None:
+        """A metered feeder's farms plan in their own processes, and are then stepped together in this one."""
+        first = first_interval_of(self._fleet, round)
+        for feeder_id, metered in self._metered.items():
+            metered.follow(self._outcomes[feeder_id])
+        for interval in range(first, first + INTERVALS_PER_HOUR) if self._metered else ():
+            planned = dict(batches.call(FarmBatch.plan, interval, round))
             for feeder_id, metered in self._metered.items():
-                farms = [planned[site.site_id] for site in self._owners[feeder_id].config.feeder.sites]
-                *arrays, signal = metered.run_interval(interval, [farm.row for farm in farms])
+                site_ids = [site.site_id for site in self._owners[feeder_id].config.feeder.sites]
+                rows = np.array([planned[site_id] for site_id in site_ids])
+                signal = metered.run_interval(interval, partial(step_sites, self._states[feeder_id], rows))
                 self._run.add_signal(feeder_id, interval, signal)
-                for farm, (kw, cycled_kw, kwh) in zip(farms, np.transpose(arrays).tolist(), strict=True):
-                    results[farm.site_id] = kw, kwh
-                    hours.setdefault(farm.site_id, []).append(
-                        Dispatch(kw, farm.version, farm.fallback, cycled_kw)
-                    )
-            batches.call(FarmBatch.ran, interval, results)
-        for site_id, hour in hours.items():
+                planned |= dict(zip(site_ids, rows[:, :HEARS].tolist(), strict=True))
+            batches.call(FarmBatch.ran, interval, planned)
+        for site_id, hour in batches.call(FarmBatch.finish_hour, first):
             self._run.add_hour(site_id, round, hour)
 
     def _exchange(self, batches: FarmBatches, round: int) -> bool:

@@ -1,21 +1,46 @@
-"""A farm's battery controller: readings go in, and the battery's kW comes out."""
+"""A farm's battery controller: a sample of its meter and battery goes in, and a setpoint comes out.
+
+A real farm, and a simulated one that hears a live signal over its own connection, call `turn` at each sample.
+Where the load is steady and nothing else can change for a whole interval, the simulators call `plan` once,
+and then the compiled part of `turn` for each sample, which gives the same setpoints.
+"""
 
 import math
+from typing import NamedTuple
 
-from lowmere.control.step import NO_SIGNAL, StepInputs, step
-from lowmere.control.tracking import ControlSample, new_states
-from lowmere.grid.history import MeterHistory
-from lowmere.grid.site import Site, stored_after
+from lowmere.control.battery_response import BatteryResponse
+from lowmere.control.meter_validator import NEGATIVE, SiteRatings, explain
+from lowmere.control.step import IDLE, NO_SIGNAL, Bounds, StepInputs, turn
+from lowmere.control.tracking import highest_load_kw, interval_means, new_states
+from lowmere.grid.arrays import Floats
+from lowmere.grid.history import MAX_READING_KW, MeterHistory
+from lowmere.grid.samples import DeviceSample
+from lowmere.grid.site import Site
+from lowmere.grid.time import INTERVAL_S
 from lowmere.learning.model import Model, ScenarioPlanner
 from lowmere.protocol.farm import local
 from lowmere.protocol.farm.active_limits import LimitSelector
-from lowmere.protocol.farm.state import Clocks, Dispatch, SiteReading
+from lowmere.protocol.farm.state import Clocks, SiteReading
 from lowmere.protocol.farm.trust import Trust
 from lowmere.protocol.signal import SignalReceiver
 
+REPLAN_AFTER = 0.02  # of the battery's kW: a change in the interval's mean load that calls for a new plan
+
+
+class BatteryCommand(NamedTuple):
+    """What one turn decided."""
+
+    troubles: dict[
+        str, str
+    ]  # sentences by part: meter, solar, battery or clock. With any, the battery idles.
+    setpoint_kw: float = 0.0  # positive is charging
+    ends_s: float = math.inf  # the uptime by which it must have run out, since the signal behind it lapses
+    bounds: Bounds | None = None  # None if it could not plan
+    is_tracked: bool = False  # whether the sample was believed, and counts in the interval's means
+
 
 class BatteryController:
-    """Keeps a farm's readings, plans from them, and runs the control step within the active limits."""
+    """Keeps a farm's readings, plans from them, and steers the battery within the active limits."""
 
     _step_inputs = local.step_inputs  # A test of the protocol alone can replace the planning.
 
@@ -24,39 +49,86 @@ class BatteryController:
         self.history = MeterHistory.of(self.site)
         self.model: Model = ScenarioPlanner()
         self.signal = SignalReceiver(trust.feeder_id, trust.replicas.signing_keys)
+        self.response = BatteryResponse()  # Tell it of every command that the battery takes.
         self.control_state = new_states(1)[0]
         self.stored_kwh = self.site.battery.kwh / 2
+        self._planned_for: tuple[object, ...] = ()
+        self._planned_load_kw, self._inputs = math.nan, IDLE
 
     @property
     def site(self) -> Site:
         """The site as it is trained, checked and steered by."""
         return self._trust.site
 
+    def recall(self, first_interval: int, demand_kw: Floats, solar_kw: Floats) -> None:
+        """File the means of earlier intervals, and plan again at the next sample."""
+        self.history.record(first_interval, demand_kw, solar_kw)
+        self._planned_for = ()
+
     def observe(self, interval: int, reading: SiteReading) -> None:
         """File an interval's means, as far as it has run."""
         self.history.observe(interval, reading.demand_kw, reading.solar_kw, reading.battery_kw)
         self.stored_kwh = reading.stored_kwh
 
-    def step_inputs(self, moment: Clocks, interval: int, open_wait_s: float = 0.0) -> StepInputs:
+    def plan(self, moment: Clocks, interval: int, open_wait_s: float = 0.0) -> StepInputs:
         """The plan for an interval that has been observed. It holds until the limits or mean load change."""
-        return self._step_inputs(interval, self._limits.active_limits(moment, open_wait_s))
+        active, refusal = self._limits.active_limits(moment, open_wait_s), self._limits.check_refusal
+        demand_kw, solar_kw = self.history.at(interval)
+        is_near = abs(demand_kw - solar_kw - self._planned_load_kw) <= REPLAN_AFTER * self.site.battery.kw
+        if not (is_near and self._planned_for == (interval, active, self.site, refusal)):
+            self._planned_for, self._planned_load_kw = (
+                (interval, active, self.site, refusal),
+                demand_kw - solar_kw,
+            )
+            self._inputs = self._step_inputs(interval, active)
+            if refusal:  # The check that its limits rest on was made without this farm.
+                closed = self._inputs.bounds._replace(firm_kw=-math.inf, bold_kw=-math.inf)
+                self._inputs = self._inputs._replace(bounds=closed)
+        return self._inputs
 
     def signal_level(self, moment: Clocks) -> float:
         """The level of a fresh live signal for the outcome that it runs, or NO_SIGNAL."""
         level = self.signal.level(moment.uptime_s, None if self._trust.rebooted else self._trust.outcome)
         return NO_SIGNAL if level is None else level
 
-    def step(self, moment: Clocks, sample: ControlSample, inputs: StepInputs) -> float:
-        """One control step: the battery's kW until the next sample."""
-        if self.signal.is_firm_only:
-            inputs = inputs._replace(bounds=inputs.bounds._replace(bold_kw=inputs.bounds.firm_kw))
-        return float(step(self.control_state, sample, inputs, self.signal_level(moment)))
+    def turn(
+        self, moment: Clocks, sample: DeviceSample, open_wait_s: float = 0.0, clock_trouble: str = ""
+    ) -> BatteryCommand:
+        """The setpoint until the next sample. `open_wait_s` is as for `LimitSelector.active_limits`."""
+        state, silent = self.control_state, f"silent: {sample.trouble}" if sample.trouble else "silent"
+        troubles = {"clock": clock_trouble} if clock_trouble else {}
+        if not (abs(sample.grid_kw) < MAX_READING_KW and abs(sample.solar_kw) < MAX_READING_KW):
+            troubles["meter"] = silent
+        if not (abs(sample.battery_kw) < MAX_READING_KW and math.isfinite(sample.stored_kwh)):
+            troubles["battery"] = silent
+        elif not state["is_shadow"]:
+            self.response.sampled(moment.uptime_s, sample, self.site)
+            state["response_s"] = self.response.assumed_s
+        if troubles:
+            state["setpoint_kw"] = 0.0
+            return BatteryCommand(troubles)
+        return self._steer(moment, sample, open_wait_s)
 
-    def dispatch(self, moment: Clocks, interval: int, reading: SiteReading) -> Dispatch:
-        """One control step for a whole interval, whose load is steady and known at its start."""
-        self.history.observe(interval, reading.demand_kw, reading.solar_kw)
-        battery_kw = local.steady_step(self.step_inputs(moment, interval), interval, *reading[:3])
-        if math.isfinite(reading.stored_kwh):
-            stored_kwh = stored_after(self.site.battery, reading.stored_kwh, battery_kw)
-            self.observe(interval, reading._replace(stored_kwh=stored_kwh, battery_kw=battery_kw))
-        return Dispatch(battery_kw, self._limits.running_version(moment), self._limits.in_fallback(moment))
+    def _steer(self, moment: Clocks, sample: DeviceSample, open_wait_s: float) -> BatteryCommand:
+        state, interval, inputs = self.control_state, int(moment.now_s // INTERVAL_S), IDLE
+        given = tuple(map(float, moment)), tuple(map(float, sample[:4])), SiteRatings.of(self.site)
+        trial = state.copy()  # The plan needs the interval's means with this sample in them.
+        if not turn(trial, *given, IDLE, NO_SIGNAL, False):
+            mean = interval_means(trial)[-1].mean
+            # The mean can be under 0 early in an interval, while a late figure has yet to show a step.
+            demand_kw = mean.demand_kw if mean.demand_kw > 0 else highest_load_kw(trial) + sample.solar_kw
+            battery_kw = 0.0 if state["is_shadow"] else mean.battery_kw
+            self.observe(interval, SiteReading(demand_kw, mean.solar_kw, sample.stored_kwh, battery_kw))
+            inputs = self.plan(moment, interval, open_wait_s)
+        level = self.signal_level(moment)
+        verdict = turn(state, *given, inputs, float(level), self.signal.is_firm_only)
+        if not verdict and not math.isnan(self.history.at(interval)[0]):
+            ends_s = math.inf if math.isnan(level) else self.signal.commands_end_s
+            return BatteryCommand({}, float(state["setpoint_kw"]), ends_s, inputs.bounds, is_tracked=True)
+        fault = verdict or (NEGATIVE if sample.demand_kw < 0 else None)
+        doubt = (
+            explain(fault, sample, self.site) if fault else "its readings are stuck, or too low to be true"
+        )
+        # With the other figures good, the driver's trouble can only be the solar inverter's.
+        part = "solar" if sample.trouble and fault == NEGATIVE else "meter"
+        return BatteryCommand({part: doubt}, is_tracked=not verdict)

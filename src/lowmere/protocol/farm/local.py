@@ -9,14 +9,14 @@ import numpy as np
 from msgspec.structs import replace
 
 from lowmere.control.dispatch import Forecast, above_backup_kwh, day_ahead, has_battery
+from lowmere.control.meter_validator import SiteRatings
 from lowmere.control.planner import BatteryParams, Plan, PlanInputs, Targets, targets_at
-from lowmere.control.step import NO_SIGNAL, Bounds, StepInputs, step
-from lowmere.control.tracking import ControlSample, new_states
+from lowmere.control.step import NO_SIGNAL, Bounds, StepInputs, turn
+from lowmere.control.tracking import new_states
 from lowmere.grid.arrays import Floats, pack, unpack
 from lowmere.grid.history import MeterHistory, Week
 from lowmere.grid.site import DAY, INTERVALS_PER_HOUR, Battery, Site
 from lowmere.grid.tariff import RoundInputs, prices
-from lowmere.grid.time import INTERVAL_S
 from lowmere.learning.model import Model, ScenarioPlanner
 from lowmere.learning.update import LocalUpdate, flaw
 from lowmere.limits.envelope import OperatingEnvelope, SafetyLimits, envelope_for, shares_kw
@@ -26,8 +26,6 @@ from lowmere.limits.scales import OPEN
 from lowmere.limits.worst_case import worst_case_draw
 from lowmere.protocol.policy import STARTING_POLICY, Policy, sum_layout
 from lowmere.secagg.proof import warm_up_proofs
-
-_UNUSED = new_states(1)
 
 
 class ActiveLimits(NamedTuple):
@@ -136,18 +134,6 @@ def step_inputs(farm: LocalFarm, interval: int, active: ActiveLimits) -> StepInp
     )
 
 
-def steady_step(
-    inputs: StepInputs, interval: int, demand_kw: float, solar_kw: float, stored_kwh: float
-) -> float:
-    """The battery's kW from one control step that lasts a whole interval of steady load, with no signal."""
-    if not math.isfinite(demand_kw + solar_kw + stored_kwh):
-        return 0.0
-    sample = ControlSample(
-        float(interval * INTERVAL_S), float(demand_kw), float(solar_kw), 0.0, 0.0, float(stored_kwh)
-    )
-    return float(step(_UNUSED.copy()[0], sample, inputs, NO_SIGNAL))
-
-
 def forecast(farm: LocalFarm, interval: int, stored_kwh: float, active: ActiveLimits) -> Forecast | None:
     """The day from `interval`, if the limits stay as they are; None with no battery, reading or prices."""
     tariff = prices(active.outlook, interval, DAY)
@@ -191,4 +177,5 @@ def warm_up() -> None:
     local_update(farm, STARTING_POLICY, limit, outlook, 1.0, np.random.default_rng(0))
     check_vector(farm, [STARTING_POLICY], outlook)
     warm_up_proofs()
-    steady_step(step_inputs(farm, now, ActiveLimits(STARTING_POLICY, limit, outlook, False)), now, 1, 0, 1)
+    inputs = step_inputs(farm, now, ActiveLimits(STARTING_POLICY, limit, outlook, False))
+    turn(new_states(1)[0], (0.0, 0.0), (0.0,) * 4, SiteRatings.of(farm.site), inputs, NO_SIGNAL, False)

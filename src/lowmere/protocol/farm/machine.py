@@ -73,7 +73,7 @@ class FarmMachine:
                 case Open():
                     return self._open(moment, message)
                 case Check():
-                    return self.round.evaluate(moment, message)
+                    return self._check(moment, message)
                 case Query():
                     return self.keeper.sketch(moment, message)
                 case Unmask():
@@ -92,7 +92,19 @@ class FarmMachine:
 
     def saved(self, moment: Clocks, saved: Saved) -> None:
         """The last reaction's `save` is on disk."""
+        if saved.drawn != self.trust.saved.drawn:  # Its draw can now be sent.
+            self.limits.check_refusal = ""
         self.trust.on_saved(moment, saved)
+
+    def _check(self, moment: Clocks, check: Check) -> Reaction:
+        try:
+            reaction = self.round.evaluate(moment, check)
+        except (Malformed, Refusal) as error:
+            self.limits.check_refusal = str(error)
+            raise
+        if reaction.reply and not reaction.save:
+            self.limits.check_refusal = ""
+        return reaction
 
     def _take_unanswered(
         self, moment: Clocks, message: KeyExchange | FallBack | NewRoundInputs | Signal
