@@ -14,7 +14,7 @@ INPUTS = PlanInputs(PRICE, PRICE - 0.07, np.full(DAY, 1e3), np.zeros(DAY))
 def stored_from_sun_kwh(day_kw: float) -> float:
     """The level to which it would store its surplus now, which it could sell at 0.06."""
     net_kw = np.tile(np.where(IS_NIGHT, 100.0, day_kw), (7, 1))
-    values = marginal_values(net_kw, INPUTS, BATTERY, np.zeros(6), 1)
+    values = marginal_values(net_kw, INPUTS, BATTERY, 1)
     return float(targets_at(values[0], INPUTS, 0, BATTERY).from_surplus_kwh)
 
 

@@ -1,8 +1,14 @@
 """Model predictive control of one battery: what stored energy is worth, and the move that follows from it.
 
-For a known day the value of stored energy is concave and piecewise linear, so a backward pass over its
-slopes is exact: each interval merges its own offers into the sorted slopes and trims both ends. The
-planner does that for each of the last seven days and averages the marginal values.
+The planner works backwards through the day, on the marginal value of stored energy in each of CELLS parts of
+the battery. It keeps one row of values for each scenario. In each interval the day may turn into any other
+scenario, so no row counts on knowing the rest of its day:
+
+    v(s, e) <- (1 - MIXING) * v(s, e) + MIXING * mean over s of v(s, e)
+    v(s, e) <- max(v(s, e + kWh), min(v(s, e), cost))      for an offer to buy so many kWh at a cost
+    v(s, e) <- max(v(s, e), min(v(s, e - kWh), gain))      for an offer to spend them
+
+The battery goes by the mean over the scenarios.
 """
 
 from typing import NamedTuple
@@ -11,13 +17,14 @@ import numba
 import numpy as np
 
 from lowmere.grid.arrays import Floats
-from lowmere.grid.history import WEEK_DAYS
 from lowmere.grid.site import DAY, INTERVALS_PER_HOUR, Site
 
 CELLS = 64  # a marginal value is kept for each 64th of the battery
 _TIE = 1e-7  # between equal prices act now: later is less certain
 _STANDBY = 0.002  # of the battery's kW: a load too small to make stored energy worth having
-_MAX_SLOPES = 4 * DAY + 1
+MIXING = 0.05  # the chance, in each interval, that the day turns into another scenario
+_PAD = CELLS + 2  # cells on each side of a row, which stand for less than empty and more than full
+_BEYOND = 1e30  # the value of a kWh in those
 
 
 class PlanInputs(NamedTuple):
@@ -63,25 +70,32 @@ class Targets(NamedTuple):
     export_price: float = 0.0
 
 
-@numba.njit(cache=True)
-def marginal_values(net, inputs, battery, parameters, steps):  # type: ignore[no-untyped-def]
-    """What one more stored kWh is worth after each of the first `steps` intervals, cell by cell."""
-    recency, stored_value = parameters[0], parameters[5]
-    cheapest, dearest, total_weight = np.inf, -np.inf, 0.0
-    for price in inputs.import_price:
-        cheapest, dearest = min(cheapest, price), max(dearest, price)
-    for day in range(WEEK_DAYS):
-        total_weight += np.exp(0.3 * recency * day)
-    values = np.zeros((steps, CELLS))
-    slopes, lengths = np.empty(_MAX_SLOPES), np.empty(_MAX_SLOPES)
-    for day in range(WEEK_DAYS):
-        weight = np.exp(0.3 * recency * day) / total_weight
-        left_over = min(cheapest, _best_gain(net[day], inputs, battery))
-        slopes[0], lengths[0], count = left_over * (1 + 0.5 * stored_value), battery.kwh, 1
-        for step in range(DAY - 1, -1, -1):
-            if step < steps:
-                _add_cells(values[step], slopes, lengths, count, weight, battery.kwh / CELLS)
-            count = _step_back(slopes, lengths, count, net[day, step], inputs, step, battery, dearest)
+@numba.njit(cache=True, fastmath=True)
+def marginal_values(net_kw, inputs, battery, steps):  # type: ignore[no-untyped-def]
+    """What one more stored kWh is worth after each of the first `steps` intervals, in money, step x cell.
+
+    `net_kw` is scenario x interval.
+    """
+    rows, values, mean = np.empty((len(net_kw), CELLS)), np.empty((steps, CELLS)), np.empty(CELLS)
+    later = np.full(CELLS + 2 * _PAD, -_BEYOND)
+    later[:_PAD] = _BEYOND
+    for scenario in range(len(rows)):
+        rows[scenario] = min(inputs.import_price.min(), _best_gain(net_kw[scenario], inputs, battery))
+    # Required discharge counts as paying a little over the day's best price, so that energy is kept for it.
+    dearest = inputs.import_price.max()
+    required_gain = (dearest + 0.1 * abs(dearest) - battery.wear_per_kwh) * battery.efficiency
+    for step in range(DAY - 1, -1, -1):
+        mean[:] = 0.0
+        for scenario in range(len(rows)):
+            for cell in range(CELLS):
+                mean[cell] += rows[scenario, cell] * (1 / len(rows))
+        if step < steps:
+            values[step] = mean
+        for scenario in range(len(rows)):
+            row = rows[scenario]
+            for cell in range(CELLS):
+                later[_PAD + cell] = row[cell] + MIXING * (mean[cell] - row[cell])
+            _step_back(row, later, net_kw[scenario, step], inputs, step, battery, required_gain)
     return values
 
 
@@ -112,61 +126,44 @@ def _best_gain(net_kw, inputs, battery):  # type: ignore[no-untyped-def]
 
 
 @numba.njit(cache=True, inline="always")
-def _offers(net_kw, inputs, step, battery):  # type: ignore[no-untyped-def]
-    """The kW open to the battery (from surplus, from the grid, to the farm), and each one's price per
-    stored kWh."""
-    room_kw = max(0.0, min(battery.kw, inputs.import_limit_kw[step] - net_kw))
-    surplus_kw = min(room_kw, max(-net_kw, 0.0))
+def _step_back(row, later, net_kw, inputs, step, battery, required_gain):  # type: ignore[no-untyped-def]
+    """Fills `row` with the values before an interval, from the padded ones after it, which it overwrites."""
     surplus_cost, grid_cost, gain = _prices(inputs, step, battery)
-    return surplus_kw, room_kw - surplus_kw, min(battery.kw, max(net_kw, 0.0)), surplus_cost, grid_cost, gain
+    cells_per_kw = CELLS / battery.kwh / INTERVALS_PER_HOUR
+    room_kw = max(0.0, min(battery.kw, inputs.import_limit_kw[step] - net_kw))
+    load_kw = min(battery.kw, max(net_kw, 0.0))
+    required_kw = min(load_kw, inputs.required_discharge[step] * max(net_kw, 0.0))
+    filled = _moved(later, room_kw * battery.efficiency * cells_per_kw)
+    stored = _moved(later, min(room_kw, max(-net_kw, 0.0)) * battery.efficiency * cells_per_kw)
+    drained = _moved(later, (required_kw - load_kw) / battery.efficiency * cells_per_kw)
+    for cell in range(CELLS):
+        value = later[_PAD + cell]
+        bought = min(_bought(filled, cell, value, grid_cost), _bought(stored, cell, value, surplus_cost))
+        row[cell] = bought + _spent(drained, cell, value, gain) - value
+    if required_kw > 0:
+        later[_PAD:-_PAD] = row
+        drained = _moved(later, -required_kw / battery.efficiency * cells_per_kw)
+        for cell in range(CELLS):
+            row[cell] = _spent(drained, cell, row[cell], required_gain)
 
 
 @numba.njit(cache=True, inline="always")
-def _step_back(slopes, lengths, count, net_kw, inputs, step, battery, dearest):  # type: ignore[no-untyped-def]
-    surplus_kw, grid_kw, load_kw, surplus_cost, grid_cost, gain = _offers(net_kw, inputs, step, battery)
-    kwh_in, kwh_out = battery.efficiency / INTERVALS_PER_HOUR, 1 / battery.efficiency / INTERVALS_PER_HOUR
-    # Required discharge counts as paying a little over the day's best price, so that energy is kept for it.
-    required_kw = min(load_kw, inputs.required_discharge[step] * max(net_kw, 0.0))
-    required_gain = max(gain, (dearest + 0.1 * abs(dearest) - battery.wear_per_kwh) * battery.efficiency)
-    count = _insert(slopes, lengths, count, surplus_cost, surplus_kw * kwh_in)
-    count = _insert(slopes, lengths, count, grid_cost, grid_kw * kwh_in)
-    count = _insert(slopes, lengths, count, gain, (load_kw - required_kw) * kwh_out)
-    count = _insert(slopes, lengths, count, required_gain, required_kw * kwh_out)
-    skip_kwh, left_kwh, kept = (surplus_kw + grid_kw) * kwh_in, battery.kwh, 0
-    for index in range(count):
-        length = min(lengths[index] - skip_kwh, left_kwh)
-        skip_kwh = max(skip_kwh - lengths[index], 0.0)
-        if length > 0:
-            slopes[kept], lengths[kept] = slopes[index], length
-            left_kwh -= length
-            kept += 1
-    return kept
+def _moved(padded, cells):  # type: ignore[no-untyped-def]
+    """The values that are so many whole `cells` fuller, and the part of a cell that is left over."""
+    place = _PAD + min(max(cells, -CELLS), CELLS)
+    return padded[int(place) :], place - int(place)
 
 
-@numba.njit(cache=True)
-def _insert(slopes, lengths, count, slope, length):  # type: ignore[no-untyped-def]
-    if length <= 0:
-        return count
-    place = 0
-    while place < count and slopes[place] > slope:
-        place += 1
-    if place < count and slopes[place] == slope:
-        lengths[place] += length
-        return count
-    for index in range(count, place, -1):
-        slopes[index], lengths[index] = slopes[index - 1], lengths[index - 1]
-    slopes[place], lengths[place] = slope, length
-    return count + 1
+@numba.njit(cache=True, inline="always")
+def _bought(moved, cell, value, cost):  # type: ignore[no-untyped-def]
+    (there, part), least = moved, min(value, cost)
+    return (1 - part) * max(there[cell], least) + part * max(there[cell + 1], least)
 
 
-@numba.njit(cache=True)
-def _add_cells(cells, slopes, lengths, count, weight, cell_kwh):  # type: ignore[no-untyped-def]
-    index, end_kwh = 0, lengths[0]
-    for cell in range(CELLS):
-        while index < count - 1 and end_kwh < (cell + 0.5) * cell_kwh:
-            index += 1
-            end_kwh += lengths[index]
-        cells[cell] += weight * slopes[index]
+@numba.njit(cache=True, inline="always")
+def _spent(moved, cell, value, gain):  # type: ignore[no-untyped-def]
+    there, part = moved
+    return (1 - part) * max(value, min(there[cell], gain)) + part * max(value, min(there[cell + 1], gain))
 
 
 @numba.njit(cache=True)

@@ -90,9 +90,7 @@ class ScenarioPlanner:
             net_kw = week.demand_kw - week.solar_kw
         else:
             net_kw = scenarios(week.demand_kw, week.solar_kw, *reading, parameters)
-        return Plan(
-            net_kw, inputs, marginal_values(net_kw, inputs, BatteryParams.of(site), parameters, steps)
-        )
+        return Plan(net_kw, inputs, marginal_values(net_kw, inputs, BatteryParams.of(site), steps))
 
     def claim(self, parameters: Floats, site: Site, week: Week) -> Floats:
         """The shiftable energy: SHIFTABLE * demand - solar in kWh a day, and at least LEAST_CLAIM.

@@ -35,7 +35,7 @@ def spsa_update(
     # Both runs' leftovers are valued by one plan, so that neither gains by ending emptier.
     today = PlanInputs(*(row[DAY:] for row in inputs))
     net_today = week.demand_kw - week.solar_kw
-    cells = marginal_values(net_today, today, battery, np.zeros_like(parameters), 1)[0]
+    cells = marginal_values(net_today, today, battery, 1)[0]
     levels_kwh = np.linspace(0, battery.kwh, CELLS + 1)
     worth = np.concatenate([[0], cells.cumsum() * battery.kwh / CELLS])
     fill_price = battery.kwh * max(float(np.abs(inputs.import_price).mean()), 1e-6)
@@ -77,7 +77,7 @@ def _rerun(demand_kw, solar_kw, inputs, battery, parameters, stored_kwh):  # typ
             inputs.required_discharge[start:end],
         )
         net = scenarios(demand, solar, demand_kw[now], solar_kw[now], parameters)
-        values = marginal_values(net, ahead, battery, parameters, REPLAN)
+        values = marginal_values(net, ahead, battery, REPLAN)
         for step in range(REPLAN):
             net_kw = demand_kw[now + step] - solar_kw[now + step]
             move_kw = best_move(values[step], stored_kwh, net_kw, ahead, step, battery)
