@@ -28,6 +28,11 @@ Those studies were of 100 farms for 48 rounds, in one process. `simulate` on a m
 The real farm used to plan again at every sample. It now does when the mean load so far has moved by 2% of the battery's kW, or its limits
 change. Otherwise `simulate` would have planned 180 times an interval. The 2% was not varied. The limits themselves are applied at every sample.
 
+**The share of the optimum**, on 20 outside cases with one seed, against results from before the source was reorganised. No case gained a breach. The 13 with a meter moved by
+-0.003 to +0.006, and five with none by -0.011 to +0.005. Two fell by more. `autumn` after a shock went from 0.590 to 0.518, where the old code's
+four seeds gave 0.518 to 0.590. A farm that outgrows its listing went from 0.794 to 0.764, but the reserve for such a farm had also changed
+in between, so that fall is not yet put down to either.
+
 **What harsher hardware takes.** `benchmarks/live_loop --farms 30 --shocks none --setups steady prompt slow --seeds 0`, on `window` and on 30
 measured meters of autumn, for 92 rounds. One run a cell, and none had a breach.
 
@@ -39,6 +44,11 @@ measured meters of autumn, for 92 rounds. One run a cell, and none had a breach.
 | window | none | 2,979 | 2,938 (98.6%) | 2,720 (91.3%) | 817 |
 
 `benchmarks/live_meter` was a fifth copy of the loop, and is gone. [Its results](live-meter.md) stand as they were measured.
+
+**A bug that it brought out.** The real farm took a reading of over ten times its listed connection for silence, so a farm that had truly
+outgrown its listing by that much would not have reported its load, and the check would not have reserved for it (P3). Studies had reported it,
+since they ran no validator. One outside test fleet has a farm at 14 times. Now such an import is recorded and reported once it has lasted 15 s,
+and the battery still idles. The price: a meter set to kW that gives W costs the feeder its charging until the operator overrules that farm.
 
 **What still differs.**
 

@@ -45,8 +45,8 @@ def test_planning_once_for_a_steady_load_gives_the_setpoints_of_a_turn_at_every_
     world.farms[ONE].trust.heard_uptime_s = compiled.trust.heard_uptime_s
     assert powers_kw(world, demand_kw, is_compiled=False) == pytest.approx(fast_kw, abs=1e-6)
     assert fast_kw[:STEPS].min() > 1 and fast_kw[-STEPS:].max() > 1
-    for farm in compiled, world.farms[ONE]:  # The impossible reading is neither steered by nor filed.
-        assert np.isnan(farm.battery.history.as_read(FIRST + 2)[0])
+    for farm in compiled, world.farms[ONE]:  # A huge import is not steered by, but the check hears of it.
+        assert farm.battery.history.as_read(FIRST + 2) == (2000.0, 0.0)
     assert not fast_kw[2 * STEPS : 3 * STEPS].any()
 
 

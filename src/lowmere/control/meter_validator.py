@@ -19,7 +19,8 @@ STILL_S = 30.0  # of one figure, before the battery eases off to see whether the
 FIRST_EASING, EASING_TRIPLES_S = 0.01, 3.0  # small, since a steady load is no fault; all of it after 15 s
 # A move of the battery that even a coarse meter must show: this part of its kW, and at least so many kW.
 PLAIN_MOVE, LEAST_MOVE_KW = 0.05, 1.5
-SOUND, NEGATIVE, BEYOND_CONNECTION, UNHEARD_OF, STUCK = range(5)  # verdicts; any but the first is silence
+# Verdicts. Only a SOUND sample steers the battery. One up to HUGE_IMPORT is filed, and any other is silence.
+SOUND, HUGE_IMPORT, NEGATIVE, BEYOND_CONNECTION, UNHEARD_OF, STUCK = range(6)
 
 
 class SiteRatings(NamedTuple):
@@ -43,12 +44,17 @@ def validate(state, uptime_s, grid_kw, solar_kw, battery_kw, ratings):  # type: 
         return NEGATIVE, 0.0
     largest_kw = state.largest_kw * 0.5 ** ((uptime_s - state.largest_s) / SIZE_HALF_LIFE_S)
     figure_kw = max(abs(grid_kw), abs(solar_kw), abs(battery_kw))
-    if figure_kw > IMPOSSIBLE * max(ratings.connection_kw, ratings.battery_kw):
+    most_kw = IMPOSSIBLE * max(ratings.connection_kw, ratings.battery_kw)
+    if max(-grid_kw, abs(solar_kw), abs(battery_kw)) > most_kw:
         return BEYOND_CONNECTION, 0.0
-    if figure_kw > WILD * max(ratings.share_kw, ratings.battery_kw, largest_kw):
+    if figure_kw > min(WILD * max(ratings.share_kw, ratings.battery_kw, largest_kw), most_kw):
         state.wild_since_s = min(state.wild_since_s, uptime_s)
         if uptime_s - state.wild_since_s < LAG_S:  # What lasts is real: a farm may far outgrow its share.
             return UNHEARD_OF, 0.0
+    if (
+        grid_kw > most_kw
+    ):  # The unit is wrong, or the listing. If the listing, the check must hear of it (P3).
+        return HUGE_IMPORT, 0.0
     state.largest_kw, state.largest_s, state.wild_since_s = max(largest_kw, figure_kw), uptime_s, math.inf
     if state.is_shadow:  # Only a battery that is commanded can test the meter.
         return SOUND, 1.0
@@ -84,4 +90,4 @@ def explain(verdict: int, sample: DeviceSample, site: Site) -> str:
         "listed too small?",
         UNHEARD_OF: f"a reading of {figure_kw:g} kW is far beyond anything that this farm has shown",
         STUCK: f"stuck at {sample.grid_kw:g} kW, though the battery's power has changed",
-    }[verdict]
+    }[BEYOND_CONNECTION if verdict == HUGE_IMPORT else verdict]

@@ -26,7 +26,7 @@ from typing import NamedTuple
 import numba
 import numpy as np
 
-from lowmere.control.meter_validator import SOUND, validate
+from lowmere.control.meter_validator import HUGE_IMPORT, validate
 from lowmere.control.planner import BatteryParams, Targets, move_kw
 from lowmere.control.tracking import (
     BATTERY,
@@ -88,13 +88,13 @@ def turn(state, clocks, figures, ratings, inputs, signal, firm_only):  # type: i
     (now_s, uptime_s), (grid_kw, solar_kw, battery_kw, stored_kwh) = clocks, figures
     verdict, throttle = validate(state, uptime_s, grid_kw, solar_kw, battery_kw, ratings)
     was_kw, state.setpoint_kw = state.setpoint_kw, 0.0
-    if verdict == SOUND:
+    if verdict <= HUGE_IMPORT:
         demand_kw, battery_kw = grid_kw - battery_kw + solar_kw, was_kw if state.is_shadow else battery_kw
         sample = ControlSample(now_s, demand_kw, solar_kw, battery_kw, was_kw, stored_kwh)
         if firm_only:
             bounds = inputs.bounds
             inputs = StepInputs(inputs.targets, Bounds(bounds[0], bounds[0], *bounds[2:]), inputs.battery)
-        state.setpoint_kw = throttle * step(state, sample, inputs, signal)
+        state.setpoint_kw = throttle * step(state, sample, inputs, signal) + 0.0  # never -0.0
     return verdict
 
 

@@ -13,13 +13,14 @@ from msgspec import Struct
 
 from lowmere.alarms import Alarm, AlarmKind
 from lowmere.feedback.interface import CapsInForce, FeedbackInputs, Metering, RoundNews
-from lowmere.feedback.meter_monitor import BY_COMPARISON, IMPOSSIBLE, LATE_S, FeederMeterMonitor, MeterFault
+from lowmere.feedback.meter_monitor import BY_COMPARISON, IMPOSSIBLE, FeederMeterMonitor, MeterFault
 from lowmere.feedback.regulator import PERIOD_S, Regulator, margin
 from lowmere.feedback.response_time import ResponseTimes
 from lowmere.grid.arrays import Floats
 from lowmere.grid.site import DAY, INTERVALS_PER_HOUR, ONE_METER_RISK
 from lowmere.grid.tariff import caps_kw, steep_falls
 from lowmere.grid.time import INTERVAL_S
+from lowmere.limits import settings
 
 COVERED = 0.8  # of an interval: with fewer readings its mean is unknown
 KEPT_INTERVALS = 2 * INTERVALS_PER_HOUR
@@ -315,7 +316,7 @@ class FeederController:
     def _count(self, monitor: FeederMeterMonitor) -> None:
         """Add a reading to its interval's mean. It stands for the time since the last one counted."""
         seconds = monitor.measured_s - self._counted_s
-        if -LATE_S <= seconds <= 0:  # Another meter's newer reading has been counted.
+        if -settings.LATE_S <= seconds <= 0:  # Another meter's newer reading has been counted.
             return
         self._counted_s = monitor.measured_s
         if seconds < 0 or self.cap_kw is None:  # The clock was set back, or the loop turned off.

@@ -21,24 +21,10 @@ from msgspec.structs import replace
 from lowmere.alarms import Alarm, AlarmKind
 from lowmere.grid.arrays import Floats, pack, unpack
 from lowmere.grid.site import DAY, INTERVALS_PER_HOUR
+from lowmere.limits import settings
 
 HOURS = DAY // INTERVALS_PER_HOUR
-NOISE_SIGMAS = 5.0  # the sum's noise has a long upper tail
-# Parts of the cap.
-TOLERANCE = 0.01  # for a sound meter's own error
-CONFIRMING_DRAW = 0.1  # a smaller draw can't show that a meter is sound
-MAX_ABSENT_ERROR = 0.06  # a wider range of the farms' draw has no useful middle
-MOST_AT_FIRST = 0.3  # the other load that is believed when an hour of the day is first seen
-MOST_LEARNED = 0.1  # by which a later day can raise it
-ALARMING_EXCESS = 0.05
-# Parts of the true draw.
-CONFIRMING_PART = 0.8
-COVERED_BIAS = 0.01  # is left to the regulator's margin
-ALARMING_BIAS = 0.04
-MOST_BIAS = 0.15  # A larger correction could cost more than keeping to the firm limits does.
-OTHER_LOAD_GAIN = 0.3  # the part of an hour's error that is learned
-FADE = 0.98  # an hour: of the evidence on the bias, and of a bias that the sum neither shows nor rules out
-PRIOR_HOURS = 0.5  # at the cap: the evidence that a new meter is taken to have for being sound
+ALARMING_EXCESS = 0.05  # of the cap: other load that is new by this much is told
 
 
 class FarmsDraw(NamedTuple):
@@ -67,12 +53,12 @@ class Reconciliation(msgspec.Struct, frozen=True):
     @property
     def correction(self) -> float:
         """The factor for readings."""
-        return 1 / (1 - (self.bias if self.is_biased else max(self.bias - COVERED_BIAS, 0.0)))
+        return 1 / (1 - (self.bias if self.is_biased else max(self.bias - settings.METER_ERROR, 0.0)))
 
     @property
     def is_biased(self) -> bool:
         """Whether the meter reads low by enough to raise an alarm."""
-        return self.bias > ALARMING_BIAS
+        return self.bias > settings.METER_MISMATCH
 
     def other_load_kw(self) -> Floats:
         """The load to reserve for, by slot. An hour that has not been seen counts as the highest that has."""
@@ -128,20 +114,22 @@ def reconciled(
     if not new.any():
         return replace(before, excess_kw=0.0)
     read_kw, least_kw, likely_kw, most_kw = (float(kw[new].mean()) for kw in (meter_kw, *farms[:3]))
-    slack_kw = NOISE_SIGMAS * farms.noise_kw / math.sqrt(new.sum()) + TOLERANCE * cap_kw
+    slack_kw = settings.NOISE_SIGMAS * farms.noise_kw / math.sqrt(new.sum()) + settings.METER_ERROR * cap_kw
     hour = int(intervals[new][-1]) % DAY // INTERVALS_PER_HOUR
     other_kw = unpack(before.other_kw) if before.other_kw else np.full(HOURS, np.nan)
     is_known = bool(np.isfinite(other_kw[hour]))
     usual_kw = float(other_kw[hour]) if is_known else 0.0
 
     after = replace(before, through=now, excess_kw=0.0)
-    short_kw, correctable_kw = least_kw - read_kw, min(farms.one_farm_kw, MOST_BIAS * cap_kw)
-    if short_kw - slack_kw > max(correctable_kw, ALARMING_BIAS * abs(least_kw)):
+    short_kw, correctable_kw = least_kw - read_kw, min(farms.one_farm_kw, settings.MOST_BIAS * cap_kw)
+    if short_kw - slack_kw > max(correctable_kw, settings.METER_MISMATCH * abs(least_kw)):
         return replace(after, short_kw=short_kw, is_meter_at_fault=short_kw - slack_kw > farms.one_farm_kw)
-    if before.short_kw and read_kw < max(CONFIRMING_PART * (likely_kw + usual_kw), CONFIRMING_DRAW * cap_kw):
+    if before.short_kw and read_kw < max(
+        settings.CONFIRMING_PART * (likely_kw + usual_kw), settings.SMALL_DRAW * cap_kw
+    ):
         return after
 
-    unseen_kw = 0.0 if is_known else MOST_AT_FIRST * cap_kw
+    unseen_kw = 0.0 if is_known else settings.MOST_AT_FIRST * cap_kw
     expected_kw = least_kw + usual_kw, likely_kw + usual_kw, most_kw + usual_kw + unseen_kw
     hours = int(new.sum()) / INTERVALS_PER_HOUR
     after = _fitted(replace(after, short_kw=0.0), read_kw, expected_kw, hours, slack_kw, cap_kw)
@@ -154,8 +142,10 @@ def reconciled(
     if not excess_kw or hour in before.excess_hours:
         error_kw = _outside(read_kw - usual_kw, least_kw, most_kw)
         if is_known:
-            other_kw[hour] = max(usual_kw + min(OTHER_LOAD_GAIN * error_kw, MOST_LEARNED * cap_kw), 0.0)
-        elif most_kw - least_kw <= MAX_ABSENT_ERROR * cap_kw:
+            other_kw[hour] = max(
+                usual_kw + min(settings.OTHER_LOAD_GAIN * error_kw, settings.MOST_LEARNED * cap_kw), 0.0
+            )
+        elif most_kw - least_kw <= settings.MAX_ABSENT_ERROR * cap_kw:
             other_kw[hour] = np.clip(read_kw - likely_kw, 0.0, unseen_kw)
     excess_hours = tuple(each for each in before.excess_hours if each != hour) + (hour,) * bool(excess_kw)
     return replace(after, other_kw=pack(other_kw), excess_kw=excess_kw, excess_hours=excess_hours)
@@ -173,19 +163,19 @@ def _fitted(
     least_kw, likely_kw, most_kw = expected_kw
     if read_kw <= 0:  # Scaling up an export would release more power, not less.
         return before
-    scale, fade = 1 / (1 - before.bias), FADE**hours
+    scale, fade = 1 / (1 - before.bias), settings.BIAS_FADE**hours
     error_kw = -_outside(scale * read_kw, least_kw, most_kw)
     if not error_kw and not before.is_biased:
         return replace(before, bias=fade * before.bias)
     is_sudden = abs(error_kw) > slack_kw
-    if is_sudden or (before.is_biased and most_kw - least_kw <= MAX_ABSENT_ERROR * cap_kw):
+    if is_sudden or (before.is_biased and most_kw - least_kw <= settings.MAX_ABSENT_ERROR * cap_kw):
         error_kw = likely_kw - scale * read_kw  # The range's edge would leave part of a known error.
     weight = fade * before.weight + hours * (read_kw / cap_kw) ** 2
     if is_sudden:
         scale += error_kw * read_kw / max(read_kw, cap_kw / 2) ** 2
     else:
-        scale += error_kw * hours * read_kw / cap_kw**2 / (weight + PRIOR_HOURS)
-    return replace(before, bias=min(1 - 1 / max(scale, 1.0), MOST_BIAS), weight=weight)
+        scale += error_kw * hours * read_kw / cap_kw**2 / (weight + settings.PRIOR_HOURS)
+    return replace(before, bias=min(1 - 1 / max(scale, 1.0), settings.MOST_BIAS), weight=weight)
 
 
 def _outside(kw: float, least_kw: float, most_kw: float) -> float:

@@ -64,10 +64,10 @@ class Group:
 
 
 class Roster:
-    """A feeder's sites as arrays, to be split into the checked farms and the rest."""
+    """A feeder's installed farms as arrays, to be split into the checked farms and the rest."""
 
     def __init__(self, feeder: Feeder) -> None:
-        sites = feeder.sites
+        sites = feeder.installed_sites
         self._index = {site.site_id: index for index, site in enumerate(sites)}
         self._kwh = np.array([site.battery.kwh for site in sites], np.float64)
         self._kw = np.array([site.battery.kw for site in sites], np.float64)
@@ -78,7 +78,7 @@ class Roster:
         self._most_kw = CONNECTION_SLACK * self._import_kw
         self._overruled = self._index.keys() & feeder.overruled
         self.widest_kw = float(connections_kw.sum(1).max(initial=0))  # the most that one farm can move a sum
-        self._cap_kw = feeder.cap_kw
+        self._cap_kw = max(feeder.cap_kw - feeder.uninstalled_kw, 0.0)  # what installed farms can fill
         self.count = len(sites)
         self.kwh = float(self._kwh[self._kw > 0].sum())
         self.batteries = Group(self._kwh, self._kw, self._scale_kw, np.zeros((self.count, DAY_PARTS)))

@@ -2,6 +2,7 @@
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
 from lowmere.feedback.reconciliation import Reconciliation
 from lowmere.grid.arrays import Floats, pack, unpack
@@ -25,26 +26,21 @@ class CheckState(msgspec.Struct, frozen=True):
 
     peaks: dict[str, bytes] = {}  # the last plausible report of each farm
     search_centre: bytes = b""  # the rows of `SearchCentre`; empty before a first sum
-    # Shift x slot: what the design event last added with routines on time, late and early. A slot's values
-    # are dropped when it passes, so each shift is tried again on its new readings in the next three rounds.
-    event_adds_kw: bytes = b""
+    worst_shift: bytes = b""  # by slot, the design event that added most: on time (0), late (1) or early (2)
     misses_kw: bytes = b""  # by slot, how far the draw was above its prediction when that hour last passed
     allowances: tuple[bytes, ...] = ()  # of the last LIMITS_IN_USE limits
-    # The highest fallback allowances of this period of FALLBACK_LIFE and of the one before.
-    period: int = 0
-    fallback_highs: tuple[bytes, bytes] = (_ALL_CLOSED, _ALL_CLOSED)
+    daily_fallbacks: dict[int, bytes] = {}  # the highest of each day whose limits a farm may still hold
     jumps: dict[str, Jump] = {}  # of the last day, by farm
     # Only on a metered feeder.
     bold_centre: bytes = b""  # as `search_centre`, for the bold allowance
     live_rows: bytes = b""  # the arrays of `FeedbackInputs`
     reconciliation: Reconciliation = Reconciliation()
     forecasts_kw: tuple[bytes, ...] = ()  # of the last few sums: mean load and recent rise, by slot
+    uninstalled_load: bytes = b""  # `Uninstalled.measured`
 
-    def event_adds(self) -> Floats:
-        """`event_adds_kw` as an array; infinite where that shift has yet to be tried."""
-        return (
-            unpack(self.event_adds_kw).reshape(-1, DAY) if self.event_adds_kw else np.full((3, DAY), np.inf)
-        )
+    def worst_shifts(self) -> NDArray[np.intp]:
+        """`worst_shift` as an array."""
+        return (unpack(self.worst_shift) if self.worst_shift else np.zeros(DAY)).astype(np.intp)
 
     def recent_allowance(self) -> Floats:
         """The most that a farm which is not in fallback can hold."""
@@ -52,18 +48,17 @@ class CheckState(msgspec.Struct, frozen=True):
 
     def any_allowance(self) -> Floats:
         """The most that any farm can hold, however long it has been silent."""
-        return _highest(*self.allowances, *self.fallback_highs)
+        return _highest(_ALL_CLOSED, *self.allowances, *self.daily_fallbacks.values())
 
     def after(self, limit: SafetyLimits) -> "CheckState":
         """The state once `limit` has been issued."""
-        period, (this, last) = limit.issued // FALLBACK_LIFE, self.fallback_highs
-        if period > self.period:
-            this, last = _ALL_CLOSED, this
+        today, oldest = limit.issued // DAY, (limit.issued - FALLBACK_LIFE) // DAY
+        fallbacks = {day: highest for day, highest in self.daily_fallbacks.items() if day >= oldest}
+        fallbacks[today] = pack(_highest(fallbacks.get(today, _ALL_CLOSED), limit.fallback_allowance))
         return msgspec.structs.replace(
             self,
             allowances=(*self.allowances, limit.allowance)[-LIMITS_IN_USE:],
-            period=max(period, self.period),
-            fallback_highs=(pack(_highest(this, limit.fallback_allowance)), last),
+            daily_fallbacks=fallbacks,
         )
 
 

@@ -24,7 +24,7 @@ from lowmere.protocol.records import Evidence
 
 MAX_PEAK = 1.1  # times the farm's connection: a higher report gets it named
 LOWEST_SHAPE = 0.4
-RESERVE_TERMS = "absent_load_kw", "absent_charging_kw", "other_load_kw", "over_listing_kw"
+RESERVE_TERMS = "absent_load_kw", "absent_charging_kw", "uninstalled_kw", "other_load_kw", "over_listing_kw"
 MARGIN_TERMS = "event_kw", "spread_kw", "miss_kw", "one_off_kw"
 FLOAT32 = 1e-6  # of the cap
 
@@ -34,7 +34,7 @@ class Sums:
 
     def __init__(self, archive: RunData, feeder: Feeder, testimony: Observations, tally: CheckReport) -> None:
         self._archive, self._feeder, self._testimony, self._tally = archive, feeder, testimony, tally
-        self._peaks_kw = {site.site_id: np.zeros(DAY_PARTS) for site in feeder.sites}  # at least
+        self._peaks_kw = {site.site_id: np.zeros(DAY_PARTS) for site in feeder.installed_sites}  # at least
         self._import_kw = {site.site_id: connection_of(site)[0] for site in feeder.sites}
         self._over_listing: set[str] = set()
         self._slack_kw = FLOAT32 * feeder.cap_kw + SLACK_KW
@@ -65,6 +65,7 @@ class Sums:
         self._expect_under(Invariant.WHOLE_FEEDER, round, (summed_kw + told.unchecked_kw) * is_open, cap_kw)
         idle_kw = self._judge_sum(evidence, evidence.policy, summed_kw, found)
         least_kw = self._unchecked_load_kw(evidence, idle_kw) + told.charging_kw
+        least_kw += is_open * self._feeder.uninstalled_kw
         self._expect_under(Invariant.RESERVE, round, least_kw + self._excess_kw(), reserve_kw)
         self._judge_terms(evidence, verdict.terms, summed_kw, reserve_kw)
         self._judge_peak(evidence, summed_kw + reserve_kw, cap_kw)
@@ -278,7 +279,7 @@ def firm_rises_kw(policy: Policy, check: Check, batteries: Iterable[Battery]) ->
     candidates = np.array([unpack(each.allowances.firm) for each in check.candidates])
     rise_kw = rises_kw(unpack(policy.allowances.firm), candidates, batteries)
     is_alike = all(
-        (each.parameters, each.allowances.event) == (policy.parameters, policy.allowances.event)
+        (each.parameters, each.allowances.event.rise) == (policy.parameters, policy.allowances.event.rise)
         for each in check.candidates
     )
     return rise_kw if is_alike and np.isfinite(rise_kw).any(0).all() else None

@@ -11,7 +11,7 @@ import numba
 import numpy as np
 from numba.np.unsafe.ndarray import to_fixed_tuple
 
-from lowmere.control.meter_validator import SOUND, SiteRatings
+from lowmere.control.meter_validator import HUGE_IMPORT, SiteRatings
 from lowmere.control.planner import BatteryParams, Targets
 from lowmere.control.step import NO_SIGNAL, Bounds, StepInputs, turn
 from lowmere.control.tracking import new_states
@@ -153,7 +153,7 @@ def _step(state, row, now_s, level, firm_only):  # type: ignore[no-untyped-def]
     targets, rest = Targets(*rest[:_TARGETS]), rest[_TARGETS:]
     inputs = StepInputs(targets, Bounds(*rest[:_BOUNDS]), BatteryParams(*rest[_BOUNDS:]))
     verdict = turn(state, (now_s, now_s), _figures(row, now_s), ratings, inputs, level, firm_only)
-    _obey(row, state.setpoint_kw, verdict == SOUND)
+    _obey(row, state.setpoint_kw, verdict <= HUGE_IMPORT)
 
 
 @numba.njit(cache=True)

@@ -9,7 +9,7 @@ import math
 from typing import NamedTuple
 
 from lowmere.control.battery_response import BatteryResponse
-from lowmere.control.meter_validator import NEGATIVE, SiteRatings, explain
+from lowmere.control.meter_validator import HUGE_IMPORT, NEGATIVE, SiteRatings, explain
 from lowmere.control.step import IDLE, NO_SIGNAL, Bounds, StepInputs, turn
 from lowmere.control.tracking import highest_load_kw, interval_means, new_states
 from lowmere.grid.arrays import Floats
@@ -113,7 +113,7 @@ class BatteryController:
         state, interval, inputs = self.control_state, int(moment.now_s // INTERVAL_S), IDLE
         given = tuple(map(float, moment)), tuple(map(float, sample[:4])), SiteRatings.of(self.site)
         trial = state.copy()  # The plan needs the interval's means with this sample in them.
-        if not turn(trial, *given, IDLE, NO_SIGNAL, False):
+        if turn(trial, *given, IDLE, NO_SIGNAL, False) <= HUGE_IMPORT:
             mean = interval_means(trial)[-1].mean
             # The mean can be under 0 early in an interval, while a late figure has yet to show a step.
             demand_kw = mean.demand_kw if mean.demand_kw > 0 else highest_load_kw(trial) + sample.solar_kw
@@ -131,4 +131,4 @@ class BatteryController:
         )
         # With the other figures good, the driver's trouble can only be the solar inverter's.
         part = "solar" if sample.trouble and fault == NEGATIVE else "meter"
-        return BatteryCommand({part: doubt}, is_tracked=not verdict)
+        return BatteryCommand({part: doubt}, is_tracked=verdict <= HUGE_IMPORT)
