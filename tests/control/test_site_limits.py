@@ -56,8 +56,8 @@ def test_it_plans_and_trains_as_a_battery_of_its_usable_size():
         farm.history.record(NOW - WEEK - DAY, demand_kw, 0 * demand_kw)
         farm.history.observe(NOW, 20, 0)
         plan = farm.forecast(NOW, stored_kwh, ActiveLimits(STARTING_POLICY, limit(), outlook(), False))
-        lesson = farm.train(STARTING_POLICY, limit(), outlook(), stored_kwh, np.random.default_rng(0))
-        assert plan.import_limit_kw.max() == 35 and lesson.reward > 0
+        lesson = farm.train(STARTING_POLICY, outlook(), stored_kwh)
+        assert plan.import_limit_kw.max() == 35 and any(lesson.step)
         results.append((list(plan.battery_kw), lesson))
     assert results[0] == results[1]
 

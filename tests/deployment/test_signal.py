@@ -18,7 +18,7 @@ from msgspec.structs import replace
 from lowmere.client.connection import dialler
 from lowmere.client.meter_session import MeterSession
 from lowmere.clock import INTERVAL_S, WallClock
-from lowmere.coordinator.lease import LEASE_S
+from lowmere.coordinator.signal_sender import LEASE_S
 from lowmere.farm.config import read_farm_config
 from lowmere.farm.database import FarmDatabase
 from lowmere.farm.round_client import RoundClient
@@ -167,11 +167,9 @@ async def test_a_withheld_signal_lapses_and_no_replay_or_forgery_revives_it(tmp_
         late = farm.signals[held]  # which it has never been given
         await asyncio.sleep(late.issued_s + LIFE_S + 0.01 - uptime_s())
         assert not any(farm.is_told(each) for each in farm.signals[: held + 1])
-        fresh, key = (
-            farm.signals[-1],
-            Ed25519PrivateKey.from_private_bytes(
-                scene.coop.keys.of_replica(scene.coop.servers[0].name, 1).signing
-            ),
+        fresh = farm.signals[-1]
+        key = Ed25519PrivateKey.from_private_bytes(
+            scene.coop.keys.of_replica(scene.coop.servers[0].name, 1).signing
         )
         forgeries = [
             replace(late, issued_s=fresh.issued_s),

@@ -8,8 +8,9 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from lowmere.grid.arrays import unpack
 from lowmere.grid.site import DAY
+from lowmere.learning.parameters import MAX_STEP
 from lowmere.learning.rules import rule_names
-from lowmere.learning.update import MAX_STEP, flaw
+from lowmere.learning.update import flaw
 from lowmere.protocol.codec import Malformed, decode, encode
 from lowmere.protocol.farm.state import SiteReading
 from lowmere.protocol.merge import CheckedMerge

@@ -7,8 +7,9 @@ from msgspec.structs import replace
 from lowmere.grid.arrays import pack, unpack
 from lowmere.grid.site import DAY, Battery, Feeder, Site, stored_after
 from lowmere.grid.tariff import RoundInputs
+from lowmere.learning.parameters import MAX_STEP, PARAMETERS
 from lowmere.learning.rules import rule_names
-from lowmere.learning.update import MAX_STEP, LocalUpdate
+from lowmere.learning.update import LocalUpdate
 from lowmere.limits.scales import CLOSED
 from lowmere.limits.state import load_state
 from lowmere.protocol.merge import CheckedMerge
@@ -57,10 +58,7 @@ class World:
 
     def contributions(self, farms):
         outlook = self.outlook()
-        return {
-            self.ids[i]: self.farms[i].train(*self.held[i][:2], outlook, self.stored_kwh[i], self.rng)
-            for i in farms
-        }
+        return {self.ids[i]: self.farms[i].train(self.held[i][0], outlook, self.stored_kwh[i]) for i in farms}
 
     def check(self, farms):
         outlook = self.outlook()
@@ -112,7 +110,7 @@ def test_it_publishes_and_uses_most_of_the_cap(rule):
     world = World(rule=rule).run(HOURS)
     world.assert_safe_and_still_charging()
     assert all(decision.policy for decision in world.decisions)
-    assert world.draw_kw()[-DAY:].max() > 0.9 * world.cap_kw
+    assert world.draw_kw()[-DAY:].max() > 0.85 * world.cap_kw  # The one-off term keeps 3.5 of 24 peaks.
     assert unpack(world.active.parameters).any() == (rule == "default")
 
 
@@ -220,7 +218,7 @@ def test_an_implausible_sum_refuses_tightens_and_raises_an_alarm(spoil):
 def test_order_makes_no_difference_and_a_liar_is_bounded(rule):
     world = World(rule=rule)
     honest = world.contributions(range(24))
-    lying = honest | {"003": LocalUpdate(pack([1e30] * 6), 1e308, -1e308, pack([1e30] * 6))}
+    lying = honest | {"003": LocalUpdate(pack([1e30] * len(PARAMETERS)), 1e308, -1e308, pack([1e30] * 6))}
     first, second, backwards = (
         world.merge.propose(b"", STARTING_POLICY, world.outlook(), contributions)
         for contributions in (honest, lying, dict(reversed(lying.items())))

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from lowmere.grid.arrays import pack, unpack
 from lowmere.grid.site import DAY, Battery, Feeder, Site
 from lowmere.grid.tariff import RoundInputs
+from lowmere.lab.checker.claims import UNLEARNED
 from lowmere.lab.checker.meter import SiteTraces
 from lowmere.lab.fleet.folder import HISTORY
 from lowmere.lab.fleet.synthetic import generate
@@ -14,7 +15,7 @@ from lowmere.limits.check import CapCheck
 from lowmere.limits.peaks import reported_peaks_kw
 from lowmere.limits.scales import CLOSED, DAY_PARTS, OPEN
 from lowmere.limits.search import SearchCentre
-from lowmere.limits.state import CheckState, dump_state
+from lowmere.limits.state import CheckState, dump_state, load_state
 from lowmere.protocol.farm.local import StandaloneFarm, check_vector
 from lowmere.protocol.policy import STARTING_POLICY, sum_layout
 
@@ -38,7 +39,8 @@ def last_check(absent, bold_noise=0.0, jump=0.0):
 
     cap_check, state = CapCheck(feeder, noise_kw=0.0), b""
     for round in range(1, ROUNDS + 1):
-        trial = cap_check.propose(state, outlook, peaks)
+        # They have only just gone missing, so they are not listed as cut off, and may use the bold allowance.
+        trial = cap_check.propose(dump_state(replace(load_state(state), sums_missed={})), outlook, peaks)
         candidates = [replace(STARTING_POLICY, allowances=each) for each in trial.candidates]
         summed_kw = sum(check_vector(farms[site_id], candidates, outlook) for site_id in checked)
         sections, jump_kw = sum_layout(candidates).unpack(summed_kw), jump * feeder.cap_kw * (round == ROUNDS)
@@ -49,7 +51,7 @@ def last_check(absent, bold_noise=0.0, jump=0.0):
         )
     bold = unpack(limit.bold_allowance)
     true_kw = (
-        sum(SiteTraces(fleet, site_id).bold_cases_kw(now, bold[None])[0] for site_id in site_ids)
+        sum(SiteTraces(fleet, site_id).bold_cases_kw(now, bold[None], UNLEARNED)[0] for site_id in site_ids)
         for site_ids in (checked, unchecked)
     )
     return bold, unpack(limit.allowance), result, *true_kw

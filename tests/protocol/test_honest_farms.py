@@ -21,7 +21,8 @@ def test_a_farm_whose_battery_gives_no_charge_reading_still_sends_a_sound_update
     farm = StandaloneFarm.of(Site("farm", 50.0, Battery(40.0, 20.0, 0.95, 0.01)))
     farm.history.record(0, np.full(now + 1, 10.0), np.zeros(now + 1))
     outlook = RoundInputs(now, now - DAY, pack(ones), pack(0 * ones), 500.0, pack(np.full(DAY, 500.0)))
-    update = local_update(farm, STARTING_POLICY, None, outlook, math.nan, np.random.default_rng(0))
+    farm.stored_kwh = math.nan
+    update = local_update(farm, STARTING_POLICY, outlook)
     assert flaw(update) is None
     assert update.peaks
 

@@ -16,7 +16,7 @@ from lowmere.clock import Clock
 from lowmere.farm.database import ENOUGH_S, FarmDatabase, IntervalRecord, SentMessage
 from lowmere.grid.arrays import Floats, unpack
 from lowmere.grid.history import KEPT
-from lowmere.learning.update import PARAMETERS
+from lowmere.learning.parameters import PARAMETERS
 from lowmere.protocol.codec import encode
 from lowmere.protocol.messages import (
     FromFarm,
@@ -31,7 +31,7 @@ from lowmere.protocol.messages import (
 
 log = logging.getLogger(__name__)
 
-WRITE_S = 180.0  # Seldom, for an SD card's sake; yet after a power cut an interval still has enough.
+WRITE_S = 180.0  # Seldom, to spare an SD card; but a power cut still leaves an interval ENOUGH_S of samples.
 SEND_WAIT_S = 0.5  # for a message's record to reach the disk
 MOST_UNWRITTEN = 20_000  # entries, and messages
 

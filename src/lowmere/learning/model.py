@@ -1,103 +1,47 @@
-"""What the farms learn together: how to plan a battery, and how much of the cap to claim."""
+"""The interface of a model: what the farms learn together, for any number of parameters.
 
-from typing import Protocol
+A model has two blocks of parameters, which start at zero and stay within [-1, 1]. One corrects the demand
+forecast, and the other shapes the farm's claim on the cap. Arrays are for the DAY intervals after `week`.
+"""
 
-import numpy as np
+from typing import NamedTuple, Protocol
 
-from lowmere.control.forecast import scenarios
-from lowmere.control.planner import BatteryParams, Plan, PlanInputs, marginal_values
-from lowmere.grid.arrays import Floats, unpack
-from lowmere.grid.history import WEEK_DAYS, Week
-from lowmere.grid.site import DAY, INTERVALS_PER_HOUR, Site
-from lowmere.learning.training import spsa_update
-from lowmere.learning.update import INITIAL_PARAMETERS, LocalUpdate
+from lowmere.grid.arrays import Floats
+from lowmere.grid.history import Week
+from lowmere.grid.site import Site
 
-SHIFTABLE = 0.55  # of a day's demand: what falls in hours dear enough to be worth serving from the battery
-LEAST_CLAIM = 0.6  # of the battery: with two price peaks a day, even the sunniest farm needs the grid
+
+class Claim(NamedTuple):
+    """A farm's part in `import limit = baseline - given_up_kw + allowance * kwh`, by interval.
+
+    It is held to 0 <= kwh <= the battery's and 0 <= given_up_kw, so public figures bound an absent farm.
+    """
+
+    kwh: Floats
+    given_up_kw: Floats
 
 
 class Model(Protocol):
-    """A farm's planner and its training. Whatever it returns, the battery stays within its envelope."""
+    """A demand forecast and a claim, with their gradients. Each method gets only its own block."""
 
-    initial: Floats  # the parameters of version 0
+    forecast_names: tuple[str, ...]
+    claim_names: tuple[str, ...]
+    statistic_count: int
 
-    def train(
-        self,
-        parameters: Floats,
-        site: Site,
-        before: Week,
-        week: Week,
-        inputs: PlanInputs,
-        stored_kwh: float,
-        rng: np.random.Generator,
-    ) -> LocalUpdate:
-        """One local update, with no peaks.
+    def statistics(self, site: Site, before: Week, week: Week) -> Floats:
+        """Fractions from 0 to 1, whose means over the fleet the secure sum gives the other methods.
 
-        `before` is the week before yesterday, `week` ends with yesterday, and `inputs` cover yesterday
-        and today. `stored_kwh` is what is stored above the backup.
+        `before` is the week that ended a day before `week`.
         """
 
-    def plan(
-        self,
-        parameters: Floats,
-        site: Site,
-        week: Week,
-        reading: tuple[float, float] | None,
-        inputs: PlanInputs,
-        steps: int,
-    ) -> Plan:
-        """The coming day's plan, with values for its first `steps` intervals.
+    def demand_kw(self, parameters: Floats, means: Floats, week: Week, now_kw: float) -> Floats:
+        """Scenarios of demand, as scenario x interval, given the present reading and the latest `means`."""
 
-        `reading` is the present demand and solar in kW. With None, the past days are taken as they were.
-        """
+    def forecast_gradient(self, parameters: Floats, means: Floats, before: Week, day_kw: Floats) -> Floats:
+        """The direction that most cuts the error in forecasting `day_kw`, which followed `before`."""
 
-    def claim(self, parameters: Floats, site: Site, week: Week) -> Floats:
-        """The kWh a day that the farm asks to shift, for each of the DAY intervals after `week`.
+    def claim(self, parameters: Floats, usual: Floats, site: Site, week: Week) -> Claim:
+        """The claim, given the `usual` fleet means. An interval's must not change from check to dispatch."""
 
-        An interval's claim must be no higher at dispatch than at the check, up to a day earlier.
-        """
-
-
-class ScenarioPlanner:
-    """The planner of `control/`, with the six PARAMETERS trained by SPSA, and a claim that is not learned."""
-
-    initial = unpack(INITIAL_PARAMETERS)
-
-    def train(
-        self,
-        parameters: Floats,
-        site: Site,
-        before: Week,
-        week: Week,
-        inputs: PlanInputs,
-        stored_kwh: float,
-        rng: np.random.Generator,
-    ) -> LocalUpdate:
-        return spsa_update(
-            before, week, inputs, BatteryParams.of(site), site.share_kw, parameters, stored_kwh, rng
-        )
-
-    def plan(
-        self,
-        parameters: Floats,
-        site: Site,
-        week: Week,
-        reading: tuple[float, float] | None,
-        inputs: PlanInputs,
-        steps: int,
-    ) -> Plan:
-        if reading is None:
-            net_kw = week.demand_kw - week.solar_kw
-        else:
-            net_kw = scenarios(week.demand_kw, week.solar_kw, *reading, parameters)
-        return Plan(net_kw, inputs, marginal_values(net_kw, inputs, BatteryParams.of(site), steps))
-
-    def claim(self, parameters: Floats, site: Site, week: Week) -> Floats:
-        """The shiftable energy: SHIFTABLE * demand - solar in kWh a day, and at least LEAST_CLAIM.
-
-        For interval t it is the mean of the six days from t - 7 days up to t - 1 day, so it is the same at
-        the check and at dispatch, and no other farm can move it.
-        """
-        so_far_kwh = np.append(0, (SHIFTABLE * week.demand_kw - week.solar_kw).cumsum()) / INTERVALS_PER_HOUR
-        daily_kwh: Floats = (so_far_kwh[-DAY - 1 : -1] - so_far_kwh[:DAY]) / (WEEK_DAYS - 1)
-        return np.maximum(daily_kwh, LEAST_CLAIM * site.battery.kwh)
+    def claim_slopes(self, parameters: Floats, usual: Floats, site: Site, week: Week) -> Claim:
+        """The derivatives of `claim`, each as interval x parameter."""

@@ -19,7 +19,7 @@ from lowmere.grid.site import DAY, INTERVALS_PER_HOUR, Feeder
 from lowmere.grid.tariff import RoundInputs, caps_kw
 from lowmere.limits import alarms, search, settings
 from lowmere.limits.envelope import Allowances, DesignEvent, SafetyLimits
-from lowmere.limits.fallback import with_fallback
+from lowmere.limits.fallback import site_tag, with_fallback
 from lowmere.limits.fleet_bounds import Group, Roster
 from lowmere.limits.for_feedback import farms_draw, live_rows
 from lowmere.limits.inequality import CheckedAllowance, Terms, highest_safe
@@ -27,7 +27,7 @@ from lowmere.limits.peaks import MOST_ROUNDED_DOWN
 from lowmere.limits.reserve import absent_terms, highest_within, load_shape, stale_charging_kw
 from lowmere.limits.safety_limits import required_discharge, share_scale
 from lowmere.limits.scales import CLOSED, OPEN
-from lowmere.limits.state import CheckState, dump_state, load_state
+from lowmere.limits.state import CUT_OFF_AFTER, MOST_CUT_OFF, CheckState, dump_state, load_state
 from lowmere.limits.uninstalled import Uninstalled
 from lowmere.limits.worst_case import CheckVector, check_layout, read_check_vector
 from lowmere.secagg.layout import SumLayout
@@ -57,13 +57,15 @@ class CheckResult(msgspec.Struct, frozen=True):
     terms: dict[str, bytes] = {}
     bold_terms: dict[str, bytes] = {}
     safety: float = 1.0  # the feeder's, by which the margin was multiplied
+    allowance: bytes = b""  # the firm one that `terms` are for. `bold_terms` are for the safety limits'.
+    tightest_slot: int = 0  # that `checked_peak_kw` is in
 
 
 class CandidateSet(NamedTuple):
     """The allowances that one round checks."""
 
-    # The rule's own if any, the line search, and last no charging. On a metered feeder each point of the
-    # line search has a bold allowance too, from a search of its own.
+    # The rule's own if any, the line search, and last no charging. On a metered feeder each of the last
+    # four has a bold allowance too, from a search of its own.
     candidates: tuple[Allowances, ...]
     offered: int  # how many of them, from the first, the rule would publish
     state: bytes
@@ -89,6 +91,7 @@ class _Sum(NamedTuple):
     values: CheckVector
     checked: Group
     absent: Group
+    fallback: Floats | float = OPEN  # the most that this outcome's fallback allowance will be
 
 
 class CapCheck:
@@ -132,7 +135,7 @@ class CapCheck:
         bold = [b""] * len(rows)
         if self._feeder.metered:
             expected = self._expected(known.bold_centre or known.search_centre, before, known, cap_kw)
-            bold[_SEARCH] = map(pack, search.bold_points(expected, cap_kw, batteries))
+            bold[_SEARCH.start :] = map(pack, search.bold_points(expected, cap_kw, batteries))
         events = [self._design_event(known.worst_shifts())] * len(rows)
         events[_RIVAL] = self._design_event(_rival_shifts(known, outlook.now))
         candidates = tuple(map(Allowances, map(pack, rows), bold, events))
@@ -175,21 +178,27 @@ class CapCheck:
         """The state once the store has lost outcomes: farms may then hold any safety limits."""
         fallback = self._feeder.lowest_cap_kw / max(self._roster.kwh, 1.0)
         lost = SafetyLimits(outlook.now, pack(np.full(DAY, OPEN)), pack(np.full(DAY, fallback)), b"", b"")
-        return dump_state(load_state(state).after(lost))
+        return dump_state(replace(load_state(state), sums_missed={}).after(lost))
 
     # The terms.
 
     def _terms(self, tried: Floats, draw_kw: Floats, summed: _Sum, state: CheckState) -> Terms:
         """The terms that firm and bold share: the sum, the reserve, and absent farms' margin."""
-        values, checked, absent = summed
+        values, checked, absent, _ = summed
         shape = load_shape(values.draw_kw[-1], absent.count / max(self._roster.count, 1))
         terms = absent_terms(
             absent, tried, state.any_allowance(), self._feeder.design_rise, self._shift, shape
         )
         stale_kw = stale_charging_kw(checked, tried, state.recent_allowance())
+        # The last outcome listed these too, and any older one leaves a farm only its fallback.
+        cut_off = self._roster.batteries_of(state.having_missed(CUT_OFF_AFTER + 1))
+        unusable_kw = cut_off.charging_kw(np.maximum(tried, state.any_allowance()))
+        unusable_kw -= cut_off.charging_kw(
+            np.maximum(np.minimum(tried, summed.fallback), state.any_fallback())
+        )
         return terms._replace(
             summed_kw=draw_kw,
-            absent_charging_kw=terms.absent_charging_kw + stale_kw,
+            absent_charging_kw=terms.absent_charging_kw + stale_kw - unusable_kw,
             other_load_kw=terms.other_load_kw + state.reconciliation.other_load_kw(),
             over_listing_kw=terms.over_listing_kw + checked.over_listing.excess_kw(MOST_ROUNDED_DOWN),
         )
@@ -198,7 +207,7 @@ class CapCheck:
         self, tried: Floats, adds_kw: Floats, summed: _Sum, state: CheckState, now: int
     ) -> CheckedAllowance:
         """Each firm candidate with all its terms. `adds_kw` is what the design event adds to the sum."""
-        values, checked, absent = summed
+        values, checked, absent, _ = summed
         terms, is_open = self._terms(tried, values.draw_kw, summed, state), tried > CLOSED
         unlisted_kw = checked.over_listing.excess_kw
         event_kw = adds_kw.clip(0) + highest_within(
@@ -210,7 +219,7 @@ class CapCheck:
             event_kw=terms.event_kw + is_open * event_kw,
             spread_kw=np.hypot(terms.spread_kw, is_open * spread_kw),
             miss_kw=is_open * _miss_kw(state, now),
-            one_off_kw=is_open * _one_off_kw(checked, absent),
+            one_off_kw=is_open * self._one_off_kw(checked, absent),
         )
         return CheckedAllowance(
             tried, self._uninstalled(state).in_firm(terms, is_open, self._feeder.design_rise)
@@ -222,7 +231,7 @@ class CapCheck:
         They may store all their sun, and a fallback may leave too little charging to absorb any of the
         design event, or of their spread.
         """
-        values, checked, _ = summed
+        values, checked, *_ = summed
         load_kw = np.maximum(values.expected_load_kw(now), values.demand_kw)
         unabsorbed = values._replace(
             draw_kw=np.array([load_kw, values.draw_kw[-1]]),
@@ -237,6 +246,13 @@ class CapCheck:
             .terms
         )
         return terms._replace(absent_charging_kw=np.zeros(DAY))
+
+    def _one_off_kw(self, checked: Group, absent: Group) -> Floats:
+        """The term for a load that the week never showed, or that one farm hides: a few farms' peaks."""
+        average_kw = (checked.peak_kw + absent.peak_kw).max() / max(checked.count + absent.count, 1)
+        return np.full(
+            DAY, max(settings.ONE_OFF_FARMS * average_kw, settings.LEAST_ONE_OFF * self._feeder.cap_kw)
+        )
 
     def _uninstalled(self, state: CheckState) -> Uninstalled:
         return self._listed_uninstalled._replace(measured=state.uninstalled_load)
@@ -269,10 +285,16 @@ class CapCheck:
         metering: Metering,
     ) -> CheckDecision:
         """Each slot is checked by itself. If nothing that the rule offered passes in one, it is refused."""
-        cap_kw, safety, (values, checked, absent) = caps_kw(outlook), self._feeder.safety, summed
+        cap_kw, safety, (values, checked, absent, _) = caps_kw(outlook), self._feeder.safety, summed
         tried = np.array([unpack(candidate.firm) for candidate in trial.candidates])
-        adds_kw = values.event_adds_kw()
+        adds_kw = values.event_adds_kw() - self._noise_kw  # The summed draw is already higher by that.
         adds_kw[[_TOP, _RIVAL]] = adds_kw[[_TOP, _RIVAL]].max(0)
+        all_cut_off = self._fallback_terms(summed, state, outlook.now)
+        summed = summed._replace(
+            fallback=unpack(
+                self._limit(outlook, np.full(DAY, OPEN), all_cut_off, np.zeros(DAY)).fallback_allowance
+            )
+        )
         candidates = self._firm_candidates(tried, adds_kw, summed, state, outlook.now)
         firm = offered = highest_safe(candidates, cap_kw, safety, checked.kwh, absent.kwh)
         if trial.offered < len(trial.candidates):
@@ -292,11 +314,11 @@ class CapCheck:
 
         guessed = idle._replace(absent_load_kw=idle.absent_load_kw + absent.hidden_kw)
         discharge = required_discharge(cap_kw, load_kw, guessed, checked.kwh)
-        limit = self._limit(
-            outlook, firm.allowance, self._fallback_terms(summed, state, outlook.now), discharge
-        )
+        limit = self._limit(outlook, firm.allowance, all_cut_off, discharge)
+        tags = [site_tag(site_id) for site_id in state.having_missed(CUT_OFF_AFTER)]
+        limit = replace(limit, cut_off=np.array(tags, "<u4").tobytes())
         limit = replace(limit, bold_allowance=pack(bold.allowance)) if bold else limit
-        state_after, result = dump_state(state.after(limit)), _result(offered.terms, bold, cap_kw, safety)
+        state_after, result = dump_state(state.after(limit)), _result(offered, bold, cap_kw, safety)
         if (offered.terms.total_kw(safety) <= cap_kw).all():
             passed = replace(trial.candidates[0], firm=pack(offered.allowance), bold=limit.bold_allowance)
             return CheckDecision(passed, limit, state_after, result)
@@ -306,6 +328,7 @@ class CapCheck:
     def _without_a_sum(self, state: CheckState, outlook: RoundInputs, doubt: Alarm | None) -> CheckDecision:
         """A refusal, whose limit keeps the inequality with every farm absent and at its peak."""
         cap_kw, safety, held = caps_kw(outlook), self._feeder.safety, state.any_allowance()
+        state = replace(state, sums_missed={})  # This outcome lists nobody as cut off.
         nobody, everyone = self._roster.split(state.peaks, ())
 
         def terms_at(allowance: Floats) -> Terms:
@@ -314,7 +337,7 @@ class CapCheck:
             return terms._replace(
                 other_load_kw=terms.other_load_kw + state.reconciliation.other_load_kw(),
                 miss_kw=(allowance > CLOSED) * _miss_kw(state, outlook.now),
-                one_off_kw=(allowance > CLOSED) * _one_off_kw(nobody, everyone),
+                one_off_kw=(allowance > CLOSED) * self._one_off_kw(nobody, everyone),
             )
 
         candidates = CheckedAllowance(_OPEN_AND_CLOSED, terms_at(_OPEN_AND_CLOSED))
@@ -330,7 +353,7 @@ class CapCheck:
         limit = self._limit(outlook, safe, candidates.at(0).terms, discharge)
         reported, _ = self._roster.split(state.peaks, state.peaks)
         result = replace(
-            _result(terms_at(safe), None, cap_kw, safety),
+            _result(CheckedAllowance(safe, terms_at(safe)), None, cap_kw, safety),
             reason=doubt.text if doubt else "no sum could be had",
             summed_kw=b"",
             alarms=((doubt,) if doubt else ()) + alarms.unchecked_alarms(reported.peak_kw, outlook),
@@ -348,12 +371,16 @@ class CapCheck:
         self, state: CheckState, outlook: RoundInputs, summed: _Sum, ids: Sequence[str], metering: Metering
     ) -> CheckState:
         """The state with what this sum shows of the last hour's miss, the design event and the meters."""
-        (values, checked, absent), now = summed, outlook.now
+        (values, checked, absent, _), now = summed, outlook.now
         misses_kw = unpack(state.misses_kw) if state.misses_kw else np.zeros(DAY)
         misses_kw[slots_from(now)[-INTERVALS_PER_HOUR:]] = max(values.miss_kw(now) - self._noise_kw, 0.0)
         adds_kw = values.event_adds_kw()
         worst = np.where(adds_kw[_RIVAL] > adds_kw[_TOP], _rival_shifts(state, now), state.worst_shifts())
         state = replace(state, misses_kw=pack(misses_kw), worst_shift=pack(worst))
+        missing = sorted(self._roster.missing_from(ids), key=lambda i: -state.sums_missed.get(i, 0))
+        state = replace(
+            state, sums_missed={i: state.sums_missed.get(i, 0) + 1 for i in missing[:MOST_CUT_OFF]}
+        )
         unreported, _ = self._roster.split(state.peaks, [i for i in ids if i not in state.peaks])
         state = alarms.with_forecast(state, values, now, unreported.scale_kw, self._noise_kw)
         if not len(values.last_hour_kw) or not metering.is_in_the_sum:
@@ -402,13 +429,10 @@ def _miss_kw(state: CheckState, now: int) -> Floats:
     return misses_kw
 
 
-def _one_off_kw(checked: Group, absent: Group) -> Floats:
-    """The term for a load that the week never showed: a few average farms' peaks."""
-    average_kw = (checked.peak_kw + absent.peak_kw).max() / max(checked.count + absent.count, 1)
-    return np.full(DAY, settings.ONE_OFF_FARMS * average_kw)
-
-
-def _result(firm: Terms, bold: CheckedAllowance | None, cap_kw: Floats, safety: float) -> CheckResult:
+def _result(
+    offered: CheckedAllowance, bold: CheckedAllowance | None, cap_kw: Floats, safety: float
+) -> CheckResult:
+    allowance, firm = offered
     total_kw = firm_kw = firm.total_kw(safety)
     if bold:
         total_kw = np.maximum(firm_kw, bold.terms.total_kw(safety))
@@ -419,6 +443,7 @@ def _result(firm: Terms, bold: CheckedAllowance | None, cap_kw: Floats, safety: 
     reason = f"{side}: {peak_kw:.0f} of {slot_cap_kw:.0f} kW at {alarms.slot_in_words(slot)}"
     parts = pack(firm.summed_kw), pack(firm_kw - firm.summed_kw)
     result = CheckResult(reason, peak_kw, slot_cap_kw, *parts, (), terms=firm.stored(), safety=safety)
+    result = replace(result, allowance=pack(allowance), tightest_slot=slot)
     if not bold:
         return result
     return replace(

@@ -50,6 +50,9 @@ class SafetyLimits(msgspec.Struct, frozen=True):
     bold_allowance: bytes = b""  # as `allowance`, for the version's bold one; empty if it is the same
     fallback_slope: bytes = b""  # by how much `fallback_allowance` falls if the feeder's load doubles
     fallback_life: int = FALLBACK_LIFE  # intervals; fewer if a deep cut has been announced
+    # In a refusal, the claim's parameters and the fleet's usual means that were checked with these.
+    checked_claim: tuple[bytes, bytes] | None = None
+    cut_off: bytes = b""  # the `site_tag` of each farm that must keep to its fallback even if it hears this
 
 
 class OperatingEnvelope(NamedTuple):
@@ -84,12 +87,12 @@ def envelope_for(
             np.full(DAY, -np.inf), np.full(DAY, -np.inf), share_kw, discharge, back_off_from_kw(week)
         )
     allowance = np.minimum(unpack(allowances.firm), unpack(limits.allowance))[slots]
-    open_kw = _open_limits_kw(site, week, claim_kwh, allowance)
+    open_kw = open_limits_kw(site, week, claim_kwh, allowance)
     firm_kw = bold_kw = np.minimum(open_kw, np.minimum(share_kw, site.import_kw))
     unused_kw = open_kw.clip(0) - firm_kw.clip(0)  # Backing off takes this first.
     if allowances.bold and limits.bold_allowance and not fallback:
         bold = np.minimum(unpack(allowances.bold), unpack(limits.bold_allowance))[slots]
-        bold_kw = np.maximum(firm_kw, _open_limits_kw(site, week, claim_kwh, bold).clip(max=site.import_kw))
+        bold_kw = np.maximum(firm_kw, open_limits_kw(site, week, claim_kwh, bold).clip(max=site.import_kw))
     return OperatingEnvelope(firm_kw, bold_kw, share_kw, discharge, back_off_from_kw(week) + unused_kw)
 
 
@@ -127,7 +130,8 @@ def bounded_claim_kwh(site: Site, claim_kwh: Floats) -> Floats:
     return np.fmin(np.fmax(claim_kwh, 0.0), site.battery.kwh)
 
 
-def _open_limits_kw(site: Site, week: Week, claim_kwh: Floats, allowance: Floats) -> Floats:
+def open_limits_kw(site: Site, week: Week, claim_kwh: Floats, allowance: Floats) -> Floats:
+    """By interval, the import limit under an allowance, before it is cut to the connection."""
     # The check counts no export in an open slot, so storing one's own surplus costs it nothing.
     open_kw = (baseline_kw(site, week) + allowance * bounded_claim_kwh(site, claim_kwh)).clip(0)
     return np.where(allowance > CLOSED, open_kw, -np.inf)

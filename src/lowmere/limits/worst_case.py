@@ -16,7 +16,7 @@ from lowmere.grid.arrays import Floats, slots_from, unpack
 from lowmere.grid.history import WEEK, WEEK_DAYS, Week
 from lowmere.grid.site import DAY, INTERVALS_PER_HOUR, Site
 from lowmere.limits import settings
-from lowmere.limits.envelope import Allowances, back_off_from_kw, baseline_kw, bounded_claim_kwh
+from lowmere.limits.envelope import Allowances, DesignEvent, back_off_from_kw, baseline_kw, bounded_claim_kwh
 from lowmere.limits.load_jumps import demand_after_jumps
 from lowmere.limits.scales import CLOSED
 from lowmere.secagg.layout import SumLayout
@@ -137,6 +137,27 @@ def worst_case_draw(
         "recent_draw_kw": days_kw[0, -1, -INTERVALS_PER_HOUR:].mean(),
         "bold_kw": by_slot(_draws_kw(load_kw, none, bold_kw, kw).mean(1)),
     }
+
+
+def draw_slopes(
+    site: Site, week: Week, now: int, limit_kw: Floats, event: DesignEvent | None, w: float
+) -> Floats:
+    """By interval, the kW that one more kW of import limit adds to the checked draw.
+
+    That is the part of the days on which the limit is what stops the battery. A firm limit is also checked
+    in its design `event`, which then counts for half.
+    """
+
+    def stopped(room_kw: Floats) -> Floats:
+        part: Floats = ((room_kw >= 0) & (room_kw < site.battery.kw)).sum(0) / WEEK_DAYS
+        return part
+
+    usual = stopped(limit_kw - week.demand_kw + week.solar_kw)
+    if event is None:
+        return usual
+    moved = _READINGS + unpack(event.shifts)[slots_from(now)].astype(np.intp)
+    moved_kw = (1 + event.rise) * week.demand_kw.take(moved, mode="wrap")
+    return (1 - w) * usual + w * stopped(limit_kw - (moved_kw - back_off_from_kw(week)).clip(0) - moved_kw)
 
 
 @numba.njit(cache=True)

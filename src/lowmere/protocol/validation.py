@@ -11,7 +11,9 @@ import numpy as np
 from lowmere.grid.site import DAY, INTERVALS_PER_HOUR, MAX_AMOUNT, MAX_DESIGN_RISE, MAX_DESIGN_SHIFT_H
 from lowmere.grid.tariff import HORIZON, PRICE_HISTORY, RoundInputs
 from lowmere.grid.time import INTERVAL_S
-from lowmere.learning.update import PARAMETERS
+from lowmere.learning.parameters import MODEL, PARAMETERS
+from lowmere.learning.price import MOST_PRICE
+from lowmere.learning.strategies.strategy import MAX_STATE
 from lowmere.limits.scales import CLOSED, OPEN
 from lowmere.protocol.codec import Malformed
 from lowmere.protocol.messages import Check, Open
@@ -79,6 +81,9 @@ def validate_outcome(outcome: Outcome, timetable: Timetable) -> None:
         _require_row("limit.bold_allowance", limit.bold_allowance, CLOSED, OPEN)
     if limit.fallback_slope:
         _require_row("limit.fallback_slope", limit.fallback_slope, 0, MAX_AMOUNT)
+    if limit.checked_claim:
+        _require_row("limit.checked_claim", limit.checked_claim[0], -1, 1, len(MODEL.claim_names))
+        _validate_means("limit.checked_claim", limit.checked_claim[1])
     _validate_policy(outcome.policy)
 
 
@@ -93,13 +98,22 @@ def validate_round(round: int, timetable: Timetable, now_s: float) -> None:
 
 def _validate_policy(policy: Policy) -> None:
     _require_row("policy.parameters", policy.parameters, -1, 1, len(PARAMETERS))
-    _require_between("len(policy.price)", len(policy.price), 0, 0)
+    _require_between("len(policy.rule_state)", len(policy.rule_state), 0, 4 * MAX_STATE)
+    if policy.price:
+        _require_row("policy.price", policy.price, 0, MOST_PRICE)
+    _validate_means("policy.means", policy.means)
+    _validate_means("policy.usual_means", policy.usual_means)
     _require_row("policy.allowances.firm", policy.allowances.firm, CLOSED, OPEN)
     event, most_shift = policy.allowances.event, MAX_DESIGN_SHIFT_H * INTERVALS_PER_HOUR
     _require_between("policy.allowances.event.rise", event.rise, 0, MAX_DESIGN_RISE)
     _require_row("policy.allowances.event.shifts", event.shifts, -most_shift, most_shift)
     if policy.allowances.bold:
         _require_row("policy.allowances.bold", policy.allowances.bold, CLOSED, OPEN)
+
+
+def _validate_means(field: str, means: bytes) -> None:
+    if means:
+        _require_row(field, means, 0, 1, MODEL.statistic_count)
 
 
 def _require_within_round(field: str, interval: int, round: int, timetable: Timetable) -> None:

@@ -4,14 +4,14 @@ import { sparkline, trendChart } from "./charts.js";
 import { h, roomIn, show } from "./dom.js";
 import { count, twoPlaces, whole } from "./format.js";
 
-const RECENT = 24; // rounds: a whole day of hourly ones, since the reward follows the time of day
+const RECENT = 24; // rounds: a whole day of hourly ones, since the price follows the time of day
 const STEADY = 0.05; // half the largest step that one round may take
-const LABELS_PX = 154; // beside each sparkline
+const SHOWN = 6; // parameters
+const LABELS_PX = 202; // beside each sparkline
 
 export function showLearning({ feeder, rounds }) {
-  const rewarded = rounds.filter((each) => each.updates_counted);
-  showAnswer(feeder, rounds.slice(0, RECENT), rewarded);
-  showSignals(rounds.filter((each) => each.parameters).toReversed(), rewarded.toReversed());
+  showAnswer(feeder, rounds.slice(0, RECENT));
+  showSignals(rounds.filter((each) => each.parameters).toReversed());
 }
 
 /** The furthest that any one parameter has come. Going to and fro doesn't count. */
@@ -30,11 +30,9 @@ function verdict({ orders, owner, overdue, clock_problem, awaits_farms }, recent
   return ["good", movement(published) < STEADY ? "Running, and steady" : "Running, and adjusting"];
 }
 
-function showAnswer(feeder, recent, rewarded) {
+function showAnswer(feeder, recent) {
   const published = recent.filter((each) => each.parameters);
   const [level, words] = verdict(feeder, recent, published);
-  const mean = (some) => (some.reduce((sum, each) => sum + each.median_reward, 0) / some.length).toFixed(3);
-  const [newer, older] = [rewarded.slice(0, RECENT), rewarded.slice(RECENT)];
   show(
     "learning",
     h("h2", "Is it learning?"),
@@ -42,9 +40,7 @@ function showAnswer(feeder, recent, rewarded) {
     h(
       "p",
       published.length > 1 &&
-        `Parameters moved a net ${twoPlaces(movement(published))} at most in ${recent.length} rounds. `,
-      newer.length > 0 &&
-        `Reward averaged ${mean(newer)}${older.length === RECENT ? `, after ${mean(older)}` : ""}.`,
+        `Parameters moved a net ${twoPlaces(movement(published))} at most in ${recent.length} rounds.`,
     ),
     recent.length > 0 &&
       h(
@@ -55,26 +51,26 @@ function showAnswer(feeder, recent, rewarded) {
   );
 }
 
-function showSignals(published, rewarded) {
+function showSignals(published) {
   const width = roomIn("signals");
-  const rewards = rewarded.map((each) => [each.round, each.median_reward]);
+  const prices = published.map((each) => [each.round, each.congestion_price]);
+  const newest = published.at(-1)?.parameters ?? {};
+  const largest = Object.keys(newest).toSorted((a, b) => Math.abs(newest[b]) - Math.abs(newest[a]));
   const reach = Math.max(0.1, ...published.flatMap((each) => Object.values(each.parameters).map(Math.abs)));
   const parameter = (name) => {
     const points = published.map((each) => [each.round, each.parameters[name]]);
     const line = sparkline(points, reach, `${name}, by round`, width - LABELS_PX);
-    return h("li.parameter", h("span", name.replace("_", " ")), line, h("span", twoPlaces(points.at(-1)[1])));
+    return h("li.parameter", h("span", name.replaceAll("_", " ").replace("forecast ", "")), line, h("span", twoPlaces(points.at(-1)[1])));
   };
   show(
     "signals",
     h("h2", "Learning signals"),
-    h("h3", "Median reward ", h("span.note", "yesterday's saving, in battery fills")),
-    rewards.length
-      ? trendChart(rewards, "The farms' median reward, by round", width)
-      : h("p.note", "No updates yet."),
-    h("p.note", "It also follows prices and weather, so a rise is no proof of learning."),
-    h("h3", "Parameters ", h("span.note", "from −1 to +1; they start at 0")),
+    h("h3", "Congestion price ", h("span.note", "the day's highest, in mean import prices")),
+    prices.length ? trendChart(prices, "The congestion price, by round", width) : h("p.note", "None yet."),
+    h("p.note", "What one more kWh under the cap would save the farms. Nobody pays it."),
+    h("h3", "Largest parameters ", h("span.note", "from −1 to +1; they start at 0")),
     published.length
-      ? h("ul", Object.keys(published[0].parameters).map(parameter))
+      ? h("ul", largest.slice(0, SHOWN).map(parameter))
       : h("p.note", "None published."),
   );
 }

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from lowmere.clock import INTERVAL_S
 from lowmere.grid.arrays import Floats, unpack
 from lowmere.grid.site import DAY, INTERVALS_PER_HOUR, Site
+from lowmere.lab.checker.claims import Learned, learned_of
 from lowmere.lab.checker.invariants import CheckReport, Invariant
 from lowmere.lab.checker.meter import SiteTraces
 from lowmere.lab.checker.operator_actions import OperatorActions
@@ -18,6 +19,7 @@ from lowmere.lab.checker.signals import HeardSignals
 from lowmere.lab.checker.steps import SLACK_KW, Limits, Steps
 from lowmere.lab.plant.feeder_meter import STEP_S, STEPS
 from lowmere.lab.run.history import Dispatched
+from lowmere.limits.fallback import is_listed
 from lowmere.limits.scales import CLOSED
 from lowmere.protocol.messages import Signal
 from lowmere.protocol.outcome import Outcome
@@ -77,8 +79,8 @@ class DispatchCheck:
         firm_kw, bold_kw = (
             min(ceiling_kw, most_kw)
             for ceiling_kw in (
-                self._meter.firm_ceiling_kw(interval, self._allowance(interval)),
-                self._meter.ceiling_kw(interval, self._bold_allowance(interval, due)),
+                self._meter.firm_ceiling_kw(interval, self._allowance(interval), self._claims()),
+                self._meter.ceiling_kw(interval, self._bold_allowance(interval, due), self._claims()),
             )
         )
         limits = Limits(self._meter.net_kw(interval), firm_kw, bold_kw, share_kw)
@@ -117,7 +119,9 @@ class DispatchCheck:
             return
         if battery_kw > 0:
             draw_kw = self._meter.net_kw(event.interval) + battery_kw
-            most_kw = self._meter.firm_ceiling_kw(event.interval, self._allowance(event.interval))
+            most_kw = self._meter.firm_ceiling_kw(
+                event.interval, self._allowance(event.interval), self._claims()
+            )
             most_kw = min(most_kw, self._fallback_ceiling_kw(event.interval, due))
             example = "{}: charged to {:.2f} kW, over {:.2f}"
             self._expect_under(Invariant.CEILING, round, example, where, draw_kw, most_kw=most_kw)
@@ -152,6 +156,13 @@ class DispatchCheck:
         if self._operated.can_judge(self._report, invariant, round, holds):
             self._report.expect(invariant, holds, example, where, kw, most_kw)
 
+    def _claims(self) -> list[Learned]:
+        """Its version's claim, and after a refusal the one that the limit was checked with."""
+        if not self.outcome:
+            return []
+        checked = self.outcome.limit.checked_claim
+        return [learned_of(self.outcome.policy), *([checked] if checked else [])]
+
     def _allowance(self, interval: int) -> float:
         outcome, slot = self.outcome, interval % DAY
         if outcome is None or interval - outcome.limit.issued >= FALLBACK_DAYS * DAY:
@@ -177,6 +188,8 @@ class DispatchCheck:
         return max(firm, min(float(unpack(each)[interval % DAY]) for each in both)) if all(both) else firm
 
     def _has_missed_a_round(self, outcome: Outcome, interval: int) -> bool:
+        if is_listed(self._site.site_id, outcome.limit):
+            return True
         return self._rounds_of_silence(interval) >= 1 + WAIT_ROUNDS * (self.open_round == outcome.round + 1)
 
     def _rounds_of_silence(self, interval: int) -> float:

@@ -8,6 +8,7 @@ import numpy as np
 
 from lowmere.grid.arrays import Floats, unpack
 from lowmere.grid.site import DAY, INTERVALS_PER_HOUR
+from lowmere.lab.checker.claims import learned_of
 from lowmere.lab.checker.invariants import Invariant
 from lowmere.lab.checker.meter import SiteTraces
 from lowmere.lab.checker.observations import Observations, Subtotal
@@ -102,7 +103,7 @@ class Draws:
         true_kw[layout.firm] = meter.worst_cases_kw(now, check.candidates).ravel()
         true_kw[layout.event] = np.ravel([meter.event_case_kw(now, each) for each in check.candidates[:-1]])
         if bold := b"".join(each.allowances.bold for each in check.candidates):
-            bold_kw = meter.bold_cases_kw(now, unpack(bold).reshape(-1, DAY))
+            bold_kw = meter.bold_cases_kw(now, unpack(bold).reshape(-1, DAY), learned_of(check.candidates[0]))
             real_kw = meter.last_hour_kw(now, battery_kw)
             true_kw[layout.metered] = np.append(bold_kw, real_kw * (check.attempt == 1))
 
@@ -134,7 +135,7 @@ class Draws:
         self._expect(
             Invariant.MASKED, hidden and not shows, draw.round, "attempt {} is not hidden", draw.attempt
         )
-        metered = words[len(PLACES) * layout.metered.start : len(PLACES) * layout.length]
+        metered = words[len(PLACES) * layout.metered.start : len(PLACES) * layout.metered.stop]
         if metered.size:
             # Of the last hour's few words, some may be small by chance, but not most.
             shows = shows_through(metered) or shows_through(metered[-len(PLACES) * INTERVALS_PER_HOUR :], 0.6)

@@ -25,7 +25,7 @@ SecondOfHour = Annotated[int, Meta(ge=0, lt=3600)]
 ReplicaAction = Literal[
     "kill", "pause", "isolate", "wipe", "rollback", "mute", "deafen", "kill_worker", "kill_store"
 ]
-SiteAction = Literal["cut_off", "lie", "crash", "lose_keepers", "spoil"]
+SiteAction = Literal["cut_off", "lie", "greedy", "crash", "lose_keepers", "spoil"]
 Spoil = Literal["garbage", "understate", "overstate", "false_peaks", "lowest", "highest"]
 MeterFailure = Literal["silent", "stuck", "half", "reversed", "low", "lost_phase", "high"]
 MidRejoin = Literal["supervisor", "store", "voter"]
@@ -100,6 +100,7 @@ class SiteFaults(Struct, frozen=True):
     stale_base: bool = False
     cut_off: bool = False
     lie: bool = False
+    greedy: bool = False
     crash: FarmDisk | None = None
     copy_disk: bool = False  # for a later crash to bring back
     lose_keepers: bool = False
@@ -151,6 +152,7 @@ class Faults(Struct, frozen=True):
             stale_base=stale_base < self.chances.stale_base,
             cut_off="cut_off" in under_way or any(each.round < round for each in crashes),
             lie="lie" in under_way,
+            greedy="greedy" in under_way,
             crash=next((each.disk for each in crashes if each.round == round), None),
             copy_disk=any(
                 each.disk == "old" and copy_round(each) == round and site_id in each.sites

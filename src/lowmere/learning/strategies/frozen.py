@@ -3,15 +3,15 @@
 import numpy as np
 
 from lowmere.grid.arrays import Floats
-from lowmere.learning.strategies.strategy import Strategy
+from lowmere.learning.strategies.strategy import Scores, Server, Strategy
 
 
-def no_weights(rewards: Floats, violations: Floats) -> Floats:
-    return np.zeros(len(rewards))
+def no_weights(scores: Scores) -> Floats:
+    return np.zeros(len(scores.rewards))
 
 
-def unchanged(parameters: Floats, steps: Floats, weights: Floats) -> Floats:
-    return parameters
+def unchanged(server: Server, steps: Floats, weights: Floats, rng: np.random.Generator) -> Server:
+    return server
 
 
 FROZEN = Strategy(no_weights, unchanged)

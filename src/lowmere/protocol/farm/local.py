@@ -9,17 +9,28 @@ import numpy as np
 from msgspec.structs import replace
 
 from lowmere.control.dispatch import Forecast, above_backup_kwh, day_ahead, has_battery
+from lowmere.control.forecast import solar_scenarios
 from lowmere.control.meter_validator import SiteRatings
-from lowmere.control.planner import BatteryParams, Plan, PlanInputs, Targets, targets_at
+from lowmere.control.planner import BatteryParams, Plan, PlanInputs, Targets, marginal_values, targets_at
 from lowmere.control.step import NO_SIGNAL, Bounds, StepInputs, turn
 from lowmere.control.tracking import new_states
-from lowmere.grid.arrays import Floats, pack, unpack
+from lowmere.grid.arrays import Floats, pack, slots_from, unpack
 from lowmere.grid.history import MeterHistory, Week
 from lowmere.grid.site import DAY, INTERVALS_PER_HOUR, Battery, Site
 from lowmere.grid.tariff import RoundInputs, prices
-from lowmere.learning.model import Model, ScenarioPlanner
+from lowmere.learning.parameters import CLAIM, FORECAST, MODEL, PARAMETERS
+from lowmere.learning.price import HOURS, LimitSlopes, limit_slopes, price_terms_kw
+from lowmere.learning.training import claim_step
 from lowmere.learning.update import LocalUpdate, flaw
-from lowmere.limits.envelope import OperatingEnvelope, SafetyLimits, envelope_for, shares_kw
+from lowmere.limits.envelope import (
+    Allowances,
+    OperatingEnvelope,
+    SafetyLimits,
+    bounded_claim_kwh,
+    envelope_for,
+    open_limits_kw,
+    shares_kw,
+)
 from lowmere.limits.fallback import within_fallback
 from lowmere.limits.peaks import reported_peaks_kw
 from lowmere.limits.safety_limits import share_scale
@@ -27,6 +38,7 @@ from lowmere.limits.scales import OPEN
 from lowmere.limits.worst_case import worst_case_draw
 from lowmere.protocol.policy import STARTING_POLICY, Policy, sum_layout
 from lowmere.secagg.proof import warm_up_proofs
+from lowmere.secagg.ranges import GridConnection
 
 
 class ActiveLimits(NamedTuple):
@@ -43,45 +55,76 @@ class LocalFarm(Protocol):
     """What these functions need of a farm. `BatteryController` is one."""
 
     history: MeterHistory
-    model: Model
+    stored_kwh: float
+    is_greedy: bool  # for fault injection: it trains on its reward alone
 
     @property
     def site(self) -> Site:
         """Its battery, share and connection."""
 
 
+def claim_of(site: Site, week: Week, parameters: Floats, usual_means: bytes) -> tuple[Week, Floats]:
+    """The week with its baseline lowered by what the model gives up, and the kWh that the model claims."""
+    kwh, given_up_kw = MODEL.claim(parameters, unpack(usual_means), site, week)
+    return week._replace(baseline_kw=week.baseline_kw - np.fmax(given_up_kw, 0)), bounded_claim_kwh(site, kwh)
+
+
 def envelope_of(
-    farm: LocalFarm, week: Week, now: int, policy: Policy, limit: SafetyLimits | None, fallback: bool
+    site: Site, week: Week, now: int, policy: Policy, limit: SafetyLimits | None, fallback: bool
 ) -> OperatingEnvelope:
-    """The farm's operating envelope from interval `now`, for the claim that its model makes."""
-    claim_kwh = farm.model.claim(unpack(policy.parameters), farm.site, week)
-    return envelope_for(farm.site, week, now, claim_kwh, policy.allowances, limit, fallback)
+    """The farm's operating envelope from interval `now`. After a refusal, the checked claim binds too."""
+
+    def envelope(parameters: Floats, usual_means: bytes) -> OperatingEnvelope:
+        lowered, claim_kwh = claim_of(site, week, parameters, usual_means)
+        return envelope_for(site, lowered, now, claim_kwh, policy.allowances, limit, fallback)
+
+    own = envelope(unpack(policy.parameters)[CLAIM], policy.usual_means)
+    if not (limit and limit.checked_claim):
+        return own
+    return OperatingEnvelope(
+        *np.minimum(own, envelope(unpack(limit.checked_claim[0]), limit.checked_claim[1]))
+    )
 
 
-def local_update(
-    farm: LocalFarm,
-    policy: Policy,
-    limit: SafetyLimits | None,
-    outlook: RoundInputs,
-    stored_kwh: float,
-    rng: np.random.Generator,
-) -> LocalUpdate:
+def local_update(farm: LocalFarm, policy: Policy, outlook: RoundInputs) -> LocalUpdate:
     """The farm's update for a round. Its step is zero without a battery, prices or a day of readings."""
     site, now, parameters = farm.site, outlook.now, unpack(policy.parameters)
     week, before = farm.history.week_before(now), farm.history.week_before(now - DAY)
     peaks = pack(reported_peaks_kw(week, outlook)) if week.known == DAY else b""
-    tariff = prices(outlook, now - DAY, 2 * DAY)
-    no_step = LocalUpdate(pack(np.zeros_like(parameters)), 0.0, 0.0, peaks)
-    if not has_battery(site) or tariff is None or before.known < DAY:
+    no_step = LocalUpdate(pack(np.zeros(len(PARAMETERS))), 0.0, 0.0, peaks)
+    claim = claim_of(site, week, parameters[CLAIM], policy.usual_means)
+    if before.known < DAY or not (slopes := _limit_slopes(farm, *claim, policy.allowances, outlook)):
         return no_step
-    days = [envelope_of(farm, each, now, policy, limit, False) for each in (before, week)]
-    inputs = PlanInputs(
-        *tariff,
-        np.concatenate([day.bold_limit_kw for day in days]),
-        np.concatenate([day.required_discharge for day in days]),
+    by_kwh, by_given_up = MODEL.claim_slopes(parameters[CLAIM], unpack(policy.usual_means), site, week)
+    by_parameter = (
+        _planned_allowance(policy.allowances, now)[:, None] * by_kwh - by_given_up
+    ) / site.battery.kwh
+    price = unpack(policy.price)[slots_from(now)] if policy.price else np.zeros(DAY)
+    step, reward, violation = claim_step(slopes, by_parameter, price, farm.is_greedy)
+    gradient = MODEL.forecast_gradient(parameters[FORECAST], unpack(policy.means), before, week.demand_kw[-1])
+    update = LocalUpdate(pack(np.append(gradient, step)), reward, violation, peaks)
+    return no_step if flaw(update) else update  # A flawed one is held as a fault.
+
+
+def _planned_allowance(allowances: Allowances, now: int) -> Floats:
+    return unpack(allowances.bold or allowances.firm)[slots_from(now)]
+
+
+def _limit_slopes(
+    farm: LocalFarm, week: Week, claim_kwh: Floats, allowances: Allowances, outlook: RoundInputs
+) -> LimitSlopes | None:
+    """At the limit that the farm plans on. None with no battery or no prices."""
+    site, now = farm.site, outlook.now
+    if not has_battery(site) or (tariff := prices(outlook, now, DAY)) is None:
+        return None
+    limit_kw = open_limits_kw(site, week, claim_kwh, _planned_allowance(allowances, now)).clip(
+        max=site.import_kw
     )
-    update = farm.model.train(parameters, site, before, week, inputs, above_backup_kwh(site, stored_kwh), rng)
-    return no_step if flaw(update) else replace(update, peaks=peaks)  # A flawed one would get it named.
+    event, stored_kwh = (
+        None if allowances.bold else allowances.event,
+        above_backup_kwh(site, np.nan_to_num(farm.stored_kwh)),
+    )
+    return limit_slopes(site, week, now, tariff, limit_kw, event, stored_kwh)
 
 
 def check_vector(
@@ -92,12 +135,21 @@ def check_vector(
     Its real draw goes only in a round's first attempt. The least of several noisy sums is nearly exact, and
     the feeder's meter less that would be the draw of a farm that is missing from them.
     """
-    first, week = candidates[0], farm.history.week_before(outlook.now)
-    claim_kwh = farm.model.claim(unpack(first.parameters), farm.site, week)
+    site, now, first, week = farm.site, outlook.now, candidates[0], farm.history.week_before(outlook.now)
+    lowered, claim_kwh = claim_of(site, week, unpack(first.parameters)[CLAIM], first.usual_means)
     allowances = [candidate.allowances for candidate in candidates]
-    sections = worst_case_draw(farm.site, week, outlook.now, claim_kwh, allowances, outlook.nominal_cap_kw)
-    last_hour_kw = _last_hour_kw(farm, week, outlook.now) if len(sections["bold_kw"]) else np.empty(0)
-    return sum_layout(candidates).pack(last_hour_kw=last_hour_kw * (attempt == 1), **sections)
+    sections = worst_case_draw(site, lowered, now, claim_kwh, allowances, outlook.nominal_cap_kw)
+    last_hour_kw = _last_hour_kw(farm, week, now) if len(sections["bold_kw"]) else np.empty(0)
+    expected = next((each for each in allowances if each.bold), first.allowances)
+    slopes = _limit_slopes(farm, lowered, claim_kwh, expected, outlook)
+    statistics = np.append(MODEL.statistics(site, farm.history.week_before(now - DAY), week), 1.0)
+    weight_kw = has_battery(site) * GridConnection.of(site).on_feeder(outlook.nominal_cap_kw).import_kw
+    return sum_layout(candidates).pack(
+        last_hour_kw=last_hour_kw * (attempt == 1),
+        price_kw=price_terms_kw(slopes, claim_kwh) if slopes else np.zeros((2, HOURS)),
+        statistics_kw=weight_kw * statistics,
+        **sections,
+    )
 
 
 def _last_hour_kw(farm: LocalFarm, week: Week, now: int) -> Floats:
@@ -147,15 +199,19 @@ def forecast(farm: LocalFarm, interval: int, stored_kwh: float, active: ActiveLi
 def _plan(
     farm: LocalFarm, interval: int, active: ActiveLimits, tariff: tuple[Floats, Floats], steps: int
 ) -> tuple[Plan, OperatingEnvelope]:
-    """The plan from `interval`, with values for `steps` intervals. It counts on the live signal."""
+    """The plan from `interval`, with values for `steps` intervals. It plans to the bold import limit."""
     policy, week = active.policy, farm.history.week_before(interval)
-    envelope = envelope_of(farm, week, interval, policy, active.limit, active.fallback)
+    envelope = envelope_of(farm.site, week, interval, policy, active.limit, active.fallback)
     reading = farm.history.at(interval)
     if active.limit and (active.fallback or active.has_missed_round):
         rise, net_kw = farm.history.demand_rise(active.limit.issued, interval), reading[0] - reading[1]
         envelope = within_fallback(envelope, farm.site, week, interval, active.limit, net_kw, rise)
     inputs = PlanInputs(*tariff, envelope.bold_limit_kw, envelope.required_discharge)
-    return farm.model.plan(unpack(policy.parameters), farm.site, week, reading, inputs, steps), envelope
+    demand_kw = MODEL.demand_kw(unpack(policy.parameters)[FORECAST], unpack(policy.means), week, reading[0])
+    days_kw = demand_kw - solar_scenarios(week.solar_kw, reading[1])
+    return Plan(
+        days_kw, inputs, marginal_values(days_kw, inputs, BatteryParams.of(farm.site), steps)
+    ), envelope
 
 
 @dataclass
@@ -164,12 +220,13 @@ class StandaloneFarm:
 
     site: Site
     history: MeterHistory
-    model: Model
+    stored_kwh: float = 0.0
+    is_greedy: bool = False
 
     @classmethod
     def of(cls, site: Site) -> "StandaloneFarm":
         """A farm with no readings yet."""
-        return cls(site, MeterHistory.of(site), ScenarioPlanner())
+        return cls(site, MeterHistory.of(site))
 
 
 def warm_up() -> None:
@@ -179,8 +236,9 @@ def warm_up() -> None:
     farm.history.record(0, np.ones(now + 1), np.zeros(now + 1))
     limit = SafetyLimits(now, pack(OPEN * ones), pack(OPEN * ones), pack(ones), pack(0 * ones))
     outlook = RoundInputs(now, now, pack(ones), pack(ones), 1.0, pack(ones))
-    local_update(farm, STARTING_POLICY, limit, outlook, 1.0, np.random.default_rng(0))
+    policy = replace(STARTING_POLICY, parameters=pack(np.full(len(PARAMETERS), 0.1)))
+    local_update(farm, policy, outlook)
     check_vector(farm, [STARTING_POLICY], outlook)
     warm_up_proofs()
-    inputs = step_inputs(farm, now, ActiveLimits(STARTING_POLICY, limit, outlook, False))
+    inputs = step_inputs(farm, now, ActiveLimits(policy, limit, outlook, False))
     turn(new_states(1)[0], (0.0, 0.0), (0.0,) * 4, SiteRatings.of(farm.site), inputs, NO_SIGNAL, False)

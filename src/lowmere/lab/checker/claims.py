@@ -1,0 +1,57 @@
+"""A farm's learned claim on the cap, from its week and the equations in docs/learning.md."""
+
+import numpy as np
+
+from lowmere.grid.arrays import Floats, unpack
+from lowmere.grid.history import Week
+from lowmere.grid.site import DAY, INTERVALS_PER_HOUR, Battery
+from lowmere.learning.parameters import CLAIM
+from lowmere.protocol.policy import Policy
+
+FACTORS = 8  # the first inputs scale the claim, and the rest lower the baseline
+
+Learned = tuple[bytes, bytes]  # the claim's parameters, and the fleet's usual means
+UNLEARNED: Learned = b"", b""
+
+
+def learned_of(policy: Policy) -> Learned:
+    """The part of a policy that its claim depends on."""
+    return policy.parameters[4 * CLAIM.start :], policy.usual_means
+
+
+def claim(battery: Battery, week: Week, learned: Learned) -> tuple[Floats, Floats]:
+    """By column of the week: the kWh claimed, and the kW of baseline given up."""
+    (parameters, means), kwh, kw = map(unpack, learned), max(battery.kwh, 1e-6), max(battery.kw, 1e-6)
+
+    def fills(power_kw: Floats) -> Floats:
+        """A day's energy in battery fills, as the mean of the six days that start at each column."""
+        total_kwh = np.append(0, power_kw.cumsum()) / INTERVALS_PER_HOUR
+        daily: Floats = (total_kwh[6 * DAY : 7 * DAY] - total_kwh[:DAY]) / 6 / kwh
+        return daily
+
+    demand_kw, net_kw = week.demand_kw, week.demand_kw - week.solar_kw
+    need = fills(0.55 * demand_kw - week.solar_kw).clip(0.6, 1)
+    if not parameters.any():
+        return np.minimum(need * kwh, battery.kwh), np.zeros(DAY)
+    load, surplus = 0.55 * fills(net_kw.clip(0, kw)), fills((-net_kw).clip(0, kw))
+    usual, spread = demand_kw.mean(0) / kw, demand_kw.std(0) / kw
+    earlier_kw, later_kw = (np.roll(demand_kw, each) - demand_kw for each in (2, -2))
+    rows = np.broadcast_arrays(
+        2 * np.log(need) + 0.5,
+        np.log(0.1 + (load - surplus).clip(0, 1.5)),
+        2 * surplus.clip(max=1),
+        np.log(0.1 + load),
+        2 * np.log(2 * kw / kwh),
+        np.log(0.1 + battery.wear_per_kwh / 0.035),
+        2 * spread / (spread + 0.3) - 0.5,
+        2 * usual / (usual + 1) - 0.7,
+        0.5 * spread,
+        0.25 * (earlier_kw[1:].mean(0) + later_kw[:-1].mean(0)) / kw,
+        0.3 * usual,
+        0.5 * week.solar_kw.mean(0) / kw,
+        0.05 * kwh / kw,
+    )
+    centre = 4 * means[-len(rows) :, None] - 2 if len(means) else 0.0
+    terms = parameters[:, None] * (np.clip(rows, -2, 2) - centre)
+    claim_kwh = np.minimum(need * kwh * np.exp(terms[:FACTORS].sum(0)), battery.kwh)
+    return claim_kwh, battery.kw * (-terms[FACTORS:].sum(0)).clip(0)

@@ -1,0 +1,34 @@
+"""FedAdam (Reddi et al., 2021), with weight decay: each parameter moves by its gradient over its usual size.
+
+It has no momentum, which would count an update again in later rounds (P2).
+"""
+
+import numpy as np
+
+from lowmere.grid.arrays import Floats
+from lowmere.learning.strategies.fedavg import weighted_mean
+from lowmere.learning.strategies.penalty import penalty_weights
+from lowmere.learning.strategies.strategy import Server, Strategy
+
+RATE, LEAST_RATE, HALVED_AFTER = (
+    0.01,
+    0.01 / 4,
+    120,
+)  # The rate never falls to 0, so it follows the seasons.
+MEMORY = 0.99  # of the mean square, each round
+DECAY = 0.001  # each round, so a parameter that no longer earns anything goes back to zero
+QUIET = 1e-4  # a gradient this small moves a parameter at only half the rate
+
+
+def adam_step(server: Server, steps: Floats, weights: Floats, rng: np.random.Generator) -> Server:
+    """The state is the count of steps taken, and then each parameter's running mean square."""
+    gradient = weighted_mean(steps, weights)
+    state = server.state if len(server.state) == len(gradient) + 1 else np.zeros(len(gradient) + 1)
+    count, squares = state[0] + 1, MEMORY * state[1:] + (1 - MEMORY) * gradient**2
+    usual = np.sqrt(squares / (1 - MEMORY**count))
+    rate = max(RATE / (1 + count / HALVED_AFTER), LEAST_RATE)
+    moved = (1 - DECAY) * server.parameters + rate * gradient / (usual + QUIET)
+    return Server(moved, np.append(count, squares))
+
+
+FEDADAM = Strategy(penalty_weights, adam_step)
