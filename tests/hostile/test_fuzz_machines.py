@@ -29,6 +29,7 @@ from lowmere.protocol.messages import (
     to_farm,
 )
 from lowmere.protocol.outcome import Outcome, sign
+from lowmere.protocol.policy import sum_layout
 from lowmere.protocol.validation import validate_outcome
 from tests import one_farm
 from tests.hostile.mutate import encoded_mutant, mutant, seed_name, tries
@@ -125,10 +126,11 @@ def test_extreme_updates_and_sums_give_a_sound_outcome_and_a_bounded_step(rule, 
 
 def hostile_sum(rng, honest_kw, candidates):
     """Anything that words modulo 2**32 can hold, but mostly near enough to the truth to be believed."""
-    draws, tail = honest_kw[: -DAY - 2].reshape(-1, DAY), honest_kw[-DAY - 2 :]
-    rows = [draws[0]] * (len(candidates) - len(draws))
+    rest = len(honest_kw) % DAY + DAY  # the values after the candidates' rows
+    draws, tail = honest_kw[:-rest].reshape(-1, DAY), honest_kw[-rest:]
+    rows = [draws[0]] * ((sum_layout(candidates).length - len(honest_kw)) // DAY)
     summed_kw = np.concatenate([*rows, *draws, tail])
-    start = rng.choice([rng.randrange(len(summed_kw)), len(summed_kw) - rng.randrange(1, DAY + 3)])
+    start = rng.choice([rng.randrange(len(summed_kw)), len(summed_kw) - rng.randrange(1, rest + 1)])
     value = rng.choice([0, 1 / 256, -1 / 256, -30, 600, 2**23, -(2**23)])
     summed_kw[start : start + rng.choice([1, 2, DAY, 10 * DAY])] = value
     return summed_kw

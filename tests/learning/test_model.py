@@ -30,9 +30,11 @@ def farm_with(demand_kw=DEMAND_KW, solar_kw=SOLAR_KW):
 def test_the_claims_slopes_are_its_derivatives():
     week, nudges = farm_with().history.week_before(NOW), 1e-7 * np.eye(len(MODEL.claim_names))
     for parameters in LEARNED[CLAIM], -LEARNED[CLAIM]:
-        here, *nudged = (MODEL.claim(parameters + each, MEANS, SITE, week) for each in (0, *nudges))
-        found = np.moveaxis(np.subtract(nudged, here), 0, -1) / 1e-7
-        assert np.array(MODEL.claim_slopes(parameters, MEANS, SITE, week)) == pytest.approx(found, abs=1e-3)
+        here, *nudged = (
+            MODEL.given_up_kw(parameters + each, MEANS, SITE, week, NOW) for each in (0, *nudges)
+        )
+        found = np.subtract(nudged, here).T / 1e-7
+        assert MODEL.given_up_slopes(parameters, MEANS, SITE, week, NOW) == pytest.approx(found, abs=1e-3)
 
 
 def test_a_learned_limit_is_the_same_at_the_check_and_at_dispatch_and_within_the_public_bound():

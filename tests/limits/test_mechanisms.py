@@ -55,7 +55,7 @@ class Checked:
             peaks = {site_id: pack(reported_peaks_kw(week, outlook)) for site_id, week in weeks.items()}
             trial = cap_check.propose(state, outlook, peaks)
             policies = [replace(STARTING_POLICY, allowances=each) for each in trial.candidates]
-            summed_kw = sum(farm.check_vector(policies, outlook) for farm in present)
+            summed_kw = sum(farm.check_vector(policies, outlook) for farm in present)[: trial.layout.length]
             ids = [farm.site.site_id for farm in present]
             _, self.limit, state, _ = cap_check.check(trial, trial.candidates[0], outlook, ids, summed_kw)
 
@@ -67,7 +67,7 @@ class Checked:
                 self.limit_before if row in stale else self.limit,
                 farm.history.week_before(START + NOW),
             )
-            envelope = envelope_of(farm, week, START + NOW, STARTING_POLICY, limit, False)
+            envelope = envelope_of(farm.site, week, START + NOW, STARTING_POLICY, limit, False)
             limit_kw = envelope.import_limit_kw - (kw - envelope.back_off_from_kw).clip(0)
             draw_kw = draw_kw + kw + (limit_kw - kw).clip(0, farm.site.battery.kw)
         return real_kw.sum(0) / self.cap_kw, draw_kw / self.cap_kw

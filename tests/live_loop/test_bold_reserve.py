@@ -47,7 +47,7 @@ def last_check(absent, bold_noise=0.0, jump=0.0):
         sections["bold_kw"] += bold_noise * feeder.cap_kw + jump_kw
         sections["draw_kw"] += jump_kw
         _, limit, state, result = cap_check.check(
-            trial, STARTING_POLICY.allowances, outlook, checked, summed_kw
+            trial, STARTING_POLICY.allowances, outlook, checked, summed_kw[: trial.layout.length]
         )
     bold = unpack(limit.bold_allowance)
     true_kw = (

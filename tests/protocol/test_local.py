@@ -208,7 +208,8 @@ def test_any_claim_counts_the_same_at_the_check_and_at_dispatch_and_within_the_b
     claim_kwh, counted_kwh, monkeypatch
 ):
     farm, held = metered(), flat_policy(0.1)
-    monkeypatch.setattr(MODEL, "claim", lambda *_: (np.full(DAY, claim_kwh), np.full(DAY, -abs(claim_kwh))))
+    monkeypatch.setattr("lowmere.protocol.farm.local.need_kwh", lambda *_: np.full(DAY, claim_kwh))
+    monkeypatch.setattr(MODEL, "given_up_kw", lambda *_: np.full(DAY, -abs(claim_kwh)))  # It counts as 0.
     farm.history.observe(NOW, 20.0, 0.0)
     assert checked(farm, [held], outlook()).draw_kw[0, 0] == pytest.approx(20 + 0.1 * counted_kwh)
     assert farm.setpoint(NOW, 0, held, limit(), outlook(), False) == pytest.approx(0.1 * counted_kwh)

@@ -69,7 +69,9 @@ keyring = cache(Keyring)
 
 def replay_kw(site_id: str, candidates: tuple[Policy, ...]) -> Floats:
     site, first, layout = SITES[site_id], candidates[0], sum_layout(candidates)
-    week, claim_kwh = claim_of(site, _week(site_id), unpack(first.parameters)[CLAIM], first.usual_means)
+    week, claim_kwh = claim_of(
+        site, _week(site_id), FIRST, unpack(first.parameters)[CLAIM], first.usual_means
+    )
     allowances = [candidate.allowances for candidate in candidates]
     sections = worst_case_draw(site, week, FIRST, claim_kwh, allowances, CAP_KW)
     last_hour_kw = [PEAK_KW] * 4 if len(sections["bold_kw"]) else []

@@ -32,9 +32,8 @@ from lowmere.secagg.ranges import TOP_LEVEL, UNITS_PER_KW, from_total, lows_and_
 
 FEEDER, KEY = "feeder", bytes(32)
 REPLICA = Credentials.alone(KEY)
-CANDIDATES = (
-    MAX_CANDIDATES // 2
-)  # Each takes two rows of a sum; the last one's second is for the other sections.
+# Each takes two rows of a sum; the last one's second, and one more, are for the other sections.
+CANDIDATES = (MAX_CANDIDATES - 1) // 2
 COMPANIONS_KW = (MIN_SUM - 1) * TOP_LEVEL / UNITS_PER_KW  # each at the top of the narrowest range
 
 

@@ -15,6 +15,7 @@ from lowmere.grid.arrays import unpack
 from lowmere.lab.fleet.faults import Faults, SiteEvent
 from lowmere.lab.fleet.folder import Fleet
 from lowmere.lab.study.study import Study, StudyOptions
+from lowmere.learning.parameters import PARAMETERS
 from lowmere.protocol.merge import CheckedMerge
 from lowmere.protocol.messages import Check, MaskedShare, MaskTotal, Sketch, Update
 from lowmere.protocol.policy import sum_layout
@@ -117,7 +118,9 @@ def eavesdrop(fleet: Fleet, noise_kw: float | None = None, processes: int | None
         study = Study(fleet, Path(folder) / "run", StudyOptions(processes=processes), faults)
         ((feeder_id, owner),) = study._owners.items()
         set_noise(study, noise_kw)
-        seen = Seen(targets, owner.config.noise_kw, np.full((len(by_size), fleet.rounds, 14), np.nan))
+        seen = Seen(
+            targets, owner.config.noise_kw, np.full((len(by_size), fleet.rounds, len(PARAMETERS) + 8), np.nan)
+        )
         study._owners[feeder_id] = Tap(owner, fleet, seen)
         study.run()
     return seen

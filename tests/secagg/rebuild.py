@@ -11,8 +11,8 @@ from tests.secagg.eavesdrop import Seen
 
 # Where things lie in a draw or a sum, under the default rule.
 OPEN_ROWS, CLOSED_ROW, EVENT_ROWS = slice(0, 3 * DAY), slice(3 * DAY, 4 * DAY), slice(4 * DAY, 7 * DAY)
-VARIANCE, DEMAND = slice(7 * DAY, 7 * DAY + HALF_HOURS), slice(7 * DAY + HALF_HOURS, -2)
-RECENT, RECENT_DRAW = -2, -1
+VARIANCE, DEMAND = slice(7 * DAY, 7 * DAY + HALF_HOURS), slice(7 * DAY + HALF_HOURS, 8 * DAY)
+RECENT, RECENT_DRAW = 8 * DAY, 8 * DAY + 1
 PEAKS = slice(-DAY_PARTS, None)
 # The attacker's guess of how far a farm strays from the feeder's shape, as fractions of its peak.
 ROUTINE_SPREAD, DAILY_SPREAD = 0.15, 0.1
@@ -84,7 +84,7 @@ class Attacker:
     def from_scalars(self, farm: int) -> list[np.ndarray]:
         """Steps, rewards and violations cover the last day, so an hour shows as it enters and leaves."""
         updates = self._seen.updates[farm]
-        rows = [np.abs(updates[:, 0]), updates[:, 6], updates[:, 7]]
+        rows = [np.abs(updates[:, 0]), updates[:, -8], updates[:, -7]]
         changes = [np.roll(row, -lag - 1) - np.roll(row, -lag) for row in rows for lag in (0, 24)]
         return [np.repeat(row, 4) for row in changes]
 

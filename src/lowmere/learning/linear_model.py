@@ -1,26 +1,24 @@
 """The model that ships: linear in a few inputs, so its gradients are exact and its parameters have names.
 
     demand(t)   = past days, bent to the present reading, + forecast parameters(horizon of t) . x(t)
-    claim(t)    = min(need(t) * exp(parameters . (f(t) - the fleet's f)), battery kWh)
-    given up(t) = max(-battery kW * parameters . (g(t) - the fleet's g), 0)
+    given up(t) = max(-battery kW * claim parameters . (z(t) - the fleet's usual z), 0)
 
-`f` and `g` are taken about the fleet's means, so a parameter moves room between farms. The allowance alone
-sets how much there is.
+`z` is taken about the fleet's mean, so a parameter moves room between farms. The allowance alone sets how
+much there is. docs/learning.md defines the inputs `x` and `z`.
 """
 
 import numba
 import numpy as np
 
 from lowmere.control.forecast import demand_scenarios
-from lowmere.grid.arrays import Floats
+from lowmere.grid.arrays import Floats, slots_from
 from lowmere.grid.history import WEEK_DAYS, Week
 from lowmere.grid.site import DAY, INTERVALS_PER_HOUR, Site
-from lowmere.learning.model import Claim
+from lowmere.learning.model import SHIFTABLE
 
-SHIFTABLE = 0.55  # of a day's demand: what falls in hours dear enough to be worth serving from the battery
-LEAST_NEED = 0.6  # of the battery: with two price peaks a day, even the sunniest farm needs the grid
+DEAR = 0.9  # of the day's mean price: the least at which an hour is worth serving from the battery
 TYPICAL_WEAR = 0.035  # per kWh
-MOST_INPUT = 2.0  # a claim's inputs are clipped to this, either way
+MOST_INPUT = 1.0  # a claim's inputs are clipped to this, either way
 MOST_RATIO = 3.0  # and a farm's demand, over its usual, to this
 RECENT = 8  # intervals
 
@@ -37,32 +35,51 @@ FORECAST_INPUTS = (
     "fleet_day",
     "fleet_hours",
 )
-FACTORS = ("need", "usable", "surplus", "load", "power", "wear", "spread", "demand")  # f
-OFFSETS = ("spread", "dip", "demand", "sun", "size")  # g
-_FACTORS, _INPUTS, _FLEET_INPUTS = len(FACTORS), len(FACTORS) + len(OFFSETS), 2
+CLAIM_INPUTS = (
+    "usable",  # energy that the farm could spend in dear hours, less its surplus
+    "surplus",
+    "dear_load",
+    "power",
+    "wear",
+    "any_spread",  # of demand, from day to day; this one and the next level off
+    "any_demand",
+    "spread",
+    "dip",  # how far demand is under that of half an hour earlier and later
+    "demand",
+    "sun",
+)
+_INPUTS, _FLEET_INPUTS, _HOURS = len(CLAIM_INPUTS), 2, DAY // INTERVALS_PER_HOUR
+_DEAR_HOURS = slice(2 * _FLEET_INPUTS, 2 * _FLEET_INPUTS + _HOURS)  # among the statistics
 _BAND = np.searchsorted(list(HORIZONS.values()), np.arange(DAY), side="right").clip(1) - 1
 _BANDS = np.eye(len(HORIZONS))[_BAND].T / np.bincount(_BAND)[:, None]  # takes the mean over each band
 
 
 class LinearModel:
-    """A `Model`. Its statistics are two ratios of demand, the same two a day ago, and the claim's inputs."""
+    """A `Model`. Its statistics are two ratios of demand, the same a day ago, the dear hours, and `z`."""
 
     forecast_names = tuple(f"forecast_{band}_{name}" for band in HORIZONS for name in FORECAST_INPUTS)
-    claim_names = (*(f"claim_{name}" for name in FACTORS), *(f"baseline_{name}" for name in OFFSETS))
-    statistic_count = 2 * _FLEET_INPUTS + _INPUTS
+    claim_names = tuple(f"claim_{name}" for name in CLAIM_INPUTS)
+    statistic_count = _DEAR_HOURS.stop + _INPUTS
 
-    def statistics(self, site: Site, before: Week, week: Week) -> Floats:
+    def statistics(
+        self, usual: Floats, site: Site, before: Week, week: Week, now: int, price: Floats
+    ) -> Floats:
+        """The four ratios over MOST_RATIO, whether each hour of the day is dear, and the day's mean `z`."""
         ratios = np.concatenate([_ratios(each.demand_kw) for each in (week, before)])
-        return np.append(ratios / MOST_RATIO, 0.5 + _claim_inputs(site, week)[1].mean(0) / (2 * MOST_INPUT))
+        pays_from = price.min() / site.battery.efficiency**2 + site.battery.wear_per_kwh
+        is_dear = np.roll(price > max(pays_from, DEAR * np.abs(price).mean()), now % DAY)
+        inputs = 0.5 + _claim_inputs(usual, site, week, now).mean(0) / (2 * MOST_INPUT)
+        return np.concatenate([ratios / MOST_RATIO, is_dear.reshape(_HOURS, -1).mean(1), inputs])
 
     def demand_kw(self, parameters: Floats, means: Floats, week: Week, now_kw: float) -> Floats:
+        """The past days, moved to meet `now_kw`, plus the correction."""
         days_kw = demand_scenarios(week.demand_kw, now_kw)
         if parameters.any():
             _correct(days_kw, week.demand_kw, _fleet_rises(means, 0), parameters.reshape(len(HORIZONS), -1))
         return days_kw  # type: ignore[no-any-return]
 
     def forecast_gradient(self, parameters: Floats, means: Floats, before: Week, day_kw: Floats) -> Floats:
-        """Least squares, in units of the farm's own spread from day to day, so that every farm counts alike."""
+        """Least squares, in units of the farm's own spread from day to day, so that all count alike."""
         past_kw = before.demand_kw
         plain_kw = demand_scenarios(past_kw, day_kw[0]).sum(0) / WEEK_DAYS
         inputs_kw = _forecast_inputs(past_kw, plain_kw, _fleet_rises(means, 1))
@@ -71,31 +88,17 @@ class LinearModel:
         gradient: Floats = (_BANDS * error_kw) @ inputs_kw / spread_kw**2
         return gradient.ravel()
 
-    def claim(self, parameters: Floats, usual: Floats, site: Site, week: Week) -> Claim:
-        return self._claim(parameters, usual, site, week)[0]
+    def given_up_kw(self, parameters: Floats, usual: Floats, site: Site, week: Week, now: int) -> Floats:
+        """The kW of baseline left to other farms, by interval."""
+        if not parameters.any():
+            return np.zeros(DAY)
+        return site.battery.kw * np.maximum(-(_centred_inputs(usual, site, week, now) @ parameters), 0)
 
-    def claim_slopes(self, parameters: Floats, usual: Floats, site: Site, week: Week) -> Claim:
-        claim, inputs, exponent, offset = self._claim(parameters, usual, site, week)
-        is_factor = np.arange(_INPUTS) < _FACTORS
-        is_free = (claim.kwh < site.battery.kwh) | (exponent <= 0)
-        return Claim(
-            (is_free * claim.kwh)[:, None] * inputs * is_factor,
-            (offset <= 0)[:, None] * -site.battery.kw * inputs * ~is_factor,
-        )
-
-    def _claim(
-        self, parameters: Floats, usual: Floats, site: Site, week: Week
-    ) -> tuple[Claim, Floats, Floats, Floats]:
-        need_kwh, inputs = _claim_inputs(site, week)
-        if len(usual):
-            inputs -= (usual[-_INPUTS:] - 0.5) * 2 * MOST_INPUT
-        exponent = inputs[:, :_FACTORS] @ parameters[:_FACTORS]
-        offset = inputs[:, _FACTORS:] @ parameters[_FACTORS:]
-        kwh = np.minimum(
-            need_kwh * np.exp(exponent),
-            site.battery.kwh,
-        )
-        return Claim(kwh, site.battery.kw * np.maximum(-offset, 0)), inputs, exponent, offset
+    def given_up_slopes(self, parameters: Floats, usual: Floats, site: Site, week: Week, now: int) -> Floats:
+        """Interval x parameter. At the kink it is the slope on the side that gives room up."""
+        inputs = _centred_inputs(usual, site, week, now)
+        slopes: Floats = (inputs @ parameters <= 0)[:, None] * -site.battery.kw * inputs
+        return slopes
 
 
 def _fleet_rises(means: Floats, days_ago: int) -> Floats:
@@ -155,50 +158,57 @@ def _correct(days_kw, past_kw, fleet_rises, parameters):  # type: ignore[no-unty
             days_kw[day, step] = max(days_kw[day, step] + correction_kw, 0.0)
 
 
-def _claim_inputs(site: Site, week: Week) -> tuple[Floats, Floats]:
-    """The need in kWh a day, and interval x (FACTORS, OFFSETS)."""
+def _centred_inputs(usual: Floats, site: Site, week: Week, now: int) -> Floats:
+    centre = (usual[-_INPUTS:] - 0.5) * 2 * MOST_INPUT if len(usual) else 0.0
+    return _claim_inputs(usual, site, week, now) - centre
+
+
+def _claim_inputs(usual: Floats, site: Site, week: Week, now: int) -> Floats:
+    """Interval x CLAIM_INPUTS. An hour counts as dear as far as the fleet usually finds it so."""
+    dear = (
+        usual[_DEAR_HOURS][slots_from(now) // INTERVALS_PER_HOUR] if len(usual) else np.full(DAY, SHIFTABLE)
+    )
     kwh, kw = max(float(site.battery.kwh), 1e-6), max(float(site.battery.kw), 1e-6)
-    return _inputs(week.demand_kw, week.solar_kw, kwh, kw, float(site.battery.wear_per_kwh))  # type: ignore[no-any-return]
+    inputs: Floats = _inputs(week.demand_kw, week.solar_kw, dear, kwh, kw, float(site.battery.wear_per_kwh))
+    return inputs
 
 
 @numba.njit(cache=True)
-def _inputs(demand_kw, solar_kw, kwh, kw, wear):  # type: ignore[no-untyped-def]
-    """For interval t they rest on the readings from t - 7 days to t - 1 day, which a check a day earlier has."""
+def _inputs(demand_kw, solar_kw, dear, kwh, kw, wear):  # type: ignore[no-untyped-def]
+    """Interval t's rest on the readings from t - 7 days to t - 1 day, which a check a day earlier has too.
+
+    Each is scaled to differ between farms by a few tenths.
+    """
     demand, solar, days = demand_kw.ravel(), solar_kw.ravel(), WEEK_DAYS - 1
-    so_far = np.zeros((len(demand) + 1, 3))
+    so_far = np.zeros((len(demand) + 1, 2))
     for index in range(len(demand)):
         net = demand[index] - solar[index]
-        so_far[index + 1, 0] = so_far[index, 0] + SHIFTABLE * demand[index] - solar[index]
-        so_far[index + 1, 1] = so_far[index, 1] + min(max(net, 0.0), kw)
-        so_far[index + 1, 2] = so_far[index, 2] + min(max(-net, 0.0), kw)
-    need_kwh, inputs, fills = np.empty(DAY), np.empty((DAY, _INPUTS)), 1 / (days * INTERVALS_PER_HOUR * kwh)
-    power, dearness = 2 * np.log(2 * kw / kwh), np.log(0.1 + max(wear, 0.0) / TYPICAL_WEAR)
+        so_far[index + 1, 0] = so_far[index, 0] + min(max(net, 0.0), kw) * dear[index % DAY]
+        so_far[index + 1, 1] = so_far[index, 1] + min(max(-net, 0.0), kw)
+    inputs, fills = np.empty((DAY, _INPUTS)), 1 / (days * INTERVALS_PER_HOUR * kwh)
+    power, dearness = 0.8 * np.log(2 * kw / kwh), 0.4 * np.log(0.1 + max(wear, 0.0) / TYPICAL_WEAR)
     for step in range(DAY):
         end = step + days * DAY
-        need = min(max((so_far[end, 0] - so_far[step, 0]) * fills, LEAST_NEED), 1.0)
-        load, surplus = (so_far[end, 1] - so_far[step, 1]) * fills, (so_far[end, 2] - so_far[step, 2]) * fills
+        load, surplus = (so_far[end, 0] - so_far[step, 0]) * fills, (so_far[end, 1] - so_far[step, 1]) * fills
         usual = squares = sun = dip = 0.0
         for index in range(step, end + 1, DAY):
-            usual += demand[index] / WEEK_DAYS
-            squares += demand[index] ** 2 / WEEK_DAYS
-            sun += solar[index] / WEEK_DAYS
+            usual += demand[index] / kw / WEEK_DAYS
+            squares += (demand[index] / kw) ** 2 / WEEK_DAYS
+            sun += solar[index] / kw / WEEK_DAYS
         for index in range(step, end, DAY):
             dip += (demand[index + 2] - demand[index] + demand[index + DAY - 2] - demand[index + DAY]) / days
         spread = np.sqrt(max(squares - usual**2, 0.0))
-        need_kwh[step] = need * kwh
         inputs[step] = (
-            2 * np.log(need) + 0.5,
-            np.log(0.1 + min(max(SHIFTABLE * load - surplus, 0.0), 1.5)),
-            2 * min(surplus, 1.0),
-            np.log(0.1 + SHIFTABLE * load),
+            0.4 * np.log(0.1 + min(max(load - surplus, 0.0), 1.5)),
+            0.8 * min(surplus, 1.0),
+            0.4 * np.log(0.1 + max(load, 0.0)),
             power,
             dearness,
-            2 * spread / (spread + 0.3 * kw) - 0.5,
-            2 * usual / (usual + kw) - 0.7,
-            0.5 * spread / kw,
-            0.25 * dip / kw,
-            0.3 * usual / kw,
-            0.5 * sun / kw,
-            0.1 * kwh / kw / 2,
+            0.8 * spread / (spread + 0.3),
+            0.8 * usual / (usual + 1),
+            spread,
+            0.5 * dip / kw,
+            0.6 * usual - 0.5,
+            sun - 0.5,
         )
-    return need_kwh, np.minimum(np.maximum(inputs, -MOST_INPUT), MOST_INPUT)
+    return np.minimum(np.maximum(inputs, -MOST_INPUT), MOST_INPUT)

@@ -3,7 +3,7 @@
 A farm works out what a higher import limit would earn it, and how much it would add to the checked draw.
 The secure sum adds up both, for a rise in the allowance, and α is their ratio:
 
-    α(t) = sum over farms of reward(t) * claim(t) / sum over farms of load(t) * claim(t)
+    α(t) = sum over farms of reward(t) * need(t) / sum over farms of load(t) * need(t)
 
 It is in mean import prices for each kWh. Nobody pays it: it is the penalty in gradients and in weights.
 """
@@ -23,7 +23,7 @@ from lowmere.limits.worst_case import draw_slopes
 HOURS = DAY // INTERVALS_PER_HOUR
 MOST_PRICE = 10.0
 LEAST_SIGNAL = 8.0  # times the sum's mean noise, which exceeds that once in 3,000 values
-# kW in the secure sum for each kWh of claim: as many as will fit in most farms' connections.
+# kW in the secure sum for each kWh of need: as many as will fit in most farms' connections.
 _SUMMED_PER_KWH = np.array([[1.0], [0.5]])
 
 
@@ -54,13 +54,13 @@ def limit_slopes(
     mean_price = max(float(np.abs(tariff[0]).mean()), 1e-9)
     return LimitSlopes(
         is_free * reward / mean_price,
-        is_free * draw_slopes(site, week, now, limit_kw, event, 0.5),
+        is_free * draw_slopes(site, week, now, limit_kw, event),
     )
 
 
-def price_terms_kw(slopes: LimitSlopes, claim_kwh: Floats) -> Floats:
+def price_terms_kw(slopes: LimitSlopes, need_kwh: Floats) -> Floats:
     """A farm's part of α's numerator and denominator, as 2 x hour from now, for the secure sum."""
-    terms_kw: Floats = (np.array(slopes) * claim_kwh).reshape(2, HOURS, -1).mean(2) * _SUMMED_PER_KWH
+    terms_kw: Floats = (np.array(slopes) * need_kwh).reshape(2, HOURS, -1).mean(2) * _SUMMED_PER_KWH
     return terms_kw
 
 

@@ -34,6 +34,7 @@ _BUILT_IN = {
 
 
 def rule_names() -> list[str]:
+    """The built-in rules, and those that other packages add."""
     return sorted({*_BUILT_IN, *entry_points(group=ENTRY_POINT_GROUP).names})
 
 

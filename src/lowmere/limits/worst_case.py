@@ -23,6 +23,7 @@ from lowmere.secagg.layout import SumLayout
 from lowmere.secagg.ranges import VARIANCE_UNIT_KW, ValueKind
 
 HALF_HOURS = DAY // 2
+EVENT_PART = 0.85  # of a farm's load on the cap, as its learning sees it. No check depends on it.
 _READINGS = np.arange(WEEK).reshape(WEEK_DAYS, DAY)
 
 
@@ -139,13 +140,11 @@ def worst_case_draw(
     }
 
 
-def draw_slopes(
-    site: Site, week: Week, now: int, limit_kw: Floats, event: DesignEvent | None, w: float
-) -> Floats:
+def draw_slopes(site: Site, week: Week, now: int, limit_kw: Floats, event: DesignEvent | None) -> Floats:
     """By interval, the kW that one more kW of import limit adds to the checked draw.
 
     That is the part of the days on which the limit is what stops the battery. A firm limit is also checked
-    in its design `event`, which then counts for half.
+    in its design `event`, which is most of the margin, and counts for EVENT_PART.
     """
 
     def stopped(room_kw: Floats) -> Floats:
@@ -157,7 +156,8 @@ def draw_slopes(
         return usual
     moved = _READINGS + unpack(event.shifts)[slots_from(now)].astype(np.intp)
     moved_kw = (1 + event.rise) * week.demand_kw.take(moved, mode="wrap")
-    return (1 - w) * usual + w * stopped(limit_kw - (moved_kw - back_off_from_kw(week)).clip(0) - moved_kw)
+    in_event = stopped(limit_kw - (moved_kw - back_off_from_kw(week)).clip(0) - moved_kw)
+    return usual + EVENT_PART * (in_event - usual)
 
 
 @numba.njit(cache=True)

@@ -11,7 +11,7 @@ from lowmere.grid.arrays import Floats, pack, unpack
 from lowmere.grid.site import DAY, Feeder
 from lowmere.grid.tariff import RoundInputs
 from lowmere.learning.parameters import CLAIM
-from lowmere.learning.price import congestion_price
+from lowmere.learning.price import LEAST_SIGNAL, congestion_price
 from lowmere.learning.rules import rule_named
 from lowmere.learning.strategies.strategy import Server, aggregated
 from lowmere.learning.update import LocalUpdate
@@ -108,7 +108,8 @@ class CheckedMerge:
     def _with_price(self, policy: Policy, sections: Mapping[str, Floats], now: int) -> Policy:
         """The policy with α and the fleet's means. The last statistic is the sum of the farms' weights."""
         *sums_kw, weight_kw = sections["statistics_kw"] - self._noise_kw
-        means = (np.array(sums_kw) / max(weight_kw, 1.0)).clip(0, 1)
+        is_known = weight_kw > LEAST_SIGNAL * self._noise_kw
+        means = (np.array(sums_kw) / weight_kw).clip(0, 1) if is_known else np.empty(0)
         price = congestion_price(sections["price_kw"], self._noise_kw, now)
         return replace(policy, price=pack(price) if self._rule.is_priced else b"", means=pack(means))
 

@@ -101,7 +101,7 @@ class SiteTraces:
     def _ceilings_kw(self, week: Week, now: int, allowances: Floats, learned: Learned) -> Floats:
         """Allowance x 1 x column of the week, from allowances by slot."""
         by_column = np.roll(allowances, -now % DAY, axis=1)[:, None]
-        claim_kwh, given_up_kw = claim(self._site.battery, week, learned)
+        claim_kwh, given_up_kw = claim(self._site.battery, week, now, learned)
         ceiling_kw = (_baseline_kw(week, self._site.battery.kw) - given_up_kw + by_column * claim_kwh).clip(0)
         return np.where(by_column > CLOSED, ceiling_kw, -np.inf)
 

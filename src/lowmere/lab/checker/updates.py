@@ -155,6 +155,6 @@ def merge(rule: str, base: Policy, contributions: Sequence[LocalUpdate]) -> tupl
     if learn == "adam":
         state = unpack(base.rule_state) if base.rule_state else np.zeros(1)
         taken, squares = state[0] + 1, 0.99 * (state[1:] if base.rule_state else 0) + 0.01 * gradient**2
-        rate = 0.01 * max(120 / (120 + taken), 0.25)
+        rate = 0.01 * max(120 / (120 + taken), 0.25) * min(taken / 6, 1)
         step = rate * gradient / (np.sqrt(squares / (1 - 0.99**taken)) + 1e-4) - 0.001 * parameters
     return weights, np.clip(parameters + step.clip(-0.1, 0.1), -1, 1)

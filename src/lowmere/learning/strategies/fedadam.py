@@ -10,11 +10,9 @@ from lowmere.learning.strategies.fedavg import weighted_mean
 from lowmere.learning.strategies.penalty import penalty_weights
 from lowmere.learning.strategies.strategy import Server, Strategy
 
-RATE, LEAST_RATE, HALVED_AFTER = (
-    0.01,
-    0.01 / 4,
-    120,
-)  # The rate never falls to 0, so it follows the seasons.
+RATE, HALVED_AFTER = 0.01, 120  # each round at first, and the rounds in which that halves
+LEAST_RATE = RATE / 4  # so that it goes on following the seasons
+WARM_UP = 6  # rounds: until then too little is known of a gradient's usual size
 MEMORY = 0.99  # of the mean square, each round
 DECAY = 0.001  # each round, so a parameter that no longer earns anything goes back to zero
 QUIET = 1e-4  # a gradient this small moves a parameter at only half the rate
@@ -26,7 +24,7 @@ def adam_step(server: Server, steps: Floats, weights: Floats, rng: np.random.Gen
     state = server.state if len(server.state) == len(gradient) + 1 else np.zeros(len(gradient) + 1)
     count, squares = state[0] + 1, MEMORY * state[1:] + (1 - MEMORY) * gradient**2
     usual = np.sqrt(squares / (1 - MEMORY**count))
-    rate = max(RATE / (1 + count / HALVED_AFTER), LEAST_RATE)
+    rate = max(RATE / (1 + count / HALVED_AFTER), LEAST_RATE) * min(count / WARM_UP, 1)
     moved = (1 - DECAY) * server.parameters + rate * gradient / (usual + QUIET)
     return Server(moved, np.append(count, squares))
 

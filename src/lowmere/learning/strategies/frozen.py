@@ -7,10 +7,12 @@ from lowmere.learning.strategies.strategy import Scores, Server, Strategy
 
 
 def no_weights(scores: Scores) -> Floats:
+    """A weight of 0 for every farm."""
     return np.zeros(len(scores.rewards))
 
 
 def unchanged(server: Server, steps: Floats, weights: Floats, rng: np.random.Generator) -> Server:
+    """The parameters as they were."""
     return server
 
 

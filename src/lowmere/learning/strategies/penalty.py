@@ -14,6 +14,7 @@ NO_STEP = 1e-12  # A farm that asks nothing of the claim keeps its whole weight,
 
 
 def penalty_weights(scores: Scores) -> Floats:
+    """Each farm's score over an honest one's, from 0 to 1, scaled to add up to 1."""
     net = scores.rewards - scores.price * scores.violations
     weights: Floats = ((net + NO_STEP) / (scores.honest + NO_STEP)).clip(0, 1)
     return weights / (float(weights.sum()) or 1.0)

@@ -9,7 +9,7 @@ from lowmere.grid.arrays import Floats, pack, unpack
 from lowmere.learning.parameters import CLAIM, FORECAST, MAX_STEP, PARAMETERS
 from lowmere.learning.update import LocalUpdate
 
-CLIPPED_FROM = 0.75  # the quantile of a round's norms: fewer than a quarter of the farms can't raise it
+CLIPPED_FROM = 0.75  # the quantile of a round's norms: under a quarter of the farms can't make it huge
 MAX_STATE = 4 * len(PARAMETERS)  # numbers
 
 

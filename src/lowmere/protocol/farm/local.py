@@ -18,6 +18,7 @@ from lowmere.grid.arrays import Floats, pack, slots_from, unpack
 from lowmere.grid.history import MeterHistory, Week
 from lowmere.grid.site import DAY, INTERVALS_PER_HOUR, Battery, Site
 from lowmere.grid.tariff import RoundInputs, prices
+from lowmere.learning.model import need_kwh
 from lowmere.learning.parameters import CLAIM, FORECAST, MODEL, PARAMETERS
 from lowmere.learning.price import HOURS, LimitSlopes, limit_slopes, price_terms_kw
 from lowmere.learning.training import claim_step
@@ -26,7 +27,6 @@ from lowmere.limits.envelope import (
     Allowances,
     OperatingEnvelope,
     SafetyLimits,
-    bounded_claim_kwh,
     envelope_for,
     open_limits_kw,
     shares_kw,
@@ -63,10 +63,10 @@ class LocalFarm(Protocol):
         """Its battery, share and connection."""
 
 
-def claim_of(site: Site, week: Week, parameters: Floats, usual_means: bytes) -> tuple[Week, Floats]:
-    """The week with its baseline lowered by what the model gives up, and the kWh that the model claims."""
-    kwh, given_up_kw = MODEL.claim(parameters, unpack(usual_means), site, week)
-    return week._replace(baseline_kw=week.baseline_kw - np.fmax(given_up_kw, 0)), bounded_claim_kwh(site, kwh)
+def claim_of(site: Site, week: Week, now: int, parameters: Floats, usual_means: bytes) -> tuple[Week, Floats]:
+    """The week with its baseline lowered by what the model gives up, and the kWh that the farm needs."""
+    given_up_kw = MODEL.given_up_kw(parameters, unpack(usual_means), site, week, now)
+    return week._replace(baseline_kw=week.baseline_kw - np.fmax(given_up_kw, 0)), need_kwh(site, week)
 
 
 def envelope_of(
@@ -75,7 +75,7 @@ def envelope_of(
     """The farm's operating envelope from interval `now`. After a refusal, the checked claim binds too."""
 
     def envelope(parameters: Floats, usual_means: bytes) -> OperatingEnvelope:
-        lowered, claim_kwh = claim_of(site, week, parameters, usual_means)
+        lowered, claim_kwh = claim_of(site, week, now, parameters, usual_means)
         return envelope_for(site, lowered, now, claim_kwh, policy.allowances, limit, fallback)
 
     own = envelope(unpack(policy.parameters)[CLAIM], policy.usual_means)
@@ -92,22 +92,15 @@ def local_update(farm: LocalFarm, policy: Policy, outlook: RoundInputs) -> Local
     week, before = farm.history.week_before(now), farm.history.week_before(now - DAY)
     peaks = pack(reported_peaks_kw(week, outlook)) if week.known == DAY else b""
     no_step = LocalUpdate(pack(np.zeros(len(PARAMETERS))), 0.0, 0.0, peaks)
-    claim = claim_of(site, week, parameters[CLAIM], policy.usual_means)
+    claim = claim_of(site, week, now, parameters[CLAIM], policy.usual_means)
     if before.known < DAY or not (slopes := _limit_slopes(farm, *claim, policy.allowances, outlook)):
         return no_step
-    by_kwh, by_given_up = MODEL.claim_slopes(parameters[CLAIM], unpack(policy.usual_means), site, week)
-    by_parameter = (
-        _planned_allowance(policy.allowances, now)[:, None] * by_kwh - by_given_up
-    ) / site.battery.kwh
+    given_up = MODEL.given_up_slopes(parameters[CLAIM], unpack(policy.usual_means), site, week, now)
     price = unpack(policy.price)[slots_from(now)] if policy.price else np.zeros(DAY)
-    step, reward, violation = claim_step(slopes, by_parameter, price, farm.is_greedy)
+    step, reward, violation = claim_step(slopes, -given_up / site.battery.kwh, price, farm.is_greedy)
     gradient = MODEL.forecast_gradient(parameters[FORECAST], unpack(policy.means), before, week.demand_kw[-1])
     update = LocalUpdate(pack(np.append(gradient, step)), reward, violation, peaks)
     return no_step if flaw(update) else update  # A flawed one is held as a fault.
-
-
-def _planned_allowance(allowances: Allowances, now: int) -> Floats:
-    return unpack(allowances.bold or allowances.firm)[slots_from(now)]
 
 
 def _limit_slopes(
@@ -117,14 +110,12 @@ def _limit_slopes(
     site, now = farm.site, outlook.now
     if not has_battery(site) or (tariff := prices(outlook, now, DAY)) is None:
         return None
-    limit_kw = open_limits_kw(site, week, claim_kwh, _planned_allowance(allowances, now)).clip(
-        max=site.import_kw
+    allowance = unpack(allowances.bold or allowances.firm)[slots_from(now)]
+    limit_kw = open_limits_kw(site, week, claim_kwh, allowance).clip(max=site.import_kw)
+    stored_kwh = above_backup_kwh(site, np.nan_to_num(farm.stored_kwh))
+    return limit_slopes(
+        site, week, now, tariff, limit_kw, None if allowances.bold else allowances.event, stored_kwh
     )
-    event, stored_kwh = (
-        None if allowances.bold else allowances.event,
-        above_backup_kwh(site, np.nan_to_num(farm.stored_kwh)),
-    )
-    return limit_slopes(site, week, now, tariff, limit_kw, event, stored_kwh)
 
 
 def check_vector(
@@ -136,20 +127,29 @@ def check_vector(
     the feeder's meter less that would be the draw of a farm that is missing from them.
     """
     site, now, first, week = farm.site, outlook.now, candidates[0], farm.history.week_before(outlook.now)
-    lowered, claim_kwh = claim_of(site, week, unpack(first.parameters)[CLAIM], first.usual_means)
+    lowered, claim_kwh = claim_of(site, week, now, unpack(first.parameters)[CLAIM], first.usual_means)
     allowances = [candidate.allowances for candidate in candidates]
     sections = worst_case_draw(site, lowered, now, claim_kwh, allowances, outlook.nominal_cap_kw)
     last_hour_kw = _last_hour_kw(farm, week, now) if len(sections["bold_kw"]) else np.empty(0)
     expected = next((each for each in allowances if each.bold), first.allowances)
     slopes = _limit_slopes(farm, lowered, claim_kwh, expected, outlook)
-    statistics = np.append(MODEL.statistics(site, farm.history.week_before(now - DAY), week), 1.0)
-    weight_kw = has_battery(site) * GridConnection.of(site).on_feeder(outlook.nominal_cap_kw).import_kw
     return sum_layout(candidates).pack(
         last_hour_kw=last_hour_kw * (attempt == 1),
         price_kw=price_terms_kw(slopes, claim_kwh) if slopes else np.zeros((2, HOURS)),
-        statistics_kw=weight_kw * statistics,
+        statistics_kw=_statistics_kw(farm, week, first.usual_means, outlook),
         **sections,
     )
+
+
+def _statistics_kw(farm: LocalFarm, week: Week, usual_means: bytes, outlook: RoundInputs) -> Floats:
+    """The model's statistics and then 1, each times the farm's connection: its weight in the means."""
+    site, now = farm.site, outlook.now
+    if not has_battery(site) or (tariff := prices(outlook, now, DAY)) is None:
+        return np.zeros(MODEL.statistic_count + 1)
+    before = farm.history.week_before(now - DAY)
+    statistics = MODEL.statistics(unpack(usual_means), site, before, week, now, tariff[0])
+    weight_kw = GridConnection.of(site).on_feeder(outlook.nominal_cap_kw).import_kw
+    return np.append(weight_kw * statistics, weight_kw)
 
 
 def _last_hour_kw(farm: LocalFarm, week: Week, now: int) -> Floats:
