@@ -18,9 +18,12 @@ from lowmere.protocol.policy import STARTING_POLICY, Policy, sum_layout
 
 
 class Farm(StandaloneFarm):
-    train = local.local_update
     check_vector = local.check_vector
     forecast = local.forecast
+
+    def train(self, policy, outlook, stored_kwh):
+        self.stored_kwh = stored_kwh
+        return local.local_update(self, policy, outlook)
 
     def setpoint(self, interval, stored_kwh, *active):
         """The first control step of an interval that has been observed."""

@@ -73,7 +73,7 @@ class Sale:
             sections["bid_kw"] += noise * self.cap_kw + jump_kw
             sections["draw_kw"] += jump_kw
             allowances, limit, state, self.result = cap_check.check(
-                trial, STARTING_POLICY.allowances, outlook, self.checked, summed_kw
+                trial, STARTING_POLICY.allowances, outlook, self.checked, summed_kw[: trial.layout.length]
             )
             policy = replace(STARTING_POLICY, allowances=allowances or self.active.policy.allowances)
             self.active = ActiveLimits(policy, limit, outlook, False)

@@ -6,13 +6,14 @@ from functools import cache
 import numpy as np
 
 from lowmere.control.step import IDLE
-from lowmere.grid.arrays import Floats, pack
+from lowmere.grid.arrays import Floats, pack, unpack
 from lowmere.grid.history import MeterHistory, Week
 from lowmere.grid.site import DAY, Battery, Feeder, Site
-from lowmere.learning.model import ScenarioPlanner
-from lowmere.learning.update import MAX_STEP, PARAMETERS, LocalUpdate
+from lowmere.learning.parameters import CLAIM, MAX_STEP, PARAMETERS
+from lowmere.learning.update import LocalUpdate
 from lowmere.limits.scales import DAY_PARTS
 from lowmere.limits.worst_case import worst_case_draw
+from lowmere.protocol.farm.local import claim_of
 from lowmere.protocol.farm.machine import FarmMachine
 from lowmere.protocol.farm.state import Identity
 from lowmere.protocol.policy import Policy, sum_layout
@@ -67,11 +68,15 @@ keyring = cache(Keyring)
 
 
 def replay_kw(site_id: str, candidates: tuple[Policy, ...]) -> Floats:
-    site, week, model = SITES[site_id], _week(site_id), ScenarioPlanner()
+    site, first, layout = SITES[site_id], candidates[0], sum_layout(candidates)
+    week, claim_kwh = claim_of(
+        site, _week(site_id), FIRST, unpack(first.parameters)[CLAIM], first.usual_means
+    )
     allowances = [candidate.allowances for candidate in candidates]
-    sections = worst_case_draw(site, week, FIRST, model.claim(model.initial, site, week), allowances, CAP_KW)
+    sections = worst_case_draw(site, week, FIRST, claim_kwh, allowances, CAP_KW)
     last_hour_kw = [PEAK_KW] * 4 if len(sections["bid_kw"]) else []
-    return sum_layout(candidates).pack(last_hour_kw=last_hour_kw, **sections)
+    learning = {name: np.full(layout.shapes[name], PEAK_KW) for name in ("price_kw", "statistics_kw")}
+    return layout.pack(last_hour_kw=last_hour_kw, **sections, **learning)
 
 
 def contribution(rng: random.Random) -> LocalUpdate:

@@ -16,7 +16,7 @@ from lowmere.clock import Clock
 from lowmere.farm.database import ENOUGH_S, FarmDatabase, IntervalRecord, SentMessage
 from lowmere.grid.arrays import Floats, unpack
 from lowmere.grid.history import KEPT
-from lowmere.learning.update import PARAMETERS
+from lowmere.learning.parameters import PARAMETERS
 from lowmere.protocol.codec import encode
 from lowmere.protocol.messages import (
     FromFarm,

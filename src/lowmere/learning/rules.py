@@ -3,11 +3,11 @@
 from importlib.metadata import entry_points
 from typing import NamedTuple
 
+from lowmere.learning.strategies.fedadam import FEDADAM
 from lowmere.learning.strategies.fedavg import FEDAVG, equal_weights
 from lowmere.learning.strategies.frozen import FROZEN
 from lowmere.learning.strategies.penalty import PENALTY
 from lowmere.learning.strategies.strategy import Strategy
-from lowmere.learning.strategies.vote import VOTE
 from lowmere.limits.search import Proposer, line_search, unrestrained
 
 ENTRY_POINT_GROUP = "lowmere.rules"
@@ -18,20 +18,23 @@ class Rule(NamedTuple):
 
     strategy: Strategy
     propose: Proposer
+    is_priced: bool = True  # False publishes α as 0, so neither gradients nor weights have a penalty
 
 
 _BUILT_IN = {
-    "fedavg": Rule(FEDAVG, unrestrained),
+    "fedavg": Rule(FEDAVG, unrestrained, is_priced=False),
     "penalty": Rule(PENALTY, unrestrained),
     "frozen": Rule(FROZEN, line_search),
-    "default": Rule(VOTE, line_search),
+    "default": Rule(FEDADAM, line_search),
     # The default with one ingredient changed, to show what that ingredient adds.
-    "default-equal": Rule(VOTE._replace(weights=equal_weights), line_search),
+    "equal-weights": Rule(FEDADAM._replace(weights=equal_weights), line_search),
+    "no-penalty": Rule(FEDADAM, line_search, is_priced=False),
     "default-mean": Rule(PENALTY, line_search),
 }
 
 
 def rule_names() -> list[str]:
+    """The built-in rules, and those that other packages add."""
     return sorted({*_BUILT_IN, *entry_points(group=ENTRY_POINT_GROUP).names})
 
 

@@ -8,10 +8,12 @@ import math
 
 import numpy as np
 
-from lowmere.grid.site import DAY, INTERVALS_PER_HOUR, MAX_DESIGN_RISE, MAX_DESIGN_SHIFT_H
+from lowmere.grid.site import DAY, INTERVALS_PER_HOUR, MAX_AMOUNT, MAX_DESIGN_RISE, MAX_DESIGN_SHIFT_H
 from lowmere.grid.tariff import HORIZON, PRICE_HISTORY, RoundInputs
 from lowmere.grid.time import INTERVAL_S
-from lowmere.learning.update import PARAMETERS
+from lowmere.learning.parameters import MODEL, PARAMETERS
+from lowmere.learning.price import MOST_PRICE
+from lowmere.learning.strategies.strategy import MAX_STATE
 from lowmere.limits.bids import NO_SALE
 from lowmere.limits.scales import BID_SPAN, CLOSED, OPEN
 from lowmere.limits.settings import BID_PRICES
@@ -81,6 +83,11 @@ def validate_outcome(outcome: Outcome, timetable: Timetable) -> None:
         _require_row("limit.cleared", limit.cleared, 0, NO_SALE, BID_SPAN)
     if limit.usual_price:
         _require_row("limit.usual_price", limit.usual_price, 0, 2 * max(BID_PRICES))
+    if limit.fallback_slope:
+        _require_row("limit.fallback_slope", limit.fallback_slope, 0, MAX_AMOUNT)
+    if limit.checked_claim:
+        _require_row("limit.checked_claim", limit.checked_claim[0], -1, 1, len(MODEL.claim_names))
+        _validate_means("limit.checked_claim", limit.checked_claim[1])
     _validate_policy(outcome.policy)
 
 
@@ -95,13 +102,22 @@ def validate_round(round: int, timetable: Timetable, now_s: float) -> None:
 
 def _validate_policy(policy: Policy) -> None:
     _require_row("policy.parameters", policy.parameters, -1, 1, len(PARAMETERS))
-    _require_between("len(policy.price)", len(policy.price), 0, 0)
+    _require_between("len(policy.rule_state)", len(policy.rule_state), 0, 4 * MAX_STATE)
+    if policy.price:
+        _require_row("policy.price", policy.price, 0, MOST_PRICE)
+    _validate_means("policy.means", policy.means)
+    _validate_means("policy.usual_means", policy.usual_means)
     _require_row("policy.allowances.firm", policy.allowances.firm, CLOSED, OPEN)
     event, most_shift = policy.allowances.event, MAX_DESIGN_SHIFT_H * INTERVALS_PER_HOUR
     _require_between("policy.allowances.event.rise", event.rise, 0, MAX_DESIGN_RISE)
     _require_row("policy.allowances.event.shifts", event.shifts, -most_shift, most_shift)
     if policy.allowances.headroom:
         _require_row("policy.allowances.headroom", policy.allowances.headroom, 0, OPEN)
+
+
+def _validate_means(field: str, means: bytes) -> None:
+    if means:
+        _require_row(field, means, 0, 1, MODEL.statistic_count)
 
 
 def _require_within_round(field: str, interval: int, round: int, timetable: Timetable) -> None:

@@ -20,6 +20,11 @@ class SumLayout:
         sections = (np.full(shape, (kinds or {}).get(name, ValueKind.DRAW)) for name, shape in shapes.items())
         self.kinds = np.concatenate([each.ravel() for each in sections]).astype(np.uint8)  # of each value
 
+    def followed_by(self, kind: ValueKind, **shapes: tuple[int, ...]) -> "SumLayout":
+        """This layout, and then more sections of one kind."""
+        kinds = self.unpack(self.kinds.astype(np.float64)) | dict.fromkeys(shapes, kind)
+        return SumLayout(kinds, **self.shapes, **shapes)
+
     def pack(self, **sections: ArrayLike) -> Floats:
         """One vector of `length` values. Every section must be given, in its shape."""
         found = {name: np.shape(values) for name, values in sections.items()}

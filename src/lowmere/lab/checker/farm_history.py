@@ -26,7 +26,7 @@ from lowmere.lab.run.history import (
     Sent,
     Synchronised,
 )
-from lowmere.learning.update import PARAMETERS
+from lowmere.learning.parameters import PARAMETERS
 from lowmere.limits.fallback import is_listed
 from lowmere.limits.scales import CLOSED, DAY_PARTS
 from lowmere.protocol.codec import Malformed, encode

@@ -281,7 +281,8 @@ def firm_rises_kw(policy: Policy, check: Check, batteries: Iterable[Battery]) ->
     candidates = np.array([unpack(each.allowances.firm) for each in check.candidates])
     rise_kw = rises_kw(unpack(policy.allowances.firm), candidates, batteries)
     is_alike = all(
-        (each.parameters, each.allowances.event.rise) == (policy.parameters, policy.allowances.event.rise)
+        (each.parameters, each.usual_means, each.allowances.event.rise)
+        == (policy.parameters, policy.usual_means, policy.allowances.event.rise)
         for each in check.candidates
     )
     return rise_kw if is_alike and np.isfinite(rise_kw).any(0).all() else None

@@ -24,6 +24,7 @@ from numpy.typing import NDArray
 from lowmere.grid.arrays import Floats, unpack
 from lowmere.grid.site import DAY, INTERVALS_PER_HOUR, UNSTATED_KW, Site
 from lowmere.lab.checker.bids import PRICES
+from lowmere.learning.parameters import MODEL
 from lowmere.limits.scales import BID_SPAN, CLOSED
 from lowmere.protocol.codec import encode
 from lowmere.protocol.messages import Check, MaskedShare
@@ -37,6 +38,7 @@ PLACES = np.array([1, 8, 64])  # of a level's three digits
 COLUMNS, BLIND_ROWS = 16, 3  # of the table that holds the digits
 WRAPPED_BYTES = 44  # a nonce of 12, a seed of 16 and a tag of 16
 DRAW, BOUND, DEMAND, VARIANCE, NET_BOUND = range(5)  # the kinds of value
+LEARNING_VALUES = 2 * 24 + MODEL.statistic_count + 1  # at the sum's end: for the price, and the fleet's means
 
 
 class TableLayout:
@@ -46,11 +48,11 @@ class TableLayout:
         bids = PRICES * BID_SPAN if check.candidates[0].allowances.headroom else 0
         last_hour = INTERVALS_PER_HOUR if bids else 0
         firm = DAY * len(check.candidates)
-        sizes = firm, firm - DAY, DAY // 2, DAY // 2 + 1, 1 + bids, last_hour
+        sizes = firm, firm - DAY, DAY // 2, DAY // 2 + 1, 1 + bids, last_hour, LEARNING_VALUES
         self.kinds = np.repeat(
-            np.array([NET_BOUND, BOUND, VARIANCE, DEMAND, NET_BOUND, DRAW], np.uint8), sizes
+            np.array([NET_BOUND, BOUND, VARIANCE, DEMAND, NET_BOUND, DRAW, DEMAND], np.uint8), sizes
         )
-        self.length = length = sum(sizes)
+        self.length, length = sum(sizes), sum(sizes[:-1])
         self.firm, self.metered = slice(0, firm), slice(length - bids - last_hour, length)
         self.event, self.replayed = slice(firm, 2 * firm - DAY), slice(0, 2 * firm - DAY)
         is_open = unpack(b"".join(each.allowances.firm for each in check.candidates)) > CLOSED
@@ -59,7 +61,7 @@ class TableLayout:
             slice(self.metered.start, length - last_hour),
             slice(length - last_hour, length),
         )
-        self.digits = math.ceil(length * len(PLACES) / COLUMNS) * COLUMNS  # with the last row's padding
+        self.digits = math.ceil(self.length * len(PLACES) / COLUMNS) * COLUMNS  # with the last row's padding
         name = encode((feeder_id, check.round, check.attempt))
         subject = hashlib.sha256(encode((check.candidates, check.outlook_sha256))).digest()
         terms = name, subject, self.kinds.tobytes(), float(check.noise_kw)

@@ -36,7 +36,7 @@ class FarmFaults:
     def begin(self, round: int, faults: SiteFaults) -> None:
         """Take a round's faults, and draw the messages that they hit."""
         self._round, self._faults = round, faults
-        self.spoiler.how = faults.spoil
+        self.spoiler.begin(faults)
         self._drop_at = self._repeat = None
         if faults.reconnect or faults.duplicate:
             draw = random.Random(f"{self._seed} {round} {self._site_id}")
@@ -107,13 +107,23 @@ class Spoiler:
     """The `spoil` fault: it changes a farm's levels after they are clipped, and before they are masked.
 
     `false_peaks` changes messages instead, so `FarmFaults` does it.
+    `greedy` is here too, since it also acts on the machine.
     """
 
     def __init__(self) -> None:
         self.how: Spoil | None = None
+        self._is_greedy = False
+        self._machine: FarmMachine | None = None
+
+    def begin(self, faults: SiteFaults) -> None:
+        """Take a round's faults."""
+        self.how, self._is_greedy = faults.spoil, faults.greedy
+        if self._machine:
+            self._machine.battery.is_greedy = faults.greedy
 
     def attach(self, machine: FarmMachine) -> None:
         """Take the machine's hook for fault injection. Call it again after a reboot, with the new one."""
+        self._machine, machine.battery.is_greedy = machine, self._is_greedy
         machine.round.levels_hook = lambda levels, *rest: (
             spoilt_levels(self.how, levels, *rest) if self.how else levels
         )

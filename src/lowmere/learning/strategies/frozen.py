@@ -3,15 +3,17 @@
 import numpy as np
 
 from lowmere.grid.arrays import Floats
-from lowmere.learning.strategies.strategy import Strategy
+from lowmere.learning.strategies.strategy import Scores, Server, Strategy
 
 
-def no_weights(rewards: Floats, violations: Floats) -> Floats:
-    return np.zeros(len(rewards))
+def no_weights(scores: Scores) -> Floats:
+    """A weight of 0 for every farm."""
+    return np.zeros(len(scores.rewards))
 
 
-def unchanged(parameters: Floats, steps: Floats, weights: Floats) -> Floats:
-    return parameters
+def unchanged(server: Server, steps: Floats, weights: Floats, rng: np.random.Generator) -> Server:
+    """The parameters as they were."""
+    return server
 
 
 FROZEN = Strategy(no_weights, unchanged)

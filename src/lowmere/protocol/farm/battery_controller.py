@@ -17,7 +17,6 @@ from lowmere.grid.history import MAX_READING_KW, MeterHistory
 from lowmere.grid.samples import DeviceSample
 from lowmere.grid.site import Site
 from lowmere.grid.time import INTERVAL_S
-from lowmere.learning.model import Model, ScenarioPlanner
 from lowmere.protocol.farm import local
 from lowmere.protocol.farm.active_limits import LimitSelector
 from lowmere.protocol.farm.state import Clocks, SiteReading
@@ -46,7 +45,7 @@ class BatteryController:
     def __init__(self, trust: Trust, limits: LimitSelector) -> None:
         self._trust, self._limits = trust, limits
         self.history = MeterHistory.of(self.site)
-        self.model: Model = ScenarioPlanner()
+        self.is_greedy = False  # for fault injection: it trains on its reward alone
         self.signal = SignalReceiver(trust.feeder_id, trust.replicas.signing_keys)
         self.response = BatteryResponse()  # Tell it of every command that the battery takes.
         self.control_state = new_states(1)[0]

@@ -10,23 +10,29 @@ from msgspec.structs import replace
 
 from lowmere.control.demand_curve import demand_curve_kw
 from lowmere.control.dispatch import Forecast, above_backup_kwh, day_ahead, has_battery
+from lowmere.control.forecast import solar_scenarios
 from lowmere.control.meter_validator import SiteRatings
-from lowmere.control.planner import BatteryParams, Plan, PlanInputs, Targets, targets_at
+from lowmere.control.planner import BatteryParams, Plan, PlanInputs, Targets, marginal_values, targets_at
 from lowmere.control.step import NO_SIGNAL, Bounds, StepInputs, turn
 from lowmere.control.tracking import new_states
 from lowmere.grid.arrays import Floats, pack, slots_from, unpack
 from lowmere.grid.history import MeterHistory, Week
 from lowmere.grid.site import DAY, INTERVALS_PER_HOUR, Battery, Site
 from lowmere.grid.tariff import RoundInputs, prices
-from lowmere.learning.model import Model, ScenarioPlanner
+from lowmere.learning.model import need_kwh
+from lowmere.learning.parameters import CLAIM, FORECAST, MODEL, PARAMETERS
+from lowmere.learning.price import HOURS, LimitSlopes, limit_slopes, price_terms_kw
+from lowmere.learning.training import claim_step
 from lowmere.learning.update import LocalUpdate, flaw
 from lowmere.limits import settings
 from lowmere.limits.bids import NO_SALE, STEPS, Bids, bounded_bids
 from lowmere.limits.envelope import (
+    Allowances,
     OperatingEnvelope,
     SafetyLimits,
     bounded_claim_kwh,
     envelope_for,
+    open_limits_kw,
     shares_kw,
 )
 from lowmere.limits.fallback import within_fallback
@@ -36,6 +42,7 @@ from lowmere.limits.scales import BID_SPAN, OPEN
 from lowmere.limits.worst_case import worst_case_draw
 from lowmere.protocol.policy import STARTING_POLICY, Policy, sum_layout
 from lowmere.secagg.proof import warm_up_proofs
+from lowmere.secagg.ranges import GridConnection
 
 
 class ActiveLimits(NamedTuple):
@@ -54,45 +61,65 @@ class LocalFarm(Protocol):
     """What these functions need of a farm. `BatteryController` is one."""
 
     history: MeterHistory
-    model: Model
+    stored_kwh: float
+    is_greedy: bool  # for fault injection: it trains on its reward alone
 
     @property
     def site(self) -> Site:
         """Its battery, share and connection."""
 
 
+def claim_of(site: Site, week: Week, now: int, parameters: Floats, usual_means: bytes) -> tuple[Week, Floats]:
+    """The week with its baseline lowered by what the model gives up, and the kWh that the farm needs."""
+    given_up_kw = MODEL.given_up_kw(parameters, unpack(usual_means), site, week, now)
+    return week._replace(baseline_kw=week.baseline_kw - np.fmax(given_up_kw, 0)), need_kwh(site, week)
+
+
 def envelope_of(
-    farm: LocalFarm, week: Week, now: int, policy: Policy, limit: SafetyLimits | None, fallback: bool
+    site: Site, week: Week, now: int, policy: Policy, limit: SafetyLimits | None, fallback: bool
 ) -> OperatingEnvelope:
-    """The farm's operating envelope from interval `now`, for the kWh a day that its model asks to shift."""
-    claim_kwh = farm.model.claim(unpack(policy.parameters), farm.site, week)
-    return envelope_for(farm.site, week, now, claim_kwh, policy.allowances, limit, fallback)
+    """The farm's operating envelope from interval `now`. After a refusal, the checked claim binds too."""
+
+    def envelope(parameters: Floats, usual_means: bytes) -> OperatingEnvelope:
+        lowered, claim_kwh = claim_of(site, week, now, parameters, usual_means)
+        return envelope_for(site, lowered, now, claim_kwh, policy.allowances, limit, fallback)
+
+    own = envelope(unpack(policy.parameters)[CLAIM], policy.usual_means)
+    if not (limit and limit.checked_claim):
+        return own
+    return OperatingEnvelope(
+        *np.minimum(own, envelope(unpack(limit.checked_claim[0]), limit.checked_claim[1]))
+    )
 
 
-def local_update(
-    farm: LocalFarm,
-    policy: Policy,
-    limit: SafetyLimits | None,
-    outlook: RoundInputs,
-    stored_kwh: float,
-    rng: np.random.Generator,
-) -> LocalUpdate:
+def local_update(farm: LocalFarm, policy: Policy, outlook: RoundInputs) -> LocalUpdate:
     """The farm's update for a round. Its step is zero without a battery, prices or a day of readings."""
     site, now, parameters = farm.site, outlook.now, unpack(policy.parameters)
     week, before = farm.history.week_before(now), farm.history.week_before(now - DAY)
     peaks = pack(reported_peaks_kw(week, outlook)) if week.known == DAY else b""
-    tariff = prices(outlook, now - DAY, 2 * DAY)
-    no_step = LocalUpdate(pack(np.zeros_like(parameters)), 0.0, 0.0, peaks)
-    if not has_battery(site) or tariff is None or before.known < DAY:
+    no_step = LocalUpdate(pack(np.zeros(len(PARAMETERS))), 0.0, 0.0, peaks)
+    claim = claim_of(site, week, now, parameters[CLAIM], policy.usual_means)
+    if before.known < DAY or not (slopes := _limit_slopes(farm, *claim, policy.allowances, outlook)):
         return no_step
-    days = [envelope_of(farm, each, now, policy, limit, False) for each in (before, week)]
-    inputs = PlanInputs(
-        *tariff,
-        np.concatenate([day.planned_limit_kw for day in days]),
-        np.concatenate([day.required_discharge for day in days]),
-    )
-    update = farm.model.train(parameters, site, before, week, inputs, above_backup_kwh(site, stored_kwh), rng)
-    return no_step if flaw(update) else replace(update, peaks=peaks)  # A flawed one is held as a fault.
+    given_up = MODEL.given_up_slopes(parameters[CLAIM], unpack(policy.usual_means), site, week, now)
+    price = unpack(policy.price)[slots_from(now)] if policy.price else np.zeros(DAY)
+    step, reward, violation = claim_step(slopes, -given_up / site.battery.kwh, price, farm.is_greedy)
+    gradient = MODEL.forecast_gradient(parameters[FORECAST], unpack(policy.means), before, week.demand_kw[-1])
+    update = LocalUpdate(pack(np.append(gradient, step)), reward, violation, peaks)
+    return no_step if flaw(update) else update  # A flawed one is held as a fault.
+
+
+def _limit_slopes(
+    farm: LocalFarm, week: Week, claim_kwh: Floats, allowances: Allowances, outlook: RoundInputs
+) -> LimitSlopes | None:
+    """At the firm limit. None with no battery or no prices."""
+    site, now = farm.site, outlook.now
+    if not has_battery(site) or (tariff := prices(outlook, now, DAY)) is None:
+        return None
+    allowance = unpack(allowances.firm)[slots_from(now)]
+    limit_kw = open_limits_kw(site, week, claim_kwh, allowance).clip(max=site.import_kw)
+    stored_kwh = above_backup_kwh(site, np.nan_to_num(farm.stored_kwh))
+    return limit_slopes(site, week, now, tariff, limit_kw, allowances.event, stored_kwh)
 
 
 def bids_for(farm: LocalFarm, candidate: Policy, now: int, stored_kwh: float, active: ActiveLimits) -> Bids:
@@ -101,19 +128,20 @@ def bids_for(farm: LocalFarm, candidate: Policy, now: int, stored_kwh: float, ac
     With no prices, or a meter that seems to hide load, the battery will be idle, and it bids nothing.
     """
     site, history, wanted_kw = farm.site, farm.history, np.zeros((STEPS, BID_SPAN))
-    week, parameters = history.week_before(now), unpack(candidate.parameters)
+    week = history.week_before(now)
     read_in = next((each for each in (now, now - 1) if not math.isnan(history.as_read(each)[0])), None)
-    reading = None if read_in is None else history.at(read_in)
+    usual = float(week.demand_kw[:, 0].mean()), float(week.solar_kw[:, 0].mean())
+    reading = usual if read_in is None else history.at(read_in)
     tariff = prices(active.outlook, now, DAY)
-    if has_battery(site) and tariff and not (reading and math.isnan(reading[0])):
-        envelope = envelope_of(farm, week, now, active.policy, active.limit, False)
+    if has_battery(site) and tariff and not math.isnan(reading[0]):
+        envelope = envelope_of(site, week, now, active.policy, active.limit, False)
         inputs = _plan_inputs(tariff, envelope, active.limit, now, INTERVALS_PER_HOUR)
-        plan = farm.model.plan(parameters, site, week, reading, inputs, BID_SPAN)
+        plan = _planned(site, candidate, week, reading, inputs, BID_SPAN)
         plan = plan._replace(inputs=inputs._replace(import_price=tariff[0]))
         extra_price = np.abs(tariff[0]).mean() * np.array(settings.BID_PRICES)
         wanted_kw = demand_curve_kw(plan, BatteryParams.of(site), stored_kwh - site.backup_kwh, extra_price)
         wanted_kw[0], wanted_kw[1:3] = site.battery.kw, wanted_kw[1:3] * [[4], [2]]
-    claim_kwh = bounded_claim_kwh(site, farm.model.claim(parameters, site, week))
+    claim_kwh = bounded_claim_kwh(site, need_kwh(site, week))
     return bounded_bids(site, week, now, claim_kwh, candidate.allowances.headroom, wanted_kw)
 
 
@@ -129,14 +157,29 @@ def check_vector(
     Its real draw goes only in a round's first attempt. The least of several noisy sums is nearly exact, and
     the feeder's meter less that would be the draw of a farm that is missing from them.
     """
-    first, week = candidates[0], farm.history.week_before(outlook.now)
-    claim_kwh = farm.model.claim(unpack(first.parameters), farm.site, week)
+    site, now, first, week = farm.site, outlook.now, candidates[0], farm.history.week_before(outlook.now)
+    lowered, claim_kwh = claim_of(site, week, now, unpack(first.parameters)[CLAIM], first.usual_means)
     allowances = [candidate.allowances for candidate in candidates]
-    sections = worst_case_draw(
-        farm.site, week, outlook.now, claim_kwh, allowances, outlook.nominal_cap_kw, bids
+    sections = worst_case_draw(site, lowered, now, claim_kwh, allowances, outlook.nominal_cap_kw, bids)
+    last_hour_kw = _last_hour_kw(farm, week, now) if first.allowances.headroom else np.empty(0)
+    slopes = _limit_slopes(farm, lowered, claim_kwh, first.allowances, outlook)
+    return sum_layout(candidates).pack(
+        last_hour_kw=last_hour_kw * (attempt == 1),
+        price_kw=price_terms_kw(slopes, claim_kwh) if slopes else np.zeros((2, HOURS)),
+        statistics_kw=_statistics_kw(farm, week, first.usual_means, outlook),
+        **sections,
     )
-    last_hour_kw = _last_hour_kw(farm, week, outlook.now) if first.allowances.headroom else np.empty(0)
-    return sum_layout(candidates).pack(last_hour_kw=last_hour_kw * (attempt == 1), **sections)
+
+
+def _statistics_kw(farm: LocalFarm, week: Week, usual_means: bytes, outlook: RoundInputs) -> Floats:
+    """The model's statistics and then 1, each times the farm's connection: its weight in the means."""
+    site, now = farm.site, outlook.now
+    if not has_battery(site) or (tariff := prices(outlook, now, DAY)) is None:
+        return np.zeros(MODEL.statistic_count + 1)
+    before = farm.history.week_before(now - DAY)
+    statistics = MODEL.statistics(unpack(usual_means), site, before, week, now, tariff[0])
+    weight_kw = GridConnection.of(site).on_feeder(outlook.nominal_cap_kw).import_kw
+    return np.append(weight_kw * statistics, weight_kw)
 
 
 def _last_hour_kw(farm: LocalFarm, week: Week, now: int) -> Floats:
@@ -203,7 +246,7 @@ def _plan(
 ) -> tuple[Plan, OperatingEnvelope]:
     """The plan from `interval`, with values for `steps` intervals. It plans to the bold import limit."""
     policy, week = active.policy, farm.history.week_before(interval)
-    envelope = envelope_of(farm, week, interval, policy, active.limit, active.fallback)
+    envelope = envelope_of(farm.site, week, interval, policy, active.limit, active.fallback)
     reading = farm.history.at(interval)
     if active.limit and (active.fallback or active.has_missed_round):
         rise, net_kw = farm.history.demand_rise(active.limit.issued, interval), reading[0] - reading[1]
@@ -211,7 +254,16 @@ def _plan(
     limit = None if active.fallback or active.has_missed_round else active.limit
     sold = max(limit.issued + INTERVALS_PER_HOUR - interval, 1) if limit else 0
     inputs = _plan_inputs(tariff, envelope, limit, interval, sold)
-    return farm.model.plan(unpack(policy.parameters), farm.site, week, reading, inputs, steps), envelope
+    return _planned(farm.site, policy, week, reading, inputs, steps), envelope
+
+
+def _planned(
+    site: Site, policy: Policy, week: Week, reading: tuple[float, float], inputs: PlanInputs, steps: int
+) -> Plan:
+    """The plan on the model's forecast, from the present `reading` of demand and solar in kW."""
+    demand_kw = MODEL.demand_kw(unpack(policy.parameters)[FORECAST], unpack(policy.means), week, reading[0])
+    days_kw = demand_kw - solar_scenarios(week.solar_kw, reading[1])
+    return Plan(days_kw, inputs, marginal_values(days_kw, inputs, BatteryParams.of(site), steps))
 
 
 def _plan_inputs(
@@ -240,12 +292,13 @@ class StandaloneFarm:
 
     site: Site
     history: MeterHistory
-    model: Model
+    stored_kwh: float = 0.0
+    is_greedy: bool = False
 
     @classmethod
     def of(cls, site: Site) -> "StandaloneFarm":
         """A farm with no readings yet."""
-        return cls(site, MeterHistory.of(site), ScenarioPlanner())
+        return cls(site, MeterHistory.of(site))
 
 
 def warm_up() -> None:
@@ -255,8 +308,9 @@ def warm_up() -> None:
     farm.history.record(0, np.ones(now + 1), np.zeros(now + 1))
     limit = SafetyLimits(now, pack(OPEN * ones), pack(OPEN * ones), pack(ones), pack(0 * ones))
     outlook = RoundInputs(now, now, pack(ones), pack(ones), 1.0, pack(ones))
-    local_update(farm, STARTING_POLICY, limit, outlook, 1.0, np.random.default_rng(0))
+    policy = replace(STARTING_POLICY, parameters=pack(np.full(len(PARAMETERS), 0.1)))
+    local_update(farm, policy, outlook)
     check_vector(farm, [STARTING_POLICY], outlook)
     warm_up_proofs()
-    inputs = step_inputs(farm, now, ActiveLimits(STARTING_POLICY, limit, outlook, False))
+    inputs = step_inputs(farm, now, ActiveLimits(policy, limit, outlook, False))
     turn(new_states(1)[0], (0.0, 0.0), (0.0,) * 4, SiteRatings.of(farm.site), inputs, NO_SIGNAL, False)

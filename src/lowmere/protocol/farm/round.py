@@ -3,7 +3,6 @@
 import hashlib
 from collections.abc import Callable
 
-import numpy as np
 from msgspec.structs import replace
 
 from lowmere.grid.tariff import RoundInputs
@@ -36,7 +35,7 @@ LevelsHook = Callable[[Integers, GridConnection, SumContext, float], Integers]
 class FarmRound:
     """Answers `Open` and `Check`. A retry gets the first answer again: another would leak more."""
 
-    # What it computes from its site, history and model. A test of the protocol alone can replace these.
+    # What it computes from its site and history. A test of the protocol alone can replace these.
     _local_update = staticmethod(local.local_update)
     _bids_for = staticmethod(local.bids_for)
     _check_vector = staticmethod(local.check_vector)
@@ -61,12 +60,7 @@ class FarmRound:
         if opened.seconds_left is None or not is_undecided or opened.base_version != trust.version:
             return Reaction()
         if not self._update or self._update.round != opened.round:
-            # Unpredictable to others, yet repeatable, so that a simulation can be run twice.
-            seed = hashlib.sha256(trust.identity.secret + encode(("train", opened.round))).digest()
-            rng = np.random.default_rng(int.from_bytes(seed))
-            step = self._local_update(
-                battery, trust.policy, trust.limit, opened.outlook, battery.stored_kwh, rng
-            )
+            step = self._local_update(battery, trust.policy, opened.outlook)
             self._update = Update(opened.round, opened.base_version, step)
         return Reaction(reply=self._update)
 

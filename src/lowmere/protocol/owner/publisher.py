@@ -3,7 +3,6 @@
 from collections import Counter
 from dataclasses import dataclass, field
 
-import numpy as np
 from msgspec.structs import replace
 
 from lowmere.alarms import Alarm, AlarmKind
@@ -169,7 +168,6 @@ class Publisher:
             uploads_due_s=log.sealed.uploads_due_s,
             decided_s=now,
             nominal_cap_kw=opened.outlook.nominal_cap_kw,
-            median_reward=float(np.median([each.reward for each in log.contributions.values()] or 0)),
             measured_kw=pack(metering.measured_kw) if config.feeder.metered else b"",
             named=dict(sorted((over_listing | rejections.named | log.named).items())),
         )
