@@ -8,7 +8,7 @@ import math
 
 import numpy as np
 
-from lowmere.grid.site import DAY, INTERVALS_PER_HOUR, MAX_DESIGN_RISE, MAX_DESIGN_SHIFT_H
+from lowmere.grid.site import DAY, INTERVALS_PER_HOUR, MAX_AMOUNT, MAX_DESIGN_RISE, MAX_DESIGN_SHIFT_H
 from lowmere.grid.tariff import HORIZON, PRICE_HISTORY, RoundInputs
 from lowmere.grid.time import INTERVAL_S
 from lowmere.learning.update import PARAMETERS
@@ -81,6 +81,8 @@ def validate_outcome(outcome: Outcome, timetable: Timetable) -> None:
         _require_row("limit.cleared", limit.cleared, 0, NO_SALE, BID_SPAN)
     if limit.usual_price:
         _require_row("limit.usual_price", limit.usual_price, 0, 2 * max(BID_PRICES))
+    if limit.fallback_slope:
+        _require_row("limit.fallback_slope", limit.fallback_slope, 0, MAX_AMOUNT)
     _validate_policy(outcome.policy)
 
 

@@ -129,9 +129,8 @@ class Draws:
             bids.draws_kw(0 * bids.most_kw), bids.draws_kw(bids.most_kw)
         )
         true_kw[layout.bids], above_kw = nearest_kw.ravel(), below_kw + step_kw + SLACK_KW
-        bids.tighten(
-            np.where(above_kw < import_kw, above_kw, np.inf)
-        )  # The range's top says only "at least".
+        # A value at the top of its range says only "at least".
+        bids.tighten(np.where(above_kw < import_kw, above_kw, np.inf))
 
     def _judge_values(
         self, draw: MaskedShare, layout: TableLayout, values_kw: Floats, true_kw: Floats, steps_kw: Floats
