@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from lowmere.lab.checker.invariants import CheckReport, Invariant
 from lowmere.lab.checker.run import verify_run
+from lowmere.lab.checker.unmasking import LEARNING_VALUES
 from lowmere.lab.fleet.folder import HISTORY, Fleet
 from lowmere.lab.fleet.synthetic import generate
 from tests.verify.test_planted_bugs import ADDING_SHARES, Bug, copy_source, plant, simulating
@@ -169,7 +170,7 @@ BUGS = {
     "a farm runs on higher bids than it put in the sum": Bug(
         "low levels",
         "protocol/farm/local.py",
-        "first, week = candidates[0]",
+        "site, now, first, week = farm.site",
         "bids = bids and replace(bids, kw=pack(0.8 * unpack(bids.kw)))",
         {Invariant.BOLD_LIMIT},
     ),
@@ -191,14 +192,14 @@ BUGS = {
         "low levels",
         "secagg/keeper.py",
         ADDING_SHARES,
-        "total[-60:] = 0",
+        f"total[-60 - {LEARNING_VALUES} : -{LEARNING_VALUES}] = 0",
         {Invariant.BOLD_HIDDEN, Invariant.NOISE},
     ),
     "no mask on the last hour": Bug(
         "low levels",
         "secagg/masks.py",
         "return masked_share(",
-        "masks[3 * len(levels) - 12 : 3 * len(levels)] = 0",
+        f"end = 3 * (len(levels) - {LEARNING_VALUES}); masks[end - 12 : end] = 0",
         {Invariant.BOLD_HIDDEN},
     ),
     "the checked peak leaves out the bold total": Bug(
