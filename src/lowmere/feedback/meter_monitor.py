@@ -68,14 +68,14 @@ class FeederMeterMonitor:
         if not credible:
             return
         other_kw = max(each.kw for each in credible)
-        if self.kw > max(settings.MOST_DRAW * scale_kw, settings.CONTRADICTING * other_kw):
+        if self.kw > settings.MOST_DRAW * max(scale_kw, other_kw):
             self._is_higher = True
         elif other_kw >= settings.SMALL_DRAW * scale_kw and not _is_under(other_kw, self.kw, scale_kw):
             self._is_higher = False
         for each in credible:
             if (
                 len(each._recent) < settings.TRIMMED_READINGS
-                or each._recent[0][0] < self._still_s + settings.STUCK_S
+                or each._recent[0][0] < self._still_s + settings.SILENT_S
             ):
                 continue  # It may only be showing, a little later, the last move of this one.
             middle_kw = sorted(kw for _, kw in each._recent)[1:-1]
@@ -103,7 +103,7 @@ class FeederMeterMonitor:
             return "impossible" if 0 <= now_s - self._impossible_s <= settings.SILENT_S else "silent"
         if self.arrived_s - self.measured_s > settings.LATE_S:
             return "late"
-        if self.measured_s - self._changed_s >= settings.STUCK_S:
+        if self.measured_s - self._changed_s >= settings.SILENT_S:
             return "stuck"
         if self._is_higher:
             return "higher"
@@ -113,7 +113,7 @@ class FeederMeterMonitor:
 
     @property
     def _is_frozen(self) -> bool:
-        return self.measured_s - self._left_behind_s >= settings.STUCK_S
+        return self.measured_s - self._left_behind_s >= settings.SILENT_S
 
 
 def _is_under(kw: float, other_kw: float, scale_kw: float) -> bool:

@@ -125,7 +125,7 @@ def reconciled(
     if short_kw - slack_kw > max(correctable_kw, settings.METER_MISMATCH * abs(least_kw)):
         return replace(after, short_kw=short_kw, is_meter_at_fault=short_kw - slack_kw > farms.one_farm_kw)
     if before.short_kw and read_kw < max(
-        settings.CONFIRMING_PART * (likely_kw + usual_kw), settings.SMALL_DRAW * cap_kw
+        (1 - settings.MOST_BIAS) * (likely_kw + usual_kw), settings.SMALL_DRAW * cap_kw
     ):
         return after
 
@@ -142,9 +142,8 @@ def reconciled(
     if not excess_kw or hour in before.excess_hours:
         error_kw = _outside(read_kw - usual_kw, least_kw, most_kw)
         if is_known:
-            other_kw[hour] = max(
-                usual_kw + min(settings.OTHER_LOAD_GAIN * error_kw, settings.MOST_LEARNED * cap_kw), 0.0
-            )
+            believed_kw = min(error_kw, settings.MOST_AT_FIRST * cap_kw)
+            other_kw[hour] = max(usual_kw + settings.OTHER_LOAD_GAIN * believed_kw, 0.0)
         elif most_kw - least_kw <= settings.MAX_ABSENT_ERROR * cap_kw:
             other_kw[hour] = np.clip(read_kw - likely_kw, 0.0, unseen_kw)
     excess_hours = tuple(each for each in before.excess_hours if each != hour) + (hour,) * bool(excess_kw)

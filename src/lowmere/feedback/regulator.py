@@ -75,7 +75,7 @@ class Regulator:
         target_kw = aim_kw - max(mean_kw - aim_kw, 0.0) * covered_s / left_s
 
         # After a sudden load, taking back charging that nobody uses would cut nothing.
-        if self._last_kw <= cap_kw and draw_kw > settings.SUDDEN * cap_kw:
+        if self._last_kw <= cap_kw and draw_kw > (1 + margin(lag_s)) * cap_kw:
             used = max(self._last_kw - idle_kw, 0.0) / up_kw
             if self.level > used:
                 self.level, self._sent = used, deque([(-math.inf, used)])

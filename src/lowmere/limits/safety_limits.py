@@ -21,7 +21,7 @@ def required_discharge(cap_kw: Floats, hearing_kw: Floats, idle: Terms, hearing_
     their batteries can't do both, they cancel absent farms' charging, which prevents a breach, and don't
     shave load. Load beyond a listing rests on one farm's word, so it calls only for that cancelling.
     """
-    over_kw = hearing_kw + idle.reserve_kw - settings.DISCHARGE_FROM * cap_kw
+    over_kw = hearing_kw + idle.reserve_kw - (1 - settings.LEAST_ONE_OFF) * cap_kw
     cancelling_kw = over_kw.clip(0, idle.absent_charging_kw)
     over_kw = np.maximum(over_kw - idle.over_listing_kw, cancelling_kw)
     if cancelling_kw.sum() / INTERVALS_PER_HOUR > settings.DISCHARGEABLE * hearing_kwh:

@@ -61,7 +61,6 @@ FALLBACK_GROWTH: Final = 0.05
 
 # Required discharge (safety_limits.py). The hard fleets with deep caps need it: see journal/hard-fleets.md.
 
-DISCHARGE_FROM: Final = 0.98  # of the cap. Chosen.
 DISCHARGE_GAIN: Final = 2.0  # times the excess is asked for, since some batteries are empty. Chosen.
 DISCHARGEABLE: Final = 0.025  # of hearing farms' kWh: if cancelling takes more, no load is shaved. Chosen.
 MAX_DEMAND_LEVEL: Final = 1.25  # a higher ratio of recent to usual demand is a shifted routine. Chosen.
@@ -79,12 +78,10 @@ METER_ERROR: Final = 0.01  # a sound meter's own error, as a fraction. Tested.
 METER_MISMATCH: Final = 0.04  # a difference from another meter, or the farms, that shows a fault. Chosen.
 SMALL_DRAW: Final = 0.1  # of the cap: too little to judge a meter by, or to scale a level by. Chosen.
 SILENT_S: Final = 12.0  # with no new reading: two signals' time, and a little more. Chosen.
-STUCK_S: Final = 14.0  # of one value, which a live feeder never holds. 12 passes the tests too.
 LATE_S: Final = 20.0  # from a reading's being taken until it arrives; and a comparison's memory. Chosen.
 TRIMMED_READINGS: Final = 5  # whose trimmed mean takes out noise, and a spike at one meter. 3 fails a test.
 STILL: Final = 0.0025  # of the cap: a meter that stays within this while another moves is frozen. Tested.
 MOST_DRAW: Final = 2.0  # of the cap: more than any allowance and any load together reach. Tested.
-CONTRADICTING: Final = 3.0  # times another meter's reading, at which one above MOST_DRAW is dropped. Chosen.
 
 # Meters against the farms' summed draw (feedback/reconciliation.py, for_feedback.py).
 
@@ -92,9 +89,7 @@ NOISE_SIGMAS: Final = 5.0  # of the sum's noise, which has a long upper tail. Te
 MAX_ABSENT_ERROR: Final = 0.06  # of the cap: a wider range of the farms' draw has no useful middle. Tested.
 ABSENT_UNLIKE: Final = 2.0  # so that once half the farms are absent, the rest say nothing of them. Tested.
 MOST_AT_FIRST: Final = 0.3  # of the cap: other load that is believed when an hour is first seen. Tested.
-MOST_LEARNED: Final = 0.1  # of the cap: by which a later day can raise it. Chosen.
 OTHER_LOAD_GAIN: Final = 0.3  # the part of an hour's error that is learned. Tested.
-CONFIRMING_PART: Final = 0.8  # of the farms' draw, which a doubted meter must read again. Tested.
 MOST_BIAS: Final = 0.15  # a larger correction could cost more than keeping to firm limits does. Tested.
 BIAS_FADE: Final = 0.98  # an hour: of the evidence on a bias, and of one that no sum shows. Tested.
 PRIOR_HOURS: Final = 0.5  # at the cap: the evidence that a new meter is taken to have for it. Chosen.
@@ -103,7 +98,6 @@ PRIOR_HOURS: Final = 0.5  # at the cap: the evidence that a new meter is taken t
 
 MARGIN_PER_S: Final = 0.001  # of the cap, for each second until batteries answer a reading. Tested.
 GAIN: Final = 0.35  # the part of an error that is corrected at each level, while under the cap. Chosen.
-SUDDEN: Final = 1.03  # of the cap: more than a reading's noise can explain. Chosen.
 FULL_DISCHARGE: Final = 0.6  # of the cap: roughly what level -1 takes off a feeder near its cap. Chosen.
 LEAST_LEFT_S: Final = 90.0  # or noise would be chased ever harder as the interval ends. Chosen.
 SLOW_BATTERIES: Final = 0.1  # of the batteries' kW: so few slow ones can't make the feeder swing. Chosen.

@@ -18,7 +18,7 @@ from lowmere.coordinator.owner import Owner
 from lowmere.feedback.controller import ALARM_AFTER_S, LiveStatus, MeasuredInterval
 from lowmere.feedback.meter_monitor import MeterFault
 from lowmere.grid.site import INTERVALS_PER_HOUR
-from lowmere.limits.settings import STUCK_S
+from lowmere.limits.settings import SILENT_S
 from lowmere.protocol.codec import encode
 from lowmere.store.client import Client, Delete, Operation, Put, RevisionIs, StoreUnavailable, read_record
 from lowmere.store.credentials import read_meters
@@ -29,7 +29,7 @@ log = logging.getLogger(__name__)
 EVERY_S = 1.0
 STALE_S = 5.0  # after which a record says nothing of the present
 OVERDUE_S = 60.0  # after which its age is itself an alarm
-RELEARN_S = ALARM_AFTER_S + 2 * STUCK_S  # that a new owner may need to find a meter's fault for itself
+RELEARN_S = ALARM_AFTER_S + 2 * SILENT_S  # that a new owner may need to find a meter's fault for itself
 
 
 class DrawRecord(Struct, frozen=True):
