@@ -44,7 +44,7 @@ def with_forecast(
     """
     recent_kw = summed.recent_kw - NOISE_BOUND * noise_kw / SUMS
     rise_kw = summed._replace(recent_kw=recent_kw).expected_load_kw(now) - summed.draw_kw[-1]
-    forecast_kw = pack([summed.draw_kw[-1] - settings.MAX_DEMAND_LEVEL * assumed_kw, rise_kw])
+    forecast_kw = pack([summed.draw_kw[-1] - settings.BACK_OFF_FROM * assumed_kw, rise_kw])
     return replace(state, forecasts_kw=(*state.forecasts_kw, forecast_kw)[-SUMS:])
 
 

@@ -63,7 +63,6 @@ FALLBACK_GROWTH: Final = 0.05
 
 DISCHARGE_GAIN: Final = 2.0  # times the excess is asked for, since some batteries are empty. Chosen.
 DISCHARGEABLE: Final = 0.025  # of hearing farms' kWh: if cancelling takes more, no load is shaved. Chosen.
-MAX_DEMAND_LEVEL: Final = 1.25  # a higher ratio of recent to usual demand is a shifted routine. Chosen.
 
 # The search (search.py). Its points are judged by the inequality, so these only move the saving.
 

@@ -53,8 +53,11 @@ class CheckVector(NamedTuple):
         return float(self.demand_kw[slots_from(now)[-settings.RECENT :]].mean())
 
     def expected_load_kw(self, now: int) -> Floats:
-        """By slot, the draw with idle batteries if demand stays as high as it has lately been."""
-        level = np.clip(self.recent_kw / max(self.usual_kw(now), 1e-9), 1, settings.MAX_DEMAND_LEVEL)
+        """By slot, the draw with idle batteries if demand stays as high as it has lately been.
+
+        Demand beyond the level from which farms back off is taken for a shifted routine, which won't last.
+        """
+        level = np.clip(self.recent_kw / max(self.usual_kw(now), 1e-9), 1, settings.BACK_OFF_FROM)
         load_kw: Floats = self.draw_kw[-1] + (level - 1) * self.demand_kw
         return load_kw
 
