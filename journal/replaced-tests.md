@@ -156,3 +156,20 @@ It found no seed changed and no fleet made easier. It found these weaker or unli
 
 The benchmark's column for the longest time over the cap is back. The check also looked at 6568487, which slowed the simulator's clock after a takeover, and found it a fair
 fix: farms' timeouts ran in real time against a clock 20 times as fast. b3cefad, after which an `Unmask` from the future need only go unanswered, was found as strict by the audit.
+
+## The clean-up, the one inequality and the week's fallback
+
+An independent check compared every test function from d0d35c6 on. It found no seed changed, no fleet made easier and no fault gone. These were weaker:
+
+| finding | what we did |
+|---|---|
+| `verify` held absent farms' load and charging against the reserve *and* the margin, so it missed a planted bug that it used to catch | It uses the reserve's terms alone, and that bug is planted. It also holds the safety setting to the feeder's |
+| `verify` no longer adds a margin to absent farms' true draw, so nothing outside the unit tests checks their design event | Left, and a known issue. P3 as worded is still checked |
+| Two tests asked that a report beyond the listing refuses no round, and now ask the opposite | Meant: [P3 comes before P7](listings-and-ranges.md) |
+| `test_it_publishes_and_uses_most_of_the_cap`, which has no fault, asked for 90% of the cap | The one-off term costs that on 24 farms: it measured 88% |
+| `test_bold_reserve.py` keeps its absent farms off the list of those cut off | A listed farm may not use bold, which the old test assumed. The check ran that case by hand, and it had 17 to 129 kW to spare |
+| Two tests of the real farm switch off its backing off | A third has it on |
+| A farm with no battery was excused from the rule on fallback whenever it heard an order | Only in the interval of an operator's order, and if it is not cut off |
+
+Six tests went with their mechanisms: two of deleted merge rules, and four of the old margins. The rest were as strict, among them: every planted bug expects the same
+invariants; the rule on a farm's share is now judged at every step, and caught a planted bug 704 times where the old one did 4; and the three old checkers lost no rule.

@@ -50,6 +50,12 @@ async def test_when_milking_starts_the_battery_backs_off_and_the_mean_stays_unde
     assert {hold_s for _, hold_s in rig.commands} == {control_loop.COMMAND_TIMEOUT_S}
 
 
+async def test_a_load_far_above_the_usual_keeps_the_mean_further_under_the_ceiling(rig):
+    await rig.run(600)
+    await rig.run(300, load_kw=90)
+    assert 0.85 * CEILING_KW < np.mean(rig.draws_kw) < CEILING_KW - 1
+
+
 def relist(rig: Rig, **limits: float) -> None:
     rig.program.controller.hear(SiteConfig(replace(SITE, **limits), 0, 1))
 

@@ -107,6 +107,13 @@ BUGS = {
         "terms = Terms(*np.zeros_like(terms))",
         {Invariant.RESERVE},
     ),
+    "no reserve for absent farms' charging": Bug(
+        "farms",
+        "limits/check.py",
+        "stale_kw = stale_charging_kw(",
+        "terms = terms._replace(absent_charging_kw=0 * terms.absent_charging_kw)",
+        {Invariant.RESERVE},
+    ),
     "an allowance is raised, but not its sum": Bug(
         "farms",
         "limits/inequality.py",

@@ -106,7 +106,10 @@ class DispatchCheck:
             self._report.notes["dispatches by farms that had been sent to their shares"] += 1
         due = ordered or is_cut_off(self._rounds_of_silence(event.interval))
         due = all(each for _, each in stepped_as) if stepped_as else due
-        if self._site.battery.kw or not is_newly_ordered:
+        may_be_either = (
+            is_newly_ordered and ordered and not is_cut_off(self._rounds_of_silence(event.interval))
+        )
+        if self._site.battery.kw or not may_be_either:
             rules.fallback_seen(event.site_id, round, fallback, due, exact=True)
         if self.wrong_clock:
             self._meter.discard(event.interval)

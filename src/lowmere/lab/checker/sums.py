@@ -66,7 +66,12 @@ class Sums:
         idle_kw = self._judge_sum(evidence, evidence.policy, summed_kw, found)
         least_kw = self._unchecked_load_kw(evidence, idle_kw) + told.charging_kw
         least_kw += is_open * self._feeder.uninstalled_kw
-        self._expect_under(Invariant.RESERVE, round, least_kw + self._excess_kw(), reserve_kw)
+        without_margin_kw = sum(
+            (unpack(verdict.terms[name]) for name in RESERVE_TERMS if name in verdict.terms), np.zeros(DAY)
+        )
+        self._expect_under(Invariant.RESERVE, round, least_kw + self._excess_kw(), without_margin_kw)
+        example = f"a safety of {verdict.safety}, but the feeder's is {self._feeder.safety}"
+        self._expect(Invariant.MARGIN, verdict.safety >= self._feeder.safety - FLOAT32, round, example)
         self._judge_terms(evidence, verdict.terms, summed_kw, reserve_kw)
         self._judge_peak(evidence, summed_kw + reserve_kw, cap_kw)
 
