@@ -41,7 +41,10 @@ class RejectionLog:
 
 
 class Publisher:
-    """Keeps a feeder's active version, and makes each round's candidates and outcome."""
+    """Keeps a feeder's active version, and makes each round's candidates and outcome.
+
+    It neither signs nor sends an outcome. Replicas sign it once it is stored, and `RoundMachine` sends it.
+    """
 
     def __init__(self, own: Credentials, first_round: int, timetable: Timetable, gap_end: int = 0) -> None:
         """No round before `first_round` is run. Those before `gap_end` may have been run, and then lost
@@ -85,7 +88,7 @@ class Publisher:
         return outcome if outcome and outcome.feeder_id == feeder_id else None
 
     def take_back(self, held: SignedOutcome, feeder_id: str, opened: Opened) -> bool:
-        """Whether a farm's outcome proves that the store has lost a later version.
+        """Recover a version from a farm. Returns whether its outcome proves that the store has lost one.
 
         If so, this round is refused, and its outcome names that version, which passed its own check.
         """
@@ -117,13 +120,17 @@ class Publisher:
         checked: tuple[str, ...],
         summed_kw: Floats | None,
         metering: Metering = UNMEASURED,
+        cause: str = "",
     ) -> Decided:
-        """The round's outcome and evidence, from the sum of the `checked` farms; None means no sum."""
+        """The round's outcome and evidence, from the `checked` farms' sum; or from none, for a `cause`."""
         assert log.sealed and log.proposal
         opened, proposal, feeder_id = log.opened, log.proposal, config.feeder.feeder_id
         if self.lost or self.first_round > max(self.round, 1):
             proposal = config.merge.after_gap(proposal, opened.outlook)
         decision = config.merge.decide(proposal, self._policy, opened.outlook, checked, summed_kw, metering)
+        if cause:
+            reason = f"{decision.verdict.reason}: {cause}"
+            decision = replace(decision, verdict=replace(decision.verdict, reason=reason))
         decision = self.orders.applied(decision, proposal, self.version)
         new, verdict = decision.policy, decision.verdict
         version, policy = (opened.round, new) if new else (self.version, self._policy)
@@ -166,6 +173,7 @@ class Publisher:
             measured_kw=pack(metering.measured_kw) if config.feeder.metered else b"",
             named=dict(sorted((over_listing | rejections.named | log.named).items())),
         )
+        # With no keys, `sign` only encodes the outcome.
         return Decided(opened.round, Head(sign(outcome), decision.state, basis=self._basis), evidence)
 
 
