@@ -379,7 +379,9 @@ class CapCheck:
         """The state with what this sum shows of the last hour's miss, the design event and the meters."""
         (values, checked, absent, _), now = summed, outlook.now
         misses_kw = unpack(state.misses_kw) if state.misses_kw else np.zeros(DAY)
-        misses_kw[slots_from(now)[-INTERVALS_PER_HOUR:]] = max(values.miss_kw(now) - self._noise_kw, 0.0)
+        last_hour, miss_kw = slots_from(now)[-INTERVALS_PER_HOUR:], values.miss_kw(now) - self._noise_kw
+        state = replace(state, new_miss_kw=max(miss_kw - float(misses_kw[last_hour].mean()), 0.0))
+        misses_kw[last_hour] = max(miss_kw, 0.0)
         adds_kw = values.event_adds_kw()
         worst = np.where(adds_kw[_RIVAL] > adds_kw[_TOP], _rival_shifts(state, now), state.worst_shifts())
         state = replace(state, misses_kw=pack(misses_kw), worst_shift=pack(worst))
@@ -430,11 +432,12 @@ def _rival_shifts(state: CheckState, now: int) -> NDArray[np.intp]:
 def _miss_kw(state: CheckState, now: int) -> Floats:
     """The margin's term for forecast errors, or "misses": by how much the draw was above its prediction.
 
-    Each slot gets yesterday's error, and the coming few at least a multiple of the last hour's.
+    Each slot gets yesterday's error, and the coming few at least a multiple of what was new in the last
+    hour's. A new error may be the start of a larger one. If it came yesterday too, what follows it is known.
     """
     misses_kw, slots = unpack(state.misses_kw) if state.misses_kw else np.zeros(DAY), slots_from(now)
     coming = slots[: settings.RECENT]
-    misses_kw[coming] = np.maximum(misses_kw[coming], settings.MISS_FACTOR * misses_kw[slots[-1]])
+    misses_kw[coming] = np.maximum(misses_kw[coming], settings.MISS_FACTOR * state.new_miss_kw)
     return misses_kw
 
 
