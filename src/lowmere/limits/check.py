@@ -432,12 +432,11 @@ def _rival_shifts(state: CheckState, now: int) -> NDArray[np.intp]:
 def _miss_kw(state: CheckState, now: int) -> Floats:
     """The margin's term for forecast errors, or "misses": by how much the draw was above its prediction.
 
-    Each slot gets yesterday's error, and the coming few at least a multiple of what was new in the last
+    Each slot gets yesterday's error, and the coming few also a multiple of what was new in the last
     hour's. A new error may be the start of a larger one. If it came yesterday too, what follows it is known.
     """
     misses_kw, slots = unpack(state.misses_kw) if state.misses_kw else np.zeros(DAY), slots_from(now)
-    coming = slots[: settings.RECENT]
-    misses_kw[coming] = np.maximum(misses_kw[coming], settings.MISS_FACTOR * state.new_miss_kw)
+    misses_kw[slots[: settings.RECENT]] += settings.MISS_FACTOR * state.new_miss_kw
     return misses_kw
 
 
