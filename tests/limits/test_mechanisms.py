@@ -187,3 +187,19 @@ def test_the_limits_shape_leaves_more_room_to_charge_after_milking(name, off, mo
     with_it = charging()
     monkeypatch.setattr(settings, name, off)
     assert with_it > 1.03 * charging()
+
+
+def test_the_last_hours_miss_costs_little_where_the_limits_absorb_a_rise(monkeypatch):
+    def charging():
+        """A late milking ends. Then every battery has room to give way, and the rise goes on."""
+        demand_kw = traces(FLAT_KW + 25 * ((SLOTS >= 20) & (SLOTS < 24)))
+        demand_kw[:, NOW - 4 : NOW] *= 2.9
+        demand_kw[:, NOW:] *= 1.25
+        feeder = Checked(demand_kw, nth=1)
+        assert not feeder.breaches()
+        load, draw = feeder.draws()
+        return (draw - load)[:4].mean()
+
+    with_it = charging()
+    monkeypatch.setattr(check, "_unabsorbed_miss_kw", lambda state, now, _: check._miss_kw(state, now))
+    assert with_it > charging() + 0.1

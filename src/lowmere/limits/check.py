@@ -221,7 +221,7 @@ class CapCheck:
         terms = terms._replace(
             event_kw=terms.event_kw + is_open * event_kw,
             spread_kw=np.hypot(terms.spread_kw, is_open * spread_kw),
-            miss_kw=is_open * _miss_kw(state, now),
+            miss_kw=is_open * _unabsorbed_miss_kw(state, now, terms.event_kw + event_kw),
             one_off_kw=is_open * self._one_off_kw(checked, absent),
         )
         return CheckedAllowance(
@@ -339,7 +339,7 @@ class CapCheck:
             terms = self._uninstalled(state).in_firm(terms, allowance > CLOSED, self._feeder.design_rise)
             return terms._replace(
                 other_load_kw=terms.other_load_kw + state.reconciliation.other_load_kw(),
-                miss_kw=(allowance > CLOSED) * _miss_kw(state, outlook.now),
+                miss_kw=(allowance > CLOSED) * _unabsorbed_miss_kw(state, outlook.now, terms.event_kw),
                 one_off_kw=(allowance > CLOSED) * self._one_off_kw(nobody, everyone),
             )
 
@@ -379,9 +379,7 @@ class CapCheck:
         """The state with what this sum shows of the last hour's miss, the design event and the meters."""
         (values, checked, absent, _), now = summed, outlook.now
         misses_kw = unpack(state.misses_kw) if state.misses_kw else np.zeros(DAY)
-        last_hour, miss_kw = slots_from(now)[-INTERVALS_PER_HOUR:], values.miss_kw(now) - self._noise_kw
-        state = replace(state, new_miss_kw=max(miss_kw - float(misses_kw[last_hour].mean()), 0.0))
-        misses_kw[last_hour] = max(miss_kw, 0.0)
+        misses_kw[slots_from(now)[-INTERVALS_PER_HOUR:]] = max(values.miss_kw(now) - self._noise_kw, 0.0)
         adds_kw = values.event_adds_kw()
         worst = np.where(adds_kw[_RIVAL] > adds_kw[_TOP], _rival_shifts(state, now), state.worst_shifts())
         state = replace(state, misses_kw=pack(misses_kw), worst_shift=pack(worst))
@@ -432,12 +430,21 @@ def _rival_shifts(state: CheckState, now: int) -> NDArray[np.intp]:
 def _miss_kw(state: CheckState, now: int) -> Floats:
     """The margin's term for forecast errors, or "misses": by how much the draw was above its prediction.
 
-    Each slot gets yesterday's error, and the coming few also a multiple of what was new in the last
-    hour's. A new error may be the start of a larger one. If it came yesterday too, what follows it is known.
+    Each slot gets yesterday's error, and the coming few at least a multiple of the last hour's.
     """
     misses_kw, slots = unpack(state.misses_kw) if state.misses_kw else np.zeros(DAY), slots_from(now)
-    misses_kw[slots[: settings.RECENT]] += settings.MISS_FACTOR * state.new_miss_kw
+    coming = slots[: settings.RECENT]
+    misses_kw[coming] = np.maximum(misses_kw[coming], settings.MISS_FACTOR * misses_kw[slots[-1]])
     return misses_kw
+
+
+def _unabsorbed_miss_kw(state: CheckState, now: int, event_kw: Floats) -> Floats:
+    """`_miss_kw`, with the last hour's error held to `event_kw`, what the design event adds in each slot.
+
+    That error was in other slots. Where the farms' limits absorb the event, they absorb its cause too.
+    """
+    yesterdays_kw = unpack(state.misses_kw) if state.misses_kw else np.zeros(DAY)
+    return np.minimum(_miss_kw(state, now), np.maximum(yesterdays_kw, settings.MISS_FACTOR * event_kw))
 
 
 def _result(

@@ -42,7 +42,6 @@ class CheckState(msgspec.Struct, frozen=True):
     forecasts_kw: tuple[bytes, ...] = ()  # of the last few sums: mean load and recent rise, by slot
     uninstalled_load: bytes = b""  # `Uninstalled.measured`
     sums_missed: dict[str, int] = {}  # in a row, by each of the farms that missed the last
-    new_miss_kw: float = 0.0  # the part of the last hour's miss that was not there yesterday
 
     def worst_shifts(self) -> NDArray[np.intp]:
         """`worst_shift` as an array."""
