@@ -19,7 +19,7 @@ MISS_FACTOR: Final = 3.0
 # Average farms' peaks. Feeders of 8 homes reached 1.04 of the cap at 2.5, 1.01 at 3 and 0.97 at 3.5. Tested.
 ONE_OFF_FARMS: Final = 3.5
 # Of the cap. 900 farms whose largest hid its draw reached 0.999 of the cap without it, and 0.980 at 0.025.
-# Tested.
+# It costs them 0.006. Required discharge leaves the same room. Tested.
 LEAST_ONE_OFF: Final = 0.02
 # Intervals that count as recent or near: for a miss, the level of demand, and a jump. Applying a miss to the
 # whole day cost 0.005 and was no safer.
@@ -61,7 +61,7 @@ FALLBACK_GROWTH: Final = 0.05
 
 # Required discharge (safety_limits.py). The hard fleets with deep caps need it: see journal/hard-fleets.md.
 
-DISCHARGE_GAIN: Final = 2.0  # times the excess is asked for, since some batteries are empty. Chosen.
+DISCHARGE_GAIN: Final = 2.0  # times the excess is asked for, since some batteries are empty. Tested.
 DISCHARGEABLE: Final = 0.025  # of hearing farms' kWh: if cancelling takes more, no load is shaved. Chosen.
 
 # The search (search.py). Its points are judged by the inequality, so these only move the saving.
@@ -76,18 +76,18 @@ LEAST_SLOPE: Final = 0.4  # of the batteries' kWh: the flattest that the draw is
 METER_ERROR: Final = 0.01  # a sound meter's own error, as a fraction. Tested.
 METER_MISMATCH: Final = 0.04  # a difference from another meter, or the farms, that shows a fault. Chosen.
 SMALL_DRAW: Final = 0.1  # of the cap: too little to judge a meter by, or to scale a level by. Chosen.
-SILENT_S: Final = 12.0  # with no new reading: two signals' time, and a little more. Chosen.
+SILENT_S: Final = 12.0  # with no new reading, or no new value: just over two signals' time. Chosen.
 LATE_S: Final = 20.0  # from a reading's being taken until it arrives; and a comparison's memory. Chosen.
 TRIMMED_READINGS: Final = 5  # whose trimmed mean takes out noise, and a spike at one meter. 3 fails a test.
 STILL: Final = 0.0025  # of the cap: a meter that stays within this while another moves is frozen. Tested.
-MOST_DRAW: Final = 2.0  # of the cap: more than any allowance and any load together reach. Tested.
+MOST_DRAW: Final = 2.0  # of the cap, or of another meter's reading: more than any feeder draws. Tested.
 
 # Meters against the farms' summed draw (feedback/reconciliation.py, for_feedback.py).
 
 NOISE_SIGMAS: Final = 5.0  # of the sum's noise, which has a long upper tail. Tested.
 MAX_ABSENT_ERROR: Final = 0.06  # of the cap: a wider range of the farms' draw has no useful middle. Tested.
 ABSENT_UNLIKE: Final = 2.0  # so that once half the farms are absent, the rest say nothing of them. Tested.
-MOST_AT_FIRST: Final = 0.3  # of the cap: other load that is believed when an hour is first seen. Tested.
+MOST_AT_FIRST: Final = 0.3  # of the cap: other load that is believed on one hour's evidence. Tested.
 OTHER_LOAD_GAIN: Final = 0.3  # the part of an hour's error that is learned. Tested.
 MOST_BIAS: Final = 0.15  # a larger correction could cost more than keeping to firm limits does. Tested.
 BIAS_FADE: Final = 0.98  # an hour: of the evidence on a bias, and of one that no sum shows. Tested.
@@ -96,7 +96,7 @@ PRIOR_HOURS: Final = 0.5  # at the cap: the evidence that a new meter is taken t
 # The regulator (feedback/regulator.py, feedback/response_time.py, journal/slow-batteries.md).
 
 MARGIN_PER_S: Final = 0.001  # of the cap, for each second until batteries answer a reading. Tested.
-GAIN: Final = 0.35  # the part of an error that is corrected at each level, while under the cap. Chosen.
+GAIN: Final = 0.35  # the part of an error that is corrected at each level, while under the cap. Tested.
 FULL_DISCHARGE: Final = 0.6  # of the cap: roughly what level -1 takes off a feeder near its cap. Chosen.
-LEAST_LEFT_S: Final = 90.0  # or noise would be chased ever harder as the interval ends. Chosen.
-SLOW_BATTERIES: Final = 0.1  # of the batteries' kW: so few slow ones can't make the feeder swing. Chosen.
+LEAST_LEFT_S: Final = 90.0  # or noise would be chased ever harder as the interval ends. Tested.
+SLOW_BATTERIES: Final = 0.1  # of the batteries' kW: so few slow ones can't make the feeder swing. Tested.
