@@ -72,3 +72,44 @@ None had a breach, a refused round, or a farm worse off.
 With only three bold candidates, the metered runs had lost 0.03 to 0.08, so the fourth came back.
 In the model, `window` at 900 farms got 0.865 over three seeds, with no breach there or after three shocks (highest 0.977); a whole study just before the last
 changes got 0.875. With its largest farm hiding its draw for two weeks, it reached 0.985 and 0.992.
+
+## A second look: the miss, 900 farms, and the count of numbers
+
+**Problem.** `window` after a shock had fallen from 0.835 to 0.761, and 900 farms got 0.875 where 0.885 was asked for. All figures are from the model, one run each.
+A first guess was wrong because of the score: a run that ends with fuller batteries shows less saving, so the optimum must be found again for each run.
+
+**The wrong term was the miss.** The stored terms showed three times the last hour's miss taking 0.30 of the cap in the third cheap hour after a shock, where the
+whole design event added 0.01. The miss had been measured during a late milking, which no limit absorbs, and was carried into hours whose limits absorb any rise.
+
+| the coming two hours' miss | `window`, shock, seed 0 | measured homes after a shock | kept |
+|---|---|---|---|
+| 3 × the last hour's, as before | 0.777 | no breach in six runs (`autumn` late on seeds 0 to 3 and early on 0; `winter`) | |
+| 3 × what is new since yesterday | 0.796 | three breaches, up to 1.135 (the commit "Multiply only the part of the last hour's miss that is new") | no |
+| that, plus yesterday's | 0.793 | one breach, 1.036 ("Add the new miss to yesterday's, since the larger of the two breached after a shock") | no |
+| 3 × the last hour's, counted up to the slot's event term | **0.820**; seed 1, 0.764 → 0.840 | no breach in the same six, nor early on seeds 1 and 2 | yes |
+| that, but at least the last hour's | 0.807 | no breach in four | no |
+
+The one that was kept had no breach on `window` or `drift` at 900 farms after three shocks (highest 0.977), nor on 36 feeders of 8 and 15 homes (0.982).
+With it and without it alike, a shock breached once on 30 homes (seed 0, 1.013) and once on `autumn` with the evening tariff (seed 1, 1.015).
+
+**900 farms did not move.** In the first cheap hour the event takes 0.145 of the cap, since a late milking and 28% nearly fill the feeder by themselves.
+In the next two it takes nothing, and the margin is the one-off's 2%. The search reaches the cap in all three. Seed 0, from 0.876, against one optimum:
+
+| option | share | why not |
+|---|---|---|
+| Backing off 2 or 3 kW for each kW; 3 from 1.5 times the usual; 2 from 1.1 | 0.872, 0.872; 0.875; 0.863 | farms back off on ordinary days too |
+| A baseline shaped like the event's load; 0.6 or 1.6 times the lift | 0.868; 0.873, 0.873 | no gain |
+| The sum's mean noise taken off the one-off | 0.878 | too little for one more rule |
+| A least one-off of 1%, or none | 0.881, 0.882 | with none, a largest farm that hides its draw took the feeder to 0.999 |
+| No miss at all | 0.884 | a shock on a cold day would reach 1.04 |
+
+(The third row, and the 1%, were run with the miss of what is new.) Even as it stands, a late shock would have breached on 2 of that seed's 12 days, by up to 0.7%.
+So no slack was found, and 0.885 is left to the operator's `safety`. Not tried: a smaller event on days whose demand is under the week's.
+
+**From 51 numbers to 44.** Seven were not independent, and now follow from another. One value for 12 s, not 14, is stuck, as silence is. A meter contradicts another at twice
+its reading, not three times. A later day raises other load by at most 0.09 of the cap, not 0.1. A doubted meter must read 85% again, not 80%: the most that can be corrected.
+A load is sudden beyond the regulator's own margin, not 3%. Required discharge leaves the least one-off's 2%. Demand is a shifted routine from where farms back off, 1.3 and not 1.25.
+
+The rest were knocked out against `tests/limits` and the hard fleets. Jumps, their sizes and the discharge's gain each failed a test. The guesses for farms that never reported,
+the floor of absent farms' shape and `DISCHARGEABLE` failed none, on 24 farms. Two parts of the guesses, and four mechanisms of the regulator, now have tests.
+**Still with no test that fails without them:** `UNREPORTED_PEAK`, `LOWEST_SHAPE`, `DISCHARGEABLE`, `PRIOR_HOURS`, `FULL_DISCHARGE` and `SMALL_DRAW`. No large fleet was run without them, so they stay.

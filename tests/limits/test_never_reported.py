@@ -1,0 +1,34 @@
+"""The guess at the load of farms that never reported a peak, with each of its parts and without."""
+
+import numpy as np
+import pytest
+
+from lowmere.grid.arrays import pack
+from lowmere.grid.site import Battery, Feeder, Site
+from lowmere.limits import settings
+from lowmere.limits.fleet_bounds import Roster
+from lowmere.limits.scales import DAY_PARTS
+
+SITES = tuple(Site(f"{i:03}", 50.0, Battery(100.0, 50.0, 0.95, 0)) for i in range(200))
+CAP_KW = 10_000.0
+
+on_and_off = pytest.mark.parametrize("is_on", [True, False], ids=["on", "off"])
+
+
+def guessed_kw(unheard, others_kw):
+    peaks = {site.site_id: pack(np.full(DAY_PARTS, others_kw)) for site in SITES[unheard:]}
+    return Roster(Feeder("f", CAP_KW, SITES)).split(peaks, peaks)[1].peak_kw.min()
+
+
+@on_and_off
+def test_the_largest_farms_are_reserved_for_though_they_were_never_heard(is_on, monkeypatch):
+    if not is_on:
+        monkeypatch.setattr(settings, "FULL_FEEDER", 0.0)
+    assert (guessed_kw(unheard=40, others_kw=35.0) >= 40 * 90.0) == is_on
+
+
+@on_and_off
+def test_one_farm_that_was_never_heard_is_not_taken_to_fill_a_roomy_feeder(is_on, monkeypatch):
+    if not is_on:
+        monkeypatch.setattr(settings, "UNREPORTED_MOST", 1e9)
+    assert (guessed_kw(unheard=1, others_kw=20.0) < 0.02 * CAP_KW) == is_on
