@@ -156,3 +156,15 @@ It found no seed changed and no fleet made easier. It found these weaker or unli
 
 The benchmark's column for the longest time over the cap is back. The check also looked at 6568487, which slowed the simulator's clock after a takeover, and found it a fair
 fix: farms' timeouts ran in real time against a clock 20 times as fast. b3cefad, after which an `Unmask` from the future need only go unanswered, was found as strict by the audit.
+
+## One inequality
+
+No fleet, fault or seed changed. These await an independent check.
+
+| test | before | now | why |
+|---|---|---|---|
+| `tests/limits/test_check.py::test_it_publishes_and_uses_most_of_the_cap` | the draw peaks above 0.9 of the cap | above 0.85; it measured 0.882 | This is weaker. The one-off term keeps 3.5 farms' peaks free, which on these 24 farms is 141 of 1,200 kW, so 0.9 can't be reached. At 3 farms' peaks, feeders of 8 homes [breached](one-inequality.md). The test's bounds on safety are unchanged |
+| `tests/cluster/test_rounds.py::test_duplicate_and_stale_uploads…` | the default rule, with a guard that the parameters moved at least once | that run, and the same under `default-mean`, where they must move in every round. The weights must match too | Only 8 updates count, and their vote is shrunk by 8/28, so it passes `MAJORITY` only if 70% of the weight, net, agrees. Under the new allowances it never did, and all parameters stayed 0. A mean shows any update that is counted twice or wrongly |
+| `tests/enrolment/test_listing.py::test_an_unconfirmed_share…` | held at 24 hours and 5 minutes, and free at 25 hours | held at a week and 5 minutes, and free an hour after the week | A fallback now lasts a week |
+
+`tests/protocol/test_overrides.py::test_an_earlier_policy_comes_back…` halved its earlier allowance for a while. It is back to lowering it by 0.05, and passes.
