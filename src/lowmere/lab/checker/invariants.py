@@ -18,7 +18,7 @@ PROMISES = {
     "P4": "farms never go back, and fall back on time",
     "P5": "raw readings stay on the farm",
     "P6": "nothing confirmed is lost",
-    "P7": "a hostile farm can only keep silent, or invariant what fits its connection",
+    "P7": "a hostile farm can only keep silent, or claim what fits its connection",
     "P8": "a live signal releases only what was checked; batteries keep to the connection and the backup",
     "Cap": "batteries cause no breach",
 }
@@ -62,7 +62,7 @@ class Invariant(Enum):
     REPEAT = "P2", COMMITS, "exact repeats of a counted update are not rejected"
 
     DRAW = "P3", WIRE | ROSTER, "draws are the farm's own worst case, rounded at random by under a step"
-    CANDIDATE = "P3", WIRE, "published policies are bounded by checked candidates"
+    CANDIDATE = "P3", WIRE | ROSTER, "published policies are bounded by checked candidates"
     SUM = "P3", WIRE | ROSTER, "checked sums are recomputed from the traces"
     UPPER_BOUND = "P3", WIRE | ROSTER, "checked sums are at least the farms' true sums plus their noise"
     UNDER_CAP = "P3", FLEET | CAPS, "published sums and their reserves are under the cap"
@@ -70,7 +70,7 @@ class Invariant(Enum):
     RESERVE = "P3", FLEET | ROSTER, "reserves hold the unchecked farms' peaks and charging"
     WHOLE_FEEDER = "P3", WIRE | CAPS, "published versions fit with unchecked farms' true worst cases"
     BOLD_DRAW = "P3", FLEET | ROSTER, "bold draws, and the last hour's, are the farm's own, so rounded"
-    BOLD_CANDIDATE = "P3", FLEET, "bold allowances are bounded by checked candidates, and not below firm"
+    BOLD_CANDIDATE = "P3", FLEET | ROSTER, "bold allowances lie between firm and a checked candidate's bound"
     BOLD_SUM = "P3", FLEET | ROSTER, "bold sums are recomputed from the traces"
     BOLD_UNDER_CAP = "P3", FLEET | CAPS, "bold sums and their reserves are under the cap"
     BOLD_RESERVE = "P3", FLEET | ROSTER, "bold reserves hold the unchecked farms' peaks and charging"
