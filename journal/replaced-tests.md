@@ -168,3 +168,20 @@ No fleet, fault or seed changed. These await an independent check.
 | `tests/enrolment/test_listing.py::test_an_unconfirmed_share…` | held at 24 hours and 5 minutes, and free at 25 hours | held at a week and 5 minutes, and free an hour after the week | A fallback now lasts a week |
 
 `tests/protocol/test_overrides.py::test_an_earlier_policy_comes_back…` halved its earlier allowance for a while. It is back to lowering it by 0.05, and passes.
+
+## The clean-up, the one inequality and the week's fallback
+
+An independent check compared every test function from d0d35c6 on. It found no seed changed, no fleet made easier and no fault gone. These were weaker:
+
+| finding | what we did |
+|---|---|
+| `verify` held absent farms' load and charging against the reserve *and* the margin, so it missed a planted bug that it used to catch | It uses the reserve's terms alone, and that bug is planted. It also holds the safety setting to the feeder's |
+| `verify` no longer adds a margin to absent farms' true draw, so nothing outside the unit tests checks their design event | Left, and a known issue. P3 as worded is still checked |
+| Two tests asked that a report beyond the listing refuses no round, and now ask the opposite | Meant: [P3 comes before P7](listings-and-ranges.md) |
+| `test_it_publishes_and_uses_most_of_the_cap`, which has no fault, asked for 90% of the cap | The one-off term costs that on 24 farms: it measured 88% |
+| `test_bold_reserve.py` keeps its absent farms off the list of those cut off | A listed farm may not use bold, which the old test assumed. The check ran that case by hand, and it had 17 to 129 kW to spare |
+| Two tests of the real farm switch off its backing off | A third has it on |
+| A farm with no battery was excused from the rule on fallback whenever it heard an order | Only in the interval of an operator's order, and if it is not cut off |
+
+Six tests went with their mechanisms: two of deleted merge rules, and four of the old margins. The rest were as strict, among them: every planted bug expects the same
+invariants; the rule on a farm's share is now judged at every step, and caught a planted bug 704 times where the old one did 4; and the three old checkers lost no rule.
