@@ -14,7 +14,8 @@ from typing import Final
 # Standard deviations of the farms' own draws. From 4 to 3, 30 homes gain 0.05, and 269 gain 0.01. Tested.
 SPREAD_SIGMAS: Final = 3.5
 # Times the last hour's miss. After a shock, measured homes reached 1.11 of the cap at 0, 1.02 at 2, and
-# 0.97 at 3. From 2 to 3 costs them 0.03. Tested.
+# 0.97 at 3. From 2 to 3 costs them 0.03. Holding it to the event's term gained dairy farms 0.04 to 0.07
+# after a shock. Tested.
 MISS_FACTOR: Final = 3.0
 # Average farms' peaks. Feeders of 8 homes reached 1.04 of the cap at 2.5, 1.01 at 3 and 0.97 at 3.5. Tested.
 ONE_OFF_FARMS: Final = 3.5
@@ -44,7 +45,7 @@ JUMP_SIZES: Final = 4.0
 # The reserve for farms that are not in the sum (reserve.py, fleet_bounds.py).
 
 ABSENT_SPREAD: Final = 0.25  # of its peak: the standard deviation of an absent farm's load. Tested.
-LOWEST_SHAPE: Final = 0.4  # of its peak: the least that it is taken to draw. See journal/reserve.md.
+LOWEST_SHAPE: Final = 0.4  # of its peak: the least that it is taken to draw. Chosen: journal/reserve.md.
 MISSING_THE_OUTCOME: Final = 0.1  # of the checked farms: as many as are expected to be late. Tested.
 # A farm that never reported has a peak of UNREPORTED_PEAK times its share or its battery's kW. Together, such
 # farms are taken to fill the feeder to FULL_FEEDER, each up to UNREPORTED_MOST times another's peak. Without
