@@ -90,6 +90,7 @@ whole design event added 0.01. The miss had been measured during a late milking,
 | that, but at least the last hour's | 0.807 | no breach in four | no |
 
 The one that was kept had no breach on `window` or `drift` at 900 farms after three shocks (highest 0.977), nor on 36 feeders of 8 and 15 homes (0.982).
+In whole studies on seed 0, `window` after a shock got 0.814, and `autumn` 0.569, both with no breach.
 With it and without it alike, a shock breached once on 30 homes (seed 0, 1.013) and once on `autumn` with the evening tariff (seed 1, 1.015).
 
 **900 farms did not move.** In the first cheap hour the event takes 0.145 of the cap, since a late milking and 28% nearly fill the feeder by themselves.
@@ -104,6 +105,8 @@ In the next two it takes nothing, and the margin is the one-off's 2%. The search
 | No miss at all | 0.884 | a shock on a cold day would reach 1.04 |
 
 (The third row, and the 1%, were run with the miss of what is new.) Even as it stands, a late shock would have breached on 2 of that seed's 12 days, by up to 0.7%.
+A design rise of 0.25 gets 0.893 and a `safety` of 0.9 gets 0.897, but a shock would then breach on 6 days, by 3 to 4%. The miss that was kept gets 0.880,
+but only by ending the run with emptier batteries: with their energy counted it gains under 0.001.
 So no slack was found, and 0.885 is left to the operator's `safety`. Not tried: a smaller event on days whose demand is under the week's.
 
 **From 51 numbers to 44.** Seven were not independent, and now follow from another. One value for 12 s, not 14, is stuck, as silence is. A meter contradicts another at twice
