@@ -74,8 +74,10 @@ class CheckState(msgspec.Struct, frozen=True):
     def after(self, limit: SafetyLimits) -> "CheckState":
         """The state once `limit` has been issued."""
         today, oldest = limit.issued // DAY, (limit.issued - FALLBACK_LIFE) // DAY
-        fallbacks = {day: highest for day, highest in self.daily_fallbacks.items() if day >= oldest}
-        fallbacks[today] = pack(_highest(fallbacks.get(today, _ALL_CLOSED), limit.fallback_allowance))
+        fallbacks = {day: highest for day, highest in self.daily_fallbacks.items() if oldest <= day < today}
+        # A later day is from a clock that has since been set back. It counts as today, so that it expires.
+        latest = [highest for day, highest in self.daily_fallbacks.items() if day >= today]
+        fallbacks[today] = pack(_highest(_ALL_CLOSED, *latest, limit.fallback_allowance))
         return msgspec.structs.replace(
             self,
             allowances=(*self.allowances, limit.allowance)[-LIMITS_IN_USE:],

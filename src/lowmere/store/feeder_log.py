@@ -9,7 +9,6 @@ from typing import TypeVar, cast
 from msgspec import Struct
 from msgspec.structs import replace
 
-from lowmere.limits.state import dump_state, load_state
 from lowmere.protocol.codec import decode, encode
 from lowmere.protocol.outcome import Outcome
 from lowmere.protocol.overrides import Overrides
@@ -204,8 +203,7 @@ async def withdraw_future_rounds(client: Client, feeder_id: str, fence: int, fir
         Delete(keys.roll),
     ]
     if (head := value_of(heads, Head, None)) and not decided_round:
-        state = dump_state(replace(load_state(head.merge_state), period=0))
-        writes.append(Put(keys.head, encode(replace(head, merge_state=state, withdrawn_from=first_round))))
+        writes.append(Put(keys.head, encode(replace(head, withdrawn_from=first_round))))
     what = f"withdrew the rounds of {feeder_id} from {first_round} to {tip.round}, which were in the future"
     conditions = [RevisionIs(keys.owner, fence), unchanged(keys.tip, tips)]
     if not await change(client, f"the owner of {feeder_id}", AuditEvent(what), conditions, writes):
