@@ -11,6 +11,7 @@ The planner thinks in quarter-hour means, but a milking plant starts in a second
     battery <= max(0, import_kw - load)               a fuse knows no means
     battery <= signal * what it would charge          if the signal is positive
     battery <= signal * min(load, battery kW)         if it is not: the feeder asks for discharge
+    battery <= what the last signal left it           once that has lapsed, for the rest of its hour
     battery >= -load                                  it never discharges into the grid, or below its backup
     room(bound) = bound - load + (bound - mean draw so far) * covered / left
 
@@ -21,6 +22,9 @@ that the battery has taken in it so far, and `soon` is about SOON_S.
 load jumps or the signal lapses, the battery first backs off and then gives back what it has charged in this
 interval. A mean that is already over the limit is made good `soon`, and not over all that is `left`: later
 the load may be too high for that, or too low to take any discharge.
+
+Losing the signal never releases what it withheld: the feeder's meter may have shown load that the firm limit
+was not checked for, and only the next round will see it.
 """
 
 import math
@@ -141,7 +145,13 @@ def bounded_kw(state, sample, wanted_kw, bounds, battery, signal):  # type: igno
     )
     most_out_kw = max(0.0, min(battery.kw, least_load_kw))
     if not np.isnan(signal):
+        is_withheld = signal < 1 and power_kw > 0
         power_kw = min(power_kw, signal * (max(power_kw, 0.0) if signal > 0 else most_out_kw))
+        hour_s = INTERVAL_S * INTERVALS_PER_HOUR
+        state.withheld_to_kw = max(power_kw, 0.0)
+        state.withheld_until_s = (state.now_s // hour_s + 1) * hour_s if is_withheld else 0.0
+    elif state.now_s < state.withheld_until_s:
+        power_kw = min(power_kw, state.withheld_to_kw)
     taper_s = max(BACKUP_TAPER_S, RESPONSES * state.response_s)
     lasts = max(left, taper_s / INTERVAL_S) if bounds.backup_kwh else left
     lasting_kw = (sample.stored_kwh - bounds.backup_kwh) * battery.efficiency * INTERVALS_PER_HOUR / lasts
