@@ -156,3 +156,32 @@ It found no seed changed and no fleet made easier. It found these weaker or unli
 
 The benchmark's column for the longest time over the cap is back. The check also looked at 6568487, which slowed the simulator's clock after a takeover, and found it a fair
 fix: farms' timeouts ran in real time against a clock 20 times as fast. b3cefad, after which an `Unmask` from the future need only go unanswered, was found as strict by the audit.
+
+## One inequality
+
+No fleet, fault or seed changed. These await an independent check.
+
+| test | before | now | why |
+|---|---|---|---|
+| `tests/limits/test_check.py::test_it_publishes_and_uses_most_of_the_cap` | the draw peaks above 0.9 of the cap | above 0.85; it measured 0.882 | This is weaker. The one-off term keeps 3.5 farms' peaks free, which on these 24 farms is 141 of 1,200 kW, so 0.9 can't be reached. At 3 farms' peaks, feeders of 8 homes [breached](one-inequality.md). The test's bounds on safety are unchanged |
+| `tests/cluster/test_rounds.py::test_duplicate_and_stale_uploads…` | the default rule, with a guard that the parameters moved at least once | that run, and the same under `default-mean`, where they must move in every round. The weights must match too | Only 8 updates count, and their vote is shrunk by 8/28, so it passes `MAJORITY` only if 70% of the weight, net, agrees. Under the new allowances it never did, and all parameters stayed 0. A mean shows any update that is counted twice or wrongly |
+| `tests/enrolment/test_listing.py::test_an_unconfirmed_share…` | held at 24 hours and 5 minutes, and free at 25 hours | held at a week and 5 minutes, and free an hour after the week | A fallback now lasts a week |
+
+`tests/protocol/test_overrides.py::test_an_earlier_policy_comes_back…` halved its earlier allowance for a while. It is back to lowering it by 0.05, and passes.
+
+## The clean-up, the one inequality and the week's fallback
+
+An independent check compared every test function from d0d35c6 on. It found no seed changed, no fleet made easier and no fault gone. These were weaker:
+
+| finding | what we did |
+|---|---|
+| `verify` held absent farms' load and charging against the reserve *and* the margin, so it missed a planted bug that it used to catch | It uses the reserve's terms alone, and that bug is planted. It also holds the safety setting to the feeder's |
+| `verify` no longer adds a margin to absent farms' true draw, so nothing outside the unit tests checks their design event | Left, and a known issue. P3 as worded is still checked |
+| Two tests asked that a report beyond the listing refuses no round, and now ask the opposite | Meant: [P3 comes before P7](listings-and-ranges.md) |
+| `test_it_publishes_and_uses_most_of_the_cap`, which has no fault, asked for 90% of the cap | The one-off term costs that on 24 farms: it measured 88% |
+| `test_bold_reserve.py` keeps its absent farms off the list of those cut off | A listed farm may not use bold, which the old test assumed. The check ran that case by hand, and it had 17 to 129 kW to spare |
+| Two tests of the real farm switch off its backing off | A third has it on |
+| A farm with no battery was excused from the rule on fallback whenever it heard an order | Only in the interval of an operator's order, and if it is not cut off |
+
+Six tests went with their mechanisms: two of deleted merge rules, and four of the old margins. The rest were as strict, among them: every planted bug expects the same
+invariants; the rule on a farm's share is now judged at every step, and caught a planted bug 704 times where the old one did 4; and the three old checkers lost no rule.
