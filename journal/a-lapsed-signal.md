@@ -1,0 +1,26 @@
+# A lapsed signal keeps what it withheld
+
+## The problem
+
+With [one inequality](one-inequality.md), `tests/cluster/test_live_loop.py::test_with_every_replica_gone…` breached, whether the replicas were killed, paused or cut off.
+Two of its 24 farms have no battery, and rise by 180 kW, 15% of the cap, as round 1 begins. The signal holds the cap, and lapses after a quarter of an hour.
+
+A study of that fleet with silent meters shows why. The firm allowance kept 139 to 160 kW in reserve and margin, and the draw reached 1.03 of the cap. Under the earlier
+check it reached 0.91. Farms with no battery absorb none of a rise, and this one is beyond the design event.
+
+So the signal was holding farms *below* their firm limits, and its loss made them charge more, on a feeder that was known to be full.
+
+## The options
+
+| option | result |
+|---|---|
+| A larger firm margin on metered feeders | Not tried. It is one more tuned number, and a larger rise would beat it |
+| State a larger design event in the test | Not done: it changes a fault test's workload |
+| A farm keeps to the charging that its last signal left it, until that hour ends | The test passes unchanged, in all three forms. Kept |
+
+It needs no tuned number and no message, and it can only lower a farm's charging, so P8 stands. The hold ends with the hour, since the next round's check has seen the load.
+
+## What it costs, and leaves
+
+After a wrongly low signal, farms charge too little for up to an hour. That cost in saving has not been measured. If the signal is lost before it has shown the rise, as in the
+study above, the breach remains. Both are [known issues](../docs/known-issues.md).
