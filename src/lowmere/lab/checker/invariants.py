@@ -18,7 +18,7 @@ PROMISES = {
     "P4": "farms never go back, and fall back on time",
     "P5": "raw readings stay on the farm",
     "P6": "nothing confirmed is lost",
-    "P7": "a hostile farm can only keep silent, or invariant what fits its connection",
+    "P7": "a hostile farm can only keep silent, or claim what fits its connection",
     "P8": "a live signal releases only what was checked; batteries keep to the connection and the backup",
     "Cap": "batteries cause no breach",
 }
@@ -62,7 +62,7 @@ class Invariant(Enum):
     REPEAT = "P2", COMMITS, "exact repeats of a counted update are not rejected"
 
     DRAW = "P3", WIRE | ROSTER, "draws are the farm's own worst case, rounded at random by under a step"
-    CANDIDATE = "P3", WIRE, "published policies are bounded by checked candidates"
+    CANDIDATE = "P3", WIRE | ROSTER, "published policies are bounded by checked candidates"
     SUM = "P3", WIRE | ROSTER, "checked sums are recomputed from the traces"
     UPPER_BOUND = "P3", WIRE | ROSTER, "checked sums are at least the farms' true sums plus their noise"
     UNDER_CAP = "P3", FLEET | CAPS, "published sums and their reserves are under the cap"
