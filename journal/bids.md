@@ -10,7 +10,19 @@ Figures are shares of the optimum, by an outside scorer. `eve` is `autumn` with 
 
 `lowmere study`, seed 1, with meters and the planner that mixes its scenarios. No run had a breach, or a farm worse off than idle.
 
-RESULTS
+| | autumn | eve | winter | window, 200 farms |
+|---|---|---|---|---|
+| the line search | 0.866 | 0.887 | 0.880 | 0.917 |
+| **bids** | **0.924** | **0.912** | **0.933** | **0.945** |
+| bids, if every farm overbids | 0.887 | 0.902 | 0.926 | 0.936 |
+| what a tenth of farms gain by overbidding: together; the most for one | 2%; 10% | 5%; 23% | 6%; 10% | 3%; 8% |
+| whole-run money, over the line search's | +4.4% | +2.8% | +4.2% | +4.1% |
+| a farm's saving over its own with the line search: 5th, 50th, 95th percentile | 0.90, 1.01, 1.12 | 0.83, 1.00, 1.15 | 0.72, 0.98, 1.28 | 0.90, 1.02, 1.13 |
+| farms that save over 5% less; over 20% less | 12%; 1% | 28%; 3% | 41%; 12% | 14%; 0% |
+
+The line search had lost ground in the check's rewrite: before it, seed 0 got 0.892 on `autumn`, 0.923 on `winter` and 0.924 on `window`, where bids now get 0.933 and
+0.928 on the last two. So the gain over the older product is smaller than the table's. At 900 farms, `window` went from 0.905 to 0.935, with the higher ceilings below.
+`winter` has many losers: with every farm overbidding it has as many, so the price is not the cause.
 
 ## Choices
 

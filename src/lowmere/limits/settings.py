@@ -66,7 +66,7 @@ FALLBACK_GROWTH: Final = 0.05
 # kW. At the next three it bids for the same energy, to be bought in 15, 30 and 60 minutes.
 BID_PRICES: Final = (0.0, 0.0, 0.0, 0.0, 0.03, 0.1, 0.2, 0.35, 0.5, 0.7)
 # The most that a farm may bid at each price but the first, in even shares of the headroom. Overbidders gained
-# up to 5% together with these, 10% with ceilings a quarter higher, and 50% with none.
+# up to 6% together with these, 10% with ceilings a quarter higher, and 50% with none.
 BID_CEILINGS: Final = (6.0, 3.0, 2.2, 1.9, 1.6, 1.4, 1.2, 1.0, 0.8)
 BID_ABSORBS: Final = 0.75  # the part of a rise in the farm's load that comes off its award
 BID_REACH: Final = 4.0  # times its bid: the most that a fall in its load can raise the award to
