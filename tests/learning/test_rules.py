@@ -49,8 +49,8 @@ def test_parameters_that_earn_nothing_go_back_to_zero():
 
 
 @pytest.mark.parametrize("lie", [0.33, 100.0, 1e30])
-def test_a_tenth_of_the_farms_move_the_result_by_a_tenth_of_the_clip_bound(lie):
-    assert learned(0.0, 150, liars=10, lie=lie).parameters.mean() < 0.05
+def test_a_tenth_of_the_farms_that_push_one_way_move_next_to_nothing(lie):
+    assert abs(learned(0.0, 150, liars=10, lie=lie).parameters.mean()) < 0.015
 
 
 def test_a_step_loses_weight_as_its_penalty_takes_its_reward_and_a_boast_gains_none():

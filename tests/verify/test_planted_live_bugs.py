@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from lowmere.lab.checker.invariants import CheckReport, Invariant
 from lowmere.lab.checker.run import verify_run
+from lowmere.lab.checker.unmasking import LEARNING_VALUES
 from lowmere.lab.fleet.folder import HISTORY, Fleet
 from lowmere.lab.fleet.synthetic import generate
 from tests.verify.test_planted_bugs import ADDING_SHARES, Bug, copy_source, plant, simulating
@@ -178,7 +179,7 @@ BUGS = {
         "low levels",
         "secagg/masks.py",
         "return masked_share(",
-        "masks[3 * len(levels) - 12 : 3 * len(levels)] = 0",
+        f"masks[3 * (len(levels) - {LEARNING_VALUES + 4}) :][:12] = 0",
         {Invariant.BOLD_HIDDEN},
     ),
     "the checked peak leaves out the bold total": Bug(

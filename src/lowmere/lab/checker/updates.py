@@ -1,6 +1,7 @@
 """The check of one feeder's updates (P2): who was counted, and each merge again by docs/merge.md."""
 
 import itertools
+import math
 from collections.abc import Sequence
 
 import numpy as np
@@ -148,9 +149,11 @@ def merge(rule: str, base: Policy, contributions: Sequence[LocalUpdate]) -> tupl
         weights = np.clip((scores + 1e-12) / (np.square(steps[:, CLAIM]).sum(1) + 1e-12), 0, 1)
     weights /= weights.sum() or 1
     for block in steps[:, FORECAST], steps[:, CLAIM]:
-        norms = np.linalg.norm(block, axis=1)
+        norms = np.sqrt(np.square(block).sum(1))
         bound = min(np.sort(norms)[3 * (count - 1) // 4], 1e6)
         block[norms > bound] *= bound / norms[norms > bound, None]
+        pulls = np.abs((block * (weights[:, None] * block).sum(0)).sum(1))
+        block[pulls > np.sort(pulls)[math.ceil(0.85 * (count - 1))]] = 0
     gradient, step = weights @ steps, 0.02 * weights @ steps
     if learn == "adam":
         state = unpack(base.rule_state) if base.rule_state else np.zeros(1)

@@ -1,4 +1,4 @@
-"""The interface of an aggregation strategy, and the clipping and bounds that apply to all of them."""
+"""The interface of an aggregation strategy, and the clipping, trimming and bounds that apply to all of them."""
 
 from collections.abc import Callable, Sequence
 from typing import NamedTuple
@@ -10,6 +10,7 @@ from lowmere.learning.parameters import CLAIM, FORECAST, MAX_STEP, PARAMETERS
 from lowmere.learning.update import LocalUpdate
 
 CLIPPED_FROM = 0.75  # the quantile of a round's norms: under a quarter of the farms can't make it huge
+TRIMMED = 0.15  # of the farms: more than the part that may lie
 MAX_STATE = 4 * len(PARAMETERS)  # numbers
 
 
@@ -34,7 +35,7 @@ class Strategy(NamedTuple):
 
     # Each counted farm's weight. They add up to 1, or are all 0.
     weights: Callable[[Scores], Floats]
-    # From the clipped steps (farm x parameter), the weights, and a generator that every replica seeds alike.
+    # From the trimmed steps (farm x parameter), the weights, and a generator that every replica seeds alike.
     aggregate: Callable[[Server, Floats, Floats, np.random.Generator], Server]
 
 
@@ -51,7 +52,7 @@ def aggregated(
     rewards, violations = np.clip([(u.reward, u.violation) for u in updates], -1e30, 1e30).T
     weights = strategy.weights(Scores(rewards, violations, price, (steps[:, CLAIM] ** 2).sum(1)))
     _require_weights(weights, count)
-    steps = np.hstack([clipped(steps[:, block]) for block in (FORECAST, CLAIM)])
+    steps = np.hstack([trimmed(clipped(steps[:, block]), weights) for block in (FORECAST, CLAIM)])
     before = server.parameters
     wanted, state = strategy.aggregate(
         server._replace(parameters=before.copy()), steps, weights, np.random.default_rng(seed)
@@ -71,6 +72,17 @@ def clipped(steps: Floats) -> Floats:
     bound = min(np.quantile(norms, CLIPPED_FROM, method="lower"), 1e6)
     shortened: Floats = steps * np.minimum(1, bound / np.maximum(norms, 1e-30))
     return shortened
+
+
+def trimmed(steps: Floats, weights: Floats) -> Floats:
+    """The steps, with zeros for the TRIMMED part that pull hardest along their mean, either way.
+
+    Honest steps largely cancel, so a few that agree would rule the mean even when clipped. They then lie
+    along it, and go first.
+    """
+    pulls = np.abs((steps * (weights[:, None] * steps).sum(0)).sum(1))
+    kept: Floats = steps * (pulls <= np.quantile(pulls, 1 - TRIMMED, method="higher"))[:, None]
+    return kept
 
 
 def _require_weights(weights: Floats, count: int) -> None:
