@@ -221,7 +221,7 @@ class CapCheck:
         terms = terms._replace(
             event_kw=terms.event_kw + is_open * event_kw,
             spread_kw=np.hypot(terms.spread_kw, is_open * spread_kw),
-            miss_kw=is_open * _miss_kw(state, now),
+            miss_kw=is_open * _unabsorbed_miss_kw(state, now, terms.event_kw + event_kw),
             one_off_kw=is_open * self._one_off_kw(checked, absent),
         )
         return CheckedAllowance(
@@ -339,7 +339,7 @@ class CapCheck:
             terms = self._uninstalled(state).in_firm(terms, allowance > CLOSED, self._feeder.design_rise)
             return terms._replace(
                 other_load_kw=terms.other_load_kw + state.reconciliation.other_load_kw(),
-                miss_kw=(allowance > CLOSED) * _miss_kw(state, outlook.now),
+                miss_kw=(allowance > CLOSED) * _unabsorbed_miss_kw(state, outlook.now, terms.event_kw),
                 one_off_kw=(allowance > CLOSED) * self._one_off_kw(nobody, everyone),
             )
 
@@ -436,6 +436,15 @@ def _miss_kw(state: CheckState, now: int) -> Floats:
     coming = slots[: settings.RECENT]
     misses_kw[coming] = np.maximum(misses_kw[coming], settings.MISS_FACTOR * misses_kw[slots[-1]])
     return misses_kw
+
+
+def _unabsorbed_miss_kw(state: CheckState, now: int, event_kw: Floats) -> Floats:
+    """`_miss_kw`, with the last hour's error held to `event_kw`, what the design event adds in each slot.
+
+    That error was in other slots. Where the farms' limits absorb the event, they absorb its cause too.
+    """
+    yesterdays_kw = unpack(state.misses_kw) if state.misses_kw else np.zeros(DAY)
+    return np.minimum(_miss_kw(state, now), np.maximum(yesterdays_kw, settings.MISS_FACTOR * event_kw))
 
 
 def _result(

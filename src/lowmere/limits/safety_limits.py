@@ -22,7 +22,7 @@ def required_discharge(cap_kw: Floats, hearing_kw: Floats, idle: Terms, hearing_
     charging, which prevents a breach, and to shave load that is over the cap by itself. If the batteries are
     too small for both, they only cancel. So too for load beyond a listing, which rests on one farm's word.
     """
-    over_kw = hearing_kw + idle.reserve_kw - settings.DISCHARGE_FROM * cap_kw
+    over_kw = hearing_kw + idle.reserve_kw - (1 - settings.LEAST_ONE_OFF) * cap_kw
     cancelling_kw = over_kw.clip(0, idle.absent_charging_kw)
     over_kw = np.maximum(over_kw - idle.over_listing_kw, cancelling_kw)
     if cancelling_kw.sum() / INTERVALS_PER_HOUR > settings.DISCHARGEABLE * hearing_kwh:
