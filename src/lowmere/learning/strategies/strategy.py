@@ -1,4 +1,4 @@
-"""The interface of an aggregation strategy, and the clipping, trimming and bounds that apply to all of them."""
+"""The interface of an aggregation strategy, and the clipping, trimming and bounds that apply to all."""
 
 from collections.abc import Callable, Sequence
 from typing import NamedTuple
