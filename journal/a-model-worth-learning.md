@@ -39,15 +39,18 @@ each moved nothing by more than 0.001.
 | none lying, clipped | 0.026 | 0.017 | 0.016 |
 | all push one fixed way, clipped | −0.026 | −0.015 | −0.002 |
 | all oppose the honest mean, clipped | 0.020 | 0.011 | 0.014 |
-TRIMROWS
+| **none lying, trimmed too** | 0.025 | 0.015 | 0.016 |
+| all push one fixed way, trimmed too | 0.029 | 0.017 | 0.010 |
+| all oppose the honest mean, trimmed too | 0.009 | 0.014 | 0.016 |
 
 I had guessed that clipping would do. It doesn't: honest steps mostly cancel, and FedAdam follows any steady remainder at its full rate. Trimming along the mean
-replaced the old vote on signs. A liar who knows of the trimming, and stays under it, was not tried.
+replaced the old vote on signs. In full studies it cost 0.011, 0.020 and −0.002, far more than here; one run each can't say how much of that is noise.
+A liar who knows of the trimming, and stays under it, was not tried.
 
 ## Shocks
 
 A learned claim uses room that was granted and lay idle, so the peak rises: on `winter` from 0.96 to 0.98 of the cap. After a shock, over eight harness runs, `frozen` had 2
-breaches and `default` 3; over two full studies, one each. In the one added breach that was looked into, 1.009 of the cap, the two fleets charged in different quarter-hours.
+breaches and `default` 3; over two full studies, one each, and `default` 2 once steps were trimmed. In the one added breach that was looked into, 1.009 of the cap, the two fleets charged in different quarter-hours.
 Having the check count only 0.9 of the room given up left it at 1.007, so that was not kept. It is [a known issue](../docs/known-issues.md#learning).
 
 ## Tests that changed
