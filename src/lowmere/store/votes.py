@@ -99,8 +99,11 @@ def has_a_majority(votes: Sequence[Vote], head: Head, cluster_key: bytes) -> boo
 
 
 def _under_an_earlier_list(votes: Sequence[Vote], head: Head, own: Credentials) -> SignedOutcome | None:
-    """The outcome as farms may have been sent it before the list changed."""
-    for replica_list in {vote.replica_list for vote in votes}:
+    """The outcome as farms may have been sent it before the list changed.
+
+    The list of the owner that stored it is tried too: every signer may have had the next one already.
+    """
+    for replica_list in filter(None, {head.outcome.replica_list, *(vote.replica_list for vote in votes)}):
         with contextlib.suppress(Malformed):
             signed = _with_valid_signatures(votes, head, replica_list, own)
             verify_earlier(signed, own.cluster_key, own.replicas)

@@ -10,10 +10,10 @@ from lowmere.alarms import Alarm, AlarmKind
 from lowmere.feedback.interface import UNMEASURED, Metering
 from lowmere.grid.arrays import Floats, pack
 from lowmere.limits.fleet_bounds import OVER_LISTING
-from lowmere.protocol.codec import Malformed, decode
+from lowmere.protocol.codec import Malformed, decode, encode
 from lowmere.protocol.merge import Proposal
 from lowmere.protocol.messages import NAMED_FOR, Reason, Signal, SignedOutcome
-from lowmere.protocol.outcome import Outcome, policy_sha256, sign, signature_of, verify_earlier
+from lowmere.protocol.outcome import Outcome, policy_sha256, signature_of, verify_earlier
 from lowmere.protocol.overrides import Overrides
 from lowmere.protocol.owner.round_config import RoundConfig
 from lowmere.protocol.policy import STARTING_POLICY
@@ -173,8 +173,9 @@ class Publisher:
             measured_kw=pack(metering.measured_kw) if config.feeder.metered else b"",
             named=dict(sorted((over_listing | rejections.named | log.named).items())),
         )
-        # With no keys, `sign` only encodes the outcome.
-        return Decided(opened.round, Head(sign(outcome), decision.state, basis=self._basis), evidence)
+        # The list tells a later owner whose signatures were enough for this one to send the outcome.
+        unsigned = SignedOutcome(encode(outcome), (), self._own.replica_list)
+        return Decided(opened.round, Head(unsigned, decision.state, basis=self._basis), evidence)
 
 
 def _naming_alarms(config: RoundConfig, log: RoundLog, rejections: RejectionLog) -> tuple[Alarm, ...]:
