@@ -78,13 +78,15 @@ class _Farm:
         self._marked = marked
         self._names = {"farm": folder.name, "site": config.site.site_id}
         self._real_dial, self.cut_until_s, self._opened = dialler(config.tls.client()), 0.0, 0
-        self.controller = RoundClient(config, WallClock(), self._dial)
+        self.round_client = RoundClient(config, WallClock(), self._dial)
         first = int(time.time() // INTERVAL_S) - 8 * DAY
         rng = np.random.default_rng(list(folder.name.encode()))
         day = np.sin((first + np.arange(9 * DAY)) * 2 * np.pi / DAY)
         demand_kw = rng.uniform(0.7, 1.3, len(day)) * (14 + 6 * day)
-        self.controller.machine.battery.history.record(first, demand_kw[: 8 * DAY + 1], np.zeros(8 * DAY + 1))
-        self.note("share", kw=self.controller.machine.site.share_kw)
+        self.round_client.machine.battery.history.record(
+            first, demand_kw[: 8 * DAY + 1], np.zeros(8 * DAY + 1)
+        )
+        self.note("share", kw=self.round_client.machine.site.share_kw)
         self._task = asyncio.create_task(self._run())
 
     def note(self, kind: str, **fields: Any) -> None:
@@ -101,13 +103,13 @@ class _Farm:
     async def _run(self) -> None:
         try:
             async with asyncio.TaskGroup() as tasks:
-                tasks.create_task(self.controller.link.run())
+                tasks.create_task(self.round_client.link.run())
                 tasks.create_task(self._keep_looking())
         except Exception as error:
             self.note("crash", error=repr(error))
 
     async def _keep_looking(self) -> None:
-        controller, machine = self.controller, self.controller.machine
+        controller, machine = self.round_client, self.round_client.machine
         while True:
             opened = self._opened  # as of the last look, so that whatever came with it has been heard
             await asyncio.sleep(LOOK_S)

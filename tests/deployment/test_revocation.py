@@ -79,7 +79,7 @@ def ports_open_to(stolen: ReplicaConfig, coop: Coop, *numbers: int) -> set[str]:
 @contextlib.asynccontextmanager
 async def impostor(stolen: ReplicaConfig, port: int, *, for_farms: bool) -> AsyncIterator[list]:
     """A server with the stolen keys. The list holds each request from etcd, or each message from a farm."""
-    heard, kept = [], stolen.kept_list()
+    heard, kept = [], stolen.replica_list_cache()
 
     async def handle(request: web.BaseRequest) -> web.StreamResponse:
         if not for_farms:
@@ -145,7 +145,7 @@ async def test_a_thief_at_a_replaced_replicas_address_hears_from_nobody(three: C
         impostor(stolen, old.farm_port, for_farms=True) as from_farms,
     ):
         await until(lambda: from_etcd)
-        kept, tls = farm.kept_list(), farm.tls.client()
+        kept, tls = farm.replica_list_cache(), farm.tls.client()
         async with open_websocket(door, tls, 2**16, kept) as held:
             await held.send_bytes(b"heard")
             await until(lambda: from_farms)
@@ -164,16 +164,16 @@ async def test_a_thief_at_a_replaced_replicas_address_hears_from_nobody(three: C
         # Its member is still in the store, so the others go on dialling that address.
         await until(lambda: not ports_open_to(stolen, three, 0, 1) and three.run("changes").returncode == 0)
         own = read_replica_config(three.configs[0]).member
-        await until(lambda: own.kept_list().replicas.number > 1)
+        await until(lambda: own.replica_list_cache().replicas.number > 1)
         await asyncio.sleep(1)
         from_etcd.clear()
         from_farms.clear()
 
-        meter_link = MeterSession(meter.replicas, meter.tls.client(), WallClock(), meter.kept_list())
+        meter_link = MeterSession(meter.replicas, meter.tls.client(), WallClock(), meter.replica_list_cache())
         running = asyncio.create_task(meter_link.run())
-        await until(lambda: meter.kept_list().replicas.number > 1)
+        await until(lambda: meter.replica_list_cache().replicas.number > 1)
         running.cancel()
-        meter_link = MeterSession([door], meter.tls.client(), WallClock(), meter.kept_list())
+        meter_link = MeterSession([door], meter.tls.client(), WallClock(), meter.replica_list_cache())
         farm_link = RoundClient(
             replace(farm, replicas=(door,), data_dir=f"{farm.data_dir}-2"), WallClock()
         ).link

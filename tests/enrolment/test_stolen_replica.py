@@ -71,8 +71,8 @@ async def running(coop, *farms):
     """Whole farm programs. Yields their controllers."""
     programs = [FarmApp(farm, lambda site: IdleBattery(), WallClock()) for farm in farms]
     async with in_background(*(each.run() for each in programs)) as tasks:
-        await until(lambda: not any(each.controller.machine.trust.rebooted for each in programs))
-        yield [each.controller for each in programs]
+        await until(lambda: not any(each.round_client.machine.trust.rebooted for each in programs))
+        yield [each.round_client for each in programs]
         assert not any(task.done() for task in tasks)
 
 
@@ -252,7 +252,10 @@ async def is_as_if_untouched(coop, victims, honest, farms):
         )
         assert not machine.limits.in_fallback(victim.moment()) and not victim.clock_is_wrong
         assert machine.site == farms[machine.site.site_id].site == machine.trust.saved.site
-        assert max(machine.trust.saved.kept[0], machine.trust.saved.refitted_round) <= machine.heard_round + 1
+        assert (
+            max(machine.trust.saved.keeper_answer[0], machine.trust.saved.refitted_round)
+            <= machine.heard_round + 1
+        )
         assert not machine.battery.signal._newest
         assert set(victim.link.addresses.all()) == set(honest[0].link.addresses.all())
         assert victim.link._patience_s == honest[0].link._patience_s

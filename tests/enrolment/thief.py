@@ -42,7 +42,7 @@ class Thief:
     @contextlib.asynccontextmanager
     async def listening(self) -> AsyncIterator[None]:
         """Serves farms at `address`, and keeps them for as long as they stay."""
-        tls, headers = self.config.farm_tls.server(), self.config.kept_list().headers
+        tls, headers = self.config.farm_tls.server(), self.config.replica_list_cache().headers
         with claim_ports() as port:
             self.address = f"{LOOPBACK}:{port}"
             serving = asyncio.create_task(

@@ -90,7 +90,7 @@ class Rig:
         self.time_s = max(self.time_s, now * 900.0)
         outlook = RoundInputs(now, now - DAY, pack(bought), pack(0 * bought), 1000.0, flat(cap_kw))
         opened = Open(round, round - 1, outlook, (now + 4) * 900, time.time() - skew_s, 10)
-        return self.program.controller.hear(opened)
+        return self.program.round_client.hear(opened)
 
     def publish(self, round: int = 1, allowance: float = 0.2, prices=CHEAP_FIRST) -> None:
         self.open(round, prices=prices)
@@ -100,7 +100,7 @@ class Rig:
         now = NOW + 4 * (round - 1)
         limit = SafetyLimits(now, flat(allowance), flat(min(allowance, 0.1)), flat(1), flat(0))
         outcome = Outcome("feeder", round, now * 900, 3600, round, STARTING_POLICY, limit)
-        self.program.controller.hear(sign(outcome, KEY))
+        self.program.round_client.hear(sign(outcome, KEY))
 
     async def run(self, seconds: float, load_kw: float | None = None) -> None:
         """A new load starts just after a sample, which is the worst moment."""

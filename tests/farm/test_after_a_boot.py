@@ -48,11 +48,11 @@ def test_once_the_clocks_agree_again_the_farm_reconnects_to_hear_what_it_missed(
     rig = Rig(tmp_path)
     asyncio.run(rig.boot())
     rig.open(1, skew_s=3600)
-    assert rig.program.controller.hear(Pong()) is None
+    assert rig.program.round_client.hear(Pong()) is None
     rig.open(1)
     with pytest.raises(ConnectionResetError):
-        rig.program.controller.hear(Pong())
-    assert rig.program.controller.hear(Pong()) is None
+        rig.program.round_client.hear(Pong())
+    assert rig.program.round_client.hear(Pong()) is None
 
 
 @pytest.mark.parametrize("now_s", [0.0, 4e9])

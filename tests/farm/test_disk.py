@@ -10,7 +10,7 @@ from lowmere.farm.database import FarmDatabase
 from lowmere.farm.state_file import StateFile
 from lowmere.protocol.farm.machine import Saved
 
-SAVED = Saved(kept=(3, 1, b"set"))
+SAVED = Saved(keeper_answer=(3, 1, b"set"))
 EXTRA = 3
 
 
@@ -32,7 +32,7 @@ def test_any_damaged_byte_makes_an_empty_disk_not_a_wrong_one(tmp_path):
 def test_a_save_torn_at_any_byte_leaves_the_one_before(tmp_path, earlier):
     disk, path = StateFile(tmp_path), tmp_path / "saved"
     for number in range(earlier):
-        disk.save(Saved(kept=(number, 0, b"before")))
+        disk.save(Saved(keeper_answer=(number, 0, b"before")))
     old, before = path.read_bytes(), disk.load()
     disk.save(SAVED)
     new = path.read_bytes()
@@ -54,9 +54,9 @@ def test_a_save_that_could_not_be_synced_does_not_cost_the_last_safe_one(tmp_pat
     safe = (tmp_path / "saved").read_bytes()
     with monkeypatch.context() as patch, pytest.raises(OSError, match="the disk failed"):
         patch.setattr(os, "fdatasync", fail)
-        disk.save(Saved(kept=(4, 1, b"unsynced")))
+        disk.save(Saved(keeper_answer=(4, 1, b"unsynced")))
     assert StateFile(tmp_path).load() == SAVED
-    StateFile(tmp_path).save(Saved(kept=(5, 1, b"next")))
+    StateFile(tmp_path).save(Saved(keeper_answer=(5, 1, b"next")))
     assert (tmp_path / "saved").read_bytes().startswith(safe)
 
 

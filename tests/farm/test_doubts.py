@@ -33,7 +33,7 @@ async def rig(tmp_path):
 def fall_back(rig: Rig, load_kw: float) -> None:
     rig.load_kw, rig.stored_kwh = load_kw, 200
     rig.publish(2, prices=np.where(np.arange(96) < 30, 0.1, 0.3))
-    rig.program.controller.hear(FallBack(2))
+    rig.program.round_client.hear(FallBack(2))
 
 
 def ramp(rig: Rig, kw_per_sample: float) -> None:
@@ -155,7 +155,7 @@ async def test_a_farm_that_exports_with_its_solar_silent_is_told_of_the_solar(ri
 
 
 async def test_being_held_to_the_share_is_not_put_down_to_the_operator_alone(rig):
-    rig.program.controller.hear(FallBack(1))
+    rig.program.round_client.hear(FallBack(1))
     assert "new cap" in (await rig.program.describe()).fallback
 
 
@@ -165,7 +165,7 @@ async def test_a_farm_that_cannot_answer_a_check_says_so_and_charges_nothing_unt
         rig.logbook.add_history(week, True)
         rig.time_s += 900
         await rig.program.loop.recall()
-        controller = rig.program.controller
+        controller = rig.program.round_client
         about = outlook_digest(controller.machine.limits.active_limits(controller.moment()).outlook)
         answer = controller.hear(Check(2, attempt, 1, (STARTING_POLICY,), keepers, 200.0, about))
         await rig.run(3)

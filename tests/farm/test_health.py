@@ -76,7 +76,7 @@ async def test_a_driver_that_never_answers_is_reported_and_never_as_healthy(tmp_
     monkeypatch.setattr("lowmere.farm.app.HEALTH_EVERY_S", 0.01)
     program = FarmApp(read_farm_config(farm_toml(tmp_path)), lambda site: Hung(), WallClock())
     reports = asyncio.Queue()
-    program.controller.link.report = reports.put_nowait
+    program.round_client.link.report = reports.put_nowait
     running = asyncio.create_task(program.run())
     try:
         assert (await asyncio.wait_for(reports.get(), 120)).faults == ("control",)

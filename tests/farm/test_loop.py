@@ -57,7 +57,7 @@ async def test_a_load_far_above_the_usual_keeps_the_mean_further_under_the_ceili
 
 
 def relist(rig: Rig, **limits: float) -> None:
-    rig.program.controller.hear(SiteConfig(replace(SITE, **limits), 0, 1))
+    rig.program.round_client.hear(SiteConfig(replace(SITE, **limits), 0, 1))
 
 
 async def test_a_quiet_quarter_hour_earns_no_room_over_the_connection(rig):
@@ -71,7 +71,7 @@ async def test_a_quiet_quarter_hour_earns_no_room_over_the_connection(rig):
 
 async def test_in_fallback_it_leaves_the_share_rather_than_spend_the_backup(rig):
     relist(rig, backup_kwh=18)
-    rig.program.controller.hear(FallBack(1))
+    rig.program.round_client.hear(FallBack(1))
     await rig.run(1800, load_kw=70)
     assert 18 <= rig.stored_kwh < 18.1
 
@@ -96,7 +96,7 @@ async def test_when_the_load_falls_it_stops_discharging_into_the_grid(rig):
     ("event", "most_kw"),
     [
         (lambda rig: rig.publish(2, allowance=0.05), USUAL_KW + 10),
-        (lambda rig: rig.program.controller.hear(FallBack(1)), SITE.share_kw),
+        (lambda rig: rig.program.round_client.hear(FallBack(1)), SITE.share_kw),
         (lambda rig: rig.open(2, cap_kw=500), USUAL_KW + 20),
     ],
     ids=["outcome", "fallback", "lower cap"],

@@ -45,7 +45,7 @@ async def test_if_no_opening_comes_its_mean_is_within_the_fallback_allowance(tmp
 @pytest.mark.parametrize(("checked_part", "most_kw"), [(1.0, FALLBACK_KW), (0.75, CEILING_KW)])
 async def test_a_temporary_cap_cuts_it_only_if_the_last_round_did_not_know(tmp_path, checked_part, most_kw):
     rig = await charging(tmp_path)
-    machine = rig.program.controller.machine
+    machine = rig.program.round_client.machine
     limit = replace(machine.outcome.limit, share_scale=flat(checked_part))
     machine.trust.outcome = replace(machine.outcome, limit=limit)
     rig.open(2, cap_kw=750, prices=PRICES)

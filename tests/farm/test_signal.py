@@ -27,7 +27,7 @@ FIRM_KW, BOLD_KW = 10.0, 40.0  # of charging
 
 def has_bid(rig, round):
     """Puts bids of BOLD_KW at every price on the farm's record, as answering that round's check would."""
-    bid_kw, trust = pack(np.full((STEPS, BID_SPAN), BOLD_KW)), rig.program.controller.machine.trust
+    bid_kw, trust = pack(np.full((STEPS, BID_SPAN), BOLD_KW)), rig.program.round_client.machine.trust
     bids = Bids(NOW + 4 * (round - 1), bid_kw, pack(np.full(BID_SPAN, USUAL_KW)), SITE.battery.kw)
     trust.saved = replace(trust.saved, bids=trust.saved.bids | {round: bids})
 
@@ -37,13 +37,13 @@ async def under_a_bold_version(rig, firm_kw=FIRM_KW):
     rig.stored_kwh = 0.0
     await rig.boot()
     rig.publish(allowance=firm_kw / 200)
-    first, now = rig.program.controller.machine.outcome, NOW + 4
+    first, now = rig.program.round_client.machine.outcome, NOW + 4
     rig.open(2)
     has_bid(rig, 2)
     policy = replace(first.policy, allowances=replace(first.policy.allowances, headroom=flat(BOLD_KW / 200)))
     limit = replace(first.limit, issued=now, cleared=pack(np.full(BID_SPAN, 4.5)))
     outcome = replace(first, round=2, version=2, start_s=first.start_s + 3600, policy=policy, limit=limit)
-    rig.program.controller.hear(sign(outcome, KEY))
+    rig.program.round_client.hear(sign(outcome, KEY))
 
 
 @pytest.fixture
@@ -61,9 +61,9 @@ def signed(rig, level=1.0, key=KEY, feeder_id="feeder", **changes):
 
 def hear(rig, signal, ping_s=0.0):
     """Answers the farm's ping, if it sends one, as an owner would after `ping_s`. Returns that ping."""
-    if ping := rig.program.controller.hear(signal):
+    if ping := rig.program.round_client.hear(signal):
         rig.time_s += ping_s
-        assert not rig.program.controller.hear(Pong(ping.uptime_s, FENCE, rig.time_s + OWNER_AHEAD_S))
+        assert not rig.program.round_client.hear(Pong(ping.uptime_s, FENCE, rig.time_s + OWNER_AHEAD_S))
     return ping
 
 
@@ -136,7 +136,7 @@ async def test_a_farm_with_a_wrong_clock_or_no_answer_to_the_check_ignores_bold(
     if "clock" in why:
         rig.open(2, skew_s=600)
     else:
-        rig.program.controller.machine.limits.check_refusal = "too few keepers"
+        rig.program.round_client.machine.limits.check_refusal = "too few keepers"
     hear(rig, signed(rig))
     found = await limit(rig)
     assert (found.kind, found.why) == ("firm", why) and rig.battery_kw <= 0
@@ -175,7 +175,7 @@ async def test_one_slow_ping_does_not_keep_later_signals_from_counting(rig):
 async def test_no_mutant_of_a_signal_counts_and_nothing_an_owner_signs_outlives_its_time(
     rig, record_property
 ):
-    controller, original = rig.program.controller, signed(rig)
+    controller, original = rig.program.round_client, signed(rig)
     for rng in tries("signals", 2000, record_property):
         rig.time_s += LIFE_S
         original = signed(rig)
@@ -207,11 +207,11 @@ async def test_a_new_outcome_takes_the_battery_to_firm_only_if_its_signal_does_n
     await rig.run(3)
     rig.open(3)
     has_bid(rig, 3)
-    second, start = rig.program.controller.machine.outcome, len(rig.commands)
+    second, start = rig.program.round_client.machine.outcome, len(rig.commands)
     limit = replace(second.limit, issued=second.limit.issued + 4)
     rig.time_s += 15  # past the hold at an interval's start
     hear(rig, signed(rig, 0.0))
-    rig.program.controller.hear(
+    rig.program.round_client.hear(
         sign(replace(second, round=3, version=3, start_s=second.start_s + 3600, limit=limit), KEY)
     )
     turn = asyncio.create_task(rig.run(3))

@@ -39,7 +39,7 @@ class PhysicalRig(Rig):
         self._on_its_way.append((self.time_s + self.delay_s, battery_kw, hold_s))
 
     async def second(self) -> None:
-        news = self.program.controller.news
+        news = self.program.round_client.news
         if self.time_s % SAMPLE_S == 0 or news.is_set():
             news.clear()
             await self.program.loop.turn()

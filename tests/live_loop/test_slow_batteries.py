@@ -141,7 +141,7 @@ async def test_a_battery_in_shadow_mode_is_neither_accused_nor_counted(tmp_path)
 @pytest.mark.parametrize("delay_s", [1, 30, 55])
 async def test_a_slow_battery_keeps_its_backup_when_asked_to_discharge_as_an_interval_ends(tmp_path, delay_s):
     await under_a_bold_version(farm := PhysicalRig(tmp_path, delay_s))
-    farm.program.controller.hear(SiteConfig(replace(SITE, backup_kwh=40.0), 0, 1))
+    farm.program.round_client.hear(SiteConfig(replace(SITE, backup_kwh=40.0), 0, 1))
     farm.stored_kwh, farm.time_s = 40.5, farm.time_s + 780
     await steered(farm, 240, lambda _: -1.0)
     assert 40 <= farm.stored_kwh < 40.3

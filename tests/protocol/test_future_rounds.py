@@ -120,7 +120,7 @@ def test_farms_keep_a_version_that_was_published_while_every_clock_was_ahead(reb
     stored = world.head, list(world.entries), list(world.evidence)
     world.terms = RoundConfig.of(SETTINGS, replace(world.terms.feeder, cap_kw=3000))  # passes with no history
     assert world.play(NEXT_MONTH).version == NEXT_MONTH
-    assert any(disk.kept[0] == NEXT_MONTH for disk in world.disks.values())
+    assert any(disk.keeper_answer[0] == NEXT_MONTH for disk in world.disks.values())
     world.round, (world.head, world.entries, world.evidence) = 2, stored
     if reboots:
         world.farms = {site_id: world.boot(site_id) for site_id in world.sites}
@@ -141,7 +141,7 @@ def test_farms_whose_clocks_were_ahead_with_the_replicas_get_over_it(reboots):
     stored = world.head, list(world.entries), list(world.evidence)
     world.play(NEXT_MONTH)
     assert {farm.heard_round for farm in world.farms.values()} == {NEXT_MONTH}
-    assert any(disk.kept[0] == NEXT_MONTH for disk in world.disks.values())
+    assert any(disk.keeper_answer[0] == NEXT_MONTH for disk in world.disks.values())
     world.round, (world.head, world.entries, world.evidence) = 2, stored
     if reboots:
         world.farms = {site_id: world.boot(site_id) for site_id in world.sites}
@@ -156,7 +156,7 @@ def test_farms_whose_clocks_were_ahead_with_the_replicas_get_over_it(reboots):
 def test_a_keeper_that_gives_up_a_future_round_does_not_unmask_a_past_one_again():
     world = after_round_one()
     keeper, ask = next((site, m) for site, heard in world.heard.items() for m in of_type(heard, Unmask))
-    world.disks[keeper] = replace(world.disks[keeper], kept=(NEXT_MONTH, 1, b""))
+    world.disks[keeper] = replace(world.disks[keeper], keeper_answer=(NEXT_MONTH, 1, b""))
     world.farms[keeper] = world.boot(keeper)
     world.tell(keeper, of_type(world.heard[keeper], Open)[0])
     with pytest.raises(Malformed, match="is past"):

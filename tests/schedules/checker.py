@@ -321,13 +321,13 @@ class Checker:
             case MaskedShare():
                 first = farm.draws.setdefault((message.round, message.attempt), message)
                 self._expect(Invariant.SAME_DRAW, message == first, "two draws")
-                drawn = farm.disk.drawn[:2] == (message.round, message.attempt)
+                drawn = farm.disk.check_answer[:2] == (message.round, message.attempt)
                 self._expect(Invariant.SAVED_FIRST, drawn, "a draw")
                 farm.answers.setdefault((MaskedShare, message.round, message.attempt), message)
                 readable = np.frombuffer(message.masked, "<u4") / 2**31 < 0.01
                 self._expect(Invariant.MASKED, readable.mean() < 0.2, "a draw")
             case Sketch() | MaskTotal():
-                kept = farm.saved and farm.saved.kept[:2] == (message.round, message.attempt)
+                kept = farm.saved and farm.saved.keeper_answer[:2] == (message.round, message.attempt)
                 self._expect(Invariant.SAVED_FIRST, kept, "a keeper's answer")
                 first = farm.answers.setdefault((type(message), message.round, message.attempt), message)
                 self._expect(Invariant.KEEPER, message == first, "two answers in one attempt")

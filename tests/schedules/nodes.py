@@ -210,9 +210,11 @@ class Farm:
         attempt, saved = (message.round, message.attempt), self._saves[-1]
         earliest = self._schedule.settings.timetable.earliest_round(self._moment().now_s)
         if isinstance(message, Check):
-            return message.round < earliest or attempt < saved.drawn[:2]
+            return message.round < earliest or attempt < saved.check_answer[:2]
         keeping = self._machine.keeper._keeping  # ahead of the disk, if a save failed
-        return message.round < earliest or attempt <= max(saved.kept, keeping[0] if keeping else ())[:2]
+        return (
+            message.round < earliest or attempt <= max(saved.keeper_answer, keeping[0] if keeping else ())[:2]
+        )
 
     def _save(self, save: Saved) -> bool:
         if self._faults.strikes("farm's save fails"):

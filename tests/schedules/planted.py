@@ -189,7 +189,7 @@ def an_owner_checks_again_and_again(finish, machine, now, log, attempt):
 @around(FarmKeeper, "sketch", "KEEPER: two answers in one attempt", hostile=True)
 def a_keeper_answers_any_challenge(sketch, keeper, moment, query):
     if keeper._keeping and keeper._keeping[0][:2] == (query.round, query.attempt):
-        keeper._trust.saved, keeper._keeping = replace(keeper._trust.saved, kept=(0, 0, b"")), None
+        keeper._trust.saved, keeper._keeping = replace(keeper._trust.saved, keeper_answer=(0, 0, b"")), None
     return sketch(keeper, moment, query)
 
 

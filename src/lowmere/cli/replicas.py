@@ -174,7 +174,7 @@ def confirm(
 
     def ask_listed(method: str, path: str, body: object = None) -> Any:
         """The thief must neither show the review nor be handed the list that ends the hold."""
-        keys = {each.tls_key for each in coop.lists.kept.replicas.replicas}
+        keys = {each.tls_key for each in coop.lists.list_cache.replicas.replicas}
         return api.ask(method, path, body, listed=keys or None)  # None: no list is kept yet
 
     coop.adopt(list_from_text(ask_listed("GET", PATH)["replica_list"]))

@@ -56,7 +56,7 @@ class ReplicaConfig(Struct, frozen=True, forbid_unknown_fields=True):
     member: MemberConfig
     founding: str | None = None  # a founder's: path of the settings and rosters that the cluster starts with
 
-    def kept_list(self) -> ReplicaListCache:
+    def replica_list_cache(self) -> ReplicaListCache:
         """The highest replica list that this replica has seen, kept in its folder."""
         return ReplicaListCache(bytes.fromhex(self.cluster_key), Path(self.replica_list))
 

@@ -92,7 +92,7 @@ def with_newest_list(own: Credentials, kept: ReplicaListCache) -> Credentials:
 
 async def run_signer(config: ReplicaConfig, clock: Clock) -> None:
     """A replica's signer, until it is cancelled. It goes by the highest list in the replica's folder."""
-    member, own, kept = config.member, read_credentials(config), config.kept_list()
+    member, own, kept = config.member, read_credentials(config), config.replica_list_cache()
 
     def credentials() -> Credentials:
         nonlocal own

@@ -61,7 +61,7 @@ class Worker:
         self._config, self._clock, self._fault_hook = config, clock, fault_hook
         self._port = config.farm_port + index
         self._id = WorkerId(config.member.name, index, f"{config.host}:{self._port}", secrets.token_hex(8))
-        self._own, self._kept = read_credentials(config), config.kept_list()
+        self._own, self._kept = read_credentials(config), config.replica_list_cache()
         self._list_revision = -1  # of the stored list, when it was last compared with ours
         self._enrolment_key = bytes.fromhex(config.enrolment_key)
         self._client = Client(config.member.local_client_url, config.member.tls.client())

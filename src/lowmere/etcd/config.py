@@ -69,7 +69,7 @@ class MemberConfig(Struct, frozen=True, forbid_unknown_fields=True):
         """This replica's own entry in `peers`."""
         return self.peer(self.name)
 
-    def kept_list(self) -> ReplicaListCache | None:
+    def replica_list_cache(self) -> ReplicaListCache | None:
         """The replica list on this machine's disk; None if the config names none."""
         if not self.cluster_key or not self.replica_list:
             return None

@@ -30,22 +30,24 @@ class ListedKeys:
     """One supervisor's view of the replica list. Without a list, all of the authority's keys count."""
 
     def __init__(self, config: MemberConfig) -> None:
-        self._config, self.kept = config, config.kept_list()
-        if self.kept and not self.kept.signed:
+        self._config, self.list_cache = config, config.replica_list_cache()
+        if self.list_cache and not self.list_cache.signed:
             raise SetupError(f"{config.replica_list} is not this cluster's replica list; copy another's")
         self.own_key = key_fingerprint(config.tls.certificate)
         self.for_etcd = config.tls
-        self.has_asked = self.is_informed = self.kept is None  # all the others once; enough have answered
+        self.has_asked = self.is_informed = (
+            self.list_cache is None
+        )  # all the others once; enough have answered
         self._number = 0  # of the list behind `for_etcd`
 
     def is_outdated(self) -> bool:
         """Whether there is a higher replica list than the one that etcd was started with."""
-        return self.kept is not None and self.kept.refresh().number > self._number
+        return self.list_cache is not None and self.list_cache.refresh().number > self._number
 
     def update(self) -> int:
         """Write the listed replicas' authorities for etcd's next start, and return the list's number."""
-        assert self.kept
-        replicas, path = self.kept.replicas, Path(self._config.member_list_file).with_name("listed.crt")
+        assert self.list_cache
+        replicas, path = self.list_cache.replicas, Path(self._config.member_list_file).with_name("listed.crt")
         anchors = [
             trust_anchor(replica_authority_name(each.name, each.since), each.authority_key)
             for each in replicas.replicas
@@ -56,15 +58,15 @@ class ListedKeys:
 
     def is_listed(self) -> bool:
         """Whether this replica's own key is in the list, under its name."""
-        return self.kept is None or self.kept.name_of(self.own_key) == self._config.name
+        return self.list_cache is None or self.list_cache.name_of(self.own_key) == self._config.name
 
     def heard_from(self, others: Collection[str]) -> None:
         """Notes which other replicas answered, and sets `is_informed` once enough have.
 
         A quorum without this replica takes this many others, and one revoked replica is too few.
         """
-        if self.kept:
-            count = len(self.kept.replicas.replicas)
+        if self.list_cache:
+            count = len(self.list_cache.replicas.replicas)
             self.is_informed |= len(others) >= min((count + 1) // 2, count - 1)
 
     async def spread(self, link: SupervisorClient, peers: Callable[[], Iterable[Peer]]) -> NoReturn:
@@ -89,11 +91,11 @@ async def serve(
     """
 
     def is_admitted(request: web.Request) -> bool:
-        if not keys.kept or not request.transport:
-            return not keys.kept
-        keys.kept.hear(request.headers)
+        if not keys.list_cache or not request.transport:
+            return not keys.list_cache
+        keys.list_cache.hear(request.headers)
         key = fingerprint(peer_key(request.transport))
-        return key == keys.own_key or (keys.has_asked and keys.kept.name_of(key) is not None)
+        return key == keys.own_key or (keys.has_asked and keys.list_cache.name_of(key) is not None)
 
     @web.middleware
     async def listed_only(request: web.Request, handler: Handler) -> web.StreamResponse:
@@ -102,7 +104,7 @@ async def serve(
             response = await handler(request)
         else:  # The list is no secret, and tells an old machine that it was replaced.
             response = web.Response(status=403, text="this key is not known to be in the replica list")
-        response.headers.update(keys.kept.headers() if keys.kept else {})
+        response.headers.update(keys.list_cache.headers() if keys.list_cache else {})
         return response
 
     async def answer(_: web.Request) -> web.Response:

@@ -72,7 +72,7 @@ class SupervisorClient:
     @classmethod
     def of(cls, config: MemberConfig, deadline_s: float) -> Self:
         """A client with this replica's certificate and its replica list."""
-        return cls(config.tls, deadline_s, config.kept_list())
+        return cls(config.tls, deadline_s, config.replica_list_cache())
 
     async def __aenter__(self) -> Self:
         return self

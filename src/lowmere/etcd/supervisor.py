@@ -87,7 +87,7 @@ class Supervisor:
         config = self._config
         async with contextlib.AsyncExitStack() as stack:
             link = await stack.enter_async_context(
-                SupervisorClient(config.tls, config.deadline_s, self._keys.kept)
+                SupervisorClient(config.tls, config.deadline_s, self._keys.list_cache)
             )
             stack.push_async_callback(self._close_clients)
             await self._look_at_self()  # Others must never take "not read yet" for "empty".

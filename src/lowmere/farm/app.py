@@ -37,22 +37,22 @@ class FarmApp:
         self._started_s = clock.uptime_s()
         self._writer = BufferedWriter(FarmDatabase(Path(config.data_dir)), clock)
         self._tls = config.tls.client()
-        self._list_cache = config.kept_list()
+        self._list_cache = config.replica_list_cache()
         dial = self._writer.recording(dialler(self._tls, self._list_cache))
         # The client for rounds. What steers the battery is `controller.machine.battery`.
-        self.controller = RoundClient(config, clock, dial, list_cache=self._list_cache)
-        driver = ReloadingDriver(driver_for, self.controller.machine)
-        self.loop = ControlLoop(self.controller, driver, self._writer, clock, config.shadow)
+        self.round_client = RoundClient(config, clock, dial, list_cache=self._list_cache)
+        driver = ReloadingDriver(driver_for, self.round_client.machine)
+        self.loop = ControlLoop(self.round_client, driver, self._writer, clock, config.shadow)
 
     async def run(self) -> None:
         """Run the farm until cancelled, and then stop its battery."""
         try:
             await self.loop.resume()
             async with answering(Path(self._config.data_dir), self.describe), asyncio.TaskGroup() as tasks:
-                link = self.controller.link
+                link = self.round_client.link
                 tasks.create_task(link.run())
                 tasks.create_task(keep_renewed(self._config.tls, self._tls, link.addresses, self._renewal))
-                tasks.create_task(KeyRotator(self._config, self.controller, self._tls).run())
+                tasks.create_task(KeyRotator(self._config, self.round_client, self._tls).run())
                 tasks.create_task(self.loop.run())
                 addresses = link.addresses.all
                 tasks.create_task(
@@ -66,7 +66,7 @@ class FarmApp:
             await self._writer.write(2 * LOCK_WAIT_S)
 
     async def _renewal(self, address: str) -> bytes:
-        return await self.controller.link.new_certificate(self._config.identity().card, address)
+        return await self.round_client.link.new_certificate(self._config.identity().card, address)
 
     async def keep_reporting_health(self) -> None:
         """Tell the co-op which parts have a lasting fault, and the battery's response time."""
@@ -76,20 +76,20 @@ class FarmApp:
             troubled = self._faults().keys()
             if self.loop.turned_s is not None or "control" in troubled:  # Before that, nothing is known.
                 flags = faults.update(troubled, HEALTH_EVERY_S)
-                self.controller.link.report(
+                self.round_client.link.report(
                     HealthReport(software, flags, self.loop.battery.response.reported_s)
                 )
 
     async def describe(self) -> RunningStatus:
         """What the farm is doing now, for `lowmere farm status`."""
         await self._writer.write(4 * SEND_WAIT_S)  # The command reads savings and messages from the file.
-        machine, loop, limit = self.controller.machine, self.loop, self._import_limit()
+        machine, loop, limit = self.round_client.machine, self.loop, self._import_limit()
         sample, command, bounds = loop.sample, loop.command, loop.command.bounds
         ceiling_kw = bounds and (bounds.bold_kw if limit.kind == "bold" else bounds.firm_kw)
         return RunningStatus(
             shadow=self._config.shadow,
-            connected_to=self.controller.link.owner,
-            version=machine.limits.running_version(self.controller.moment()),
+            connected_to=self.round_client.link.owner,
+            version=machine.limits.running_version(self.round_client.moment()),
             round=machine.heard_round,
             fallback=self._why_in_fallback(),
             share_kw=machine.site.share_kw,
@@ -108,7 +108,7 @@ class FarmApp:
         )
 
     def _import_limit(self) -> ImportLimit:
-        controller, bounds = self.controller, self.loop.command.bounds
+        controller, bounds = self.round_client, self.loop.command.bounds
         machine, moment = controller.machine, controller.moment()
         if controller.clock_is_wrong:
             return ImportLimit("firm", "its clock is wrong")
@@ -136,10 +136,10 @@ class FarmApp:
         return ImportLimit("firm", why, level)
 
     def _why_in_fallback(self) -> str | None:
-        machine = self.controller.machine
-        if not machine.limits.in_fallback(self.controller.moment()):
+        machine = self.round_client.machine
+        if not machine.limits.in_fallback(self.round_client.moment()):
             return None
-        if machine.limits.holds_a_future_outcome(self.controller.moment()):
+        if machine.limits.holds_a_future_outcome(self.round_client.moment()):
             return f"by its clock, round {machine.heard_round}, whose outcome it saved, has not begun"
         if machine.limits.is_sent_to_share:
             return "every farm is held to its share, by the operator or until a new cap has been checked"
@@ -152,18 +152,18 @@ class FarmApp:
         troubles = dict(self.loop.troubles)
         if (waited_s := self._clock.uptime_s() - (self.loop.turned_s or self._started_s)) > COMMAND_TIMEOUT_S:
             troubles["control"] = f"the driver has not answered for {waited_s:.0f} s, so the battery is idle"
-        if why := self.controller.machine.limits.check_refusal:
+        if why := self.round_client.machine.limits.check_refusal:
             troubles["check"] = f"it could not answer the last one, and charges nothing until it can ({why})"
-        if why := self.controller.outcome_trouble:
+        if why := self.round_client.outcome_trouble:
             troubles["outcome"] = f"it refused the last one: {why}"
-        if why := self.controller.save_trouble:
+        if why := self.round_client.save_trouble:
             troubles["disk"] = f"it can't save, so it takes up no round's outcome: {why}"
         if self._writer.trouble:
             troubles["logbook"] = f"new readings and messages are only in memory: {self._writer.trouble}"
         return troubles
 
     def _troubles(self) -> dict[str, str]:
-        link, machine, troubles = self.controller.link, self.controller.machine, self._faults()
+        link, machine, troubles = self.round_client.link, self.round_client.machine, self._faults()
         if not link.owner:
             troubles["link"] = link.trouble or "not connected yet"
         if machine.limits.is_charging_held:
@@ -182,15 +182,15 @@ class FarmApp:
                 f"the last week has readings for {known} of the day's {DAY} quarter-hours, so the plan is "
                 "a guess; wait a day, or use `lowmere farm import`"
             )
-        outlook = machine.limits.active_limits(self.controller.moment()).outlook
+        outlook = machine.limits.active_limits(self.round_client.moment()).outlook
         if outlook and not prices(outlook, self._interval(), 1):
             troubles["prices"] = "the co-op has sent none, so there is nothing to plan for"
         return troubles
 
     def _plan(self) -> list[PlannedStep]:
-        machine, now = self.controller.machine, self._interval()
-        active = machine.limits.active_limits(self.controller.moment())
-        is_planning = self.loop.command.bounds and not self.controller.machine.limits.check_refusal
+        machine, now = self.round_client.machine, self._interval()
+        active = machine.limits.active_limits(self.round_client.moment())
+        is_planning = self.loop.command.bounds and not self.round_client.machine.limits.check_refusal
         forecast = (
             local.forecast(machine.battery, now, machine.battery.stored_kwh, active) if is_planning else None
         )

@@ -51,7 +51,7 @@ class FarmConfig(Struct, frozen=True, forbid_unknown_fields=True):
         """The farm's private keys on disk."""
         return KeyFiles(self.secret, self.tls)
 
-    def kept_list(self) -> ReplicaListCache:
+    def replica_list_cache(self) -> ReplicaListCache:
         """The cached replica list. It is not in the data folder: an old one must not undo a revocation."""
         path = Path(self.tls.trusted).with_name("replica-list")
         return ReplicaListCache(bytes.fromhex(self.cluster_key), path, self._first_list())

@@ -58,7 +58,7 @@ class RoundClient:
         list_cache: ReplicaListCache | None = None,
     ) -> None:
         """`list_cache` holds the list of replicas that `dial` may connect to."""
-        self._list_cache = list_cache or config.kept_list()
+        self._list_cache = list_cache or config.replica_list_cache()
         self._clock, self._on_saved = clock, on_saved
         self._identity = config.identity()
         self._key_changes = config.key_files().rotations().changes

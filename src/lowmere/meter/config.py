@@ -30,7 +30,7 @@ class MeterConfig(Struct, frozen=True, forbid_unknown_fields=True):
     period_s: Annotated[float, Meta(ge=0.2, le=5)] = 1.0  # between readings
     source: dict[str, Any] | None = None  # see devices/meters/
 
-    def kept_list(self) -> ReplicaListCache:
+    def replica_list_cache(self) -> ReplicaListCache:
         """The newest replica list that this meter has heard, which is kept beside its certificates."""
         return ReplicaListCache(
             bytes.fromhex(self.cluster_key), Path(self.tls.trusted).with_name(REPLICA_LIST)

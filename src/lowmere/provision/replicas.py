@@ -28,17 +28,17 @@ class ListIssuer:
 
     def __init__(self, keys: CoopKeys, folder: Path) -> None:
         self._keys, self._counter = keys, folder / "last-list-number"
-        self.kept = ReplicaListCache(public_key(keys.signing), folder / "replica-list")
+        self.list_cache = ReplicaListCache(public_key(keys.signing), folder / "replica-list")
 
     def entry_of(self, name: str) -> ListedReplica | None:
         """A replica's entry in the list that is in force, if it has one."""
-        return next((each for each in self.kept.replicas.replicas if each.name == name), None)
+        return next((each for each in self.list_cache.replicas.replicas if each.name == name), None)
 
     def take_number(self) -> int:
         """A list number that was never used, even by a list that a replica saw and refused."""
         try:
             used = int(self._counter.read_text()) if self._counter.exists() else 0
-            number = max(used, self.kept.replicas.number) + 1
+            number = max(used, self.list_cache.replicas.number) + 1
             write_atomically(self._counter, b"%d\n" % number)
         except (OSError, ValueError) as error:
             raise UserError(f"{self._counter}: {error}") from None
@@ -49,15 +49,15 @@ class ListIssuer:
 
         After a theft it holds all charging, and so does each later list, until `confirmation`.
         """
-        entries = [each for each in self.kept.replicas.replicas if each.name != name]
+        entries = [each for each in self.list_cache.replicas.replicas if each.name != name]
         entries += [self._keys.of_replica(name, since).listed] if since else []
         entries.sort(key=lambda each: each.name)
-        charge_from_s = UNTIL_CONFIRMED if is_stolen else self.kept.replicas.charge_from_s
+        charge_from_s = UNTIL_CONFIRMED if is_stolen else self.list_cache.replicas.charge_from_s
         return sign_list(ReplicaList(self.take_number(), tuple(entries), charge_from_s), self._keys.signing)
 
     def confirmation(self, charge_from_s: float) -> SignedReplicaList:
         """The next list: the same replicas, and farms may charge again from the round that starts then."""
-        listed = ReplicaList(self.take_number(), self.kept.replicas.replicas, charge_from_s)
+        listed = ReplicaList(self.take_number(), self.list_cache.replicas.replicas, charge_from_s)
         return sign_list(listed, self._keys.signing)
 
 
@@ -90,7 +90,7 @@ class CoopFolder:
 
     def write_folder(self, server: Server, peers: Sequence[Peer], since: int) -> Path:
         """Writes a later replica's folder, with the keys of list `since`, and returns its path."""
-        folder, signed = self.folder_of(server.name), self.lists.kept.signed
+        folder, signed = self.folder_of(server.name), self.lists.list_cache.signed
         assert signed
         with self._draft() as draft:
             peers = [*(peer for peer in peers if peer.name != server.name), server.peer()]
@@ -110,8 +110,8 @@ class CoopFolder:
 
     def adopt(self, signed: SignedReplicaList) -> None:
         """Keep a list that is in force. It goes in each replica's folder too, which may be copied again."""
-        self.lists.kept.offer(signed)
-        for each in self.lists.kept.replicas.replicas:
+        self.lists.list_cache.offer(signed)
+        for each in self.lists.list_cache.replicas.replicas:
             if (path := self.folder_of(each.name) / "replica-list").exists():
                 ReplicaListCache(public_key(self._keys.signing), path).offer(signed)
                 path.with_name(WAITING).unlink(missing_ok=True)
@@ -119,7 +119,7 @@ class CoopFolder:
     def renew(self, name: str, host: str) -> Path:
         """Writes a new certificate for a replica's listed key, and returns its path."""
         folder, entry = self.folder_of(name), self.lists.entry_of(name)
-        if not entry and self.lists.kept.signed:
+        if not entry and self.lists.list_cache.signed:
             raise UserError(f"there is no replica called {name} in the replica list")
         with self._draft() as draft:
             draft.write_bytes(self._keys.of_replica(name, entry.since if entry else 1).certificates(host))

@@ -60,7 +60,7 @@ async def review(call: RequestContext) -> RosterReview:
 async def confirm(call: RequestContext, body: RosterConfirmation) -> Done:
     """End the hold on charging that follows a stolen replica. It is refused if anything has changed since."""
     signed, listed = offered_list(call, body.replica_list)
-    kept = call.config.kept_list()
+    kept = call.config.replica_list_cache()
     found, last = await _review(call), kept.refresh()
     if not found.is_due:
         raise Conflict("charging is not on hold, so there is nothing to confirm")
@@ -101,7 +101,7 @@ async def _review(call: RequestContext) -> RosterReview:
         reviews.append(FeederReview(decode(stored[each.roster][0].value, Feeder), caps))
     values = [(key, [item.value for item in items]) for key, items in stored.items()]
     digest = hashlib.sha256(encode(values)).hexdigest()[:32]
-    is_due = call.config.kept_list().replicas.holds_charging
+    is_due = call.config.replica_list_cache().replicas.holds_charging
     return RosterReview(is_due, digest, settings, reviews, settings.start_of(first_round))
 
 

@@ -81,7 +81,7 @@ class Forwarder:
 
     def __init__(self, config: ReplicaConfig, client: Client, clock: Clock) -> None:
         self._config, self._client, self._clock = config, client, clock
-        self._kept = config.kept_list()
+        self._kept = config.replica_list_cache()
         self._posters: dict[tuple[str, str, bytes], _Poster] = {}  # by feeder, meter and fingerprint
 
     async def run(self) -> NoReturn:

@@ -52,7 +52,7 @@ async def list_replicas(call: RequestContext) -> Replicas:
     member_list = read_member_list(member)
     with contextlib.suppress(StoreUnavailable):
         member_list = await Admin(call.client, member_list).member_list()
-    found, kept = await _survey(member, member_list.peers), call.config.kept_list()
+    found, kept = await _survey(member, member_list.peers), call.config.replica_list_cache()
     replicas = tuple(each for each in replicas if member_list.named(each.name))
     working = {each.name for each in replicas if each.workers and each.is_signing}
     voting = {
@@ -73,7 +73,9 @@ async def list_replicas(call: RequestContext) -> Replicas:
 async def _survey(
     member: MemberConfig, peers: Sequence[Peer], newcomer_key: bytes | None = None
 ) -> dict[str, Status]:
-    async with SupervisorClient(member.tls, 2 * member.deadline_s, member.kept_list(), newcomer_key) as link:
+    async with SupervisorClient(
+        member.tls, 2 * member.deadline_s, member.replica_list_cache(), newcomer_key
+    ) as link:
         return await link.survey(peers, member.cluster_id)
 
 
@@ -161,7 +163,7 @@ async def _change(
     is_stolen: bool = False,
 ) -> MemberList:
     """Store the next member list and the next replica list together."""
-    member, peer, kept = call.config.member, body.peer, call.config.kept_list()
+    member, peer, kept = call.config.member, body.peer, call.config.replica_list_cache()
     signed, listed = offered_list(call, body.replica_list)
     if is_stolen and not listed.holds_charging:
         raise UserError("`replica_list` lets farms charge, but after a theft it must hold all charging")

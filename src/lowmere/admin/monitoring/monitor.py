@@ -87,7 +87,7 @@ class Monitor:
         self._stack = contextlib.AsyncExitStack()
         self._stack.push_async_exit(self._supervisors)
         self._detector, self._votes = FailureDetector(), VoteWatch()
-        self._kept, self._cluster_key = config.kept_list(), bytes.fromhex(config.cluster_key)
+        self._kept, self._cluster_key = config.replica_list_cache(), bytes.fromhex(config.cluster_key)
         self._lock = asyncio.Lock()
         self._health: Health | None = None
         self._looked_s = self._patient_until_s = -math.inf

@@ -218,7 +218,7 @@ class FarmHistory:
 
     def _sent_draw(self, draw: MaskedShare, disk: OnDisk | None) -> None:
         attempt, digest = (draw.round, draw.attempt), hashlib.sha256(draw.masked + draw.seeds).digest()
-        on_disk = disk.drawn[:2] if disk else None
+        on_disk = disk.check_answer[:2] if disk else None
         example = "drew in {}, but its disk had {}"
         self._expect(Invariant.SAVED_FIRST, on_disk == attempt, draw.round, example, attempt, on_disk)
         if attempt in self._draws:

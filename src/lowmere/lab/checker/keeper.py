@@ -15,7 +15,9 @@ class KeeperCheck:
     def __init__(self, disk: OnDisk | None, expect: Callable[..., None]) -> None:
         """`expect` is `FarmHistory._expect`."""
         self._expect = expect
-        self._attempt = disk.kept[:2] if disk else (0, 0)  # the latest that it has answered, with its round
+        self._attempt = (
+            disk.keeper_answer[:2] if disk else (0, 0)
+        )  # the latest that it has answered, with its round
         self._question: Query | Unmask | None = None  # the last that it heard
         # What it has answered in that attempt, since the boot.
         self._terms: tuple[object, ...] | None = None
@@ -31,7 +33,12 @@ class KeeperCheck:
         attempt, asked = (answer.round, answer.attempt), self._question
         example = "answered {}, but its disk had {}"
         self._expect(
-            Invariant.SAVED_FIRST, disk.kept[:2] == attempt, answer.round, example, attempt, disk.kept[:2]
+            Invariant.SAVED_FIRST,
+            disk.keeper_answer[:2] == attempt,
+            answer.round,
+            example,
+            attempt,
+            disk.keeper_answer[:2],
         )
         self._expect(Invariant.FEW_CHECKS, answer.attempt <= MAX_CHECKS, answer.round, "answered {}", attempt)
         is_asked = asked and (asked.round, asked.attempt) == attempt

@@ -71,7 +71,7 @@ class SimulatedFarm:
         self._connected = False
         self._clock = SimulatedClock(assign.now_s)
         self._recorder = HistoryRecorder(history, config, self._clock)
-        dial = self._recorder.below_faults(dialler(config.tls.client(), config.kept_list()))
+        dial = self._recorder.below_faults(dialler(config.tls.client(), config.replica_list_cache()))
         self._link = FaultyLink(config, dial, assign.fault_seed, self._on_connected, on_signal)
         seed = f"{assign.fault_seed} {config.site.site_id}"
         self._config, self._disk = config, CrashingDisk(Path(config.data_dir), seed, self._on_crash)
@@ -79,7 +79,7 @@ class SimulatedFarm:
 
     def start(self, tasks: asyncio.TaskGroup) -> None:
         """Start connecting to the cluster."""
-        self._tasks, self._task = tasks, tasks.create_task(self.controller.link.run())
+        self._tasks, self._task = tasks, tasks.create_task(self.round_client.link.run())
 
     def stop(self) -> None:
         """Hang up."""
@@ -102,7 +102,7 @@ class SimulatedFarm:
             signal.round,
         ):
             return True
-        return self.controller.machine.battery.signal.needs_sync(self._clock.uptime_s())
+        return self.round_client.machine.battery.signal.needs_sync(self._clock.uptime_s())
 
     def step(self, now_s: float) -> float:
         """Take one control step on a metered feeder. Returns the battery's kW for the next 5 s."""
@@ -110,7 +110,7 @@ class SimulatedFarm:
         self._clock.set(now_s)
         interval, into_s = divmod(int(now_s), INTERVAL_S)
         stored_kwh = self._plant.row[STORED] if into_s else self._plant.reading(interval).stored_kwh
-        self._plant.step(self.controller.machine, now_s, self.controller.turn)
+        self._plant.step(self.round_client.machine, now_s, self.round_client.turn)
         self._record(now_s, float(stored_kwh), [power_kw := float(self._plant.row[POWER])])
         return power_kw
 
@@ -126,9 +126,9 @@ class SimulatedFarm:
 
     def _boot(self) -> None:
         dial = self._recorder.above_faults(self._link.dial)
-        self.controller = RoundClient(self._config, self._clock, dial, self._on_saved, self._disk)
-        self._link.spoiler.attach(self.controller.machine)
-        self._plant.give_history(self.controller.machine.battery.history)
+        self.round_client = RoundClient(self._config, self._clock, dial, self._on_saved, self._disk)
+        self._link.spoiler.attach(self.round_client.machine)
+        self._plant.give_history(self.round_client.machine.battery.history)
 
     def _on_crash(self, left: FarmDisk) -> None:
         """Other farms may share the process, so the controller is dropped, and a new one reads the disk."""
@@ -137,7 +137,7 @@ class SimulatedFarm:
         self._recorder.booted()
         self._boot()
         self.start(self._tasks)
-        machine = self.controller.machine
+        machine = self.round_client.machine
         # Only a save that the crash left whole is an adoption. What an old disk holds was saved long ago.
         if left == "kept" and machine.outcome and machine.version > self._version:
             self._on_saved(machine.outcome)
@@ -146,7 +146,7 @@ class SimulatedFarm:
 
     def _run_alone(self, interval: int) -> None:
         self._clock.set(interval * INTERVAL_S)
-        client, stored_kwh = self.controller, self._plant.reading(interval).stored_kwh
+        client, stored_kwh = self.round_client, self._plant.reading(interval).stored_kwh
         powers_kw = self._plant.run_alone(client.machine, client.moment(), interval, client.clock_is_wrong)
         self._record(interval * INTERVAL_S, stored_kwh, powers_kw.tolist())
 
@@ -157,7 +157,7 @@ class SimulatedFarm:
         interval, into_s = divmod(int(first_s), INTERVAL_S)
         if into_s + STEP_S * len(powers_kw) == INTERVAL_S:
             reading = self._plant.reading(interval)
-            dispatch = self._plant.end(self.controller.machine, interval, self._plant.row)
+            dispatch = self._plant.end(self.round_client.machine, interval, self._plant.row)
             self._recorder.dispatched(interval, reading, dispatch)
 
     def _on_saved(self, outcome: Outcome) -> None:
@@ -173,7 +173,7 @@ class SimulatedFarm:
             self._report()
 
     def _report(self) -> None:
-        heard_round = max(self.controller.machine.heard_round, self._link.unplugged_round)
+        heard_round = max(self.round_client.machine.heard_round, self._link.unplugged_round)
         self._runner.send(control.FarmStanding(self._site.site_id, self._connected, heard_round))
 
 

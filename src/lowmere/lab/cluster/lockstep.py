@@ -106,7 +106,7 @@ class Lockstep:
                 path = write_meter(folder, keys, feeder_id, feeder.cap_kw, meter_id, self._cluster.servers)
                 config = read_meter_config(path)
                 sessions[meter_id] = MeterSession(
-                    config.replicas, config.tls.client(), self.clock, config.kept_list()
+                    config.replicas, config.tls.client(), self.clock, config.replica_list_cache()
                 )
             self._feeders.append(_Feeder(feeder_id, meters, sessions))
         self._history = History(history_folder if self._feeders else None, None)

@@ -55,8 +55,8 @@ class OnDisk(Struct, frozen=True, array_like=True):
 
     outcome: str | None  # names a large message
     outlook_now: int | None
-    kept: tuple[int, int, bytes]
-    drawn: tuple[int, int, bytes] = (0, 0, b"")
+    keeper_answer: tuple[int, int, bytes]
+    check_answer: tuple[int, int, bytes] = (0, 0, b"")
 
 
 class Event(Struct, frozen=True, array_like=True, tag=True):
@@ -276,7 +276,9 @@ class HistoryRecorder:
     def _on_disk(self) -> OnDisk:
         saved = self._disk.load()
         outcome = self._history.name(saved.outcome) if saved.outcome else None
-        return OnDisk(outcome, saved.outlook.now if saved.outlook else None, saved.kept, saved.drawn)
+        return OnDisk(
+            outcome, saved.outlook.now if saved.outlook else None, saved.keeper_answer, saved.check_answer
+        )
 
     def _stamp(self) -> tuple[str, float]:
         return self._site_id, time.time()

@@ -26,7 +26,9 @@ class FarmKeeper:
 
     def __init__(self, trust: Trust) -> None:
         self._trust = trust
-        self._keeping: tuple[tuple[int, int, bytes], KeeperSession] | None = None  # keyed as `Saved.kept`
+        self._keeping: tuple[tuple[int, int, bytes], KeeperSession] | None = (
+            None  # keyed as `Saved.keeper_answer`
+        )
 
     def sketch(self, moment: Clocks, query: Query) -> Reaction:
         """Its part in checking farms' range proofs: its shares of them, evaluated at the owner's challenge.
@@ -39,16 +41,18 @@ class FarmKeeper:
         terms = sum_context(trust.feeder_id, query)
         kept = query.round, query.attempt, hashlib.sha256(encode((terms.digest, query.challenge))).digest()
         if not self._keeping or self._keeping[0] != kept:
-            if kept[:2] <= max(trust.saved.kept[:2], self._keeping[0][:2] if self._keeping else (0, 0)):
+            if kept[:2] <= max(
+                trust.saved.keeper_answer[:2], self._keeping[0][:2] if self._keeping else (0, 0)
+            ):
                 raise Refusal(f"round {query.round}, attempt {query.attempt} is past, or had a challenge")
             self._keeping = kept, KeeperSession(trust.keyring, terms, query.challenge)
         words = self._keeping[1].sketches(query.cards, query.connections, query.seeds)
-        save = None if trust.saved.kept == kept else replace(trust.saved, kept=kept)
+        save = None if trust.saved.keeper_answer == kept else replace(trust.saved, keeper_answer=kept)
         return Reaction(save, Sketch(query.round, query.attempt, query.part, words))
 
     def total(self, ask: Unmask) -> Reaction:
         """The total of the masks of the farms in the sum, if this attempt's challenge is on disk."""
-        kept = self._trust.saved.kept
+        kept = self._trust.saved.keeper_answer
         if not self._keeping or self._keeping[0] != kept or kept[:2] != (ask.round, ask.attempt):
             return Reaction()
         total = self._keeping[1].total(ask.left_out, ask.farms)
@@ -56,6 +60,6 @@ class FarmKeeper:
 
     def discard_rounds_after(self, latest: int) -> None:
         """Cut its record of a later round back to the end of `latest`."""
-        if self._trust.saved.kept[0] > latest:
-            self._trust.saved = replace(self._trust.saved, kept=(latest, LAST_ATTEMPT, b""))
+        if self._trust.saved.keeper_answer[0] > latest:
+            self._trust.saved = replace(self._trust.saved, keeper_answer=(latest, LAST_ATTEMPT, b""))
             self._keeping = None

@@ -92,7 +92,7 @@ class FarmMachine:
 
     def saved(self, moment: Clocks, saved: Saved) -> None:
         """The last reaction's `save` is on disk."""
-        if saved.drawn != self.trust.saved.drawn:  # Its draw can now be sent.
+        if saved.check_answer != self.trust.saved.check_answer:  # Its draw can now be sent.
             self.limits.check_refusal = ""
         self.trust.on_saved(moment, saved)
 

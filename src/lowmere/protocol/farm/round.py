@@ -47,7 +47,7 @@ class FarmRound:
         self._update: Update | None = None
         self._draw: MaskedShare | None = None
         self._bids: Bids | None = None  # in `_draw`
-        self._drawn = trust.saved.drawn  # the check that `_draw` is for
+        self._drawn = trust.saved.check_answer  # the check that `_draw` is for
 
     def train(self, opened: Open) -> Reaction:
         """Its update for a round that has opened, or its outcome if the owner is behind."""
@@ -80,7 +80,7 @@ class FarmRound:
             or check.base_version < trust.version
         ):
             return Reaction()
-        if trust.saved.drawn[:2] == (check.round, LAST_ATTEMPT):  # See `discard_rounds_after`.
+        if trust.saved.check_answer[:2] == (check.round, LAST_ATTEMPT):  # See `discard_rounds_after`.
             return Reaction()
         assert outlook
         answered = (self._draw.round, self._draw.attempt) if self._draw else (0, 0)
@@ -90,18 +90,18 @@ class FarmRound:
         if (check.round, check.attempt) > answered:
             enforce_privacy_budget(check, trust.timetable, moment.now_s, trust.identity.least_noise_kw)
             refuse_if_outgrown(trust.listed, trust.installed)
-            if drawn != trust.saved.drawn and drawn[:2] <= trust.saved.drawn[:2]:
+            if drawn != trust.saved.check_answer and drawn[:2] <= trust.saved.check_answer[:2]:
                 raise Refusal(f"round {check.round}, attempt {check.attempt} is past, or had another check")
             self._bids = self._bids_in(moment, check, outlook)
             self._draw, self._drawn = self._masked_draw(check, outlook), drawn
         if drawn != self._drawn:  # The draw would fail that check's proof, and get this farm named.
             return Reaction()
-        if trust.saved.drawn == drawn:
+        if trust.saved.check_answer == drawn:
             return Reaction(reply=self._draw)
         # Saved first, so that a reboot neither renews the round's budget nor changes the bids.
         bids = {round: each for round, each in trust.saved.bids.items() if round == trust.heard_round}
         bids |= {check.round: self._bids} if self._bids else {}
-        return Reaction(replace(trust.saved, drawn=drawn, drawn_as=trust.site, bids=bids), self._draw)
+        return Reaction(replace(trust.saved, check_answer=drawn, drawn_as=trust.site, bids=bids), self._draw)
 
     def forget_open_round(self) -> None:
         """Drop the round that it heard open, and its update for it."""
@@ -111,9 +111,9 @@ class FarmRound:
         """Drop its answers in a later round, and cut its record of them back to the end of `latest`."""
         if self._limits.open_round > latest:
             self._limits.open_round, self._update, self._draw = 0, None, None
-        if (saved := self._trust.saved).drawn[0] > latest:
+        if (saved := self._trust.saved).check_answer[0] > latest:
             bids = {round: each for round, each in saved.bids.items() if round <= latest}
-            self._trust.saved = replace(saved, drawn=(latest, LAST_ATTEMPT, b""), bids=bids)
+            self._trust.saved = replace(saved, check_answer=(latest, LAST_ATTEMPT, b""), bids=bids)
 
     def _bids_in(self, moment: Clocks, check: Check, outlook: RoundInputs) -> Bids | None:
         """Its bids, if the check asks for any. They hold for the round, since any attempt may decide it."""

@@ -16,7 +16,9 @@ from lowmere.protocol.messages import (
 from lowmere.protocol.settings import Timetable
 from lowmere.secagg.mask_keys import SignedMaskKey
 
-LAST_ATTEMPT = 2**31 - 1  # in `Saved.kept` or `Saved.drawn`: the farm answers no more in that round
+LAST_ATTEMPT = (
+    2**31 - 1
+)  # in `Saved.keeper_answer` or `Saved.check_answer`: the farm answers no more in that round
 
 
 @dataclass(frozen=True)
@@ -38,11 +40,19 @@ class Saved(Struct, frozen=True):
     outcome: SignedOutcome | None = None
     outlook: RoundInputs | None = None
     # `kept` and `drawn` stop a farm that restarts from answering twice, which could reveal readings.
-    kept: tuple[int, int, bytes] = (0, 0, b"")  # the last round, attempt and challenge answered as keeper
+    keeper_answer: tuple[int, int, bytes] = (
+        0,
+        0,
+        b"",
+    )  # the last round, attempt and challenge answered as keeper
     site: Site | None = None  # the last listing; see `stricter_of` for what it can't override
     refitted_round: int = 0  # the last round whose limits may be for a battery or connection since changed
     replica_list: SignedReplicaList | None = None  # the highest heard, which overrides the config
-    drawn: tuple[int, int, bytes] = (0, 0, b"")  # the last round, attempt and check that it gave a draw for
+    check_answer: tuple[int, int, bytes] = (
+        0,
+        0,
+        b"",
+    )  # the last round, attempt and check that it gave a draw for
     drawn_as: Site | None = None  # the site that that draw was for
     bids: dict[int, Bids] = {}  # by round: those in that draw, and those that its outcome's sale is of
 

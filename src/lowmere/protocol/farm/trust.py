@@ -31,7 +31,7 @@ class Trust:
         self.installed = installed  # as the installer last confirmed it
         self._list_as(saved.site or installed)
         if saved.drawn_as and _is_refitted(saved.drawn_as, self.site):  # The installer has changed it.
-            saved = replace(saved, refitted_round=max(saved.refitted_round, saved.drawn[0]))
+            saved = replace(saved, refitted_round=max(saved.refitted_round, saved.check_answer[0]))
         self.saved = saved  # what is on disk, and whatever must be part of the next save
         self.use_keys(identity)
         self.feeder_id, self.timetable = identity.card.feeder_id, identity.timetable
@@ -129,7 +129,10 @@ class Trust:
             site=site,
             outlook=None,
             refitted_round=max(round if is_refitted else min(self.saved.refitted_round, round), 0),
-            kept=min(self.saved.kept, (max(self.timetable.latest_round(moment.now_s), 0), LAST_ATTEMPT, b"")),
+            keeper_answer=min(
+                self.saved.keeper_answer,
+                (max(self.timetable.latest_round(moment.now_s), 0), LAST_ATTEMPT, b""),
+            ),
         )
         self._list_as(site)
 
