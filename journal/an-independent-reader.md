@@ -23,3 +23,5 @@ that are used throughout. Comments and docstrings were rewritten, and eight priv
 Public names that mislead were explained where they are defined, and not renamed, since other changes to the same files were under way:
 the three words above, `FarmApp.controller`, `Saved.kept` and `Saved.drawn`, `outlook` for `RoundInputs`, and four functions called `turn`.
 No second reader has tried the new wording.
+
+Afterwards the 17 findings in `limits/` were fixed, and `Saved.kept`, `Saved.drawn`, `FarmApp.controller` and `kept_list` were renamed. Other public names are explained, and stay.

@@ -116,3 +116,20 @@ A load is sudden beyond the regulator's own margin, not 3%. Required discharge l
 The rest were knocked out against `tests/limits` and the hard fleets. Jumps, their sizes and the discharge's gain each failed a test. The guesses for farms that never reported,
 the floor of absent farms' shape and `DISCHARGEABLE` failed none, on 24 farms. Two parts of the guesses, and four mechanisms of the regulator, now have tests.
 **Still with no test that fails without them:** `UNREPORTED_PEAK`, `LOWEST_SHAPE`, `DISCHARGEABLE`, `PRIOR_HOURS`, `FULL_DISCHARGE` and `SMALL_DRAW`. No large fleet was run without them, so they stay.
+
+## On seeds that were not used in development
+
+Whole studies at 8f345aa, before bids and the new planner. Seeds 11, 12 and 13, with no meter unless it says so.
+
+| | `autumn` | `winter` | 30 homes | `summer` | `january` | `quarter` | `market`, outage | the same, meter | `window`, staged | the same, meter | `window`, 900 farms |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| aim | 0.69 | 0.54 | 0.52 | 0.79 | 0.66 | 0.76 | 0.92 | 0.94 | 0.40 | 0.655 | 0.885 |
+| mean | 0.725 | 0.572 | 0.601 | 0.844 | 0.706 | 0.782 | 0.941 | 0.944 | 0.644 | 0.933 | **0.861** |
+
+None of those had a breach; nor had `window` and `drift` at 900 farms, plain, after a shock or after a jump (nine runs), nor `window` at 200 after a shock (three).
+**But the check is not yet safe on measured homes.** After a shock, `autumn` breached once in three runs, 30 homes in both of two, and the evening tariff twice in one
+of two. One of ten unvaried feeders of 15 homes breached once, at 1.010. By the table in docs/cap-check.md, 0.1 more `safety` costs about 0.03 on homes, and 0.012 at 900 farms.
+So a term is wrong, and raising them all is no cure. The suspects are the shift of routine, which is chosen for the whole fleet, and the weather, which all homes share.
+
+A round of 900 farms, three runs each in turn: the median turnaround was 0.39 to 0.51 s at dbb1aec, and 0.46 to 0.54 s with this check and the learned model (a5493de). The p99 was
+1.4 to 1.8 s, and 1.9 to 3.2 s. A farm's CPU rose from 13 to 16 ms a round.

@@ -185,3 +185,9 @@ An independent check compared every test function from d0d35c6 on. It found no s
 
 Six tests went with their mechanisms: two of deleted merge rules, and four of the old margins. The rest were as strict, among them: every planted bug expects the same
 invariants; the rule on a farm's share is now judged at every step, and caught a planted bug 704 times where the old one did 4; and the three old checkers lost no rule.
+
+## Bids
+
+An independent check found the rewritten planted bugs, the sale's invariants and the test of duplicate uploads as strict. The test of late farms had shrunk from 96 slots to
+the 6 that one sale covers, and missed a planted bug: it now runs at every hour and a half of the day. The test that the search makes room for load beyond a listing went with the
+bold search, and has no successor; it guards saving, and not the cap. `verify` now skips two rules on the bold reserve in a round where a farm's history is lost.

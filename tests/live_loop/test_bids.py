@@ -31,19 +31,17 @@ class Sale:
     As parts of the cap, `noise` is added to every sum of bids, and `jump` to all of the last round's draws.
     """
 
-    def __init__(self, absent=slice(0), noise=0.0, jump=0.0, stored=0.0, prices=CHEAP_FIRST):
+    def __init__(self, absent=slice(0), noise=0.0, jump=0.0, stored=0.0, prices=CHEAP_FIRST, slot=0):
         fleet = generate(24, days=8, seed=5, spiky=True, meter=True)
-        (feeder,), now = fleet.feeders, fleet.first_interval + HISTORY
+        (feeder,), now = fleet.feeders, fleet.first_interval + HISTORY + slot
         self.now, self.cap_kw, self.slots = now, feeder.cap_kw, slots_from(now)[:BID_SPAN]
         outlook = RoundInputs(
             now, now, pack(prices), pack(0 * prices), self.cap_kw, pack(np.full(DAY, self.cap_kw))
         )
         self.farms = farms = {site.site_id: StandaloneFarm.of(site) for site in feeder.sites}
         for site_id, farm in farms.items():
-            row = fleet.row(site_id)
-            farm.history.record(
-                fleet.first_interval, fleet.demand_kw[row, : HISTORY + 1], fleet.solar_kw[row, : HISTORY + 1]
-            )
+            past = fleet.row(site_id), slice(HISTORY + slot + 1)
+            farm.history.record(fleet.first_interval, fleet.demand_kw[past], fleet.solar_kw[past])
         peaks = {
             i: pack(reported_peaks_kw(farm.history.week_before(now), outlook)) for i, farm in farms.items()
         }
@@ -116,6 +114,16 @@ def test_it_covers_a_few_late_farms_whose_load_has_another_shape(absent):
     assert (sale.step < NO_SALE).all()
     assert (sale.true_kw(sale.unchecked) <= sale.reserve_kw).all()
     assert (sale.true_kw(sale.checked) <= sale.summed_kw + 0.01).all()
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("slot", range(BID_SPAN, DAY, BID_SPAN))
+@pytest.mark.parametrize("absent", [slice(0, 1), slice(5, 7), slice(10, 13)])
+def test_it_covers_late_farms_at_every_time_of_day(absent, slot):
+    sale = Sale(absent, slot=slot)
+    is_sold = sale.step < NO_SALE
+    assert (sale.true_kw(sale.unchecked) <= sale.reserve_kw)[is_sold].all()
+    assert (sale.true_kw(sale.checked) <= sale.summed_kw + 0.01)[is_sold].all()
 
 
 def test_noise_that_fails_every_price_still_leaves_a_safe_sale():
