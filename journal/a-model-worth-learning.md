@@ -1,7 +1,7 @@
 # A model worth learning
 
 **The problem.** Six parameters of the planner, trained by perturbation, added at most 0.005 of the optimum, and the penalty on violation added nothing.
-[Learning](../docs/learning.md) describes what replaced them, and has the final figures.
+Learning (in docs/ at a5493de) describes what replaced them, and has the final figures.
 
 Most figures here are from a quick harness: the real farm and merge code, with plain sums and their noise, one step an interval, no meter and no late
 farms. Each is one run, in the order `autumn`, `autumn` with an evening tariff, `winter`. The sum's noise alone moves such a run by about 0.005.
@@ -51,10 +51,27 @@ A liar who knows of the trimming, and stays under it, was not tried.
 
 A learned claim uses room that was granted and lay idle, so the peak rises: on `winter` from 0.96 to 0.98 of the cap. After a shock, over eight harness runs, `frozen` had 2
 breaches and `default` 3; over two full studies, one each, and `default` 2 once steps were trimmed. In the one added breach that was looked into, 1.009 of the cap, the two fleets charged in different quarter-hours.
-Having the check count only 0.9 of the room given up left it at 1.007, so that was not kept. It is [a known issue](../docs/known-issues.md#learning).
+Having the check count only 0.9 of the room given up left it at 1.007, so that was not kept. It is a known issue (in docs/ at a5493de).
 
 ## Tests that changed
 
 The tests of the vote and of perturbation went with them. One farm could flip the sign of FedAdam's first step, which failed the test that bounds a liar; the rate now warms up
 over six rounds. The secure sum has 88 more values at its end, so tests that index it, and the planted bug that unmasks the last hour, moved by as many, and the cheating replicas
 fit 12 candidates in a sum where they fitted 13. The test of any day's ceiling now draws only the forecast's parameters at random; `tests/learning` bounds the claim's.
+
+## Taken out again
+
+The model is whole at a5493de, with its documents, α, the weights, `greedy` and FedAdam. Only the planner that mixes its scenarios stays. On seeds that it was
+not developed on, the model added breaches after a shock, which it may not do. These are whole studies with no meter, and both columns have that planner.
+
+| after a shock | without the model | with it |
+|---|---|---|
+| `autumn`, seeds 0, 1, 2, 11, 12, 13: breaches | 0, 0, 0, 0, 0, 1 | 1, 1, 0, 0, 1, 1 |
+| the same: runs with a farm worse off than idle | 0 | 2 |
+| the same: mean share of the optimum | 0.579 | 0.609 |
+| `winter`, seeds 11 and 12 | 0, 0 | 1, 1 |
+| the evening tariff, the same seeds | 0, 1 | 0, 0 |
+| 30 homes, the same seeds | 1, 1 | 0, 1 |
+| **all twelve** | **4** | **7** |
+
+It earns about 0.02 with no meter, and under 0.01 beside bids. The check has too little slack on measured homes for a learner to use any, so that must be mended first.

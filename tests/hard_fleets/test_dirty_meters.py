@@ -82,7 +82,7 @@ def test_dirt_never_shrinks_the_load_in_the_sum_or_raises_the_anchor(faults):
     baseline_kw = week(demand_kw, solar_kw).baseline_kw
     assert baseline_kw == pytest.approx(week(*clean()).baseline_kw, abs=0.2)
     ceiling_kw = envelope_of(
-        SITE, week(demand_kw, solar_kw), NOW, CANDIDATES[0], LIMIT, False
+        Farm.of(SITE), week(demand_kw, solar_kw), NOW, CANDIDATES[0], LIMIT, False
     ).import_limit_kw
     assert (dirty.draw_kw[0] >= ceiling_kw - 1e-3).all()
 
@@ -91,7 +91,7 @@ def test_dirt_never_shrinks_the_load_in_the_sum_or_raises_the_anchor(faults):
 @given(st.lists(st.floats(), min_size=1, max_size=9), st.lists(st.floats(), min_size=1, max_size=9))
 def test_no_readings_can_crash_a_farm(demands_kw, solars_kw):
     farm = metered(np.resize(demands_kw, WEEK + 1), np.resize(solars_kw, WEEK + 1))
-    assert flaw(farm.train(STARTING_POLICY, OUTLOOK, 50.0)) is None
+    assert flaw(farm.train(STARTING_POLICY, LIMIT, OUTLOOK, 50.0, np.random.default_rng(0))) is None
     assert np.isfinite(checked(farm).draw_kw).all()
     assert abs(farm.setpoint(NOW, 50.0, STARTING_POLICY, LIMIT, OUTLOOK, False)) <= SITE.battery.kw + 1e-9
 
@@ -113,7 +113,7 @@ def test_a_meter_dead_for_weeks_still_counts_for_the_peak_it_once_showed(dead_kw
     checked(farm)
     farm.history.record(NOW - KEPT + 1, np.full(KEPT, dead_kw), np.zeros(KEPT))
     assert checked(farm).draw_kw.min() >= 0.99 * MILKING_KW.max()
-    assert not unpack(farm.train(STARTING_POLICY, OUTLOOK, 0.0).peaks).size
+    assert not unpack(farm.train(STARTING_POLICY, LIMIT, OUTLOOK, 0.0, np.random.default_rng(0)).peaks).size
 
 
 @pytest.mark.parametrize("reading_kw", [0.0, -3.0, 2.0])

@@ -7,8 +7,7 @@ from hypothesis import strategies as st
 from lowmere.grid.arrays import pack, unpack
 from lowmere.grid.site import DAY, Battery, Site, stored_after
 from lowmere.grid.tariff import RoundInputs
-from lowmere.learning.parameters import FORECAST, INITIAL_PARAMETERS, MODEL, PARAMETERS
-from lowmere.learning.update import LocalUpdate, flaw
+from lowmere.learning.update import MAX_STEP, LocalUpdate, flaw
 from lowmere.limits.envelope import SafetyLimits
 from lowmere.limits.scales import CLOSED, FALLBACK_LIFE, OPEN
 from lowmere.protocol.policy import STARTING_POLICY
@@ -145,8 +144,7 @@ def test_any_day_obeys_physics_and_the_ceiling(seed, allowance, fallback):
     demand_kw, solar_kw = rng.uniform(0, 60, WEEK + DAY), rng.uniform(0, 26, WEEK + DAY)
     baseline_kw = baseline_of(demand_kw[:WEEK].reshape(7, DAY), solar_kw[:WEEK].reshape(7, DAY))
     farm, ahead = metered(demand_kw[:WEEK], solar_kw[:WEEK]), outlook(rng.normal(0.1, 0.3, DAY))
-    forecast_only = rng.uniform(-1, 1, len(PARAMETERS)) * (np.arange(len(PARAMETERS)) < FORECAST.stop)
-    held, stored_kwh = flat_policy(allowance, 0, pack(forecast_only)), 50.0
+    held, stored_kwh = flat_policy(allowance, 0, pack(rng.uniform(-1, 1, 6))), 50.0
     for slot in range(DAY):
         farm.history.observe(NOW + slot, demand_kw[WEEK + slot], solar_kw[WEEK + slot])
         net_kw = demand_kw[WEEK + slot] - solar_kw[WEEK + slot]
@@ -183,10 +181,23 @@ def test_a_gap_is_never_zero_load():
         assert checked(farm, [flat_policy(CLOSED)], outlook()).draw_kw.min() >= 20 - 1e-9
 
 
+def test_training_takes_a_bounded_step_and_repeats_exactly():
+    demand_kw = np.random.default_rng(0).uniform(0, 40, WEEK)
+    dear_evening = outlook(CHEAP_FIRST + 0.2 * (np.arange(DAY) // 8 == 11))  # so that the forecast matters
+    first, second = (
+        metered(demand_kw).train(STARTING_POLICY, limit(), dear_evening, 0, np.random.default_rng(1))
+        for _ in "12"
+    )
+    assert first == second
+    assert 0 < np.abs(unpack(first.step)).max() <= MAX_STEP + 1e-6
+    assert first.reward > 0
+    assert first.violation > 0  # it charges at 50 kW with a share of 30
+
+
 @pytest.mark.parametrize("farm", [Farm.of(SITE), metered(site=Site("b", 30, Battery(0, 0, 0.95, 0.03)))])
 @pytest.mark.parametrize("ahead", [outlook(), RoundInputs(NOW, NOW, b"", b"", 1000.0, flat(1000))])
 def test_no_history_no_battery_and_no_prices_all_work(farm, ahead):
-    contribution = farm.train(STARTING_POLICY, ahead, 0)
+    contribution = farm.train(STARTING_POLICY, None, ahead, 0, np.random.default_rng(0))
     assert flaw(contribution) is None
     assert not unpack(contribution.step).any()
     farm.history.observe(NOW, 20.0, 0.0)
@@ -194,22 +205,20 @@ def test_no_history_no_battery_and_no_prices_all_work(farm, ahead):
 
 
 @pytest.mark.parametrize(
-    "change",
-    [{"step": b"x"}, {"step": pack([np.nan] * len(PARAMETERS))}, {"peaks": pack([1])}, {"reward": np.inf}],
+    "change", [{"step": b"x"}, {"step": pack([np.nan] * 6)}, {"peaks": pack([1])}, {"reward": np.inf}]
 )
 def test_a_malformed_contribution_has_a_flaw(change):
-    good = LocalUpdate(INITIAL_PARAMETERS, 1.0, 0.0, b"")
+    good = LocalUpdate(pack(np.zeros(6)), 1.0, 0.0, b"")
     assert flaw(good) is None
     assert flaw(msgspec.structs.replace(good, **change))
 
 
 @pytest.mark.parametrize(("claim_kwh", "counted_kwh"), [(40, 40), (1e9, 100), (-5, 0), (np.nan, 0)])
 def test_any_claim_counts_the_same_at_the_check_and_at_dispatch_and_within_the_battery(
-    claim_kwh, counted_kwh, monkeypatch
+    claim_kwh, counted_kwh
 ):
     farm, held = metered(), flat_policy(0.1)
-    monkeypatch.setattr("lowmere.protocol.farm.local.need_kwh", lambda *_: np.full(DAY, claim_kwh))
-    monkeypatch.setattr(MODEL, "given_up_kw", lambda *_: np.full(DAY, -abs(claim_kwh)))  # It counts as 0.
+    farm.model.claim = lambda *_: np.full(DAY, claim_kwh)
     farm.history.observe(NOW, 20.0, 0.0)
     assert checked(farm, [held], outlook()).draw_kw[0, 0] == pytest.approx(20 + 0.1 * counted_kwh)
     assert farm.setpoint(NOW, 0, held, limit(), outlook(), False) == pytest.approx(0.1 * counted_kwh)

@@ -32,8 +32,9 @@ from lowmere.secagg.ranges import TOP_LEVEL, UNITS_PER_KW, from_total, lows_and_
 
 FEEDER, KEY = "feeder", bytes(32)
 REPLICA = Credentials.alone(KEY)
-# Each takes two rows of a sum; the last one's second, and one more, are for the other sections.
-CANDIDATES = (MAX_CANDIDATES - 1) // 2
+CANDIDATES = (
+    MAX_CANDIDATES // 2
+)  # Each takes two rows of a sum; the last one's second is for the other sections.
 COMPANIONS_KW = (MIN_SUM - 1) * TOP_LEVEL / UNITS_PER_KW  # each at the top of the narrowest range
 
 

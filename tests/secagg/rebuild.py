@@ -14,7 +14,7 @@ from tests.secagg.eavesdrop import Seen
 OPEN_ROWS, CLOSED_ROW, EVENT_ROWS = slice(0, 3 * DAY), slice(3 * DAY, 4 * DAY), slice(4 * DAY, 7 * DAY)
 VARIANCE, DEMAND = slice(7 * DAY, 7 * DAY + HALF_HOURS), slice(7 * DAY + HALF_HOURS, 8 * DAY)
 RECENT, RECENT_DRAW = 8 * DAY, 8 * DAY + 1
-BIDS = slice(8 * DAY + 2, 8 * DAY + 2 + STEPS * BID_SPAN)  # only with a meter
+BIDS = slice(8 * DAY + 2, -4)  # only with a meter
 PEAKS = slice(-DAY_PARTS, None)
 # The attacker's guess of how far a farm strays from the feeder's shape, as fractions of its peak.
 ROUTINE_SPREAD, DAILY_SPREAD = 0.15, 0.1
@@ -24,7 +24,6 @@ class Attacker:
     def __init__(self, fleet: Fleet, seen: Seen) -> None:
         self._seen, self._days = seen, fleet.rounds // 24
         self._rounds, self._sets, self._sums_kw = map(np.array, (seen.rounds, seen.sets, seen.sums_kw))
-        self._is_metered = fleet.feeders[0].metered
         self._demand_kw = np.nan_to_num(fleet.demand_kw)
         self._net_kw = np.nan_to_num(fleet.demand_kw - fleet.solar_kw)[:, HISTORY:]
         self._metered = np.isfinite(fleet.demand_kw[:, HISTORY:])
@@ -85,9 +84,9 @@ class Attacker:
 
     def from_bids(self, farm: int) -> list[np.ndarray]:
         """A bid shows how empty a battery is. And bids that are alike are more looks at the same load."""
-        if not self._is_metered:
-            return []
         bids_kw = self._sums_kw[:, BIDS].reshape(len(self._sums_kw), -1, BID_SPAN)
+        if not bids_kw.size:
+            return []
         least_kw, closed_kw = bids_kw.min(1), self._sums_kw[:, CLOSED_ROW].copy()
         coming = np.arange(len(least_kw))[:, None], (4 * self._rounds[:, None] + np.arange(BID_SPAN)) % DAY
         closed_kw[coming] = np.minimum(closed_kw[coming], least_kw)
@@ -110,7 +109,7 @@ class Attacker:
     def from_scalars(self, farm: int) -> list[np.ndarray]:
         """Steps, rewards and violations cover the last day, so an hour shows as it enters and leaves."""
         updates = self._seen.updates[farm]
-        rows = [np.abs(updates[:, 0]), updates[:, -8], updates[:, -7]]
+        rows = [np.abs(updates[:, 0]), updates[:, 6], updates[:, 7]]
         changes = [np.roll(row, -lag - 1) - np.roll(row, -lag) for row in rows for lag in (0, 24)]
         return [np.repeat(row, 4) for row in changes]
 

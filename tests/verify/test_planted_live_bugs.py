@@ -10,7 +10,6 @@ from msgspec.structs import replace
 
 from lowmere.lab.checker.invariants import CheckReport, Invariant
 from lowmere.lab.checker.run import verify_run
-from lowmere.lab.checker.unmasking import LEARNING_VALUES
 from lowmere.lab.fleet.folder import HISTORY, Fleet
 from lowmere.lab.fleet.synthetic import generate
 from tests.verify.test_planted_bugs import ADDING_SHARES, Bug, copy_source, plant, simulating
@@ -170,7 +169,7 @@ BUGS = {
     "a farm runs on higher bids than it put in the sum": Bug(
         "low levels",
         "protocol/farm/local.py",
-        "site, now, first, week = farm.site",
+        "first, week = candidates[0]",
         "bids = bids and replace(bids, kw=pack(0.8 * unpack(bids.kw)))",
         {Invariant.BOLD_LIMIT},
     ),
@@ -192,14 +191,14 @@ BUGS = {
         "low levels",
         "secagg/keeper.py",
         ADDING_SHARES,
-        f"total[-60 - {LEARNING_VALUES} : -{LEARNING_VALUES}] = 0",
+        "total[-60:] = 0",
         {Invariant.BOLD_HIDDEN, Invariant.NOISE},
     ),
     "no mask on the last hour": Bug(
         "low levels",
         "secagg/masks.py",
         "return masked_share(",
-        f"end = 3 * (len(levels) - {LEARNING_VALUES}); masks[end - 12 : end] = 0",
+        "masks[3 * len(levels) - 12 : 3 * len(levels)] = 0",
         {Invariant.BOLD_HIDDEN},
     ),
     "the checked peak leaves out the bold total": Bug(

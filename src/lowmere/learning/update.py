@@ -1,20 +1,25 @@
-"""The update to the parameters that a farm sends each round."""
+"""The learned parameters, and the update to them that a farm sends each round."""
 
 import math
 
 import msgspec
 import numpy as np
 
-from lowmere.learning.parameters import PARAMETERS
+from lowmere.grid.arrays import pack
 from lowmere.limits.scales import DAY_PARTS
+
+# The planner's learned parameters. Each lies in [-1, 1], and 0 is neutral.
+PARAMETERS = ("recency", "spread", "demand_memory", "solar_memory", "caution", "stored_value")
+MAX_STEP = 0.1  # per parameter and round
+INITIAL_PARAMETERS = pack(np.zeros(len(PARAMETERS)))
 
 
 class LocalUpdate(msgspec.Struct, frozen=True):
     """What one farm sends for a round. Its peaks are for the cap check, and not for learning."""
 
-    step: bytes  # a gradient: the direction in which this farm would move PARAMETERS
-    reward: float  # what that step would add to its saving, in battery fills at the mean import price
-    violation: float  # the load that it would add to the cap, in fills, each interval weighted by α / mean α
+    step: bytes  # the change to PARAMETERS that this farm asks for
+    reward: float  # saving over an idle battery, as a fraction of the price of filling the battery once
+    violation: float  # energy charged beyond the share, in battery fills
     peaks: bytes  # kW of demand in each of DAY_PARTS; empty from a farm with too little history
 
 

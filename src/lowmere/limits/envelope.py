@@ -54,8 +54,6 @@ class SafetyLimits(msgspec.Struct, frozen=True):
     cleared: bytes = b""  # the price's step in each of BID_SPAN intervals from `issued`; empty with no sale
     fallback_slope: bytes = b""  # by how much `fallback_allowance` falls if the feeder's load doubles
     fallback_life: int = FALLBACK_LIFE  # intervals; fewer if a deep cut has been announced
-    # In a refusal, the claim's parameters and the fleet's usual means that were checked with these.
-    checked_claim: tuple[bytes, bytes] | None = None
     cut_off: bytes = b""  # the `site_tag` of each farm that must keep to its fallback even if it hears this
     usual_price: bytes = b""  # of congestion, as a part of the mean import price; only for plans
 
@@ -92,15 +90,14 @@ def envelope_for(
             np.full(DAY, -np.inf), np.full(DAY, -np.inf), share_kw, discharge, back_off_from_kw(week)
         )
     allowance = np.minimum(unpack(allowances.firm), unpack(limits.allowance))[slots]
-    open_kw = open_limits_kw(site, week, claim_kwh, allowance)
+    open_kw = _open_limits_kw(site, week, claim_kwh, allowance)
     firm_kw = planned_kw = np.minimum(open_kw, np.minimum(share_kw, site.import_kw))
     # The part of the allowance that the share or the connection cuts off. A farm with high demand gives that
     # up before its firm limit starts to fall.
     unused_kw = open_kw.clip(0) - firm_kw.clip(0)
     if allowances.headroom and limits.cleared and not fallback:
         even_kw = unpack(allowances.headroom)[slots] * bounded_claim_kwh(site, claim_kwh)
-        usual_kw = (week.demand_kw - week.solar_kw).mean(0)
-        planned_kw = (usual_kw + settings.PLANNED_SHARES * even_kw).clip(0, site.import_kw)
+        planned_kw = (week.baseline_kw + settings.PLANNED_SHARES * even_kw).clip(0, site.import_kw)
     return OperatingEnvelope(firm_kw, planned_kw, share_kw, discharge, back_off_from_kw(week) + unused_kw)
 
 
@@ -139,8 +136,7 @@ def bounded_claim_kwh(site: Site, claim_kwh: Floats) -> Floats:
     return np.fmin(np.fmax(claim_kwh, 0.0), site.battery.kwh)
 
 
-def open_limits_kw(site: Site, week: Week, claim_kwh: Floats, allowance: Floats) -> Floats:
-    """By interval, the import limit under an allowance, before it is cut to the connection."""
+def _open_limits_kw(site: Site, week: Week, claim_kwh: Floats, allowance: Floats) -> Floats:
     # The check counts no export in an open slot, so storing one's own surplus costs it nothing.
     open_kw = (baseline_kw(site, week) + allowance * bounded_claim_kwh(site, claim_kwh)).clip(0)
     return np.where(allowance > CLOSED, open_kw, -np.inf)

@@ -91,6 +91,7 @@ class Evidence(Struct, frozen=True):
     uploads_due_s: float
     decided_s: float
     nominal_cap_kw: float = 0.0
+    median_reward: float = 0.0  # of the counted updates
     measured_kw: bytes = b""  # the feeder meter's mean in each of the four intervals before; NaN if unknown
     named: dict[str, str] = {}  # the farms that were surely at fault in this round, and why
 

@@ -14,7 +14,7 @@ from lowmere.alarms import Alarm, only_alarms, only_notices
 from lowmere.clock import INTERVAL_S
 from lowmere.grid.arrays import Floats, slots_from, unpack
 from lowmere.grid.site import INTERVALS_PER_HOUR
-from lowmere.learning.parameters import PARAMETERS
+from lowmere.learning.update import PARAMETERS
 from lowmere.protocol.messages import Number
 from lowmere.protocol.records import Evidence
 from lowmere.store.client import Client
@@ -39,7 +39,7 @@ class RoundSummary(Struct, frozen=True):
     alarms: tuple[Alarm, ...]  # which page someone
     notices: tuple[Alarm, ...]
     named_farms: int  # how many were surely at fault
-    congestion_price: float | None  # of a published version: the day's highest, in mean import prices
+    median_reward: float  # saving over an idle battery, as a fraction of the price of filling it once
     parameters: dict[str, float] | None  # of a published version
     measured_kw: list[float | None]  # the meter's mean in the four intervals before it; empty with no meter
     hour_caps_kw: list[float]  # the cap in the four intervals from its start
@@ -121,7 +121,7 @@ def _round(evidence: Evidence) -> RoundSummary:
         alarms=only_alarms(verdict.alarms),
         notices=only_notices(verdict.alarms),
         named_farms=len(evidence.named),
-        congestion_price=float(unpack(policy.price).max(initial=0)) if policy else None,
+        median_reward=evidence.median_reward,
         parameters=dict(zip(PARAMETERS, unpack(policy.parameters).tolist(), strict=True)) if policy else None,
         measured_kw=[
             None if math.isnan(kw) else round(kw, 1) for kw in unpack(evidence.measured_kw).tolist()

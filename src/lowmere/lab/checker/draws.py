@@ -160,7 +160,7 @@ class Draws:
         self._expect(
             Invariant.MASKED, hidden and not shows, draw.round, "attempt {} is not hidden", draw.attempt
         )
-        metered = words[len(PLACES) * layout.metered.start : len(PLACES) * layout.metered.stop]
+        metered = words[len(PLACES) * layout.metered.start : len(PLACES) * layout.length]
         if metered.size:
             # Of the last hour's few words, some may be small by chance, but not most.
             shows = shows_through(metered) or shows_through(metered[-len(PLACES) * INTERVALS_PER_HOUR :], 0.6)

@@ -10,7 +10,6 @@ import numpy as np
 from lowmere.grid.arrays import Floats, unpack
 from lowmere.grid.history import MeterHistory, Week
 from lowmere.grid.site import DAY, INTERVALS_PER_HOUR
-from lowmere.lab.checker.claims import Learned, claim, learned_of
 from lowmere.lab.fleet.folder import Fleet
 from lowmere.limits.scales import CLOSED
 from lowmere.protocol.policy import Policy
@@ -43,19 +42,21 @@ class SiteTraces:
         self._read_until(interval + 1)
         self._readings.record(interval, np.full(1, np.nan), np.full(1, np.nan))
 
-    def ceiling_kw(self, interval: int, allowance: float, claims: Sequence[Learned]) -> float:
-        """The draw in kW up to which the battery may charge under every claim; -inf if closed."""
+    def ceiling_kw(self, interval: int, allowance: float) -> float:
+        """The draw in kW up to which the battery may charge; minus infinity if the slot is closed."""
         if allowance <= CLOSED:
             return -np.inf
-        week, flat = self._week_before(interval), np.full((1, DAY), allowance)
-        return min(float(self._ceilings_kw(week, interval, flat, each)[0, 0, 0]) for each in claims)
+        week = self._week_before(interval)
+        return max(
+            0.0, float(_baseline_kw(week, self._site.battery.kw)[0] + allowance * self._need_kwh(week)[0])
+        )
 
-    def firm_ceiling_kw(self, interval: int, allowance: float, claims: Sequence[Learned]) -> float:
+    def firm_ceiling_kw(self, interval: int, allowance: float) -> float:
         """As `ceiling_kw`, less the demand that is over BACK_OFF_FROM times the usual."""
         self._read_until(interval + 1)
         usual_kw = self._week_before(interval).demand_kw[:, 0].mean()
         over_kw = self._readings.at(interval)[0] - BACK_OFF_FROM * usual_kw
-        return self.ceiling_kw(interval, allowance, claims) - float(np.fmax(over_kw, 0.0))
+        return self.ceiling_kw(interval, allowance) - float(np.fmax(over_kw, 0.0))
 
     def fallback_ceiling_kw(self, interval: int, allowance: float) -> float:
         """The highest draw that charging may cause once a round has been missed."""
@@ -70,7 +71,7 @@ class SiteTraces:
         """Policy x slot: the last week's mean draw with a battery never full, and no export if open."""
         allowances = np.array([unpack(policy.allowances.firm) for policy in policies])
         ceiling_kw, idle_kw = (
-            self._ceilings_kw(self._week_before(now), now, allowances, learned_of(policies[0])),
+            self._ceilings_kw(self._week_before(now), now, allowances),
             self.loads_kw(now)[1],
         )
         days_kw = idle_kw + (ceiling_kw - idle_kw).clip(0, self._site.battery.kw)
@@ -89,17 +90,18 @@ class SiteTraces:
         columns = np.arange(DAY) + np.roll(unpack(event.shifts), -now % DAY).astype(int)
         readings_kw = self._after_jumps(week.demand_kw).ravel()
         load_kw = (1 + event.rise) * np.array([np.roll(readings_kw, -day * DAY)[columns] for day in range(7)])
-        ceiling_kw = self._ceilings_kw(week, now, unpack(policy.allowances.firm)[None], learned_of(policy))[0]
+        ceiling_kw = self._ceilings_kw(week, now, unpack(policy.allowances.firm)[None])[0]
         ceiling_kw = ceiling_kw - (load_kw - BACK_OFF_FROM * week.demand_kw.mean(0)).clip(0)
         days_kw = load_kw + (ceiling_kw - load_kw).clip(0, self._site.battery.kw)
         draw_kw: Floats = np.roll(days_kw.mean(0), now % DAY)
         return draw_kw
 
-    def _ceilings_kw(self, week: Week, now: int, allowances: Floats, learned: Learned) -> Floats:
+    def _ceilings_kw(self, week: Week, now: int, allowances: Floats) -> Floats:
         """Allowance x 1 x column of the week, from allowances by slot."""
         by_column = np.roll(allowances, -now % DAY, axis=1)[:, None]
-        claim_kwh, given_up_kw = claim(self._site.battery, week, now, learned)
-        ceiling_kw = (_baseline_kw(week, self._site.battery.kw) - given_up_kw + by_column * claim_kwh).clip(0)
+        ceiling_kw = np.maximum(
+            _baseline_kw(week, self._site.battery.kw) + by_column * self._need_kwh(week), 0
+        )
         return np.where(by_column > CLOSED, ceiling_kw, -np.inf)
 
     def last_hour_kw(self, now: int, battery_kw: Mapping[int, float]) -> Floats:
@@ -126,6 +128,12 @@ class SiteTraces:
             demand_kw = np.vstack([older_kw + rise_kw, newest_kw])
         spans = np.ptp(demand_kw, axis=0) / self._large_kw
         return np.where(spans > (1 if has_jumped else 4), demand_kw.max(0), demand_kw)
+
+    def _need_kwh(self, week: Week) -> Floats:
+        """For each of the week's columns, over the six days that start there."""
+        total_kwh = np.append(0, (0.55 * week.demand_kw - week.solar_kw).cumsum()) / INTERVALS_PER_HOUR
+        daily_kwh: Floats = (total_kwh[6 * DAY : 7 * DAY] - total_kwh[:DAY]) / 6
+        return np.minimum(np.maximum(daily_kwh, 0.6 * self._site.battery.kwh), self._site.battery.kwh)
 
     def _week_before(self, now: int) -> Week:
         self._read_until(now)

@@ -17,6 +17,7 @@ from lowmere.grid.history import MAX_READING_KW, MeterHistory
 from lowmere.grid.samples import DeviceSample
 from lowmere.grid.site import Site
 from lowmere.grid.time import INTERVAL_S
+from lowmere.learning.model import Model, ScenarioPlanner
 from lowmere.protocol.farm import local
 from lowmere.protocol.farm.active_limits import LimitSelector
 from lowmere.protocol.farm.state import Clocks, SiteReading
@@ -45,7 +46,7 @@ class BatteryController:
     def __init__(self, trust: Trust, limits: LimitSelector) -> None:
         self._trust, self._limits = trust, limits
         self.history = MeterHistory.of(self.site)
-        self.is_greedy = False  # for fault injection: it trains on its reward alone
+        self.model: Model = ScenarioPlanner()
         self.signal = SignalReceiver(trust.feeder_id, trust.replicas.signing_keys)
         self.response = BatteryResponse()  # Tell it of every command that the battery takes.
         self.control_state = new_states(1)[0]
