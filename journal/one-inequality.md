@@ -133,3 +133,7 @@ So a term is wrong, and raising them all is no cure. The suspects are the shift 
 
 A round of 900 farms, three runs each in turn: the median turnaround was 0.39 to 0.51 s at dbb1aec, and 0.46 to 0.54 s with this check and the learned model (a5493de). The p99 was
 1.4 to 1.8 s, and 1.9 to 3.2 s. A farm's CPU rose from 13 to 16 ms a round.
+
+**The one-off term went from 3.5 average peaks to 4** after those runs. Besides the 15 homes, the test in which the largest of 100 farms hides its draw reached 1.002 of the cap with
+the new planner; it had reached 0.985 and 0.994 with the old one. At 4 it reaches 0.997, and at 5 0.991; another seed reached 1.012 at 3.5. This treats the symptom. That farm's connection is
+11% of the cap, and the term is sized by the average farm. Sizing it by the largest is the cure, but cost up to 0.04 when it was tried.

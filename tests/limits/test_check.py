@@ -112,7 +112,7 @@ def test_it_publishes_and_uses_most_of_the_cap(rule):
     world = World(rule=rule).run(HOURS)
     world.assert_safe_and_still_charging()
     assert all(decision.policy for decision in world.decisions)
-    assert world.draw_kw()[-DAY:].max() > 0.85 * world.cap_kw  # The one-off term keeps 3.5 of 24 peaks.
+    assert world.draw_kw()[-DAY:].max() > 0.85 * world.cap_kw  # The one-off term keeps 4 of 24 peaks.
     assert unpack(world.active.parameters).any() == (rule == "default")
 
 

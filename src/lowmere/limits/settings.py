@@ -17,8 +17,9 @@ SPREAD_SIGMAS: Final = 3.5
 # 0.97 at 3. From 2 to 3 costs them 0.03. Holding it to the event's term gained dairy farms 0.04 to 0.07
 # after a shock. Tested.
 MISS_FACTOR: Final = 3.0
-# Average farms' peaks. Feeders of 8 homes reached 1.04 of the cap at 2.5, 1.01 at 3 and 0.97 at 3.5. Tested.
-ONE_OFF_FARMS: Final = 3.5
+# Average farms' peaks. Feeders of 8 homes reached 1.04 of the cap at 2.5, 1.01 at 3 and 0.97 at 3.5. But at
+# 3.5 one of ten new feeders of 15 homes reached 1.01, and 100 farms whose largest hid its draw 1.002. Tested.
+ONE_OFF_FARMS: Final = 4.0
 # Of the cap. 900 farms whose largest hid its draw reached 0.999 of the cap without it, and 0.980 at 0.025.
 # It costs them 0.006. Required discharge leaves the same room. Tested.
 LEAST_ONE_OFF: Final = 0.02
