@@ -12,8 +12,9 @@ from msgspec.structs import replace
 
 from lowmere.admin.api.clock import check_clock_against_rounds
 from lowmere.admin.api.overrides import EarlierVersion, FeederSelection, go_back, pause
+from lowmere.admin.api.replicas import refuse_to_lose_a_version
 from lowmere.admin.api.rounds import explain_round, list_rounds
-from lowmere.admin.api.routes import NotFound, RequestContext
+from lowmere.admin.api.routes import Conflict, NotFound, RequestContext
 from lowmere.coordinator.owner import Owner
 from lowmere.coordinator.signing import Signer, SigningRecord
 from lowmere.coordinator.status_records.progress import ProgressRecorder
@@ -73,10 +74,10 @@ class Cluster(Scene):
         if task := self.signers.pop(own.public_key, None):
             task.cancel()
 
-    async def take_over(self):
+    async def take_over(self, own=A):
         if self.owning:
             self.owning.cancel()
-        self.owner = Owner("feeder", self.put(KEYS.owner, b""), self, self.under_the_list(A), self, None)
+        self.owner = Owner("feeder", self.put(KEYS.owner, b""), self, self.under_the_list(own), self, None)
         self.owning = asyncio.create_task(self.owner.run())
         await asyncio.wait_for(self.owner.loaded.wait(), 10)
         for site_id in self.world.sites:
@@ -87,14 +88,25 @@ class Cluster(Scene):
         self.listed = signed
         self.put(layout.REPLICA_LIST, encode(signed))
 
-    async def grow(self, own, number):
-        """As `lowmere replicas add` does. The newcomer's signer is first, with the old list."""
+    async def grow(self, own, number, is_first=True):
+        """As `lowmere replicas add` does. The newcomer's signer may be first, with the old list."""
         self.start_signer(own)
-        await asyncio.sleep(1)
+        if is_first:
+            await asyncio.sleep(1)
         lone = self.under_the_list(A).replicas.lone_history or (await read_lone_history(self, 0))[0]
         longer = credentials(SIGNING, "abc"[:number], number)[0].replicas
         self.change_list(sign_list(replace(longer, lone_history=lone), SIGNING))
         await self.take_over()
+
+    async def swap(self, old, names, number):
+        """As `lowmere replicas replace` does. The newcomer is the last of `names`, and owns the feeder."""
+        self.stop_signer(old)
+        *_, newcomer = credentials(SIGNING, names, number)
+        await refuse_to_lose_a_version(self.call, self.under_the_list(A).replicas, newcomer.replicas)
+        self.change_list(newcomer.replica_list)
+        self.start_signer(newcomer)
+        await self.take_over(newcomer)
+        await asyncio.sleep(30)
 
     def pause(self):
         self.put(KEYS.orders, encode(Overrides(paused=True)))
@@ -185,6 +197,53 @@ async def test_a_version_and_the_rounds_outlast_one_failed_signer_and_a_change_o
     await cluster.take_over()
     await cluster.until(4, 60)
     assert (cluster.versions(), cluster.heard()) == ({3}, {4})
+
+
+@pytest.mark.parametrize("founders", [[ALONE], [A, B, C]], ids=["grown from one", "a refused round"])
+@in_virtual_time
+async def test_a_version_outlasts_the_replacement_of_every_replica_within_a_round(cluster, founders):
+    await cluster.found(*founders)
+    cluster.pause()
+    round = 1
+    if founders == [ALONE]:
+        for number, own in (2, B), (3, C):
+            await cluster.grow(own, number, is_first=False)
+            await asyncio.sleep(30)
+    else:
+        cluster.stop_signer(C)  # So the refusal's basis has only the others' signatures.
+        await cluster.until(round := 3, 60)
+        cluster.start_signer(C)
+    (spare,) = credentials(SIGNING, "d")
+    for number, (old, names) in enumerate([(A, "bcd"), (B, "cde"), (C, "def"), (spare, "efg")], start=4):
+        await cluster.swap(old, names, number)
+        assert (cluster.versions(), cluster.heard()) == ({1}, {round})
+    await cluster.until(round + 1, 60)
+    assert (cluster.versions(), cluster.heard()) == ({1}, {round + 1})
+
+
+@in_virtual_time
+async def test_a_farm_keeps_its_outcome_at_the_moment_that_its_first_signers_are_all_revoked(cluster):
+    await cluster.found(A, B, C)
+    cluster.stop_signer(C)
+    await cluster.until(2, 60)
+    await cluster.swap(A, "bcd", 2)
+    cluster.world.tell("farm-00", credentials(SIGNING, "cde", 3)[0].replica_list)
+    assert cluster.versions() == {2}
+
+
+@in_virtual_time
+async def test_the_last_signer_of_a_version_is_not_replaced_until_others_have_signed_it(cluster):
+    await cluster.found(A, B, C)
+    cluster.stop_signer(C)
+    await cluster.until(2, 60)
+    cluster.pause()
+    cluster.change_list(credentials(SIGNING, "bcd", 2)[0].replica_list)  # d's signer has yet to start
+    with pytest.raises(Conflict, match="no other replica has signed the active version of feeder feeder"):
+        await cluster.swap(B, "cde", 3)
+    cluster.start_signer(credentials(SIGNING, "d")[0])
+    await asyncio.sleep(30)
+    await cluster.swap(B, "cde", 3)
+    assert cluster.versions() == {2}
 
 
 @in_virtual_time

@@ -277,6 +277,24 @@ def test_a_newcomer_takes_the_word_of_an_earlier_majority_only_if_one_of_it_is_s
     assert (signature_of(body, newcomer.key) in offered) == signs
 
 
+@pytest.mark.parametrize(
+    ("names", "signed_by_them", "signs"),
+    [("acd", (A, B), True), ("acd", (THIEF,), False), ("cde", (A, B), False)],
+)
+def test_a_newcomer_that_can_prove_nothing_signs_only_what_such_a_majority_has(
+    cluster, names, signed_by_them, signs
+):
+    cluster.play(2)
+    outcome = cluster.play(3, *signed_by_them)
+    cluster.recovery_epoch = 1  # So no attestation counts.
+    newcomer = credentials(SIGNING, names, 2)[-1]
+    cluster.disks[newcomer.public_key] = Disk()
+    cluster.wipe(newcomer)
+    cluster.look(newcomer)
+    offered = signed_by(votes_in(cluster.ever), body := encode(outcome)).signatures
+    assert (signature_of(body, newcomer.key) in offered) == signs
+
+
 @pytest.mark.parametrize("key", [b"", b"short", bytes(32), bytes(33)], ids=len)
 def test_a_vote_under_a_key_that_was_never_listed_stops_no_signer(cluster, key):
     cluster.play(2)

@@ -10,7 +10,8 @@ replica stores an attestation of what the key has held so far. An attestation of
 if it is the replica's own, or a majority's. Without one, it signs no round that has already begun. None of
 this rests on the replica's disk, which may be old or empty.
 
-For a newcomer, a majority of the list before it will do, if one of them is still listed. A cluster of one has
+For a newcomer, a majority of the list before it will do, if one of them is still listed. It also signs what
+such a majority has signed, so an outcome keeps its majority while replicas are replaced. A cluster of one has
 no such history to give a second replica, so the co-op vouches for it in the list.
 """
 
@@ -176,11 +177,24 @@ def _doubt(outcome: Outcome, seen: DigestRead, earlier: Attestation, own: Creden
     # Half a round, so that a start can't be made to pass for the true one in many small steps.
     if outcome.start_s <= earlier.latest_start_s + max(2 * ROUNDING_S, outcome.length_s / 2):
         return "the store has already held this round, or a later one"
+    if _was_signed_before_us(seen, own):
+        return ""
     if outcome.start_s <= earlier.unknown_until_s + 2 * skew_s(outcome.length_s):
         return "it can't tell what the store held earlier in this round"
     if not outcome.published and not _was_published(outcome, seen.head.basis if seen.head else None, own):
         return f"nothing shows that this policy was signed as version {outcome.version}"
     return ""
+
+
+def _was_signed_before_us(seen: DigestRead, own: Credentials) -> bool:
+    """Whether an earlier list's majority has signed the head. One of them is honest, and had no doubt."""
+    assert seen.head
+    signed = signed_by(seen.votes, seen.head.outcome.body)
+    for replicas in _lists_before_ours(seen.votes, own):
+        keys = signers(signed, replicas)
+        if len(keys) >= replicas.majority and not keys.isdisjoint(own.replicas.signing_keys):
+            return True
+    return False
 
 
 def _was_published(outcome: Outcome, basis: SignedOutcome | None, own: Credentials) -> bool:

@@ -161,6 +161,25 @@ async def read_lone_history(client: Client, recovery_epoch: int) -> tuple[LoneHi
     return history, [RevisionIs(each.key, each.revision) for each in digests]
 
 
+async def loses_its_version(
+    client: Client, keys: FeederKeys, cluster_key: bytes, last: ReplicaList, listed: ReplicaList
+) -> bool:
+    """Whether going from the `last` list to this one would revoke the last signer of the active version."""
+    heads, items = await client.read(Get(keys.head), under(keys.votes))
+    if not (head := value_of(heads, Head, None)):
+        return False
+    votes = votes_in(items)
+    latest = [signed_by(votes, head.outcome.body, each) for each in _lists_of(votes, head)]
+
+    def version_under(replicas: ReplicaList) -> int:
+        for signed in filter(None, [*latest, head.basis]):
+            with contextlib.suppress(Malformed):
+                return verify_earlier(signed, cluster_key, replicas).version
+        return 0
+
+    return version_under(listed) < version_under(last)
+
+
 def _lists_of(votes: Sequence[Vote], head: Head) -> set[SignedReplicaList]:
     """The votes' lists, and that of the owner that stored the head: every signer may have had the next."""
     return set(filter(None, [head.outcome.replica_list, *(vote.replica_list for vote in votes)]))

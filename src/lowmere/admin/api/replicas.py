@@ -23,8 +23,8 @@ from lowmere.protocol.messages import SignedReplicaList
 from lowmere.protocol.replica_list import LoneHistory, ReplicaList, verify_list
 from lowmere.store import layout
 from lowmere.store.audit import AuditEvent, AuditKind
-from lowmere.store.client import Put, StoreUnavailable
-from lowmere.store.votes import read_lone_history
+from lowmere.store.client import Put, StoreUnavailable, under
+from lowmere.store.votes import loses_its_version, read_lone_history
 
 routes = Routes()
 _AS_STOLEN = ", as stolen, and put charging on hold"
@@ -227,6 +227,8 @@ async def _change(
         raise Conflict(objection)
     changed = member_list.without(peer.name) if is_removal else member_list.with_peer(peer)
     _check_follows(listed, kept.refresh(), changed, peer.name)
+    if not is_stolen:
+        await refuse_to_lose_a_version(call, kept.replicas, listed)
     if is_newcomer and len(member_list.peers) == 1:
         history, unchanged = await read_lone_history(call.client, MemberDisk(member).recovery_epoch())
         if listed.lone_history != history:
@@ -240,6 +242,18 @@ async def _change(
     async with SupervisorClient(member.tls, 2 * member.deadline_s, kept) as link:
         await link.announce(changed, but=peer.name)
     return changed
+
+
+async def refuse_to_lose_a_version(call: RequestContext, last: ReplicaList, listed: ReplicaList) -> None:
+    """Raises Conflict if no replica of the next list has signed a feeder's active version (P1)."""
+    (digests,), cluster_key = await call.client.read(under(layout.DIGESTS)), call.config.cluster_key
+    for feeder_id in (layout.feeder_of(each.key) for each in digests):
+        keys = layout.FeederKeys(feeder_id)
+        if await loses_its_version(call.client, keys, bytes.fromhex(cluster_key), last, listed):
+            raise Conflict(
+                f"no other replica has signed the active version of feeder {feeder_id}, so farms would give "
+                "it up; try again after the next round"
+            )
 
 
 def _check_follows(listed: ReplicaList, last: ReplicaList, member_list: MemberList, name: str) -> None:

@@ -16,7 +16,7 @@ from lowmere.protocol.messages import (
     SiteConfig,
     SiteConfigAck,
 )
-from lowmere.protocol.outcome import Outcome, verify, verify_earlier
+from lowmere.protocol.outcome import Outcome, signers, verify, verify_earlier
 from lowmere.protocol.policy import STARTING_POLICY, Policy
 from lowmere.protocol.replica_list import highest_list, verify_list
 from lowmere.protocol.validation import (
@@ -111,8 +111,9 @@ class Trust:
         ack = Ack(outcome.round, outcome.version)
         signed, held = replace(signed, replica_list=self._list), self.saved.outcome
         if outcome.round == self.heard_round and not self.rebooted:  # This is no new proof of contact.
-            # But a cluster that has just grown from one may need its second signature back, after a restore.
-            if held and held.body == signed.body and len(held.signatures) < self.replicas.least_signers:
+            # But if the replicas have changed, the signatures that it holds may not outlast the next change.
+            needed = self.replicas.majority
+            if held and held.body == signed.body and len(signers(held, self.replicas)) < needed:
                 return Reaction(replace(self.saved, outcome=signed), ack)
             return Reaction(reply=ack)
         self.being_saved = outcome
