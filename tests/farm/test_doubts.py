@@ -115,7 +115,40 @@ async def test_a_battery_that_stops_by_itself_is_reported_as_that_and_casts_no_d
         await rig.run(3)
         found.append(set(rig.program.loop.troubles))
     assert set().union(*found) == found[-1] == {"setpoint"}
-    assert rig.program.loop.command.setpoint_kw == approx(CEILING_KW - USUAL_KW, abs=0.1)
+    await rig.run(6, load_kw=USUAL_KW - 1)  # Until the meter moves, these are a frozen gateway's figures too.
+    assert rig.program.loop.command.setpoint_kw >= CEILING_KW - USUAL_KW - 0.1
+    assert set(rig.program.loop.troubles) == {"setpoint"}
+
+
+async def test_a_gateway_that_freezes_every_figure_of_an_idle_battery_does_not_let_it_charge_blind(rig):
+    whole, frozen = rig.spoil, await rig.read()
+    rig.spoil = lambda sample: frozen
+    await rig.run(900, load_kw=120)
+    assert max(rig.draws_kw) > 120 and set(rig.draws_kw[30:]) == {120}
+    assert "frozen" in (await troubles(rig))["setpoint"]
+    rig.spoil, rig.load_kw = whole, USUAL_KW + 1
+    await rig.run(9)
+    assert rig.battery_kw and not await troubles(rig)
+
+
+async def test_nor_spend_its_backup(tmp_path, monkeypatch):
+    monkeypatch.setattr("tests.farm.rig.SITE", replace(SITE, backup_kwh=40.0))
+    rig = Rig(tmp_path)
+    await rig.boot()
+    rig.load_kw, rig.stored_kwh = 120, 42.0  # With no outcome it is in fallback, and discharges.
+    frozen = await rig.read()
+    rig.spoil = lambda sample: frozen
+    await rig.run(1800)
+    assert 40 <= rig.stored_kwh < 42 and rig.battery_kw == 0
+
+
+async def test_a_full_battery_that_refuses_behind_a_steady_meter_raises_no_alarm_and_still_discharges(rig):
+    rig.stored_kwh, rig.spoil = 0.92 * SITE.battery.kwh, coarse
+    ramp(rig, 0)
+    assert await alarms(rig, 900) == 0
+    rig.publish(2, prices=0.4 - CHEAP_FIRST)
+    await rig.run(6)
+    assert rig.program.loop.command.setpoint_kw < -15
 
 
 async def test_a_trickle_that_a_coarse_meter_cannot_show_goes_on(rig):

@@ -5,6 +5,7 @@ from collections import deque
 
 import numpy as np
 
+from lowmere.control.meter_validator import LAG_S
 from lowmere.grid.samples import DeviceSample
 from lowmere.grid.site import MAX_RESPONSE_S, RESPONSE_STEP_S, Site
 
@@ -23,6 +24,9 @@ class BatteryResponse:
 
     Whenever the battery moves, each delay is scored by how well the setpoints of that long ago explain the
     samples before and after. The best is the response time, which so includes the ramp and the figure's age.
+
+    A gateway that freezes both the battery's figure and the meter's may still pass commands on. So once
+    neither has shown charging, or discharge, for longer than that time, it is withheld until one changes.
     """
 
     def __init__(self) -> None:
@@ -32,6 +36,9 @@ class BatteryResponse:
         self._setpoints: deque[tuple[float, float]] = deque()  # from when, and kW; the last is a lapse
         self._last: tuple[float, float] | None = None  # the last sample's time and kW
         self._astray: tuple[float, float] | None = None  # when it was last seen to come nearer, and its kW
+        self._figures_kw = math.nan, math.nan  # the meter's and the battery's, in the last sample
+        self._unshown_s = [0.0, 0.0]  # of discharge and of charging, asked for since they last changed
+        self._withheld_kw = 0.0  # from the next command
         self.trouble = ""  # how it ignores its setpoints, if it does
 
     @property
@@ -44,9 +51,15 @@ class BatteryResponse:
         """The response time to allow for: the longest, until one has been measured."""
         return self._measured_s or MAX_RESPONSE_S
 
+    def allowed_kw(self, wanted_kw: float) -> float:
+        """The next setpoint: 0 if nothing shows the battery running that way."""
+        is_unseen = self._unshown_s[wanted_kw > 0] >= self.assumed_s + LAG_S
+        self._withheld_kw = wanted_kw if is_unseen else 0.0
+        return 0.0 if is_unseen else wanted_kw
+
     def commanded(self, now_s: float, setpoint_kw: float, hold_s: float) -> None:
-        """The driver has taken a command."""
-        setpoints = self._setpoints
+        """The driver has taken a command. The battery is still judged by what was withheld from it."""
+        setpoints, setpoint_kw, self._withheld_kw = self._setpoints, setpoint_kw + self._withheld_kw, 0.0
         if setpoints and setpoints[-1][0] > now_s:
             setpoints.pop()
         setpoints += (now_s, setpoint_kw), (now_s + hold_s, 0.0)
@@ -61,8 +74,20 @@ class BatteryResponse:
             move_kw := max(LEAST_MOVE * site.battery.kw, LEAST_KW)
         ):
             self._measure(self._last, (now_s, sample.battery_kw), move_kw)
+        self._count_unshown(now_s, sample, site)
         self._last = now_s, sample.battery_kw
         self._judge(now_s, sample, site)
+
+    def _count_unshown(self, now_s: float, sample: DeviceSample, site: Site) -> None:
+        was_kw, self._figures_kw = self._figures_kw, (sample.grid_kw, sample.battery_kw)
+        if not self._last or self._figures_kw != was_kw:
+            self._unshown_s = [0.0, 0.0]
+            return
+        least_kw, most_kw = self._range_kw(self._last[0], now_s)
+        unshown_kw = min(sample.battery_kw, 0.0) - least_kw, most_kw - max(sample.battery_kw, 0.0)
+        for way, kw in enumerate(unshown_kw):
+            if kw > _tolerance_kw(site):
+                self._unshown_s[way] += now_s - self._last[0]
 
     def _measure(self, before: tuple[float, float], after: tuple[float, float], noise_kw: float) -> None:
         errors_kw = np.array(
@@ -94,7 +119,7 @@ class BatteryResponse:
     def _judge(self, now_s: float, sample: DeviceSample, site: Site) -> None:
         """It ignores its setpoints if none of the last minute explains its power, and it comes no nearer."""
         battery, battery_kw = site.battery, sample.battery_kw
-        tolerance_kw, end_kwh = max(TOLERANCE * battery.kw, LEAST_KW), NEAR_AN_END * battery.kwh
+        tolerance_kw, end_kwh = _tolerance_kw(site), NEAR_AN_END * battery.kwh
         least_kw, most_kw = self._range_kw(now_s - MAX_RESPONSE_S - RESPONSE_STEP_S, now_s)
         is_full = sample.stored_kwh > battery.kwh - end_kwh
         is_empty = sample.stored_kwh < site.backup_kwh + end_kwh
@@ -115,3 +140,9 @@ class BatteryResponse:
                 f"the battery ignores its commands: it runs at {battery_kw:z.1f} kW, and was told "
                 f"{least_kw:z.1f} to {most_kw:z.1f} kW in the last minute (charging is positive)"
             )
+            if max(self._unshown_s) >= self.assumed_s + LAG_S:
+                self.trouble += "; or its figure and the meter's are frozen, so it is idle until one changes"
+
+
+def _tolerance_kw(site: Site) -> float:
+    return max(TOLERANCE * site.battery.kw, LEAST_KW)

@@ -142,6 +142,7 @@ class BatteryController:
             inputs = self.plan(moment, interval, open_wait_s)
         level = self.signal_level(moment)
         verdict = turn(state, *given, inputs, float(level), self.signal.is_firm_only)
+        state["setpoint_kw"] = self.response.allowed_kw(float(state["setpoint_kw"]))
         # A verdict of 0 is SOUND.
         if not verdict and not math.isnan(self.history.at(interval)[0]):
             ends_s = math.inf if math.isnan(level) else self.signal.commands_end_s
