@@ -1,6 +1,7 @@
 """One real run, with its records then damaged or falsified. Damage must not be taken for a broken promise."""
 
 import dataclasses
+import errno
 import json
 import os
 import shutil
@@ -21,10 +22,10 @@ from lowmere.lab.checker.signals import Broadcasts
 from lowmere.lab.fleet.folder import read_fleet, write_fleet
 from lowmere.lab.fleet.synthetic import generate
 from lowmere.lab.run.folder import EVIDENCE, stored_evidence
-from lowmere.lab.run.history import Dispatched, History, Received, Sent, SignalSeen, read_events
+from lowmere.lab.run.history import Booted, Dispatched, History, Received, Sent, SignalSeen, read_events
 from lowmere.protocol.codec import encode
 from lowmere.protocol.messages import MaskedShare, Receipt, Rejected, Signal, from_farm, to_farm
-from tests.cluster.runs import simulate
+from tests.cluster.runs import congested, simulate
 from tests.one_farm import with_allowance
 
 pytestmark = pytest.mark.cluster
@@ -208,6 +209,40 @@ def test_no_promise_is_called_kept_on_a_record_that_is_not_whole(original, tmp_p
     done = CliRunner().invoke(app, ["verify", str(run), "--processes", "1"])
     assert done.exit_code == 5 and "Gaps" in done.output
     assert not [line for line in done.output.splitlines() if line[4:].startswith("kept")]
+
+
+@pytest.fixture(scope="module")
+def metered(tmp_path_factory):
+    return simulate(congested(), tmp_path_factory.mktemp("metered"), {}, rounds=2, replicas=1)
+
+
+def no_space(*_):
+    raise OSError(errno.ENOSPC, "No space left on device")
+
+
+UNWRITTEN = {
+    "signals": lambda event: isinstance(event, SignalSeen) and event.number % 100 >= 80,
+    "what farms sent": lambda event: isinstance(event, Sent),
+    "boots": lambda event: isinstance(event, Booted),
+}
+
+
+@pytest.mark.parametrize("what", UNWRITTEN)
+def test_what_a_full_disk_kept_from_the_history_is_a_gap_and_breaks_nothing(metered, tmp_path, what):
+    run = copy_of(metered.path, tmp_path)
+    for host in range(2):
+        events = list(read_events(path := run / f"history/host-{host}"))
+        path.unlink()
+        history = History(str(run / "history"), host)
+        for event in events:
+            with pytest.MonkeyPatch.context() as patch:
+                if UNWRITTEN[what](event):
+                    patch.setattr(os, "write", no_space)
+                history.add(event)
+
+    report = verify_run(run, metered.fleet, processes=1)
+    assert report.examples == {}
+    assert report.gaps["places at which a history file is damaged"]
 
 
 def test_a_breach_is_not_hidden_by_losing_its_history(original, tmp_path):

@@ -68,8 +68,11 @@ class FarmHistory:
         self._forget(None, -np.inf)
         self._lost = True  # until it boots
 
-    def replay(self, event: AnyEvent | SteppedRun) -> None:
-        """Takes the farm's next event. If it names a lost message, skips events until the next boot."""
+    def replay(self, event: AnyEvent | SteppedRun | None) -> None:
+        """Takes the farm's next event, or None where some may be missing.
+
+        After that, or one that names a lost message, what the farm knew is unknown until its next boot.
+        """
         try:
             self._replay(event)
         except Lost:
@@ -95,8 +98,10 @@ class FarmHistory:
         self._report.gaps["rows of dispatch.parquet that differ from the history"] += int(differs.sum())
         return np.where(is_missing, filed_kw, self._battery_kw)
 
-    def _replay(self, event: AnyEvent | SteppedRun) -> None:
-        if isinstance(event, Booted):
+    def _replay(self, event: AnyEvent | SteppedRun | None) -> None:
+        if event is None:
+            self._lost = True
+        elif isinstance(event, Booted):
             self._booted(event)
         elif self._lost:
             return

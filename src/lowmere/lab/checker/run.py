@@ -23,7 +23,7 @@ from lowmere.lab.checker.updates import Updates
 from lowmere.lab.checker.versions import Versions
 from lowmere.lab.fleet.folder import Fleet
 from lowmere.lab.run.accounting import Accounting
-from lowmere.lab.run.history import AnyEvent, Booted, SignalSeen, Stepped, read_events
+from lowmere.lab.run.history import AnyEvent, Booted, SignalSeen, Stepped, read_with_holes
 from lowmere.lab.run.pool import process_pool
 from lowmere.protocol.messages import Signal
 
@@ -94,21 +94,34 @@ def _replay(hosts: Iterable[Path]) -> Replayed:
 
 def _farms_events(
     data: RunData, host: Path, report: CheckReport
-) -> Iterator[tuple[str, AnyEvent | SteppedRun]]:
-    """A host's events by farm, with steps unpacked. Its signals are judged on the way."""
+) -> Iterator[tuple[str, AnyEvent | SteppedRun | None]]:
+    """A host's events by farm, with steps unpacked, and None for a hole. Signals are judged on the way."""
     broadcasts, replica_list = Broadcasts(data.owners, report), ""
     valid: dict[int, Signal | None] = {}  # by number
-    for event in read_events(host, lambda: report.gaps.update(["history files that are damaged"])):
-        if isinstance(event, SignalSeen):
+    booted: set[str] = set()
+    for event in read_with_holes(host):
+        if event is None:  # Nothing says whose events it held.
+            report.gaps["places at which a history file is damaged"] += 1
+            valid.clear()  # The host may have begun its numbers again.
+            yield from ((site_id, None) for site_id in booted)
+        elif isinstance(event, SignalSeen):
+            if not booted:  # Only a boot says whose signatures are good.
+                continue
             feeder_id = data.fleet.feeder_of(event.site_id).feeder_id
             valid[event.number] = event.signal if broadcasts.see(event, feeder_id, replica_list) else None
         elif isinstance(event, Stepped):
             arrivals = np.frombuffer(zlib.decompress(event.signals), "u4").reshape(-1, 2).tolist()
-            signals = [(before, signal) for before, number in arrivals if (signal := valid.get(number))]
+            if any(number not in valid for _, number in arrivals):
+                report.gaps["times that a history named a signal that was lost"] += 1
+                yield event.site_id, None
+                continue
+            signals = [(before, signal) for before, number in arrivals if (signal := valid[number])]
             battery_kw = unpack(zlib.decompress(event.battery_kw))
             yield event.site_id, SteppedRun(event.first_s, event.stored_kwh, battery_kw, signals)
         else:
-            replica_list = event.replica_list if isinstance(event, Booted) else replica_list
+            if isinstance(event, Booted):
+                replica_list = event.replica_list
+                booted.add(event.site_id)
             yield event.site_id, event
 
 

@@ -39,7 +39,7 @@ class Sums:
         self._peaks_kw = {site.site_id: np.zeros(DAY_PARTS) for site in feeder.installed_sites}  # at least
         self._import_kw = {site.site_id: connection_of(site)[0] for site in feeder.sites}
         self._traces: dict[str, SiteTraces] = {}  # of farms that have missed a sale
-        self._over_listing: set[str] = set()
+        self._over_listing: set[str] = set()  # farms that reported so, or may have
         self._slack_kw = FLOAT32 * feeder.cap_kw + SLACK_KW
 
     def judge_sets(self) -> None:
@@ -49,7 +49,7 @@ class Sums:
 
     def judge(self, evidence: Evidence, counted: Choices) -> None:
         """Judges one round. Rounds must come in order, since reported peaks are remembered."""
-        self._remember_peaks(counted)
+        self._remember_peaks(evidence.round, counted)
         judge_farms(self._archive, evidence, self._testimony.rounds[evidence.round], self._expect)
         self._judge_named_over_listing(evidence)
         found = self._recompute(evidence)
@@ -267,7 +267,7 @@ class Sums:
             Invariant.OVER_LISTING, not within, evidence.round, f"{within[:3]} reported no such load"
         )
 
-    def _remember_peaks(self, counted: Choices) -> None:
+    def _remember_peaks(self, round: int, counted: Choices) -> None:
         for site_id, contributions in counted.items():
             if site_id not in self._peaks_kw:
                 continue
@@ -278,7 +278,8 @@ class Sums:
             elif reports_kw:
                 self._peaks_kw[site_id] = reports_kw[0]
                 self._over_listing.discard(site_id)
-            if any(kw.max() > MAX_PEAK * self._import_kw[site_id] for kw in reports_kw):
+            is_lost = not contributions and self._testimony.may_have_lost(site_id, round)
+            if is_lost or any(kw.max() > MAX_PEAK * self._import_kw[site_id] for kw in reports_kw):
                 self._over_listing.add(site_id)
 
     def _expect_under(self, claim: Invariant, round: int, value_kw: Floats, most_kw: Floats) -> None:

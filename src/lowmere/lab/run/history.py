@@ -6,7 +6,8 @@
     history/store       what the store still held when the run ended (store_records.py)
 
 Only a farm's control steps and live signals are buffered, until its next event or the interval's end, so a
-kill loses nothing else. A power cut may lose or tear a tail, which a reader skips.
+kill loses nothing else. A power cut may lose or tear a tail, and a full disk leaves a hole. Bytes that are no
+event show a reader where.
 Folders from separate machines are joined by copying one over the other.
 """
 
@@ -47,6 +48,7 @@ LARGE = "large"
 OWNERS = "owners"
 STORE = "store"
 _MARKER = b"\xf0LM\x0f"
+_HOLE = b"\0"  # stands for events that could not be written
 _REMEMBERED_SIGNALS = 1000  # An older one that comes again is stored again, under a new number.
 
 
@@ -155,6 +157,7 @@ class History:
         self._names: dict[type, tuple[Instruction, str]] = {}  # the last of each kind
         self._signals: dict[Signal, int] = {}
         self._signal_numbers = count()
+        self._is_whole = True  # since the last event that was written
         if self.folder:
             (self.folder / LARGE).mkdir(parents=True, exist_ok=True)
             name = OWNERS if host is None else f"host-{host}"
@@ -164,8 +167,12 @@ class History:
         """Append an event to the file."""
         if self.folder:
             data = encode(event)
-            with suppress(OSError):  # A full disk is a fault for the farm to meet, not its recorder.
-                os.write(self._file, _MARKER + len(data).to_bytes(4) + zlib.crc32(data).to_bytes(4) + data)
+            start = _MARKER if self._is_whole else _HOLE + _MARKER
+            record = start + len(data).to_bytes(4) + zlib.crc32(data).to_bytes(4) + data
+            try:
+                self._is_whole = os.write(self._file, record) == len(record)
+            except OSError:  # A full disk is a fault for the farm to meet, not its recorder.
+                self._is_whole = False
 
     def number(self, signal: Signal, site_id: str, now_s: float) -> int:
         """The signal's number in this file, to which it is added if it is new."""
@@ -305,16 +312,23 @@ def name_of(data: bytes) -> str:
     return hashlib.sha256(data).hexdigest()[:24]
 
 
-def read_events(path: Path, on_damage: Callable[[], None] = lambda: None) -> Iterator[AnyEvent]:
-    """The events in a history file, without any that are torn. Calls `on_damage` at the end if any was."""
-    data, start, sound_bytes = path.read_bytes(), 0, 0
+def read_events(path: Path) -> Iterator[AnyEvent]:
+    """The events in a history file, without any that are torn."""
+    return (event for event in read_with_holes(path) if event is not None)
+
+
+def read_with_holes(path: Path) -> Iterator[AnyEvent | None]:
+    """The events in a history file, with None wherever some are torn or missing."""
+    data, start, sound_end = path.read_bytes(), 0, 0
     while (start := data.find(_MARKER, start)) >= 0:
         end = start + 12 + int.from_bytes(data[start + 4 : start + 8])
         body = data[start + 12 : end]
         if body and zlib.crc32(body).to_bytes(4) == data[start + 8 : start + 12]:
+            if sound_end < start:
+                yield None
             yield decode(body, cast(type[AnyEvent], AnyEvent))
-            start, sound_bytes = end, sound_bytes + end - start
+            start = sound_end = end
         else:
             start += 1
-    if sound_bytes < len(data):
-        on_damage()
+    if sound_end < len(data):
+        yield None
