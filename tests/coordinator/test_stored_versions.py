@@ -11,7 +11,7 @@ import pytest
 from msgspec.structs import replace
 
 from lowmere.admin.api.clock import check_clock_against_rounds
-from lowmere.admin.api.overrides import EarlierVersion, FeederSelection, go_back, pause
+from lowmere.admin.api.overrides import EarlierVersion, FeederSelection, go_back, pause, resume
 from lowmere.admin.api.replicas import refuse_to_lose_a_version
 from lowmere.admin.api.rounds import explain_round, list_rounds
 from lowmere.admin.api.routes import Conflict, NotFound, RequestContext
@@ -396,14 +396,26 @@ async def test_a_pause_names_a_stored_version_that_will_still_go_out_and_how_to_
     assert cluster.world.farms["farm-00"].outcome.policy.parameters == earlier.parameters
 
 
+@pytest.mark.parametrize("then", ["resume", "go back again"])
 @in_virtual_time
-async def test_a_pause_tells_of_an_order_to_go_back_that_has_yet_to_act(cluster):
+async def test_a_pause_holds_an_order_to_go_back_that_has_yet_to_act_and_tells_of_it(cluster, then):
     await cluster.found(A, B, C)
     await go_back(cluster.call, "feeder", EarlierVersion(0))
     assert "go back to version 0" in (await pause(cluster.call, FeederSelection())).message
     cluster.owner.notice()
     await cluster.until(3, 60)
-    assert cluster.versions() == {2}
+    assert cluster.versions() == {1} and cluster.heard() == {3}
+
+    if then == "resume":
+        await resume(cluster.call, FeederSelection())
+    else:
+        await go_back(cluster.call, "feeder", EarlierVersion(0))
+    cluster.owner.notice()
+    await cluster.until(4, 60)
+    assert cluster.versions() == {4}
+    assert (await explain_round(cluster.call, "feeder", 4)).reason.startswith("back to version 0")
+    await cluster.until(5, 60)
+    assert cluster.versions() == {5 if then == "resume" else 4}
     assert "ersion" not in (await pause(cluster.call, FeederSelection())).message
 
 

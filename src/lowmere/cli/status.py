@@ -94,6 +94,7 @@ def _feeder_lines(feeder: "FeederHealth", is_charging_held: bool) -> Iterator[st
     from lowmere.secagg.keepers import MIN_SUM
 
     back = "" if feeder.orders.going_back is None else f", going back to {feeder.orders.going_back}"
+    back += " after the pause" * feeder.orders.holds_go_back
     is_ordered = feeder.orders.to_share or feeder.orders.shares_until_round
     fallback = "all sent to their shares" if is_ordered else f"{feeder.in_fallback} in fallback"
     yield (

@@ -23,10 +23,15 @@ class Overrides(Struct, frozen=True):
     share_through: int = 0  # a round that opened before a sudden cap was known
     go_back: GoBack | None = None
     clock_confirmed_s: float | None = None  # when the operator last vouched for the replicas' clocks
+    holds_go_back: bool = False  # A pause came after that order, which then waits for the resume.
 
     def going_back(self, active_version: int) -> GoBack | None:
         """The order to go back, unless a version has been published since it was given."""
         return self.go_back if self.go_back and active_version <= self.go_back.replaces else None
+
+    def due_back(self, active_version: int) -> GoBack | None:
+        """That order, if the next round is to carry it out. Of it and a pause, the later one counts."""
+        return None if self.paused and self.holds_go_back else self.going_back(active_version)
 
     def falls_back_through(self, decided_round: int) -> int | None:
         """The last round whose outcome must not bring a farm out of fallback, if that is still news."""
@@ -36,7 +41,7 @@ class Overrides(Struct, frozen=True):
 
     def applied(self, decision: Decision, proposal: Proposal, active_version: int) -> Decision:
         """The decision under these overrides. Going back works in a pause, so the policy can then stay."""
-        back, first = self.going_back(active_version), proposal.candidates[0]
+        back, first = self.due_back(active_version), proposal.candidates[0]
         if not decision.policy or not (back or self.paused):
             return decision
         if not back:

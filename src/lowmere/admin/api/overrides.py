@@ -39,14 +39,15 @@ class EarlierVersion(Struct, frozen=True, forbid_unknown_fields=True):
 @routes.post("/api/v1/pause", role="operator")
 async def pause(call: RequestContext, body: FeederSelection) -> Done:
     """Publish no more versions. Rounds are still checked, and can still tighten the active one."""
-    await store_orders(call, body, f"paused publishing on {body}", AuditKind.PAUSE, paused=True)
+    what = f"paused publishing on {body}"
+    await store_orders(call, body, what, AuditKind.PAUSE, paused=True, holds_go_back=True)
     feeder_ids = await named_feeders(call.client, body.feeder_id)
     to_come = [await _versions_to_come(call, each) for each in feeder_ids]
     return Done(f"Publishing is paused on {body}.{''.join(to_come)} `lowmere resume` undoes the pause.")
 
 
 async def _versions_to_come(call: RequestContext, feeder_id: str) -> str:
-    """A sentence about each version that a pause doesn't stop: one that is stored (P1), and a going back."""
+    """Sentences about a stored version, which a pause can't stop (P1), and a going back, which it holds."""
     keys, said = FeederKeys(feeder_id), ""
     last = await read_head(call.client, keys, bytes.fromhex(call.config.cluster_key))
     newest = last.active_version if last else 0
@@ -58,8 +59,8 @@ async def _versions_to_come(call: RequestContext, feeder_id: str) -> str:
         newest = last.outcome.version
     if back := overrides_in(*await call.client.read(Get(keys.orders))).going_back(newest):
         said += (
-            f" The order for {feeder_id} to go back to version {back.version} still stands, and will publish "
-            "one more version; another `lowmere go-back` replaces it."
+            f" The order for {feeder_id} to go back to version {back.version} waits until the pause ends; "
+            f"`lowmere go-back {feeder_id} {back.version}` carries it out in the pause."
         )
     return said
 
@@ -100,7 +101,8 @@ async def go_back(call: RequestContext, feeder_id: str, body: EarlierVersion) ->
     orders, gap = overrides_in(stored), marker_in(gaps)
     active = last_outcome(heads[0].value).version if heads else 0
     newest = max(active, gap.first_round - 1)  # Farms may hold a version that the store has lost.
-    orders = replace(orders, go_back=GoBack(version, policy, newest), paused=orders.paused or body.pause)
+    back = GoBack(version, policy, newest)
+    orders = replace(orders, go_back=back, holds_go_back=False, paused=orders.paused or body.pause)
     await call.commit(event, Put(keys.orders, encode(orders)))
     then = "It will stay until `lowmere resume`." if orders.paused else "Learning goes on from there."
     return Done(f"The next version of {feeder_id} will be version {version}, checked afresh. {then}")

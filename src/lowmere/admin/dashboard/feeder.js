@@ -28,7 +28,7 @@ const link = (feeder, round, at) =>
   `#${new URLSearchParams({ feeder: feeder.feeder_id, ...(round && { round }), ...(at && { at }) })}`;
 
 function showHeading({ feeder, caps }, { now_s }) {
-  const { paused, to_share, going_back, shares_until_round } = feeder.orders;
+  const { paused, to_share, going_back, holds_go_back, shares_until_round } = feeder.orders;
   const capInWords = ({ cap_kw, start, end }) =>
     `Cap of ${kw(cap_kw)}` +
     (unixOf(start) > now_s ? ` from ${dayAndClock(unixOf(start))}` : "") +
@@ -37,7 +37,7 @@ function showHeading({ feeder, caps }, { now_s }) {
     paused && "Publishing paused",
     to_share && "Farms sent to their shares",
     shares_until_round && `Farms on their shares until round ${shares_until_round}`,
-    going_back !== null && `Going back to version ${going_back}`,
+    going_back !== null && `Going back to version ${going_back}${holds_go_back ? " after the pause" : ""}`,
     ...caps.map(capInWords),
   ];
   show(

@@ -57,6 +57,7 @@ class OrdersInForce(Struct, frozen=True):
     to_share: bool  # Farms that obey this are not counted as in fallback.
     going_back: int | None  # to this version
     shares_until_round: int | None = None  # Farms keep to their shares until it checks a new cap.
+    holds_go_back: bool = False  # Going back waits until the pause ends.
 
 
 class LastRound(Struct, frozen=True):

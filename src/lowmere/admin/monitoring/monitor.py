@@ -418,7 +418,8 @@ def _replica(name: str, status: Status | None) -> ReplicaHealth:
 def _in_force(orders: Overrides, version: int, decided_round: int) -> OrdersInForce:
     back = orders.going_back(version)
     until_round = orders.share_through + 1 if orders.share_through >= max(decided_round, 1) else None
-    return OrdersInForce(orders.paused, orders.to_share, back.version if back else None, until_round)
+    is_held = back is not None and not orders.due_back(version)
+    return OrdersInForce(orders.paused, orders.to_share, back.version if back else None, until_round, is_held)
 
 
 def _first_unpriced(interval: int, days: Sequence[Prices]) -> int:

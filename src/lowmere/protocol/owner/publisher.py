@@ -127,7 +127,7 @@ class Publisher:
     def propose(self, config: RoundConfig, log: RoundLog) -> Proposal:
         """The candidate policies to check, from the round's updates."""
         state = self.head.merge_state if self.head and not self._may_be_a_thiefs() else b""
-        back = self.orders.going_back(self.version)
+        back = self.orders.due_back(self.version)
         earlier = back.policy if back else None
         return config.merge.propose(state, self._policy, log.opened.outlook, log.contributions, earlier)
 
