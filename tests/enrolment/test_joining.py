@@ -178,6 +178,7 @@ async def test_a_revoked_farm_is_dropped_and_its_keys_stay_out_after_it_joins_ag
         coop.ask("farms", "revoke", "revoke-1")
         await until(lambda: "revoked" in (controller.link.trouble or ""))
         assert not controller.link.owner
+        assert controller.machine.limits.is_sent_to_share
     assert coop.farms("revoke")["revoke-1"]["share_kw"] == 50
     new = coop.join("revoke-1", "revoke-1-again")
     assert await coop.admits(new)
@@ -196,6 +197,7 @@ async def test_a_farm_moves_to_another_feeder_and_its_old_keys_do_not(coop):
     async with coop.running(old) as controller:
         coop.ask("farms", "remove", "move-1")
         await until(lambda: not controller.link.owner)
+        await until(lambda: controller.machine.limits.is_sent_to_share)
     assert not await coop.admits(old)
     coop.ask("feeders", "add", "new/feeder", "80")
     coop.ask("farms", "add", "move-1", "--feeder=new/feeder", "--share-kw=80", "--import-kw=90")

@@ -102,6 +102,11 @@ def test_orders_are_judged_in_full(tmp_path):
         assert Invariant.FALLBACK in broken_with(run.path, [back, *wrong])
 
 
+def test_a_revoked_farms_fallback_breaks_nothing(tmp_path):
+    run = operated(tmp_path, 4, {2: "farms revoke {farm}"})
+    assert verify_run(run.path, processes=1).examples == {}
+
+
 def test_claims_that_rest_on_a_changed_cap_or_roster_are_named_and_not_judged(tmp_path):
     commands = {1: "caps add {feeder} {kw}", 3: "farms change {farm} --battery-kwh 20 --battery-kw 10"}
     result = CliRunner().invoke(app, ["verify", str(operated(tmp_path, 6, commands).path)])

@@ -169,6 +169,8 @@ class Session:
             if isinstance(answer, messages.Rejected):
                 self.trouble = f"{address} turned us away: {answer.detail}"
                 log.error("%s", self.trouble)
+                if answer.is_shut_out:  # Only a later outcome ends the fallback, and it will hear none.
+                    self._handler.hear(messages.FallBack(0))
             if not isinstance(answer, messages.Welcome) or self._has_hung_up:
                 return False
             deadline.reschedule(None)

@@ -49,6 +49,11 @@ def key_refusal(register: Register, site_id: str, fingerprint: bytes) -> str | N
     return None
 
 
+def is_shut_out(register: Register | None, site_id: str) -> bool:
+    """Whether the farm has been revoked or removed, whatever keys it shows."""
+    return register is not None and (site_id not in register.sites or register.of(site_id).revoked)
+
+
 def _ask_to_rotate(register: Register, connection: PeerSocket) -> None:
     if (enrolment := register.of(connection.site_id)).must_rotate:
         connection.write(frame(Rotate(enrolment.mask_key)))

@@ -20,7 +20,7 @@ from lowmere.coordinator.owner import FaultHook, Owner, read_clocks
 from lowmere.coordinator.placement import WorkerId
 from lowmere.coordinator.reach import Stray
 from lowmere.coordinator.resignations import Resignations
-from lowmere.coordinator.roster_sync import key_refusal, refusal
+from lowmere.coordinator.roster_sync import is_shut_out, key_refusal, refusal
 from lowmere.coordinator.signing import read_credentials, with_newest_list
 from lowmere.coordinator.status_records.live_draw import record_draws
 from lowmere.coordinator.status_records.progress import record_progress
@@ -358,7 +358,8 @@ class Worker:
                 self._resignations.sent_back(Stray(card.site_id, connection.fingerprint))
             connection.write(frame(Redirect(address)))
         elif reason := refusal(owner.roster_sync.register, connection, card):
-            connection.reject(Rejected(0, "unknown", reason))
+            is_out = is_shut_out(owner.roster_sync.register, card.site_id)
+            connection.reject(Rejected(0, "unknown", reason, is_out))
         elif owner.is_outvoted:
             owner.heard_clock(card.site_id, hello.wall_s)
             connection.write(frame(Rejected(0, "unknown", "the replicas' clocks differ")))

@@ -149,7 +149,10 @@ class FarmApp:
         if machine.limits.holds_a_future_outcome(moment):
             return f"by its clock, round {machine.heard_round}, whose outcome it saved, has not begun"
         if machine.limits.is_sent_to_share:
-            return "every farm is held to its share, by the operator or until a new cap has been checked"
+            return (
+                "every farm is held to its share, by the operator or until a new cap has been checked; "
+                "or this one has been revoked or removed"
+            )
         if machine.trust.rebooted:
             return "it has heard no round's outcome since it started"
         return f"it has heard no outcome since that of round {machine.heard_round}"

@@ -101,6 +101,7 @@ class Rejected(Message, frozen=True):
     round: Number
     reason: Reason
     detail: str = ""
+    is_shut_out: bool = False  # The farm has been revoked or removed, and must fall back.
 
 
 Fault = Literal[

@@ -142,7 +142,7 @@ class DispatchCheck:
         """Whether it was told to fall back, with an operator's order or a sudden cap behind that."""
         if self.outcome is None or self.outcome.round > self._share_through:
             return False
-        return self._operated.allows_fallback(round, self.outcome.round)
+        return self._operated.allows_fallback(self._site.site_id, round, self.outcome.round)
 
     def _judge_share(self, event: Dispatched, round: int, where: str) -> None:
         battery, net_kw = self._site.battery, self._meter.net_kw(event.interval)

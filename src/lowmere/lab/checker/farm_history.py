@@ -156,6 +156,8 @@ class FarmHistory:
             case Receipt():
                 upload = self._upload(got.round)
                 upload.receipts = tuple({*upload.receipts, got.digest})
+            case Rejected(is_shut_out=True):
+                self._dispatches.send_to_share(0)
             case Rejected(reason="late", detail="Update"):
                 self._upload(got.round).was_late = True
             case Rejected() if got.reason in ("late", "stale", "non_finite") and got.round not in self._drew:

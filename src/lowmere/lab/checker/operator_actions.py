@@ -37,6 +37,7 @@ class OperatorActions:
         self._feeder_id = feeder_id
         self.sent_back: list[SentBack] = []
         self._to_share: list[SentToShare] = [SentToShare(round, round) for round in sudden]
+        self._shut_out: dict[str, int] = {}  # the round in which each farm was revoked or removed
         self._listings: list[OperatorAction] = []  # that rewrote the roster
         self._roster_from = self._capped_from = self._cancelled_from = math.inf  # rounds
         for operation in operations:
@@ -47,6 +48,8 @@ class OperatorActions:
         if feeder_id in operation.rosters:
             self._roster_from = min(self._roster_from, round)
             self._listings.append(operation)
+        if change.kind in (AuditKind.REVOCATION, AuditKind.FARM_REMOVED):
+            self._shut_out.setdefault(change.target, round)
         match change.kind if change.target in (feeder_id, "") else None:
             case AuditKind.CAP:
                 self._capped_from = min(self._capped_from, round)
@@ -64,8 +67,10 @@ class OperatorActions:
                 for order in self._to_share:
                     order.through = round if order.through == math.inf else order.through
 
-    def allows_fallback(self, round: int, held_round: int) -> bool:
+    def allows_fallback(self, site_id: str, round: int, held_round: int) -> bool:
         """Whether an order explains fallback in `round`, at a farm whose last outcome is of `held_round`."""
+        if self._shut_out.get(site_id, math.inf) <= round:
+            return True
         return any(each.round <= round and held_round <= each.through for each in self._to_share)
 
     def least_batteries(self, first: dict[str, Battery], round: int) -> list[Battery]:
