@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import ssl
+import time
 
 import pytest
 import typer
@@ -10,6 +11,7 @@ from msgspec.structs import replace
 
 from lowmere.cli.remote import ApiClient
 from lowmere.cli.rounds import why
+from lowmere.clock import WallClock
 from lowmere.lab.cluster.ports import LOOPBACK
 from lowmere.protocol.records import Decided
 from lowmere.store.feeder_log import FeederLog
@@ -27,6 +29,17 @@ async def scene(tmp_path, monkeypatch):
 async def test_a_cap_that_ends_with_the_calendar_has_no_end(scene, end):
     await scene.must("POST feeders/feeder/caps", {"cap_kw": 500, "end": end})
     assert [each["end"] for each in await scene.must("GET feeders/feeder/caps")] == [None]
+
+
+async def test_two_caps_that_are_alike_are_cancelled_one_by_one(scene, monkeypatch):
+    now_s = time.time()
+    monkeypatch.setattr(WallClock, "now_s", lambda _: now_s)  # Both are of one quarter-hour.
+    for _ in range(2):
+        await scene.must("POST feeders/feeder/caps", {"cap_kw": 500})
+    first, second = await scene.must("GET feeders/feeder/caps")
+    await scene.must(f"DELETE feeders/feeder/caps/{first['id']}")
+    assert (await scene.ask(f"DELETE feeders/feeder/caps/{first['id']}"))[0] == 404
+    assert await scene.must("GET feeders/feeder/caps") == [second]
 
 
 async def test_a_cap_that_starts_beyond_the_calendar_is_refused(scene):

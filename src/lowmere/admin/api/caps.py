@@ -72,7 +72,10 @@ async def add_cap(call: RequestContext, feeder_id: str, body: NewTemporaryCap, i
     cap = _checked(body, call.clock.now_s(), feeder.cap_kw)
     refuse_doubts(temporary_cap_doubts(cap.cap_kw, feeder.cap_kw), insist)
     writes, consequence = await fall_back_until_checked(call, feeder_id, cap.start * INTERVAL_S)
-    writes.append(Put(keys.caps, encode([*_caps_in(stored, cap.announced), cap])))
+    caps = _caps_in(stored, cap.announced)
+    while cap in caps:  # An id is a hash of its cap, and one that was announced earlier acts the same.
+        cap = replace(cap, announced=cap.announced - 1)
+    writes.append(Put(keys.caps, encode([*caps, cap])))
     words = _in_words(cap)
     message = f"{feeder_id} is capped at {words}.{consequence}"
     if cap.cap_kw < feeder.lowest_cap_kw:
@@ -96,7 +99,8 @@ async def cancel_cap(call: RequestContext, feeder_id: str, id: str) -> Done:
         raise NotFound(f"{feeder_id} has no cap {id}; see `lowmere caps list`")
     words = f"cancelled the cap on {feeder_id} of {_in_words(cap)}"
     what = AuditEvent(words, AuditKind.CAP_CANCELLED, feeder_id, cap.cap_kw)
-    await call.commit(what, Put(key, encode([each for each in caps if _shown(each).id != id])))
+    caps.remove(cap)
+    await call.commit(what, Put(key, encode(caps)))
     return Done(f"The cap of {_in_words(cap)} is cancelled. Farms' limits rise with the next round.")
 
 
