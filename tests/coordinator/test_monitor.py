@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from lowmere.admin.monitoring.health import find_alarms
 from lowmere.admin.monitoring.monitor import Monitor
+from lowmere.cli.status import _feeder_lines
 from lowmere.clock import INTERVAL_S
 from lowmere.coordinator.config import read_replica_config
 from lowmere.coordinator.heartbeat import FailureDetector, Heartbeat
@@ -32,6 +33,7 @@ from lowmere.store import layout
 from lowmere.store.catalogue import Bootstrap, found
 from lowmere.store.client import Get, Put, StoreUnavailable
 from lowmere.store.recovery_marker import RecoveryMarker
+from lowmere.store.votes import read_head
 from tests.coordinator.test_worker import OWNER_KEY, SETTINGS
 from tests.schedules import workload
 from tests.schedules.etcd import Etcd
@@ -151,6 +153,17 @@ async def test_an_outcome_that_every_replica_refused_to_sign_is_an_alarm(scene, 
     await scene.decide(2)
     health = await scene.monitor.health()
     assert not health.running and [each.kind for each in health.alarms] == ["round_unsigned"]
+
+
+@pytest.mark.parametrize(("mark", "words"), [(b"", "left UNSIGNED"), (layout.SIGNATURES_LOST, "UNKNOWN")])
+async def test_a_round_whose_signatures_were_lost_is_not_called_unsigned(scene, monkeypatch, mark, words):
+    async def given_up(*arguments):
+        return (await read_head(*arguments))._replace(is_signed=False, is_given_up=True)
+
+    monkeypatch.setattr("lowmere.admin.monitoring.monitor.read_head", given_up)
+    scene.store.put(layout.FeederKeys(ROSTER.feeder_id).unsigned(1), mark)
+    (line,) = [each for each in _feeder_lines(await scene.feeder(), False) if "round 1 was" in each]
+    assert words in line
 
 
 async def test_large_records_are_read_once_and_callers_share_a_look(scene, monkeypatch):

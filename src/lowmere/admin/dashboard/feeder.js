@@ -257,7 +257,8 @@ function showRounds({ feeder, rounds, why }) {
   );
 }
 
-function endingOf({ published, is_signed }) {
+function endingOf({ published, is_signed, is_unknown }) {
+  if (is_unknown) return "waiting for signatures at the backup, and whether farms got it was lost with the store";
   if (!is_signed) return "left unsigned, so no farm has it";
   return published ? "published" : "refused";
 }

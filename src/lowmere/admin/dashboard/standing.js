@@ -44,6 +44,7 @@ export function standing(feeder) {
   if (orders.shares_until_round) return is("warn", "New cap not checked yet");
   if (orders.paused) return is("warn", "Paused");
   if (!last) return is("unknown", "Not checked yet");
+  if (last.is_unknown) return is("warn", "Last round's fate unknown");
   if (!last.is_signed) return is("warn", "Last round unsigned");
   if (!last.published) return is("warn", "Last round refused");
   if (in_fallback > MANY_IN_FALLBACK * farms) return is("warn", `${count(in_fallback, "farm")} in fallback`);

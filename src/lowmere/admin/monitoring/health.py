@@ -78,7 +78,8 @@ class LastRound(Struct, frozen=True):
     named_farms: int  # how many in all
     attempts: int
     turnaround_s: float  # from when uploads were due until the decision
-    is_signed: bool = True  # by a majority of the replicas. If not, no farm has its outcome.
+    is_signed: bool = True  # by a majority of the replicas. If not, no farm has its outcome,
+    is_unknown: bool = False  # unless what became of it was lost with the store.
 
 
 class FeederHealth(Struct, frozen=True):

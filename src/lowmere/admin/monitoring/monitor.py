@@ -314,7 +314,8 @@ class Monitor:
         if known and known.last.round == round and known.last.is_signed:
             return known
         until_s = self._patient_until_s if not known or known.last.is_signed else -math.inf
-        if not (stored := await read_head(client, layout.FeederKeys(feeder_id), self._cluster_key, until_s)):
+        keys = layout.FeederKeys(feeder_id)
+        if not (stored := await read_head(client, keys, self._cluster_key, until_s)):
             return None
         outcome, is_signed = stored.outcome, stored.is_signed
         found = await read_evidence(client, feeder_id, outcome.round, limit=1)
@@ -322,6 +323,7 @@ class Monitor:
         if not (found := found or await read_evidence(client, feeder_id, limit=1, newest_first=True)):
             return None
         evidence, verdict = found[0], found[0].verdict
+        marks = (await client.read(Get(keys.unsigned(evidence.round))))[0] if stored.is_given_up else ()
         last = LastRound(
             round=evidence.round,
             start_s=evidence.start_s,
@@ -339,6 +341,7 @@ class Monitor:
             attempts=evidence.attempts,
             turnaround_s=evidence.decided_s - evidence.uploads_due_s,
             is_signed=is_signed,
+            is_unknown=any(each.value == layout.SIGNATURES_LOST for each in marks),
         )
         version = (evidence.version or outcome.version) if is_signed else evidence.base_version
         refusals = 0 if evidence.version else await count_evidence(client, feeder_id, version + 1, last.round)
