@@ -6,6 +6,7 @@ import contextlib
 import secrets
 import time
 from datetime import datetime
+from types import SimpleNamespace
 
 import msgspec
 import pytest
@@ -19,8 +20,9 @@ from lowmere.coordinator.heartbeat import Heartbeat
 from lowmere.coordinator.placement import WorkerId
 from lowmere.errors import Unavailable
 from lowmere.pki.authority import Authority, new_key, public_der
-from lowmere.protocol.codec import encode
+from lowmere.protocol.codec import decode, encode
 from lowmere.protocol.joining import JOIN_PATH, METER_JOIN_PATH, Application, MeterApplication, MeterToken
+from lowmere.protocol.settings import Settings, Timings
 from lowmere.secagg.mask_keys import Invitation, mask_public_key, public_key
 from lowmere.store import layout
 from lowmere.store.feeder_log import Tip
@@ -175,9 +177,35 @@ async def test_neither_a_stopped_replica_nor_a_tie_sends_late_readings_on(scene,
 
 @pytest.mark.parametrize("late_s", [20.3, 25])
 async def test_late_readings_are_answered_at_once_while_the_clocks_agree(scene, post, monkeypatch, late_s):
-    monkeypatch.setattr("lowmere.coordinator.heartbeat.LEAD_LOOK_S", None)  # A wait would fail.
+    monkeypatch.setattr("lowmere.coordinator.heartbeat.asyncio", None)  # A wait would fail.
     scene.set_clocks(0, -0.5, beating="abc")  # Each heartbeat is half a second old.
     assert (await post(-late_s))[0] == 200
+
+
+@pytest.mark.parametrize("slow_by", ["setting", "size"])
+@pytest.mark.parametrize(("error_s", "late_s", "status"), [(30, 0, 503), (0, 21, 200)])
+async def test_it_is_all_the_same_with_a_slow_heartbeat(
+    scene, post, monkeypatch, slow_by, error_s, late_s, status
+):
+    """A heartbeat takes 3 s. Each is that old when it is read, and no shorter wait sees the next."""
+    if slow_by == "setting":
+        settings = decode(scene.store.items[layout.SETTINGS].value, Settings)
+        scene.store.put(layout.SETTINGS, encode(replace(settings, timings=Timings(beat_s=3))))
+    else:
+        scene.store.put(layout.FEEDERS, encode({"feeder": 30_000}))
+
+    def beat_all():
+        beat(scene, "a", error_s - 3), beat(scene, "b", -3), beat(scene, "c", -3)
+
+    async def sleep(seconds):
+        assert status == 503, "a late reading must be answered at once"
+        if seconds >= 3:
+            beat_all()
+
+    monkeypatch.setattr("lowmere.coordinator.heartbeat.asyncio", SimpleNamespace(sleep=sleep))
+    scene.set_clocks(error_s, 0, beating="")
+    beat_all()
+    assert (await post(-late_s))[0] == status
 
 
 async def test_late_readings_are_not_sent_on_to_a_slow_clock_that_would_take_them_for_fresh(scene, post):

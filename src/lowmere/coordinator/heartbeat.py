@@ -35,7 +35,7 @@ BEAT_S_PER_FARM = 0.0001
 
 
 CLOCK_LOOKS = 10
-LEAD_LOOK_S = 1.0
+LEAD_LOOK_S = 1.0  # at least
 
 
 class WrongClock(Unavailable):
@@ -281,15 +281,22 @@ async def may_be_slow_by_s(client: Client) -> float:
     return 0.0 if len(agreeing) > 1 else max([0.0, *(each.wall_s - now_s for each in beats)])
 
 
-async def read_leads_s(client: Client, *, live_only: bool = False) -> list[float]:
+async def read_lead_look_s(client: Client) -> float:
+    """A time in which every running worker beats, and so the most that its latest heartbeat has aged."""
+    (settings,), (sizes,) = await client.read(Get(layout.SETTINGS), Get(layout.FEEDERS))
+    timings = timings_for(decode(settings.value, Settings), decode(sizes.value, dict[str, int]))
+    return max(LEAD_LOOK_S, 2 * timings.beat_s)
+
+
+async def read_leads_s(client: Client, look_s: float = 0.0) -> list[float]:
     """How far the time in each replica's latest heartbeat is ahead of this machine's clock.
 
-    A stopped replica's looks like a slow clock. `live_only` leaves those out, which takes LEAD_LOOK_S.
+    A stopped replica's looks like a slow clock. With `look_s`, only those that beat in that time count.
     """
     (items,) = await client.read(under(layout.WORKERS))
-    if live_only:
+    if look_s:
         seen = max((item.revision for item in items), default=0)
-        await asyncio.sleep(LEAD_LOOK_S)
+        await asyncio.sleep(look_s)
         (later,) = await client.read(under(layout.WORKERS))
         items = [item for item in later if item.revision > seen]
     beats = (decode(item.value, Heartbeat) for item in sorted(items, key=lambda item: item.revision))

@@ -22,7 +22,7 @@ from lowmere.admin.api.routes import Conflict, NoOwner, RequestContext, Routes
 from lowmere.client.meter_session import MeterSession
 from lowmere.clock import Clock
 from lowmere.coordinator.config import ReplicaConfig
-from lowmere.coordinator.heartbeat import LEAD_LOOK_S, WrongClock, read_leads_s, refuse_if_outvoted
+from lowmere.coordinator.heartbeat import WrongClock, read_lead_look_s, read_leads_s, refuse_if_outvoted
 from lowmere.errors import Unavailable, UserError
 from lowmere.grid.site import MAX_AMOUNT
 from lowmere.grid.time import MAX_SKEW_S
@@ -166,15 +166,16 @@ async def _refuse_if_late_only_here(client: Client, age_s: float) -> None:
     Clocks may differ by far more than LATE_S before one is outvoted. A clock that is over MAX_SKEW_S
     behind the stamp has no say, since its replica would refuse the reading.
     """
+    look_s = await read_lead_look_s(client)
 
     def part_in_time(leads_s: list[float]) -> float:
         ages_s = [age_s + lead_s for lead_s in leads_s if age_s + lead_s > -MAX_SKEW_S]
-        in_time = [each for each in ages_s if each <= LATE_S - LEAD_LOOK_S]  # Heartbeats age too.
+        in_time = [each for each in ages_s if each <= LATE_S - look_s]  # Heartbeats age too.
         return len(in_time) / max(len(ages_s), 1)
 
     # The quick look comes first, or a control system that posts its backlog in order would never catch up.
     may_be = part_in_time(await read_leads_s(client)) >= 0.5
-    if may_be and part_in_time(await read_leads_s(client, live_only=True)) > 0.5:
+    if may_be and part_in_time(await read_leads_s(client, look_s)) > 0.5:
         raise Unavailable(
             f"the reading is {age_s:.0f} s old by this replica's clock, but in time by others'; "
             "set this one right"
