@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+import select
 import ssl
 from collections.abc import Awaitable, Callable
 from functools import partial
@@ -12,6 +13,8 @@ from typing import Annotated, Any, Literal
 import msgspec
 from aiomqtt import Client, MqttError
 from msgspec import Meta, Struct
+from paho.mqtt import client as paho
+from paho.mqtt.enums import MQTTErrorCode
 
 from lowmere.config import BadConfig
 from lowmere.devices.config import Host, Port, Sign
@@ -21,6 +24,44 @@ RETRY_S = 1.0
 _KEEPALIVE_S = 5  # A broker sends the will of a client that is silent for 1.5 times this.
 Topic = Annotated[str, Meta(pattern=r"^[^#+\x00-\x1f]+$", max_length=1000)]  # no wildcards
 _PER_KILO = {"W": 1000, "kW": 1, "Wh": 1000, "kWh": 1}
+
+
+class _Client(Client):
+    """A client that notices at once when the broker resets a connection that has unread messages.
+
+    uvloop then calls its reader only once more, which takes one message, and stops watching the socket.
+    """
+
+    def __init__(self, *arguments: Any, **options: Any) -> None:
+        super().__init__(*arguments, **options)
+        self._client.loop_read = self._read  # type: ignore[method-assign]
+
+    def _read(self, max_packets: int = 1) -> MQTTErrorCode:
+        while not (error := paho.Client.loop_read(self._client, max_packets)) and self._has_failed():
+            pass
+        return error
+
+    def _has_failed(self) -> bool:
+        poll = select.poll()
+        if sock := self._client.socket():
+            poll.register(sock, 0)  # Errors and hang-ups are always reported.
+        return bool(poll.poll(0))
+
+    def _on_socket_register_write(self, client: paho.Client, userdata: Any, sock: "paho.SocketLike") -> None:
+        """As the library's, which would watch the socket's number even if it has been closed meanwhile."""
+
+        def write() -> None:
+            try:
+                client.loop_write()
+            except Exception as error:
+                if not self._disconnected.done():
+                    self._disconnected.set_exception(error)
+
+        def watch() -> None:
+            if sock is client.socket():
+                self._loop.add_writer(sock.fileno(), write)
+
+        self._loop.call_soon_threadsafe(watch)
 
 
 class Broker(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
@@ -46,7 +87,7 @@ class Broker(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
     def connector(self, table: str, folder: Path) -> Callable[..., Client]:
         """A maker of clients, which takes Client's other options. Raises BadConfig, naming `table`."""
         return partial(
-            Client,
+            _Client,
             self.host,
             self._port,
             username=self.username,
