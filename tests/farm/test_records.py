@@ -39,6 +39,17 @@ async def test_the_last_hours_draw_still_has_the_battery_in_it_after_a_restart(t
     assert [history.draw_kw(NOW), history.draw_kw(NOW + 1)] == approx([draw_kw] * 2, abs=0.5)
 
 
+@pytest.mark.parametrize(("own_kw", "demand_kw"), [(45, USUAL_KW + 15), (-15, USUAL_KW)])
+async def test_what_a_battery_charges_by_itself_in_shadow_mode_is_demand(tmp_path, own_kw, demand_kw):
+    rig = await booted(tmp_path, shadow=True)
+    rig.publish()
+    for rig.battery_kw, seconds in (own_kw, 300), (0.0, 603):  # a third of the quarter-hour
+        await rig.run(seconds)
+    assert rig.program.loop.battery.history.draw_kw(NOW) == approx(USUAL_KW + own_kw / 3, abs=0.5)
+    await restart(rig)
+    assert rig.program.loop.battery.history.at(NOW)[0] == approx(demand_kw, abs=0.5)
+
+
 @pytest.mark.parametrize(
     ("was_linked", "is_linked", "kept_kw"), [(False, True, 60), (False, False, 5), (True, True, 5)]
 )

@@ -97,7 +97,9 @@ def turn(state, clocks, figures, ratings, inputs, signal, firm_only):  # type: i
     verdict, throttle = validate(state, uptime_s, grid_kw, solar_kw, battery_kw, ratings)
     was_kw, state.setpoint_kw = state.setpoint_kw, 0.0
     if verdict <= HUGE_IMPORT:
-        demand_kw, battery_kw = grid_kw - battery_kw + solar_kw, was_kw if state.is_shadow else battery_kw
+        demand_kw = grid_kw - battery_kw + solar_kw
+        if state.is_shadow:  # What it charges by itself is load (P3). Its discharge can't be counted on.
+            demand_kw, battery_kw = demand_kw + max(battery_kw, 0.0), was_kw
         sample = ControlSample(now_s, demand_kw, solar_kw, battery_kw, was_kw, stored_kwh)
         if firm_only:
             bounds = inputs.bounds

@@ -12,7 +12,7 @@ from lowmere.control.battery_response import BatteryResponse
 from lowmere.control.gauge import Gauge
 from lowmere.control.meter_validator import HUGE_IMPORT, NEGATIVE, SiteRatings, explain
 from lowmere.control.step import IDLE, NO_SIGNAL, Bounds, StepInputs, turn
-from lowmere.control.tracking import highest_load_kw, interval_means, new_states
+from lowmere.control.tracking import IntervalMean, highest_load_kw, interval_means, new_states
 from lowmere.grid.arrays import Floats
 from lowmere.grid.history import MAX_READING_KW, MeterHistory
 from lowmere.grid.samples import DeviceSample, SampleWithoutSolar
@@ -53,6 +53,7 @@ class BatteryController:
         self.control_state = new_states(1)[0]
         self.stored_kwh = self.site.battery.kwh / 2
         self.gauge = Gauge()
+        self._uncommanded_kw = 0.0  # in shadow mode: the mean of its own discharge in this interval, negative
         self._planned_for: tuple[object, ...] = ()
         self._planned_load_kw, self._inputs = math.nan, IDLE
 
@@ -134,10 +135,10 @@ class BatteryController:
         trial = state.copy()  # The plan needs the interval's means with this sample in them.
         # This is `control.step.turn`. Its verdicts up to HUGE_IMPORT mean that the sample is believed.
         if turn(trial, *given, IDLE, NO_SIGNAL, False) <= HUGE_IMPORT:
-            mean = interval_means(trial)[-1].mean
+            mean = (so_far := interval_means(trial)[-1]).mean
             # The mean can be under 0 early in an interval, while a late figure has yet to show a step.
             demand_kw = mean.demand_kw if mean.demand_kw > 0 else highest_load_kw(trial) + sample.solar_kw
-            battery_kw = 0.0 if state["is_shadow"] else mean.battery_kw
+            battery_kw = self._count_uncommanded(so_far, sample) if state["is_shadow"] else mean.battery_kw
             self.observe(interval, SiteReading(demand_kw, mean.solar_kw, sample.stored_kwh, battery_kw))
             inputs = self.plan(moment, interval, open_wait_s)
         level = self.signal_level(moment)
@@ -154,3 +155,13 @@ class BatteryController:
         # With the other figures good, the driver's trouble can only be the solar inverter's.
         part = "solar" if sample.trouble and fault == NEGATIVE else "meter"
         return BatteryCommand({part: doubt}, is_tracked=verdict <= HUGE_IMPORT)
+
+    def _count_uncommanded(self, so_far: IntervalMean, sample: DeviceSample) -> float:
+        """In shadow mode, what the battery adds to the interval's mean draw. Its charging is in the demand.
+
+        `so_far` has this sample in it, and the control state not yet.
+        """
+        before = [each for each in interval_means(self.control_state) if each.interval == so_far.interval]
+        weight = 1 - before[0].covered_s / so_far.covered_s if before and so_far.covered_s else 1.0
+        self._uncommanded_kw += weight * (min(sample.battery_kw, 0.0) - self._uncommanded_kw)
+        return self._uncommanded_kw
