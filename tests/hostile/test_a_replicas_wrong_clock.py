@@ -5,7 +5,7 @@ import base64
 import contextlib
 import secrets
 import time
-from datetime import datetime
+from datetime import UTC, datetime
 from types import SimpleNamespace
 
 import msgspec
@@ -128,6 +128,16 @@ async def test_nor_do_replicas_whose_clocks_all_lost_time_in_an_outage(scene, mo
     with contextlib.suppress(Unavailable):
         await join()
     assert not any(each.startswith("joined") for each in await scene.changes())
+
+
+@pytest.mark.parametrize(("error_h", "from_h", "rightly"), [(80, 0, 200), (-20, -30, 400)])
+async def test_prices_are_not_judged_by_a_clock_that_is_outvoted(scene, error_h, from_h, rightly):
+    start = datetime.fromtimestamp((TRUE_TIME() // 3600 + from_h) * 3600, UTC)
+    prices = [{"time": start.isoformat(), "import_price": 0.2, "export_price": 0.1}]
+    scene.set_clocks(error_h * 3600, 0)
+    assert (await scene.ask("POST tariff", prices))[0] == 421
+    scene.set_clocks(0, 0)
+    assert (await scene.ask("POST tariff", prices))[0] == rightly
 
 
 @pytest.fixture

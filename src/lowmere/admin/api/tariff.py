@@ -72,6 +72,7 @@ async def load_tariff(
     So is a gap among them, or between the coming prices that are stored and these, unless `allow_gaps`.
     So are prices that are all over a day old, or mostly higher for export than for import, unless `insist`.
     """
+    await refuse_if_outvoted(call.client)
     days = _by_day(body)
     rows = sorted(
         PriceRow(int(price.time.timestamp() // INTERVAL_S), number, price.import_price, price.export_price)
