@@ -122,6 +122,29 @@ async def test_a_deposed_owner_is_not_believed_and_can_write_no_more(station):
     assert not (await station.live()).breaches
 
 
+@pytest.mark.parametrize("end", [{"one": 0.9}, {}], ids=["within the cap", "no reading for long"])
+async def test_a_long_overload_stays_an_alarm_through_a_change_of_owner(station, end):
+    async def is_alarm():
+        return "over_cap" in [each.kind for each in (await station.scene.monitor.health()).alarms]
+
+    await station.run(40, one=1.2)
+    assert await is_alarm()
+    await station.change_owner()
+    assert not (await station.live()).now and await is_alarm()
+    await station.record()
+    assert await is_alarm()
+    for _ in range(8):
+        await station.run(5, one=1.2)
+        assert await is_alarm()
+
+    await station.change_owner()
+    await station.record()
+    await station.run(5 if end else 90, **end)
+    assert not await is_alarm()
+    await station.run(10, one=1.2)
+    assert not await is_alarm()
+
+
 async def test_a_moment_over_the_cap_is_no_breach(station):
     await station.run(850, one=0.95)
     await station.run(55, one=1.3)

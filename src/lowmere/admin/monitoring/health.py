@@ -21,7 +21,6 @@ from lowmere.store.recovery_marker import RESTORE_UNFINISHED, RecoveryMarker, fi
 
 MANY_REFUSALS = 3
 MANY_IN_FALLBACK = 0.1  # of a feeder's farms. A few are always switched off.
-LONG_OVER_S = 30.0  # over the cap: longer than the live loop needs to answer a step in load
 MANY_FAULTY = 0.1  # of a feeder's farms: the cap then rests on batteries that may not answer
 RESTORING = Alarm(AlarmKind.RESTORE_UNFINISHED, RESTORE_UNFINISHED)
 NO_QUORUM = Alarm(
@@ -254,11 +253,8 @@ def _about(feeder: FeederHealth, found: Iterable[Alarm]) -> Iterator[Alarm]:
         yield Alarm(each.kind, f"{feeder.feeder_id}: {each.text.removesuffix('.')}.", feeder.feeder_id)
 
 
-def _overloads(feeder: FeederHealth) -> Iterator[Alarm]:
-    if feeder.is_over_cap and feeder.live and (now := feeder.live.now) and now.over_cap_s >= LONG_OVER_S:
-        text = f"the draw has been over the cap of {now.cap_kw:.0f} kW for more than {LONG_OVER_S:.0f} s"
-        text += ", by the higher of meters that differ" * ("lower" in now.meters.values())
-        yield Alarm(AlarmKind.OVER_CAP, text)
+def _overloads(feeder: FeederHealth) -> list[Alarm]:
+    return [feeder.live.overload] if feeder.live and feeder.live.overload else []
 
 
 def _breaches(feeder: FeederHealth) -> list[Alarm]:

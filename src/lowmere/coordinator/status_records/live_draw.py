@@ -8,9 +8,10 @@ import logging
 import math
 import time
 from collections.abc import Callable, Iterable
+from typing import NamedTuple
 
 from msgspec import Struct
-from msgspec.structs import asdict
+from msgspec.structs import asdict, replace
 
 from lowmere.alarms import Alarm, AlarmKind, only_alarms, only_notices
 from lowmere.clock import INTERVAL_S, Clock
@@ -29,6 +30,7 @@ log = logging.getLogger(__name__)
 EVERY_S = 1.0
 STALE_S = 5.0  # after which a record says nothing of the present
 OVERDUE_S = 60.0  # after which its age is itself an alarm
+LONG_OVER_S = 30.0  # over the cap: longer than the live loop needs to answer a step in load
 RELEARN_S = ALARM_AFTER_S + 2 * SILENT_S  # that a new owner may need to find a meter's fault for itself
 
 
@@ -84,6 +86,7 @@ class LiveDraw(Struct, frozen=True):
     breaches: tuple[MeasuredMean, ...]  # in the last hour
     alarms: tuple[Alarm, ...]  # which page someone
     notices: tuple[Alarm, ...]
+    overload: Alarm | None = None  # while the draw was last known to have been over the cap for long
 
 
 def live_draw(record: DrawRecord, fence: int | None, age_s: float, now_s: float) -> LiveDraw:
@@ -100,7 +103,20 @@ def live_draw(record: DrawRecord, fence: int | None, age_s: float, now_s: float)
         tuple(each for each in breaches if each.start_s >= first * INTERVAL_S),
         only_alarms(alarms),
         only_notices(alarms) + record.status.notices,
+        _overload(record.status),
     )
+
+
+def _overload(status: LiveStatus) -> Alarm | None:
+    if status.over_cap_s < LONG_OVER_S or _is_within_cap(status):
+        return None
+    text = f"the draw has been over the cap of {status.cap_kw:.0f} kW for more than {LONG_OVER_S:.0f} s"
+    text += ", by the higher of meters that differ" * ("lower" in status.meters.values())
+    return Alarm(AlarmKind.OVER_CAP, text)
+
+
+def _is_within_cap(status: LiveStatus) -> bool:
+    return status.draw_kw is not None and status.draw_kw <= status.cap_kw
 
 
 def interval_means(record: DrawRecord, now_s: float, *, ended: bool) -> list[MeasuredMean]:
@@ -138,12 +154,20 @@ async def record_draws(client: Client, clock: Clock, owners: Callable[[], Iterab
             log.exception("can't record the feeders' real draw")
 
 
+class _Inherited(NamedTuple):
+    """What an owner has taken over from the last one's record."""
+
+    since_s: float = -math.inf
+    alarms: tuple[Alarm, ...] = ()
+    over_cap_s: float = 0.0  # until a reading is within the cap
+
+
 class DrawRecorder:
     """Writes a worker's metered feeders in one transaction, after taking over the last owners' records."""
 
     def __init__(self, client: Client, clock: Clock) -> None:
         self._client, self._clock = client, clock
-        self._inherited: dict[Owner, tuple[float, tuple[Alarm, ...]]] = {}  # when, and which alarms
+        self._inherited: dict[Owner, _Inherited] = {}
 
     async def record(self, owners: list[Owner]) -> None:
         """Store the present state of each of these owners' feeders that has a meter."""
@@ -167,9 +191,11 @@ class DrawRecorder:
     async def _inherit(self, owner: Owner) -> None:
         record = await read_record(self._client, FeederKeys(owner.feeder_id).live, DrawRecord)
         enrolments = (await read_meters(self._client, owner.feeder_id)).enrolments
-        self._inherited[owner] = -math.inf, ()
+        self._inherited[owner] = _Inherited()
         if record:
-            self._inherited[owner] = self._clock.uptime_s(), record.alarms
+            self._inherited[owner] = _Inherited(
+                self._clock.uptime_s(), record.alarms, record.status.over_cap_s
+            )
             revoked = {name for name, each in enrolments.items() if each.revoked}
             meter_ids = record.status.meters.keys() - revoked
             if owner.machine:
@@ -178,7 +204,11 @@ class DrawRecorder:
     def _record_of(self, owner: Owner) -> DrawRecord | None:
         if not (machine := owner.machine):
             return None
-        now_s, (since_s, alarms) = self._clock.now_s(), self._inherited[owner]
-        inherited = alarms if self._clock.uptime_s() < since_s + RELEARN_S else ()
+        now_s, inherited = self._clock.now_s(), self._inherited[owner]
         status, intervals = owner.feedback.status(now_s), owner.feedback.intervals
-        return DrawRecord(owner.fence, machine.round, time.time(), now_s, status, intervals, inherited)
+        if self._clock.uptime_s() >= inherited.since_s + RELEARN_S:
+            inherited = _Inherited()
+        elif _is_within_cap(status):
+            inherited = self._inherited[owner] = inherited._replace(over_cap_s=0.0)
+        status = replace(status, over_cap_s=inherited.over_cap_s + status.over_cap_s)
+        return DrawRecord(owner.fence, machine.round, time.time(), now_s, status, intervals, inherited.alarms)
