@@ -17,8 +17,4 @@ Starting every signal from 0 was tried. It took a fifth of the charging of slow 
 **Cost.** Each of those changes stops charging for the batteries' response time, and it takes about half a minute more to come back. In the random runs, which change far more often than a feeder does,
 prompt batteries charged 2% less and slow ones 7% less. No format changed.
 
-## Still open
-
-When power turns cheap, the level still starts within the firm allowance and the headroom: 122% of the cap in a model whose batteries were carrying unchecked load.
-Starting from 0 there too held the cap. But the "replays" scenario of `tests/verify/test_planted_live_bugs.py` silences the meters just as power turns cheap, and needs charging on the bold allowance
-in the seconds that follow. The change waits for that scenario to be replaced with one as strict.
+The same fault when power turns cheap [was fixed later](discharge-before-cheap-power.md).

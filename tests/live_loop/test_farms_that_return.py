@@ -136,7 +136,6 @@ def test_farms_that_discharged_to_keep_their_shares_leave_them_under_the_cap():
     start_charging(coop)
 
 
-@still_open("Power turns cheap while batteries carry load that no round has checked")
 def test_so_do_batteries_that_carried_the_load_until_power_turned_cheap():
     coop = carrying_load(cheap_from=1)
     coop.run(895)

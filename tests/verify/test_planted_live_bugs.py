@@ -58,7 +58,7 @@ SCENARIOS = {
     ),
     "low levels": Scenario(2, 1, 0.0, [], shock_kw=50.0),
     "backups": Scenario(2, 1, 0.0, [], backup_part=0.49),
-    "replays": Scenario(2, 1, 0.0, [{"round": 2, "do": "meter", "how": "silent", "all": True}], REPLAYING),
+    "replays": Scenario(3, 1, 0.0, [{"round": 3, "do": "meter", "how": "silent", "all": True}], REPLAYING),
     "one meter": Scenario(3, 1, 0.0, [{"round": 3, "do": "meter", "how": "silent"}]),
     "cut-off owner": Scenario(2, 3, 0.0, [in_round_2("isolate", 100, 250)], STAYING),
 }

@@ -306,7 +306,7 @@ class FeederController:
             self._regulator, self._spans = Regulator(response_s, first_level), SpanGuard(fits_kw)
             self._regulator.hold(1.0, now_s + response_s - PERIOD_S)
         self._regulator.response_s = response_s
-        self._start_afresh(now_s, self._regulator, inputs, spare_kw)
+        self._start_afresh(now_s, self._regulator, inputs)
         away = self.absences.away(monitor.measured_s - response_s)
         kept_kw = max(self._regulator.level, 0.0) * min(away.most_kw, span_kw)
         spare_kw = max(spare_kw - kept_kw, 0.0)
@@ -366,14 +366,11 @@ class FeederController:
         """Whether farms may have charged beyond firm in this interval. On firm limits they return it."""
         return now_s // INTERVAL_S <= self._bold_until_s // INTERVAL_S
 
-    def _start_afresh(
-        self, now_s: float, regulator: Regulator, inputs: FeedbackInputs, spare_kw: float
-    ) -> None:
-        """Hold the level at 0 when farms leave fallback or their firm limits.
+    def _start_afresh(self, now_s: float, regulator: Regulator, inputs: FeedbackInputs) -> None:
+        """Hold the level at 0 when farms leave fallback or their firm limits, and when power turns cheap.
 
         The level then says nothing of what they charge. Nor does the draw show the room, since batteries may
         be carrying load that no round has checked. Only a reading that is taken at level 0 shows it.
-        When power turns cheap, the level starts within the firm allowance and `spare_kw`.
         """
         slot, coming = _slot(now_s), _slot(now_s + LOOK_AHEAD_S)
         on_fallback = now_s >= self._checked.missed_s or self._is_cut(slot)
@@ -383,11 +380,9 @@ class FeederController:
             self._spans = SpanGuard(self._span_kw(inputs, slot))
         self._all_start, self._was_on_fallback, self._was_firm_only = False, on_fallback, self._firm_only
         next_s = (now_s // INTERVAL_S + 1) * INTERVAL_S
-        if self._is_cut(slot) and not self._is_cut(coming):
+        turns_cheap = next_s - now_s <= 2 * PERIOD_S and self._price_falls[coming]
+        if turns_cheap or (self._is_cut(slot) and not self._is_cut(coming)):
             regulator.hold(0.0, next_s + regulator.response_s)
-        if next_s - now_s <= 2 * PERIOD_S and self._price_falls[coming]:
-            most_kw = min(inputs.room_kw(coming)[0], spare_kw)
-            regulator.hold(most_kw / max(self._span_kw(inputs, coming), 1.0), next_s + regulator.response_s)
 
     def _is_cut(self, slot: int) -> bool:
         """Whether the slot's cap is under the one that the farms' limits were checked for."""
