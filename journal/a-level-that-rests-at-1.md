@@ -18,10 +18,4 @@ it lowered 1.4% of them, and the saving went from 2,172.85 to 2,172.43. The savi
 
 **Test.** `tests/live_loop/test_lost_at_rest.py`. The case that showed it now stays at 90%.
 
-## Still open
-
-Batteries that are idle under other load, and start with no steep fall in price: 146% of the cap in `test_so_do_those_that_start_with_no_fall_in_price`.
-Its readings are those of batteries that charge on an ordinary night. A level under 1 at every such reading [was tried](idle-when-the-signal-lapsed.md#at-level-1), and withheld
-some of a firm allowance that had room. What is left to try is a flag in the signal that sets the hold at level 1. That changes the protocol.
-
-Nor does the rule see load that discharging batteries hide from the meters.
+That left batteries that start with no steep fall in price. [A later rule](the-part-of-firm-that-fits.md) covers them, and has replaced this one.

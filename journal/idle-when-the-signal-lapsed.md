@@ -27,4 +27,4 @@ One fix was tried. The owner sent at most 1023/1024 whenever the reading plus th
 But the reading includes charging, so it also acts on ordinary cheap nights: three cases of `test_one_impossible_reading…` failed, which ask for the whole firm allowance.
 Any farm that was cut off while idle on such a night would not charge until it was back. It was left out because that cost had not been measured, nor the cluster's tests run with it.
 
-[A narrower form](a-level-that-rests-at-1.md) has since fixed that test's case. One case is still open.
+[A narrower form](a-level-that-rests-at-1.md) has since fixed that test's case. [A later one](the-part-of-firm-that-fits.md) fixed the rest.

@@ -17,6 +17,7 @@ from lowmere.farm.summary import FarmSummary
 from lowmere.grid.arrays import pack
 from lowmere.limits.bids import STEPS, Bids
 from lowmere.limits.scales import BID_SPAN
+from lowmere.limits.settings import HOLDING_LEVEL
 from lowmere.protocol.codec import Malformed, decode, encode
 from lowmere.protocol.farm.state import Clocks
 from lowmere.protocol.messages import Ping, Pong, Signal, to_farm
@@ -201,6 +202,41 @@ async def restart_and_hear_the_same_outcome(rig: Rig) -> None:
     has_bid(rig, 2)
     rig.program.round_client.hear(outcome)
     await rig.run(30)
+
+
+def leaving(part):
+    """The level that lets a farm add this part of its firm charging after a lapse."""
+    return HOLDING_LEVEL + part * (1 - HOLDING_LEVEL)
+
+
+async def test_a_farm_that_was_idle_takes_the_part_that_the_signal_left_also_after_a_restart(rig):
+    whole, rig.spoil = rig.spoil, lambda sample: sample._replace(grid_kw=float("nan"))
+    hear(rig, signed(rig, leaving(0.4)))
+    await rig.run(60)
+    rig.spoil = whole
+    await rig.run(60)
+    assert rig.battery_kw == pytest.approx(0.4 * FIRM_KW, abs=0.1)
+    await restart_and_hear_the_same_outcome(rig)
+    assert rig.battery_kw == pytest.approx(0.4 * FIRM_KW, abs=0.1)
+    await hear_round_3(rig)
+    assert rig.battery_kw == pytest.approx(FIRM_KW, abs=0.1)
+
+
+async def test_such_a_level_withholds_nothing_while_it_is_fresh(rig):
+    charging_kw = []
+    for level in 1.0, leaving(0.01):
+        hear(rig, signed(rig, level))
+        await rig.run(21)
+        charging_kw.append(rig.battery_kw)
+    assert charging_kw[1] == pytest.approx(charging_kw[0], rel=1e-4)
+
+
+async def test_a_farm_keeps_charging_that_rose_under_the_signals_once_it_has_lasted(rig):
+    for level in [0.05] * 4 + [0.2] * 5:
+        hear(rig, signed(rig, level))
+        await rig.run(15)
+    await rig.run(60)
+    assert rig.battery_kw == pytest.approx(0.2 * BOLD_KW, rel=0.05)
 
 
 async def test_a_program_that_is_stopped_under_a_live_signal_keeps_what_it_withheld(rig):

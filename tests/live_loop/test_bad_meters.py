@@ -14,6 +14,7 @@ from lowmere.grid.arrays import pack
 from lowmere.grid.site import DAY, Feeder
 from lowmere.grid.tariff import RoundInputs
 from lowmere.limits.for_feedback import feedback_inputs
+from lowmere.limits.settings import HOLDING_LEVEL
 from lowmere.limits.state import CheckState
 from lowmere.protocol.signal import LIFE_S
 from tests.open_bugs import still_open
@@ -81,7 +82,8 @@ class Plant:
         if not self.has_signal:
             return self.hungry * FIRM_KW
         span_kw = FIRM_KW if self.firm_only else BOLD_KW
-        return self.level * (self.hungry * span_kw if self.level > 0 else 0.7 * self.load_kw)
+        level = 1.0 if self.level > HOLDING_LEVEL else self.level
+        return level * (self.hungry * span_kw if level > 0 else 0.7 * self.load_kw)
 
 
 def test_sound_meters_keep_the_feeder_just_under_its_cap():

@@ -10,6 +10,7 @@ from lowmere.control.step import NO_SIGNAL, Bounds, bounded_kw
 from lowmere.control.tracking import ControlSample, new_states, track
 from lowmere.feedback.interface import FeedbackInputs, RoundChecked
 from lowmere.grid.site import DAY
+from lowmere.protocol.messages import rounded_down
 from tests.live_loop import test_unchecked_load
 from tests.live_loop.test_unchecked_load import (
     BOLD_KW,
@@ -20,16 +21,16 @@ from tests.live_loop.test_unchecked_load import (
     Night,
     with_one_meter_or_two,
 )
-from tests.open_bugs import still_open
 
 
-def charging_after_a_lapse_kw(night):
-    """What batteries that are idle under the present signal charge once it has lapsed."""
-    level = night.live.tick(night.now_s).level
+def charging_after_a_lapse_kw(night, *wanted_under_it_kw):
+    """What batteries charge once the present signal has lapsed. Under it they are idle, unless told."""
+    _, level = rounded_down(0.0, night.live.tick(night.now_s).level)
     # All the batteries as one, at a farm with no load.
     state, battery = new_states(1)[0], BatteryParams(1e4, 1e3, 1.0, 0.0)
     bounds = Bounds(FIRM_KW, BOLD_KW, checked_s=night.now_s - 840)
-    for later_s, wanted_kw, signal in (0, 0.0, level), (60, math.inf, NO_SIGNAL):
+    under_it = [(5 * step, kw, level) for step, kw in enumerate(wanted_under_it_kw or [0.0])]
+    for later_s, wanted_kw, signal in *under_it, (60, math.inf, NO_SIGNAL):
         sample = ControlSample(night.now_s + later_s, 0.0, 0.0, 0.0, 0.0, 0.0)
         track(state, sample, 0.0)
         charging_kw = bounded_kw(state, sample, wanted_kw, bounds, battery, signal)
@@ -66,11 +67,33 @@ def test_so_do_those_that_wait_for_an_allowance(monkeypatch):
     assert 0.9 * CAP_KW + charging_after_a_lapse_kw(night) <= CAP_KW
 
 
-@still_open("the reading is that of batteries that charge on an ordinary night")
 def test_so_do_those_that_start_with_no_fall_in_price(monkeypatch):
     night = idle_night(monkeypatch, 0.9 * CAP_KW, cheap_from=2 * DAY)
     night.run(840)
     assert 0.9 * CAP_KW + charging_after_a_lapse_kw(night) <= CAP_KW
+
+
+@with_one_meter_or_two
+@pytest.mark.parametrize("load_kw", [0.5 * CAP_KW, 0.7 * CAP_KW, 0.9 * CAP_KW])
+def test_they_still_take_the_part_of_the_firm_allowance_that_fits(monkeypatch, load_kw, meters):
+    night = idle_night(monkeypatch, load_kw, meters, cheap_from=2 * DAY)
+    night.run(840)
+    assert 0.98 * CAP_KW < load_kw + charging_after_a_lapse_kw(night) <= CAP_KW
+
+
+@pytest.mark.parametrize("cheap_from", [1, 2 * DAY])
+@pytest.mark.parametrize("idle_steps", [1, 4])
+def test_charging_that_began_after_the_last_signal_ends_with_it(monkeypatch, idle_steps, cheap_from):
+    night = idle_night(monkeypatch, 0.9 * CAP_KW, cheap_from=cheap_from)
+    night.run(840)
+    wanted_kw = [0.0] * idle_steps + [math.inf] * (5 - idle_steps)
+    assert 0.9 * CAP_KW + charging_after_a_lapse_kw(night, *wanted_kw) <= CAP_KW
+
+
+def test_batteries_that_charge_on_an_ordinary_night_keep_the_whole_firm_allowance(monkeypatch):
+    night = idle_night(monkeypatch, USUAL_KW, cheap_from=0)
+    night.run(840)
+    assert charging_after_a_lapse_kw(night, math.inf) == FIRM_KW
 
 
 @with_one_meter_or_two

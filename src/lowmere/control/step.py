@@ -9,9 +9,10 @@ The planner thinks in quarter-hour means, but a milking plant starts in a second
     battery <= max(room(limit), -charged / soon)      and, if it charges, <= limit - load
     battery <= room(share)                            in fallback
     battery <= max(0, import_kw - load)               a fuse knows no means
-    battery <= signal * what it would charge          if the signal is positive
+    battery <= signal * what it would charge          if the signal is positive, and at most HOLDING_LEVEL
     battery <= signal * min(load, battery kW)         if it is not: the feeder asks for discharge
-    battery <= what the last signal left it           once that has lapsed, until a later round is heard
+    battery <= what the last signal left it           once that has lapsed, until a later round is heard;
+               + part * what it would charge          `part` is 0 up to HOLDING_LEVEL, and rises to 1 at 1
     battery >= -load                                  it never discharges into the grid, or below its backup
     room(bound) = bound - load + (bound - mean draw so far) * covered / left
 
@@ -50,6 +51,7 @@ from lowmere.control.tracking import (
 )
 from lowmere.grid.site import INTERVALS_PER_HOUR
 from lowmere.grid.time import INTERVAL_S
+from lowmere.limits.settings import HOLDING_LEVEL
 
 NO_SIGNAL = math.nan
 SOON_S = 15.0  # or twice that if a figure is late, since the making up is then seen late too
@@ -57,6 +59,7 @@ SOON_S = 15.0  # or twice that if a figure is late, since the making up is then 
 RESPONSES = 3.0
 # Of the connection: a smaller excess may be a meter's noise, while the battery charges right up to it.
 METER_NOISE = 0.02
+SHOWN_S = 30.0  # longer than a signal lives, so charging that has lasted this long began before the last one
 LEAST_LEFT_S = 6.0  # a command lasts a few seconds, however little of the interval is left
 # Discharge slows as the charge nears `backup_kwh`, so that a late gauge or a last command can't go below it.
 BACKUP_TAPER_S = 45.0
@@ -149,11 +152,11 @@ def bounded_kw(state, sample, wanted_kw, bounds, battery, signal):  # type: igno
     )
     most_out_kw = max(0.0, min(battery.kw, least_load_kw))
     if not np.isnan(signal):
-        state.withheld_s = state.now_s if signal < 1 else 0.0  # An idle battery may want to charge later.
-        power_kw = min(power_kw, signal * (max(power_kw, 0.0) if signal > 0 else most_out_kw))
-        state.withheld_to_kw = max(power_kw, 0.0)
+        if signal <= HOLDING_LEVEL:
+            power_kw = min(power_kw, signal * (max(power_kw, 0.0) if signal > 0 else most_out_kw))
+        note_signal(state, state.now_s, signal, max(power_kw, 0.0))
     elif bounds.checked_s < state.withheld_s:
-        power_kw = min(power_kw, state.withheld_to_kw)
+        power_kw = min(power_kw, state.withheld_to_kw + state.firm_part * max(power_kw, 0.0))
     taper_s = max(BACKUP_TAPER_S, RESPONSES * state.response_s)
     lasts = max(left, taper_s / INTERVAL_S) if bounds.backup_kwh else 1 - into_s / INTERVAL_S
     lasting_kw = (sample.stored_kwh - bounds.backup_kwh) * battery.efficiency * INTERVALS_PER_HOUR / lasts
@@ -163,6 +166,24 @@ def bounded_kw(state, sample, wanted_kw, bounds, battery, signal):  # type: igno
     if over_kw > most_out_kw and over_kw * STEADY_S > _spare_kw(state, bounds.share_kw) * covered_s:
         most_out_kw = over_kw
     return max(power_kw, -max(0.0, min(most_out_kw, lasting_kw))) + 0.0  # never -0.0
+
+
+@numba.njit(cache=True)
+def note_signal(state, now_s, signal, charging_kw):  # type: ignore[no-untyped-def]
+    """Remember what the battery must keep to if this signal lapses.
+
+    A rise in charging counts once it has lasted SHOWN_S. Until then, the feeder's meters may have shown it to
+    no signal, and its room may have been given to other farms.
+    """
+    state.withheld_s = now_s if signal < 1 else 0.0  # An idle battery may want to charge later.
+    state.firm_part = max(signal - HOLDING_LEVEL, 0.0) / (1 - HOLDING_LEVEL)
+    lasted_s = now_s - state.lasting_since_s
+    if not 0 <= lasted_s < 2 * SHOWN_S:  # It has had no signal lately.
+        state.withheld_to_kw, state.lasting_kw, state.lasting_since_s = charging_kw, charging_kw, now_s
+    elif lasted_s >= SHOWN_S:
+        state.withheld_to_kw, state.lasting_kw, state.lasting_since_s = state.lasting_kw, charging_kw, now_s
+    state.withheld_to_kw = min(state.withheld_to_kw, charging_kw)
+    state.lasting_kw = min(state.lasting_kw, charging_kw)
 
 
 @numba.njit(cache=True, inline="always")

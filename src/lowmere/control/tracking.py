@@ -36,6 +36,9 @@ STATE = np.dtype(
         ("setpoint_kw", "f8"),  # as last commanded
         ("withheld_to_kw", "f8"),  # the charging that the last signal left, if it withheld any
         ("withheld_s", "f8"),  # when it last did; 0 if it withheld none
+        ("firm_part", "f8"),  # of its firm charging, that this signal lets it add to `withheld_to_kw`
+        ("lasting_kw", "f8"),  # the least charging under a signal
+        ("lasting_since_s", "f8"),  # since this time
         ("is_shadow", "i8"),  # if so nothing is commanded, and the setpoint stands for the battery's power
         # The site meter validator's:
         ("largest_kw", "f8"),  # of the figures that were believed, fading
@@ -81,7 +84,7 @@ class IntervalMean(NamedTuple):
 def new_states(count: int) -> Any:
     """An array of `STATE` records that have seen no sample."""
     states = np.zeros(count, STATE)
-    states["now_s"] = states["peak_kw"] = states["largest_s"] = -np.inf
+    states["now_s"] = states["peak_kw"] = states["largest_s"] = states["lasting_since_s"] = -np.inf
     states["wild_since_s"], states["still_kw"] = np.inf, np.nan
     for mean in ("mean", "opening", "ended"):
         states[mean][:, INTERVAL] = -1

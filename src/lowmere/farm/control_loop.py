@@ -52,6 +52,7 @@ class ControlLoop:
         """Take up the readings, the interval in progress and what was withheld, from before a restart."""
         state, withheld = self.battery.control_state, self._withheld_file.load()
         state["withheld_s"], state["withheld_to_kw"] = withheld.at_s, withheld.left_kw
+        state["firm_part"] = withheld.firm_part
         interval, into_s = divmod(self._clock.now_s(), INTERVAL_S)
         if last := await self._writer.last_entry(int(interval)):
             if last.means.interval == interval and last.means.covered_s <= into_s:
@@ -129,8 +130,8 @@ class ControlLoop:
 
     def _withheld(self) -> Withheld:
         state = self.battery.control_state
-        at_s = state["withheld_s"].item()
-        return Withheld(at_s, state["withheld_to_kw"].item()) if at_s else Withheld()
+        at_s, left_kw, part = (state[name].item() for name in ("withheld_s", "withheld_to_kw", "firm_part"))
+        return Withheld(at_s, left_kw, part) if at_s else Withheld()
 
     async def _read(self) -> DeviceSample:
         try:

@@ -22,6 +22,7 @@ class Withheld(Struct, frozen=True):
 
     at_s: float = 0.0
     left_kw: float = 0.0
+    firm_part: float = 0.0  # of its firm charging, that it may add to that
 
 
 UNKNOWN = Withheld(at_s=1e12)  # everything, and later than any round
@@ -42,7 +43,7 @@ class WithheldFile:
         except (OSError, Malformed) as error:
             log.error("no charging until a signal or a later round, as %s is damaged: %s", self._path, error)
             self._saved = UNKNOWN
-        return self._saved if self._saved.left_kw >= 0 else UNKNOWN
+        return self._saved if min(self._saved.left_kw, self._saved.firm_part) >= 0 else UNKNOWN
 
     async def save(self, withheld: Withheld) -> None:
         """Write it, if it has changed or the last write failed."""

@@ -23,11 +23,11 @@ from lowmere.grid.site import DAY, INTERVALS_PER_HOUR
 from lowmere.grid.tariff import caps_kw, steep_falls
 from lowmere.grid.time import INTERVAL_S
 from lowmere.limits import settings
+from lowmere.limits.settings import HOLDING_LEVEL
 
 COVERED = 0.8  # of an interval: with fewer readings its mean is unknown
 METERS_NEEDED = 2  # for the bold allowance, since one meter can't show that it reads low
 KEPT_INTERVALS = 2 * INTERVALS_PER_HOUR
-HOLDING_LEVEL = 1 - 1 / 1024  # withholds next to nothing, but farms keep to what it left them if it lapses
 ALARM_AFTER_S = 60.0  # of a meter's silence, so that a change of owner raises none
 _FAULTS: dict[MeterFault, str] = {
     "silent": "has sent no reading, and is not used",
@@ -224,8 +224,11 @@ class FeederController:
             was_sent, self._sent, self._regulator = self._sent, None, None
             return None if was_sent is None else Broadcast(None)
         level = self._level(now_s, monitor, inputs, float(self.cap_kw[_slot(now_s)]))
-        if self._firm_would_breach(now_s, inputs.correction * monitor.kw, inputs, self.cap_kw):
-            level = min(level, HOLDING_LEVEL)
+        if level > HOLDING_LEVEL:
+            away_kw = self.absences.away(monitor.measured_s).least_kw
+            draw_kw = inputs.correction * monitor.kw + min(away_kw, self._span_kw(inputs, _slot(now_s)))
+            part = self._firm_part(now_s, draw_kw, inputs, self.cap_kw) if level == 1 else 0.0
+            level = HOLDING_LEVEL + part * (1 - HOLDING_LEVEL)
         is_sold = inputs.beyond_firm_kw[[_slot(now_s), _slot(now_s + LOOK_AHEAD_S)]].max() > 0
         if is_sold and level > 0 and not firm_only:
             self._bold_until_s = now_s + LOOK_AHEAD_S
@@ -327,20 +330,20 @@ class FeederController:
             now_s, reading, so_far, cap_kw, span_kw, idle_kw, most_rise_kw, away
         )
 
-    def _firm_would_breach(
-        self, now_s: float, draw_kw: float, inputs: FeedbackInputs, cap_kw: Floats
-    ) -> bool:
-        """Whether the reading shows load that leaves no room for the firm allowance before the next round.
+    def _firm_part(self, now_s: float, draw_kw: float, inputs: FeedbackInputs, cap_kw: Floats) -> float:
+        """The part of the firm allowance that fits on top of this draw, from now until the next round.
 
-        Draw above the usual load may be charging, up to the span. But batteries wait for a steep fall in
-        price, so from such a fall on, all of it counts as load.
+        The draw above the usual load may be load or charging, and a lapse ends neither. If not all fits after
+        a steep fall in price, none is given: until then batteries may be carrying more load than it shows.
         """
-        slot = _slot(now_s)
-        coming = (slot + 1 + np.arange(INTERVALS_PER_HOUR)) % DAY
-        charging_kw = np.where(self._price_falls[coming].cumsum() > 0, 0.0, self._span_kw(inputs, slot))
-        unchecked_kw, firm_kw = draw_kw - charging_kw - inputs.idle_kw[slot], inputs.firm_span_kw[coming]
-        is_over = inputs.idle_kw[coming] + unchecked_kw + firm_kw > cap_kw[coming]
-        return bool((is_over & (unchecked_kw > 0) & (firm_kw > 0)).any())
+        slots = (_slot(now_s) + np.arange(1 + INTERVALS_PER_HOUR)) % DAY
+        extra_kw, error_kw = draw_kw - inputs.idle_kw[slots[0]], settings.METER_ERROR * cap_kw[slots]
+        room_kw = cap_kw[slots] - error_kw - inputs.idle_kw[slots] - extra_kw
+        room_kw, firm_kw = room_kw.clip(0), inputs.firm_span_kw[slots]
+        is_short = (room_kw < firm_kw) & (extra_kw > error_kw)
+        if is_short[1:][self._price_falls[slots[1:]].cumsum() > 0].any():
+            return 0.0
+        return float((room_kw[is_short] / firm_kw[is_short]).min(initial=1.0))
 
     def _span_kw(self, inputs: FeedbackInputs, slot: int) -> float:
         """Of the firm room and the bold, the one that the level scales."""

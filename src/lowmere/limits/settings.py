@@ -114,6 +114,8 @@ PRIOR_HOURS: Final = 0.5  # at the cap: the evidence that a new meter is taken t
 
 # The regulator (feedback/regulator.py, feedback/response_time.py, journal/slow-batteries.md).
 
+# A higher level takes nothing from charging, and says what farms may add if it lapses. The short form's step.
+HOLDING_LEVEL: Final = 1 - 1 / 1024
 MARGIN_PER_S: Final = 0.001  # of the cap, for each second until batteries answer a reading. Tested.
 GAIN: Final = 0.35  # the part of an error that is corrected at each level, while under the cap. Tested.
 FULL_DISCHARGE: Final = 0.6  # of the cap: roughly what level -1 takes off a feeder near its cap. Chosen.

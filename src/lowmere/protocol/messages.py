@@ -9,6 +9,7 @@ from msgspec import Meta, Struct
 from lowmere.grid.site import MAX_RESPONSE_S, RESPONSE_STEP_S, Site
 from lowmere.grid.tariff import RoundInputs
 from lowmere.learning.update import LocalUpdate
+from lowmere.limits.settings import HOLDING_LEVEL
 from lowmere.protocol.codec import Message, Number, decode, encode
 from lowmere.protocol.policy import Policy
 from lowmere.protocol.replica_list import SignedReplicaList as SignedReplicaList
@@ -340,10 +341,14 @@ class ShortSignal(Message, frozen=True, tag="S"):
 
 
 def rounded_down(issued_s: float, level: float | None) -> tuple[float, float | None]:
-    """A time and a level that the short form can hold. A withdrawal keeps its time, so that it is newest."""
+    """A time and a level that the short form can hold. A withdrawal keeps its time, so that it is newest.
+
+    A level over HOLDING_LEVEL is left as it is, since its last step says what farms may add after a lapse.
+    """
     if level is None:
         return issued_s, None
-    return math.floor(issued_s * STEPS_PER_S) / STEPS_PER_S, math.floor(level * LEVEL_STEPS) / LEVEL_STEPS
+    rounded = level if level > HOLDING_LEVEL else math.floor(level * LEVEL_STEPS) / LEVEL_STEPS
+    return math.floor(issued_s * STEPS_PER_S) / STEPS_PER_S, rounded
 
 
 def shortened(signal: Signal) -> Signal | ShortSignal:

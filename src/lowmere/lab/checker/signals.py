@@ -25,6 +25,7 @@ LAPSED_S = 30.0  # from its issue, by when a signal must have stopped steering t
 BINDING_S = 20.0  # and until when it must be obeyed, less the time that the farm's last ping took
 DATING_S = 1200.0  # after its last ping, a farm may wait for another pong before it obeys a signal
 LEASE_S = 3.0
+WHOLE_FROM = 1023 / 1024  # A higher level takes nothing from charging while it is fresh.
 
 
 class Broadcasts:
@@ -142,7 +143,7 @@ def _level_of(signal: Signal | None, outcome: Outcome | None) -> tuple[float, fl
     if not signal or signal.level is None or not outcome:
         return math.nan, math.nan, -math.inf
     is_bound = signal.round == outcome.round and signal.version == outcome.version
-    level = signal.level if is_bound else math.nan
+    level = math.nan if not is_bound else 1.0 if signal.level > WHOLE_FROM else signal.level
     return level, math.nan if signal.firm_only else level, signal.issued_s
 
 

@@ -11,7 +11,7 @@ from typing import NamedTuple
 from lowmere.control.battery_response import BatteryResponse
 from lowmere.control.gauge import Gauge
 from lowmere.control.meter_validator import HUGE_IMPORT, NEGATIVE, SiteRatings, explain
-from lowmere.control.step import IDLE, NO_SIGNAL, Bounds, StepInputs, turn
+from lowmere.control.step import IDLE, NO_SIGNAL, Bounds, StepInputs, note_signal, turn
 from lowmere.control.tracking import IntervalMean, highest_load_kw, interval_means, new_states
 from lowmere.grid.arrays import Floats
 from lowmere.grid.history import MAX_READING_KW, MeterHistory
@@ -105,7 +105,7 @@ class BatteryController:
         outcome, level = self._trust.outcome, self.signal_level(moment)
         if command.troubles and outcome and not math.isnan(level):  # It may not be idle at a lapse.
             at_s = max(moment.now_s, outcome.limit.issued * INTERVAL_S + 1)  # Its clock may be slow.
-            state["withheld_s"], state["withheld_to_kw"] = at_s if level < 1 else 0.0, 0.0
+            note_signal(state, float(at_s), float(level), 0.0)
         return command
 
     def _command(

@@ -12,7 +12,7 @@ from lowmere.control.demand_curve import demand_curve_kw
 from lowmere.control.dispatch import Forecast, above_backup_kwh, day_ahead, has_battery
 from lowmere.control.meter_validator import SiteRatings
 from lowmere.control.planner import BatteryParams, Plan, PlanInputs, Targets, targets_at
-from lowmere.control.step import NO_SIGNAL, Bounds, StepInputs, turn
+from lowmere.control.step import NO_SIGNAL, Bounds, StepInputs, note_signal, turn
 from lowmere.control.tracking import new_states
 from lowmere.grid.arrays import Floats, pack, slots_from, unpack
 from lowmere.grid.history import MeterHistory, Week
@@ -269,3 +269,4 @@ def warm_up() -> None:
     warm_up_proofs()
     inputs = step_inputs(farm, now, ActiveLimits(STARTING_POLICY, limit, outlook, False))
     turn(new_states(1)[0], (0.0, 0.0), (0.0,) * 4, SiteRatings.of(farm.site), inputs, NO_SIGNAL, False)
+    note_signal(new_states(1)[0], 0.0, 1.0, 0.0)
