@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 from lowmere.feedback.controller import Broadcast
+from lowmere.feedback.returns import STEADY_S
 from lowmere.grid.site import Battery, Feeder, Site
 from lowmere.protocol.signal import LIFE_S
 from tests.live_loop.test_unchecked_load import BOLD_KW, BOTH, CAP_KW, LOAD_KW, Night
@@ -172,7 +173,6 @@ def test_batteries_that_stopped_while_their_farms_seemed_connected_start_under_t
     assert np.max(coop.run(60)) < CAP_KW
 
 
-@still_open("a second meter that comes and goes")
 def test_a_second_meter_that_comes_and_goes_costs_little_more_than_a_dead_one(monkeypatch):
     monkeypatch.setattr("tests.live_loop.test_unchecked_load.LOAD_KW", load_kw := 330.0)
 
@@ -186,3 +186,46 @@ def test_a_second_meter_that_comes_and_goes_costs_little_more_than_a_dead_one(mo
         return np.mean(draws_kw[20:]) - load_kw
 
     assert charging_kw(every=4) > 0.8 * charging_kw(every=1000)
+
+
+def come_and_go(night, there_s, gone_s, times):
+    for _ in range(times):
+        night.meters = BOTH[:1]
+        night.run(gone_s)
+        night.meters = BOTH
+        night.run(there_s)
+    return night.live.status(night.now_s)
+
+
+def test_it_is_named_and_counts_again_once_it_has_stayed():
+    night = Night(BOTH)
+    night.run(100)
+    status = come_and_go(night, 5, 15, times=20)
+    assert status.firm_only and "second keeps dropping out" in status.alarms[0].text
+    night.run(int(STEADY_S))
+    status = night.live.status(night.now_s)
+    assert not status.firm_only and not status.alarms
+
+
+def test_a_meter_that_drops_out_only_now_and_then_counts_as_soon_as_it_is_back():
+    night = Night(BOTH)
+    night.run(100)
+    for _ in range(3):
+        assert not come_and_go(night, 5, 20, times=1).firm_only
+        night.run(int(STEADY_S))
+
+
+def test_so_do_meters_that_drop_out_together():
+    night = Night(BOTH)
+    for _ in range(3):
+        night.run(30)
+        assert not night.live.status(night.now_s).firm_only
+        night.run(20, is_silent=True)
+
+
+def test_the_signal_still_goes_by_a_meter_that_comes_and_goes_if_it_reads_the_higher():
+    night = Night(BOTH)
+    night.run(100)
+    come_and_go(night, 5, 15, times=3)
+    night.live.read(night.now_s + 1, "second", night.now_s + 1, 1.2 * CAP_KW)
+    assert night.live.status(night.now_s + 1).draw_kw == 1.2 * CAP_KW

@@ -17,6 +17,7 @@ from lowmere.feedback.interface import CapsInForce, FeedbackInputs, Metering, Ro
 from lowmere.feedback.meter_monitor import BY_COMPARISON, IMPOSSIBLE, FeederMeterMonitor, MeterFault
 from lowmere.feedback.regulator import PERIOD_S, Regulator, margin
 from lowmere.feedback.response_time import ResponseTimes
+from lowmere.feedback.returns import STEADY_S, Returns
 from lowmere.feedback.span_guard import LOOK_AHEAD_S, SpanGuard
 from lowmere.grid.arrays import Floats
 from lowmere.grid.site import DAY, INTERVALS_PER_HOUR
@@ -96,6 +97,7 @@ class FeederController:
 
     def __init__(self) -> None:
         self.responses, self.absences = ResponseTimes(), Absences()
+        self._returns = Returns()
         self._usual_cap_kw = 0.0
         self._firm_only = True  # as of the last tick
         self._first_read_s = math.inf  # since the last time that no meter reported
@@ -208,7 +210,8 @@ class FeederController:
         self._began_s, self._looked_s, self._known_s = min(self._began_s, now_s), now_s, now_s
         self._sound_s |= {name: now_s for name, each in self._monitors.items() if not each.fault(now_s)}
         reporting = self._reporting(now_s)
-        firm_only = len(reporting) < METERS_NEEDED
+        self._returns.note(now_s, {name for name, each in self._monitors.items() if each in reporting})
+        firm_only = self._has_too_few_meters(now_s)
         self._read_s = max(self._read_s, self._began_s) if firm_only else now_s
         self._first_read_s = min(self._first_read_s, now_s) if reporting else math.inf
         # Meters never start at the same instant, and the last owner's signal is still in force meanwhile.
@@ -259,8 +262,7 @@ class FeederController:
         """The feeder's draw, the signal and the meters' faults, as of `now_s`."""
         now, inputs = int(now_s // INTERVAL_S), self._inputs
         faults = {name: each.fault(now_s) for name, each in self._monitors.items()}
-        reporting = self._reporting(now_s)
-        monitor = self._highest(reporting)
+        monitor = self._highest(self._reporting(now_s))
         firm_kw, bold_kw = inputs.room_kw(now % DAY) if inputs else (None, None)
         return LiveStatus(
             draw_kw=monitor.kw if monitor else None,
@@ -274,7 +276,7 @@ class FeederController:
             is_doubted=bool(monitor and inputs and not inputs.is_trusted),
             firm_room_kw=firm_kw,
             bold_room_kw=bold_kw,
-            firm_only=len(reporting) < METERS_NEEDED,
+            firm_only=self._has_too_few_meters(now_s),
             over_cap_s=max(self._looked_s - self._under_cap_s, 0.0),
             response_s=self.responses.allowed_s,
             notices=self.responses.notices(),
@@ -293,10 +295,20 @@ class FeederController:
             if (fault := monitor.fault(now_s)) and now_s - self._sound_s[meter_id] >= ALARM_AFTER_S:
                 kind = AlarmKind.METERS_DIFFER if fault in BY_COMPARISON else AlarmKind.METER_FAULT
                 found.append(Alarm(kind, f"the feeder meter {meter_id} {_FAULTS[fault]}"))
+            elif now_s - self._returns.unsteady_s.get(meter_id, now_s) >= STEADY_S + ALARM_AFTER_S:
+                text = (
+                    f"the feeder meter {meter_id} keeps dropping out, so it does not count as a second meter"
+                )
+                found.append(Alarm(AlarmKind.METER_FAULT, text))
         return tuple(found)
 
     def _reporting(self, now_s: float) -> list[FeederMeterMonitor]:
         return [each for each in self._monitors.values() if each.is_reporting(now_s)]
+
+    def _has_too_few_meters(self, now_s: float) -> bool:
+        """Whether the bold allowance must be withheld. A meter that comes and goes is still steered by."""
+        steady = (each for name, each in self._monitors.items() if name not in self._returns.unsteady_s)
+        return sum(each.is_reporting(now_s) for each in steady) < METERS_NEEDED
 
     def _level(
         self, now_s: float, monitor: FeederMeterMonitor, inputs: FeedbackInputs, cap_kw: float
