@@ -309,6 +309,63 @@ async def test_a_hold_that_is_not_known_withholds_everything_but_ends_like_any_o
     assert rig.battery_kw == pytest.approx(FIRM_KW, abs=0.1)
 
 
+async def boot_with_no_record_of_round_2(rig: Rig, is_metered: bool) -> None:
+    """That round sold nothing, as with one meter. So the farm needs no bids to use its firm limit."""
+    last = rig.program.round_client.machine.outcome
+    policy = replace(last.policy, allowances=replace(last.policy.allowances, headroom=flat(0.2) * is_metered))
+    for path in Path(rig.config.data_dir).iterdir():
+        if not path.name.startswith("logbook"):
+            path.unlink()
+    await rig.boot()
+    rig.open(2)
+    rig.program.round_client.hear(
+        sign(replace(last, policy=policy, limit=replace(last.limit, cleared=b"")), KEY)
+    )
+    await rig.run(30)
+
+
+@pytest.mark.parametrize("ended_by", ["a signal", "a later round"])
+async def test_a_farm_that_has_lost_its_disk_does_not_release_what_the_signal_withheld(rig, ended_by):
+    hear(rig, signed(rig, 0.05))
+    await rig.run(60)
+    await boot_with_no_record_of_round_2(rig, is_metered=True)
+    assert rig.battery_kw == 0
+    if ended_by == "a signal":
+        hear(rig, signed(rig))
+        await rig.run(60)
+    else:
+        await hear_round_3(rig)
+    assert rig.battery_kw == pytest.approx(FIRM_KW, abs=0.1)
+
+
+async def test_with_no_feeder_meter_it_has_no_hold_to_lose(rig):
+    await boot_with_no_record_of_round_2(rig, is_metered=False)
+    assert rig.battery_kw == pytest.approx(FIRM_KW, abs=0.1)
+
+
+@pytest.mark.parametrize(
+    ("level", "told"),
+    [
+        (0.0, "0.0 kW until"),
+        (0.05, "2.0 kW until"),
+        (leaving(0.4), "kW and 40% of its firm charging"),
+        (1.0, ""),
+    ],
+)
+async def test_the_status_tells_of_a_hold_for_as_long_as_it_binds(rig, level, told):
+    async def text():
+        live = await rig.program.describe()
+        return account_text(FarmSummary("dairy", "feeder", "running", False, [], live, None, [], []))
+
+    hear(rig, signed(rig, level))
+    await rig.run(15)
+    assert "held to" not in await text()
+    await rig.run(45)
+    assert told in await text() and ("charging is held to" in await text()) == bool(told)
+    await hear_round_3(rig)
+    assert "held to" not in await text()
+
+
 async def test_a_power_cut_just_into_a_round_keeps_the_hold_through_that_rounds_outcome(rig):
     await rig.run(3570)
     hear(rig, signed(rig, 0.05))

@@ -110,6 +110,7 @@ class FarmApp:
             stored_kwh=sample.stored_kwh if command.is_tracked else None,
             ceiling_kw=None if ceiling_kw is None else _finite(ceiling_kw),
             limit=limit,
+            hold=loop.hold,
             plan=self._plan(),
         )
 

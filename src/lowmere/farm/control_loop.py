@@ -46,6 +46,7 @@ class ControlLoop:
         self._round_client, self._driver, self._writer = controller, driver, writer
         self._withheld_file, self._gauge_file = withheld_file, gauge_file
         self._clock, self._shadow, self._commanded_s = clock, shadow, clock.uptime_s()
+        self._has_heard_outcome = False  # since it started
         self._history_loaded_for: tuple[int, int] | None = None  # the interval, and the database's mtime
 
     async def resume(self) -> None:
@@ -104,6 +105,7 @@ class ControlLoop:
         """One pass of the loop: read a sample, decide, record the interval's means, and send the command."""
         sample = await self._read()
         await self._round_client.await_due_signal()
+        self._hold_if_unrecorded()
         self.sample = sample = self._as_if_commanded(sample) if self._shadow else sample
         self.command = command = self._round_client.turn(sample, self._round_client.open_wait_s)
         is_confirmed = self._round_client.is_clock_confirmed
@@ -119,6 +121,18 @@ class ControlLoop:
         self.troubles, self.turned_s = troubles, self._clock.uptime_s()
         await self._keep_withheld(is_confirmed)
 
+    def _hold_if_unrecorded(self) -> None:
+        """Withhold everything if its first outcome is of a metered round that it has no record of.
+
+        Its disk was lost or is old, or it was off. So it can't know what that round's signals have withheld.
+        """
+        trust = self._round_client.machine.trust
+        if self._has_heard_outcome or trust.rebooted or not (outcome := trust.outcome):
+            return
+        self._has_heard_outcome = True
+        if outcome.policy.allowances.headroom and outcome.round not in trust.saved.bids:
+            self.battery.note_while_idle(self._round_client.moment(), outcome, 0.0)
+
     async def _keep_withheld(self, is_clock_confirmed: bool) -> None:
         state, moment = self.battery.control_state, self._round_client.moment()
         if is_clock_confirmed:  # Only then is a hold surely from the future, where no round would end it.
@@ -127,6 +141,13 @@ class ControlLoop:
             await self._withheld_file.save(self._withheld())
         else:
             await self._withheld_file.save_while_live(self._withheld(), moment.now_s)
+
+    @property
+    def hold(self) -> Withheld | None:
+        """What a lapsed signal is holding the battery to; None if nothing is."""
+        withheld, bounds = self._withheld(), self.command.bounds
+        has_lapsed = math.isnan(self.battery.signal_level(self._round_client.moment()))
+        return withheld if has_lapsed and bounds and bounds.checked_s < withheld.at_s else None
 
     def _withheld(self) -> Withheld:
         state = self.battery.control_state

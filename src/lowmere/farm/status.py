@@ -14,6 +14,7 @@ from typing import Literal
 from msgspec import Struct
 
 from lowmere.errors import UserError
+from lowmere.farm.withheld import Withheld
 from lowmere.protocol.codec import Malformed, decode_json, encode_json
 
 log = logging.getLogger(__name__)
@@ -62,6 +63,7 @@ class RunningStatus(Struct, frozen=True):
     limit: ImportLimit
     plan: list[PlannedStep]
     within_kw: float | None = None  # in fallback: the share, as any temporary cap scales it
+    hold: Withheld | None = None  # that a lapsed signal has left
 
 
 def claim(folder: Path) -> int:

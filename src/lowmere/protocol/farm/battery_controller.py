@@ -23,6 +23,7 @@ from lowmere.protocol.farm import local
 from lowmere.protocol.farm.active_limits import LimitSelector
 from lowmere.protocol.farm.state import Clocks, SiteReading
 from lowmere.protocol.farm.trust import Trust
+from lowmere.protocol.outcome import Outcome
 from lowmere.protocol.signal import SignalReceiver
 
 REPLAN_AFTER = 0.02  # of the battery's kW: a change in the interval's mean load that calls for a new plan
@@ -101,12 +102,16 @@ class BatteryController:
         self, moment: Clocks, sample: DeviceSample, open_wait_s: float = 0.0, clock_trouble: str = ""
     ) -> BatteryCommand:
         """The setpoint until the next sample. `open_wait_s` is as for `LimitSelector.active_limits`."""
-        command, state = self._command(moment, sample, open_wait_s, clock_trouble), self.control_state
+        command = self._command(moment, sample, open_wait_s, clock_trouble)
         outcome, level = self._trust.outcome, self.signal_level(moment)
         if command.troubles and outcome and not math.isnan(level):  # It may not be idle at a lapse.
-            at_s = max(moment.now_s, outcome.limit.issued * INTERVAL_S + 1)  # Its clock may be slow.
-            note_signal(state, float(at_s), float(level), 0.0)
+            self.note_while_idle(moment, outcome, level)
         return command
+
+    def note_while_idle(self, moment: Clocks, outcome: Outcome, level: float) -> None:
+        """Set the hold that a signal of this level, for this outcome, leaves an idle battery."""
+        at_s = max(moment.now_s, outcome.limit.issued * INTERVAL_S + 1)  # Its clock may be slow.
+        note_signal(self.control_state, float(at_s), float(level), 0.0)
 
     def _command(
         self, moment: Clocks, sample: DeviceSample, open_wait_s: float, clock_trouble: str
