@@ -29,9 +29,21 @@ No format changed.
 
 ## Still open
 
-The level still rises when batteries stop for a reason that the owner can't see: a device fails, or a computer dies and its connection has yet to time out.
-A new owner does not know which farms had stopped before it took over, and keeps their room for only 30 s.
-Nor is room kept for the end of a discharge, as when a farm on its firm limit has given back what it charged. If many start again together, the draw is over the cap until the next signal is obeyed.
+Room has since been kept [through a change of owner](stopped-through-a-change-of-owner.md), and for [batteries that report a fault](batteries-that-report-a-fault.md).
+The level still rises when batteries stop and the owner has not heard: devices fail for under a minute, computers die and their connections have yet to time out,
+or farms stop between two owners. Nor is room kept for the end of a discharge, as when a farm on its firm limit has given back what it charged.
+If many start again together, the draw is over the cap until the next signal is obeyed.
 
-Neither of two remedies was built. Farms' fault flags come 20 s late, by when the level has risen. Room for all that absent batteries could discharge would be kept at any level, so the others would have to discharge for it.
-The test is the last in `tests/live_loop/test_farms_that_return.py`.
+The readings are those of batteries that have filled, or of load that has gone, so a loop that uses that room must at last give it away. Two remedies were tried in
+the test's model, where two thirds of the batteries stop and then start together.
+
+| remedy | stopped for | peak, of the cap |
+|---|---|---|
+| none | 60 s | 124% |
+| the level releases at most 1 kW more at each step, so it takes over 20 minutes to fill the feeder from 0 | 60 s, 300 s | 99%, 105% |
+| at most 5 kW more | 60 s, 300 s | 105%, 131% |
+| batteries that had stopped start over 1, 2 or 5 minutes | 60 s | 104%, 101%, 100.3% |
+
+The slow start is what is left to try, and was not built. It would have to follow every boot and every doubted sample, and its cost on spiky farms has not been measured.
+Room for all that absent batteries could discharge would be kept at any level, so the others would have to discharge for it.
+The test is `test_batteries_that_stopped_while_their_farms_seemed_connected…` in `tests/live_loop/test_farms_that_return.py`.

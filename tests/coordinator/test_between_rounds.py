@@ -12,7 +12,7 @@ from lowmere.grid.site import DAY
 from lowmere.grid.time import OPEN_WAIT_S
 from lowmere.protocol.codec import encode
 from lowmere.protocol.farm.machine import Clocks, SiteReading
-from lowmere.protocol.messages import NewRoundInputs, Open, Signal
+from lowmere.protocol.messages import HealthReport, NewRoundInputs, Open, Signal
 from lowmere.protocol.overrides import Overrides
 from lowmere.protocol.settings import Prices, TemporaryCap
 from lowmere.store import layout
@@ -155,3 +155,24 @@ async def test_the_level_does_not_rise_into_the_room_of_farms_that_have_stopped(
         scene.join(site_id)
     await scene.meter(90)
     assert scene.farms[ONE].signals()[-1].level == 1 > level
+
+
+@in_virtual_time
+async def test_nor_does_a_new_owners(scene):  # noqa: F811
+    await scene.meter(5)
+    for site_id in [site_id for site_id in scene.farms if site_id != ONE]:
+        scene.farms.pop(site_id).close()
+    await scene.meter(60)
+    await change_owner(scene)
+    await scene.meter(300)
+    level = scene.farms[ONE].signals()[-1].level
+    assert level < 1 and 0 < level * shown(scene).bold_room_kw < 0.1 * CAP_KW
+
+
+@in_virtual_time
+async def test_nor_into_the_room_of_batteries_that_are_reported_to_have_stopped(scene):  # noqa: F811
+    for farm in scene.farms.values():
+        farm.inbox.put_nowait(HealthReport("0.3.0", ("battery",)))
+    await scene.meter(300)
+    level = scene.farms[ONE].signals()[-1].level
+    assert level < 1 and 0 < level * shown(scene).bold_room_kw < 0.1 * CAP_KW

@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from lowmere.farm.health import CLEARED_AFTER_S, RAISED_AFTER_S
 from lowmere.feedback.controller import Broadcast
 from lowmere.feedback.returns import STEADY_S
 from lowmere.grid.site import Battery, Feeder, Site
@@ -42,7 +43,8 @@ def take_over(coop):
     last = coop.live.status(coop.now_s)
     allowed_kw = coop.allowed_kw
     coop.change_owner()
-    coop.live.resume(coop.now_s + LIFE_S, Broadcast(last.level), (last.firm_room_kw, last.bold_room_kw))
+    room_kw = last.firm_room_kw, last.bold_room_kw
+    coop.live.resume(coop.now_s + LIFE_S, Broadcast(last.level), room_kw, away_kw=last.away_kw)
     assert coop.allowed_kw == allowed_kw
 
 
@@ -95,6 +97,53 @@ def test_no_room_is_kept_for_farms_that_have_missed_a_whole_round():
     coop.decide(1.0)
     assert coop.run(200).max() < 0.9 * CAP_KW
     coop.decide(1.0)
+    coop.fills_the_feeder_without_passing_the_cap()
+
+
+@pytest.mark.parametrize("owners", [1, 3])
+@pytest.mark.parametrize("stopped", [2, 8, 12])
+def test_room_is_kept_for_farms_that_stay_stopped_through_changes_of_owner(stopped, owners):
+    coop = Coop()
+    coop.run(200)
+    coop.stop(range(stopped))
+    coop.run(5)
+    for _ in range(owners):
+        take_over(coop)
+        coop.run(120)
+    coop.stop(())
+    coop.fills_the_feeder_without_passing_the_cap()
+
+
+def test_a_new_owner_gives_that_room_up_after_a_whole_round_too():
+    coop = Coop()
+    coop.run(200)
+    coop.stop(range(4))
+    coop.run(60)
+    take_over(coop)
+    coop.decide(1.0)
+    assert coop.run(200).max() < 0.9 * CAP_KW
+    coop.decide(1.0)
+    coop.fills_the_feeder_without_passing_the_cap()
+
+
+@pytest.mark.parametrize("fault", ["battery", "meter"])
+def test_room_is_made_for_batteries_whose_farms_report_that_they_have_stopped(fault):
+    coop = Coop()
+    coop.run(200)
+    for charging_part, faults in (1 / 3, [fault]), (1.0, []):
+        coop.charging_part = charging_part
+        assert coop.run(int(RAISED_AFTER_S if faults else CLEARED_AFTER_S)).max() < CAP_KW
+        for site in coop.sites[:8]:
+            coop.live.absences.report(site.site_id, faults)
+        assert coop.run(60).max() < CAP_KW
+    coop.fills_the_feeder_without_passing_the_cap()
+
+
+def test_a_fault_that_stops_no_battery_takes_no_room():
+    coop = Coop()
+    coop.run(200)
+    for site in coop.sites:
+        coop.live.absences.report(site.site_id, ["logbook"])
     coop.fills_the_feeder_without_passing_the_cap()
 
 
@@ -163,7 +212,7 @@ def test_so_do_farms_that_were_giving_back_when_a_second_meter_returned():
     start_charging(coop)
 
 
-@still_open("Batteries stop, or give back, for a reason that the owner can't see")
+@still_open("Batteries stop, or give back, for a reason that the owner has not heard of")
 def test_batteries_that_stopped_while_their_farms_seemed_connected_start_under_the_cap():
     coop = Coop()
     coop.run(200)

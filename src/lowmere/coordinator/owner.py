@@ -176,6 +176,7 @@ class Owner:
                     case HealthReport():
                         self.new_reports[site_id] = message
                         self.feedback.responses.report(site_id, message.response_s)
+                        self.feedback.absences.report(site_id, message.faults)
                         continue
                     case Rejected():
                         machine.reject(site_id, message)

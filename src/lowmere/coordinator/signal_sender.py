@@ -66,13 +66,14 @@ class _LastSignal(Struct, frozen=True):
 
 async def read_last_signal(
     client: Client, feeder_id: str, deadline_s: float
-) -> tuple[float, Broadcast, tuple[float, float], bool]:
+) -> tuple[float, Broadcast, tuple[float, float], bool, float]:
     """The last owner's last recorded signal, as `FeederController.resume` takes it."""
     if not (record := await read_record(client, FeederKeys(feeder_id).live, _LastSignal, deadline_s)):
-        return -math.inf, Broadcast(None), (0.0, 0.0), False
+        return -math.inf, Broadcast(None), (0.0, 0.0), False, 0.0
     status = record.status
     room_kw = status.firm_room_kw or 0.0, status.bold_room_kw or 0.0
-    return record.now_s + LIFE_S, Broadcast(status.level, status.firm_only), room_kw, status.on_fallback
+    sent = Broadcast(status.level, status.firm_only)
+    return record.now_s + LIFE_S, sent, room_kw, status.on_fallback, status.away_kw
 
 
 class SignalSender:

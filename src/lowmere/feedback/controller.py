@@ -70,6 +70,7 @@ class LiveStatus(Struct, frozen=True):
     response_s: float = 0.0  # that the signal allows for batteries to answer it
     notices: tuple[Alarm, ...] = ()  # about the batteries
     on_fallback: bool = False  # Farms may have only fallback's allowance, so the level may be far too high.
+    away_kw: float = 0.0  # of the batteries at farms that have left, and for which room is kept
 
 
 class MeasuredInterval(NamedTuple):
@@ -150,12 +151,18 @@ class FeederController:
         self._all_start = True
 
     def resume(
-        self, expires_s: float, sent: Broadcast, room_kw: tuple[float, float], on_fallback: bool = False
+        self,
+        expires_s: float,
+        sent: Broadcast,
+        room_kw: tuple[float, float],
+        on_fallback: bool = False,
+        away_kw: float = 0.0,
     ) -> None:
         """Take the last owner's signal, which farms hold until `expires_s`. Call it before the first tick.
 
-        `room_kw` is the firm and the bold room that it was made for, and `on_fallback` as in its status.
+        `room_kw` is the firm and the bold room that it was made for. The rest is as in its status.
         """
+        self.absences.inherit(away_kw)
         self._was_on_fallback, self._was_firm_only = on_fallback, sent.firm_only
         self._bold_until_s = max(expires_s, 0.0)  # Its earlier signals are not known.
         self._resumed = expires_s, sent, room_kw[0 if sent.firm_only else 1]
@@ -281,6 +288,7 @@ class FeederController:
             response_s=self.responses.allowed_s,
             notices=self.responses.notices(),
             on_fallback=self._was_on_fallback,
+            away_kw=self.absences.expected_kw,
         )
 
     def alarms(self, now_s: float) -> tuple[Alarm, ...]:

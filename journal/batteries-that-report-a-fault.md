@@ -1,0 +1,18 @@
+# The level rose into the room of batteries that had reported a fault
+
+**How it showed.** Found by its author while [keeping room for farms that restart](farms-that-restart-under-a-signal.md). In a model, two thirds of the batteries stopped for a minute while
+their farms stayed connected. When they started again the draw was 124% of the cap (SIG-4).
+
+**Cause.** The live loop knew only who was connected, though farms report the faults that idle their batteries.
+
+**Fix.** A farm that reports such a fault counts as away (`feedback/absences.py`). The report comes 20 s late, by when the level has risen, so the level is cut again.
+
+| the fault lasts | 10 s | 20 s | 30 s | 40 s | 60 s or more |
+|---|---|---|---|---|---|
+| peak in the model, of the cap | 112% | 122% | 108% | 102% | under 99% |
+
+Shorter faults are [still open](farms-that-restart-under-a-signal.md#still-open).
+
+**Cost.** The level's part of such a battery's kW lies unused for up to two rounds, and again after a change of owner. A farm that lies costs no more than one that leaves. No format changed.
+
+**Tests.** `test_room_is_made_for_batteries…` in `tests/live_loop/test_farms_that_return.py`, and `test_nor_into_the_room…` in `tests/coordinator/test_between_rounds.py`.
