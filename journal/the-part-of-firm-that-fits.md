@@ -19,6 +19,8 @@ under 1, and keep to what they were charging, which is the safe side. An owner o
 
 **Cost.** Such a signal is 16 bytes longer. Signals are also sent in more hours, and farms [write the hold](a-power-cut-under-a-signal.md) in more quarter-hours.
 A farm that is cut off then keeps to its part until it is back.
+With this fix and the one for [discharge before cheap power](discharge-before-cheap-power.md), a study of 30 measured homes with meters saved 0.853 of the optimum, against 0.852 before.
+With many of them cut off for days it saved 0.662, against 0.656. Each is one run, with no breach, and both differences are within the sum's noise.
 
 **Tests.** `test_so_do_those_that_start_with_no_fall_in_price` and those after it in `tests/live_loop/test_lost_at_rest.py`, and
 `test_a_farm_that_was_idle_takes_the_part…` in `tests/farm/test_signal.py`. The batteries in `tests/live_loop/test_bad_meters.py` now take such a level for 1, as real ones do.
