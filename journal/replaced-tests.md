@@ -468,3 +468,8 @@ The new one has only the rise. It can fail: with that rise reserved in full, the
 A fix to the check drew the noise afresh, and the highest sum was 798.7 kW of 800: `verify` was right, and the test was wrong.
 
 The same plant must still break the first claim. A second, of 8%, must break both.
+
+## An outside reproduction that the sum's format made stale
+
+The one for a farm whose full disk keeps it from answering a check builds its `Check` with no `sum_format`. A farm now takes that for an older owner's check and ignores it, so it never tries to save.
+With `sum_format=2` and no other change, it passes. The project's own test of that bug, in `tests/farm/test_doubts.py`, gives the format.

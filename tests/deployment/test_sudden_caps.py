@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import time
 
 import pytest
 from msgspec.structs import replace
@@ -10,13 +11,16 @@ from lowmere.admin.api.caps import NewTemporaryCap, add_cap, cancel_cap, list_ca
 from lowmere.admin.api.farms import NewCap, set_nominal_cap
 from lowmere.admin.api.overrides import FeederSelection, store_orders
 from lowmere.admin.api.routes import RequestContext
+from lowmere.coordinator.heartbeat import Heartbeat
+from lowmere.coordinator.placement import WorkerId
 from lowmere.lab.cluster.clock import SimulatedClock
 from lowmere.protocol.codec import encode
+from lowmere.protocol.settings import TemporaryCap
 from lowmere.store import layout
 from lowmere.store.audit import AuditKind
 from lowmere.store.backup import Backup, read_store
 from lowmere.store.catalogue import Bootstrap, found
-from lowmere.store.client import Get
+from lowmere.store.client import Get, value_of
 from lowmere.store.feeder_log import Tip, overrides_in
 from lowmere.store.restore import restore
 from tests.deployment.coop import FEEDER
@@ -50,6 +54,26 @@ async def test_a_cap_sends_farms_to_their_shares_through_a_round_that_was_opened
         done = await add_cap(call, "feeder", NewTemporaryCap(500))
     assert (await orders_of(call.client)).falls_back_through(10) == 10
     assert "until round 11" in done.message
+
+
+async def caps_of(call):
+    return value_of(*await call.client.read(Get(KEYS.caps)), tuple[TemporaryCap, ...], ())
+
+
+async def test_a_replica_that_is_ahead_drops_no_cap_that_the_owner_still_has_in_force():
+    call, now = await founded(), int(NOW_S // 900)
+    ending = TemporaryCap(now - 4, now, 700, announced=0)
+    call.client.put(KEYS.caps, encode([ending, TemporaryCap(now + 8, now + 12, 600, announced=0)]))
+    await cancel_cap(call, "feeder", (await list_caps(call, "feeder"))[0].id)
+    assert await caps_of(call) == (ending,)
+
+
+@pytest.mark.parametrize(("lag_s", "early"), [(0, 0), (30, 0), (100, 1), (3600, 0)])
+async def test_a_cap_from_now_is_in_force_at_an_owner_whose_clock_lags(lag_s, early):
+    call = await founded()
+    call.client.put(f"{layout.WORKERS}b/0", encode(Heartbeat(WorkerId("b", 0, "", ""), time.time() - lag_s)))
+    await add_cap(call, "feeder", NewTemporaryCap(500))
+    assert [cap.start for cap in await caps_of(call)] == [NOW_S // 900 - early]
 
 
 async def test_a_restored_cap_sends_farms_to_their_shares_wherever_the_restore_is_killed(monkeypatch):

@@ -9,11 +9,13 @@ from msgspec.structs import replace
 from pytest import approx
 
 from lowmere.cli.farm_text import _now
+from lowmere.client.connection import Connection
 from lowmere.farm import control_loop
 from lowmere.farm import database as logbook
+from lowmere.farm.buffered_writer import BufferedWriter
 from lowmere.farm.summary import summarise_farm
 from lowmere.limits import settings
-from lowmere.protocol.messages import FallBack, SiteConfig
+from lowmere.protocol.messages import Ack, FallBack, Ping, SiteConfig
 from tests.farm.rig import CEILING_KW, CHEAP_FIRST, NOW, SITE, USUAL_KW, Rig
 
 
@@ -234,6 +236,38 @@ async def test_it_runs_on_without_its_logbook_and_catches_up_later(rig, fault, m
     await rig.program.loop.recall()
     assert not await troubles(rig)
     assert rig.logbook.readings(NOW, NOW + 1) == {NOW: approx((USUAL_KW, 0))}
+
+
+@pytest.mark.parametrize("fault", [locked, damaged])
+@pytest.mark.parametrize("is_killed", [False, True])
+async def test_a_message_that_left_meanwhile_is_listed_once(rig, fault, is_killed, monkeypatch):
+    writer = BufferedWriter(rig.logbook, rig)
+    await writer.note_sent("host:1", Ack(1, 1))
+    with fault(rig, monkeypatch):
+        rig.time_s += 1
+        await writer.note_sent("host:1", Ack(2, 2))
+    writer = BufferedWriter(rig.logbook, rig) if is_killed else writer
+    rig.time_s += 1
+    await writer.note_sent("host:1", Ack(3, 3))
+    assert [each.contents["round"] for each in rig.logbook.messages(None)] == [1, 2, 3]
+    assert [(each.kind, each.messages) for each in rig.logbook.totals()] == [("Ack", 3)]
+
+
+async def test_only_a_ping_leaves_a_farm_whose_disk_takes_no_write(rig, monkeypatch):
+    left = []
+
+    async def send(message):
+        left.append(message)
+
+    (rig.logbook.path.parent / "sent-aside").touch()  # So nothing can be written in it.
+    dial = BufferedWriter(rig.logbook, rig).recording(
+        lambda _: contextlib.nullcontext(Connection(send, None))
+    )
+    with damaged(rig, monkeypatch):
+        async with dial("host:1") as wire:
+            await wire.send(Ack(1, 1))
+            await wire.send(Ping())
+    assert left == [Ping()]
 
 
 async def test_an_import_is_picked_up_while_it_runs(tmp_path):

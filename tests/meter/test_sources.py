@@ -227,6 +227,8 @@ def steady(kw, step_kw=1.0, age_s=0.1, count=15):
         (steady(0, 0), 30_000, ["0 times", "stuck"]),
         (steady(30_000, age_s=40), None, ["40 s old"]),
         (steady(30_000, count=5), None, ["No reading came for 11 s (it is silent)"]),
+        (steady(30_000, 0)[::4], None, ["stuck"]),
+        ([Observed(30_000 + each, 0.1, each) for each in (0.3, 5.31, 11.32)], None, []),
         ([], None, ["No reading in 15 s: it is silent"]),
     ],
 )

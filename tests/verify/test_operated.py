@@ -124,6 +124,11 @@ def test_claims_that_rest_on_a_changed_cap_or_roster_are_named_and_not_judged(tm
     )
 
 
+def test_a_farm_that_is_revoked_or_removed_is_not_waited_for(tmp_path):
+    run = operated(tmp_path, 5, {1: "farms revoke {farm}", 3: "farms remove {farm}"})
+    assert not [note for note in run.manifest["notes"] if "did not" in note]
+
+
 def test_a_change_excuses_no_breach_before_it_and_an_added_cap_none_after_it(tmp_path):
     commands = {0: "caps add {feeder} {kw}", 2: "farms change {farm} --wear-per-kwh 0.031"}
     run = operated_with(NO_CEILING, tmp_path, 3, commands)

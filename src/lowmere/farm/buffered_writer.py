@@ -54,12 +54,24 @@ class BufferedWriter:
         if len(self._entries) > MOST_UNWRITTEN:
             del self._entries[next(iter(self._entries))]
 
-    async def note_sent(self, address: str, message: FromFarm) -> None:
-        """Record a message before it is sent. Greetings, pings and health reports wait for the next write."""
+    async def note_sent(self, address: str, message: FromFarm) -> bool:
+        """Record a message, and say whether it may be sent: only once that record is on the disk.
+
+        Those of greetings, pings and health reports wait for the next write.
+        """
         kind, size_bytes = type(message).__name__, len(encode(message))
-        self._messages.append(SentMessage(self._clock.now_s(), address, kind, size_bytes, in_plain(message)))
-        if not isinstance(message, Hello | Ping | HealthReport):
-            await self.write(SEND_WAIT_S)
+        sent = SentMessage(self._clock.now_s(), address, kind, size_bytes, in_plain(message))
+        self._messages.append(sent)
+        if isinstance(message, Hello | Ping | HealthReport):
+            return True
+        await self.write(SEND_WAIT_S)
+        if any(each is sent for each in self._messages):
+            try:
+                await asyncio.to_thread(self._database.set_aside, sent)
+            except OSError as error:
+                log.error("not sending a %s, since it can't be recorded: %s", kind, error)
+                return False
+        return True
 
     async def write(self, wait_s: float | None = None) -> None:
         """Write what is held. The write outlasts `wait_s` or a cancelled caller, so none is repeated."""
@@ -115,8 +127,8 @@ class BufferedWriter:
             async with dial(address) as connection:
 
                 async def send(message: FromFarm) -> None:
-                    await self.note_sent(address, message)
-                    await connection.send(message)
+                    if await self.note_sent(address, message):
+                        await connection.send(message)
 
                 yield Connection(send, connection.receive)
 

@@ -7,7 +7,7 @@ import contextlib
 import math
 import os
 import sqlite3
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any, NamedTuple, TypeVar
 
@@ -16,6 +16,7 @@ import msgspec
 from lowmere.clock import INTERVAL_S
 from lowmere.control.tracking import Flows, IntervalMean
 from lowmere.errors import UserError
+from lowmere.files import write_atomically
 from lowmere.grid.site import DAY
 
 FORMAT = 1
@@ -39,6 +40,10 @@ CREATE TABLE IF NOT EXISTS sent (number INTEGER PRIMARY KEY, time_s, address, ki
 PRAGMA user_version = {FORMAT};
 COMMIT;
 """
+# A message that was set aside comes after the last in the table that was sent before it.
+_EVERY_SENT = """CREATE TEMP VIEW every_sent AS SELECT * FROM sent UNION ALL
+    SELECT coalesce((SELECT max(number) FROM sent WHERE time_s <= aside.time_s), 0) + 0.5, * FROM aside
+    WHERE (time_s, kind) NOT IN (SELECT time_s, kind FROM sent)"""
 # The measured intervals that were dated by the farm's clock alone. It is made at a write, since a logbook
 # of this format may lack it.
 _UNCONFIRMED = "CREATE TABLE IF NOT EXISTS unconfirmed (interval INTEGER PRIMARY KEY)"
@@ -99,9 +104,9 @@ class FarmDatabase:
     """The logbook's file. Each method is one transaction; OSError means it is full, locked or damaged."""
 
     def __init__(self, folder: Path) -> None:
-        self.path = folder / "logbook.sqlite"
+        self.path, self._aside = folder / "logbook.sqlite", folder / "sent-aside"
 
-    def write(self, entries: Iterable[IntervalRecord], messages: Iterable[SentMessage]) -> None:
+    def write(self, entries: Iterable[IntervalRecord], messages: Sequence[SentMessage]) -> None:
         """Add measured intervals and sent messages, and drop the oldest beyond what is kept."""
         with self._open(write=True) as database:
             database.execute(_UNCONFIRMED)
@@ -111,11 +116,30 @@ class FarmDatabase:
                     _prune(database, "measured")
                     _prune(database, "unconfirmed")
             for sent in messages:
-                row = *msgspec.structs.astuple(sent)[:-1], msgspec.json.encode(sent.contents).decode()
-                database.execute("INSERT INTO sent VALUES (NULL, ?, ?, ?, ?, ?)", row)
+                database.execute("INSERT INTO sent VALUES (NULL, ?, ?, ?, ?, ?)", _row(sent))
             database.execute(
                 "DELETE FROM sent WHERE number <= (SELECT max(number) FROM sent) - ?", [KEPT_MESSAGES]
             )
+        with contextlib.suppress(OSError):  # One that is left is still listed only once.
+            for sent in messages:
+                self._path_of(sent).unlink(missing_ok=True)
+
+    def set_aside(self, sent: SentMessage) -> None:
+        """Keep a message in a file of its own until `write` has it. It is listed meanwhile."""
+        self._aside.mkdir(mode=0o700, exist_ok=True)
+        write_atomically(self._path_of(sent), msgspec.json.encode(sent))
+
+    def _path_of(self, sent: SentMessage) -> Path:
+        return self._aside / f"{sent.time_s}-{sent.kind}.json"
+
+    def _add_those_aside(self, database: sqlite3.Connection) -> None:
+        """Make the view `every_sent`: the table, and what was set aside and never reached it."""
+        database.execute("CREATE TEMP TABLE aside (time_s, address, kind, size_bytes, contents)")
+        for path in self._aside.glob("*.json"):
+            with contextlib.suppress(FileNotFoundError):
+                sent = msgspec.json.decode(path.read_bytes(), type=SentMessage)
+                database.execute("INSERT INTO aside VALUES (?, ?, ?, ?, ?)", _row(sent))
+        database.execute(_EVERY_SENT)
 
     def add_history(self, readings: Mapping[int, tuple[float, float]], replace: bool) -> Imported:
         """Import demand and solar kW by interval. Only with `replace` may they differ from earlier ones."""
@@ -165,14 +189,17 @@ class FarmDatabase:
     def messages(self, count: int | None) -> list[SentMessage]:
         """The last `count` sent messages other than pings, or if None every one; oldest first."""
         with self._open() as database:
-            query = "SELECT * FROM sent WHERE ?1 IS NULL OR kind != 'Ping' ORDER BY number DESC"
+            self._add_those_aside(database)
+            query = "SELECT * FROM every_sent WHERE ?1 IS NULL OR kind != 'Ping'"
+            query += " ORDER BY number DESC, time_s DESC"
             rows = database.execute(f"{query} LIMIT coalesce(?1, -1)", [count]).fetchall()
             return [_built(SentMessage, *row[1:-1], msgspec.json.decode(row[-1])) for row in reversed(rows)]
 
     def totals(self) -> list[Total]:
         """What has been sent, by kind of message."""
         with self._open() as database:
-            query = "SELECT kind, count(*), sum(size_bytes), min(time_s) FROM sent GROUP BY kind"
+            self._add_those_aside(database)
+            query = "SELECT kind, count(*), sum(size_bytes), min(time_s) FROM every_sent GROUP BY kind"
             return [_built(Total, *row) for row in database.execute(query)]
 
     @contextlib.contextmanager
@@ -196,6 +223,10 @@ class FarmDatabase:
                 database.execute("COMMIT")
         except _DAMAGE as error:
             raise OSError(f"{self.path}: {error}") from None
+
+
+def _row(sent: SentMessage) -> tuple[object, ...]:
+    return *msgspec.structs.astuple(sent)[:-1], msgspec.json.encode(sent.contents).decode()
 
 
 def _measure(database: sqlite3.Connection, entry: IntervalRecord) -> None:

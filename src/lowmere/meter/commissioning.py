@@ -14,7 +14,8 @@ from lowmere.devices.meters import MeterSource, samples
 TOLERANCE = 0.02  # against another instrument: about the live loop's margin
 PLAUSIBLE = (0.02, 2.0)  # of the cap
 MOST_GAP_S = MOST_AGE_S = 5.0
-STUCK_READINGS = 10
+POLLED_S = 1.0  # by which asking for readings can lengthen a gap between them
+STUCK_S = 10.0
 
 
 class Observed(NamedTuple):
@@ -51,12 +52,13 @@ def findings(
     mean_kw = statistics.fmean(each.kw for each in readings)
     found = _against_cap(mean_kw, cap_kw) if expect_kw is None else _against_instrument(mean_kw, expect_kw)
     times_s = [0.0, *(each.after_s for each in readings), seconds]
-    if (gap_s := max(later - earlier for earlier, later in pairwise(times_s))) > MOST_GAP_S:
+    gap_s = round(max(later - earlier for earlier, later in pairwise(times_s)))
+    if gap_s > MOST_GAP_S + POLLED_S:
         why = f" ({trouble})" if trouble else ""
         found.append(f"No reading came for {gap_s:.0f} s{why}; expected one at least every {MOST_GAP_S:g} s.")
     if (age_s := statistics.median(each.age_s for each in readings)) > MOST_AGE_S:
         found.append(f"Readings are {age_s:.0f} s old; expected under {MOST_AGE_S:g} s. Check both clocks.")
-    if len(readings) >= STUCK_READINGS and len({each.kw for each in readings}) == 1:
+    if seconds >= STUCK_S and len(readings) > 1 and len({each.kw for each in readings}) == 1:
         found.append(
             "The value never changed, and the cluster would take the meter for stuck. "
             "Use an instantaneous value, with no deadband or coarse rounding."

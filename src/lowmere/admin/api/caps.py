@@ -12,7 +12,7 @@ from lowmere.admin.api.feeders import named_feeders, read_settings
 from lowmere.admin.api.routes import Done, NotFound, RequestContext, Routes, refuse_doubts
 from lowmere.clock import INTERVAL_S
 from lowmere.coordinator.clock_guard import is_in_the_future
-from lowmere.coordinator.heartbeat import refuse_if_outvoted
+from lowmere.coordinator.heartbeat import lag_of_the_slowest_s, refuse_if_outvoted
 from lowmere.errors import UserError
 from lowmere.grid.plausibility import temporary_cap_doubts
 from lowmere.grid.site import Feeder
@@ -69,7 +69,8 @@ async def add_cap(call: RequestContext, feeder_id: str, body: NewTemporaryCap, i
     keys = layout.FeederKeys(feeder_id)
     (roster,), stored = await call.read(keys.roster, keys.caps)
     feeder = decode(roster.value, Feeder)
-    cap = _checked(body, call.clock.now_s(), feeder.cap_kw)
+    lag_s = await lag_of_the_slowest_s(call.client)
+    cap = _checked(body, call.clock.now_s(), lag_s, feeder.cap_kw)
     refuse_doubts(temporary_cap_doubts(cap.cap_kw, feeder.cap_kw), insist)
     writes, consequence = await fall_back_until_checked(call, feeder_id, cap.start * INTERVAL_S)
     caps = _caps_in(stored, cap.announced)
@@ -94,7 +95,7 @@ async def cancel_cap(call: RequestContext, feeder_id: str, id: str) -> Done:
     await named_feeders(call.client, feeder_id)
     key = layout.FeederKeys(feeder_id).caps
     (stored,) = await call.read(key)
-    caps = _caps_in(stored, int(call.clock.now_s() // INTERVAL_S))
+    caps = _caps_in(stored, int((call.clock.now_s() - MAX_SKEW_S) // INTERVAL_S))  # An owner's may lag.
     if not (cap := next((each for each in caps if _shown(each).id == id), None)):
         raise NotFound(f"{feeder_id} has no cap {id}; see `lowmere caps list`")
     words = f"cancelled the cap on {feeder_id} of {_in_words(cap)}"
@@ -109,12 +110,13 @@ def shown_caps(items: list[Item], now: int) -> list[ListedCap]:
     return [_shown(cap) for cap in _caps_in(items, now)]
 
 
-def _checked(new: NewTemporaryCap, now_s: float, nominal_kw: float) -> TemporaryCap:
-    start_s = max(new.start.timestamp(), now_s) if new.start else now_s
+def _checked(new: NewTemporaryCap, now_s: float, lag_s: float, nominal_kw: float) -> TemporaryCap:
+    """A cap from now on starts by the clock that is `lag_s` behind ours, since that may be the owner's."""
+    start_s = max(new.start.timestamp() if new.start else -math.inf, now_s - lag_s)
     end_s = new.end.timestamp() if new.end and new.end.year < LAST_YEAR else NO_END * INTERVAL_S
     if new.start and new.start.year == LAST_YEAR:
         raise UserError(f"`start` is {new.start}, but must be before the year {LAST_YEAR}")
-    if end_s <= start_s:
+    if end_s <= max(start_s, now_s):
         raise UserError(f"`end` is {new.end}, but the cap must end after it starts, and in the future")
     if new.cap_kw >= nominal_kw:
         raise UserError(

@@ -35,6 +35,7 @@ from lowmere.protocol.settings import TemporaryCap, Timings, outlook_at
 from lowmere.store import layout
 from lowmere.store.catalogue import put_caps, put_tariff
 from lowmere.store.client import Client, Get, Put, RevisionIs, StoreUnavailable, revision_of
+from lowmere.store.credentials import Register, read_register
 from lowmere.store.feeder_log import overrides_in, persist, read_evidence
 
 log = logging.getLogger(__name__)
@@ -76,6 +77,7 @@ class Runner:
         self._run, self._fleet, self._faults, self._timings = run, run.fleet, faults, timings
         self._server, self._cluster, self._pace = server, cluster, pace
         self._versions = dict.fromkeys(run.fleet.site_ids, 0)  # the highest that each farm has reported
+        self._admitted = set(run.fleet.site_ids)
         self._round = 0
         self._began_s: dict[int, float] = {}
         self._ended: dict[int, int] = {}  # by round, the revision of the last change before it ended
@@ -171,13 +173,24 @@ class Runner:
         await self._server.ask_hosts(lambda _: control.AwaitInputs(outlooks, wait_s))
 
     async def _begin(self, round: int) -> set[str]:
-        """Returns the farms that have their link in this round."""
+        """Returns the farms that have their link in this round, and that an owner would admit."""
         self._round, now_s = round, first_interval_of(self._fleet, round) * INTERVAL_S
         faults = self._faults.for_fleet(self._fleet, round)
         await self._server.ask_hosts(
             lambda sites: control.Begin(round, now_s, tuple(faults[site_id] for site_id in sites))
         )
-        return {site_id for site_id, each in faults.items() if not each.cut_off}
+        with contextlib.suppress(StoreUnavailable):
+            if self._is_up:
+                self._admitted = await self._cluster.ask(self._read_admitted)
+        return {site_id for site_id, each in faults.items() if not each.cut_off} & self._admitted
+
+    async def _read_admitted(self, client: Client) -> set[str]:
+        """The farms that the operator has neither revoked nor removed."""
+        admitted = set()
+        for feeder in self._fleet.feeders:
+            register = await read_register(client, feeder.feeder_id) or Register(feeder, {}, (0, 0))
+            admitted |= {each for each in register.sites if not register.of(each).revoked}
+        return admitted
 
     async def _run_hour(self) -> list[control.Hour]:
         longest_s = self._pace.longest_s if self._pace else FAILOVER * self._timings.grace_s
