@@ -238,12 +238,33 @@ async def test_the_last_signer_of_a_version_is_not_replaced_until_others_have_si
     await cluster.until(2, 60)
     cluster.pause()
     cluster.change_list(credentials(SIGNING, "bcd", 2)[0].replica_list)  # d's signer has yet to start
-    with pytest.raises(Conflict, match="no other replica has signed the active version of feeder feeder"):
+    with pytest.raises(Conflict, match="no other replica is known to have signed"):
         await cluster.swap(B, "cde", 3)
     cluster.start_signer(credentials(SIGNING, "d")[0])
     await asyncio.sleep(30)
     await cluster.swap(B, "cde", 3)
     assert cluster.versions() == {2}
+
+
+@in_virtual_time
+async def test_nor_is_a_majority_after_a_recovery_until_farms_have_given_their_version_back(cluster):
+    await cluster.found(A, B, C)
+    cluster.stop_signer(C)
+    held_by_c = {key: item.value for key, item in cluster.items.items()}
+    await cluster.until(2, 60)
+    cluster.stop_signer(A), cluster.stop_signer(B)
+    cluster.items.clear()
+    for key, value in (held_by_c | {layout.GAP: encode(RecoveryMarker(first_round=3))}).items():
+        cluster.put(key, value)
+    cluster.pause()
+    cluster.start_signer(C)
+    await cluster.swap(A, "bcd", 2)
+    with pytest.raises(Conflict, match="after the next round"):
+        await cluster.swap(B, "cde", 3)
+    await cluster.until(3, 120)
+    await cluster.swap(B, "cde", 3)
+    await cluster.until(4, 60)
+    assert (cluster.versions(), cluster.heard()) == ({2}, {4})
 
 
 @in_virtual_time

@@ -191,6 +191,19 @@ async def test_an_owner_can_ask_for_only_so_many_rotations(coop):
     assert len(farm.key_files().rotations().changes) == rotation.MAX_ASKED
 
 
+async def test_a_farms_own_rotations_do_not_use_those_up(coop):
+    farm = coop.join("own-1")
+    for _ in range(rotation.MAX_ASKED):
+        async with coop.running(farm):
+            pass
+        assert not rotation.request_rotation(farm, 0)
+        await parts(farm)[1]._rotate()
+    controller, rotator = parts(farm)
+    assert not rotator._is_due()
+    controller.hear(Rotate(controller.card.key))
+    assert rotator._is_due()
+
+
 def joined_feeder(coop, feeder_id):
     """Enough farms for a secure sum, by their ids."""
     assert coop.post("feeders", feeder_id=feeder_id, cap_kw=2000) is None

@@ -22,7 +22,7 @@ class Rotations(Struct, frozen=True):
 
     card_signature: bytes = b""  # of the present mask key; it overrides the config's
     changes: tuple[KeyChange, ...] = ()
-    times_s: tuple[float, ...] = ()
+    times_s: tuple[float, ...] = ()  # of the last that an owner asked for
 
 
 class NewKeys(Struct, frozen=True):

@@ -77,11 +77,8 @@ class KeyRotator:
         card, before = invitation.card(mask_public_key(secret)), self._files.rotations()
         new = fingerprint(key.public_key())
         change = sign_key_change(load_key(Path(self._config.tls.key)), new, card, invitation.claim(card, new))
-        rotations = Rotations(
-            card.signature,
-            (*before.changes, change)[-MAX_KEY_CHANGES:],
-            (*before.times_s, time.time())[-MAX_ASKED:],
-        )
+        times_s = before.times_s if self._request.exists() else (*before.times_s, time.time())[-MAX_ASKED:]
+        rotations = Rotations(card.signature, (*before.changes, change)[-MAX_KEY_CHANGES:], times_s)
         self._may_be_unfinished = True
         self._files.replace(NewKeys(secret, key_pem(key), certificate, rotations))
         self._use_keys_on_disk()

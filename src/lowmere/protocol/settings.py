@@ -6,6 +6,8 @@ from typing import Annotated
 import numpy as np
 from msgspec import Meta, Struct
 
+from lowmere.grid.arrays import Floats, pack, unpack
+from lowmere.grid.site import DAY
 from lowmere.grid.tariff import HORIZON, LATER_HORIZON, PRICE_HISTORY, RoundInputs
 from lowmere.grid.time import Timetable
 
@@ -70,6 +72,19 @@ class Prices(Struct, frozen=True):
     import_price: bytes
     export_price: bytes
     announced: int
+
+    @property
+    def rows(self) -> Floats:
+        """The import prices and the export prices. NaN is no price."""
+        return np.array([unpack(self.import_price), unpack(self.export_price)])
+
+    def over(self, *others: "Prices") -> "Prices":
+        """The whole UTC day's prices: these, and where these have none, the others' for that day."""
+        rows = np.full((2, DAY), np.nan)
+        for block in *others, self:
+            span = rows[:, block.first % DAY :][:, : block.rows.shape[1]]
+            span[:] = np.where(np.isnan(block.rows), span, block.rows)
+        return Prices(self.first - self.first % DAY, pack(rows[0]), pack(rows[1]), self.announced)
 
 
 class TemporaryCap(Struct, frozen=True):

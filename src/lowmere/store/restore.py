@@ -16,7 +16,7 @@ from lowmere.clock import INTERVAL_S
 from lowmere.errors import Unavailable, UserError
 from lowmere.protocol.codec import Malformed, decode, encode
 from lowmere.protocol.overrides import Overrides
-from lowmere.protocol.settings import TemporaryCap
+from lowmere.protocol.settings import Prices, TemporaryCap
 from lowmere.store import layout
 from lowmere.store.audit import AuditEntry, AuditEvent, AuditKind, change
 from lowmere.store.backup import DEADLINE_S, HISTORY, Backup, awaiting_votes, read_span, read_store
@@ -112,6 +112,7 @@ async def restore(
         first_round = first_unused_round(backup.settings, lost_s)
         saved = {**backup.values, **(orders := _to_shares(live, backup, first_round, now_s))}
         saved = dict.fromkeys(_left_unsigned(live, saved), layout.SIGNATURES_LOST) | saved
+        saved |= _with_later_prices(live, saved)
         writes = plan(live, saved, first=orders)
         for batch in _batches(writes):
             await _write(client, ours, [*batch, Put(layout.NOTICE, b"")])  # It may go no further.
@@ -124,6 +125,16 @@ async def restore(
         ) from None
     resumes = datetime.fromtimestamp(int(backup.settings.start_of(gap.first_round)), UTC)
     return Restored(taken, is_whole, len(writes), gap.first_round, resumes)
+
+
+def _with_later_prices(live: Values, saved: Values) -> dict[str, bytes]:
+    """The backup's days of prices that differ from the store's, filled from the store's where blank."""
+    days = {}
+    for key in saved:
+        if key.startswith(layout.TARIFF) and live.get(key, saved[key]) != saved[key]:
+            with contextlib.suppress(Malformed, ValueError):  # What can't be read is put back whole.
+                days[key] = encode(decode(saved[key], Prices).over(decode(live[key], Prices)))
+    return days
 
 
 def _to_shares(live: Values, backup: Backup, first_round: int, now_s: float) -> dict[str, bytes]:

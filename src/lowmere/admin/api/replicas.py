@@ -251,8 +251,8 @@ async def refuse_to_lose_a_version(call: RequestContext, last: ReplicaList, list
         keys = layout.FeederKeys(feeder_id)
         if await loses_its_version(call.client, keys, bytes.fromhex(cluster_key), last, listed):
             raise Conflict(
-                f"no other replica has signed the active version of feeder {feeder_id}, so farms would give "
-                "it up; try again after the next round"
+                f"no other replica is known to have signed the version that feeder {feeder_id}'s farms hold, "
+                "so they could give it up; try again after the next round"
             )
 
 

@@ -11,7 +11,7 @@ from lowmere.admin.api.routes import HOW_TO_INSIST, Done, RequestContext, Routes
 from lowmere.clock import INTERVAL_S
 from lowmere.coordinator.heartbeat import refuse_if_outvoted
 from lowmere.errors import UserError
-from lowmere.grid.arrays import Floats, pack, unpack
+from lowmere.grid.arrays import Floats, pack
 from lowmere.grid.plausibility import (
     USUAL_PRICE,
     PriceRow,
@@ -53,7 +53,7 @@ async def show_tariff(call: RequestContext, days: Annotated[int, Meta(ge=1, le=M
     return [
         Price(time_at(block.first + offset), float(f"{bought:.7g}"), float(f"{sold:.7g}"))
         for block in blocks
-        for offset, (bought, sold) in enumerate(_rows(block).T)
+        for offset, (bought, sold) in enumerate(block.rows.T)
         if np.isfinite(bought)
     ]
 
@@ -104,9 +104,7 @@ async def _must_follow_on(call: RequestContext, first: int) -> None:
         return
     (items,) = await call.client.read(Get(layout.tariff(now // DAY), layout.tariff(first // DAY + 1)))
     blocks = [decode(item.value, Prices) for item in items]
-    priced = {
-        block.first + int(at) for block in blocks for at in np.flatnonzero(np.isfinite(_rows(block)[0]))
-    }
+    priced = {block.first + int(at) for block in blocks for at in np.flatnonzero(np.isfinite(block.rows[0]))}
     end = max((each + 1 for each in priced if now <= each < first), default=first)
     if end < first and first not in priced:
         raise UserError(
@@ -133,12 +131,5 @@ def _by_day(prices: list[Price]) -> dict[int, Floats]:
 
 def _over(day: int, new: Floats, stored: list[Item]) -> Prices:
     """A day's stored prices, with the new ones laid over them."""
-    rows = np.full((2, DAY), np.nan)
-    for block in (decode(item.value, Prices) for item in stored):
-        rows[:, block.first % DAY :][:, : len(block.import_price) // 4] = _rows(block)
-    bought, sold = np.where(np.isnan(new), rows, new)
-    return Prices(day * DAY, pack(bought), pack(sold), announced=0)
-
-
-def _rows(block: Prices) -> Floats:
-    return np.array([unpack(block.import_price), unpack(block.export_price)])
+    block = Prices(day * DAY, pack(new[0]), pack(new[1]), announced=0)
+    return block.over(*(decode(item.value, Prices) for item in stored))

@@ -1,0 +1,26 @@
+"""A restore puts back the backup's prices, and leaves those that it never had."""
+
+import numpy as np
+
+from lowmere.grid.arrays import pack
+from lowmere.grid.site import DAY
+from lowmere.protocol.settings import Prices
+from lowmere.store import layout
+from lowmere.store.catalogue import put_tariff
+from lowmere.store.client import Get, value_of
+from lowmere.store.restore import restore
+from tests.deployment.test_sudden_caps import NOW_S, backup_of, founded
+
+
+def day_of(*prices: float) -> Prices:
+    row = pack(np.repeat(prices, DAY // len(prices)))
+    return Prices(7 * DAY, row, row, announced=0)
+
+
+async def test_later_prices_in_the_backups_last_utc_day_stay():
+    call = await founded()
+    await put_tariff(call.client, [day_of(0.25, np.nan)])
+    backup = await backup_of(call)
+    await put_tariff(call.client, [day_of(0.75, 0.5)])
+    await restore(call.client, backup, "me", NOW_S, force=True)
+    assert value_of(*await call.client.read(Get(layout.tariff(7))), Prices, None) == day_of(0.25, 0.5)
