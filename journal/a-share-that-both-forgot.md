@@ -11,14 +11,7 @@ farm's disk. That farm went by its old share, and the shares added up to 1,260 k
 
 **Cost.** Such a farm has no share in fallback for the rest of the week.
 
-## Still open
-
-A disk that is put back to before the change does the same, and that case of the test is expected to fail. The farm then has the very bytes of one that was
-only restarted, and so has the store, so no rule can tell them apart: the next test in that file is the same history without the lost change, and wants the share kept.
-
-**A fix is left to try**, as an independent check of this entry pointed out: give no share in that week to a farm that has restarted and has heard nothing since the loss. That would hold BAK-6.
-But after a power cut that ends in `lowmere recover`, it is every farm, and they would [all lose their shares](a-replacement-after-a-restore.md) for a week. It was not built, since that seems the commoner harm;
-the check disagreed, since that harm is only to the saving. The test that wants the share kept would have to go with it.
+A disk that was put back to before the change did the same, and was [fixed later](a-share-from-an-old-disk.md).
 
 ## Still open: an empty disk that reaches no owner
 

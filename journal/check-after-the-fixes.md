@@ -180,6 +180,6 @@ Another independent check repeated the fourth at 5346590, with new seeds. It fou
 | A real co-op, three runs: ending with every disk lost, a restore and a recovery | 3, 5, 3 | 12 | 188 | 64 | held, over 3,561 confirmed changes |
 | `lowmere simulate`, in six processes of farms | 5 | 900 | 6 | 5 | held |
 | The closed loop, three runs | 3 | 12 | 24 | 12 | held, at up to 99.5% of the cap; one false alarm, for a traceback that a frozen farm logged |
-| Single scenarios, three runs | 3 | 12 | 88 | 9 | BAK-6 and ENR-1 broken by [a farm's old disk](a-share-that-both-forgot.md#still-open) |
+| Single scenarios, three runs | 3 | 12 | 88 | 9 | BAK-6 and ENR-1 broken by [a farm's old disk](a-share-from-an-old-disk.md) |
 
 The nodes' disks were in memory, so it says nothing of slow or full ones.

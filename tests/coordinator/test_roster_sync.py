@@ -5,6 +5,7 @@ from msgspec.structs import replace
 from lowmere.coordinator.roster_sync import RosterSync
 from lowmere.protocol.messages import Hello, to_farm
 from lowmere.store.credentials import Register
+from lowmere.store.recovery_marker import RecoveryMarker
 from tests.protocol.world import World
 
 
@@ -14,9 +15,10 @@ def test_a_share_that_was_withheld_after_a_restore_is_given_once_the_day_is_over
     connection = SimpleNamespace(site_id=site.site_id, write=written.append)
     roster_sync = RosterSync(None, "feeder", {site.site_id: connection})
     roster_sync.register = Register(world.terms.feeder, {}, (1, 1))
-    roster_sync.begin(may_raise=False)
+    loss = RecoveryMarker(2, no_rises_until_s=1e6)
+    roster_sync.begin(loss)
     roster_sync.greet(connection, Hello(card, False, None, replace(site, share_kw=10)))
-    for may_raise in False, True, True:
-        roster_sync.begin(may_raise)
+    for each in loss, None, None:
+        roster_sync.begin(each)
     payloads = [framed[4 if framed[1] == 126 else 2 :] for framed in written]  # after the WebSocket header
     assert [to_farm(payload).site.share_kw for payload in payloads] == [10, 50]

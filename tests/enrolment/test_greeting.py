@@ -6,23 +6,30 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from lowmere.coordinator.roster_sync import RosterSync
+from lowmere.coordinator.roster_sync import RosterSync, _knows_its_share
 from lowmere.grid.arrays import pack
 from lowmere.grid.site import DAY, Battery, Site
 from lowmere.protocol.codec import encode
+from lowmere.protocol.farm.machine import FarmMachine
 from lowmere.protocol.farm.state import Saved, SiteReading
-from lowmere.protocol.messages import SiteConfig, from_farm, to_farm
+from lowmere.protocol.messages import Hello, SiteConfig, from_farm, to_farm
 from lowmere.protocol.owner.round_config import RoundConfig
 from lowmere.store.credentials import Enrolment, Register
+from lowmere.store.recovery_marker import RecoveryMarker
 from tests import one_farm
 from tests.open_bugs import still_open
 from tests.protocol.world import FIRST, SETTINGS, World
 
 ONE = "farm-03"
+LOSS = RecoveryMarker(first_round=2, no_rises_until_s=SETTINGS.start_of(170))
 
 
 def connect(
-    world: World, *, may_raise: bool = True, began: RoundConfig | None = None, refitted_s: float = 0.0
+    world: World,
+    *,
+    loss: RecoveryMarker | None = None,
+    began: RoundConfig | None = None,
+    refitted_s: float = 0.0,
 ) -> None:
     """The farm's greeting, and then the outcome. `began`: what this owner began the round with, if it did."""
 
@@ -33,10 +40,11 @@ def connect(
     roster_sync = RosterSync(None, "feeder", {})
     roster_sync.register = Register(world.terms.feeder, {ONE: Enrolment(refitted_s=refitted_s)}, (1, 1))
     roster_sync.round = world.round
-    roster_sync.begin(may_raise)
+    roster_sync.begin(loss)
     if began:
         roster_sync.note_roster(world.round, began.feeder)
-    roster_sync.greet(connection, from_farm(encode(world.farms[ONE].trust.hello(None, None, ()))))
+    hello = world.farms[ONE].trust.hello(world.moment, None, None, ())
+    roster_sync.greet(connection, from_farm(encode(hello)))
     world.owner.joined(world.now, world.identities[ONE].card)
     world.deliver()
 
@@ -136,31 +144,96 @@ def test_a_revoked_replica_costs_a_farm_no_share_after_changes_were_lost(share_k
     world = World()
     world.play(1)
     world.tell(ONE, SiteConfig(replace(world.sites[ONE], share_kw=share_kw), 0, 1))
+    connect(world, loss=LOSS)
     for _ in range(2):  # Two replicas are replaced before it is greeted again.
         world.farms[ONE].trust.forget_unsigned(world.moment)
         restart(world, world.farms[ONE].trust.saved)
         assert world.farms[ONE].site.share_kw == 0
-    connect(world, may_raise=False)
+    connect(world, loss=LOSS)
     assert world.farms[ONE].site.share_kw == share_kw
 
 
-@pytest.mark.parametrize("is_empty", [True, pytest.param(False, marks=still_open("a farm's old disk"))])
+def test_nor_does_one_that_takes_its_outcome_before_it_has_heard_of_the_loss():
+    world = World()
+    world.play(1)
+    trust = world.farms[ONE].trust
+    trust.forget_unsigned(world.moment)
+    trust._discard("an outcome that the revoked replica signed")
+    assert trust.rebooted
+    connect(world, loss=LOSS)
+    assert trust.site.share_kw == 50
+
+
+@pytest.mark.parametrize("is_empty", [True, False])
 def test_a_share_that_was_given_away_does_not_come_back_when_the_store_and_the_farm_both_forget(is_empty):
     world = World()
     world.play(1)
     disk = Saved() if is_empty else world.disks[ONE]
     world.tell(ONE, SiteConfig(replace(world.sites[ONE], share_kw=20), 0, 1))  # The restored roster has 50.
     restart(world, disk)
-    connect(world, may_raise=False)
+    connect(world, loss=LOSS)
     assert world.farms[ONE].site.share_kw <= 20
 
 
-def test_a_farm_that_only_restarts_keeps_its_share_after_changes_were_lost():
+def test_nor_from_a_disk_that_was_written_after_an_earlier_loss():
+    world = World()
+    world.take_over(LOSS.first_round, LOSS.end)
+    world.play(2)
+    connect(world, loss=LOSS)
+    restart(world)
+    connect(world, loss=RecoveryMarker(first_round=300, no_rises_until_s=SETTINGS.start_of(468)))
+    assert world.farms[ONE].site.share_kw == 0
+
+
+@pytest.mark.parametrize(("hours", "share_kw"), [(167, 50), (169, 0)])
+def test_nor_to_a_farm_that_was_cut_off_for_long_enough_to_lose_it_unheard(hours, share_kw):
     world = World()
     world.play(1)
-    restart(world)
-    connect(world, may_raise=False)
+    world.round += hours
+    connect(world, loss=RecoveryMarker(world.round, no_rises_until_s=world.moment.now_s + 1e5))
+    assert world.farms[ONE].site.share_kw == share_kw
+
+
+def test_a_farm_that_restarted_before_it_heard_of_a_loss_has_no_share_until_the_week_is_over():
+    world = World()
+    world.play(1)
+    for _ in range(2):
+        restart(world)
+        connect(world, loss=LOSS)
+        assert world.farms[ONE].site.share_kw == 0
+    connect(world)
     assert world.farms[ONE].site.share_kw == 50
+
+
+def test_a_farm_that_only_restarts_keeps_its_share_once_it_has_heard_of_the_loss():
+    world = World()
+    world.play(1)
+    connect(world, loss=LOSS)
+    restart(world)
+    connect(world, loss=replace(LOSS, first_round=5))  # as after a restore that lost nothing
+    assert world.farms[ONE].site.share_kw == 50
+
+
+def test_so_does_one_whose_disk_shows_that_only_by_its_outcome():
+    world = World()
+    world.take_over(LOSS.first_round, LOSS.end)
+    world.play(2)
+    restart(world)
+    assert not world.disks[ONE].no_rises_until_s
+    connect(world, loss=LOSS)
+    assert world.farms[ONE].site.share_kw == 50
+
+
+@pytest.mark.parametrize("rebooted", [False, True])
+def test_a_farm_of_an_earlier_release_is_believed_unless_it_has_rebooted(rebooted):
+    assert _knows_its_share(Hello(None, rebooted), LOSS) != rebooted
+
+
+def test_a_farm_that_is_given_no_share_guesses_no_less_for_the_hours_that_it_has_not_metered():
+    world = World()
+    site = replace(world.sites[ONE], share_kw=80)
+    farm = FarmMachine(site, world.identities[ONE], Saved(site=replace(site, share_kw=0)))
+    assert farm.battery.history.week_before(FIRST).demand_kw.min() == 80
 
 
 @still_open("an empty disk that reaches no owner")

@@ -393,7 +393,7 @@ class Owner:
         stored = await self._read_feeder(now_s)
         # Read first, so that no farm gets this round's outcome before its own figures in the roster.
         await persist(self.roster_sync.refresh)
-        self.roster_sync.begin(may_raise=now_s >= stored.gap.no_rises_until_s)
+        self.roster_sync.begin(loss=stored.gap if now_s < stored.gap.no_rises_until_s else None)
         if is_held:
             return
         if self._guard and not stored.gap.is_restoring and is_in_the_future(machine.round, settings, now_s):

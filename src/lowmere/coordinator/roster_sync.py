@@ -18,6 +18,7 @@ from lowmere.store.audit import AuditEvent, AuditKind, change
 from lowmere.store.client import Client
 from lowmere.store.credentials import Enrolment, KeyClaim, Register, read_register
 from lowmere.store.feeder_log import persist
+from lowmere.store.recovery_marker import RecoveryMarker
 
 MAX_ROTATIONS = 3  # by one farm in one round, since each is a write and a record that is kept for ever
 MAX_NAMED = 20  # farms in that record
@@ -59,6 +60,16 @@ def _ask_to_rotate(register: Register, connection: PeerSocket) -> None:
         connection.write(frame(Rotate(enrolment.mask_key)))
 
 
+def _knows_its_share(hello: Hello, loss: RecoveryMarker) -> bool:
+    """Whether a farm would know if it had given its share away, in changes that the store has lost.
+
+    Its disk may be from before such a change, so a disk counts only if it was written since the loss.
+    One that release 0.3.0 wrote can show that only by its outcome.
+    """
+    is_current = not hello.rebooted if hello.is_share_current is None else hello.is_share_current
+    return is_current or hello.no_rises_until_s == loss.no_rises_until_s or 0 < hello.lost_before == loss.end
+
+
 class RosterSync:
     """Keeps an owner's copy of the register current, and its farms in step with it.
 
@@ -74,18 +85,18 @@ class RosterSync:
         self._confirmed: set[str] = set()  # farms whose held shares can be freed
         self._wakeup = asyncio.Event()
         self._shares_kw: dict[str, float] = {}  # the highest that each farm knows to be its own
-        self._may_raise = True
+        self._loss: RecoveryMarker | None = None
         self._rotating: dict[PeerSocket, Hello] = {}  # whose new keys wait to be stored
         self._storing_keys = asyncio.Lock()
         self._rotations: Counter[str] = Counter()  # in this round
 
-    def begin(self, may_raise: bool) -> None:
-        """Note that a round begins. Unless `may_raise`, no farm is told of a higher share.
+    def begin(self, loss: RecoveryMarker | None) -> None:
+        """Note that a round begins.
 
-        That is so for a week after the store has lost changes.
+        `loss` is given for a week after the store has lost changes. No farm is then told of a higher share.
         """
         self._rotations.clear()
-        is_news, self._may_raise = may_raise and not self._may_raise, may_raise
+        is_news, self._loss = self._loss and not loss, loss
         if is_news and self.register:
             for site_id in self._connections.keys() & self.register.sites.keys():
                 self._tell(self.register, self._connections[site_id])
@@ -179,14 +190,16 @@ class RosterSync:
 
     def greet(self, connection: PeerSocket, hello: Hello) -> None:
         """Tell a new connection of changed figures, or to rotate its keys. Call it before any outcome."""
-        register, site_id = self.register, connection.site_id
+        register, site_id, loss = self.register, connection.site_id, self._loss
         listed_kw = hello.site.share_kw if hello.site else 0.0
-        self._shares_kw[site_id] = listed_kw if hello.own_share_kw is None else hello.own_share_kw
+        own_kw = listed_kw if hello.own_share_kw is None else hello.own_share_kw
+        self._shares_kw[site_id] = own_kw if not loss or _knows_its_share(hello, loss) else 0.0
         if not register:
             return
         enrolment = register.of(site_id)
         is_behind = (hello.site, hello.refitted_s) != (register.sites[site_id], enrolment.refitted_s)
-        if is_behind or hello.wants_listing or enrolment.held_kw:
+        is_loss_news = loss and hello.no_rises_until_s != loss.no_rises_until_s
+        if is_behind or is_loss_news or hello.wants_listing or enrolment.held_kw:
             self._tell(register, connection)
         _ask_to_rotate(register, connection)
 
@@ -217,11 +230,12 @@ class RosterSync:
 
     def _tell(self, register: Register, connection: PeerSocket) -> None:
         site = register.sites[connection.site_id]
-        if not self._may_raise:
+        if self._loss:
             site = replace(site, share_kw=min(site.share_kw, self._shares_kw[site.site_id]))
         self._shares_kw[site.site_id] = site.share_kw
         round, refitted_s = self._last_round_without(site), register.of(site.site_id).refitted_s
-        connection.write(frame(SiteConfig(site, round, max(register.revisions), refitted_s)))
+        until_s = self._loss.no_rises_until_s if self._loss else 0.0
+        connection.write(frame(SiteConfig(site, round, max(register.revisions), refitted_s, until_s)))
 
     def _last_round_without(self, site: Site) -> int:
         """The last round that may have been checked with other figures for this site."""

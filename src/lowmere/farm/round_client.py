@@ -141,7 +141,7 @@ class RoundClient:
         self._list_cache.refresh()
         self._fresh_until_s = WallClock().uptime_s() + FRESH_S
         self.is_asked_to_rotate = False  # An owner that wants it asks again.
-        return self.machine.trust.hello(lost, self._vouched_s(), self._key_changes)
+        return self.machine.trust.hello(self.moment(), lost, self._vouched_s(), self._key_changes)
 
     def hear(self, message: ToFarm) -> FromFarm | None:
         """The answer to a message, if any.

@@ -64,6 +64,10 @@ class Hello(Message, frozen=True):
     own_share_kw: Annotated[float, Meta(ge=0)] | None = None
     wants_listing: bool = False  # It can't tell which rounds were checked with its figures.
     refitted_s: float = 0.0  # of its last `SiteConfig`
+    # It has heard a listing or an outcome since it started, and within a week. By default, unless `rebooted`.
+    is_share_current: bool | None = None
+    no_rises_until_s: float = 0.0  # of its last `SiteConfig`
+    lost_before: Number = 0  # of its saved outcome
 
 
 class Welcome(Message, frozen=True):
@@ -130,6 +134,7 @@ class SiteConfig(Message, frozen=True):
     round: Number  # the last that may have been checked with other figures
     edition: int  # the store's revision of the feeder's roster and enrolments
     refitted_s: float = 0.0  # when its figures last changed, since a change may have been undone unheard
+    no_rises_until_s: float = 0.0  # after a loss of changes, which it identifies; else 0
 
 
 class SiteConfigAck(Message, frozen=True):

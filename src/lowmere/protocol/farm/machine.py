@@ -87,7 +87,7 @@ class FarmMachine:
                     self.limits.new_outlook = message.outlook
                     return self.trust.take_revision(message.outlook, self.limits.open_round)
                 case SiteConfig():
-                    reaction = self.trust.take_listing(message)
+                    reaction = self.trust.take_listing(moment, message)
                     self._note_if_outgrown()
                     return reaction
                 case SignedReplicaList():

@@ -59,6 +59,7 @@ class Saved(Struct, frozen=True):
     revised_round: int = 0  # in which: only a later round's outcome was checked against them
     forgotten_share_kw: float = 0.0  # what it had before a replica was revoked, until it is listed again
     refitted_s: float = 0.0  # of the last listing
+    no_rises_until_s: float = 0.0  # of the last listing
 
 
 class Reaction(NamedTuple):

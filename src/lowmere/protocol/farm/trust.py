@@ -1,10 +1,14 @@
 """What a farm believes, and on whose signature: the replica list, its own listing and the last outcome."""
 
+import math
+
 from msgspec.structs import replace
 
 from lowmere.grid.site import Site, is_refitted, stricter_of
 from lowmere.grid.tariff import RoundInputs
+from lowmere.grid.time import INTERVAL_S
 from lowmere.limits.envelope import SafetyLimits
+from lowmere.limits.scales import FALLBACK_LIFE
 from lowmere.protocol.codec import Malformed
 from lowmere.protocol.farm.state import LAST_ATTEMPT, Clocks, Identity, Reaction, Saved
 from lowmere.protocol.messages import (
@@ -42,6 +46,7 @@ class Trust:
         self.outcome: Outcome | None = None
         self.being_saved: Outcome | None = None  # verified, and adopted once `on_saved` is called
         self.heard_uptime_s: float | None = None  # when it adopted `outcome`; None if before this boot
+        self._share_known_uptime_s = -math.inf  # of the last listing or outcome since this boot
         self.discarded = ""  # a saved outcome that it has given up, and why, until that is logged
         self.verify_saved_outcome()
 
@@ -85,10 +90,25 @@ class Trust:
         saved = self.saved
         return max(self.listed.share_kw, saved.forgotten_share_kw) if saved.site or saved.outcome else 0.0
 
-    def hello(self, lost: str | None, wall_s: float | None, key_changes: tuple[KeyChange, ...]) -> Hello:
+    def hello(
+        self, moment: Clocks, lost: str | None, wall_s: float | None, key_changes: tuple[KeyChange, ...]
+    ) -> Hello:
         """The first message on a connection."""
-        card, of_listing = self.identity.card, (self.own_share_kw, self.wants_listing, self.saved.refitted_s)
-        return Hello(card, self.rebooted, lost, self.listed, wall_s, key_changes, *of_listing)
+        return Hello(
+            self.identity.card,
+            self.rebooted,
+            lost,
+            self.listed,
+            wall_s,
+            key_changes,
+            self.own_share_kw,
+            self.wants_listing,
+            self.saved.refitted_s,
+            # After a week, a share that was lowered unheard may go to another farm.
+            is_share_current=moment.uptime_s - self._share_known_uptime_s < FALLBACK_LIFE * INTERVAL_S,
+            no_rises_until_s=self.saved.no_rises_until_s,
+            lost_before=self.outcome.lost_before if self.outcome else 0,
+        )
 
     def use_keys(self, identity: Identity) -> None:
         """Go by these keys: the first, or rotated ones."""
@@ -125,8 +145,9 @@ class Trust:
         self.saved = saved
         if self.being_saved:
             self.outcome, self.heard_uptime_s = self.being_saved, moment.uptime_s
+            self._share_known_uptime_s = moment.uptime_s  # An owner sends any other share first.
 
-    def take_listing(self, listing: SiteConfig) -> Reaction:
+    def take_listing(self, moment: Clocks, listing: SiteConfig) -> Reaction:
         """Take the site's figures from the roster. They hold at once, and are part of every later save."""
         if listing.site.site_id != self.site.site_id:
             raise Malformed(f"the listing is for farm {listing.site.site_id}, not {self.site.site_id}")
@@ -134,8 +155,13 @@ class Trust:
         if is_changed or self.wants_listing:
             self.saved = replace(self.saved, refitted_round=max(self.saved.refitted_round, listing.round))
         self._list_as(listing.site)
+        self._share_known_uptime_s = moment.uptime_s
         self.saved = replace(
-            self.saved, site=listing.site, forgotten_share_kw=0.0, refitted_s=listing.refitted_s
+            self.saved,
+            site=listing.site,
+            forgotten_share_kw=0.0,
+            refitted_s=listing.refitted_s,
+            no_rises_until_s=listing.no_rises_until_s,
         )
         return Reaction(self.saved, SiteConfigAck(listing.edition))
 
