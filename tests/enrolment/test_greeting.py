@@ -236,10 +236,28 @@ def test_a_farm_that_is_given_no_share_guesses_no_less_for_the_hours_that_it_has
     assert farm.battery.history.week_before(FIRST).demand_kw.min() == 80
 
 
-@still_open("an empty disk that reaches no owner")
 def test_a_farm_with_an_empty_disk_goes_by_no_share_that_it_gave_away():
     world = World()
     world.play(1)
     world.tell(ONE, SiteConfig(replace(world.sites[ONE], share_kw=20), 0, 1))
     restart(world, Saved())
+    assert world.farms[ONE].site.share_kw <= 20
+    connect(world)
+    assert world.farms[ONE].site.share_kw == 50  # as this roster has it
+
+
+def test_a_disk_with_an_outcome_but_no_listing_goes_by_the_share_that_it_joined_with():
+    world = World()
+    world.play(1)
+    restart(world, replace(world.disks[ONE], site=None))  # as release 0.3.0 could leave it
+    assert world.farms[ONE].site.share_kw == 50
+
+
+@still_open("an old disk that reaches no owner")
+def test_a_farm_with_an_old_disk_goes_by_no_share_that_it_gave_away():
+    world = World()
+    world.play(1)
+    disk = world.disks[ONE]
+    world.tell(ONE, SiteConfig(replace(world.sites[ONE], share_kw=20), 0, 1))
+    restart(world, disk)
     assert world.farms[ONE].site.share_kw <= 20

@@ -21,6 +21,7 @@ from lowmere.coordinator.admission import CONNECTIONS_PER_FARM
 from lowmere.errors import UserError
 from lowmere.farm import joining
 from lowmere.farm.config import read_farm_config
+from lowmere.farm.state_file import StateFile
 from lowmere.pki.authority import load_key, new_key, public_der, write_certificate
 from lowmere.protocol.joining import Token
 from lowmere.protocol.messages import Hello, Ping, Pong, Rejected, Renew
@@ -45,6 +46,7 @@ async def test_a_farm_joins_by_command_and_its_private_keys_are_nowhere_else(coo
     tokens = dict(csv.reader((coop.folder / "tokens.csv").read_text().splitlines()))
     folder = coop.folder / "all-1"
     assert coop.ask("farm", "join", tokens["all-1"], "--out", folder)["site_id"] == "all-1"
+    assert StateFile(folder / "data").load().site == read_farm_config(folder / "farm.toml").site
     assert await coop.admits(read_farm_config(folder / "farm.toml"))
     assert [farm["standing"] for farm in coop.farms("all").values()] == ["joined", "invited"]
     assert ("farm all-1", "joined") in [(each["who"], each["what"]) for each in coop.ask("changes")]

@@ -41,7 +41,7 @@ class World:
         self.sites = {name: Site(name, 50, battery, **connection) for name in names}
         self.terms = RoundConfig.of(SETTINGS, Feeder("feeder", 50 * farms, tuple(self.sites.values())))
         self.identities = {site_id: _identity(site_id) for site_id in self.sites}
-        self.disks = dict.fromkeys(self.sites, Saved())
+        self.disks = {site_id: Saved(site=site) for site_id, site in self.sites.items()}  # as they joined
         self.farms = {site_id: self.boot(site_id) for site_id in self.sites}
         self.now, self.round = 0.0, 1
         self.head: Head | None = None

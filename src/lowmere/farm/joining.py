@@ -12,6 +12,7 @@ from lowmere.config import BadConfig, config_bytes, read_config
 from lowmere.errors import UserError
 from lowmere.farm.config import FarmConfig
 from lowmere.farm.keys import INVITATION
+from lowmere.farm.state_file import StateFile
 from lowmere.files import write_atomically
 from lowmere.pki.tls import TlsFiles
 from lowmere.protocol.codec import encode
@@ -29,7 +30,7 @@ class InstallerSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True)
 
 
 def join(token_text: str, folder: Path) -> FarmConfig:
-    """Writes the farm's keys and farm.toml. After any failure it can be run again on the same folder."""
+    """Writes the farm's keys, listing and farm.toml. After any failure it can be run again on the same folder."""
     with joining_with(Token, token_text, "lowmere farms add") as token:
         if (config := _already_joined(token, folder)) is None:
             settings, application = _installer_settings(folder), _application(token, folder)
@@ -127,5 +128,7 @@ def _settle(
     write_atomically(folder / "secret", (keys / "secret").read_bytes(), 0o600)
     write_atomically(folder / INVITATION, encode(token.invitation), 0o600)
     install_tls(folder, config.tls, keys / "farm.key", admission)
+    make_private_folders(folder / config.data_dir)
+    StateFile(folder / config.data_dir).save_first_listing(admission.site)
     write_atomically(folder / "farm.toml", config_bytes(config))
     return config

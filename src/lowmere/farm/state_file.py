@@ -12,8 +12,11 @@ import struct
 from pathlib import Path
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from lowmere.config import BadConfig
 from lowmere.files import sync_folder
+from lowmere.grid.site import Site
 from lowmere.protocol.codec import Malformed, NewerFormat, decode, encode
 from lowmere.protocol.farm.machine import Saved
 
@@ -86,6 +89,10 @@ class StateFile:
         if not was_synced:
             sync_folder(self._path.parent)
         self._is_synced = True
+
+    def save_first_listing(self, site: Site) -> None:
+        """Save the figures that the farm joins with, so that a disk with none is known to have been lost."""
+        self.save(replace(self.load(), site=site))
 
     def _newest(self) -> _Slot | None:
         try:

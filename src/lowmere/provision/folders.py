@@ -15,6 +15,7 @@ from lowmere.errors import UserError
 from lowmere.etcd.config import MemberConfig, Peer
 from lowmere.etcd.recovery import mark_new_cluster
 from lowmere.farm.config import FarmConfig
+from lowmere.farm.state_file import StateFile
 from lowmere.files import sync_folder, writing
 from lowmere.grid.site import Feeder, Site
 from lowmere.meter.config import REPLICA_LIST, MeterConfig
@@ -192,6 +193,8 @@ def write_farm(
         tls=TlsFiles("farm.crt", "farm.key", "replicas.crt"),
         least_noise_kw=least_noise_kw,
     )
+    (folder / config.data_dir).mkdir(mode=0o700)
+    StateFile(folder / config.data_dir).save_first_listing(site)
     write_config(folder / "farm.toml", config)
     return folder / "farm.toml"
 

@@ -45,7 +45,7 @@ class StudyFarm:
         self.site = SimulatedSite(
             site.battery, fleet.first_interval, fleet.demand_kw[row], fleet.solar_kw[row]
         )
-        self.machine = FarmMachine(site, identity, Saved())
+        self.machine = FarmMachine(site, identity, Saved(site=site))
         self.faults.spoiler.attach(self.machine)
         self.site.give_history(self.machine.battery.history)
 

@@ -35,7 +35,8 @@ class Trust:
 
     def __init__(self, installed: Site, identity: Identity, saved: Saved) -> None:
         self.installed = installed  # as the installer last confirmed it
-        self._list_as(saved.site or installed)
+        # A farm joins with a listing on its disk. If that is lost, the share may since have gone to another.
+        self._list_as(saved.site or (installed if saved.outcome else replace(installed, share_kw=0.0)))
         if saved.drawn_as and is_refitted(saved.drawn_as, self.site):  # The installer has changed it.
             saved = replace(saved, refitted_round=max(saved.refitted_round, saved.check_answer[0]))
         self.saved = saved  # what is on disk, and whatever must be part of the next save
@@ -83,12 +84,8 @@ class Trust:
 
     @property
     def own_share_kw(self) -> float:
-        """The highest share that it knows to be its own.
-
-        With an empty disk that is none, since the one that it joined with may have gone to another.
-        """
-        saved = self.saved
-        return max(self.listed.share_kw, saved.forgotten_share_kw) if saved.site or saved.outcome else 0.0
+        """The highest share that it knows to be its own."""
+        return max(self.listed.share_kw, self.saved.forgotten_share_kw)
 
     def hello(
         self, moment: Clocks, lost: str | None, wall_s: float | None, key_changes: tuple[KeyChange, ...]
