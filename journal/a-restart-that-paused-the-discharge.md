@@ -11,7 +11,4 @@ and the farm drew 115 kW where its share was 90 (FRM-1). It also killed a contro
 
 **Cost.** A new file, written at each start and stop. Older programs ignore it.
 
-## Still open
-
-After a crash the pause can still take a farm over its share, and that case of the second test is expected to fail. One unchanged figure doesn't say whether the gauge is slow, so
-either the share or the backup is at risk for those minutes. Remembering how often the gauge has reported is left to try.
+The pause after a crash was [fixed later](a-crash-near-the-backup.md).

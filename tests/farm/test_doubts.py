@@ -1,5 +1,6 @@
 """A meter that lies, meters that only seem to, and troubles that must reach the status."""
 
+import asyncio
 from collections import deque
 
 import numpy as np
@@ -7,6 +8,8 @@ import pytest
 from msgspec.structs import replace
 from pytest import approx
 
+from lowmere.farm.app import FarmApp
+from lowmere.farm.gauge_file import GaugeFile
 from lowmere.farm.state_file import StateFile
 from lowmere.protocol.messages import SUM_FORMAT, Check, FallBack, MaskedShare, SiteConfig
 from lowmere.protocol.policy import STARTING_POLICY
@@ -287,7 +290,7 @@ async def test_nor_does_a_restart_between_its_reports(tmp_path, monkeypatch, res
     assert 10 <= rig.stored_kwh < 10.2
 
 
-@pytest.mark.parametrize("is_stopped", [True, pytest.param(False, marks=still_open("a crash"))])
+@pytest.mark.parametrize("is_stopped", [True, False])
 async def test_a_battery_near_its_backup_keeps_the_share_through_a_restart(tmp_path, monkeypatch, is_stopped):
     monkeypatch.setattr("tests.farm.rig.SITE", replace(SITE, backup_kwh=10.0))
     rig = Rig(tmp_path)
@@ -301,6 +304,87 @@ async def test_a_battery_near_its_backup_keeps_the_share_through_a_restart(tmp_p
     await rig.boot()
     await rig.run(240)
     assert np.mean(rig.draws_kw) <= SITE.share_kw + 0.5
+
+
+def near_backup(tmp_path, monkeypatch, stored_kwh: float, every_s: float = 3) -> Rig:
+    """A farm in fallback that is 10 kW over its share, with a backup of 10 kWh, late in an interval."""
+    monkeypatch.setattr("tests.farm.rig.SITE", replace(SITE, backup_kwh=10.0))
+    rig, reported = Rig(tmp_path), {}
+    rig.load_kw, rig.stored_kwh = SITE.share_kw + 10, stored_kwh
+    rig.time_s += 600
+    rig.spoil = lambda sample: sample._replace(
+        grid_kw=sample.grid_kw + 0.01 * np.sin(rig.time_s),
+        stored_kwh=reported.setdefault((rig.time_s - NOW * 900 - 600) // every_s, sample.stored_kwh),
+    )
+    return rig
+
+
+@pytest.mark.parametrize("down_s", [0, 6 * 3600])
+@pytest.mark.parametrize("every_s", [3, 290])
+async def test_so_it_does_through_crashes_however_seldom_its_gauge_reports(
+    tmp_path, monkeypatch, every_s, down_s
+):
+    rig = near_backup(tmp_path, monkeypatch, 13.0, every_s)
+    for _ in range(3):
+        await rig.boot()
+        await rig.run(90)
+        rig.time_s += down_s
+    assert np.mean(rig.draws_kw) <= SITE.share_kw + 0.5
+
+
+@pytest.mark.parametrize("fault", [None, "full", "read-only"])
+async def test_the_floor_that_a_crash_leaves_does_not_let_the_backup_be_spent(tmp_path, monkeypatch, fault):
+    def fail(*_):
+        raise OSError(fault)
+
+    rig = near_backup(tmp_path, monkeypatch, 12.0, every_s=290)
+    rig.load_kw = 80.0
+    await rig.boot()
+    await rig.run(3)
+    if fault:
+        monkeypatch.setattr("lowmere.farm.gauge_file.write_atomically", fail)
+    if fault == "read-only":
+        monkeypatch.setattr("os.truncate", fail)
+        monkeypatch.setattr("os.access", lambda *_: False)
+    for _ in range(4):
+        await rig.run(60)
+        rig.stored_kwh += rig.battery_kw * 12 / 3600 / SITE.battery.efficiency  # The last command runs on.
+        rig.time_s, rig.battery_kw = rig.time_s + 12, 0.0
+        await rig.boot()
+    await rig.run(900)
+    assert 10 <= rig.stored_kwh < 10.2
+
+
+async def test_the_floor_is_seldom_written(tmp_path, monkeypatch):
+    rig, writes = near_backup(tmp_path, monkeypatch, 20.0), []
+    monkeypatch.setattr("lowmere.farm.gauge_file.write_atomically", lambda *each: writes.append(each))
+    await rig.boot()
+    await rig.run(3600, load_kw=80)
+    assert rig.stored_kwh < 10.1 and 2 < len(writes) <= 32
+    writes.clear()
+    rig.spoil = lambda sample: sample._replace(stored_kwh=11 + 2 * (rig.time_s % 2))  # It flickers.
+    await rig.run(900, load_kw=USUAL_KW)
+    assert len(writes) <= 6
+
+
+async def test_a_stop_while_it_starts_does_not_take_a_lost_count_for_none(tmp_path, monkeypatch):
+    rig = near_backup(tmp_path, monkeypatch, 12.0, every_s=290)
+    rig.load_kw = 80.0
+    await rig.boot()
+    await rig.run(150)
+    running = asyncio.create_task(FarmApp(rig.config, lambda site: rig, rig).run())
+    await asyncio.sleep(0)  # until its first wait
+    running.cancel()
+    await asyncio.wait([running])
+    await rig.boot()
+    await rig.run(1800)
+    assert 10 <= rig.stored_kwh < 10.2
+
+
+@pytest.mark.parametrize(("count", "read"), [("null", None), ("[12,-1]", (12, -1))])
+def test_the_gauge_file_of_an_earlier_release_is_read_with_no_floor(tmp_path, count, read):
+    (tmp_path / "gauge.json").write_text(f'{{"format":1,"count":{count}}}')
+    assert GaugeFile(tmp_path).load() == (read, 0)
 
 
 async def test_a_listing_that_needs_the_installers_word_stops_charging_also_after_a_restart(rig):

@@ -8,6 +8,7 @@ from lowmere.grid.site import Site
 
 LONGEST_REPORT_S = 300.0  # between a gauge's reports, as in docs/drivers.md
 Count = tuple[float, float]  # the gauge's figure, and what the battery has gained since, in kWh
+FLOOR_STEP_S = 10.0  # of full discharge: the saved floor moves by no less, to spare the disk
 
 
 class Gauge:
@@ -17,6 +18,9 @@ class Gauge:
         self._figure_kwh, self._gained_kwh = math.nan, 0.0
         self._last = -math.inf, 0.0  # the last sample's time, and the battery's kW in it
         self._uncounted_until_s = -math.inf  # The figure may date from before the count began.
+        self._resumed_floor_kwh = 0.0  # the least that it held then
+        self._stored_kwh = math.nan  # at the last sample
+        self.floor_kwh, self._floor_set_s = 0.0, -math.inf  # the least that it can hold after a crash
 
     def count(self, now_s: float) -> Count | None:
         """The count to take up after a restart; None if it is not known."""
@@ -24,8 +28,9 @@ class Gauge:
             return None
         return (0.0, 0.0) if math.isnan(self._figure_kwh) else (self._figure_kwh, self._gained_kwh)
 
-    def resume(self, now_s: float, count: Count | None) -> None:
-        """Take up the count from before a restart. With none, discharge since the last report is unknown."""
+    def resume(self, now_s: float, count: Count | None, floor_kwh: float) -> None:
+        """Take up what was saved before a restart. With no count, only the floor is sure for a while."""
+        self.floor_kwh = self._resumed_floor_kwh = floor_kwh
         if count is None:
             self._uncounted_until_s = now_s + LONGEST_REPORT_S
         else:
@@ -45,5 +50,28 @@ class Gauge:
             self._figure_kwh, self._gained_kwh = sample.stored_kwh, 0.0
         stored_kwh = min(max(self._figure_kwh + self._gained_kwh, 0.0), self._figure_kwh)
         if now_s < self._uncounted_until_s and 0 < site.backup_kwh < stored_kwh:
-            return max(stored_kwh - site.battery.kw * LONGEST_REPORT_S / 3600 / efficiency, site.backup_kwh)
+            least_kwh = max(stored_kwh - _spent_kwh(site, LONGEST_REPORT_S), site.backup_kwh)
+            stored_kwh = min(stored_kwh, max(least_kwh, self._resumed_floor_kwh + self._gained_kwh))
+        self._stored_kwh = stored_kwh
         return stored_kwh
+
+    def move_floor(self, now_s: float, setpoint_kw: float, lasts_s: float, site: Site) -> bool:
+        """Keep `floor_kwh` just under what a command that lasts so long can leave. True if it has moved.
+
+        It is 0 at the backup, and stops at the charge above which no report is late enough to matter. It is
+        seldom raised unless the battery charges, since a gauge's figure may flicker.
+        """
+        out_kw, step_kwh = max(-setpoint_kw, -self._last[1], 0.0), _spent_kwh(site, FLOOR_STEP_S)
+        left_kwh = self._stored_kwh - out_kw * lasts_s / 3600 / site.battery.efficiency
+        highest_kwh = site.backup_kwh + _spent_kwh(site, LONGEST_REPORT_S)
+        floor_kwh = min(left_kwh - step_kwh, highest_kwh)
+        floor_kwh = floor_kwh if floor_kwh > site.backup_kwh > 0 else 0.0
+        may_rise = setpoint_kw > 0 or now_s >= self._floor_set_s + LONGEST_REPORT_S
+        if has_moved := left_kwh < self.floor_kwh > 0 or (may_rise and floor_kwh > self.floor_kwh + step_kwh):
+            self.floor_kwh, self._floor_set_s = floor_kwh, now_s
+        return has_moved
+
+
+def _spent_kwh(site: Site, for_s: float) -> float:
+    """The charge that a full discharge of this length takes."""
+    return site.battery.kw * for_s / 3600 / site.battery.efficiency

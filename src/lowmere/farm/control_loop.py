@@ -12,7 +12,7 @@ from lowmere.farm.buffered_writer import BufferedWriter
 from lowmere.farm.database import IntervalRecord
 from lowmere.farm.gauge_file import GaugeFile
 from lowmere.farm.round_client import RoundClient
-from lowmere.farm.withheld import Withheld, WithheldFile
+from lowmere.farm.withheld import WRITE_WAIT_S, Withheld, WithheldFile
 from lowmere.grid.site import stored_after
 from lowmere.protocol.farm.battery_controller import BatteryCommand
 
@@ -54,15 +54,18 @@ class ControlLoop:
         state, withheld = self.battery.control_state, self._withheld_file.load()
         state["withheld_s"], state["withheld_to_kw"] = withheld.at_s, withheld.left_kw
         state["firm_part"] = withheld.firm_part
+
+        if self.battery.site.backup_kwh:  # Before any wait, or a stop would save a count of nothing.
+            count, floor_kwh = self._gauge_file.load()
+            # In shadow mode something else runs the battery, so no floor holds.
+            self.battery.gauge.resume(self._clock.uptime_s(), count, 0.0 if self._shadow else floor_kwh)
+            await self._gauge_file.save(None, self.battery.gauge.floor_kwh)
         interval, into_s = divmod(self._clock.now_s(), INTERVAL_S)
         if last := await self._writer.last_entry(int(interval)):
             if last.means.interval == interval and last.means.covered_s <= into_s:
                 idle = last.means._replace(mean=last.means.mean._replace(battery_kw=0.0), saving=0.0)
                 tracking.resume(state, last.means if last.shadow == self._shadow else idle)
             self.battery.stored_kwh = last.stored_kwh
-        if self.battery.site.backup_kwh:
-            self.battery.gauge.resume(self._clock.uptime_s(), self._gauge_file.load())
-            await self._gauge_file.save(None)
         await self.recall()
 
     async def recall(self) -> None:
@@ -99,7 +102,8 @@ class ControlLoop:
             log.error("the battery may run for up to %g s more: %s", COMMAND_TIMEOUT_S, error)
         await self._withheld_file.save(self._withheld())
         if self.battery.site.backup_kwh:
-            await self._gauge_file.save(self.battery.gauge.count(self._clock.uptime_s()))
+            gauge = self.battery.gauge
+            await self._gauge_file.save(gauge.count(self._clock.uptime_s()), gauge.floor_kwh)
 
     async def turn(self) -> None:
         """One pass of the loop: read a sample, decide, record the interval's means, and send the command."""
@@ -112,6 +116,8 @@ class ControlLoop:
         for each in tracking.interval_means(self.battery.control_state) if command.is_tracked else ():
             self._writer.note(IntervalRecord(each, sample.stored_kwh, self._shadow, is_confirmed))
         self.remark = "" if command.troubles else sample.trouble
+        if "battery" not in command.troubles:
+            await self._keep_floor(command.setpoint_kw)
         troubles = await self._send(command) | command.troubles
         if self.battery.response.trouble and "battery" not in troubles:
             troubles["setpoint"] = self.battery.response.trouble
@@ -132,6 +138,13 @@ class ControlLoop:
         self._has_heard_outcome = True
         if outcome.policy.allowances.headroom and outcome.round not in trust.saved.bids:
             self.battery.note_while_idle(self._round_client.moment(), outcome, 0.0)
+
+    async def _keep_floor(self, setpoint_kw: float) -> None:
+        """Save the least charge that this command can leave. Only a discharge waits for the write."""
+        gauge, site = self.battery.gauge, self.battery.site
+        lasts_s = COMMAND_TIMEOUT_S + self.battery.response.assumed_s
+        if gauge.move_floor(self._clock.uptime_s(), setpoint_kw, lasts_s, site):
+            await self._gauge_file.save(None, gauge.floor_kwh, WRITE_WAIT_S if setpoint_kw < 0 else 0.0)
 
     async def _keep_withheld(self, is_clock_confirmed: bool) -> None:
         state, moment = self.battery.control_state, self._round_client.moment()

@@ -1,7 +1,10 @@
-"""The discharge since the gauge's last report, kept in a file from a clean stop to the next start."""
+"""What a restart must know of the battery's charge, since the gauge's figure may be minutes old."""
 
 import asyncio
+import contextlib
 import logging
+import os
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from msgspec import Struct
@@ -15,26 +18,39 @@ log = logging.getLogger(__name__)
 
 class _Kept(Struct, frozen=True):
     count: Count | None  # None while the controller runs, and so after a crash
+    floor_kwh: float = 0.0  # the least that the commands so far can have left
 
 
 class GaugeFile:
     """The file `gauge.json` in a farm's data folder."""
 
     def __init__(self, folder: Path) -> None:
-        self._path = folder / "gauge.json"
+        self._path, self._has_failed = folder / "gauge.json", False
+        self._thread = ThreadPoolExecutor(1)  # so that writes keep their order
 
-    def load(self) -> Count | None:
-        """The saved count; None if it was lost. At the first start, nothing has been discharged."""
+    def load(self) -> tuple[Count | None, float]:
+        """The count, or None if it was lost, and the floor. At the first start, nothing has been given."""
         try:
-            return decode_json(self._path.read_bytes(), _Kept).count
+            kept = decode_json(self._path.read_bytes(), _Kept)
         except FileNotFoundError:
-            return 0.0, 0.0
+            return (0.0, 0.0), 0.0
         except (OSError, Malformed):
-            return None
+            return None, 0.0
+        # A disk that has become read-only may have missed a lower floor.
+        return kept.count, kept.floor_kwh if os.access(self._path, os.W_OK) else 0.0
 
-    async def save(self, count: Count | None) -> None:
-        """Write it, or log why not."""
+    async def save(self, count: Count | None, floor_kwh: float, wait_s: float | None = None) -> None:
+        """Write them, or log why not. A write that takes over `wait_s` goes on by itself."""
+        loop, kept = asyncio.get_running_loop(), _Kept(count, floor_kwh)
+        await asyncio.wait([loop.run_in_executor(self._thread, self._write, kept)], timeout=wait_s)
+
+    def _write(self, kept: _Kept) -> None:
+        had_failed, self._has_failed = self._has_failed, False
         try:
-            await asyncio.to_thread(write_atomically, self._path, encode_json(_Kept(count)))
+            write_atomically(self._path, encode_json(kept))
         except OSError as error:
-            log.warning("can't keep what the battery has given since its gauge reported: %s", error)
+            self._has_failed = True
+            if not had_failed:
+                log.warning("can't keep what the battery has given since its gauge reported: %s", error)
+            with contextlib.suppress(OSError):  # What it holds is out of date. This needs no free space.
+                os.truncate(self._path, 0)
