@@ -25,3 +25,10 @@ In a rerun, `status` exited with 0 after the outage. Eight farms were then added
 
 If no feeder has farms running, nothing tells an outage from wrong clocks, and `lowmere farms add` is refused meanwhile, so the operator must be told.
 So too if the feeder has a meter: without rounds its readings would in time be judged by old caps.
+
+**Tried since**, on the test's scene: an owner that hears from no farm for a while goes on by its own clock. `status` was then clear, and the API took changes at that time. All 12 farms then came and said that the clock was a month ahead,
+and the next round was opened all the same, with no alarm, since it skipped none. Today that round is held. Farms that share the wrong clock, and know better only by their uptime, would publish it (OPS-9). It was not kept.
+
+No rule at the replicas can do better. After a month's outage, and after a reboot under a clock that is a month ahead, their disks and clocks are the same, and only a farm or the operator knows which it was.
+A change of caps must be taken after the first (USR-4), and refused after the second, where it would drop caps that are still in force (OPS-9).
+Only clearing the alarm would pass the test, but would hide that such changes are refused.
