@@ -242,10 +242,10 @@ async def test_a_save_that_fails_is_shown_until_one_works(rig, monkeypatch):
 
 @pytest.mark.parametrize(("times", "is_fault"), [(1000, True), (10, False)], ids=["watts", "outgrown"])
 async def test_a_meter_in_watts_is_a_lasting_fault_but_an_outgrown_connection_is_not(
-    tmp_path, times, is_fault
+    tmp_path, monkeypatch, times, is_fault
 ):
+    monkeypatch.setattr("tests.farm.rig.SITE", replace(SITE, import_kw=69.0, export_kw=69.0))
     rig = Rig(tmp_path, shadow=True)
-    rig.config = replace(rig.config, site=replace(SITE, import_kw=69.0, export_kw=69.0))
     await rig.boot()
     rig.publish()
     rig.spoil = lambda sample: sample._replace(grid_kw=times * sample.grid_kw)

@@ -33,6 +33,7 @@ SETTINGS = Settings(epoch_s=FIRST * 900, timings=Timings(upload_window_s=10, gra
 TARIFF = [
     Prices(FIRST - DAY, pack(np.tile(np.where(np.arange(DAY) < 12, 0.1, 0.3), 4)), pack([0.05] * 4 * DAY), 0)
 ]
+JUST_JOINED = Saved()  # stands for a disk with only the site as it is when the farm boots
 
 
 class World:
@@ -41,7 +42,7 @@ class World:
         self.sites = {name: Site(name, 50, battery, **connection) for name in names}
         self.terms = RoundConfig.of(SETTINGS, Feeder("feeder", 50 * farms, tuple(self.sites.values())))
         self.identities = {site_id: _identity(site_id) for site_id in self.sites}
-        self.disks = {site_id: Saved(site=site) for site_id, site in self.sites.items()}  # as they joined
+        self.disks = dict.fromkeys(self.sites, JUST_JOINED)
         self.farms = {site_id: self.boot(site_id) for site_id in self.sites}
         self.now, self.round = 0.0, 1
         self.head: Head | None = None
@@ -60,7 +61,8 @@ class World:
         return Clocks(SETTINGS.start_of(self.round), SETTINGS.start_of(self.round))
 
     def boot(self, site_id: str) -> FarmMachine:
-        farm = FarmMachine(self.sites[site_id], self.identities[site_id], self.disks[site_id])
+        site, disk = self.sites[site_id], self.disks[site_id]
+        farm = FarmMachine(site, self.identities[site_id], Saved(site=site) if disk is JUST_JOINED else disk)
         rng = np.random.default_rng(int(site_id[-2:]))
         farm.battery.history.record(FIRST - 7 * DAY, rng.uniform(15, 30, 7 * DAY), np.zeros(7 * DAY))
         return farm

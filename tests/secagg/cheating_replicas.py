@@ -68,7 +68,8 @@ class CheatingReplicas:
         card = self.cards[site_id] = sign_card(KEY, site_id, FEEDER, mask_public_key(secret))
         keys = public_key(KEY), REPLICA.cluster_key
         identity = Identity(card, secret, *keys, self.timetable, REPLICA.replica_list, self.floor_kw)
-        farm = FarmMachine(self.fleet.site(site_id), identity, self.disks.get(site_id, Saved()))
+        site = self.fleet.site(site_id)
+        farm = FarmMachine(site, identity, self.disks.get(site_id, Saved(site=site)))
         farm.battery.history.record(
             self.fleet.first_interval, self.demand_kw[row, :HISTORY], np.zeros(HISTORY)
         )

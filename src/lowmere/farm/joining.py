@@ -30,7 +30,7 @@ class InstallerSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True)
 
 
 def join(token_text: str, folder: Path) -> FarmConfig:
-    """Writes the farm's keys, listing and farm.toml. After any failure it can be run again on the same folder."""
+    """Writes the farm's keys, listing and farm.toml. After any failure it can be run again on that folder."""
     with joining_with(Token, token_text, "lowmere farms add") as token:
         if (config := _already_joined(token, folder)) is None:
             settings, application = _installer_settings(folder), _application(token, folder)
