@@ -1,5 +1,6 @@
 """What an owner tells a farm that connects: the share that it may have, and which outcomes knew of it."""
 
+from dataclasses import replace as replace_field
 from types import SimpleNamespace
 
 import numpy as np
@@ -114,6 +115,73 @@ def test_a_farm_that_joined_since_the_last_round_takes_no_limits_from_a_new_owne
     connect(world)
     assert world.farms[ONE].heard_round == 2 and not charges(world)
     world.play(3)
+    assert charges(world)
+
+
+def disk_of_another(world: World, site_id: str, has_key: bool) -> Saved:
+    """The disk of a farm that has given a draw, as it would be had it been this one under another join."""
+    world.tell("farm-04", SiteConfig(world.sites["farm-04"], 0, 1))
+    disk, site = world.disks["farm-04"], replace(world.sites[ONE], site_id=site_id, share_kw=60)
+    assert disk.drawn_as
+    return replace(disk, site=site, drawn_as=site, invitation_key=disk.invitation_key * has_key)
+
+
+@pytest.mark.parametrize("has_key", [True, False], ids=["this release", "0.3.0"])
+def test_nor_does_one_that_has_joined_again_with_its_old_data(has_key):
+    world = World()
+    relist(world, replace(world.sites[ONE], installed=False))
+    world.take_over()
+    world.play(1)
+    world.play(2)
+    relist(world, replace(world.sites[ONE], installed=True))
+    restart(world, disk_of_another(world, ONE, has_key))
+    connect(world)
+    assert world.farms[ONE].heard_round == 2 and not charges(world)
+    world.play(3)
+    assert charges(world)
+    restart(world)
+    connect(world)
+    assert charges(world)
+
+
+@pytest.mark.parametrize("has_key", [True, False], ids=["this release", "0.3.0"])
+def test_a_farm_that_has_joined_under_another_name_takes_its_new_listing(has_key):
+    world = World()
+    world.play(1)
+    restart(world, disk_of_another(world, "old-name", has_key))
+    assert world.farms[ONE].site == replace(world.sites[ONE], share_kw=0)
+    connect(world)
+    assert world.farms[ONE].site == world.sites[ONE]
+
+
+@pytest.mark.parametrize("has_key", [True, False], ids=["this release", "0.3.0"])
+def test_a_farm_that_has_moved_keeps_nothing_of_its_old_feeder_but_what_it_has_answered(has_key):
+    world = World()
+    world.play(1)
+    disk, identity = disk_of_another(world, ONE, has_key), world.identities[ONE]
+    disk = replace(disk, bids={1: object()}, revised=disk.outlook)
+    moved = replace_field(identity, card=replace(identity.card, feeder_id="south"))
+    saved = FarmMachine(world.sites[ONE], moved, disk).trust.saved
+    assert not any((saved.outcome, saved.outlook, saved.revised, saved.bids, saved.site.share_kw))
+    assert saved.check_answer == disk.check_answer != Saved().check_answer
+
+
+def test_a_disk_of_an_earlier_release_keeps_its_listing_and_its_outcome():
+    world = World()
+    world.play(1)
+    world.tell(ONE, SiteConfig(replace(world.sites[ONE], share_kw=20), 0, 1))
+    restart(world, replace(world.disks[ONE], invitation_key=b""))
+    assert (world.farms[ONE].site.share_kw, world.farms[ONE].heard_round) == (20, 1)
+
+
+def test_a_connection_that_is_raised_with_a_new_computer_waits_for_an_outcome():
+    world = World(import_kw=100)
+    world.play(1)
+    drawn_as = replace(world.sites[ONE], import_kw=60)  # by the old computer's farm.toml
+    restart(world, replace(world.disks[ONE], drawn_as=drawn_as, invitation_key=b"earlier"))
+    connect(world, began=world.terms)
+    assert not charges(world)
+    world.play(2)
     assert charges(world)
 
 

@@ -60,6 +60,7 @@ class Saved(Struct, frozen=True):
     forgotten_share_kw: float = 0.0  # what it had before a replica was revoked, until it is listed again
     refitted_s: float = 0.0  # of the last listing
     no_rises_until_s: float = 0.0  # of the last listing
+    invitation_key: bytes = b""  # of the join that this is from, since a data folder is carried to the next
 
 
 class Reaction(NamedTuple):

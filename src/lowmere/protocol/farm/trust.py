@@ -1,5 +1,6 @@
 """What a farm believes, and on whose signature: the replica list, its own listing and the last outcome."""
 
+import contextlib
 import math
 
 from msgspec.structs import replace
@@ -9,7 +10,7 @@ from lowmere.grid.tariff import RoundInputs
 from lowmere.grid.time import INTERVAL_S
 from lowmere.limits.envelope import SafetyLimits
 from lowmere.limits.scales import FALLBACK_LIFE
-from lowmere.protocol.codec import Malformed
+from lowmere.protocol.codec import Malformed, decode
 from lowmere.protocol.farm.state import LAST_ATTEMPT, Clocks, Identity, Reaction, Saved
 from lowmere.protocol.messages import (
     Ack,
@@ -27,7 +28,30 @@ from lowmere.protocol.validation import (
     validate_outcome,
     validate_round,
 )
+from lowmere.secagg.mask_keys import SignedMaskKey
 from lowmere.secagg.masks import Keyring
+
+
+def _for_this_join(saved: Saved, installed: Site, card: SignedMaskKey) -> Saved:
+    """The saved state, without what held only before the farm last joined, perhaps on another feeder.
+
+    What keeps it from answering twice, or from going back to an older version, stays.
+    """
+    if saved.invitation_key == card.invitation_key:
+        return saved
+    if saved.invitation_key or _names_another(saved, card):
+        site = replace(installed, share_kw=0.0)
+        saved = replace(saved, site=site, forgotten_share_kw=0.0, bids={}, outlook=None, revised=None)
+    # Release 0.3.0 saved no key, so even a draw that names this farm may be from an earlier join.
+    return replace(saved, drawn_as=None, invitation_key=card.invitation_key)
+
+
+def _names_another(saved: Saved, card: SignedMaskKey) -> bool:
+    """Whether the saved listing is another farm's, or the saved outcome another feeder's."""
+    with contextlib.suppress(Malformed):
+        if saved.outcome and decode(saved.outcome.body, Outcome).feeder_id != card.feeder_id:
+            return True
+    return saved.site is not None and saved.site.site_id != card.site_id
 
 
 class Trust:
@@ -35,9 +59,10 @@ class Trust:
 
     def __init__(self, installed: Site, identity: Identity, saved: Saved) -> None:
         self.installed = installed  # as the installer last confirmed it
+        drawn_as, saved = saved.drawn_as, _for_this_join(saved, installed, identity.card)
         # A farm joins with a listing on its disk. If that is lost, the share may since have gone to another.
         self._list_as(saved.site or (installed if saved.outcome else replace(installed, share_kw=0.0)))
-        if saved.drawn_as and is_refitted(saved.drawn_as, self.site):  # The installer has changed it.
+        if drawn_as and is_refitted(drawn_as, self.site):  # The installer has changed it.
             saved = replace(saved, refitted_round=max(saved.refitted_round, saved.check_answer[0]))
         self.saved = saved  # what is on disk, and whatever must be part of the next save
         self.use_keys(identity)
