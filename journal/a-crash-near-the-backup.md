@@ -13,4 +13,5 @@ Remembering how often the gauge reports was not built: it would have left the pa
 kept back until the figure changes. The file gains a field, which 0.3.0 skips. A file of that release has no floor.
 
 **Test.** `test_a_battery_near_its_backup_keeps_the_share…` in `tests/farm/test_doubts.py`, and the three after it. In 120 random runs on the same rig, with crashes, stops and gauges that reported every 3 to 290 s,
-the lowest charge was 10.07 kWh over a backup of 10.
+the lowest charge was 10.07 kWh over a backup of 10. In a rerun of the first case on real processes, with a kill, the farm drew 90.6 kW over five minutes, against 90.2 with no restart.
+One that was killed behind a gauge of 290 s ended at 40.26 kWh over a backup of 40.

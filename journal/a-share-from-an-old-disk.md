@@ -13,6 +13,9 @@ to an earlier disk. It was told its old share, and the shares added up to 1,260 
 
 A farm with no share guesses its unmetered hours, and judges its meter, by the share in `farm.toml`. By 0 it would have told the check of too little load.
 
+In a rerun on three replicas and 12 farms, the old disk's farm had no share, and BAK-6 held. In two more runs, farms that ran through the loss kept their shares through a replaced replica,
+a restart of all, a plain restore and an upgrade from 0.3.0. A sound farm that was restarted during the outage had none.
+
 **Cheaper rules** were rejected by argument, and not built.
 
 | rule | why not |
