@@ -122,6 +122,20 @@ def test_only_a_copy_of_a_draw_may_leave_after_the_disk_has_gone_on(original, tm
     assert set(verify_run(run, processes=1).broken) == (set() if is_a_copy else {Invariant.SAVED_FIRST})
 
 
+def test_a_farm_with_an_empty_disk_draws_without_its_earlier_readings(tmp_path):
+    fleet = generate(12, days=8, seed=8)
+    faults = {"events": [{"round": 2, "do": "crash", "sites": fleet.site_ids[:1], "disk": "empty"}]}
+    run = simulate(fleet, tmp_path, faults, rounds=4, replicas=1, farms_per_process=12).path
+    assert verify_run(run, fleet, processes=1).examples == {}
+
+    events = list(read_events(run / "history/host-0"))
+    (run / "history/host-0").unlink()
+    history = History(str(run / "history"), 0)
+    for event in events:
+        history.add(replace(event, readings_from=0) if isinstance(event, Booted) else event)
+    assert Invariant.DRAW in verify_run(run, fleet, processes=1).broken
+
+
 def test_a_battery_that_spends_its_backup_is_caught(original):
     fleet = read_fleet(original.parent / "fleet")
     (feeder,) = fleet.feeders

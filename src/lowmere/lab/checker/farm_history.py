@@ -141,6 +141,7 @@ class FarmHistory:
         self._forget(
             event.disk, event.now_s if self._data.fleet.feeder_of(self._site_id).metered else -np.inf
         )
+        self._meter.start_at(event.readings_from)
         self._lost = False
         on_disk = self._data.outcome(event.disk.outcome).round if event.disk.outcome else 0
         if on_disk < self._highest.round:

@@ -32,6 +32,10 @@ class SiteTraces:
         self._readings = MeterHistory(float(max(self._site.share_kw, self._site.battery.kw)))
         self._end = self._first  # Everything before it has been recorded.
 
+    def start_at(self, interval: int) -> None:
+        """Leaves out all earlier readings, as a farm that has lost its disk must. Call it first."""
+        self._end = max(self._end, interval)
+
     def net_kw(self, interval: int) -> float:
         """Demand less solar in an interval, in kW; NaN if the meter gave nothing that can be trusted."""
         self._read_until(interval + 1)

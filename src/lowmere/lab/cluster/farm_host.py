@@ -149,7 +149,9 @@ class SimulatedFarm:
         """Other farms may share the process, so the controller is dropped, and a new one reads the disk."""
         self.stop()
         self._link.unplug()
-        self._recorder.booted()
+        if left == "empty":
+            self._plant.lose_readings()
+        self._recorder.booted(self._plant.readings_from)
         self._boot()
         self.start(self._tasks)
         machine = self.round_client.machine

@@ -46,6 +46,7 @@ class SimulatedSite:
         self._demand_kw, self._solar_kw = demand_kw, solar_kw
         self._stored_kwh, self._power_kw = battery.kwh / 2, 0.0
         self._columns_metered = HISTORY
+        self.readings_from = first_interval  # Earlier ones were lost with the farm's disk.
         self._running: tuple[int | None, bool] = (None, True)  # the version, and whether in fallback
         self._hour: list[Dispatch] = []
         self.row = np.zeros(_PLAN)  # of the interval in progress
@@ -54,9 +55,14 @@ class SimulatedSite:
         """Move to the start of `interval`, with this charge."""
         self._columns_metered, self._stored_kwh = interval - self._first_interval, stored_kwh
 
+    def lose_readings(self) -> None:
+        """Leave the readings so far out of every history that it gives from now on."""
+        self.readings_from = self._first_interval + self._columns_metered
+
     def give_history(self, history: MeterHistory) -> None:
         """Record the readings so far in a controller's history."""
-        span = slice(max(self._columns_metered - KEPT, 0), self._columns_metered)
+        lost = self.readings_from - self._first_interval
+        span = slice(max(self._columns_metered - KEPT, lost), self._columns_metered)
         first = self._first_interval + span.start
         history.record(first, self._demand_kw[span].copy(), self._solar_kw[span].copy())
 

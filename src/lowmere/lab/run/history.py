@@ -74,6 +74,7 @@ class Booted(Event, frozen=True):
     now_s: float
     replica_list: str  # as in its config
     disk: OnDisk
+    readings_from: int = 0  # It has none from before this interval.
 
 
 class Dialled(Event, frozen=True):
@@ -213,9 +214,11 @@ class HistoryRecorder:
         self._steps_kw, self._signals = array("f"), array("I")
         self.booted()
 
-    def booted(self) -> None:
+    def booted(self, readings_from: int = 0) -> None:
         """Record a start, and what the disk holds."""
-        self._add(Booted(*self._stamp(), self._clock.now_s(), self._replica_list, self._on_disk()))
+        self._add(
+            Booted(*self._stamp(), self._clock.now_s(), self._replica_list, self._on_disk(), readings_from)
+        )
 
     def below_faults(self, dial: Connector) -> Connector:
         """`dial`, recording what really crosses the network."""
