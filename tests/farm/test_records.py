@@ -13,6 +13,7 @@ from lowmere.farm.summary import summarise_farm
 from lowmere.grid.history import MeterHistory
 from tests.farm.rig import NOW, USUAL_KW, Rig
 from tests.farm.test_loop import troubles
+from tests.open_bugs import still_open
 
 
 async def booted(folder, shadow: bool = False) -> Rig:
@@ -48,6 +49,15 @@ async def test_what_a_battery_charges_by_itself_in_shadow_mode_is_demand(tmp_pat
     assert rig.program.loop.battery.history.draw_kw(NOW) == approx(USUAL_KW + own_kw / 3, abs=0.5)
     await restart(rig)
     assert rig.program.loop.battery.history.at(NOW)[0] == approx(demand_kw, abs=0.5)
+
+
+@still_open("a battery in shadow mode charges by a programme that the history doesn't show")
+async def test_a_battery_that_charges_by_itself_is_expected_to_go_on(tmp_path):
+    rig = await booted(tmp_path, shadow=True)
+    rig.publish()
+    rig.battery_kw = 45
+    await rig.run(300)
+    assert rig.program.loop.battery.history.week_before(NOW).demand_kw[:, 0].max() > USUAL_KW + 40
 
 
 @pytest.mark.parametrize(
