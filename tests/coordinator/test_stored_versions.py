@@ -267,6 +267,20 @@ async def test_nor_is_a_majority_after_a_recovery_until_farms_have_given_their_v
     assert (cluster.versions(), cluster.heard()) == ({2}, {4})
 
 
+@pytest.mark.parametrize("is_readable", [False, True])
+@in_virtual_time
+async def test_a_feeder_that_a_thief_made_up_holds_no_replacement_up(cluster, is_readable):
+    await cluster.found(A, B, C)
+    made_up = layout.FeederKeys("made-up")
+    cluster.pause()
+    await cluster.until(2, 60)
+    for key in "digest", "head":
+        cluster.put(getattr(made_up, key), cluster.items[getattr(KEYS, key)].value if is_readable else b"x")
+    for number, (old, names) in enumerate([(A, "bcd"), (B, "cde"), (C, "def")], start=2):
+        await cluster.swap(old, names, number)
+    assert cluster.versions() == {1}
+
+
 @in_virtual_time
 async def test_rounds_go_on_from_a_signed_version_that_a_newcomer_refuses_while_one_is_down(cluster):
     await cluster.found(A, B, C)

@@ -413,3 +413,20 @@ async def test_a_farm_that_cannot_save_its_answer_to_a_check_charges_nothing_unt
     assert client.hear(check)
     await rig.run(9)
     assert rig.battery_kw > 0
+
+
+async def test_a_restart_does_not_forget_a_refused_check(rig):
+    async def round_with(round: int, keepers, *, restarts: bool):
+        rig.open(round)
+        controller = rig.program.round_client
+        about = outlook_digest(controller.machine.limits.outlook)
+        controller.hear(Check(round, 1, round - 1, (STARTING_POLICY,), keepers, 200.0, about, SUM_FORMAT))
+        if restarts:
+            await rig.boot()
+        rig.publish(round)
+        await rig.run(6)
+
+    await round_with(2, KEEPERS[:1], restarts=True)
+    assert rig.battery_kw == 0 and set(await troubles(rig)) == {"check"}
+    await round_with(3, KEEPERS, restarts=True)
+    assert rig.battery_kw > 0 and not await troubles(rig)

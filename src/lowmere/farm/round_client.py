@@ -1,6 +1,7 @@
 """A farm's `FarmMachine`, joined to its disk, its connection and its clock."""
 
 import asyncio
+import contextlib
 import logging
 import math
 import time
@@ -249,6 +250,7 @@ class RoundClient:
 
     def _react(self, message: Instruction) -> FromFarm | None:
         """Give the machine a message, save what it asks to, and only then return its reply."""
+        had_refused = bool(self.machine.trust.saved.check_refusal)
         try:
             save, reply = self.machine.received(self.moment(), message)
             self._log_discarded()
@@ -265,6 +267,9 @@ class RoundClient:
             if isinstance(message, Check):
                 self.machine.limits.check_refusal = str(error)
                 self.news.set()
+            if self.machine.trust.saved.check_refusal and not had_refused:
+                with contextlib.suppress(OSError):  # The next save says why.
+                    self._disk.save(self.machine.trust.saved)
             return None
         if reply and isinstance(message, SignedOutcome):
             self.outcome_trouble = ""

@@ -6,6 +6,7 @@ from collections.abc import Callable, Mapping, Sequence
 from msgspec import Struct
 from msgspec.structs import replace
 
+from lowmere.admin.api.feeders import named_feeders
 from lowmere.admin.api.routes import Conflict, Done, Failure, NotFound, RequestContext, Routes
 from lowmere.admin.api.status import get_status
 from lowmere.admin.monitoring.health import CHARGING_HELD, Health, ReplicaHealth
@@ -23,7 +24,7 @@ from lowmere.protocol.messages import SignedReplicaList
 from lowmere.protocol.replica_list import LoneHistory, ReplicaList, verify_list
 from lowmere.store import layout
 from lowmere.store.audit import AuditEvent, AuditKind
-from lowmere.store.client import Put, StoreUnavailable, under
+from lowmere.store.client import Put, StoreUnavailable
 from lowmere.store.votes import loses_its_version, read_lone_history
 
 routes = Routes()
@@ -246,14 +247,15 @@ async def _change(
 
 async def refuse_to_lose_a_version(call: RequestContext, last: ReplicaList, listed: ReplicaList) -> None:
     """Raises Conflict if no replica of the next list has signed a feeder's active version (P1)."""
-    (digests,), cluster_key = await call.client.read(under(layout.DIGESTS)), call.config.cluster_key
-    for feeder_id in (layout.feeder_of(each.key) for each in digests):
+    cluster_key = bytes.fromhex(call.config.cluster_key)
+    for feeder_id in await named_feeders(call.client, None):
         keys = layout.FeederKeys(feeder_id)
-        if await loses_its_version(call.client, keys, bytes.fromhex(cluster_key), last, listed):
-            raise Conflict(
-                f"no other replica is known to have signed the version that feeder {feeder_id}'s farms hold, "
-                "so they could give it up; try again after the next round"
-            )
+        with contextlib.suppress(Malformed):  # A head that can't be read holds no version.
+            if await loses_its_version(call.client, keys, cluster_key, last, listed):
+                raise Conflict(
+                    f"no other replica is known to have signed the version that feeder {feeder_id}'s farms "
+                    "hold, so they could give it up; try again after the next round"
+                )
 
 
 def _check_follows(listed: ReplicaList, last: ReplicaList, member_list: MemberList, name: str) -> None:

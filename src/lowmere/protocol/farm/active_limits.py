@@ -28,9 +28,8 @@ class LimitSelector:
         self.outlook = trust.saved.outlook  # that round's tariff and caps
         self.new_outlook = trust.saved.revised  # heard since the last `Open`
         self.held_through = -1  # the last round that the operator wants spent in fallback
-        self.check_refusal = (
-            ""  # why it gave the last check no answer; until it gives one, it charges nothing
-        )
+        # Why it gave the last check no answer. Until it gives one, it charges nothing.
+        self.check_refusal = trust.saved.check_refusal
 
     @property
     def is_sent_to_share(self) -> bool:

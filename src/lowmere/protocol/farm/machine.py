@@ -1,5 +1,7 @@
 """A farm's side of the protocol, as a pure machine: messages go in; "save this, then send that" comes out."""
 
+from msgspec.structs import replace
+
 from lowmere.grid.site import Site
 from lowmere.protocol.codec import Malformed
 from lowmere.protocol.farm.active_limits import LimitSelector
@@ -115,11 +117,15 @@ class FarmMachine:
         try:
             reaction = self.round.evaluate(moment, check)
         except (Malformed, Refusal) as error:
-            self.limits.check_refusal = str(error)
+            self._note_refusal(str(error))
             raise
         if reaction.reply and not reaction.save:
-            self.limits.check_refusal = ""
+            self._note_refusal("")
         return reaction
+
+    def _note_refusal(self, why: str) -> None:
+        """It holds at once, and is part of every later save."""
+        self.limits.check_refusal, self.trust.saved = why, replace(self.trust.saved, check_refusal=why)
 
     def _take_unanswered(self, moment: Clocks, message: KeyExchange | FallBack | Signal) -> None:
         match message:

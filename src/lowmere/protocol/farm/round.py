@@ -120,7 +120,8 @@ class FarmRound:
         # Saved first, so that a reboot neither renews the round's budget nor changes the bids.
         bids = {round: each for round, each in trust.saved.bids.items() if round == trust.heard_round}
         bids |= {check.round: self._bids} if self._bids else {}
-        return Reaction(replace(trust.saved, check_answer=drawn, drawn_as=trust.site, bids=bids), self._draw)
+        saved = replace(trust.saved, check_answer=drawn, drawn_as=trust.site, bids=bids, check_refusal="")
+        return Reaction(saved, self._draw)
 
     def forget_open_round(self) -> None:
         """Drop the round that it heard open, and its update for it."""
