@@ -15,7 +15,7 @@ from lowmere.lab.study.study import Study, StudyOptions
 from tests.secagg.eavesdrop import Seen, eavesdrop, eavesdrop_quietly, set_noise
 from tests.secagg.rebuild import Attacker
 
-ATTACKS = ("draws", "sums", "retries", "days", "scalars", "peaks", "bids")
+ATTACKS = ("draws", "sums", "retries", "days", "events", "scalars", "peaks", "bids")
 SAMPLE = 60  # farms whose median is the typical one
 
 

@@ -15,3 +15,5 @@ In three-day studies of 60 farms, two of which were cut off every hour, two seed
 The sum is the same, and the stored state gains 384 bytes, in a field with a default.
 
 Two cases were fixed later: [a feeder's first round](a-late-peak-in-a-first-round.md), and [a newcomer's peak of a week ago](a-newcomers-peak-of-a-week-ago.md), whose fix replaced the count of what was lost as farms left.
+
+**Since replaced.** The sum now holds [each day's event](the-design-event-on-the-worst-day.md), late ones included, so this term and its cost are gone. The tests stay.

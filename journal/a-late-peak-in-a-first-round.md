@@ -19,3 +19,5 @@ With no meter, and batteries that are never full, the feeder drew 124% of its ca
 
 The sales in `tests/live_loop/test_bids.py` run six rounds at one moment, so they never left that hour, and two tests lacked the firm allowance that they need.
 Their checked farms now start as having been summed before. No assertion, seed or load changed.
+
+**Since replaced.** The sum now holds [each day's event](the-design-event-on-the-worst-day.md), late ones included, so this term and its cost are gone. The tests stay.

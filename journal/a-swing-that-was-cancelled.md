@@ -11,8 +11,13 @@ One farm that gave no highest demand and a false mean did the same.
 
 **Cost.** None unless farms join the sum while some draw beyond their listings, or the summed mean is above the peaks. The swing is then larger by that much.
 
-## Still open
+## A false mean still fitted
 
 A peak is of four hours. Where the others are below theirs, a false mean fits in the gap: 112% of the cap, with this fix and without it.
 Adding the widest connection to the swing's two bounds held the cap. But one farm that left beside newcomers then took 1,058 kW, and three tests' nights had no charging, with no liar. It was not kept.
-`test_a_farm_that_overstates_its_mean_while…` is expected to fail.
+
+**Fix.** Each farm now sends its swing itself, in a range that starts at zero, so its proof shows that it cancels nothing. The bounds by listings and peaks are gone, with their case for farms without readings.
+
+**Cost.** 48 more values, in [the same new format](the-design-event-on-the-worst-day.md#cost) as each day's event. They are the difference of two that the sum held already. The swing now has the sum's mean noise in it, where two noises cancelled.
+
+**Test.** `test_a_farm_that_overstates_its_mean_while…`, whose liar now gives the lowest swing that it can as well.

@@ -13,10 +13,23 @@ Once it splits, that is held to seven times each part's peaks, which bounds any 
 
 **Cost.** Each `Departure` stores 384 bytes more, in a field with a default. The absent farms still build up to seven times their peaks: had the same farms left together, the 200 would charge to 95%.
 
-## Still open
+## Hidden spikes were lost
 
-Spikes of over seven times a farm's peak are not all kept if others hid them, and part of their own group has since come back.
-The others' ordinary load was enough for that, and took the feeder to 109% of its cap: [that is fixed](a-reserve-that-built-up.md). It now takes farms that join with spikes in the same half hour.
+Spikes of over seven times a farm's peak were not all kept if others hid them, and part of their own group had since come back.
+The others' ordinary load was enough for that, and took the feeder to 109% of its cap: [that is fixed](a-reserve-that-built-up.md). It then took farms that join with spikes in the same half hour.
 20 sites with a weekly spike of twenty times their load left just as 20 more with the same spike were first summed. With one of the first 20 back, the design event took the feeder to 114% of its cap, before that fix and after.
 
-The sums are then the same as if neither group had spikes, and farms that stayed had them. Keeping it all is the bug above, which needs no such coincidence. `test_spikes_that_others_like_them_hid…` is expected to fail.
+The sums are then the same as if neither group had spikes, and farms that stayed had them. So all of it must be kept.
+
+**Fix.** The bound of seven times the peaks is gone. [The swing](a-reserve-that-built-up.md), which came later, stops the doubling by itself, and holds for spikes too. That night now draws 91%.
+
+**Cost.** The reserve for absent farms' highest demand, as a part of the cap, in a model of the sum with its noise: the mean of rounds 17 to 150, on one seed, with no stated connections.
+
+| | in each round | their true highest | before | after |
+|---|---|---|---|---|
+| 900 dairy farms | 3% leave, and half of those away come back | 3.2% | 14.1% | 14.6% |
+| | 1% leave, and a tenth come back | 5.1% | 21.3% | 21.9% |
+| 269 homes | 3% and half | 5.2% | 18.1% | 19.6% |
+| | 1% and a tenth | 7.0% | 18.1% | 18.8% |
+
+**Test.** `test_spikes_that_others_like_them_hid…`. The tests that farms still charge while others come and go are unchanged.

@@ -127,7 +127,7 @@ async def test_a_borrowed_or_forged_card_and_a_bad_first_message_name_their_send
 
 async def test_oversized_and_malformed_messages_get_typed_answers_and_name_their_sender(target):
     async with connected(target, target.farms["bad-5"]) as websocket:
-        for size, reason in (2**16, "malformed"), (2**16 + 1, "oversized"), (2**18, "oversized"):
+        for size, reason in (96 * 2**10, "malformed"), (96 * 2**10 + 1, "oversized"), (2**18, "oversized"):
             await websocket.send_bytes(bytes(size))
             assert (await answer(websocket, Rejected)).reason == reason
         await websocket.send_bytes(bytes(2**18 + 1))

@@ -14,7 +14,6 @@ from tests.limits.test_known_loads import (
     since,
     usual_kw,
 )
-from tests.open_bugs import still_open
 
 
 def test_the_rest_still_charge_when_a_few_farms_leave_in_every_round_and_half_come_back():
@@ -61,7 +60,6 @@ def test_spikes_that_were_hidden_in_two_rounds_at_farms_of_one_sum_are_both_kept
     assert peak_with_spikes_kw(120, away) <= CAP_KW
 
 
-@still_open("hidden spikes are held to seven times their farms' peaks once their group splits")
 def test_spikes_that_others_like_them_hid_are_still_kept_when_one_of_their_group_is_back():
     first, second = np.array_split(np.flatnonzero(~HAS_BATTERY), 2)
     assert peak_with_spikes_kw(120, [[second], [first], [first[1:]], [first[1:]]]) <= CAP_KW

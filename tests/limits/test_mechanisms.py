@@ -117,6 +117,8 @@ def test_the_last_hours_miss_covers_a_rise_that_goes_on_beyond_the_design_event(
         monkeypatch.setattr(
             CheckVector, "above_mean_kw", lambda *given: above(*given) * np.c_[[1, 0]][:, None]
         )
+        in_event, but_today = CheckVector.each_event_adds_kw, np.arange(8)[:, None] < 7
+        monkeypatch.setattr(CheckVector, "each_event_adds_kw", lambda *given: in_event(*given) * but_today)
     demand_kw = traces(FLAT_KW)
     demand_kw[:, NOW - 4 : NOW] *= 1.25
     demand_kw[:, NOW : NOW + 4] *= 1.5

@@ -5,7 +5,6 @@ import pytest
 
 from lowmere.grid.site import DAY
 from tests.limits.test_known_loads import CAP_KW, COLUMNS, FARMS, HAS_BATTERY, NOW, Night, since, usual_kw
-from tests.open_bugs import still_open
 
 
 def night_with(kw, late, days=range(7), rise=0.0, **stated):
@@ -31,7 +30,6 @@ def test_one_that_was_due_before_the_round_began():
     assert 0.9 * CAP_KW < night_with(100, 4, rise=0.28).draw_kw()[1] <= CAP_KW
 
 
-@still_open("the sum holds the smaller shifts only under the first candidate")
 def test_one_at_farms_with_batteries_that_moves_by_less_than_the_whole_shift():
     is_on = np.isin(COLUMNS, [NOW + 2, *(DAY * np.arange(7) + NOW % DAY + 4)])
     added_kw = 46 * np.outer(np.isin(np.arange(FARMS) % 5, (1, 2)), is_on)

@@ -16,7 +16,6 @@ from tests.limits.test_known_loads import (
     usual_kw,
 )
 from tests.one_farm import Farm
-from tests.open_bugs import still_open
 
 FIRST, SECOND = np.array_split(np.flatnonzero(~HAS_BATTERY), 2)
 
@@ -24,7 +23,7 @@ FIRST, SECOND = np.array_split(np.flatnonzero(~HAS_BATTERY), 2)
 def peak_kw(monkeypatch, added_kw=0.0, liar=None, **sites):
     """A weekly spike comes with the design event's rise. Values are cut to their ranges, as in a secure sum.
 
-    The `liar` gives no highest demand, and as high a mean as its range holds.
+    The `liar` gives no highest demand, and as high a mean and as low a swing as their ranges hold.
     """
     honest = Farm.check_vector
 
@@ -33,6 +32,7 @@ def peak_kw(monkeypatch, added_kw=0.0, liar=None, **sites):
         if farm.site.site_id == liar:
             sections = layout.unpack(values)
             sections["highest_kw"][:], sections["demand_kw"][:] = 0, np.inf
+            sections["swing_kw"][:] = -np.inf
         (lows,), (steps,) = lows_and_steps([GridConnection.of(farm.site)])
         return values.clip(*(each[layout.kinds] / UNITS_PER_KW for each in (lows, lows + TOP_LEVEL * steps)))
 
@@ -51,6 +51,5 @@ def test_a_farm_that_overstates_its_mean(monkeypatch):
     assert peak_kw(monkeypatch, liar="001") <= CAP_KW
 
 
-@still_open("the others' peaks, which are of four hours, bear out the false mean")
 def test_a_farm_that_overstates_its_mean_while_the_others_are_below_their_peaks(monkeypatch):
     assert peak_kw(monkeypatch, 10 * np.isin(COLUMNS % DAY, (0, 1)), liar="001") <= CAP_KW

@@ -80,8 +80,30 @@ def test_a_sale_of_bids_fits_a_weekly_peak_at_farms_whose_batteries_give_way():
     assert 0.8 * CAP_KW < Night(usual_kw(6) + added_kw, metered=True).sold_kw() <= CAP_KW
 
 
-@still_open("the sum holds the design event only as a mean over the week")
+def event_peak_kw(added_kw):
+    return Night((usual_kw() + added_kw) * np.where(since(0), 1.28, 1)).draw_kw().max()
+
+
 def test_the_design_event_on_a_weekly_peak_at_farms_whose_batteries_give_way():
     """On six days their limits absorb the whole rise, and on the seventh none of it."""
     added_kw = 45 * np.outer(np.isin(np.arange(FARMS) % 5, (1, 2)), AT_NIGHT & (COLUMNS // DAY % 7 == 0))
     assert Night((usual_kw() + added_kw) * np.where(since(0), 1.28, 1)).draw_kw().max() <= CAP_KW
+
+
+@pytest.mark.parametrize("late", [-3, 2, 4])
+@pytest.mark.parametrize("day", [0, 4])
+def test_the_design_event_moves_that_weekly_peak_too(day, late):
+    is_on = np.isin(COLUMNS, [*(DAY * day + NOW % DAY - late + np.arange(4)), *COLUMNS[HOUR]])
+    added_kw = 45 * np.outer(np.isin(np.arange(FARMS) % 5, (1, 2)), is_on)
+    assert 0.9 * CAP_KW < event_peak_kw(added_kw) <= CAP_KW
+
+
+def test_the_design_event_on_a_rise_that_has_taken_farms_with_batteries_to_their_limits():
+    added_kw = 40 * np.outer(np.isin(np.arange(FARMS) % 5, (1, 2)), since(8))
+    assert 0.9 * CAP_KW < event_peak_kw(added_kw) <= CAP_KW
+
+
+def test_a_rise_that_a_round_has_seen_and_that_farms_take_for_spikes():
+    """It hovers about three times their ordinary peaks, so no run of readings over that is long."""
+    added_kw = np.outer(~HAS_BATTERY, since(8) * np.where(COLUMNS % 4, 70, 20))
+    Night(usual_kw() + added_kw).assert_safe_and_charging()

@@ -7,17 +7,17 @@ from lowmere.grid.site import DAY
 from lowmere.lab.fleet.folder import HISTORY, Fleet
 from lowmere.limits.bids import STEPS
 from lowmere.limits.scales import BID_SPAN, DAY_PARTS
-from lowmere.limits.worst_case import HALF_HOURS, SHIFTS
+from lowmere.limits.worst_case import HALF_HOURS
 from tests.secagg.eavesdrop import Seen
 
 # Where things lie in a draw or a sum, under the default rule.
 OPEN_ROWS, CLOSED_ROW, EVENT_ROWS = slice(0, 3 * DAY), slice(3 * DAY, 4 * DAY), slice(4 * DAY, 7 * DAY)
 EACH_DAY = slice(7 * DAY, 7 * DAY + 3 * (WEEK_DAYS + 1) * BID_SPAN)
-LATER = 8  # intervals, with the default design event
+LATER, SHIFTS = 8, 9  # intervals and shifts, with the default design event
 LATER_DAYS = slice(EACH_DAY.stop, EACH_DAY.stop + WEEK_DAYS * LATER)
-SHIFTED = slice(LATER_DAYS.stop, LATER_DAYS.stop + SHIFTS * BID_SPAN)
-HIGHEST, VARIANCE, DEMAND = (
-    slice(SHIFTED.stop + row * HALF_HOURS, SHIFTED.stop + (row + 1) * HALF_HOURS) for row in range(3)
+SHIFTED = slice(LATER_DAYS.stop, LATER_DAYS.stop + 2 * SHIFTS * (WEEK_DAYS + 1) * BID_SPAN)
+HIGHEST, SWING, VARIANCE, DEMAND = (
+    slice(SHIFTED.stop + row * HALF_HOURS, SHIFTED.stop + (row + 1) * HALF_HOURS) for row in range(4)
 )
 RECENT, RECENT_DRAW = DEMAND.stop, DEMAND.stop + 1
 BIDS = slice(DEMAND.stop + 2, DEMAND.stop + 2 + STEPS * BID_SPAN)  # only with a meter
@@ -79,7 +79,7 @@ class Attacker:
         own_kw = self._sums_kw[pairs] - self._sums_kw[pairs + 1]
         mean_kw = own_kw.mean(0)
         by_slot = [mean_kw[rows].reshape(-1, DAY).mean(0) for rows in (OPEN_ROWS, CLOSED_ROW, EVENT_ROWS)]
-        by_slot += [np.repeat(mean_kw[part], 2) for part in (HIGHEST, VARIANCE, DEMAND)]
+        by_slot += [np.repeat(mean_kw[part], 2) for part in (HIGHEST, SWING, VARIANCE, DEMAND)]
         hours = np.zeros((2, 24 * self._days))  # each value less its mean at that time of day, where known
         ended = self._rounds[pairs] - 1
         usual_kw = mean_kw[DEMAND].reshape(24, 2).mean(1), by_slot[0].reshape(24, 4).mean(1)
@@ -97,6 +97,15 @@ class Attacker:
         later_kw = self._sums_kw[:, LATER_DAYS].reshape(len(self._rounds), 1, WEEK_DAYS, LATER)
         return self._from_single_days(farm, days_kw) + self._from_single_days(farm, later_kw, BID_SPAN)
 
+    def from_events(self, farm: int) -> list[np.ndarray]:
+        """The design event's days hold a reading once for each interval that it can be moved to."""
+        days_kw = self._sums_kw[:, SHIFTED].reshape(len(self._rounds), 2, SHIFTS, WEEK_DAYS + 1, BID_SPAN)
+        looks_kw = np.full((*days_kw.shape[:3], WEEK_DAYS, BID_SPAN + SHIFTS - 1), np.nan)
+        for row in range(SHIFTS):
+            looks_kw[:, :, row, :, row : row + BID_SPAN] = days_kw[:, :, row, :-1]
+        looks_kw = looks_kw.reshape(len(looks_kw), -1, *looks_kw.shape[3:])[..., SHIFTS // 2 :]
+        return self._from_single_days(farm, looks_kw) + self._from_single_days(farm, looks_kw[:, SHIFTS:])
+
     def _from_single_days(self, farm: int, days_kw: np.ndarray, first: int = 0) -> list[np.ndarray]:
         """`days_kw` is sum x look x day x interval, from the `first` after each round's start."""
         days_kw = days_kw - days_kw.mean(2, keepdims=True)
@@ -111,7 +120,7 @@ class Attacker:
             return np.where(counts > 0, totals / counts.clip(1), np.nan)[HISTORY : HISTORY + self._days * DAY]
 
         has, pairs, clues = self._sets[:, farm], self._pairs(farm), []
-        for kw in days_kw.mean(1), days_kw.min(1):
+        for kw in np.nanmean(days_kw, 1), np.nanmin(days_kw, 1):
             with_it_kw = by_interval(has, kw[has])
             clues += [with_it_kw - by_interval(~has, kw[~has]), by_interval(pairs, kw[pairs] - kw[pairs + 1])]
         return [*clues, with_it_kw]

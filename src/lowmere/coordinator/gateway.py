@@ -34,7 +34,8 @@ log = logging.getLogger(__name__)
 MESSAGES_PER_SECOND = 256
 BYTES_PER_MESSAGE = 8192  # A longer message counts as several.
 MAX_UNSENT_BYTES = 2 * 2**20  # already waiting when we have more to say, beyond what we said in one go
-MAX_UNPROVEN_BYTES = 2 * MAX_FARM_MESSAGE_BYTES  # received, until the register has accepted the key
+MAX_UNPROVEN_BYTES = 128 * 2**10  # received, until the register has accepted the key
+MAX_ANSWERED_BYTES = 256 * 2**10  # A longer message closes the connection.
 LOG_EVERY_S = 600.0  # between lines in the log about one farm
 
 
@@ -227,7 +228,7 @@ async def serve(
     async def handle(request: web.BaseRequest) -> web.StreamResponse:
         # A little over the limit still gets a typed answer; far over it, the connection is closed.
         websocket = web.WebSocketResponse(
-            max_msg_size=4 * MAX_FARM_MESSAGE_BYTES + 1, compress=False, timeout=1, autoping=False
+            max_msg_size=MAX_ANSWERED_BYTES + 1, compress=False, timeout=1, autoping=False
         )
         transport = request.transport
         certificate = transport and transport.get_extra_info("peercert")

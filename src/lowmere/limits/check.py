@@ -40,7 +40,7 @@ _SEARCH = slice(-1 - search.POINTS, -1)  # the candidates of the line search
 # time, late or early. A farm's check vector holds only one of those three time shifts for each candidate. So
 # every candidate uses the shift that last added most draw, except the search's second point (the rival). That
 # tries the other two in turn, and is so close to the first (the top) that the worse event counts for both.
-# For the coming intervals, which are dispatched, the vector holds every shift under the first candidate too.
+# For the coming intervals, which are dispatched, the vector holds every shift of every day as well.
 _TOP, _RIVAL = _SEARCH.start, _SEARCH.start + 1
 # The allowances to try with no search: charging up to the baseline, and none.
 _ZERO_AND_CLOSED = np.array([np.zeros(DAY), np.full(DAY, CLOSED)])
@@ -252,21 +252,27 @@ class CapCheck:
         moved_kw: Floats,
         summed: _Sum,
         state: CheckState,
+        each_adds_kw: Floats | None = None,
     ) -> CheckedAllowance:
         """Each firm candidate with all its terms.
 
         `adds_kw` is what the design event adds to the sum. It raises what was `seen_kw`, and the spread, too.
         `moved_kw` is what the worst day adds to that, if the event brings it here from another slot.
+        `each_adds_kw` is from `CheckVector.each_event_adds_kw`: the terms hold each of those events too.
         """
         (values, checked, absent, ids, _), rise = summed, self._feeder.design_rise
         terms, is_open = self._terms(tried, values.draw_kw, summed, state), tried > CLOSED
         unlisted_kw, deviation_kw = checked.over_listing.excess_kw, np.sqrt(values.variance.clip(0))
-        event_kw = adds_kw.clip(0) + rise * seen_kw - unlisted_kw(MOST_ROUNDED_DOWN)
-        event_kw += highest_within(unlisted_kw(MOST_ROUNDED_DOWN * (1 + rise)), self._shift)
+        event_kw = adds_kw.clip(0) + rise * seen_kw
         seen_kw = np.maximum(seen_kw, settings.WORST_DAY_SIGMAS * deviation_kw)
         spread_kw = settings.SPREAD_SIGMAS * (1 + rise) * deviation_kw
         # A worst day that is moved here is such a difference from day to day, so the spread goes towards it.
         event_kw = event_kw + (moved_kw - (1 + rise) * seen_kw - spread_kw).clip(0)
+        if each_adds_kw is not None:
+            on_time_kw, any_kw = each_adds_kw[:, self._shift].max(1), each_adds_kw.max((1, 2))
+            event_kw = np.maximum(event_kw, np.maximum(on_time_kw, any_kw - spread_kw) - seen_kw)
+        event_kw += highest_within(unlisted_kw(MOST_ROUNDED_DOWN * (1 + rise)), self._shift)
+        event_kw -= unlisted_kw(MOST_ROUNDED_DOWN)
         hidden_kw = self._roster.most_hidden_kw(state.peaks, ids, tried)
         one_off_kw: Floats = np.maximum(self._one_off_kw(checked, absent), hidden_kw)
         terms = terms._replace(
@@ -292,7 +298,7 @@ class CapCheck:
         )
         adds_kw = unabsorbed.event_adds_kw()
         seen_kw = seen.in_fallback_kw(state, values, now, load_kw, self._shift)
-        moved_kw = seen.moved_kw(state, values, now, self._feeder.design_rise, self._shift)
+        moved_kw = seen.moved_kw(state, self._feeder.design_rise, self._shift)
         found = self._firm_candidates(
             _ZERO_AND_CLOSED, adds_kw, seen_kw, moved_kw, summed._replace(values=unabsorbed), state
         )
@@ -338,14 +344,15 @@ class CapCheck:
         tried = np.array([unpack(candidate.firm) for candidate in trial.candidates])
         adds_kw = values.event_adds_kw()
         adds_kw[[_TOP, _RIVAL]] = adds_kw[[_TOP, _RIVAL]].max(0)
-        adds_kw = np.maximum(adds_kw, values.worst_shift_adds_kw(outlook.now))
+        each_adds_kw = values.each_event_adds_kw(tried, checked, outlook.now)
+        adds_kw = np.maximum(adds_kw, each_adds_kw[:, :, :-1].mean(2).max(1))
         all_cut_off = self._fallback_terms(summed, state, outlook.now)
         widest = self._limit(state, outlook, np.full(DAY, OPEN), all_cut_off, np.zeros(DAY))
         summed = summed._replace(fallback=unpack(widest.fallback_allowance))
         seen_kw = seen.under_candidates_kw(state, values, outlook.now)
-        milder_kw = values.milder_kw(outlook.now, self._shift)
-        moved_kw = seen.moved_kw(state, values, outlook.now, self._feeder.design_rise, self._shift, milder_kw)
-        candidates = self._firm_candidates(tried, adds_kw, seen_kw, moved_kw, summed, state)
+        moved_kw = seen.moved_kw(state, self._feeder.design_rise, self._shift)
+        moved_kw[slots_from(outlook.now)[:BID_SPAN]] = 0  # There, the sum holds the moved days themselves.
+        candidates = self._firm_candidates(tried, adds_kw, seen_kw, moved_kw, summed, state, each_adds_kw)
         firm = offered = highest_safe(candidates, cap_kw, safety, checked.kwh, absent.kwh)
         if trial.offered < len(trial.candidates):
             own = candidates.at(slice(trial.offered))
@@ -434,9 +441,7 @@ class CapCheck:
         """The state with what this sum shows of the last hour's miss, the design event and the meters."""
         (values, checked, absent, ids, _), now = summed, outlook.now
         after = seen.with_sum(seen.with_summed(state, self._roster, ids), values, now, self._noise_kw)
-        after = seen.with_swing(after, values, self._roster, checked, ids, self._noise_kw)
-        after = seen.with_departures(state, after, self._roster, ids)
-        state = seen.with_joined(state, after, self._roster, now, self._shift)
+        state = seen.with_departures(state, after, self._roster, ids)
         adds_kw = values.event_adds_kw()
         worst = np.where(adds_kw[_RIVAL] > adds_kw[_TOP], _rival_shifts(state, now), state.worst_shifts())
         state = replace(state, worst_shift=pack(worst))

@@ -134,14 +134,11 @@ class Roster:
         """The most that these farms can draw together."""
         return float(self._import_kw[self._rows(site_ids)].sum())
 
-    def most_demand_kw(self, peaks: Mapping[str, bytes], site_ids: set[str], days: int) -> Floats:
-        """By slot, these farms' peaks for so many `days` at once, each within its connection.
-
-        A peak is of the week's mean. So 1 bounds that mean, and WEEK_DAYS bounds their own highest days.
-        """
+    def most_demand_kw(self, peaks: Mapping[str, bytes], site_ids: set[str]) -> Floats:
+        """By slot, the most that these farms' mean demand can be: their peaks, each within its connection."""
         peaks_kw, unreported = self._peaks_kw({i: peaks[i] for i in site_ids if i in peaks})
-        days_kw = np.where(unreported[:, None], np.inf, days * MOST_ROUNDED_DOWN * peaks_kw)
-        most_kw = np.minimum(days_kw, self._import_kw[:, None])[self._rows(site_ids)]
+        means_kw = np.where(unreported[:, None], np.inf, MOST_ROUNDED_DOWN * peaks_kw)
+        most_kw = np.minimum(means_kw, self._import_kw[:, None])[self._rows(site_ids)]
         return np.repeat(most_kw.sum(0), DAY // DAY_PARTS)
 
     def batteries_of(self, site_ids: Iterable[str]) -> Group:

@@ -17,7 +17,6 @@ from lowmere.grid.site import DAY, INTERVALS_PER_HOUR
 from lowmere.limits.bids import NO_SALE
 from lowmere.limits.fallback import site_tag
 from lowmere.limits.fleet_bounds import Group, Roster
-from lowmere.limits.peaks import MOST_ROUNDED_DOWN
 from lowmere.limits.reserve import highest_within
 from lowmere.limits.scales import BID_SPAN
 from lowmere.limits.search import POINTS
@@ -35,28 +34,7 @@ def with_sum(state: CheckState, values: CheckVector, now: int, noise_kw: float) 
     mean_kw = np.minimum(days_kw.mean(0), days_kw[1:].mean(0))
     worst_days_kw[slots[: len(mean_kw)]] = days_kw.max(0) - mean_kw
     state = replace(state, misses_kw=pack(misses_kw), worst_days_kw=pack(worst_days_kw))
-    return replace(state, rise_kw=rise_kw, highest_kw=pack(values.highest_kw))
-
-
-def with_swing(
-    state: CheckState,
-    values: CheckVector,
-    roster: Roster,
-    checked: Group,
-    ids: Sequence[str],
-    noise_kw: float,
-) -> CheckState:
-    """The state with how far the checked farms' own highest demands are above their mean demand.
-
-    The sum cuts a farm's highest to its listed connection, but not its mean. So that no farm cancels others'
-    spikes, the mean counts only within the listings, and only as far as the reported peaks bear it out.
-    """
-    mean_kw = values.highest_kw - values.swing_kw - checked.over_listing.excess_kw(MOST_ROUNDED_DOWN)
-    peaks = dict(state.peaks)
-    for site_id in state.without_readings:  # It sums a guess, which its old peaks don't bound.
-        peaks[site_id] = pack(unpack(peaks[site_id]).clip(min=roster.batteries_of([site_id]).scale_kw))
-    mean_kw = mean_kw.clip(0, roster.most_demand_kw(peaks, set(ids), 1) + noise_kw)
-    return replace(state, swing_kw=pack(values.highest_kw - mean_kw))
+    return replace(state, rise_kw=rise_kw, highest_kw=pack(values.highest_kw), swing_kw=pack(values.swing_kw))
 
 
 def with_summed(state: CheckState, roster: Roster, checked: Sequence[str]) -> CheckState:
@@ -79,31 +57,17 @@ def with_departures(
     found = []
     for each in before.departures:
         site_ids, back = away.intersection(each.site_ids), set(each.site_ids) - away
-        away_kw, back_kw = (_part_kw(each, part, roster, before) for part in (site_ids, back))
-        found.append(_departure(roster, site_ids, away_kw, each.rise_kw, each.seen_kw))
-        hidden_kw += back_kw
+        had_kw = unpack(each.highest_kw)  # Either part of the group may have all of it.
+        found.append(_departure(roster, site_ids, had_kw, each.rise_kw, each.seen_kw))
+        hidden_kw += had_kw.clip(0, roster.import_kw_of(back))
         away -= site_ids
     left, fall_kw = away - unknown, _by_slot(before.highest_kw) - _by_slot(after.highest_kw)
-    most_kw = _swing_kw(before) + roster.most_demand_kw(before.peaks, left, 1)
+    most_kw = _swing_kw(before) + roster.most_demand_kw(before.peaks, left)
     lost_kw = fall_kw + (most_kw - fall_kw).clip(0, hidden_kw)
     seen_kw = np.maximum(fall_kw, _swing_kw(before) - _swing_kw(after)).clip(0)
     found.append(_departure(roster, left, lost_kw, before.rise_kw - after.rise_kw, pack(seen_kw)))
     departures = tuple(each for each in found if each.site_ids)
     return replace(after, departures=departures, cohorts=_cohorts(before, departures, roster))
-
-
-def with_joined(before: CheckState, after: CheckState, roster: Roster, now: int, shift: int) -> CheckState:
-    """The state `after` a sum, with what farms that it gained add to the worst day in the last `shift` slots.
-
-    The design event can bring those slots' routines late, but their days were in sums without these farms.
-    The swing that they add stands in. It reaches back far enough to hold a peak of exactly a week ago.
-    """
-    was_away, away = _away(before.departures), _away(after.departures)
-    joined = was_away - away | _never_summed(before, roster) - _never_summed(after, roster)
-    added_kw = _swing_kw(after) - _swing_kw(before)
-    joined_kw = _by_slot(before.joined_kw) + added_kw.clip(0, roster.import_kw_of(joined))
-    joined_kw[slots_from(now)[: DAY - shift]] = 0
-    return replace(after, joined_kw=pack(joined_kw))
 
 
 def absent_highest_kw(state: CheckState, roster: Roster, absent: Group) -> Floats:
@@ -113,7 +77,7 @@ def absent_highest_kw(state: CheckState, roster: Roster, absent: Group) -> Float
         site_ids = set(cohort.site_ids)
         left = (each for each in state.departures if site_ids.issuperset(each.site_ids))
         hidden_kw = sum((unpack(each.highest_kw) - unpack(each.seen_kw)).clip(0) for each in left)
-        most_kw = unpack(cohort.swing_kw) + roster.most_demand_kw(state.peaks, site_ids, 1)
+        most_kw = unpack(cohort.swing_kw) + roster.most_demand_kw(state.peaks, site_ids)
         highest_kw -= (hidden_kw - most_kw).clip(0)
     risen_kw = absent.peak_kw - absent.guessed_kw + sum(each.rise_kw for each in state.departures)
     either_kw: Floats = np.maximum(highest_kw, risen_kw)
@@ -137,18 +101,9 @@ def under_candidates_kw(state: CheckState, values: CheckVector, now: int) -> Flo
     return seen_kw
 
 
-def moved_kw(
-    state: CheckState, values: CheckVector, now: int, rise: float, shift: int, milder_kw: Floats | float = 0.0
-) -> Floats:
-    """What the worst day adds to the design event, which raises it by `rise` and moves it by up to `shift`.
-
-    One shift moves both it and the mean day. So each counts less by as much as it is `milder_kw` on the mean
-    day than the worst shift is: shift x slot, from the latest routine to the earliest.
-    """
-    worst_days_kw = _by_slot(state.worst_days_kw) + _by_slot(state.joined_kw)
-    each_kw = np.array([np.roll(worst_days_kw, -by) for by in range(-shift, shift + 1)])
-    worst_kw: Floats = ((1 + rise) * each_kw - milder_kw).max(0)
-    return worst_kw
+def moved_kw(state: CheckState, rise: float, shift: int) -> Floats:
+    """What the worst day adds to the design event, which raises it by `rise` and moves it by `shift`."""
+    return (1 + rise) * highest_within(_by_slot(state.worst_days_kw), shift)
 
 
 def under_bids_kw(values: CheckVector, now: int) -> Floats:
@@ -205,21 +160,6 @@ def _remembered_kw(state: CheckState) -> Floats:
 
 def _by_slot(packed_kw: bytes) -> Floats:
     return unpack(packed_kw) if packed_kw else np.zeros(DAY)
-
-
-def _part_kw(left: Departure, site_ids: set[str], roster: Roster, state: CheckState) -> Floats:
-    """The most of what `left` that can be these farms'.
-
-    Each part of a group may have all of it. So what was only taken to be hidden is held to a part's peaks,
-    or it would double in every round in which some farms come back and others leave.
-    """
-    most_kw = unpack(left.highest_kw).clip(0, roster.import_kw_of(site_ids))
-    if len(site_ids) in (0, len(left.site_ids)):
-        return most_kw
-    seen_kw = unpack(left.seen_kw or left.highest_kw) + roster.most_demand_kw(state.peaks, site_ids, 1)
-    by_peaks_kw = roster.most_demand_kw(state.peaks, site_ids, WEEK_DAYS)
-    part_kw: Floats = np.minimum(most_kw, np.maximum(seen_kw, by_peaks_kw))
-    return part_kw
 
 
 def _departure(

@@ -76,7 +76,6 @@ class CheckState(msgspec.Struct, frozen=True):
     sums_missed: dict[str, int] = {}  # in a row, by each of the farms that missed the last
     swing_kw: bytes = b""  # by slot, how far `highest_kw` was above the same farms' mean demand
     cohorts: tuple[Cohort, ...] = ()
-    joined_kw: bytes = b""  # by slot just passed, what farms that have since joined add to `worst_days_kw`
     batteries: dict[str, tuple[float, float]] = {}  # kWh and kW as last listed, of each farm that was heard
     held_batteries: dict[str, HeldBattery] = {}
 

@@ -18,13 +18,13 @@ from lowmere.grid.site import DAY, INTERVALS_PER_HOUR, Site
 from lowmere.limits import settings
 from lowmere.limits.bids import NO_SALE, STEPS, Bids
 from lowmere.limits.envelope import Allowances, back_off_from_kw, baseline_kw, bounded_claim_kwh
+from lowmere.limits.fleet_bounds import Group
 from lowmere.limits.load_jumps import demand_after_jumps
 from lowmere.limits.scales import BID_SPAN, CLOSED
 from lowmere.secagg.layout import SumLayout
 from lowmere.secagg.ranges import VARIANCE_UNIT_KW, GridConnection, ValueKind
 
 HALF_HOURS = DAY // 2
-SHIFTS = 9  # from the design event's latest routine to its earliest: every quarter-hour of an hour either way
 # Beside this many candidates, the sum has room for each day at each step of the bids' ladder. Beside more, as
 # in `go-back`, it holds bands of steps, which start at these. journal/a-sale-on-the-worst-day.md has why.
 MOST_WITH_EACH_STEP = 7
@@ -39,9 +39,10 @@ class CheckVector(NamedTuple):
     event_kw: Floats  # the same in the design event, for each candidate but the last, which is closed
     days_kw: Floats  # those candidates x day x BID_SPAN intervals: the draw on each day, then today's
     later_days_kw: Floats  # the week's day x `_later_intervals`: the same under the first candidate
-    shifted_kw: Floats  # SHIFTS x BID_SPAN intervals: the first candidate's `event_kw` with each shift
+    # `lower_points` x each shift, latest first x day, then today x BID_SPAN intervals: the draw in the event
+    event_days_kw: Floats
     highest_kw: Floats  # by slot: the farm's own highest demand of the week in that half hour
-    swing_kw: Floats  # by slot: how far that is above its mean in the half hour. It is not sent
+    swing_kw: Floats  # by slot: how far that is above its mean in the half hour
     variance: Floats  # kW^2 by slot, of the draw from day to day, under the first candidate
     demand_kw: Floats  # by slot: the mean demand
     recent_kw: float  # demand over the last RECENT intervals
@@ -55,23 +56,18 @@ class CheckVector(NamedTuple):
         adds_kw: Floats = np.vstack([self.event_kw, self.draw_kw[-1]]) - self.draw_kw
         return adds_kw
 
-    def worst_shift_adds_kw(self, now: int) -> Floats:
-        """By slot, what the worst of all SHIFTS adds under the first candidate; 0 beyond the coming ones."""
-        adds_kw, coming = np.zeros(DAY), slots_from(now)[:BID_SPAN]
-        adds_kw[coming] = self.shifted_kw.max(0) - self.draw_kw[0, coming]
-        return adds_kw
+    def each_event_adds_kw(self, tried: Floats, checked: Group, now: int) -> Floats:
+        """Candidate x shift x day, then today x slot: the most that this event adds to the mean draw.
 
-    def milder_kw(self, now: int, shift: int) -> Floats:
-        """Shift x slot: what each, from `shift` slots late to as many early, adds less than the worst.
-
-        One between two of the SHIFTS counts as the worse. Beyond the coming intervals all count as the worst.
+        A candidate draws no more than one of the `lower_points` does, plus what `checked` farms can charge
+        by the rest of its allowance. Beyond the coming intervals it is 0.
         """
-        rows, milder_kw = np.linspace(0, SHIFTS - 1, 2 * shift + 1), np.zeros((2 * shift + 1, DAY))
-        each_kw = np.maximum(
-            *(self.shifted_kw[to_whole(rows).astype(int)] for to_whole in (np.floor, np.ceil))
-        )
-        milder_kw[:, slots_from(now)[:BID_SPAN]] = each_kw.max(0) - each_kw
-        return milder_kw
+        coming = slots_from(now)[:BID_SPAN]
+        raised_kw = checked.charging_kw(tried[:, None, coming] - tried[lower_points(len(tried))][:, coming])
+        most_kw = (self.event_days_kw + raised_kw[:, :, None, None]).min(1)
+        adds_kw = np.zeros((*most_kw.shape[:-1], DAY))
+        adds_kw[..., coming] = most_kw - self.draw_kw[:, None, None, coming]
+        return adds_kw
 
     def above_mean_kw(self, now: int) -> tuple[Floats, Floats]:
         """Candidate x BID_SPAN intervals from `now`: what the worst day adds to the mean; and today."""
@@ -101,6 +97,7 @@ def check_layout(candidates: Sequence[Allowances]) -> SumLayout:
     """The sections of the secure sum. `CheckVector` says what each one means.
 
     An open slot's range starts at zero, so no farm can prove an export there to make room for charging.
+    So does the swing's, so none can cancel the spikes of others.
     """
     is_open = np.array([unpack(candidate.firm) > CLOSED for candidate in candidates])
     is_metered = bool(candidates[0].headroom)
@@ -108,7 +105,7 @@ def check_layout(candidates: Sequence[Allowances]) -> SumLayout:
         {
             "draw_kw": np.where(is_open, ValueKind.BOUND, ValueKind.NET_BOUND),
             **dict.fromkeys(("event_kw", "days_kw", "later_days_kw"), ValueKind.BOUND),
-            **dict.fromkeys(("shifted_kw", "highest_kw"), ValueKind.BOUND),
+            **dict.fromkeys(("event_days_kw", "highest_kw", "swing_kw"), ValueKind.BOUND),
             "variance": ValueKind.VARIANCE,
             **dict.fromkeys(("demand_kw", "recent_kw"), ValueKind.DEMAND),
             **dict.fromkeys(("recent_draw_kw", "bid_kw"), ValueKind.NET_BOUND),
@@ -118,8 +115,9 @@ def check_layout(candidates: Sequence[Allowances]) -> SumLayout:
         event_kw=(len(candidates) - 1, DAY),
         days_kw=(len(candidates) - 1, WEEK_DAYS + 1, BID_SPAN),
         later_days_kw=(WEEK_DAYS, _later_intervals(candidates)),
-        shifted_kw=(SHIFTS, BID_SPAN),
+        event_days_kw=(2, 2 * design_shift(candidates) + 1, WEEK_DAYS + 1, BID_SPAN),
         highest_kw=(HALF_HOURS,),
+        swing_kw=(HALF_HOURS,),
         variance=(HALF_HOURS,),
         demand_kw=(HALF_HOURS,),
         recent_kw=(),
@@ -128,6 +126,11 @@ def check_layout(candidates: Sequence[Allowances]) -> SumLayout:
         bid_days_kw=(len(_bands(candidates)) * is_metered, WEEK_DAYS + 1, BID_SPAN),
         last_hour_kw=(INTERVALS_PER_HOUR * is_metered,),
     )
+
+
+def lower_points(count: int) -> list[int]:
+    """Which of so many candidates are the search's near and far points below its first: the last open two."""
+    return [max(count - 3, 0), max(count - 2, 0)]
 
 
 def _bands(candidates: Sequence[Allowances]) -> Sequence[int]:
@@ -150,14 +153,16 @@ def read_check_vector(sections: Mapping[str, Floats]) -> CheckVector:
     middles, bid_days_kw = 2 * np.arange(HALF_HOURS) + 0.5, sections["bid_days_kw"]
     if len(bid_days_kw) == len(_WIDE_BANDS):
         bid_days_kw = bid_days_kw.repeat(np.diff([*_WIDE_BANDS, NO_SALE + 1]), 0)
+    # The sum holds it twice, and noise only adds. One long tail could close a fallback for hours.
+    highest_kw = np.minimum(sections["highest_kw"], sections["swing_kw"] + sections["demand_kw"])
     return CheckVector(
         draw_kw=sections["draw_kw"],
         event_kw=sections["event_kw"],
         days_kw=sections["days_kw"],
         later_days_kw=sections["later_days_kw"],
-        shifted_kw=sections["shifted_kw"],
-        highest_kw=np.repeat(sections["highest_kw"], 2),
-        swing_kw=np.repeat(sections["highest_kw"] - sections["demand_kw"], 2),
+        event_days_kw=sections["event_days_kw"],
+        highest_kw=np.repeat(highest_kw, 2),
+        swing_kw=np.repeat(sections["swing_kw"], 2),
         variance=np.repeat(sections["variance"], 2) * VARIANCE_UNIT_KW,
         demand_kw=np.interp(np.arange(DAY), middles, sections["demand_kw"], period=DAY),
         recent_kw=float(sections["recent_kw"]),
@@ -184,9 +189,10 @@ def worst_case_draw(
     The farm backs off only as it would with no rise, so the draw bounds that of any smaller rise.
     Today is the mean day, with demand as far above the usual as it was in the last hour.
     Demand is counted as it is after any jump that matters on a feeder of `cap_kw`; the limit is not moved.
-    Spikes count in the event, the single days and the highest demand. In the rest they could refuse rounds.
-    `earlier` is the week before `now - design_shift`. Its oldest readings count in the highest demand, since
-    the event can bring a weekly peak late from there.
+    Spikes count in the event, the single days, today's rise and the highest demand. In the rest they could
+    refuse rounds.
+    `earlier` is the week before `now - design_shift`. Its oldest readings count in the highest demand and in
+    the oldest day's event, which can bring a weekly peak late from there.
     """
     slots, kw = slots_from(now), float(site.battery.kw)
     firm = unpack(b"".join(each.firm for each in candidates)).reshape(-1, DAY)[:, slots]
@@ -199,29 +205,31 @@ def worst_case_draw(
     shifts = unpack(b"".join(each.event.shifts for each in candidates)).reshape(-1, DAY)[:, slots]
     back_off_kw = back_off_from_kw(week)
 
-    def in_event_kw(row: int, by: Floats) -> Floats:
-        """Under one candidate, with demand moved `by` so many intervals: ... x 1 x the first columns."""
-        near = np.s_[..., : by.shape[-1]]
-        readings = _READINGS[near] + by.astype(np.intp)
-        moved_kw = spiked_kw.take(readings, mode="wrap")
+    def in_event_kw(row: int, moved_kw: Floats, limit_kw: Floats) -> Floats:
+        """The draw in one candidate's event. `moved_kw` is the demand, as ... x the first columns."""
+        near = slice(moved_kw.shape[-1])
         risen_kw = (1 + candidates[row].event.rise) * moved_kw
-        limit_kw = firm_kw[row][near] - (moved_kw - back_off_kw[near]).clip(0)
-        each_day_kw = np.maximum(risen_kw, np.minimum(limit_kw, risen_kw + kw))
-        # Nothing precedes the oldest day. The newest readings can't stand in: they lack a late routine.
-        draw_kw: Floats = each_day_kw.mean(-2, where=readings >= 0)
+        limit_kw = limit_kw[near] - (moved_kw - back_off_kw[near]).clip(0)
+        draw_kw: Floats = np.maximum(risen_kw, np.minimum(limit_kw, risen_kw + kw))
         return draw_kw
 
-    event_kw = np.reshape([in_event_kw(row, by) for row, by in enumerate(shifts[:-1])], (-1, DAY))
-    most = np.abs(shifts).max()
-    every_kw = in_event_kw(0, np.arange(-most, most + 1)[:, None, None] * np.ones(BID_SPAN))
-    # Where there are more shifts than SHIFTS, each stands for those up to the next too.
-    shifted_kw = np.maximum.reduceat(every_kw, (np.linspace(-most, most, SHIFTS).round() + most).astype(int))
+    event_kw = np.empty((len(candidates) - 1, DAY))
+    for row, readings in enumerate(_READINGS + shifts[:-1, None].astype(np.intp)):
+        # Nothing precedes the oldest day. The newest readings can't stand in: they lack a late routine.
+        moved_kw = spiked_kw.take(readings, mode="wrap")
+        event_kw[row] = in_event_kw(row, moved_kw, firm_kw[row]).mean(0, where=readings >= 0)
+
+    most, hours_kw = design_shift(candidates), spiked_kw[:, -INTERVALS_PER_HOUR:].mean(1)
+    oldest_kw = _with_possible_spikes(site, earlier)[0, :most] if earlier else spiked_kw[0, DAY - most :]
+    rise_kw = hours_kw[-1] - hours_kw[:-1].mean()
+    moved_kw = _moved_days_kw(np.append(oldest_kw, spiked_kw), rise_kw)
+    # As if open, so that these bound the higher allowances too.
+    event_days_kw = [in_event_kw(row, moved_kw, open_kw[row]) for row in lower_points(len(candidates))]
 
     days_kw = _draws_kw(load_kw, firm_kw, kw)
     days_kw = np.where(firm[:, None] > CLOSED, days_kw.clip(0), days_kw)
 
-    coming_kw, hours_kw = load_kw[:, :BID_SPAN], demand_kw[:, -INTERVALS_PER_HOUR:].mean(1)
-    today_kw = coming_kw.mean(0) + hours_kw[-1] - hours_kw[:-1].mean()
+    today_kw = load_kw[:, :BID_SPAN].mean(0) + rise_kw
     each_day_kw = np.vstack([(spiked_kw - week.solar_kw)[:, :BID_SPAN], today_kw])
     bid_kw, bid_days_kw = _bid_draws_kw(each_day_kw, bids, _bands(candidates))
     is_metered = bool(candidates[0].headroom)
@@ -230,28 +238,37 @@ def worst_case_draw(
     later_kw = _draws_kw(spiked_kw - week.solar_kw, firm_kw[:1], kw)[0, :, later]
 
     highest_kw = spiked_kw.max(0)
-    if earlier:
-        oldest_kw = _with_possible_spikes(site, earlier)[0, : design_shift(candidates)]
-        last = slice(DAY - len(oldest_kw), DAY)
-        highest_kw[last] = np.maximum(highest_kw[last], oldest_kw)
+    highest_kw[DAY - most :] = np.maximum(highest_kw[DAY - most :], oldest_kw)
 
     def by_slot(kw: Floats) -> Floats:
         return np.roll(kw, now % DAY, axis=-1)
 
+    highest_kw = by_slot(highest_kw).reshape(-1, 2).max(1)
+    mean_kw = by_slot(demand_kw.mean(0)).reshape(-1, 2).mean(1)
     return {
         "draw_kw": by_slot(days_kw.mean(1)),
         "event_kw": by_slot(event_kw),
         "days_kw": each_day_kw.clip(0),
         "later_days_kw": later_kw.clip(0),
-        "shifted_kw": shifted_kw,
-        "highest_kw": by_slot(highest_kw).reshape(-1, 2).max(1),
+        "event_days_kw": np.array(event_days_kw),
+        "highest_kw": highest_kw,
+        "swing_kw": highest_kw - mean_kw,
         "variance": by_slot(days_kw[0].var(0, ddof=1) / VARIANCE_UNIT_KW).reshape(-1, 2).mean(1),
-        "demand_kw": by_slot(demand_kw.mean(0)).reshape(-1, 2).mean(1),
+        "demand_kw": mean_kw,
         "recent_kw": demand_kw[-1, -settings.RECENT :].mean(),
         "recent_draw_kw": days_kw[0, -1, -INTERVALS_PER_HOUR:].mean(),
         "bid_kw": bid_kw[: STEPS * is_metered],
         "bid_days_kw": bid_days_kw[: len(bid_days_kw) * is_metered],
     }
+
+
+def _moved_days_kw(demand_kw: Floats, rise_kw: float) -> Floats:
+    """Shift x day, then today x BID_SPAN intervals: the demand, from the latest routine to the earliest.
+
+    `demand_kw` is a row of the week's readings, after as many as the design event's shift reaches back to.
+    """
+    days_kw = demand_kw[_READINGS[:, :BID_SPAN] + np.arange(2 * (len(demand_kw) - WEEK) + 1)[:, None, None]]
+    return np.concatenate([days_kw, days_kw.mean(1, keepdims=True) + rise_kw], axis=1)
 
 
 def _bid_draws_kw(load_kw: Floats, bids: Bids | None, bands: Sequence[int]) -> tuple[Floats, Floats]:

@@ -16,12 +16,12 @@ from lowmere.protocol.replica_list import SignedReplicaList as SignedReplicaList
 from lowmere.secagg.mask_keys import SignedMaskKey
 from lowmere.secagg.ranges import GridConnection
 
-MAX_FARM_MESSAGE_BYTES = 64 * 2**10
+MAX_FARM_MESSAGE_BYTES = 96 * 2**10
 MAX_COORDINATOR_MESSAGE_BYTES = 8 * 2**20  # a keeper's list of cards for the largest feeder
 MAX_KEY_CHANGES = 128  # in a Hello
 # Of the secure sum's layout, ranges and meaning, which each end knows for itself. Raise it when they change.
 # A question or an answer in another format is passed over. Those of 0.1.0 have no such field, so read as 0.
-SUM_FORMAT = 2
+SUM_FORMAT = 3
 LEVEL_STEPS, STEPS_PER_S = 1024, 64  # An owner rounds a signal's level and time down to these.
 
 Address = Annotated[str, Meta(max_length=300)]  # host:port

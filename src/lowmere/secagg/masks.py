@@ -27,7 +27,7 @@ from lowmere.secagg.mask_keys import SignedMaskKey
 from lowmere.secagg.proof import BLINDS, COLUMNS, Shape, masked_share
 from lowmere.secagg.ranges import GridConnection, Integers, ValueKind, to_levels
 
-MAX_VALUES = 2560  # as many as fit in one message with their proof
+MAX_VALUES = 4192  # as many as fit in one message with their proof
 MAX_NOISE_KW = 1e5
 MAX_FARMS = 1 << 15  # Three times the largest feeder.
 

@@ -16,7 +16,6 @@ from lowmere.lab.checker.run_data import RunData
 from lowmere.lab.checker.unmasking import (
     PLACES,
     PRIME,
-    SHIFTS,
     TOP_LEVEL,
     UNIT_KW,
     OpenedShare,
@@ -119,9 +118,12 @@ class Draws:
         true_kw[layout.days] = meter.each_day_kw(now, check.candidates[:-1])[..., :BID_SPAN].ravel()
         later_kw = meter.each_day_kw(now, check.candidates[:1])[0, :-1, BID_SPAN:]
         true_kw[layout.later] = later_kw[:, : int(layout.most_shift) + INTERVALS_PER_HOUR].ravel()
-        shifts = np.linspace(-layout.most_shift, layout.most_shift, SHIFTS).round()
-        true_kw[layout.shifted] = meter.shifted_cases_kw(now, check.candidates[0], shifts).ravel()
+        lower = (check.candidates[max(len(check.candidates) - back, 0)] for back in (3, 2))
+        true_kw[layout.shifted] = np.ravel(
+            [meter.event_days_kw(now, each, int(layout.most_shift)) for each in lower]
+        )
         true_kw[layout.highest] = meter.highest_kw(now, int(layout.most_shift))
+        true_kw[layout.swing] = true_kw[layout.highest] - meter.mean_demand_kw(now)
         if check.candidates[0].allowances.headroom:
             true_kw[layout.last_hour] = meter.last_hour_kw(now, battery_kw) * (check.attempt == 1)
 

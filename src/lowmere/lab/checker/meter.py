@@ -87,24 +87,38 @@ class SiteTraces:
     def each_day_kw(self, now: int, policies: Sequence[Policy]) -> Floats:
         """Policy x day x column of the week: each day's draw, then a mean day's with the last hour's rise."""
         week, idle_kw = self._week_before(now), self.loads_kw(now)[1]
-        *earlier_kw, latest_kw = self._after_jumps(week.demand_kw)[:, -INTERVALS_PER_HOUR:].mean(1)
-        idle_kw = np.vstack([self.spiked_loads_kw(now), idle_kw.mean(0) + latest_kw - np.mean(earlier_kw)])
+        idle_kw = np.vstack([self.spiked_loads_kw(now), idle_kw.mean(0) + self._last_hours_rise_kw(now)])
         ceiling_kw = self._ceilings_kw(
             week, now, np.array([unpack(each.allowances.firm) for each in policies])
         )
         days_kw: Floats = np.maximum(idle_kw, np.minimum(ceiling_kw, idle_kw + self._site.battery.kw))
         return days_kw.clip(0)
 
+    def _last_hours_rise_kw(self, now: int) -> float:
+        """Its demand over that of the same hour on the six days before, with possible spikes."""
+        demand_kw = self.spiked_loads_kw(now) + self._week_before(now).solar_kw
+        *earlier_kw, latest_kw = demand_kw[:, -INTERVALS_PER_HOUR:].mean(1)
+        return float(latest_kw - np.mean(earlier_kw))
+
     def highest_kw(self, now: int, shift: int) -> Floats:
         """By half hour of the day, the highest demand of the last week and `shift` intervals before it."""
         demand_kw = (self.spiked_loads_kw(now) + self._week_before(now).solar_kw).max(0)
+        np.maximum.at(demand_kw, np.arange(-shift, 0), self._before_the_week_kw(now, shift))
+        highest_kw: Floats = np.roll(demand_kw, now % DAY).reshape(DAY // 2, 2).max(1)
+        return highest_kw
+
+    def mean_demand_kw(self, now: int) -> Floats:
+        """By half hour of the day, the last week's mean demand as the check counts it."""
+        demand_kw = self._after_jumps(self._week_before(now).demand_kw)
+        mean_kw: Floats = np.roll(demand_kw, now % DAY, axis=1).reshape(7, DAY // 2, 2).mean((0, 2))
+        return mean_kw
+
+    def _before_the_week_kw(self, now: int, shift: int) -> Floats:
+        """The demand in the `shift` intervals before the last week, with its possible spikes."""
         earlier = self._week_before(now - shift)
         most_kw = connection_of(self._site)[0] + self._site.battery.kw
         read_kw = earlier.demand_kw + earlier.spikes_kw
-        oldest_kw = np.where(read_kw - earlier.solar_kw <= most_kw, read_kw, earlier.demand_kw)[0, :shift]
-        np.maximum.at(demand_kw, np.arange(-shift, 0), oldest_kw)
-        highest_kw: Floats = np.roll(demand_kw, now % DAY).reshape(DAY // 2, 2).max(1)
-        return highest_kw
+        return np.where(read_kw - earlier.solar_kw <= most_kw, read_kw, earlier.demand_kw)[0, :shift]
 
     def loads_kw(self, now: int) -> tuple[Floats, Floats]:
         """By column of the week before `now`: the mean load, and each day's as the check counts it."""
@@ -120,27 +134,32 @@ class SiteTraces:
 
     def event_case_kw(self, now: int, policy: Policy, is_idle: bool = False) -> Floats:
         """By slot, the same mean in the policy's design event; with no charging if `is_idle`."""
-        columns = np.arange(DAY) + np.roll(unpack(policy.allowances.event.shifts), -now % DAY)
-        battery_kw = 0 if is_idle else self._site.battery.kw
-        draw_kw: Floats = np.roll(self._event_kw(now, policy, columns[None], battery_kw)[0], now % DAY)
+        week, shifts = self._week_before(now), np.roll(unpack(policy.allowances.event.shifts), -now % DAY)
+        places = np.arange(7 * DAY).reshape(7, DAY) + shifts.astype(int)
+        moved_kw = (self.spiked_loads_kw(now) + week.solar_kw).ravel()[places % (7 * DAY)]
+        firm = unpack(policy.allowances.firm)
+        days_kw = self._event_kw(now, policy, np.full(DAY, CLOSED) if is_idle else firm, moved_kw)
+        draw_kw: Floats = np.roll(days_kw.mean(0, where=places >= 0), now % DAY)
         return draw_kw
 
-    def shifted_cases_kw(self, now: int, policy: Policy, shifts: Floats) -> Floats:
-        """Shift x coming interval: that mean with each of these shifts, or with a worse before the next."""
-        every = np.arange(shifts[0], shifts[-1] + 1, dtype=float)
-        cases_kw = self._event_kw(now, policy, np.arange(float(DAY)) + every[:, None], self._site.battery.kw)
-        spans = zip(shifts, np.maximum(shifts + 1, [*shifts[1:], shifts[-1]]), strict=True)
-        return np.array([cases_kw[(a <= every) & (every < b), :BID_SPAN].max(0) for a, b in spans])
+    def event_days_kw(self, now: int, policy: Policy, shift: int) -> Floats:
+        """Shift x day, then today x coming interval: the event's draw, as if no slot were closed."""
+        demand_kw = self.spiked_loads_kw(now) + self._week_before(now).solar_kw
+        readings_kw = np.append(demand_kw, self._before_the_week_kw(now, shift))
+        moved_kw, rise_kw = [], self._last_hours_rise_kw(now)
+        for by in range(-shift, shift + 1):
+            days_kw = np.roll(readings_kw, -by)[: 7 * DAY].reshape(7, DAY)[:, :BID_SPAN]
+            moved_kw.append([*days_kw, days_kw.mean(0) + rise_kw])
+        just_open = np.maximum(unpack(policy.allowances.firm), np.nextafter(CLOSED, 0))
+        return self._event_kw(now, policy, just_open, np.array(moved_kw))
 
-    def _event_kw(self, now: int, policy: Policy, columns: Floats, battery_kw: float) -> Floats:
-        """Case x column of the week, with demand taken from these `columns`. The rise adds no backing off."""
-        week = self._week_before(now)
-        places = columns.astype(int)[:, None] + DAY * np.arange(7)[:, None]
-        moved_kw = (self.spiked_loads_kw(now) + week.solar_kw).ravel()[places % (7 * DAY)]
+    def _event_kw(self, now: int, policy: Policy, allowance: Floats, moved_kw: Floats) -> Floats:
+        """The draw on this demand, in the first columns of the week. The rise adds no backing off."""
+        week, count = self._week_before(now), moved_kw.shape[-1]
         load_kw = (1 + policy.allowances.event.rise) * moved_kw
-        ceiling_kw = self._ceilings_kw(week, now, unpack(policy.allowances.firm)[None])[0]
-        ceiling_kw = ceiling_kw - (moved_kw - BACK_OFF_FROM * week.demand_kw.mean(0)).clip(0)
-        draw_kw: Floats = (load_kw + (ceiling_kw - load_kw).clip(0, battery_kw)).mean(1, where=places >= 0)
+        ceiling_kw = self._ceilings_kw(week, now, allowance[None])[0, 0, :count]
+        ceiling_kw = ceiling_kw - (moved_kw - BACK_OFF_FROM * week.demand_kw.mean(0)[:count]).clip(0)
+        draw_kw: Floats = load_kw + (ceiling_kw - load_kw).clip(0, self._site.battery.kw)
         return draw_kw
 
     def _ceilings_kw(self, week: Week, now: int, allowances: Floats) -> Floats:

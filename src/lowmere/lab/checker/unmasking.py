@@ -39,7 +39,6 @@ DRAW, BOUND, DEMAND, VARIANCE, NET_BOUND, EXCESS = range(6)  # the kinds of valu
 PRICES = 10  # at which farms bid
 BAND_SIZES = 4, 3, 3, 1  # of those, and then no sale: a long sum holds each day's excess once for each band
 LONG_SUM = 8  # candidates; with fewer, each step is a band
-SHIFTS = 9  # of routine, with which a sum holds the coming intervals' design event
 DAYS = 8  # whose draws a sum holds one by one: the week's, and today
 
 
@@ -55,7 +54,8 @@ class TableLayout:
         days = (len(check.candidates) - 1) * DAYS * BID_SPAN
         self.most_shift = max(np.abs(unpack(each.allowances.event.shifts)).max() for each in check.candidates)
         later = (DAYS - 1) * (int(self.most_shift) + INTERVALS_PER_HOUR)
-        replayed = 2 * firm - DAY + days + later + SHIFTS * BID_SPAN + DAY // 2
+        shifted = 2 * (2 * int(self.most_shift) + 1) * DAYS * BID_SPAN  # under two candidates
+        replayed = 2 * firm - DAY + days + later + shifted + DAY
         sizes = firm, replayed - firm, DAY // 2, DAY // 2 + 1, 1 + bids, excess, last_hour
         self.kinds = np.repeat(
             np.array([NET_BOUND, BOUND, VARIANCE, DEMAND, NET_BOUND, EXCESS, DRAW], np.uint8), sizes
@@ -65,8 +65,9 @@ class TableLayout:
         self.event, self.replayed = slice(firm, 2 * firm - DAY), slice(0, replayed)
         self.days = slice(self.event.stop, self.event.stop + days)
         self.later = slice(self.days.stop, self.days.stop + later)
-        self.shifted = slice(self.later.stop, self.later.stop + SHIFTS * BID_SPAN)
-        self.highest = slice(self.shifted.stop, replayed)
+        self.shifted = slice(self.later.stop, self.later.stop + shifted)
+        self.highest = slice(self.shifted.stop, replayed - DAY // 2)
+        self.swing = slice(self.highest.stop, replayed)
         is_open = unpack(b"".join(each.allowances.firm for each in check.candidates)) > CLOSED
         self.kinds[self.firm][is_open] = BOUND
         self.bids = slice(self.metered.start, self.metered.start + bids)
