@@ -13,6 +13,10 @@ their farms stayed connected. When they started again the draw was 124% of the c
 
 Shorter faults are [still open](farms-that-restart-under-a-signal.md#still-open).
 
-**Cost.** The level's part of such a battery's kW lies unused for up to two rounds, and again after a change of owner. A farm that lies costs no more than one that leaves. No format changed.
+At first the room was given up at the second outcome, as for a farm that has left, and was never kept for a fault from before the owner's first level. An independent check
+took real farms to 121% and 119% of the cap that way. Such a farm misses no round and is still awarded, so its room is now kept for as long as it is connected and reports the fault.
+
+**Cost.** While the feeder is full, the level's part of such a battery's kW lies unused until it is mended, however long that takes. A farm that lies costs no more than its battery could have charged.
+The loss in saving was not measured. No format changed.
 
 **Tests.** `test_room_is_made_for_batteries…` in `tests/live_loop/test_farms_that_return.py`, and `test_nor_into_the_room…` in `tests/coordinator/test_between_rounds.py`.

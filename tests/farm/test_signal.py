@@ -4,6 +4,7 @@ import asyncio
 import math
 import threading
 from pathlib import Path
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -170,6 +171,22 @@ async def test_a_slow_clock_does_not_date_that_hold_before_its_round(rig):
     rig.time_s += 60  # The signal lapses before the clock is set.
     await rig.run(60)
     assert rig.battery_kw == 0
+
+
+@pytest.mark.parametrize("loses_power", [False, True])
+async def test_nor_does_one_that_is_within_the_allowed_skew(tmp_path, loses_power):
+    await under_a_bold_version(rig := Rig(tmp_path))
+    rig.program.loop._clock = rig.program.round_client._clock = slow = SimpleNamespace(uptime_s=rig.uptime_s)
+    slow.now_s = lambda: rig.time_s - 100
+    hear(rig, signed(rig, 0.0))
+    await rig.run(15)
+    if loses_power:
+        await restart_and_hear_the_same_outcome(rig)
+    await rig.run(200)
+    assert rig.battery_kw == 0
+    await hear_round_3(rig)
+    await rig.run(120)
+    assert rig.battery_kw > 0
 
 
 async def test_giving_charge_back_under_a_firm_only_signal_does_not_end_the_hold(rig):

@@ -14,8 +14,9 @@ from lowmere.lab.fleet.synthetic import generate
 from lowmere.limits.bids import NO_SALE, STEPS, Bids, bounded_bids, ceilings
 from lowmere.limits.check import CapCheck
 from lowmere.limits.fleet_bounds import Roster
+from lowmere.limits.for_feedback import feedback_inputs
 from lowmere.limits.peaks import reported_peaks_kw
-from lowmere.limits.scales import BID_SPAN
+from lowmere.limits.scales import BID_SPAN, CLOSED
 from lowmere.limits.seen import with_summed
 from lowmere.limits.state import CheckState, dump_state, load_state
 from lowmere.protocol.farm.local import ActiveLimits, StandaloneFarm, bids_for, check_vector, step_inputs
@@ -81,6 +82,7 @@ class Sale:
             )
             policy = replace(STARTING_POLICY, allowances=allowances or self.active.policy.allowances)
             self.active = ActiveLimits(policy, limit, outlook, False)
+        self.cap_check, self.state, self.peaks = cap_check, state, peaks
         self.step, self.firm = unpack(limit.cleared), unpack(limit.allowance)[self.slots]
         self.summed_kw, self.reserve_kw = (
             unpack(kw)[self.slots] for kw in (self.result.bold_summed_kw, self.result.bold_reserve_kw)
@@ -115,6 +117,17 @@ def sale():
 def daytime_sale():
     """At midnight this feeder has no room for a firm allowance."""
     return Sale(slot=44)
+
+
+def test_a_round_with_no_sum_tells_the_live_loop_of_the_room_that_its_own_limit_leaves(daytime_sale):
+    sale, outlook = daytime_sale, daytime_sale.active.outlook
+    trial = sale.cap_check.propose(sale.state, outlook, sale.peaks)
+    _, limit, state, _ = sale.cap_check.check(trial, sale.active.policy.allowances, outlook, [], None)
+    before, after = (feedback_inputs(load_state(each)) for each in (sale.state, state))
+    is_closed = unpack(limit.allowance) == CLOSED
+    assert before.span_kw[is_closed].any() and not after.span_kw[is_closed].any()
+    assert (after.span_kw[sale.slots] < before.span_kw[sale.slots]).all()
+    assert (after.span_kw == after.firm_span_kw).all() and not after.beyond_firm_kw.any()
 
 
 def test_the_lowest_price_that_passes_fills_the_cap(sale):

@@ -139,6 +139,21 @@ def test_room_is_made_for_batteries_whose_farms_report_that_they_have_stopped(fa
     coop.fills_the_feeder_without_passing_the_cap()
 
 
+@pytest.mark.parametrize("sound_s", [0, 200], ids=["from the start", "later"])
+def test_it_is_kept_for_as_long_as_they_report_that_since_they_are_still_awarded(sound_s):
+    coop = Coop()
+    coop.run(sound_s)
+    coop.charging_part = 1 / 3
+    for site in coop.sites[:8]:
+        coop.live.absences.report(site.site_id, ["battery"])
+    for _ in range(3):
+        coop.run(100)
+        coop.decide(1.0)
+    coop.run(100)
+    coop.charging_part = 1.0
+    assert coop.run(40).max() < CAP_KW
+
+
 def test_a_fault_that_stops_no_battery_takes_no_room():
     coop = Coop()
     coop.run(200)

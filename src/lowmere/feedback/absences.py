@@ -3,7 +3,7 @@
 A farm that has lost its connection may have stopped, or may keep to its last signal. Once back, it takes the
 level of the moment. So the room that it would take is no headroom for the others (SIG-4). Each farm counts
 for its listed battery and no more, so one that comes and goes can't hold the level down (P7).
-A farm that reports a fault which stops its battery counts as away too.
+A farm that reports a fault which stops its battery counts as away too, for as long as it does.
 """
 
 import math
@@ -60,7 +60,9 @@ class Absences:
         as far as the last owner expected any.
         """
         away = {site_id for site_id in self._battery_kw if site_id not in connected} | self._stopped
-        self._unseen = away if self._away is None else self._unseen & away
+        awarded = {site_id for site_id in self._stopped if site_id in connected}  # They miss no round.
+        self._unseen = (away if self._away is None else self._unseen & away) - awarded
+        self._expected |= dict.fromkeys(awarded, 0)
         self._changed_s |= dict.fromkeys(away ^ (self._away or set()), now_s)
         self._changed_s |= dict.fromkeys(self._stopped, -math.inf)  # A fault is reported once it has lasted.
         if self._away is not None:

@@ -23,7 +23,7 @@ from lowmere.limits.clearing import cleared, with_price
 from lowmere.limits.envelope import Allowances, DesignEvent, SafetyLimits
 from lowmere.limits.fallback import site_tag, with_fallback
 from lowmere.limits.fleet_bounds import Group, Roster
-from lowmere.limits.for_feedback import farms_draw, live_rows
+from lowmere.limits.for_feedback import farms_draw, live_rows, live_rows_without_a_sum
 from lowmere.limits.held_batteries import as_held, with_listings
 from lowmere.limits.inequality import CheckedAllowance, Terms, highest_safe
 from lowmere.limits.peaks import MOST_ROUNDED_DOWN
@@ -422,6 +422,7 @@ class CapCheck:
             summed_kw=b"",
             alarms=((doubt,) if doubt else ()) + alarms.unchecked_alarms(reported.peak_kw, outlook),
         )
+        state = replace(state, live_rows=live_rows_without_a_sum(state, everyone, safe))
         return CheckDecision(None, limit, dump_state(state.after(limit)), result)
 
     def _limit(

@@ -9,7 +9,7 @@ from lowmere.grid.site import DAY, INTERVALS_PER_HOUR
 from lowmere.limits import settings
 from lowmere.limits.fleet_bounds import Group
 from lowmere.limits.inequality import CheckedAllowance, Terms
-from lowmere.limits.scales import OPEN
+from lowmere.limits.scales import CLOSED, OPEN
 from lowmere.limits.state import CheckState
 
 
@@ -25,6 +25,18 @@ def live_rows(load_kw: Floats, idle: Terms, firm: CheckedAllowance, sale: Terms 
     return pack(
         [load_kw, span_kw, span_kw * is_sold * (firm.allowance < OPEN), firm_span_kw.clip(max=span_kw)]
     )
+
+
+def live_rows_without_a_sum(state: CheckState, everyone: Group, allowance: Floats) -> bytes:
+    """The last round's `live_rows`, for a refusal that sells nothing and has this firm allowance.
+
+    With no sum to show the span, it moves from the last by as much as all batteries' charging can.
+    """
+    if not (last := feedback_inputs(state)):
+        return b""
+    was_kw = everyone.charging_kw(unpack(state.allowances[-1])) if state.allowances else 0.0
+    span_kw = (everyone.charging_kw(allowance) + (last.firm_span_kw - was_kw).clip(0)) * (allowance > CLOSED)
+    return pack([last.idle_kw, span_kw, np.zeros(DAY), span_kw])
 
 
 def feedback_inputs(state: CheckState) -> FeedbackInputs | None:

@@ -115,12 +115,13 @@ class BatteryController:
         outcome, level = self._trust.outcome, self.signal_level(moment)
         if command.troubles and outcome and not math.isnan(level):  # It may not be idle at a lapse.
             self.note_while_idle(moment, outcome, level)
+        elif outcome and level < 1:
+            self.control_state["withheld_s"] = _in_round_s(moment, outcome)
         return command
 
     def note_while_idle(self, moment: Clocks, outcome: Outcome, level: float) -> None:
         """Set the hold that a signal of this level, for this outcome, leaves an idle battery."""
-        at_s = max(moment.now_s, outcome.limit.issued * INTERVAL_S + 1)  # Its clock may be slow.
-        note_signal(self.control_state, float(at_s), float(level), 0.0)
+        note_signal(self.control_state, _in_round_s(moment, outcome), float(level), 0.0)
 
     def _command(
         self, moment: Clocks, sample: DeviceSample, open_wait_s: float, clock_trouble: str
@@ -179,3 +180,8 @@ class BatteryController:
         weight = 1 - before[0].covered_s / so_far.covered_s if before and so_far.covered_s else 1.0
         self._uncommanded_kw += weight * (min(sample.battery_kw, 0.0) - self._uncommanded_kw)
         return self._uncommanded_kw
+
+
+def _in_round_s(moment: Clocks, outcome: Outcome) -> float:
+    """The time of a signal for this outcome. It is after that round began, even by a slow clock."""
+    return float(max(moment.now_s, outcome.limit.issued * INTERVAL_S + 1))
