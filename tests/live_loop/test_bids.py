@@ -125,6 +125,7 @@ def test_a_round_with_no_sum_tells_the_live_loop_of_the_room_that_its_own_limit_
     _, limit, state, _ = sale.cap_check.check(trial, sale.active.policy.allowances, outlook, [], None)
     before, after = (feedback_inputs(load_state(each)) for each in (sale.state, state))
     is_closed = unpack(limit.allowance) == CLOSED
+    assert after.is_estimated and not before.is_estimated
     assert before.span_kw[is_closed].any() and not after.span_kw[is_closed].any()
     assert (after.span_kw[sale.slots] < before.span_kw[sale.slots]).all()
     assert (after.span_kw == after.firm_span_kw).all() and not after.beyond_firm_kw.any()

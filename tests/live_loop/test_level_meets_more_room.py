@@ -91,3 +91,17 @@ def test_a_resumed_firm_level_is_lowered_if_only_the_firm_allowance_rose():
     sent, room_kw = Broadcast(last.level, last.firm_only), (last.firm_room_kw, last.bold_room_kw)
     night.live.resume(night.now_s + LIFE_S, sent, room_kw)
     night.fills_the_feeder_without_passing_the_cap()
+
+
+@pytest.mark.parametrize("is_new_owner", [False, True])
+def test_the_outcome_after_a_round_with_no_sum_does_not_rest_on_its_estimated_room(is_new_owner):
+    night = Night(BOTH, part=0.5)
+    news = checked(np.full(DAY, BOLD_KW), np.full(DAY, BOLD_KW))  # twice what farms really have
+    night.live.follow(news._replace(inputs=news.inputs._replace(is_estimated=True)))
+    night.run(200)
+    if is_new_owner:
+        last = night.live.status(night.now_s)
+        night.change_owner()
+        night.live.resume(night.now_s + LIFE_S, Broadcast(last.level), (BOLD_KW, BOLD_KW), last.on_fallback)
+    night.decide(1.0)
+    night.fills_the_feeder_without_passing_the_cap()

@@ -141,10 +141,10 @@ class FeederController:
                 self.cap_kw = caps_kw(outlook) if feeder.metered else None
                 self._usual_cap_kw = feeder.cap_kw
             else:
+                if each.ends_fallback or self._is_span_estimated:
+                    self.end_fallback()
                 self._inputs, self._checked = each.inputs, each
                 self.absences.note_outcome()
-                if each.ends_fallback:
-                    self.end_fallback()
 
     def end_fallback(self) -> None:
         """Start the level afresh at the next tick. In fallback it could rise with no effect on the draw."""
@@ -287,7 +287,7 @@ class FeederController:
             over_cap_s=max(self._looked_s - self._under_cap_s, 0.0),
             response_s=self.responses.allowed_s,
             notices=self.responses.notices(),
-            on_fallback=self._was_on_fallback,
+            on_fallback=self._was_on_fallback or self._is_span_estimated,
             away_kw=self.absences.expected_kw,
         )
 
@@ -309,6 +309,11 @@ class FeederController:
                 )
                 found.append(Alarm(AlarmKind.METER_FAULT, text))
         return tuple(found)
+
+    @property
+    def _is_span_estimated(self) -> bool:
+        """If so, the level says as little of what farms charge as it does in fallback."""
+        return bool(self._inputs and self._inputs.is_estimated)
 
     def _reporting(self, now_s: float) -> list[FeederMeterMonitor]:
         return [each for each in self._monitors.values() if each.is_reporting(now_s)]

@@ -39,6 +39,7 @@ class FeedbackInputs(NamedTuple):
     firm_span_kw: Floats  # the span under the firm allowance
     correction: float  # by which readings are multiplied, since the meter may read low
     is_trusted: bool  # False while the farms' summed draw shows the meter to be far too low
+    is_estimated: bool = False  # The round had no sum, so what a level releases of the span is not known.
 
     def room_kw(self, slot: int) -> tuple[float, float]:
         """What batteries could add to the draw in this slot under the firm allowance, and under the bold."""

@@ -368,7 +368,7 @@ class CapCheck:
                 state = replace(state, usual_price=with_price(state.usual_price, sale, outlook.now))
             unsold_kw = (steps.total_kw(safety) - steps.absent_charging_kw)[NO_SALE]
             rows = live_rows(load_kw + idle.uninstalled_kw + idle.other_load_kw, idle, firm, bold)
-            state = replace(state, unsold_kw=pack(unsold_kw), live_rows=rows)
+            state = replace(state, unsold_kw=pack(unsold_kw), live_rows=rows, is_span_estimated=False)
 
         guessed = idle._replace(absent_load_kw=idle.absent_load_kw + absent.hidden_kw)
         stale_kw = stale_charging_kw(checked, tried[-1], state.stale_allowance())
@@ -422,7 +422,8 @@ class CapCheck:
             summed_kw=b"",
             alarms=((doubt,) if doubt else ()) + alarms.unchecked_alarms(reported.peak_kw, outlook),
         )
-        state = replace(state, live_rows=live_rows_without_a_sum(state, everyone, safe))
+        rows = live_rows_without_a_sum(state, everyone, safe)
+        state = replace(state, live_rows=rows, is_span_estimated=bool(rows))
         return CheckDecision(None, limit, dump_state(state.after(limit)), result)
 
     def _limit(

@@ -46,7 +46,13 @@ def feedback_inputs(state: CheckState) -> FeedbackInputs | None:
     idle_kw, span_kw, beyond_firm_kw, firm_span_kw = unpack(state.live_rows).reshape(-1, DAY)
     meter = state.reconciliation
     return FeedbackInputs(
-        idle_kw, span_kw, beyond_firm_kw, firm_span_kw, meter.correction, not meter.short_kw
+        idle_kw,
+        span_kw,
+        beyond_firm_kw,
+        firm_span_kw,
+        meter.correction,
+        not meter.short_kw,
+        state.is_span_estimated,
     )
 
 

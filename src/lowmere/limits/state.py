@@ -78,6 +78,7 @@ class CheckState(msgspec.Struct, frozen=True):
     cohorts: tuple[Cohort, ...] = ()
     batteries: dict[str, tuple[float, float]] = {}  # kWh and kW as last listed, of each farm that was heard
     held_batteries: dict[str, HeldBattery] = {}
+    is_span_estimated: bool = False  # in `live_rows`, since the last round had no sum
 
     def worst_shifts(self) -> NDArray[np.intp]:
         """`worst_shift` as an array."""
