@@ -238,7 +238,7 @@ async def test_the_last_signer_of_a_version_is_not_replaced_until_others_have_si
     await cluster.until(2, 60)
     cluster.pause()
     cluster.change_list(credentials(SIGNING, "bcd", 2)[0].replica_list)  # d's signer has yet to start
-    with pytest.raises(Conflict, match="no other replica is known to have signed"):
+    with pytest.raises(Conflict, match=r"no other replica is known to have signed .* feeder feeder's"):
         await cluster.swap(B, "cde", 3)
     cluster.start_signer(credentials(SIGNING, "d")[0])
     await asyncio.sleep(30)
@@ -247,7 +247,7 @@ async def test_the_last_signer_of_a_version_is_not_replaced_until_others_have_si
 
 
 @in_virtual_time
-async def test_nor_is_a_majority_after_a_recovery_until_farms_have_given_their_version_back(cluster):
+async def test_nor_is_any_after_a_recovery_until_farms_have_given_their_version_back(cluster):
     await cluster.found(A, B, C)
     cluster.stop_signer(C)
     held_by_c = {key: item.value for key, item in cluster.items.items()}
@@ -258,7 +258,12 @@ async def test_nor_is_a_majority_after_a_recovery_until_farms_have_given_their_v
         cluster.put(key, value)
     cluster.pause()
     cluster.start_signer(C)
-    await cluster.swap(A, "bcd", 2)
+    with pytest.raises(Conflict, match="after the next round"):
+        await cluster.swap(A, "bcd", 2)
+    *_, newcomer = credentials(SIGNING, "bcd", 2)  # With no quorum, nothing can refuse it.
+    cluster.change_list(newcomer.replica_list)
+    cluster.start_signer(newcomer)
+    await cluster.take_over(newcomer)
     with pytest.raises(Conflict, match="after the next round"):
         await cluster.swap(B, "cde", 3)
     await cluster.until(3, 120)

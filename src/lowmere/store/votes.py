@@ -166,16 +166,14 @@ async def loses_its_version(
 ) -> bool:
     """Whether going from the `last` list to this one could revoke the last signer of the active version.
 
-    Until the first round after a restore or recovery, farms may hold a later one, signed by any majority.
+    Until the first round after a restore or recovery, farms may hold a later one, whose signers are unknown.
     """
     heads, items, gaps = await client.read(Get(keys.head), under(keys.votes), Get(GAP))
-    if not (head := value_of(heads, Head, None)):
+    head = value_of(heads, Head, None)
+    if (decode(head.outcome.body, Outcome).round if head else 0) < marker_in(gaps).end:
+        return not set(last.signing_keys) <= set(listed.signing_keys)
+    if not head:
         return False
-    if decode(head.outcome.body, Outcome).round < marker_in(gaps).end:
-        then = verify_list(head.outcome.replica_list, cluster_key) if head.outcome.replica_list else last
-        was, would_be = (len(set(then.signing_keys) - set(each.signing_keys)) for each in (last, listed))
-        if was < then.majority <= would_be:
-            return True
     votes = votes_in(items)
     latest = [signed_by(votes, head.outcome.body, each) for each in _lists_of(votes, head)]
 
