@@ -8,9 +8,14 @@ The battery charged at 100 kW for as long as it was watched, which with a new lo
 **Fix.** `BatteryResponse` counts the time for which the battery is told to move while neither figure changes. Once that passes its response time and the figures' lag, the battery is not run that way until one changes.
 That is no longer than the taper towards the backup, so the backup holds.
 
-**Tests.** `test_a_gateway_that_freezes_every_figure…` in `tests/farm/test_doubts.py`, and the two after it.
+**Gaps that an independent check of this fix found**, since closed:
+- A meter's figure that was missing for a moment counted as a change, and gave the battery its blind time again. It no longer does.
+- Near the backup, withheld discharge was not reported, since a battery may refuse there. It now is.
+- With only the inverter's figures frozen, the backup was still spent: 38.8 kWh of 40. Discharge that is commanded, and that those figures don't show, now comes off the charge until they change.
+
+**Tests.** `test_a_gateway_that_freezes_every_figure…` in `tests/farm/test_doubts.py`, and the three after it.
 
 **A test that changed.** `test_a_battery_that_stops_by_itself…` required that such a battery is still commanded, behind a meter that shows one figure. Those are a frozen gateway's samples exactly.
 It now requires the same faults throughout, and the command as soon as the meter moves.
 
-**Cost.** A battery that stopped by itself, behind a meter that shows one figure, is not commanded again until the meter moves. Before its response time is measured, a battery can run blind for 75 s.
+**Cost.** A battery that stopped by itself, behind a meter that shows one figure, is not commanded again until the meter moves. Before its response time is measured, a battery can run blind for 75 s, and a restart of the controller gives it that again.

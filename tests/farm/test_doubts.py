@@ -1,6 +1,7 @@
 """A meter that lies, meters that only seem to, and troubles that must reach the status."""
 
 import asyncio
+import math
 from collections import deque
 
 import numpy as np
@@ -134,15 +135,28 @@ async def test_a_gateway_that_freezes_every_figure_of_an_idle_battery_does_not_l
     assert rig.battery_kw and not await troubles(rig)
 
 
-async def test_nor_spend_its_backup(tmp_path, monkeypatch):
+async def test_nor_when_its_meter_is_missing_now_and_then(rig):
+    frozen = await rig.read()
+    rig.spoil = lambda sample: frozen._replace(grid_kw=math.nan) if rig.time_s % 60 == 30 else frozen
+    await rig.run(900, load_kw=120)
+    assert set(rig.draws_kw[30:]) == {120}
+
+
+@pytest.mark.parametrize("is_meter_live", [False, True])
+async def test_nor_spend_its_backup(tmp_path, monkeypatch, is_meter_live):
     monkeypatch.setattr("tests.farm.rig.SITE", replace(SITE, backup_kwh=40.0))
     rig = Rig(tmp_path)
     await rig.boot()
-    rig.load_kw, rig.stored_kwh = 120, 42.0  # With no outcome it is in fallback, and discharges.
+    rig.load_kw, rig.stored_kwh = 120, 45.0  # With no outcome it is in fallback, and discharges.
     frozen = await rig.read()
-    rig.spoil = lambda sample: frozen
-    await rig.run(1800)
-    assert 40 <= rig.stored_kwh < 42 and rig.battery_kw == 0
+    if is_meter_live:
+        rig.spoil = lambda sample: frozen._replace(grid_kw=sample.grid_kw + math.sin(rig.time_s) / 10)
+    else:
+        rig.spoil = lambda sample: frozen
+    await rig.run(300)
+    assert is_meter_live or "frozen" in (await troubles(rig))["setpoint"]
+    await rig.run(3600)
+    assert 40 <= rig.stored_kwh < 45
 
 
 async def test_a_full_battery_that_refuses_behind_a_steady_meter_raises_no_alarm_and_still_discharges(rig):

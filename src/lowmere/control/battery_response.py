@@ -39,6 +39,9 @@ class BatteryResponse:
         self._figures_kw = math.nan, math.nan  # the meter's and the battery's, in the last sample
         self._unshown_s = [0.0, 0.0]  # of discharge and of charging, asked for since they last changed
         self._withheld_kw = 0.0  # from the next command
+        self._sent = 0.0, -math.inf  # the last command's kW, and when it runs out
+        self._own_figures = math.nan, math.nan  # the battery's kW and kWh, in the last sample
+        self.unshown_kwh = 0.0  # that its commands may have taken out of it since those last changed
         self.trouble = ""  # how it ignores its setpoints, if it does
 
     @property
@@ -53,12 +56,16 @@ class BatteryResponse:
 
     def allowed_kw(self, wanted_kw: float) -> float:
         """The next setpoint: 0 if nothing shows the battery running that way."""
-        is_unseen = self._unshown_s[wanted_kw > 0] >= self.assumed_s + LAG_S
+        is_unseen = self._is_unseen(is_charging=wanted_kw > 0)
         self._withheld_kw = wanted_kw if is_unseen else 0.0
         return 0.0 if is_unseen else wanted_kw
 
+    def _is_unseen(self, *, is_charging: bool) -> bool:
+        return self._unshown_s[is_charging] >= self.assumed_s + LAG_S
+
     def commanded(self, now_s: float, setpoint_kw: float, hold_s: float) -> None:
         """The driver has taken a command. The battery is still judged by what was withheld from it."""
+        self._sent = setpoint_kw, now_s + hold_s
         setpoints, setpoint_kw, self._withheld_kw = self._setpoints, setpoint_kw + self._withheld_kw, 0.0
         if setpoints and setpoints[-1][0] > now_s:
             setpoints.pop()
@@ -75,10 +82,13 @@ class BatteryResponse:
         ):
             self._measure(self._last, (now_s, sample.battery_kw), move_kw)
         self._count_unshown(now_s, sample, site)
+        self._count_unshown_kwh(now_s, sample, site)
         self._last = now_s, sample.battery_kw
         self._judge(now_s, sample, site)
 
     def _count_unshown(self, now_s: float, sample: DeviceSample, site: Site) -> None:
+        if math.isnan(sample.grid_kw):  # A figure that is missing has not changed.
+            return
         was_kw, self._figures_kw = self._figures_kw, (sample.grid_kw, sample.battery_kw)
         if not self._last or self._figures_kw != was_kw:
             self._unshown_s = [0.0, 0.0]
@@ -88,6 +98,16 @@ class BatteryResponse:
         for way, kw in enumerate(unshown_kw):
             if kw > _tolerance_kw(site):
                 self._unshown_s[way] += now_s - self._last[0]
+
+    def _count_unshown_kwh(self, now_s: float, sample: DeviceSample, site: Site) -> None:
+        """The inverter's figures can freeze alone. The meter then shows its discharge only as less load."""
+        was, self._own_figures = self._own_figures, (sample.battery_kw, sample.stored_kwh)
+        if not self._last or self._own_figures != was:
+            self.unshown_kwh = 0.0
+            return
+        (sent_kw, ends_s), efficiency = self._sent, site.battery.efficiency
+        kwh = (sample.battery_kw - sent_kw) * max(min(now_s, ends_s) - self._last[0], 0.0) / 3600
+        self.unshown_kwh = max(self.unshown_kwh + (kwh / efficiency if kwh > 0 else kwh * efficiency), 0.0)
 
     def _measure(self, before: tuple[float, float], after: tuple[float, float], noise_kw: float) -> None:
         errors_kw = np.array(
@@ -122,7 +142,7 @@ class BatteryResponse:
         tolerance_kw, end_kwh = _tolerance_kw(site), NEAR_AN_END * battery.kwh
         least_kw, most_kw = self._range_kw(now_s - MAX_RESPONSE_S - RESPONSE_STEP_S, now_s)
         is_full = sample.stored_kwh > battery.kwh - end_kwh
-        is_empty = sample.stored_kwh < site.backup_kwh + end_kwh
+        is_empty = sample.stored_kwh < site.backup_kwh + end_kwh and not self._is_unseen(is_charging=False)
         self._was_asked |= (most_kw > tolerance_kw and not is_full) or (
             least_kw < -tolerance_kw and not is_empty
         )
@@ -140,7 +160,7 @@ class BatteryResponse:
                 f"the battery ignores its commands: it runs at {battery_kw:z.1f} kW, and was told "
                 f"{least_kw:z.1f} to {most_kw:z.1f} kW in the last minute (charging is positive)"
             )
-            if max(self._unshown_s) >= self.assumed_s + LAG_S:
+            if self._is_unseen(is_charging=direction > 0):
                 self.trouble += "; or its figure and the meter's are frozen, so it is idle until one changes"
 
 
