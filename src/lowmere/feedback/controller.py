@@ -169,9 +169,9 @@ class FeederController:
 
     def inherit(self, now_s: float, intervals: dict[int, MeasuredInterval], meter_ids: Iterable[str]) -> None:
         """Take over what the last owner measured, and which meters it knew. Call it once, at any time."""
-        for interval, theirs in intervals.items():
-            ours = self.intervals.get(interval, theirs._replace(covered_s=0.0))
-            self.intervals[interval] = theirs.plus(ours)
+        ours, self.intervals = self.intervals, dict(intervals)
+        for interval, measured in ours.items():
+            self._add(interval, measured)
         for meter_id in meter_ids:
             self._monitors.setdefault(meter_id, FeederMeterMonitor())
             self._sound_s.setdefault(meter_id, now_s)
@@ -183,6 +183,9 @@ class FeederController:
         self._known_s = now_s
         scale_kw = max(self._usual_cap_kw, float(self._inputs.idle_kw[_slot(now_s)]) if self._inputs else 0.0)
         monitor = self._monitors.setdefault(meter_id, FeederMeterMonitor())
+        if monitor.arrived_s > now_s + settings.SILENT_S:  # The clock was set back, so this would seem old.
+            monitor = self._monitors[meter_id] = FeederMeterMonitor()
+            self._regulator = None
         self._sound_s.setdefault(meter_id, now_s)
         if abs(kw) > IMPOSSIBLE * self._usual_cap_kw:
             monitor.note_impossible(now_s)
@@ -232,6 +235,8 @@ class FeederController:
         self._under_cap_s = min(self._under_cap_s, now_s) if is_over else now_s
         if not monitor or not inputs or not inputs.is_trusted or self.cap_kw is None:
             was_sent, self._sent, self._regulator = self._sent, None, None
+            if now_s - self._began_s > settings.SILENT_S and now_s < self._resumed[0]:
+                was_sent, self._resumed = self._resumed[1].level, _NOT_RESUMED
             return None if was_sent is None else Broadcast(None)
         level = self._level(now_s, monitor, inputs, float(self.cap_kw[_slot(now_s)]))
         if level > HOLDING_LEVEL:
@@ -425,15 +430,19 @@ class FeederController:
         if seconds < 0 or self.cap_kw is None:  # The clock was set back, or the loop turned off.
             return
         seconds, interval = min(seconds, 2 * PERIOD_S), int(monitor.measured_s // INTERVAL_S)
-        if interval not in self.intervals:
-            self.intervals = {
-                i: each for i, each in self.intervals.items() if 0 < interval - i < KEPT_INTERVALS
-            }
-        cap_kw = float(self.cap_kw[interval % DAY])
-        so_far = self.intervals.get(interval) or MeasuredInterval(0.0, 0.0, cap_kw)
-        if interval < self._looked_s // INTERVAL_S:  # A new round's cap for that slot is tomorrow's.
+        cap_kw, so_far = float(self.cap_kw[interval % DAY]), self.intervals.get(interval)
+        if not so_far:  # By number and not by age, since the clock may have jumped ahead.
+            earlier = sorted(each for each in self.intervals if each < interval)
+            self.intervals = {each: self.intervals[each] for each in earlier[1 - KEPT_INTERVALS :]}
+        elif interval < self._looked_s // INTERVAL_S:  # A new round's cap for that slot is tomorrow's.
             cap_kw = so_far.cap_kw
-        self.intervals[interval] = so_far.plus(MeasuredInterval(seconds, monitor.kw, cap_kw, disputed_kw))
+        self._add(interval, MeasuredInterval(seconds, monitor.kw, cap_kw, disputed_kw))
+
+    def _add(self, interval: int, more: MeasuredInterval) -> None:
+        """Add to an interval, unless it is full or has ended, as by a last owner whose clock was ahead."""
+        so_far = self.intervals.get(interval) or more._replace(covered_s=0.0)
+        if so_far.covered_s < INTERVAL_S and not (so_far.is_covered and interval + 1 in self.intervals):
+            self.intervals[interval] = so_far.plus(more)
 
     def _why_no_signal(self, faults: dict[str, MeterFault | None]) -> str:
         if not self._inputs:
