@@ -25,8 +25,10 @@ from lowmere.protocol.signer import Vote
 from lowmere.store import layout
 from lowmere.store.backup import WORKING
 from lowmere.store.catalogue import Bootstrap, found, put_tariff
+from lowmere.store.client import Put
 from lowmere.store.feeder_log import FeederLog, read_evidence
 from lowmere.store.recovery_marker import RecoveryMarker
+from lowmere.store.restore import plan
 from lowmere.store.votes import count_votes, read_lone_history
 from tests.coordinator.test_between_rounds import KEYS
 from tests.coordinator.test_signal_sender import Scene
@@ -490,3 +492,35 @@ async def test_a_round_that_an_empty_store_ran_before_a_restore_makes_no_version
     cluster.put(KEYS.evidence(last + 1), zlib.compress(encode(of_an_empty_store)))
     assert (await cluster.rounds())[last] == ("published", last)
     assert (await explain_round(cluster.call, "feeder", last)).outcome == "published"
+
+
+@in_virtual_time
+async def test_a_version_whose_votes_a_recovery_lost_is_never_called_unsigned(cluster):
+    await cluster.found(A, B, C)
+    cluster.stop_signer(C)
+    await cluster.until(2, 60)
+    cluster.stop_signer(A), cluster.stop_signer(B)
+    held_by_c = {key: item.value for key, item in cluster.items.items() if not key.startswith(layout.VOTES)}
+    cluster.items.clear()
+    for key, value in (held_by_c | {layout.GAP: encode(RecoveryMarker(3, recovery_epoch=1))}).items():
+        cluster.put(key, value)
+    del cluster.disks[A.public_key], cluster.disks[B.public_key]
+    for own in A, B, C:
+        cluster.start_signer(own)
+    await cluster.take_over()
+    await cluster.until(2, 180)
+    assert cluster.versions() == {2} and (await cluster.rounds())[2][0] == "unknown"
+    await cluster.until(4, 60)
+    assert (await cluster.rounds())[2] == ("published", 2)
+
+
+@in_virtual_time
+async def test_a_restore_puts_a_published_round_in_the_place_of_an_empty_stores_refusal(cluster):
+    await cluster.found(A, B, C)
+    await cluster.until(2, 60)
+    saved = {key: item.value for key, item in cluster.items.items() if not key.startswith(WORKING)}
+    (published,) = await read_evidence(cluster, "feeder", 2)
+    of_an_empty_store = replace(published, base_version=0, version=None, policy=None)
+    refused = {KEYS.evidence(2): zlib.compress(encode(of_an_empty_store))}
+    assert plan(saved | refused, saved) == [Put(KEYS.evidence(2), saved[KEYS.evidence(2)])]
+    assert not plan(saved, saved | refused)

@@ -32,7 +32,8 @@ from lowmere.store.client import (
     unchanged,
     value_of,
 )
-from lowmere.store.layout import LAST, REPLICA_LIST, FeederKeys
+from lowmere.store.layout import GAP, LAST, REPLICA_LIST, SIGNATURES_LOST, FeederKeys
+from lowmere.store.recovery_marker import marker_in
 
 T = TypeVar("T")
 
@@ -100,9 +101,10 @@ class FeederLog:
         keys = self._keys
         ours = [RevisionIs(keys.owner, self._fence), RevisionIs(keys.tip, self._tip_revision)]
         version = decode(head.outcome.body, Outcome).version
-        (earlier,) = await self.read(Get(keys.unsigned(version)))  # A restore's mark says more than ours.
+        earlier, gaps = await self.read(Get(keys.unsigned(version)), Get(GAP))  # A restore's mark stays.
+        mark = SIGNATURES_LOST if version < marker_in(gaps).end else b""  # Farms may hold that version.
         marks = [Put(keys.given_up, encode(Digest.of(head)))]
-        marks += [] if earlier else [Put(keys.unsigned(version), b"")]
+        marks += [] if earlier else [Put(keys.unsigned(version), mark)]
         return (await persist(partial(self._client.txn, [*ours, *votes_unchanged], marks, ()))).succeeded
 
     async def read(self, *gets: Get) -> list[list[Item]]:

@@ -6,6 +6,7 @@ It takes many transactions, so rounds are held from the first to the last. Each 
 import asyncio
 import contextlib
 import secrets
+import zlib
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from datetime import UTC, datetime
 
@@ -191,6 +192,7 @@ def plan(live: Values, saved: Values, first: Iterable[str] = ()) -> list[Put | D
             keys += [layout.FeederKeys(layout.feeder_of(key)).tip, key]
     # Workers start on a feeder once these two name it.
     keys.sort(key=lambda key: (key == layout.SETTINGS, key == layout.FEEDERS))
+    keys += [key for key in saved if key.startswith(layout.EVIDENCE) and _hides(live.get(key), saved[key])]
     # The changes go last of all, since they are what shows that the store is no longer behind.
     keys += [key for prefix in HISTORY for key in saved if key.startswith(prefix) and key not in live]
     if layout.SETTINGS not in live:  # That shows it too, and until then the store answers nobody.
@@ -203,6 +205,15 @@ def plan(live: Values, saved: Values, first: Iterable[str] = ()) -> list[Put | D
             if key in saved and live.get(key) != saved[key]
         ),
     ]
+
+
+def _hides(live: bytes | None, saved: bytes) -> bool:
+    """Whether the store has a refusal for a round that published, as a cluster founded after a loss can."""
+    if live is None or live == saved:
+        return False
+    with contextlib.suppress(Malformed, ValueError, zlib.error):
+        return bool(evidence_in(saved).version) and not evidence_in(live).version
+    return False
 
 
 def _newness(head: bytes) -> tuple[int, int]:

@@ -28,7 +28,7 @@ routes = Routes()
 
 # Unsigned: it passed the check, but no majority of the replicas would sign it, so no farm has its version.
 # Waiting: a majority may yet do so. That round has not ended, and is given only to those who ask for it.
-# Unknown: a backup caught it waiting, and what became of it was lost with the store.
+# Unknown: a backup or a recovery found it waiting, and what became of it was lost with the store.
 Ending = Literal["published", "refused", "unsigned", "waiting", "unknown"]
 
 
