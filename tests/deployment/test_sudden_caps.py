@@ -8,9 +8,9 @@ import pytest
 from msgspec.structs import replace
 
 from lowmere.admin.api.caps import NewTemporaryCap, add_cap, cancel_cap, list_caps
-from lowmere.admin.api.farms import NewCap, set_nominal_cap
+from lowmere.admin.api.farms import FarmChange, NewCap, change_farm, set_nominal_cap
 from lowmere.admin.api.overrides import FeederSelection, store_orders
-from lowmere.admin.api.routes import RequestContext
+from lowmere.admin.api.routes import Conflict, RequestContext
 from lowmere.coordinator.heartbeat import Heartbeat
 from lowmere.coordinator.placement import WorkerId
 from lowmere.lab.cluster.clock import SimulatedClock
@@ -118,3 +118,16 @@ async def test_a_restore_that_only_takes_a_cap_away_gives_no_order():
     before = await orders_of(call.client)
     await restore(call.client, backup, "me", NOW_S, force=False)
     assert await orders_of(call.client) == before
+
+
+@pytest.mark.parametrize("is_capped", [True, False])
+async def test_a_higher_nominal_cap_frees_no_share_of_a_temporary_cap_until_farms_have_heard(is_capped):
+    """A farm that is cut off goes on scaling its share by the old nominal cap."""
+    call, site = await founded(), FEEDER.sites[0]
+    if is_capped:
+        await add_cap(call, "feeder", NewTemporaryCap(FEEDER.cap_kw / 2))
+    await set_nominal_cap(call, "feeder", NewCap(2 * FEEDER.cap_kw), insist=True)
+    others_kw = sum(each.share_kw for each in FEEDER.sites[1:])
+    rise = FarmChange(share_kw=2 * FEEDER.cap_kw - 1.5 * others_kw)
+    with pytest.raises(Conflict, match="until they confirm") if is_capped else contextlib.nullcontext():
+        await change_farm(call, site.site_id, rise, insist=True)

@@ -149,6 +149,12 @@ async def fall_back_until_checked(
     return [Put(keys.orders, encode(replace(orders, share_through=blind)))], sentence
 
 
+async def last_cap_ends_s(call: RequestContext, feeder_id: str) -> float:
+    """When the last of a feeder's temporary caps ends; 0 if it has none."""
+    (stored,) = await call.read(layout.FeederKeys(feeder_id).caps)
+    return max((cap.end for cap in _caps_in(stored, 0)), default=0) * INTERVAL_S
+
+
 def _caps_in(items: list[Item], now: int) -> list[TemporaryCap]:
     """The stored caps that have not ended by interval `now`."""
     return [cap for cap in value_of(items, tuple[TemporaryCap, ...], ()) if cap.end > now]

@@ -7,7 +7,7 @@ from typing import Annotated, Literal
 from msgspec import Meta, Struct
 from msgspec.structs import replace
 
-from lowmere.admin.api.caps import fall_back_until_checked
+from lowmere.admin.api.caps import fall_back_until_checked, last_cap_ends_s
 from lowmere.admin.api.feeders import find_home, home_of, put_roster, read_sizes, register_of
 from lowmere.admin.api.routes import (
     Conflict,
@@ -254,13 +254,35 @@ async def set_nominal_cap(call: RequestContext, feeder_id: str, body: NewCap, in
         feeder = replace(feeder, least_noise_kw=body.least_noise_kw)
     _must_fit(call, register, Register(feeder, register.enrolments, register.revisions))
     refuse_doubts(cap_doubts(feeder), insist)
-    writes, consequence = list[Put](), ""
+    writes, consequence, enrolments, now_s = list[Put](), "", register.enrolments, call.clock.now_s()
     if body.cap_kw < register.feeder.cap_kw:
-        writes, consequence = await fall_back_until_checked(call, feeder_id, call.clock.now_s())
+        writes, consequence = await fall_back_until_checked(call, feeder_id, now_s)
+    elif body.cap_kw > register.feeder.cap_kw and (end_s := await last_cap_ends_s(call, feeder_id)) > now_s:
+        enrolments = enrolments | _holding_their_parts(register, body.cap_kw, now_s, end_s)
+        consequence = " Under a temporary cap, each farm keeps its part of the cap until it confirms this."
     what = f"set the cap of feeder {feeder_id} to {body.cap_kw:g} kW"
     event = AuditEvent(what, AuditKind.NOMINAL_CAP, feeder_id, body.cap_kw)
-    await call.commit(event, *_puts(feeder, register.enrolments), *writes)
+    await call.commit(event, *_puts(feeder, enrolments), *writes)
     return Done(f"The cap of feeder {feeder_id} is {body.cap_kw:g} kW.{consequence}")
+
+
+def _holding_their_parts(
+    register: Register, cap_kw: float, now_s: float, end_s: float
+) -> dict[str, Enrolment]:
+    """The joined farms' enrolments, each holding the same part of this higher cap as it had of the last.
+
+    One that doesn't hear of the rise keeps that part of any temporary cap, and those last until `end_s`.
+    """
+    rise, until_s = cap_kw / register.feeder.cap_kw, min(end_s, now_s + SHARE_RELEASE_S)
+    return {
+        site_id: replace(
+            each,
+            held_kw=rise * register.taken_kw(site_id, now_s),
+            held_until_s=max(each.held_until_s, until_s),
+        )
+        for site_id in register.sites
+        if (each := register.of(site_id)).key != NEW.key
+    }
 
 
 def _resized(sizes: dict[str, int], feeder: Feeder) -> Put:
