@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import json
+import shutil
 from pathlib import Path
 
 import pytest
@@ -113,6 +114,28 @@ def test_a_lost_quorum_comes_back_through_replacements_at_the_same_addresses(tmp
         eventually(lambda: coop.run("recover", coop.configs[0], "--yes").returncode == 0)
         assert len(settled(coop)) == 3
         assert "colleague" in {each["name"] for each in coop.ask("operators", "list")}
+
+
+def test_a_change_does_not_shut_out_an_old_machine_that_came_back_after_its_replacement(
+    tmp_path: Path,
+) -> None:
+    with running_coop(tmp_path, replicas=3) as coop:
+        (office := tmp_path / "office").mkdir()  # The replicas must not share the operator's folders.
+        coop.keys.save(office / "keys")
+        coop.operator = Path(shutil.copy(coop.operator, office))
+        settled(coop)
+        eventually(lambda: all((each.disk / "operators").exists() for each in coop.replicas))
+        for replica in coop.replicas[1:]:
+            replica.stop()
+        assert "missing from" in coop.run("replicas", "replace", "replica-1").stdout
+        for replica in coop.replicas[1:]:
+            replica.start()
+        settled(coop)
+        assert "replica-1 was replaced while there was no quorum" in refused(coop, "remove", "replica-2")
+
+        coop.replicas[1].stop()
+        coop.new_replica(office / "replicas" / "replica-1" / "replica.toml").start()
+        assert len(settled(coop)) == 3
 
 
 def test_all_restart_with_a_damaged_log_and_status_names_it(tmp_path: Path) -> None:

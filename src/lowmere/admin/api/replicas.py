@@ -1,7 +1,7 @@
 """Adding, replacing and removing replicas, and when one may be stopped."""
 
 import contextlib
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -229,6 +229,7 @@ async def _change(
     changed = member_list.without(peer.name) if is_removal else member_list.with_peer(peer)
     _check_follows(listed, kept.refresh(), changed, peer.name)
     if not is_stolen:
+        _check_revokes_no_other(listed, kept.replicas, found.keys() - {peer.name})
         await refuse_to_lose_a_version(call, kept.replicas, listed)
     if is_newcomer and len(member_list.peers) == 1:
         history, unchanged = await read_lone_history(call.client, MemberDisk(member).recovery_epoch())
@@ -256,6 +257,16 @@ async def refuse_to_lose_a_version(call: RequestContext, last: ReplicaList, list
                     f"no other replica is known to have signed the version that feeder {feeder_id}'s farms "
                     "hold, so they could give it up; try again after the next round"
                 )
+
+
+def _check_revokes_no_other(listed: ReplicaList, last: ReplicaList, running: Collection[str]) -> None:
+    """The list may carry a replacement that was made without a quorum, and whose old machine came back."""
+    for each in last.replicas:
+        if each.name in running and each not in listed.replicas:
+            raise Conflict(
+                f"{each.name} was replaced while there was no quorum, but its old machine is running, and "
+                f"this would shut it out. First stop it, and start `replicas/{each.name}` in its place"
+            )
 
 
 def _check_follows(listed: ReplicaList, last: ReplicaList, member_list: MemberList, name: str) -> None:
