@@ -6,6 +6,7 @@ import pytest
 import typer
 
 from lowmere.admin.monitoring.health import FeederDetail, Health
+from lowmere.alarms import Alarm, AlarmKind
 from lowmere.cli import status as command
 
 
@@ -20,3 +21,17 @@ def test_a_feeders_status_exits_with_1_until_no_farm_is_left_to_upgrade(monkeypa
     with pytest.raises(typer.Exit) as ended:
         command.status(api, feeder="north")
     assert ended.value.exit_code == code
+
+
+def test_a_feeders_status_names_the_alarm_that_sets_its_exit_code(monkeypatch):
+    alarms = (Alarm(AlarmKind.CAP_BREACHED, "south: the cap was breached"),)
+    answers = {
+        Health: SimpleNamespace(running=True, alarms=alarms, feeders=(), is_charging_held=False),
+        FeederDetail: SimpleNamespace(other_software={}),
+    }
+    shown = []
+    api = SimpleNamespace(ask=lambda *_, into, **__: answers[into], show=lambda _, text: shown.append(text))
+    monkeypatch.setattr(command, "_detail_lines", lambda *_: [])
+    with pytest.raises(typer.Exit) as ended:
+        command.status(api, feeder="north")
+    assert ended.value.exit_code == 1 and shown == ["  ! south: the cap was breached [cap_breached]"]

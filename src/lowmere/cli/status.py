@@ -44,7 +44,8 @@ def status(
     needs_attention = bool(health.alarms) or any(each.is_over_cap for each in health.feeders)
     if feeder:
         detail = api.ask("GET", feeder_path(feeder), into=FeederDetail)
-        api.show(detail, "\n".join(_detail_lines(detail, health.is_charging_held)))
+        lines = [*_reasons(health), *_detail_lines(detail, health.is_charging_held)]
+        api.show(detail, "\n".join(lines))
         needs_attention |= bool(detail.other_software)
     else:
         api.show(health, "\n".join(_lines(health)))
@@ -77,7 +78,7 @@ async def _examine(replica: Path) -> "Health":
 
 def _lines(health: "Health") -> Iterator[str]:
     yield "Rounds are running." if health.running else "Rounds are NOT running."
-    yield from (f"  ! {alarm.text} [{alarm.kind}]" for alarm in health.alarms)
+    yield from _alarm_lines(health)
     yield from (f"  notice: {notice.text} [{notice.kind}]" for notice in health.notices)
     for replica in health.replicas:
         workers = "" if replica.workers is None else f" Workers: {replica.workers}."
@@ -88,6 +89,18 @@ def _lines(health: "Health") -> Iterator[str]:
         yield f"prices until {datetime.fromtimestamp(health.tariff_until_s, UTC):%Y-%m-%d %H:%M} UTC"
     for feeder in health.feeders:
         yield from _feeder_lines(feeder, health.is_charging_held)
+
+
+def _reasons(health: "Health") -> Iterator[str]:
+    """What in the whole cluster sets the exit code, for a view that is of one feeder."""
+    if not health.running:
+        yield "Rounds are NOT running."
+    yield from _alarm_lines(health)
+    yield from (f"  ! {each.feeder_id} draws over its cap" for each in health.feeders if each.is_over_cap)
+
+
+def _alarm_lines(health: "Health") -> Iterator[str]:
+    return (f"  ! {alarm.text} [{alarm.kind}]" for alarm in health.alarms)
 
 
 def _feeder_lines(feeder: "FeederHealth", is_charging_held: bool) -> Iterator[str]:
