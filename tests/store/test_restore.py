@@ -9,7 +9,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from lowmere.admin.api import enrolment, farms, routes
+from lowmere.admin.api import enrolment, farms, overrides, routes
 from lowmere.admin.api.routes import Conflict, RequestContext
 from lowmere.coordinator import heartbeat
 from lowmere.coordinator.heartbeat import Heartbeat
@@ -36,6 +36,7 @@ from lowmere.store.client import (
     under,
 )
 from lowmere.store.credentials import SHARE_RELEASE_S, read_register
+from lowmere.store.feeder_log import overrides_in
 from lowmere.store.recovery_marker import RecoveryMarker, marker_in
 from lowmere.store.restore import restore
 from tests.protocol.world import SETTINGS, World
@@ -313,3 +314,12 @@ async def test_changes_made_at_once_are_listed_in_the_order_of_storing(client):
     (items,) = await client.read(under(layout.CHANGES))
     revisions = [each.revision for each in items]
     assert len(revisions) == 40 and revisions == sorted(revisions)
+
+
+async def test_1000_feeders_can_be_sent_to_their_shares_and_resumed_at_once(client, call):
+    sizes = {f"feeder {number}": 100 for number in range(1000)}
+    await client.txn((), [Put(layout.SETTINGS, encode(SETTINGS)), Put(layout.FEEDERS, encode(sizes))])
+    for order, is_to_share in (overrides.to_share, True), (overrides.resume, False):
+        await order(call, overrides.FeederSelection())
+        (stored,) = await client.read(under(layout.ORDERS))
+        assert [overrides_in([each]).to_share for each in stored] == [is_to_share] * len(sizes)

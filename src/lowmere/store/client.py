@@ -21,7 +21,7 @@ from lowmere.store.replies import Pair, Response, TxnReply
 from lowmere.store.replies import StoreUnavailable as StoreUnavailable
 from lowmere.store.witness import Request, Witnesses
 
-MAX_OPERATIONS = 1024  # in each branch of a transaction
+MAX_OPERATIONS = 4096  # in each branch of a transaction. An order to all feeders takes two for each.
 MAX_REQUEST_BYTES = 16 * 2**20
 CONNECTIONS_PER_MEMBER = 100
 DEADLINE_S = 1.0
