@@ -327,3 +327,12 @@ def test_a_removed_replicas_member_goes_before_any_other_may_leave() -> None:
     step = with_quorum(replace(membership(NAMES), member_list=member_list), names=tuple("acde"))
     assert (step.action, step.member.name) == (Action.MARK_LEAVING, "b")
     assert member_list.with_peer(peers[1]).placeholder_url("e") == MemberList(0, peers).placeholder_url("e")
+
+
+@still_open("one of four dies in its rejoin")
+def test_among_four_a_replica_restarts_though_another_died_in_its_rejoin() -> None:
+    others = {name: replica(name, 9, state="voting") for name in "bc"}
+    step = with_quorum(
+        membership("abc", "d"), replica("a", 9), names=tuple("abcd"), others=others, blocked_s=1e6
+    )
+    assert step.action is not Action.WAIT
