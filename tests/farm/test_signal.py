@@ -26,6 +26,7 @@ from lowmere.protocol.outcome import sign
 from lowmere.protocol.signal import LIFE_S, RESYNC_S, sign_signal
 from tests.farm.rig import KEY, NOW, SITE, USUAL_KW, Rig, flat
 from tests.hostile.mutate import encoded_mutant, mutant, tries
+from tests.open_bugs import still_open
 
 FENCE, OWNER_AHEAD_S = 7, 1e6  # of the farm, in uptime
 FIRM_KW, BOLD_KW = 10.0, 40.0  # of charging
@@ -237,6 +238,27 @@ async def test_a_farm_that_was_idle_takes_the_part_that_the_signal_left_also_aft
     assert rig.battery_kw == pytest.approx(0.4 * FIRM_KW, abs=0.1)
     await hear_round_3(rig)
     assert rig.battery_kw == pytest.approx(FIRM_KW, abs=0.1)
+
+
+async def test_a_farm_whose_load_is_light_takes_that_part_of_its_usual_room(rig):
+    await rig.run(30, load_kw=USUAL_KW - 15)
+    whole, rig.spoil = rig.spoil, lambda sample: sample._replace(grid_kw=float("nan"))
+    hear(rig, signed(rig, leaving(0.4)))
+    await rig.run(60)
+    rig.spoil = whole
+    await rig.run(60)
+    assert rig.battery_kw == pytest.approx(0.4 * FIRM_KW, abs=0.1)
+
+
+@still_open("Farms' own loads are light beside other load, and the signal is lost")
+async def test_and_no_more_than_that_room_if_the_signal_found_that_all_of_it_fits(rig):
+    rig.stored_kwh = SITE.battery.kwh
+    await rig.run(60, load_kw=USUAL_KW - 15)
+    hear(rig, signed(rig))
+    await rig.run(60)
+    rig.stored_kwh = 0.0
+    await rig.run(60)
+    assert rig.battery_kw <= FIRM_KW + 0.1
 
 
 async def test_such_a_level_withholds_nothing_while_it_is_fresh(rig):

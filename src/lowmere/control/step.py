@@ -12,7 +12,7 @@ The planner thinks in quarter-hour means, but a milking plant starts in a second
     battery <= signal * what it would charge          if the signal is positive, and at most HOLDING_LEVEL
     battery <= signal * min(load, battery kW)         if it is not: the feeder asks for discharge
     battery <= what the last signal left it           once that has lapsed, until a later round is heard;
-               + part * what it would charge          `part` is 0 up to HOLDING_LEVEL, and rises to 1 at 1
+               + part * its usual firm charging       `part` is 0 up to HOLDING_LEVEL, and rises to 1 at 1
     battery >= -load                                  it never discharges into the grid, or below its backup
     room(bound) = bound - load + (bound - mean draw so far) * covered / left
 
@@ -76,6 +76,7 @@ class Bounds(NamedTuple):
     import_kw: float = math.inf  # the connection, which bounds every sample and not just the mean
     backup_kwh: float = 0.0
     checked_s: float = 0.0  # the start of the round that checked the limits
+    usual_room_kw: float = math.inf  # under the firm limit at the farm's usual load, as the check summed it
 
 
 class StepInputs(NamedTuple):
@@ -156,7 +157,8 @@ def bounded_kw(state, sample, wanted_kw, bounds, battery, signal):  # type: igno
             power_kw = min(power_kw, signal * (max(power_kw, 0.0) if signal > 0 else most_out_kw))
         note_signal(state, state.now_s, signal, max(power_kw, 0.0))
     elif bounds.checked_s < state.withheld_s:
-        power_kw = min(power_kw, state.withheld_to_kw + state.firm_part * max(power_kw, 0.0))
+        added_kw = state.firm_part * max(min(power_kw, bounds.usual_room_kw), 0.0)
+        power_kw = min(power_kw, state.withheld_to_kw + added_kw)
     taper_s = max(BACKUP_TAPER_S, RESPONSES * state.response_s)
     lasts = max(left, taper_s / INTERVAL_S) if bounds.backup_kwh else 1 - into_s / INTERVAL_S
     lasting_kw = (sample.stored_kwh - bounds.backup_kwh) * battery.efficiency * INTERVALS_PER_HOUR / lasts
