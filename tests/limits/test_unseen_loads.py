@@ -107,3 +107,8 @@ def test_a_rise_that_a_round_has_seen_and_that_farms_take_for_spikes():
     """It hovers about three times their ordinary peaks, so no run of readings over that is long."""
     added_kw = np.outer(~HAS_BATTERY, since(8) * np.where(COLUMNS % 4, 70, 20))
     Night(usual_kw() + added_kw).assert_safe_and_charging()
+
+
+def test_a_spike_on_an_earlier_day_cancels_no_rise_that_a_round_has_seen():
+    added_kw = np.outer(~HAS_BATTERY, 30 * since(8) + 240 * np.isin(COLUMNS, 3 * DAY + np.arange(4, 7)))
+    assert 0.9 * CAP_KW < Night(usual_kw() + added_kw).draw_kw().max() <= CAP_KW

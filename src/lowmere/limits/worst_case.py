@@ -219,9 +219,10 @@ def worst_case_draw(
         moved_kw = spiked_kw.take(readings, mode="wrap")
         event_kw[row] = in_event_kw(row, moved_kw, firm_kw[row]).mean(0, where=readings >= 0)
 
-    most, hours_kw = design_shift(candidates), spiked_kw[:, -INTERVALS_PER_HOUR:].mean(1)
+    most = design_shift(candidates)
     oldest_kw = _with_possible_spikes(site, earlier)[0, :most] if earlier else spiked_kw[0, DAY - most :]
-    rise_kw = hours_kw[-1] - hours_kw[:-1].mean()
+    # An earlier day's spike is not usual, and would be taken off today.
+    rise_kw = spiked_kw[-1, -INTERVALS_PER_HOUR:].mean() - demand_kw[:-1, -INTERVALS_PER_HOUR:].mean()
     moved_kw = _moved_days_kw(np.append(oldest_kw, spiked_kw), rise_kw)
     # As if open, so that these bound the higher allowances too.
     event_days_kw = [in_event_kw(row, moved_kw, open_kw[row]) for row in lower_points(len(candidates))]

@@ -95,10 +95,11 @@ class SiteTraces:
         return days_kw.clip(0)
 
     def _last_hours_rise_kw(self, now: int) -> float:
-        """Its demand over that of the same hour on the six days before, with possible spikes."""
-        demand_kw = self.spiked_loads_kw(now) + self._week_before(now).solar_kw
-        *earlier_kw, latest_kw = demand_kw[:, -INTERVALS_PER_HOUR:].mean(1)
-        return float(latest_kw - np.mean(earlier_kw))
+        """Its demand over that of the same hour on the six days before. Only its own spikes count."""
+        week = self._week_before(now)
+        latest_kw = (self.spiked_loads_kw(now) + week.solar_kw)[-1, -INTERVALS_PER_HOUR:]
+        earlier_kw = self._after_jumps(week.demand_kw)[:-1, -INTERVALS_PER_HOUR:]
+        return float(latest_kw.mean() - earlier_kw.mean())
 
     def highest_kw(self, now: int, shift: int) -> Floats:
         """By half hour of the day, the highest demand of the last week and `shift` intervals before it."""
