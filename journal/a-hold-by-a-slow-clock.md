@@ -5,7 +5,7 @@ died 65 s into a round. The farms then charged their whole firm allowance: 143% 
 
 **Cause.** A hold binds until a round that began after it. By those clocks the signal came before its own round began, so that round ended the hold at once.
 
-**Fix.** A hold is dated no earlier than a second into the round that its signal was for. That was so only in turns with a trouble.
+**Fix.** A hold is dated no earlier than a second into the round that its signal was for. That was so only in turns with a trouble. The check's case now stays at 99.5%, in one run.
 
 **Cost.** None. No format changed.
 

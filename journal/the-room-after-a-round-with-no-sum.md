@@ -7,7 +7,7 @@ but `status` still gave the room of the round before. The level rose from 0.43 t
 
 **Fix.** A round with no sum writes them too. It has no bold room, and no room at all in a closed slot. Elsewhere its span is the last firm one, moved by what the change of allowance
 lets all batteries charge. That is an estimate, since no sum shows it. With that alone, the check's case still reached 103% of the cap for 3 s.
-So the next outcome also starts the level from 0, as at the end of fallback.
+So the next outcome also starts the level from 0, as at the end of fallback. The case then peaked at 97%, in one run.
 
 **Cost.** At the next outcome, and at a change of owner before it, charging stops for the batteries' response time and takes about half a minute to rise.
 The check's state gained `is_span_estimated`. An older state reads as false, and an older program drops it.
