@@ -70,8 +70,8 @@ def main() -> None:
     parser.add_argument("--days", type=int, default=30, help="to eavesdrop for")
     parser.add_argument("--cost-days", type=int, default=4, help="over which to price the noise")
     parser.add_argument("--noise-kw", type=float, help="instead of the default")
-    # On, the attacks also read the bids' sums. Mostly through those, they recover 47% of the variance of the
-    # largest farm's daily changes, not 32%. Off by default, as a feeder's meters are. Use it after a change
+    # On, the attacks also read the bids' sums. With those too, they recover 56% of the variance of the
+    # largest farm's daily changes, not 49%. Off by default, as a feeder's meters are. Use it after a change
     # to bids. See journal/bids.md, and for the figures journal/a-sale-on-the-worst-day.md.
     parser.add_argument("--meter", action="store_true", help="give the feeder meters, so that farms bid")
     parser.add_argument("--seed", type=int, default=0)

@@ -10,10 +10,11 @@ That is no longer than the taper towards the backup, so the backup holds.
 
 **Gaps that an independent check of this fix found**, since closed:
 - A meter's figure that was missing for a moment counted as a change, and gave the battery its blind time again. It no longer does.
+- A pause of the controller counted in full, which idled a sound battery behind a steady meter. Only time under a command counts now.
 - Near the backup, withheld discharge was not reported, since a battery may refuse there. It now is.
 - With only the inverter's figures frozen, the backup was still spent: 38.8 kWh of 40. Discharge that is commanded, and that those figures don't show, now comes off the charge until they change.
 
-**Tests.** `test_a_gateway_that_freezes_every_figure…` in `tests/farm/test_doubts.py`, and the three after it.
+**Tests.** `test_a_gateway_that_freezes_every_figure…` in `tests/farm/test_doubts.py`, and the four after it.
 
 **A test that changed.** `test_a_battery_that_stops_by_itself…` required that such a battery is still commanded, behind a meter that shows one figure. Those are a frozen gateway's samples exactly.
 It now requires the same faults throughout, and the command as soon as the meter moves.

@@ -120,7 +120,7 @@ async def test_a_battery_that_stops_by_itself_is_reported_as_that_and_casts_no_d
         found.append(set(rig.program.loop.troubles))
     assert set().union(*found) == found[-1] == {"setpoint"}
     await rig.run(6, load_kw=USUAL_KW - 1)  # Until the meter moves, these are a frozen gateway's figures too.
-    assert rig.program.loop.command.setpoint_kw >= CEILING_KW - USUAL_KW - 0.1
+    assert CEILING_KW - USUAL_KW - 0.1 <= rig.program.loop.command.setpoint_kw <= CEILING_KW - USUAL_KW + 1.1
     assert set(rig.program.loop.troubles) == {"setpoint"}
 
 
@@ -157,6 +157,15 @@ async def test_nor_spend_its_backup(tmp_path, monkeypatch, is_meter_live):
     assert is_meter_live or "frozen" in (await troubles(rig))["setpoint"]
     await rig.run(3600)
     assert 40 <= rig.stored_kwh < 45
+
+
+async def test_a_pause_of_the_controller_is_not_taken_for_frozen_figures(rig):
+    rig.spoil = coarse
+    await rig.run(3)
+    assert rig.battery_kw > 0
+    rig.time_s, rig.battery_kw = rig.time_s + 120, 0.0  # Its one command ran out unseen.
+    await rig.run(9)
+    assert rig.battery_kw > 0
 
 
 async def test_a_full_battery_that_refuses_behind_a_steady_meter_raises_no_alarm_and_still_discharges(rig):

@@ -97,7 +97,7 @@ class BatteryResponse:
         unshown_kw = min(sample.battery_kw, 0.0) - least_kw, most_kw - max(sample.battery_kw, 0.0)
         for way, kw in enumerate(unshown_kw):
             if kw > _tolerance_kw(site):
-                self._unshown_s[way] += now_s - self._last[0]
+                self._unshown_s[way] += self._commanded_s(now_s)
 
     def _count_unshown_kwh(self, now_s: float, sample: DeviceSample, site: Site) -> None:
         """The inverter's figures can freeze alone. The meter then shows its discharge only as less load."""
@@ -105,9 +105,13 @@ class BatteryResponse:
         if not self._last or self._own_figures != was:
             self.unshown_kwh = 0.0
             return
-        (sent_kw, ends_s), efficiency = self._sent, site.battery.efficiency
-        kwh = (sample.battery_kw - sent_kw) * max(min(now_s, ends_s) - self._last[0], 0.0) / 3600
+        efficiency = site.battery.efficiency
+        kwh = (sample.battery_kw - self._sent[0]) * self._commanded_s(now_s) / 3600
         self.unshown_kwh = max(self.unshown_kwh + (kwh / efficiency if kwh > 0 else kwh * efficiency), 0.0)
+
+    def _commanded_s(self, now_s: float) -> float:
+        """For how much of the time since the last sample a command was in force."""
+        return max(min(now_s, self._sent[1]) - self._last[0], 0.0) if self._last else 0.0
 
     def _measure(self, before: tuple[float, float], after: tuple[float, float], noise_kw: float) -> None:
         errors_kw = np.array(
