@@ -12,11 +12,17 @@ That is no longer than the taper towards the backup, so the backup holds.
 - A meter's figure that was missing for a moment counted as a change, and gave the battery its blind time again. It no longer does.
 - A pause of the controller counted in full, which idled a sound battery behind a steady meter. Only time under a command counts now.
 - Near the backup, withheld discharge was not reported, since a battery may refuse there. It now is.
-- With only the inverter's figures frozen, the backup was still spent: 38.8 kWh of 40. Discharge that is commanded, and that those figures don't show, now comes off the charge until they change.
+- With only the inverter's figures frozen, the backup was still spent: 38.8 kWh of 40. Discharge that is commanded, and that those figures don't show, now comes off the charge until they change. A clean stop saves that.
 
-**Tests.** `test_a_gateway_that_freezes_every_figure…` in `tests/farm/test_doubts.py`, and the four after it.
+**Tests.** `test_a_gateway_that_freezes_every_figure…` in `tests/farm/test_doubts.py`, and the five after it.
 
 **A test that changed.** `test_a_battery_that_stops_by_itself…` required that such a battery is still commanded, behind a meter that shows one figure. Those are a frozen gateway's samples exactly.
 It now requires the same faults throughout, and the command as soon as the meter moves.
 
 **Cost.** A battery that stopped by itself, behind a meter that shows one figure, is not commanded again until the meter moves. Before its response time is measured, a battery can run blind for 75 s, and a restart of the controller gives it that again.
+
+## Still open
+
+After a crash that count is lost. The saved floor holds for five minutes, and then the gauge is believed, since a sound one has reported by then.
+Keeping to the floor until the gauge's figure changes is left to try. It would idle a sound battery whose floor was low, and whose figure therefore never changes.
+`test_a_restart_behind_frozen_figures_does_not_spend_the_backup` is expected to fail for a crash.

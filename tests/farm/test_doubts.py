@@ -159,6 +159,21 @@ async def test_nor_spend_its_backup(tmp_path, monkeypatch, is_meter_live):
     assert 40 <= rig.stored_kwh < 45
 
 
+@pytest.mark.parametrize("is_clean", [True, pytest.param(False, marks=still_open("a crash while frozen"))])
+async def test_a_restart_behind_frozen_figures_does_not_spend_the_backup(tmp_path, monkeypatch, is_clean):
+    monkeypatch.setattr("tests.farm.rig.SITE", replace(SITE, backup_kwh=40.0))
+    rig = Rig(tmp_path)
+    rig.load_kw, rig.stored_kwh = 120, 45.0
+    frozen = await rig.read()
+    rig.spoil = lambda sample: frozen._replace(grid_kw=sample.grid_kw + math.sin(rig.time_s) / 10)
+    for _ in range(2):
+        await rig.boot()
+        await rig.run(1800)
+        if is_clean:
+            await rig.program.loop.stop()
+    assert 39.99 <= rig.stored_kwh < 45  # The seconds between the last sample and a stop are not counted.
+
+
 async def test_a_pause_of_the_controller_is_not_taken_for_frozen_figures(rig):
     rig.spoil = coarse
     await rig.run(3)

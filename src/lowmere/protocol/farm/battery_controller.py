@@ -135,9 +135,7 @@ class BatteryController:
         elif not state["is_shadow"]:
             self.response.sampled(moment.uptime_s, sample, self.site)
             state["response_s"] = self.response.assumed_s
-            stored_kwh = self.gauge.stored_kwh(moment.uptime_s, sample, self.site)
-            if stored_kwh > (backup_kwh := self.site.backup_kwh) > 0:
-                stored_kwh = max(stored_kwh - self.response.unshown_kwh, backup_kwh)
+            stored_kwh = self.gauge.stored_kwh(moment.uptime_s, sample, self.site, self.response.unshown_kwh)
             sample = sample._replace(stored_kwh=stored_kwh)
         if troubles:
             state["setpoint_kw"] = 0.0
