@@ -11,7 +11,7 @@ to an earlier disk. It was told its old share, and the shares added up to 1,260 
 - or its disk was written since this loss. The owner now sends every farm a listing that names the loss, so a later restart or [replacement of a replica](a-replacement-after-a-restore.md) costs nothing.
   A disk of release 0.3.0 shows it by its outcome's `lost_before`.
 
-A farm with no share guesses its unmetered hours, and judges its meter, by the share in `farm.toml`. By 0 it would have told the check of too little load.
+A farm with no share guesses its unmetered hours, and judges its meter, by [the roster's share](a-guess-by-a-withheld-share.md), or until it hears that by the one in `farm.toml`. By 0 it would have told the check of too little load.
 
 In a rerun on three replicas and 12 farms, the old disk's farm had no share, and BAK-6 held. In two more runs, farms that ran through the loss kept their shares through a replaced replica,
 a restart of all, a plain restore and an upgrade from 0.3.0. A sound farm that was restarted during the outage had none.

@@ -304,6 +304,29 @@ def test_a_farm_that_is_given_no_share_guesses_no_less_for_the_hours_that_it_has
     assert farm.battery.history.week_before(FIRST).demand_kw.min() == 80
 
 
+@pytest.mark.parametrize("loss", [LOSS, None])
+@pytest.mark.parametrize("joined_with_kw", [0, 30])
+def test_a_farm_guesses_by_the_rosters_share_whatever_it_joined_with(joined_with_kw, loss):
+    world = World()
+    site = replace(world.sites[ONE], battery=Battery(20, 10, 0.95, 0.03))  # too small to set the guess
+    world.terms = RoundConfig.of(SETTINGS, replace(world.terms.feeder, sites=(site,)))
+    joined_as = replace(site, share_kw=joined_with_kw)
+    world.farms[ONE] = FarmMachine(joined_as, world.identities[ONE], Saved(site=joined_as))
+    connect(world, loss=loss)
+    for farm in world.farms[ONE], FarmMachine(joined_as, world.identities[ONE], world.disks[ONE]):
+        assert farm.site.share_kw == (0 if loss else 50)
+        assert farm.battery.history.week_before(FIRST).demand_kw.min() == 50
+
+
+def test_a_share_that_a_revoked_replica_alone_named_is_not_guessed_by():
+    world = World()
+    world.tell(ONE, SiteConfig(world.sites[ONE], 0, 1, roster_share_kw=1e4))
+    trust = world.farms[ONE].trust
+    trust.forget_unsigned(world.moment)
+    farm = FarmMachine(world.sites[ONE], world.identities[ONE], trust.saved)
+    assert farm.battery.history.week_before(FIRST).demand_kw.min() == 50
+
+
 def test_a_farm_with_an_empty_disk_goes_by_no_share_that_it_gave_away():
     world = World()
     world.play(1)

@@ -229,13 +229,14 @@ class RosterSync:
         await change(self._client, who, what, register.unchanged(), [register.put(freed)])
 
     def _tell(self, register: Register, connection: PeerSocket) -> None:
-        site = register.sites[connection.site_id]
+        site = on_roster = register.sites[connection.site_id]
         if self._loss:
             site = replace(site, share_kw=min(site.share_kw, self._shares_kw[site.site_id]))
         self._shares_kw[site.site_id] = site.share_kw
         round, refitted_s = self._last_round_without(site), register.of(site.site_id).refitted_s
         until_s = self._loss.no_rises_until_s if self._loss else 0.0
-        connection.write(frame(SiteConfig(site, round, max(register.revisions), refitted_s, until_s)))
+        listing = SiteConfig(site, round, max(register.revisions), refitted_s, until_s, on_roster.share_kw)
+        connection.write(frame(listing))
 
     def _last_round_without(self, site: Site) -> int:
         """The last round that may have been checked with other figures for this site."""

@@ -55,6 +55,10 @@ class MeterHistory:
         """Keeps the readings, and assumes for unmetered times what an empty history of this site would."""
         self._unknown_kw = self.of(site)._unknown_kw
 
+    def assume_no_less_than_for(self, site: Site) -> None:
+        """As `assume_as_for`, but never lowers the assumption: a farm that gives up share is no smaller."""
+        self._unknown_kw = max(self._unknown_kw, self.of(site)._unknown_kw)
+
     def observe(self, interval: int, demand_kw: float, solar_kw: float, battery_kw: float = 0.0) -> None:
         """Records one interval's mean kW. NaN is a missing reading. The same interval again replaces it."""
         self.record(interval, np.array([demand_kw]), np.array([solar_kw]))

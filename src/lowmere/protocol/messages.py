@@ -6,7 +6,7 @@ from typing import Annotated, Literal, cast, get_args
 
 from msgspec import Meta, Struct
 
-from lowmere.grid.site import MAX_RESPONSE_S, RESPONSE_STEP_S, Site
+from lowmere.grid.site import MAX_RESPONSE_S, RESPONSE_STEP_S, Amount, Site
 from lowmere.grid.tariff import RoundInputs
 from lowmere.learning.update import LocalUpdate
 from lowmere.limits.settings import HOLDING_LEVEL
@@ -135,6 +135,7 @@ class SiteConfig(Message, frozen=True):
     edition: int  # the store's revision of the feeder's roster and enrolments
     refitted_s: float = 0.0  # when its figures last changed, since a change may have been undone unheard
     no_rises_until_s: float = 0.0  # after a loss of changes, which it identifies; else 0
+    roster_share_kw: Amount = 0.0  # After such a loss `site` may have less, but the farm is no smaller.
 
 
 class SiteConfigAck(Message, frozen=True):

@@ -8,8 +8,6 @@ and then the compiled part of `turn` for each sample, which gives the same setpo
 import math
 from typing import NamedTuple
 
-from msgspec.structs import replace
-
 from lowmere.control.battery_response import BatteryResponse
 from lowmere.control.gauge import Gauge
 from lowmere.control.meter_validator import HUGE_IMPORT, NEGATIVE, SiteRatings, explain
@@ -49,7 +47,7 @@ class BatteryController:
 
     def __init__(self, trust: Trust, limits: LimitSelector) -> None:
         self._trust, self._limits = trust, limits
-        self.history = MeterHistory.of(self._sized_site)
+        self.history = MeterHistory.of(trust.sized_site)
         self.model: Model = ScenarioPlanner()
         self.signal = SignalReceiver(trust.feeder_id, trust.replicas.signing_keys)
         self.response = BatteryResponse()  # Tell it of every command that the battery takes.
@@ -64,13 +62,6 @@ class BatteryController:
     def site(self) -> Site:
         """The site as it is trained, checked and steered by."""
         return self._trust.site
-
-    @property
-    def _sized_site(self) -> Site:
-        """The site that its load is guessed and judged by. A farm that is given no share is no smaller."""
-        return (
-            self.site if self.site.share_kw else replace(self.site, share_kw=self._trust.installed.share_kw)
-        )
 
     def recall(
         self, first_interval: int, demand_kw: Floats, solar_kw: Floats, battery_kw: dict[int, float]
@@ -146,7 +137,8 @@ class BatteryController:
 
     def _steer(self, moment: Clocks, sample: DeviceSample, open_wait_s: float) -> BatteryCommand:
         state, interval, inputs = self.control_state, int(moment.now_s // INTERVAL_S), IDLE
-        given = tuple(map(float, moment)), tuple(map(float, sample[:4])), SiteRatings.of(self._sized_site)
+        ratings = SiteRatings.of(self._trust.sized_site)
+        given = tuple(map(float, moment)), tuple(map(float, sample[:4])), ratings
         trial = state.copy()  # The plan needs the interval's means with this sample in them.
         # This is `control.step.turn`. Its verdicts up to HUGE_IMPORT mean that the sample is believed.
         if turn(trial, *given, IDLE, NO_SIGNAL, False) <= HUGE_IMPORT:

@@ -90,6 +90,7 @@ class FarmMachine:
                     return self.trust.take_revision(message.outlook, self.limits.open_round)
                 case SiteConfig():
                     reaction = self.trust.take_listing(moment, message)
+                    self.battery.history.assume_no_less_than_for(self.trust.sized_site)
                     self._note_if_outgrown()
                     return reaction
                 case SignedReplicaList():

@@ -40,8 +40,8 @@ def _for_this_join(saved: Saved, installed: Site, card: SignedMaskKey) -> Saved:
     if saved.invitation_key == card.invitation_key:
         return saved
     if saved.invitation_key or _names_another(saved, card):
-        site = replace(installed, share_kw=0.0)
-        saved = replace(saved, site=site, forgotten_share_kw=0.0, bids={}, outlook=None, revised=None)
+        saved = replace(saved, site=replace(installed, share_kw=0.0), bids={}, outlook=None, revised=None)
+        saved = replace(saved, forgotten_share_kw=0.0, roster_share_kw=0.0)
     # Release 0.3.0 saved no key, so even a draw that names this farm may be from an earlier join.
     return replace(saved, drawn_as=None, invitation_key=card.invitation_key)
 
@@ -111,6 +111,12 @@ class Trust:
     def own_share_kw(self) -> float:
         """The highest share that it knows to be its own."""
         return max(self.listed.share_kw, self.saved.forgotten_share_kw)
+
+    @property
+    def sized_site(self) -> Site:
+        """The site that its load is guessed and judged by. A farm whose share is withheld is no smaller."""
+        share_kw = max(self.site.share_kw, self.saved.roster_share_kw) or self.installed.share_kw
+        return self.site if share_kw == self.site.share_kw else replace(self.site, share_kw=share_kw)
 
     def hello(
         self, moment: Clocks, lost: str | None, wall_s: float | None, key_changes: tuple[KeyChange, ...]
@@ -184,6 +190,7 @@ class Trust:
             forgotten_share_kw=0.0,
             refitted_s=listing.refitted_s,
             no_rises_until_s=listing.no_rises_until_s,
+            roster_share_kw=listing.roster_share_kw,
         )
         return Reaction(self.saved, SiteConfigAck(listing.edition))
 
@@ -211,6 +218,7 @@ class Trust:
             self.saved,
             site=site,
             forgotten_share_kw=self.own_share_kw,
+            roster_share_kw=0.0,
             outlook=None,
             revised=None,
             refitted_round=max(round if is_changed else min(self.saved.refitted_round, round), 0),
