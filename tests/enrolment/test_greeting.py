@@ -174,6 +174,16 @@ def test_a_disk_of_an_earlier_release_keeps_its_listing_and_its_outcome():
     assert (world.farms[ONE].site.share_kw, world.farms[ONE].heard_round) == (20, 1)
 
 
+def test_but_not_its_share_if_the_farm_has_joined_again_since_under_the_same_name():
+    world = World()
+    world.play(1)
+    site = replace(world.sites[ONE], share_kw=10)
+    identity = replace_field(world.identities[ONE], joined_since_0_3=True)
+    assert FarmMachine(site, identity, Saved(site=site)).site.share_kw == 10  # as the join left it
+    assert FarmMachine(site, identity, world.disks[ONE]).site.share_kw == 50  # saved since that join
+    assert FarmMachine(site, identity, replace(world.disks[ONE], invitation_key=b"")).site.share_kw == 0
+
+
 def test_a_connection_that_is_raised_with_a_new_computer_waits_for_an_outcome():
     world = World(import_kw=100)
     world.play(1)

@@ -11,7 +11,7 @@ from lowmere.client.joining import apply_to, install_tls, joining_with, make_pri
 from lowmere.config import BadConfig, config_bytes, read_config
 from lowmere.errors import UserError
 from lowmere.farm.config import FarmConfig
-from lowmere.farm.keys import INVITATION
+from lowmere.farm.keys import INVITATION, JOINED
 from lowmere.farm.state_file import StateFile
 from lowmere.files import write_atomically
 from lowmere.pki.tls import TlsFiles
@@ -127,6 +127,7 @@ def _settle(
     keys = _pending_keys(token, folder)
     write_atomically(folder / "secret", (keys / "secret").read_bytes(), 0o600)
     write_atomically(folder / INVITATION, encode(token.invitation), 0o600)
+    write_atomically(folder / JOINED, b"")
     install_tls(folder, config.tls, keys / "farm.key", admission)
     make_private_folders(folder / config.data_dir)
     StateFile(folder / config.data_dir).save_first_listing(admission.site)

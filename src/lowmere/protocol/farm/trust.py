@@ -32,14 +32,15 @@ from lowmere.secagg.mask_keys import SignedMaskKey
 from lowmere.secagg.masks import Keyring
 
 
-def _for_this_join(saved: Saved, installed: Site, card: SignedMaskKey) -> Saved:
+def _for_this_join(saved: Saved, installed: Site, identity: Identity) -> Saved:
     """The saved state, without what held only before the farm last joined, perhaps on another feeder.
 
     What keeps it from answering twice, or from going back to an older version, stays.
     """
+    card = identity.card
     if saved.invitation_key == card.invitation_key:
         return saved
-    if saved.invitation_key or _names_another(saved, card):
+    if saved.invitation_key or (saved.outcome and identity.joined_since_0_3) or _names_another(saved, card):
         saved = replace(saved, site=replace(installed, share_kw=0.0), bids={}, outlook=None, revised=None)
         saved = replace(saved, forgotten_share_kw=0.0, roster_share_kw=0.0)
     # Release 0.3.0 saved no key, so even a draw that names this farm may be from an earlier join.
@@ -59,7 +60,7 @@ class Trust:
 
     def __init__(self, installed: Site, identity: Identity, saved: Saved) -> None:
         self.installed = installed  # as the installer last confirmed it
-        drawn_as, saved = saved.drawn_as, _for_this_join(saved, installed, identity.card)
+        drawn_as, saved = saved.drawn_as, _for_this_join(saved, installed, identity)
         # A farm joins with a listing on its disk. If that is lost, the share may since have gone to another.
         self._list_as(saved.site or (installed if saved.outcome else replace(installed, share_kw=0.0)))
         if drawn_as and is_refitted(drawn_as, self.site):  # The installer has changed it.
