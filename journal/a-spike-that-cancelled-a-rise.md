@@ -5,7 +5,7 @@ Four days earlier they had a spike of 240 kW in the hour before the round. With 
 
 **Cause.** Today's rise is the last hour less the same hour of the six days before. That fix counted possible spikes on both sides, so each earlier one took a 24th of itself off today.
 
-**Fix.** Spikes count only in the last hour, in the farm's sum and in the history check. As studies, those two nights now draw 92% and 97%.
+**Fix.** Spikes count only in the last hour, in the farm's sum and in the history check. As studies, those two nights now draw 92% and 97%. What replaces a spike [could still cancel part of a rise](gaps-that-cancelled-a-rise.md), which is fixed too.
 
 **Cost.** A spike that comes in that hour on every day counts as a rise, by a quarter of each reading. The saving was not measured again.
 

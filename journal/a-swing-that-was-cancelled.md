@@ -16,7 +16,7 @@ One farm that gave no highest demand and a false mean did the same.
 A peak is of four hours. Where the others are below theirs, a false mean fits in the gap: 112% of the cap, with this fix and without it.
 Adding the widest connection to the swing's two bounds held the cap. But one farm that left beside newcomers then took 1,058 kW, and three tests' nights had no charging, with no liar. It was not kept.
 
-**Fix.** Each farm now sends its swing itself, in a range that starts at zero, so its proof shows that it cancels nothing. The bounds by listings and peaks are gone, with their case for farms without readings.
+**Fix.** Each farm now sends its swing itself, in a range that starts at zero, so its proof shows that it can't lower the others' swing. [A highest demand that is overstated](a-highest-demand-that-was-overstated.md) still hides spikes. The bounds by listings and peaks are gone, with their case for farms without readings.
 
 **Cost.** 48 more values, in [the same new format](the-design-event-on-the-worst-day.md#cost) as each day's event. They are the difference of two that the sum held already. The swing now has the sum's mean noise in it, where two noises cancelled.
 

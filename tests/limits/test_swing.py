@@ -1,6 +1,7 @@
 """No farm's part of the sum may cancel the spikes of farms that leave as others come back (RND-10)."""
 
 import numpy as np
+import pytest
 
 from lowmere.grid.site import DAY
 from lowmere.protocol.policy import sum_layout
@@ -10,12 +11,15 @@ from tests.limits.test_known_loads import (
     COLUMNS,
     FARMS,
     HAS_BATTERY,
+    HOURLY,
+    START,
     WEEKLY,
     Night,
     since,
     usual_kw,
 )
 from tests.one_farm import Farm
+from tests.open_bugs import still_open
 
 FIRST, SECOND = np.array_split(np.flatnonzero(~HAS_BATTERY), 2)
 
@@ -53,3 +57,20 @@ def test_a_farm_that_overstates_its_mean(monkeypatch):
 
 def test_a_farm_that_overstates_its_mean_while_the_others_are_below_their_peaks(monkeypatch):
     assert peak_kw(monkeypatch, 10 * np.isin(COLUMNS % DAY, (0, 1)), liar="001") <= CAP_KW
+
+
+@still_open("it looks like farms that left with smaller spikes")
+@pytest.mark.parametrize("rounds", [{2}, {2, 3}], ids=["as-they-leave", "from-then-on"])
+def test_a_farm_that_overstates_its_highest_demand(monkeypatch, rounds):
+    honest, spiky = Farm.check_vector, np.flatnonzero(~HAS_BATTERY)
+
+    def check_vector(farm, candidates, outlook, *rest):
+        values = honest(farm, candidates, outlook, *rest)
+        if farm.site.site_id == "001" and outlook.now - START in HOURLY[sorted(rounds)]:
+            sections = sum_layout(candidates).unpack(values)
+            sections["highest_kw"][:] = sections["swing_kw"][:] = farm.site.import_kw
+        return values
+
+    monkeypatch.setattr(Farm, "check_vector", check_vector)
+    demand_kw = (usual_kw(6) + 90 * WEEKLY * (COLUMNS % DAY < 10)) * np.where(since(0), 1.28, 1)
+    Night(demand_kw, away=((), (), spiky, spiky)).assert_safe_and_charging()

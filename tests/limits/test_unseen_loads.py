@@ -112,3 +112,20 @@ def test_a_rise_that_a_round_has_seen_and_that_farms_take_for_spikes():
 def test_a_spike_on_an_earlier_day_cancels_no_rise_that_a_round_has_seen():
     added_kw = np.outer(~HAS_BATTERY, 30 * since(8) + 240 * np.isin(COLUMNS, 3 * DAY + np.arange(4, 7)))
     assert 0.9 * CAP_KW < Night(usual_kw() + added_kw).draw_kw().max() <= CAP_KW
+
+
+@pytest.mark.parametrize("days", [range(1, 4), range(7), [7]], ids=["three-days", "all-before", "tonight"])
+def test_gaps_in_the_last_hours_time_of_day_cancel_no_rise_that_a_round_has_seen(days):
+    is_gap = np.isin(COLUMNS // DAY, days) & np.isin(COLUMNS % DAY, range(4, 7))
+    added_kw = np.where(np.outer(~HAS_BATTERY, is_gap), np.nan, 45 * np.outer(~HAS_BATTERY, since(8)))
+    assert 0.9 * CAP_KW < event_peak_kw(added_kw) <= CAP_KW
+
+
+@still_open("a week holds one sample of a weekly peak")
+def test_a_weekly_peak_that_chance_makes_higher_than_it_was_a_week_ago():
+    """Each of 19 large loads varies by 30% from week to week. This is the worst of 300 such nights."""
+    weeks_kw = 150 * np.random.default_rng(0).lognormal(0, 0.3, (300, 2, 19))
+    last_kw, tonight_kw = weeks_kw[np.diff(weeks_kw.sum(2)).argmax()]
+    added_kw, rows = 0 * usual_kw(), np.flatnonzero(~HAS_BATTERY)[:19]
+    added_kw[rows, NOW % DAY : NOW % DAY + 4], added_kw[rows, HOUR] = last_kw[:, None], tonight_kw[:, None]
+    assert event_peak_kw(added_kw) <= CAP_KW

@@ -9,6 +9,7 @@ from typing import NamedTuple
 
 import numba
 import numpy as np
+from numpy.typing import NDArray
 
 from lowmere.grid.arrays import Floats
 from lowmere.grid.site import DAY, Site
@@ -34,6 +35,7 @@ class Week(NamedTuple):
     baseline_kw: Floats  # mean of demand - solar over the sound readings; 0 where there are none
     known: int  # columns with at least one reading
     spikes_kw: Floats  # day x column: how far a spike was above the `demand_kw` that replaced it; else 0
+    is_sound: NDArray[np.bool_]  # day x column: which readings were not replaced
 
 
 class MeterHistory:
@@ -219,7 +221,7 @@ def _clean_week(intervals, kw, now, unknown_kw):  # type: ignore[no-untyped-def]
         known += metered
     shape, peak_kw = (WEEK_DAYS, DAY), peak_kw if peak_kw < np.inf else 0.0
     spikes = np.where(as_read > demand, as_read - demand, 0.0).reshape(shape)
-    return demand.reshape(shape), solar.reshape(shape), baseline, known, spikes, peak_kw
+    return demand.reshape(shape), solar.reshape(shape), baseline, known, spikes, sound.reshape(shape), peak_kw
 
 
 @numba.njit(cache=True)

@@ -221,8 +221,7 @@ def worst_case_draw(
 
     most = design_shift(candidates)
     oldest_kw = _with_possible_spikes(site, earlier)[0, :most] if earlier else spiked_kw[0, DAY - most :]
-    # An earlier day's spike is not usual, and would be taken off today.
-    rise_kw = spiked_kw[-1, -INTERVALS_PER_HOUR:].mean() - demand_kw[:-1, -INTERVALS_PER_HOUR:].mean()
+    rise_kw = _last_hours_rise_kw(week, demand_kw, spiked_kw)
     moved_kw = _moved_days_kw(np.append(oldest_kw, spiked_kw), rise_kw)
     # As if open, so that these bound the higher allowances too.
     event_days_kw = [in_event_kw(row, moved_kw, open_kw[row]) for row in lower_points(len(candidates))]
@@ -261,6 +260,20 @@ def worst_case_draw(
         "bid_kw": bid_kw[: STEPS * is_metered],
         "bid_days_kw": bid_days_kw[: len(bid_days_kw) * is_metered],
     }
+
+
+def _last_hours_rise_kw(week: Week, demand_kw: Floats, spiked_kw: Floats) -> float:
+    """How far what was read of the last hour, spikes included, is above the earlier days' sound readings.
+
+    What replaced an unsound one may be today's own, and would cancel the rise. Where no earlier day has a
+    sound one, nothing says that the demand will fall, so it is compared with that of the coming intervals.
+    """
+    hour = slice(-INTERVALS_PER_HOUR, None)
+    latest_kw, is_sound = spiked_kw[-1, hour], week.is_sound[:-1, hour]
+    usual_kw = np.minimum(latest_kw, demand_kw[:, :BID_SPAN].mean(0).min())
+    np.divide(demand_kw[:-1, hour].sum(0, where=is_sound), is_sound.sum(0), usual_kw, where=is_sound.any(0))
+    is_read = week.is_sound[-1, hour] | (latest_kw > demand_kw[-1, hour])
+    return float((latest_kw - usual_kw).mean(where=is_read if is_read.any() else True))
 
 
 def _moved_days_kw(demand_kw: Floats, rise_kw: float) -> Floats:

@@ -8,7 +8,7 @@ from collections.abc import Mapping, Sequence
 import numpy as np
 
 from lowmere.grid.arrays import Floats, unpack
-from lowmere.grid.history import MeterHistory, Week
+from lowmere.grid.history import EQUAL_KW, MeterHistory, Week
 from lowmere.grid.site import DAY, INTERVALS_PER_HOUR
 from lowmere.lab.checker.unmasking import connection_of
 from lowmere.lab.fleet.folder import Fleet
@@ -95,11 +95,17 @@ class SiteTraces:
         return days_kw.clip(0)
 
     def _last_hours_rise_kw(self, now: int) -> float:
-        """Its demand over that of the same hour on the six days before. Only its own spikes count."""
-        week = self._week_before(now)
-        latest_kw = (self.spiked_loads_kw(now) + week.solar_kw)[-1, -INTERVALS_PER_HOUR:]
-        earlier_kw = self._after_jumps(week.demand_kw)[:-1, -INTERVALS_PER_HOUR:]
-        return float(latest_kw.mean() - earlier_kw.mean())
+        """What was read of it, over the six days' sound readings; with none, over the coming demand."""
+        week, hour = self._week_before(now), range(DAY - INTERVALS_PER_HOUR, DAY)
+        demand_kw, latest_kw = self._after_jumps(week.demand_kw), self.spiked_loads_kw(now)[-1]
+        latest_kw = latest_kw + week.solar_kw[-1]
+        read = [i for i in hour if week.is_sound[-1, i] or latest_kw[i] > demand_kw[-1, i] + EQUAL_KW]
+        coming_kw, rises_kw = demand_kw[:, :BID_SPAN].mean(0).min(), []
+        for column in read or hour:
+            sound_kw = demand_kw[:-1, column][week.is_sound[:-1, column]]
+            usual_kw = sound_kw.mean() if len(sound_kw) else min(latest_kw[column], coming_kw)
+            rises_kw.append(latest_kw[column] - usual_kw)
+        return float(np.mean(rises_kw))
 
     def highest_kw(self, now: int, shift: int) -> Floats:
         """By half hour of the day, the highest demand of the last week and `shift` intervals before it."""
