@@ -5,7 +5,8 @@ The others reserve for an absent farm, so there was no breach.
 
 **Cause.** The refusal was only in memory.
 
-**Fix.** It is saved, and the save of the next answer clears it.
+**Fix.** It is saved, and the save of the next answer clears it. After a start the status says only that it refused one: an independent check found that the old reason,
+shown again, asked an installer for the correction that had just been made.
 
 **Test.** `test_a_restart_does_not_forget_a_refused_check` in `tests/farm/test_doubts.py`.
 

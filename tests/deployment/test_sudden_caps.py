@@ -21,6 +21,7 @@ from lowmere.store.audit import AuditKind
 from lowmere.store.backup import Backup, read_store
 from lowmere.store.catalogue import Bootstrap, found
 from lowmere.store.client import Get, value_of
+from lowmere.store.credentials import read_register
 from lowmere.store.feeder_log import Tip, overrides_in
 from lowmere.store.restore import restore
 from tests.deployment.coop import FEEDER
@@ -131,3 +132,15 @@ async def test_a_higher_nominal_cap_frees_no_share_of_a_temporary_cap_until_farm
     rise = FarmChange(share_kw=2 * FEEDER.cap_kw - 1.5 * others_kw)
     with pytest.raises(Conflict, match="until they confirm") if is_capped else contextlib.nullcontext():
         await change_farm(call, site.site_id, rise, insist=True)
+
+
+@pytest.mark.parametrize("times", [1.1, 2, 29 / 9])
+async def test_such_a_rise_can_be_taken_back_while_they_have_not(times):
+    call = await founded()
+    await add_cap(call, "feeder", NewTemporaryCap(FEEDER.cap_kw / 2))
+    for cap_kw in times * FEEDER.cap_kw, 2 * times * FEEDER.cap_kw, FEEDER.cap_kw:
+        await set_nominal_cap(call, "feeder", NewCap(cap_kw), insist=True)
+    register = await read_register(call.client, "feeder")
+    assert [register.taken_kw(each.site_id, NOW_S) for each in FEEDER.sites] == pytest.approx(
+        [each.share_kw for each in FEEDER.sites]
+    )

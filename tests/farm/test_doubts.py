@@ -466,5 +466,6 @@ async def test_a_restart_does_not_forget_a_refused_check(rig):
 
     await round_with(2, KEEPERS[:1], restarts=True)
     assert rig.battery_kw == 0 and set(await troubles(rig)) == {"check"}
+    assert "before this start" in (await troubles(rig))["check"]  # The cause may have been mended.
     await round_with(3, KEEPERS, restarts=True)
     assert rig.battery_kw > 0 and not await troubles(rig)

@@ -175,7 +175,7 @@ async def change_farm(call: RequestContext, site_id: str, body: FarmChange, insi
         enrolment = replace(enrolment, refitted_s=now_s)
     is_held = site.share_kw < taken_kw and enrolment.key != NEW.key
     held_kw, until_s = (taken_kw, now_s + SHARE_RELEASE_S) if is_held else (0.0, 0.0)
-    after = _with(register, site, replace(enrolment, held_kw=held_kw, held_until_s=until_s))
+    after = _with(register, site, replace(enrolment, held_kw=held_kw, held_until_s=until_s, held_rise=1.0))
     _must_fit(call, register, after)
     doubts = site_doubts(site, register.feeder.cap_kw, USUAL_PRICE)
     accepted = {each.field for each in site_doubts(was, register.feeder.cap_kw, USUAL_PRICE)}
@@ -252,9 +252,10 @@ async def set_nominal_cap(call: RequestContext, feeder_id: str, body: NewCap, in
     feeder = replace(register.feeder, cap_kw=body.cap_kw)
     if body.least_noise_kw is not None:
         feeder = replace(feeder, least_noise_kw=body.least_noise_kw)
-    _must_fit(call, register, Register(feeder, register.enrolments, register.revisions))
+    enrolments = _with_rises_undone(register, body.cap_kw)
+    _must_fit(call, register, Register(feeder, enrolments, register.revisions))
     refuse_doubts(cap_doubts(feeder), insist)
-    writes, consequence, enrolments, now_s = list[Put](), "", register.enrolments, call.clock.now_s()
+    writes, consequence, now_s = list[Put](), "", call.clock.now_s()
     if body.cap_kw < register.feeder.cap_kw:
         writes, consequence = await fall_back_until_checked(call, feeder_id, now_s)
     elif body.cap_kw > register.feeder.cap_kw and (end_s := await last_cap_ends_s(call, feeder_id)) > now_s:
@@ -279,10 +280,20 @@ def _holding_their_parts(
             each,
             held_kw=rise * register.taken_kw(site_id, now_s),
             held_until_s=max(each.held_until_s, until_s),
+            held_rise=rise * (each.held_rise if each.held_at(now_s) else 1.0),
         )
         for site_id in register.sites
         if (each := register.of(site_id)).key != NEW.key
     }
+
+
+def _with_rises_undone(register: Register, cap_kw: float) -> dict[str, Enrolment]:
+    """The enrolments under this cap. If it is lower, what was held as a part of the cap falls with it."""
+    fall, enrolments = min(cap_kw / register.feeder.cap_kw, 1.0), {}
+    for site_id, each in register.enrolments.items():
+        rise = max(each.held_rise * fall, 1.0)
+        enrolments[site_id] = replace(each, held_kw=each.held_kw / each.held_rise * rise, held_rise=rise)
+    return enrolments
 
 
 def _resized(sizes: dict[str, int], feeder: Feeder) -> Put:

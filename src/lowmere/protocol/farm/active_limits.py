@@ -16,6 +16,7 @@ from lowmere.protocol.policy import STARTING_POLICY
 
 # From the start of the last round heard, which is the earliest that the farm can have been cut off.
 CONTACT_ROUNDS = 2.0
+REFUSED_BEFORE_THE_START = "it refused one before this start, and the next will show whether that is mended"
 
 
 class LimitSelector:
@@ -29,7 +30,7 @@ class LimitSelector:
         self.new_outlook = trust.saved.revised  # heard since the last `Open`
         self.held_through = -1  # the last round that the operator wants spent in fallback
         # Why it gave the last check no answer. Until it gives one, it charges nothing.
-        self.check_refusal = trust.saved.check_refusal
+        self.check_refusal = REFUSED_BEFORE_THE_START if trust.saved.check_refusal else ""
 
     @property
     def is_sent_to_share(self) -> bool:
