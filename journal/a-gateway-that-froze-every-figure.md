@@ -14,7 +14,7 @@ That is no longer than the taper towards the backup, so the backup holds.
 - Near the backup, withheld discharge was not reported, since a battery may refuse there. It now is.
 - With only the inverter's figures frozen, the backup was still spent: 38.8 kWh of 40. Discharge that is commanded, and that those figures don't show, now comes off the charge until they change. A clean stop saves that.
 
-**Tests.** `test_a_gateway_that_freezes_every_figure…` in `tests/farm/test_doubts.py`, and the five after it.
+**Tests.** `test_a_gateway_that_freezes_every_figure…` in `tests/farm/test_doubts.py`, and those after it.
 
 **A test that changed.** `test_a_battery_that_stops_by_itself…` required that such a battery is still commanded, behind a meter that shows one figure. Those are a frozen gateway's samples exactly.
 It now requires the same faults throughout, and the command as soon as the meter moves.
@@ -26,3 +26,7 @@ It now requires the same faults throughout, and the command as soon as the meter
 After a crash that count is lost. The saved floor holds for five minutes, and then the gauge is believed, since a sound one has reported by then.
 Keeping to the floor until the gauge's figure changes is left to try. It would idle a sound battery whose floor was low, and whose figure therefore never changes.
 `test_a_restart_behind_frozen_figures_does_not_spend_the_backup` is expected to fail for a crash.
+
+**Caused by this fix.** A battery that stalls under a command to discharge gives the same figures, and its charge is counted down to the backup too. An independent check found that it then stays idle
+once it could run, until it is told to charge or its gauge moves. The fix is kept, since a spent backup is worse. Telling the two apart by the meter's answer to a step is left to try.
+`test_a_battery_that_stalled_under_a_command_to_discharge_does_so_once_it_can` is expected to fail.

@@ -183,3 +183,18 @@ Another independent check repeated the fourth at 5346590, with new seeds. It fou
 | Single scenarios, three runs | 3 | 12 | 88 | 9 | BAK-6 and ENR-1 broken by [a farm's old disk](a-share-from-an-old-disk.md) |
 
 The nodes' disks were in memory, so it says nothing of slow or full ones.
+
+## The sixth check
+
+Another independent check, at 240d7a6, exercised every promise over about 620 rounds and 215 faults, on three and five replicas, with 12 farms or 300, each a process. Disks were in memory.
+No confirmed change was lost to a node's fault, no version had two digests, and no farm went back.
+
+| broken | by |
+|---|---|
+| MON-3 | [An overload's alarm, lost in a change of owner](an-overload-and-a-new-owner.md) |
+| OPS-7 to 9 | [A tariff that was judged by a wrong clock](a-tariff-judged-by-a-wrong-clock.md) |
+| OPS-1, OPS-9, ORD-4 | [Caps, through a replica that is a little ahead](caps-through-a-replica-that-is-ahead.md) |
+| BAK-6, ENR-1 | [A farm's old disk](a-share-from-an-old-disk.md), which was known |
+| SIG-4 | [Batteries whose devices had failed](batteries-that-report-a-fault.md), which was known: 102.6% of the cap for 8 s |
+
+It changed its checker for three false alarms. A second check found one change sound and two acceptable: a full disk's traceback is excused for a whole run, and the watch after a cut starts later.

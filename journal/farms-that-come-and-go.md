@@ -33,3 +33,5 @@ The sums are then the same as if neither group had spikes, and farms that stayed
 | | 1% and a tenth | 7.0% | 18.1% | 18.8% |
 
 **Test.** `test_spikes_that_others_like_them_hid…`. The tests that farms still charge while others come and go are unchanged.
+
+An independent check measured one more cost of keeping it all, in the model: with 5% of farms leaving each round and 90% coming back, the draw fell from 81% of the cap to 70%.

@@ -473,3 +473,19 @@ The same plant must still break the first claim. A second, of 8%, must break bot
 
 The one for a farm whose full disk keeps it from answering a check builds its `Check` with no `sum_format`. A farm now takes that for an older owner's check and ignores it, so it never tries to save.
 With `sum_format=2` and no other change, it passes. The project's own test of that bug, in `tests/farm/test_doubts.py`, gives the format.
+An independent check agreed: with the bug put back, both fail.
+
+## Tests that changed for 0.4.0
+
+Each was judged by an independent check.
+
+| test | why it changed | verdict |
+|---|---|---|
+| The planted "replays" scenario | The level now starts from 0 when power turns cheap, which left it nothing to show. It silences the meters instead | As strict: the planted bug breaks the same claim in 8,740 steps, against 6,435 |
+| The model battery of `test_bad_meters.py`, and `verify`'s rule for a level | A level over 1023/1024 scales nothing | As strict; the rule is looser by under 0.1% |
+| The pause after `go-back`, in `test_stored_versions.py` | It required a version during the pause, against ORD-1 | Stricter |
+| `test_late_readings_are_answered_at_once…` | It forbids sleeping in another way | As strict |
+| `test_a_battery_that_stops_by_itself…` | [Its samples are a frozen gateway's](a-gateway-that-froze-every-figure.md) | Dropping the command is justified, but it had lost its upper bound, which was then put back |
+| `test_a_farm_that_only_restarts…`, `test_a_revoked_replica_costs_a_farm_no_share…` | The farm now hears of the loss before it restarts | **Weaker.** That is [the fix's cost](a-share-from-an-old-disk.md), and a new test pins the case that was dropped |
+| The last hour's miss, in `test_mechanisms.py` | Today is now in the design event too | **Slightly weaker** alone; two tests in `test_known_loads.py` catch what it no longer does |
+| `test_ports.py`, `test_swing.py`, `test_attacks.py` | The sum is larger, and the liar and the attacker use its new values | As strict, or stricter |

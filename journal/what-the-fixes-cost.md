@@ -96,6 +96,13 @@ Again later, with the larger sum, and with no run to warm up. The first run of e
 | 2ad6c1b | 0.55, 0.54, 0.53 | 24.5, 2.57, 1.93 | 1.48, 1.40, 1.27 | 19.9, 17.9, 17.0 |
 | 0b4b854 | 0.60, 0.60, 0.59 | 16.1, 1.50, 1.50 | 1.84, 1.78, 1.72 | 23.1, 20.1, 20.4 |
 
+With 0.4.0's sum of 1,930 values, after one run of each to warm up, whose p99s were 27 and 19 s:
+
+| | turnaround p50, s | p99, s | coordinator CPU a farm, ms | farm CPU a round, ms |
+|---|---|---|---|---|
+| 2ad6c1b | 0.55, 0.52, 0.48 | 2.51, 2.01, 1.90 | 1.36, 1.33, 1.24 | 18.0, 17.4, 16.4 |
+| 03dc696 | 0.78, 0.69, 0.74 | 1.77, 1.51, 1.64 | 2.00, 1.65, 1.86 | 25.5, 22.5, 24.0 |
+
 ## Formats
 
 [Upgrading](../docs/replicas.md#from-2ad6c1b) says which changed, and what happens to older data and programs.

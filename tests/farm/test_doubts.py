@@ -174,6 +174,22 @@ async def test_a_restart_behind_frozen_figures_does_not_spend_the_backup(tmp_pat
     assert 39.99 <= rig.stored_kwh < 45  # The seconds between the last sample and a stop are not counted.
 
 
+@still_open("a stall looks like frozen figures")
+async def test_a_battery_that_stalled_under_a_command_to_discharge_does_so_once_it_can(tmp_path, monkeypatch):
+    async def command(battery_kw, hold_s):
+        rig.battery_kw = 0.0 if is_stalled or abs(battery_kw) < 2 else battery_kw
+
+    monkeypatch.setattr("tests.farm.rig.SITE", replace(SITE, backup_kwh=40.0))
+    rig, is_stalled = Rig(tmp_path), True
+    rig.load_kw, rig.stored_kwh, rig.command = 120, 50.0, command
+    rig.spoil = lambda sample: sample._replace(grid_kw=sample.grid_kw + math.sin(rig.time_s) / 10)
+    await rig.boot()
+    await rig.run(2700)
+    is_stalled = False
+    await rig.run(300)
+    assert rig.battery_kw < 0
+
+
 async def test_a_pause_of_the_controller_is_not_taken_for_frozen_figures(rig):
     rig.spoil = coarse
     await rig.run(3)
