@@ -11,6 +11,6 @@ last temporary cap ends, or a week and an hour has passed. Connected farms confi
 **Cost.** Meanwhile a cut-off farm's held share, which `farms list` shows, is higher than its own. It can't be given to others. A farm's entry in the register has one more field.
 
 **A bug that this caused.** An independent check raised the cap by mistake, with one farm switched off, and could not lower it again for days. Such a hold now falls with the cap,
-as far as the share that it began from: `test_such_a_rise_can_be_taken_back_while_they_have_not`.
+as far as the highest share that the farm may have heard, also if its listing has changed meanwhile, which a second check found: `test_such_a_rise_can_be_taken_back_while_they_have_not`.
 
 **Test.** `test_a_higher_nominal_cap_frees_no_share_of_a_temporary_cap_until_farms_have_heard` in `tests/deployment/test_sudden_caps.py`.

@@ -135,11 +135,14 @@ async def test_a_higher_nominal_cap_frees_no_share_of_a_temporary_cap_until_farm
 
 
 @pytest.mark.parametrize("times", [1.1, 2, 29 / 9])
-async def test_such_a_rise_can_be_taken_back_while_they_have_not(times):
+@pytest.mark.parametrize("is_changed", [False, True])
+async def test_such_a_rise_can_be_taken_back_while_they_have_not(times, is_changed):
     call = await founded()
     await add_cap(call, "feeder", NewTemporaryCap(FEEDER.cap_kw / 2))
     for cap_kw in times * FEEDER.cap_kw, 2 * times * FEEDER.cap_kw, FEEDER.cap_kw:
         await set_nominal_cap(call, "feeder", NewCap(cap_kw), insist=True)
+        if is_changed:
+            await change_farm(call, FEEDER.sites[0].site_id, FarmChange(backup_kwh=cap_kw / 1e4), insist=True)
     register = await read_register(call.client, "feeder")
     assert [register.taken_kw(each.site_id, NOW_S) for each in FEEDER.sites] == pytest.approx(
         [each.share_kw for each in FEEDER.sites]

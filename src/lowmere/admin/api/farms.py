@@ -175,7 +175,9 @@ async def change_farm(call: RequestContext, site_id: str, body: FarmChange, insi
         enrolment = replace(enrolment, refitted_s=now_s)
     is_held = site.share_kw < taken_kw and enrolment.key != NEW.key
     held_kw, until_s = (taken_kw, now_s + SHARE_RELEASE_S) if is_held else (0.0, 0.0)
-    after = _with(register, site, replace(enrolment, held_kw=held_kw, held_until_s=until_s, held_rise=1.0))
+    heard_kw = max(enrolment.held_at(now_s) / enrolment.held_rise, was.share_kw)  # the most, unscaled
+    rise = held_kw / heard_kw if held_kw > heard_kw > 0 else 1.0
+    after = _with(register, site, replace(enrolment, held_kw=held_kw, held_until_s=until_s, held_rise=rise))
     _must_fit(call, register, after)
     doubts = site_doubts(site, register.feeder.cap_kw, USUAL_PRICE)
     accepted = {each.field for each in site_doubts(was, register.feeder.cap_kw, USUAL_PRICE)}
