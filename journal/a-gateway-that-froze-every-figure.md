@@ -13,6 +13,7 @@ That is no longer than the taper towards the backup, so the backup holds.
 - A pause of the controller counted in full, which idled a sound battery behind a steady meter. Only time under a command counts now.
 - Near the backup, withheld discharge was not reported, since a battery may refuse there. It now is.
 - With only the inverter's figures frozen, the backup was still spent: 38.8 kWh of 40. Discharge that is commanded, and that those figures don't show, now comes off the charge until they change. A clean stop saves that.
+- That was first saved within the gauge's count, which only a new charge ends, so a battery that had merely stalled stayed idle. It is now saved apart.
 
 **Tests.** `test_a_gateway_that_freezes_every_figure…` in `tests/farm/test_doubts.py`, and those after it.
 

@@ -192,7 +192,7 @@ async def test_an_owner_can_ask_for_only_so_many_rotations(coop):
 
 
 async def test_a_farms_own_rotations_do_not_use_those_up(coop):
-    farm = coop.join("own-1")
+    farm = coop.join("asks-2")
     for _ in range(rotation.MAX_ASKED):
         async with coop.running(farm):
             pass

@@ -174,6 +174,25 @@ async def test_a_restart_behind_frozen_figures_does_not_spend_the_backup(tmp_pat
     assert 39.99 <= rig.stored_kwh < 45  # The seconds between the last sample and a stop are not counted.
 
 
+async def test_a_restart_in_a_stall_does_not_outlast_the_batterys_next_move(tmp_path, monkeypatch):
+    async def ignore(battery_kw, hold_s):
+        pass
+
+    monkeypatch.setattr("tests.farm.rig.SITE", replace(SITE, backup_kwh=40.0))
+    rig = Rig(tmp_path)
+    rig.load_kw, rig.stored_kwh = 120, 50.0
+    rig.spoil = lambda sample: sample._replace(grid_kw=sample.grid_kw + math.sin(rig.time_s) / 10)
+    obey, rig.command = rig.command, ignore
+    await rig.boot()
+    await rig.run(2700)
+    await rig.program.loop.stop()
+    await rig.boot()
+    rig.command = obey
+    rig.spoil = lambda sample: sample._replace(battery_kw=sample.battery_kw + 0.01, stored_kwh=50.0)
+    await rig.run(30)
+    assert rig.battery_kw < -20
+
+
 @still_open("a stall looks like frozen figures")
 async def test_a_battery_that_stalled_under_a_command_to_discharge_does_so_once_it_can(tmp_path, monkeypatch):
     async def command(battery_kw, hold_s):

@@ -154,6 +154,18 @@ def test_it_is_kept_for_as_long_as_they_report_that_since_they_are_still_awarded
     assert coop.run(40).max() < CAP_KW
 
 
+def test_charging_is_soon_back_once_they_report_that_it_is_over():
+    coop = Coop()
+    coop.run(200)
+    for charging_part, faults in (0.0, ["battery"]), (1.0, []):
+        coop.charging_part = charging_part
+        coop.run(int(RAISED_AFTER_S if faults else CLEARED_AFTER_S))
+        for site in coop.sites:
+            coop.live.absences.report(site.site_id, faults)
+    draws_kw = coop.run(40)
+    assert draws_kw[len(draws_kw) // 2 :].mean() > 0.9 * CAP_KW and draws_kw.max() < CAP_KW
+
+
 def test_a_fault_that_stops_no_battery_takes_no_room():
     coop = Coop()
     coop.run(200)

@@ -17,6 +17,7 @@ FADE = 0.9  # of earlier evidence, at each move
 DERATED = 0.5  # of a setpoint: a cold or hot battery may give no more
 NEAR_AN_END = 0.1  # of its kWh: a battery may refuse to charge this near full, or discharge this near empty
 IGNORED_AFTER_S = 30.0
+Unshown = tuple[float, float, float]  # the battery's kW and kWh, and the discharge that they don't show
 
 
 class BatteryResponse:
@@ -53,6 +54,16 @@ class BatteryResponse:
     def assumed_s(self) -> float:
         """The response time to allow for: the longest, until one has been measured."""
         return self._measured_s or MAX_RESPONSE_S
+
+    @property
+    def unshown(self) -> Unshown | None:
+        """What a restart must take up with `resume`, if anything."""
+        return (*self._own_figures, self.unshown_kwh) if self.unshown_kwh else None
+
+    def resume(self, unshown: Unshown | None) -> None:
+        """Take up the count from before a restart. It ends once the battery's figures are others."""
+        if unshown:
+            self._own_figures, self.unshown_kwh = unshown[:2], unshown[2]
 
     def allowed_kw(self, wanted_kw: float) -> float:
         """The next setpoint: 0 if nothing shows the battery running that way."""
@@ -102,7 +113,7 @@ class BatteryResponse:
     def _count_unshown_kwh(self, now_s: float, sample: DeviceSample, site: Site) -> None:
         """The inverter's figures can freeze alone. The meter then shows its discharge only as less load."""
         was, self._own_figures = self._own_figures, (sample.battery_kw, sample.stored_kwh)
-        if not self._last or self._own_figures != was:
+        if self._own_figures != was:
             self.unshown_kwh = 0.0
             return
         efficiency = site.battery.efficiency

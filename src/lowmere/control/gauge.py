@@ -19,15 +19,14 @@ class Gauge:
         self._last = -math.inf, 0.0  # the last sample's time, and the battery's kW in it
         self._uncounted_until_s = -math.inf  # The figure may date from before the count began.
         self._resumed_floor_kwh = 0.0  # the least that it held then
-        self._stored_kwh, self._unshown_kwh = math.nan, 0.0  # at the last sample
+        self._stored_kwh = math.nan  # at the last sample
         self.floor_kwh, self._floor_set_s = 0.0, -math.inf  # the least that it can hold after a crash
 
     def count(self, now_s: float) -> Count | None:
         """The count to take up after a restart; None if it is not known."""
         if now_s < self._uncounted_until_s:
             return None
-        gained_kwh = self._gained_kwh - self._unshown_kwh
-        return (0.0, 0.0) if math.isnan(self._figure_kwh) else (self._figure_kwh, gained_kwh)
+        return (0.0, 0.0) if math.isnan(self._figure_kwh) else (self._figure_kwh, self._gained_kwh)
 
     def resume(self, now_s: float, count: Count | None, floor_kwh: float) -> None:
         """Take up what was saved before a restart. With no count, only the floor is sure for a while."""
@@ -56,9 +55,10 @@ class Gauge:
         if now_s < self._uncounted_until_s and 0 < site.backup_kwh < stored_kwh:
             least_kwh = max(stored_kwh - _spent_kwh(site, LONGEST_REPORT_S), site.backup_kwh)
             stored_kwh = min(stored_kwh, max(least_kwh, self._resumed_floor_kwh + self._gained_kwh))
-        self._unshown_kwh = min(unshown_kwh, max(stored_kwh - site.backup_kwh, 0.0)) * (site.backup_kwh > 0)
-        self._stored_kwh = stored_kwh - self._unshown_kwh
-        return self._stored_kwh
+        if 0 < site.backup_kwh < stored_kwh:
+            stored_kwh = max(stored_kwh - unshown_kwh, site.backup_kwh)
+        self._stored_kwh = stored_kwh
+        return stored_kwh
 
     def move_floor(self, now_s: float, setpoint_kw: float, lasts_s: float, site: Site) -> bool:
         """Keep `floor_kwh` just under what a command that lasts so long can leave. True if it has moved.

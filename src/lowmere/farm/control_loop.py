@@ -57,6 +57,7 @@ class ControlLoop:
 
         if self.battery.site.backup_kwh:  # Before any wait, or a stop would save a count of nothing.
             count, floor_kwh = self._gauge_file.load()
+            self.battery.response.resume(self._gauge_file.load_unshown())
             # In shadow mode something else runs the battery, so no floor holds.
             self.battery.gauge.resume(self._clock.uptime_s(), count, 0.0 if self._shadow else floor_kwh)
             await self._gauge_file.save(None, self.battery.gauge.floor_kwh)
@@ -102,8 +103,8 @@ class ControlLoop:
             log.error("the battery may run for up to %g s more: %s", COMMAND_TIMEOUT_S, error)
         await self._withheld_file.save(self._withheld())
         if self.battery.site.backup_kwh:
-            gauge = self.battery.gauge
-            await self._gauge_file.save(gauge.count(self._clock.uptime_s()), gauge.floor_kwh)
+            gauge, unshown = self.battery.gauge, self.battery.response.unshown
+            await self._gauge_file.save(gauge.count(self._clock.uptime_s()), gauge.floor_kwh, None, unshown)
 
     async def turn(self) -> None:
         """One pass of the loop: read a sample, decide, record the interval's means, and send the command."""

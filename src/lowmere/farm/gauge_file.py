@@ -9,6 +9,7 @@ from pathlib import Path
 
 from msgspec import Struct
 
+from lowmere.control.battery_response import Unshown
 from lowmere.control.gauge import Count
 from lowmere.files import write_atomically
 from lowmere.protocol.codec import Malformed, decode_json, encode_json
@@ -19,6 +20,7 @@ log = logging.getLogger(__name__)
 class _Kept(Struct, frozen=True):
     count: Count | None  # None while the controller runs, and so after a crash
     floor_kwh: float = 0.0  # the least that the commands so far can have left
+    unshown: Unshown | None = None  # at a clean stop
 
 
 class GaugeFile:
@@ -39,9 +41,21 @@ class GaugeFile:
         # A disk that has become read-only may have missed a lower floor.
         return kept.count, kept.floor_kwh if os.access(self._path, os.W_OK) else 0.0
 
-    async def save(self, count: Count | None, floor_kwh: float, wait_s: float | None = None) -> None:
+    def load_unshown(self) -> Unshown | None:
+        """The discharge that the battery's figures had not shown at the last stop, if any."""
+        with contextlib.suppress(OSError, Malformed):
+            return decode_json(self._path.read_bytes(), _Kept).unshown
+        return None
+
+    async def save(
+        self,
+        count: Count | None,
+        floor_kwh: float,
+        wait_s: float | None = None,
+        unshown: Unshown | None = None,
+    ) -> None:
         """Write them, or log why not. A write that takes over `wait_s` goes on by itself."""
-        loop, kept = asyncio.get_running_loop(), _Kept(count, floor_kwh)
+        loop, kept = asyncio.get_running_loop(), _Kept(count, floor_kwh, unshown)
         await asyncio.wait([loop.run_in_executor(self._thread, self._write, kept)], timeout=wait_s)
 
     def _write(self, kept: _Kept) -> None:

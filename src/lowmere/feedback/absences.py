@@ -35,6 +35,7 @@ class Absences:
         self._expected: dict[str, int] = {}  # those that were seen to leave, and the outcomes since
         self._changed_s: dict[str, float] = {}  # when each farm was last seen to leave or come back
         self._stopped: set[str] = set()  # by their own last reports
+        self._awarded: set[str] = set()  # those of them that were connected at the last call
         self._unseen: set[str] = set()  # those that have been away since the first call
         self._inherited_kw, self._inherited_outcomes = 0.0, 0  # that the last owner expected back
 
@@ -64,7 +65,9 @@ class Absences:
         self._unseen = (away if self._away is None else self._unseen & away) - awarded
         self._expected |= dict.fromkeys(awarded, 0)
         self._changed_s |= dict.fromkeys(away ^ (self._away or set()), now_s)
-        self._changed_s |= dict.fromkeys(self._stopped, -math.inf)  # A fault is reported once it has lasted.
+        # A farm reports a fault only once it has lasted, and its end likewise, so neither has yet to settle.
+        mended, self._awarded = self._awarded - away, awarded
+        self._changed_s |= dict.fromkeys(self._stopped | mended, -math.inf)
         if self._away is not None:
             self._expected |= dict.fromkeys(away - self._away, 0)
         self._away, self._expected = away, {each: n for each, n in self._expected.items() if each in away}
