@@ -17,7 +17,7 @@ At first the room was given up at the second outcome, as for a farm that has lef
 took real farms to 121% and 119% of the cap that way. Such a farm misses no round and is still awarded, so its room is now kept for as long as it is connected and reports the fault.
 
 That first made charging slow to come back: in an outside trial with real programs, the draw was still 81% of the cap 70 s after the farms' broker had returned. A fault's end is reported 40 s late,
-and the owner then waited 30 s more for the battery to be steered. It no longer does: `test_charging_is_soon_back…`.
+and the owner then waited 30 s more for the battery to be steered. It no longer does: `test_charging_is_soon_back…`. That trial then passed, and the one that had reached 121% peaked at 88%.
 
 **Cost.** While the feeder is full, the level's part of such a battery's kW lies unused until it is mended, however long that takes. A farm that lies costs no more than its battery could have charged.
 The loss in saving was not measured. No format changed.

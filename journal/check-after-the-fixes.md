@@ -173,7 +173,7 @@ Not tried: 900 metered farms, forged messages to farms, a thief who writes to th
 
 ## The fifth check
 
-Another independent check repeated the fourth at 5346590, with new seeds. It found no new bug. [Guarantees](../docs/guarantees.md#the-last-check) has each promise's result.
+Another independent check repeated the fourth at 5346590, with new seeds. It found no new bug.
 
 | what | replicas | farms | rounds | faults | result |
 |---|---|---|---|---|---|
@@ -198,3 +198,11 @@ No confirmed change was lost to a node's fault, no version had two digests, and 
 | SIG-4 | [Batteries whose devices had failed](batteries-that-report-a-fault.md), which was known: 102.6% of the cap for 8 s |
 
 It changed its checker for three false alarms. A second check found one change sound and two acceptable: a full disk's traceback is excused for a whole run, and the watch after a cut starts later.
+
+## The seventh check
+
+Another independent check repeated the sixth at 21b8b32, with new seeds and the same checker: 434 rounds, 182 faults and 4,925 confirmed changes, with each ending on three or five replicas.
+It found no broken promise, and all that the sixth had found broken held. [Guarantees](../docs/guarantees.md#the-last-check) has each promise's result.
+
+Its one alarm said that an honest farm was named. That farm had been scripted to send false peaks, and its next update was late, so its last accepted report was still the false one. `verify` passed that run.
+Disks were in memory and the cores were saturated. It tried no power cut, no upgrade and no feeder of 900.

@@ -9,7 +9,7 @@ Its author found the converse while tracing that: a gap tonight is filled from t
 **Fix.** A `Week` says which readings are sound. The rise is what was read of the last hour, less the earlier days' sound readings.
 Where they have none, nothing says that the demand will fall, so it is compared with the lowest of the coming intervals. The history check does the same. As studies, the two nights now draw 88% and 93%.
 
-**Cost.** None while the readings of that hour are sound on all days. A filled gap still counts as a day's demand, which the design event can bring late, and now the rise comes on top.
+**Cost.** None while the readings of that hour are sound on all days. If only one of tonight's was read, a false spike in it counts whole as the rise. A filled gap still counts as a day's demand, which the design event can bring late, and now the rise comes on top.
 In the test's night the first three intervals draw 87% of the cap with three days' gaps and 76% with gaps on all, where a night with none draws 99%. The saving was not measured again.
 
 **Not changed.** The rise that is kept for farms that leave, for a round with no sum and for the fallback is still taken from the filled week. Three nights on which such farms then left drew 96% at most. The other two uses were not tried.

@@ -80,6 +80,44 @@ That was one run on an overloaded machine, with 309 kW of bold room. At af2ec3d 
 | window staged | 0.444 | 0.453 | 0.762 | 1.00 |
 | window meter staged | 0.933 | 0.934 | 0.981 | 1.00 |
 
+### A new seed, before and after 0.4.0's sum
+
+Seed 52, one run of each. All 30 cases were run at 240d7a6, and 25 of them at 108bcc0. None breached, and no farm was worse off. A peak over 1 is load alone.
+2ad6c1b was not run on this seed, so it is not known why `window staged` earns so much less than on seed 0.
+
+| case | 240d7a6 | its peak, of the cap | 108bcc0 | its peak |
+|---|---|---|---|---|
+| autumn | 0.525 | 0.900 | 0.529 | 0.900 |
+| autumn bad_meter | 0.879 | 0.983 |  |  |
+| autumn jump | 0.282 | 1.050 | 0.279 | 1.050 |
+| autumn meter | 0.876 | 0.984 | 0.878 | 0.983 |
+| autumn meter shock | 0.815 | 0.985 | 0.816 | 0.985 |
+| autumn shock | 0.390 | 1.125 | 0.385 | 1.125 |
+| autumn subtle_meter | 0.877 | 0.987 |  |  |
+| drift | 0.900 | 0.906 | 0.912 | 0.912 |
+| drift meter | 0.950 | 0.971 | 0.949 | 0.976 |
+| january | 0.559 | 0.897 | 0.577 | 0.900 |
+| january meter | 0.831 | 0.985 | 0.829 | 0.985 |
+| market | 0.958 | 0.912 | 0.961 | 0.914 |
+| market meter | 0.981 | 0.968 | 0.981 | 0.975 |
+| market meter outage | 0.900 | 0.972 | 0.902 | 0.968 |
+| market outage | 0.853 | 0.911 | 0.860 | 0.915 |
+| quarter | 0.720 | 0.823 |  |  |
+| quarter meter | 0.881 | 0.984 |  |  |
+| small | 0.349 | 0.900 | 0.336 | 0.900 |
+| small meter | 0.844 | 0.985 | 0.847 | 0.985 |
+| summer | 0.756 | 0.800 | 0.763 | 0.800 |
+| summer meter | 0.873 | 0.976 | 0.873 | 0.980 |
+| window | 0.769 | 0.911 | 0.776 | 0.917 |
+| window connections jump | 0.736 | 0.896 | 0.734 | 0.911 |
+| window hostile | 0.766 | 0.899 | 0.770 | 0.915 |
+| window meter | 0.909 | 0.967 | 0.910 | 0.969 |
+| window meter staged | 0.934 | 0.954 | 0.935 | 0.951 |
+| window shock | 0.746 | 0.902 | 0.753 | 0.915 |
+| window staged | 0.110 | 0.840 | 0.139 | 0.840 |
+| winter | 0.350 | 0.930 | 0.345 | 0.930 |
+| winter meter | 0.814 | 0.984 |  |  |
+
 ## Speed
 
 `benchmarks/round 900 --rounds 8`, three runs of each in turn, on an idle machine of 32 cores.
