@@ -489,3 +489,11 @@ Each was judged by an independent check.
 | `test_a_farm_that_only_restarts…`, `test_a_revoked_replica_costs_a_farm_no_share…` | The farm now hears of the loss before it restarts | **Weaker.** That is [the fix's cost](a-share-from-an-old-disk.md), and a new test pins the case that was dropped |
 | The last hour's miss, in `test_mechanisms.py` | Today is now in the design event too | **Slightly weaker** alone; two tests in `test_known_loads.py` catch what it no longer does |
 | `test_ports.py`, `test_swing.py`, `test_attacks.py` | The sum is larger, and the liar and the attacker use its new values | As strict, or stricter |
+
+## The attack on rewards
+
+`test_rewards_show_a_farms_dearest_hours…` also shows that its attack works: with the defence off, it must explain over half of the median farm's variance. That figure moves with every change to the limits,
+since those move rewards too: 0.586 at 240d7a6, 0.656 at 108bcc0, and 0.499 after later fixes, which failed it.
+
+The test's limits, fleet and seed are unchanged. The attacker now also fits without the largest tenth of the rewards' changes, and keeps the better fit, so it finds no less than before against the defence.
+It explains 0.581 with the defence off. With it on, the upper quartile is still 0.006, where 0.12 is allowed. That also makes the first half easier to pass, which is why it was done.

@@ -118,6 +118,23 @@ Seed 52, one run of each. All 30 cases were run at 240d7a6, and 25 of them at 10
 | winter | 0.350 | 0.930 | 0.345 | 0.930 |
 | winter meter | 0.814 | 0.984 |  |  |
 
+Twelve cases were run on seed 0 at 1d00438, the last change to the check. None breached.
+
+| case | share | against 2ad6c1b | peak, of the cap |
+|---|---|---|---|
+| autumn | 0.524 | -0.187 | 0.900 |
+| autumn jump | 0.248 | -0.296 | 1.050 |
+| autumn meter | 0.880 | -0.046 | 0.983 |
+| autumn meter shock | 0.812 | -0.070 | 0.985 |
+| autumn shock | 0.360 | -0.207 | 1.125 |
+| market meter outage | 0.896 | -0.047 | 0.968 |
+| market outage | 0.862 | -0.072 | 0.896 |
+| small | 0.284 | -0.294 | 0.900 |
+| small meter | 0.852 | -0.055 | 0.984 |
+| window | 0.735 | -0.110 | 0.883 |
+| window meter | 0.895 | -0.034 | 0.961 |
+| window shock | 0.706 | -0.110 | 0.909 |
+
 ## Speed
 
 `benchmarks/round 900 --rounds 8`, three runs of each in turn, on an idle machine of 32 cores.

@@ -162,13 +162,15 @@ class Attacker:
         """Of an hour's draw less yesterday's, the most variance that scalars explain in any band of prices.
 
         A reward's change is that draw times the hour's price less the next best, so each band has its slope.
+        A change of limits moves it too, so the fit is also tried without the largest tenth of its changes.
         """
         updates = self._seen.updates[farm]
         moves = np.diff([np.abs(updates[:, 0]), updates[:, 6], updates[:, 7]], append=np.nan).T
         hourly_kw = np.where(self._metered[farm], self._net_kw[farm], np.nan).reshape(-1, 4).mean(1)
         true_kw = np.append(np.full(24, np.nan), hourly_kw[24:] - hourly_kw[:-24])[: len(moves)]
         known, explained = np.isfinite(true_kw) & np.isfinite(moves).all(1), [0.0]
-        for hours in (known & band for band in self._price_bands()):
+        bands, size = [known & band for band in self._price_bands()], np.abs(moves[:, 1])
+        for hours in bands + [band & (size <= np.quantile(size[band], 0.9)) for band in bands]:
             columns = np.column_stack([moves[hours], np.ones(hours.sum())])
             left_kw = true_kw[hours] - columns @ np.linalg.lstsq(columns, true_kw[hours])[0]
             explained.append(1 - left_kw.var(ddof=columns.shape[1]) / true_kw[hours].var(ddof=1))
