@@ -18,6 +18,7 @@ took real farms to 121% and 119% of the cap that way. Such a farm misses no roun
 
 That first made charging slow to come back: in an outside trial with real programs, the draw was still 81% of the cap 70 s after the farms' broker had returned. A fault's end is reported 40 s late,
 and the owner then waited 30 s more for the battery to be steered. It no longer does: `test_charging_is_soon_back…`. That trial then passed, and the one that had reached 121% peaked at 88%.
+A farm that has just restarted reports at once, so it is still waited for. An independent check had taken the model to 122% without that: `test_but_not_before_farms…`.
 
 **Cost.** While the feeder is full, the level's part of such a battery's kW lies unused until it is mended, however long that takes. A farm that lies costs no more than its battery could have charged.
 The loss in saving was not measured. No format changed.

@@ -497,3 +497,4 @@ since those move rewards too: 0.586 at 240d7a6, 0.656 at 108bcc0, and 0.499 afte
 
 The test's limits, fleet and seed are unchanged. The attacker now also fits without the largest tenth of the rewards' changes, and keeps the better fit, so it finds no less than before against the defence.
 It explains 0.581 with the defence off. With it on, the upper quartile is still 0.006, where 0.12 is allowed. That also makes the first half easier to pass, which is why it was done.
+An independent check accepted it: with the truth shuffled, it explains at most 0.11. That limits cause the largest changes was not verified.

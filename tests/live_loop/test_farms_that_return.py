@@ -166,6 +166,22 @@ def test_charging_is_soon_back_once_they_report_that_it_is_over():
     assert draws_kw[len(draws_kw) // 2 :].mean() > 0.9 * CAP_KW and draws_kw.max() < CAP_KW
 
 
+def test_but_not_before_farms_that_were_mended_by_a_restart_are_steered():
+    coop = Coop()
+    coop.run(200)
+    coop.charging_part = 1 / 3
+    for site in coop.sites[:8]:
+        coop.live.absences.report(site.site_id, ["battery"])
+    for gone, seconds in ((), 100), (range(8), 20), ((), 6):
+        coop.gone = gone
+        coop.run(seconds)
+    for site in coop.sites[:8]:
+        coop.live.absences.report(site.site_id, [])
+    coop.run(20)
+    coop.charging_part = 1.0
+    assert coop.run(40).max() < CAP_KW
+
+
 def test_a_fault_that_stops_no_battery_takes_no_room():
     coop = Coop()
     coop.run(200)

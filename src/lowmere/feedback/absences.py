@@ -36,6 +36,7 @@ class Absences:
         self._changed_s: dict[str, float] = {}  # when each farm was last seen to leave or come back
         self._stopped: set[str] = set()  # by their own last reports
         self._awarded: set[str] = set()  # those of them that were connected at the last call
+        self._left_s: dict[str, float] = {}  # when each farm was last seen with no connection
         self._unseen: set[str] = set()  # those that have been away since the first call
         self._inherited_kw, self._inherited_outcomes = 0.0, 0  # that the last owner expected back
 
@@ -66,7 +67,10 @@ class Absences:
         self._expected |= dict.fromkeys(awarded, 0)
         self._changed_s |= dict.fromkeys(away ^ (self._away or set()), now_s)
         # A farm reports a fault only once it has lasted, and its end likewise, so neither has yet to settle.
-        mended, self._awarded = self._awarded - away, awarded
+        # But one that has just restarted reports at once.
+        self._left_s |= {each: now_s for each in self._battery_kw if each not in connected}
+        back, self._awarded = self._awarded - away, awarded
+        mended = {each for each in back if now_s - self._left_s.get(each, -math.inf) > SETTLING_S}
         self._changed_s |= dict.fromkeys(self._stopped | mended, -math.inf)
         if self._away is not None:
             self._expected |= dict.fromkeys(away - self._away, 0)
