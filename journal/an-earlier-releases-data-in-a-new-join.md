@@ -9,6 +9,6 @@ In an outage before any owner had admitted it, it went by 90: shares of 960 kW u
 
 In a rerun on real processes the farm had no share in the outage, and 10 kW after it. The shares added up to 870 kW.
 
-**Cost.** A farm that joins, is put back to 0.3.0 and is upgraded again has no share until it reaches an owner. A join that 0.3.0 made leaves no mark, and a state of 0.3.0 with no outcome is still taken for the join's own.
+**Cost.** A farm that joins, is put back to 0.3.0 and is upgraded again has no share until it reaches an owner. [Two cases that the mark misses](a-share-from-an-unknown-join.md) were fixed later.
 
 **Test.** `test_but_not_its_share_if_the_farm_has_joined_again…` in `tests/enrolment/test_greeting.py`. The first test in `tests/enrolment/test_joining.py` checks that a join leaves the mark.

@@ -184,6 +184,26 @@ def test_but_not_its_share_if_the_farm_has_joined_again_since_under_the_same_nam
     assert FarmMachine(site, identity, replace(world.disks[ONE], invitation_key=b"")).site.share_kw == 0
 
 
+@pytest.mark.parametrize("joined_by", ["0.3.0", "this release"])
+def test_nor_more_than_it_joined_with_if_nothing_says_which_join_its_disk_is_from(joined_by):
+    world = World()
+    world.play(1)
+    identity = replace_field(world.identities[ONE], joined_since_0_3=joined_by != "0.3.0")
+    disk = replace(world.disks[ONE], invitation_key=b"")
+    disk = replace(disk, outcome=None) if identity.joined_since_0_3 else disk
+    assert disk.site.share_kw == 50
+    assert FarmMachine(replace(world.sites[ONE], share_kw=10), identity, disk).site.share_kw == 10
+
+
+def test_a_share_that_was_raised_under_an_earlier_release_comes_back_from_the_owner():
+    world = World()
+    world.play(1)
+    listed, disk = world.sites[ONE], replace(world.disks[ONE], invitation_key=b"")
+    world.farms[ONE] = FarmMachine(replace(listed, share_kw=10), world.identities[ONE], disk)
+    connect(world)
+    assert world.farms[ONE].site == listed
+
+
 def test_a_connection_that_is_raised_with_a_new_computer_waits_for_an_outcome():
     world = World(import_kw=100)
     world.play(1)

@@ -12,6 +12,7 @@ from lowmere.cli.main import app
 from lowmere.coordinator.config import read_replica_config
 from lowmere.coordinator.heartbeat import Heartbeat
 from lowmere.coordinator.placement import WorkerId
+from lowmere.errors import Unavailable
 from lowmere.etcd.config import Peer
 from lowmere.lab.cluster.clock import SimulatedClock
 from lowmere.protocol.codec import encode
@@ -47,3 +48,19 @@ def test_a_replacement_has_as_many_workers_as_the_replica_had(tmp_path, monkeypa
     done = CliRunner().invoke(app, ["replicas", "replace", "b", *options], env=environment)
     assert done.exit_code == 0 and any((tmp_path / "coop/retired").iterdir()), done.output
     assert read_replica_config(path).workers == workers
+
+
+@pytest.mark.parametrize("has_quorum", [True, False])
+def test_only_a_lost_quorum_lets_a_replacement_go_unchecked(tmp_path, monkeypatch, has_quorum):
+    def unanswered(*_):
+        raise Unavailable("timed out")
+
+    assert init(tmp_path, GOOD, *THREE).returncode == 0
+    peers = read_replica_config(tmp_path / "coop/replicas/b/replica.toml").member.peers
+    listed = {"replicas": [{"name": "b", "state": "silent"}]} | ({} if has_quorum else {"health": {}})
+    monkeypatch.setattr(replicas, "_catch_up", lambda *_, shun: listed)
+    monkeypatch.setattr(replicas, "_peers", lambda _: {peer.name: peer for peer in peers})
+    monkeypatch.setattr(replicas, "_post", unanswered)
+    environment = {"LOWMERE_OPERATOR": str(tmp_path / "coop/operator.toml")}
+    assert CliRunner().invoke(app, ["replicas", "replace", "b"], env=environment).exit_code == 1
+    assert (tmp_path / "coop/retired").exists() != has_quorum

@@ -140,9 +140,10 @@ def replace(
         note = _post(coop, api, f"/replacements?stolen={stolen}", server.peer(), signed)
     except Unavailable:
         # A lost quorum comes back only through replacements, and one at the old address needs no change.
-        # It brings the new list with it.
+        # It brings the new list with it. A cluster with a quorum must be asked, since it may have to refuse.
         is_silent = any(each["name"] == name and each["state"] == "silent" for each in listed["replicas"])
-        if server != old or not (is_silent or stolen):
+        is_outage = "health" in listed
+        if server != old or not ((is_silent and is_outage) or stolen):
             raise
         note = NOT_RECORDED
         coop.adopt(signed)

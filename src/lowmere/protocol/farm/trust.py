@@ -43,7 +43,9 @@ def _for_this_join(saved: Saved, installed: Site, identity: Identity) -> Saved:
     if saved.invitation_key or (saved.outcome and identity.joined_since_0_3) or _names_another(saved, card):
         saved = replace(saved, site=replace(installed, share_kw=0.0), bids={}, outlook=None, revised=None)
         saved = replace(saved, forgotten_share_kw=0.0, roster_share_kw=0.0)
-    # Release 0.3.0 saved no key, so even a draw that names this farm may be from an earlier join.
+    # Release 0.3.0 saved no key, so even a share or a draw that names this farm may be from an earlier join.
+    if saved.site and saved.site.share_kw > installed.share_kw:
+        saved = replace(saved, site=replace(saved.site, share_kw=installed.share_kw))
     return replace(saved, drawn_as=None, invitation_key=card.invitation_key)
 
 
