@@ -22,12 +22,4 @@ It now requires the same faults throughout, and the command as soon as the meter
 
 **Cost.** A battery that stopped by itself, behind a meter that shows one figure, is not commanded again until the meter moves. Before its response time is measured, a battery can run blind for 75 s, and a restart of the controller gives it that again.
 
-## Still open
-
-After a crash that count is lost. The saved floor holds for five minutes, and then the gauge is believed, since a sound one has reported by then.
-Keeping to the floor until the gauge's figure changes is left to try. It would idle a sound battery whose floor was low, and whose figure therefore never changes.
-`test_a_restart_behind_frozen_figures_does_not_spend_the_backup` is expected to fail for a crash.
-
-**Caused by this fix.** A battery that stalls under a command to discharge gives the same figures, and its charge is counted down to the backup too. An independent check found that it then stays idle
-once it could run, until it is told to charge or its gauge moves. The fix is kept, since a spent backup is worse. Telling the two apart by the meter's answer to a step is left to try.
-`test_a_battery_that_stalled_under_a_command_to_discharge_does_so_once_it_can` is expected to fail.
+**Since then.** [A crash](a-crash-behind-frozen-figures.md) lost that count, and [a battery that stalled](a-battery-that-stalled.md) was counted down to its backup and stayed idle.

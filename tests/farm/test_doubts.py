@@ -159,7 +159,7 @@ async def test_nor_spend_its_backup(tmp_path, monkeypatch, is_meter_live):
     assert 40 <= rig.stored_kwh < 45
 
 
-@pytest.mark.parametrize("is_clean", [True, pytest.param(False, marks=still_open("a crash while frozen"))])
+@pytest.mark.parametrize("is_clean", [True, False])
 async def test_a_restart_behind_frozen_figures_does_not_spend_the_backup(tmp_path, monkeypatch, is_clean):
     monkeypatch.setattr("tests.farm.rig.SITE", replace(SITE, backup_kwh=40.0))
     rig = Rig(tmp_path)
@@ -193,7 +193,6 @@ async def test_a_restart_in_a_stall_does_not_outlast_the_batterys_next_move(tmp_
     assert rig.battery_kw < -20
 
 
-@still_open("a stall looks like frozen figures")
 async def test_a_battery_that_stalled_under_a_command_to_discharge_does_so_once_it_can(tmp_path, monkeypatch):
     async def command(battery_kw, hold_s):
         rig.battery_kw = 0.0 if is_stalled or abs(battery_kw) < 2 else battery_kw
@@ -207,6 +206,70 @@ async def test_a_battery_that_stalled_under_a_command_to_discharge_does_so_once_
     is_stalled = False
     await rig.run(300)
     assert rig.battery_kw < 0
+
+
+def inverter_farm(tmp_path, monkeypatch, stored_kwh: float) -> Rig:
+    """A farm in fallback that is far over its share, with a live meter and a backup of 40 kWh."""
+    monkeypatch.setattr("tests.farm.rig.SITE", replace(SITE, backup_kwh=40.0))
+    rig = Rig(tmp_path)
+    rig.load_kw, rig.stored_kwh = 120, stored_kwh
+    rig.spoil = lambda sample: sample._replace(grid_kw=sample.grid_kw + math.sin(rig.time_s) / 10)
+    return rig
+
+
+async def stall(rig: Rig, seconds: float) -> None:
+    """The battery ignores every command for so long, and then only those under 2 kW."""
+    until_s = rig.time_s + seconds
+
+    async def command(battery_kw, hold_s):
+        rig.battery_kw = 0.0 if rig.time_s < until_s or abs(battery_kw) < 2 else battery_kw
+
+    rig.command = command
+    await rig.run(seconds)
+
+
+@pytest.mark.parametrize("sound_s", [0, 60], ids=["frozen idle", "frozen running"])
+@pytest.mark.parametrize("runs_s", [[1200], [60] * 8])
+async def test_crashes_behind_frozen_figures_far_above_the_backup_do_not_spend_it(
+    tmp_path, monkeypatch, sound_s, runs_s
+):
+    rig = inverter_farm(tmp_path, monkeypatch, 70.0)
+    await rig.boot()
+    await rig.run(sound_s)
+    whole, frozen = rig.spoil, await rig.read()
+    rig.spoil = lambda sample: frozen._replace(grid_kw=whole(sample).grid_kw)
+    for run_s in runs_s:
+        await rig.run(run_s)
+        await rig.boot()
+    await rig.run(3000)
+    assert rig.stored_kwh >= 40
+    rig.spoil = whole
+    await rig.run(3000)
+    assert 40 <= rig.stored_kwh < 40.2
+
+
+@pytest.mark.parametrize("has_crashed", [False, True])
+async def test_a_long_stall_is_reported_throughout_and_its_end_is_found(tmp_path, monkeypatch, has_crashed):
+    rig = inverter_farm(tmp_path, monkeypatch, 70.0)
+    await rig.boot()
+    await stall(rig, 3600)
+    if has_crashed:
+        await rig.boot()
+    await stall(rig, 3)
+    for _ in range(60):
+        await stall(rig, 60)
+        assert set(rig.program.loop.troubles) == {"setpoint"}
+    await rig.run(720)  # a tenth of the stall
+    assert rig.battery_kw == -SITE.battery.kw and not rig.program.loop.troubles
+
+
+@still_open("a stall that outlasts the charge for probes")
+async def test_a_battery_that_stalled_close_to_its_backup_discharges_once_it_can(tmp_path, monkeypatch):
+    rig = inverter_farm(tmp_path, monkeypatch, 41.0)
+    await rig.boot()
+    await stall(rig, 2700)
+    await rig.run(1800)
+    assert rig.stored_kwh < 40.9
 
 
 async def test_a_pause_of_the_controller_is_not_taken_for_frozen_figures(rig):

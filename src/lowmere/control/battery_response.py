@@ -5,6 +5,7 @@ from collections import deque
 
 import numpy as np
 
+from lowmere.control.gauge import spent_kwh
 from lowmere.control.meter_validator import LAG_S
 from lowmere.grid.samples import DeviceSample
 from lowmere.grid.site import MAX_RESPONSE_S, RESPONSE_STEP_S, Site
@@ -17,6 +18,8 @@ FADE = 0.9  # of earlier evidence, at each move
 DERATED = 0.5  # of a setpoint: a cold or hot battery may give no more
 NEAR_AN_END = 0.1  # of its kWh: a battery may refuse to charge this near full, or discharge this near empty
 IGNORED_AFTER_S = 30.0
+PROBE_RESERVE_S = 300.0  # of full discharge: what a battery that shows none keeps above its backup for probes
+PROBE_PAUSE = 0.1  # of the time since the first probe, before the next
 Unshown = tuple[float, float, float]  # the battery's kW and kWh, and the discharge that they don't show
 
 
@@ -28,6 +31,9 @@ class BatteryResponse:
 
     A gateway that freezes both the battery's figure and the meter's may still pass commands on. So once
     neither has shown charging, or discharge, for longer than that time, it is withheld until one changes.
+
+    If only the battery's own figures show no discharge, it has stalled or they are frozen, so the discharge
+    is counted. Only a command can show that a stall is over, so the last of the count goes on small probes.
     """
 
     def __init__(self) -> None:
@@ -43,6 +49,8 @@ class BatteryResponse:
         self._sent = 0.0, -math.inf  # the last command's kW, and when it runs out
         self._own_figures = math.nan, math.nan  # the battery's kW and kWh, in the last sample
         self.unshown_kwh = 0.0  # that its commands may have taken out of it since those last changed
+        self._stalled_s = 0.0  # for which, meanwhile, it was told to discharge and seemed idle
+        self._probes_s: tuple[float, float] | None = None  # when the first and the latest began
         self.trouble = ""  # how it ignores its setpoints, if it does
 
     @property
@@ -65,11 +73,23 @@ class BatteryResponse:
         if unshown:
             self._own_figures, self.unshown_kwh = unshown[:2], unshown[2]
 
-    def allowed_kw(self, wanted_kw: float) -> float:
-        """The next setpoint: 0 if nothing shows the battery running that way."""
-        is_unseen = self._is_unseen(is_charging=wanted_kw > 0)
-        self._withheld_kw = wanted_kw if is_unseen else 0.0
-        return 0.0 if is_unseen else wanted_kw
+    def allowed_kw(self, now_s: float, wanted_kw: float, sample: DeviceSample, site: Site) -> float:
+        """The next setpoint: 0 or a probe, if nothing shows it running that way. The charge is as counted."""
+        allowed_kw, is_stalled = wanted_kw, self._stalled_s >= self.assumed_s + LAG_S
+        if self._is_unseen(is_charging=wanted_kw > 0):
+            allowed_kw = 0.0
+        elif wanted_kw < 0 and is_stalled and _is_in_reserve(sample.stored_kwh, site):
+            allowed_kw = max(wanted_kw, -2 * _tolerance_kw(site)) if self._is_probing(now_s) else 0.0
+        self._withheld_kw = wanted_kw - allowed_kw
+        return allowed_kw
+
+    def _is_probing(self, now_s: float) -> bool:
+        """A probe lasts long enough to show. The pauses grow, so the reserve outlasts a long stall."""
+        (first_s, latest_s), lasts_s = self._probes_s or (now_s, now_s), self.assumed_s + LAG_S
+        if now_s >= latest_s + lasts_s + PROBE_PAUSE * (latest_s - first_s):
+            latest_s = now_s
+        self._probes_s = first_s, latest_s
+        return now_s < latest_s + lasts_s
 
     def _is_unseen(self, *, is_charging: bool) -> bool:
         return self._unshown_s[is_charging] >= self.assumed_s + LAG_S
@@ -96,6 +116,12 @@ class BatteryResponse:
         self._count_unshown_kwh(now_s, sample, site)
         self._last = now_s, sample.battery_kw
         self._judge(now_s, sample, site)
+        is_much = self.unshown_kwh > NEAR_AN_END * site.battery.kwh + spent_kwh(site, PROBE_RESERVE_S)
+        if is_much and _is_in_reserve(sample.stored_kwh - self.unshown_kwh, site):
+            self.trouble = (
+                f"the battery's figures have not shown {self.unshown_kwh:.1f} kWh of discharge: it has "
+                "stalled or they are frozen, so it is taken to be near its backup until they change"
+            )
 
     def _count_unshown(self, now_s: float, sample: DeviceSample, site: Site) -> None:
         if math.isnan(sample.grid_kw):  # A figure that is missing has not changed.
@@ -114,8 +140,12 @@ class BatteryResponse:
         """The inverter's figures can freeze alone. The meter then shows its discharge only as less load."""
         was, self._own_figures = self._own_figures, (sample.battery_kw, sample.stored_kwh)
         if self._own_figures != was:
-            self.unshown_kwh = 0.0
+            self.unshown_kwh, self._stalled_s, self._probes_s = 0.0, 0.0, None
             return
+        if self._sent[0] > 0:  # The count falls, and what follows is a new attempt.
+            self._stalled_s, self._probes_s = 0.0, None
+        elif self._sent[0] + _tolerance_kw(site) < sample.battery_kw > -_tolerance_kw(site):
+            self._stalled_s += self._commanded_s(now_s)
         efficiency = site.battery.efficiency
         kwh = (sample.battery_kw - self._sent[0]) * self._commanded_s(now_s) / 3600
         self.unshown_kwh = max(self.unshown_kwh + (kwh / efficiency if kwh > 0 else kwh * efficiency), 0.0)
@@ -177,6 +207,10 @@ class BatteryResponse:
             )
             if self._is_unseen(is_charging=direction > 0):
                 self.trouble += "; or its figure and the meter's are frozen, so it is idle until one changes"
+
+
+def _is_in_reserve(stored_kwh: float, site: Site) -> bool:
+    return site.backup_kwh > 0 and stored_kwh < site.backup_kwh + spent_kwh(site, PROBE_RESERVE_S)
 
 
 def _tolerance_kw(site: Site) -> float:

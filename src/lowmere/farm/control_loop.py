@@ -59,8 +59,9 @@ class ControlLoop:
             count, floor_kwh = self._gauge_file.load()
             self.battery.response.resume(self._gauge_file.load_unshown())
             # In shadow mode something else runs the battery, so no floor holds.
-            self.battery.gauge.resume(self._clock.uptime_s(), count, 0.0 if self._shadow else floor_kwh)
-            await self._gauge_file.save(None, self.battery.gauge.floor_kwh)
+            bounds_kwh = (0.0, 0.0) if self._shadow else (floor_kwh, self._gauge_file.load_overstated_kwh())
+            self.battery.gauge.resume(self._clock.uptime_s(), count, *bounds_kwh)
+            await self._gauge_file.save(None, self.battery.gauge)
         interval, into_s = divmod(self._clock.now_s(), INTERVAL_S)
         if last := await self._writer.last_entry(int(interval)):
             if last.means.interval == interval and last.means.covered_s <= into_s:
@@ -104,7 +105,7 @@ class ControlLoop:
         await self._withheld_file.save(self._withheld())
         if self.battery.site.backup_kwh:
             gauge, unshown = self.battery.gauge, self.battery.response.unshown
-            await self._gauge_file.save(gauge.count(self._clock.uptime_s()), gauge.floor_kwh, None, unshown)
+            await self._gauge_file.save(gauge.count(self._clock.uptime_s()), gauge, None, unshown)
 
     async def turn(self) -> None:
         """One pass of the loop: read a sample, decide, record the interval's means, and send the command."""
@@ -145,7 +146,7 @@ class ControlLoop:
         gauge, site = self.battery.gauge, self.battery.site
         lasts_s = COMMAND_TIMEOUT_S + self.battery.response.assumed_s
         if gauge.move_floor(self._clock.uptime_s(), setpoint_kw, lasts_s, site):
-            await self._gauge_file.save(None, gauge.floor_kwh, WRITE_WAIT_S if setpoint_kw < 0 else 0.0)
+            await self._gauge_file.save(None, gauge, WRITE_WAIT_S if setpoint_kw < 0 else 0.0)
 
     async def _keep_withheld(self, is_clock_confirmed: bool) -> None:
         state, moment = self.battery.control_state, self._round_client.moment()

@@ -10,7 +10,7 @@ from pathlib import Path
 from msgspec import Struct
 
 from lowmere.control.battery_response import Unshown
-from lowmere.control.gauge import Count
+from lowmere.control.gauge import Count, Gauge
 from lowmere.files import write_atomically
 from lowmere.protocol.codec import Malformed, decode_json, encode_json
 
@@ -21,6 +21,7 @@ class _Kept(Struct, frozen=True):
     count: Count | None  # None while the controller runs, and so after a crash
     floor_kwh: float = 0.0  # the least that the commands so far can have left
     unshown: Unshown | None = None  # at a clean stop
+    overstated_kwh: float = 0.0  # the most that the gauge's figure can be too high by
 
 
 class GaugeFile:
@@ -47,15 +48,22 @@ class GaugeFile:
             return decode_json(self._path.read_bytes(), _Kept).unshown
         return None
 
+    def load_overstated_kwh(self) -> float:
+        """The most that the gauge's figure can have been too high by; 0 if the disk has not kept that."""
+        with contextlib.suppress(OSError, Malformed):
+            if os.access(self._path, os.W_OK):
+                return decode_json(self._path.read_bytes(), _Kept).overstated_kwh
+        return 0.0
+
     async def save(
         self,
         count: Count | None,
-        floor_kwh: float,
+        gauge: Gauge,
         wait_s: float | None = None,
         unshown: Unshown | None = None,
     ) -> None:
-        """Write them, or log why not. A write that takes over `wait_s` goes on by itself."""
-        loop, kept = asyncio.get_running_loop(), _Kept(count, floor_kwh, unshown)
+        """Write them and the gauge's bounds, or log why not. A write of over `wait_s` goes on by itself."""
+        loop, kept = asyncio.get_running_loop(), _Kept(count, gauge.floor_kwh, unshown, gauge.overstated_kwh)
         await asyncio.wait([loop.run_in_executor(self._thread, self._write, kept)], timeout=wait_s)
 
     def _write(self, kept: _Kept) -> None:

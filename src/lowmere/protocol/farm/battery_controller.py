@@ -124,6 +124,8 @@ class BatteryController:
         if not (abs(sample.battery_kw) < MAX_READING_KW and math.isfinite(sample.stored_kwh)):
             troubles["battery"] = silent
         elif not state["is_shadow"]:
+            if lost_kwh := self.gauge.take_lost_kwh(sample, self.site):
+                self.response.resume((sample.battery_kw, sample.stored_kwh, lost_kwh))
             self.response.sampled(moment.uptime_s, sample, self.site)
             state["response_s"] = self.response.assumed_s
             stored_kwh = self.gauge.stored_kwh(moment.uptime_s, sample, self.site, self.response.unshown_kwh)
@@ -150,7 +152,8 @@ class BatteryController:
             inputs = self.plan(moment, interval, open_wait_s)
         level = self.signal_level(moment)
         verdict = turn(state, *given, inputs, float(level), self.signal.is_firm_only)
-        state["setpoint_kw"] = self.response.allowed_kw(float(state["setpoint_kw"]))
+        wanted_kw = float(state["setpoint_kw"])
+        state["setpoint_kw"] = self.response.allowed_kw(moment.uptime_s, wanted_kw, sample, self.site)
         # A verdict of 0 is SOUND.
         if not verdict and not math.isnan(self.history.at(interval)[0]):
             ends_s = math.inf if math.isnan(level) else self.signal.commands_end_s
