@@ -321,6 +321,18 @@ async def test_one_wild_sample_is_shown_and_spoils_neither_the_interval_nor_the_
     assert rig.logbook.readings(NOW + 4, NOW + 5) == {NOW + 4: approx((45, 0))}  # round 2's first interval
 
 
+async def test_an_impossible_figure_for_the_batterys_power_does_not_count_it_empty(tmp_path, monkeypatch):
+    rig = inverter_farm(tmp_path, monkeypatch, 70.0)
+    await rig.boot()
+    await rig.run(30, load_kw=USUAL_KW)
+    await rig.run(900)
+    whole, rig.spoil = rig.spoil, lambda sample: sample._replace(battery_kw=-30_000)
+    await rig.run(3)
+    rig.spoil = whole
+    await rig.run(300, load_kw=120)
+    assert rig.battery_kw == -SITE.battery.kw
+
+
 async def test_a_load_of_many_times_the_share_is_doubted_once_and_briefly(rig):
     fall_back(rig, 40 * SITE.share_kw)
     assert await alarms(rig, 60) <= 5 and rig.battery_kw < -45

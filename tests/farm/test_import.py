@@ -3,6 +3,7 @@ import json
 from datetime import UTC, datetime, timedelta
 from zoneinfo import ZoneInfo
 
+import numpy as np
 import pytest
 from pytest import approx
 from typer.testing import CliRunner
@@ -12,6 +13,7 @@ from lowmere.control.tracking import Flows, IntervalMean
 from lowmere.errors import UserError
 from lowmere.farm import database
 from lowmere.farm.database import FarmDatabase, IntervalRecord, SentMessage
+from lowmere.grid.history import WEEK, MeterHistory
 from tests.farm.rig import farm_toml
 from tests.open_bugs import still_open
 
@@ -60,6 +62,23 @@ def test_units_and_steps(load, values, minutes, options, expected_kw):
     name = "use" if options else "demand_kw"
     load(rows(values, minutes), "--demand-column", name, *options, header=f"time,{name}")
     assert load.demand_kw() == approx(dict(enumerate(expected_kw)))
+
+
+@pytest.mark.parametrize(
+    ("minutes", "equal_rows", "is_stuck"),
+    [(60, 1, False), (60, 3, False), (30, 2, False), (60, 4, True), (15, 5, True)],
+)
+def test_imported_hours_are_not_taken_for_a_stuck_meter(load, minutes, equal_rows, is_stuck):
+    """Once a quarter-hour was measured, that would replace them all, and so cancel a rise in it."""
+    demand_kw = [14 + row * 7 % 11 for row in range((WEEK - 4) * 15 // minutes)]
+    demand_kw[4 : 4 + equal_rows] = [9] * equal_rows
+    load(rows(demand_kw, minutes))
+    history = MeterHistory(unknown_kw=50.0)
+    history.record(FIRST, *np.transpose(list(load.logbook.readings(FIRST, FIRST + WEEK).values())))
+    history.record(FIRST + WEEK - 4, np.array([60.0, 61, 60, 62]), np.zeros(4))
+    week = history.week_before(FIRST + WEEK)
+    assert (~week.is_sound).sum() == is_stuck * equal_rows * minutes // 15
+    assert week.demand_kw[:-1].max() < 25
 
 
 def test_another_countrys_file_stamped_at_the_end_and_newest_first(load):

@@ -4,6 +4,7 @@ Imported readings have a table of their own, so an import can't touch what was m
 """
 
 import contextlib
+import itertools
 import math
 import os
 import sqlite3
@@ -17,7 +18,8 @@ from lowmere.clock import INTERVAL_S
 from lowmere.control.tracking import Flows, IntervalMean
 from lowmere.errors import UserError
 from lowmere.files import write_atomically
-from lowmere.grid.site import DAY
+from lowmere.grid.history import EQUAL_KW, STUCK
+from lowmere.grid.site import DAY, INTERVALS_PER_HOUR
 
 FORMAT = 1
 ENOUGH_S = INTERVAL_S / 2  # of an interval, for its mean to count as a reading
@@ -162,7 +164,7 @@ class FarmDatabase:
     def readings(self, first: int, end: int) -> Readings:
         """Demand and solar kW from interval `first` until before `end`: as measured, or else imported."""
         with self._open() as database:
-            return _imported(database, first, end) | _measured(database, first, end)
+            return _hours_told_apart(_imported(database, first, end)) | _measured(database, first, end)
 
     def battery_kw(self, first: int, end: int) -> dict[int, float]:
         """The battery's measured mean kW from interval `first` until before `end`; none in shadow mode."""
@@ -249,6 +251,20 @@ def _measured(database: sqlite3.Connection, first: int, end: int) -> Readings:
 def _imported(database: sqlite3.Connection, first: int, end: int) -> Readings:
     rows = database.execute("SELECT * FROM imported WHERE interval >= ? AND interval < ?", [first, end])
     return {interval: (demand_kw, solar_kw) for interval, demand_kw, solar_kw in _numbers(rows)}
+
+
+def _hours_told_apart(imported: Readings) -> Readings:
+    """The readings, with those that hourly rows made equal a hair apart, or they would pass for stuck.
+
+    A meter is stuck once it repeats STUCK rows, so a run of that many hours is left as it is.
+    """
+    apart = dict(imported)
+    for demand_kw, group in itertools.groupby(sorted(imported), lambda interval: imported[interval][0]):
+        run = list(group)
+        hours, rest = divmod(len(run), INTERVALS_PER_HOUR)
+        if demand_kw > 0 and hours < STUCK and not rest:
+            apart |= {interval: (demand_kw + 2 * EQUAL_KW, imported[interval][1]) for interval in run[1::2]}
+    return apart
 
 
 def _numbers(rows: Iterable[Any]) -> list[Any]:

@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 from lowmere.control.battery_response import BatteryResponse
 from lowmere.control.gauge import Gauge
-from lowmere.control.meter_validator import HUGE_IMPORT, NEGATIVE, SiteRatings, explain
+from lowmere.control.meter_validator import HUGE_IMPORT, IMPOSSIBLE, NEGATIVE, SiteRatings, explain
 from lowmere.control.step import IDLE, NO_SIGNAL, Bounds, StepInputs, note_signal, turn
 from lowmere.control.tracking import IntervalMean, highest_load_kw, interval_means, new_states
 from lowmere.grid.arrays import Floats
@@ -128,7 +128,10 @@ class BatteryController:
                 self.response.resume((sample.battery_kw, sample.stored_kwh, lost_kwh))
             self.response.sampled(moment.uptime_s, sample, self.site)
             state["response_s"] = self.response.assumed_s
-            stored_kwh = self.gauge.stored_kwh(moment.uptime_s, sample, self.site, self.response.unshown_kwh)
+            # One impossible figure would count the battery empty, and an idle one's gauge never ends that.
+            is_possible = abs(sample.battery_kw) <= IMPOSSIBLE * self.site.battery.kw
+            gauged = sample if is_possible else sample._replace(battery_kw=float(state["setpoint_kw"]))
+            stored_kwh = self.gauge.stored_kwh(moment.uptime_s, gauged, self.site, self.response.unshown_kwh)
             sample = sample._replace(stored_kwh=stored_kwh)
         if troubles:
             state["setpoint_kw"] = 0.0
