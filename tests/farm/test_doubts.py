@@ -174,7 +174,10 @@ async def test_a_restart_behind_frozen_figures_does_not_spend_the_backup(tmp_pat
     assert 39.99 <= rig.stored_kwh < 45  # The seconds between the last sample and a stop are not counted.
 
 
-async def test_a_restart_in_a_stall_does_not_outlast_the_batterys_next_move(tmp_path, monkeypatch):
+@pytest.mark.parametrize(("gauge_kwh", "within_s"), [(49.99, 30), (50.0, 330)], ids=["reports", "is due"])
+async def test_a_restart_in_a_stall_does_not_outlast_the_gauges_next_report(
+    tmp_path, monkeypatch, gauge_kwh, within_s
+):
     async def ignore(battery_kw, hold_s):
         pass
 
@@ -188,8 +191,8 @@ async def test_a_restart_in_a_stall_does_not_outlast_the_batterys_next_move(tmp_
     await rig.program.loop.stop()
     await rig.boot()
     rig.command = obey
-    rig.spoil = lambda sample: sample._replace(battery_kw=sample.battery_kw + 0.01, stored_kwh=50.0)
-    await rig.run(30)
+    rig.spoil = lambda sample: sample._replace(battery_kw=sample.battery_kw + 0.01, stored_kwh=gauge_kwh)
+    await rig.run(within_s)
     assert rig.battery_kw < -20
 
 
@@ -245,6 +248,28 @@ async def test_crashes_behind_frozen_figures_far_above_the_backup_do_not_spend_i
     assert rig.stored_kwh >= 40
     rig.spoil = whole
     await rig.run(3000)
+    assert 40 <= rig.stored_kwh < 40.2
+
+
+@pytest.mark.parametrize("restart", [None, "stop", "crash"])
+@pytest.mark.parametrize("restart_s", [0, 60], ids=["frozen", "thawed"])
+async def test_a_power_figure_that_thaws_before_the_gauge_does_not_spend_the_backup(
+    tmp_path, monkeypatch, restart, restart_s
+):
+    rig = inverter_farm(tmp_path, monkeypatch, 50.0)
+    whole = rig.spoil
+    rig.spoil = lambda sample: whole(sample)._replace(battery_kw=0.0, stored_kwh=50.0)
+    await rig.boot()
+    await rig.run(2400)
+    rig.spoil = lambda sample: whole(sample)._replace(battery_kw=sample.battery_kw - 0.1, stored_kwh=50.0)
+    await rig.run(restart_s)
+    if restart == "stop":
+        await rig.program.loop.stop()
+    if restart:
+        await rig.boot()
+    await rig.run(300 - restart_s)
+    rig.spoil = whole
+    await rig.run(1800)
     assert 40 <= rig.stored_kwh < 40.2
 
 

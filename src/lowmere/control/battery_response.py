@@ -5,7 +5,7 @@ from collections import deque
 
 import numpy as np
 
-from lowmere.control.gauge import spent_kwh
+from lowmere.control.gauge import LONGEST_REPORT_S, spent_kwh
 from lowmere.control.meter_validator import LAG_S
 from lowmere.grid.samples import DeviceSample
 from lowmere.grid.site import MAX_RESPONSE_S, RESPONSE_STEP_S, Site
@@ -48,7 +48,8 @@ class BatteryResponse:
         self._withheld_kw = 0.0  # from the next command
         self._sent = 0.0, -math.inf  # the last command's kW, and when it runs out
         self._own_figures = math.nan, math.nan  # the battery's kW and kWh, in the last sample
-        self.unshown_kwh = 0.0  # that its commands may have taken out of it since those last changed
+        self._unshown_kwh = 0.0  # that its commands may have taken out of it since those last changed
+        self._unreported: list[tuple[float, float]] = []  # earlier counts: when the gauge is due, and kWh
         self._stalled_s = 0.0  # for which, meanwhile, it was told to discharge and seemed idle
         self._probes_s: tuple[float, float] | None = None  # when the first and the latest began
         self.trouble = ""  # how it ignores its setpoints, if it does
@@ -64,14 +65,19 @@ class BatteryResponse:
         return self._measured_s or MAX_RESPONSE_S
 
     @property
+    def unshown_kwh(self) -> float:
+        """The discharge that was commanded, and that neither the battery's power nor its gauge has shown."""
+        return self._unshown_kwh + sum(kwh for _, kwh in self._unreported)
+
+    @property
     def unshown(self) -> Unshown | None:
         """What a restart must take up with `resume`, if anything."""
         return (*self._own_figures, self.unshown_kwh) if self.unshown_kwh else None
 
     def resume(self, unshown: Unshown | None) -> None:
-        """Take up the count from before a restart. It ends once the battery's figures are others."""
+        """Take up the count from before a restart. It ends as it would have with no restart."""
         if unshown:
-            self._own_figures, self.unshown_kwh = unshown[:2], unshown[2]
+            self._own_figures, self._unshown_kwh = unshown[:2], unshown[2]
 
     def allowed_kw(self, now_s: float, wanted_kw: float, sample: DeviceSample, site: Site) -> float:
         """The next setpoint: 0 or a probe, if nothing shows it running that way. The charge is as counted."""
@@ -116,10 +122,10 @@ class BatteryResponse:
         self._count_unshown_kwh(now_s, sample, site)
         self._last = now_s, sample.battery_kw
         self._judge(now_s, sample, site)
-        is_much = self.unshown_kwh > NEAR_AN_END * site.battery.kwh + spent_kwh(site, PROBE_RESERVE_S)
-        if is_much and _is_in_reserve(sample.stored_kwh - self.unshown_kwh, site):
+        is_much = self._unshown_kwh > NEAR_AN_END * site.battery.kwh + spent_kwh(site, PROBE_RESERVE_S)
+        if is_much and _is_in_reserve(sample.stored_kwh - self._unshown_kwh, site):
             self.trouble = (
-                f"the battery's figures have not shown {self.unshown_kwh:.1f} kWh of discharge: it has "
+                f"the battery's figures have not shown {self._unshown_kwh:.1f} kWh of discharge: it has "
                 "stalled or they are frozen, so it is taken to be near its backup until they change"
             )
 
@@ -137,10 +143,17 @@ class BatteryResponse:
                 self._unshown_s[way] += self._commanded_s(now_s)
 
     def _count_unshown_kwh(self, now_s: float, sample: DeviceSample, site: Site) -> None:
-        """The inverter's figures can freeze alone. The meter then shows its discharge only as less load."""
+        """The inverter's figures can freeze alone. The meter then shows its discharge only as less load.
+
+        A new figure for its power says nothing of what has gone, so the count awaits the gauge's next report.
+        """
         was, self._own_figures = self._own_figures, (sample.battery_kw, sample.stored_kwh)
+        if self._own_figures != was and self._unshown_kwh:
+            self._unreported.append((now_s + LONGEST_REPORT_S + LAG_S, self._unshown_kwh))
+        has_reported = sample.stored_kwh != was[1]
+        self._unreported = [] if has_reported else [each for each in self._unreported if each[0] > now_s]
         if self._own_figures != was:
-            self.unshown_kwh, self._stalled_s, self._probes_s = 0.0, 0.0, None
+            self._unshown_kwh, self._stalled_s, self._probes_s = 0.0, 0.0, None
             return
         if self._sent[0] > 0:  # The count falls, and what follows is a new attempt.
             self._stalled_s, self._probes_s = 0.0, None
@@ -148,7 +161,7 @@ class BatteryResponse:
             self._stalled_s += self._commanded_s(now_s)
         efficiency = site.battery.efficiency
         kwh = (sample.battery_kw - self._sent[0]) * self._commanded_s(now_s) / 3600
-        self.unshown_kwh = max(self.unshown_kwh + (kwh / efficiency if kwh > 0 else kwh * efficiency), 0.0)
+        self._unshown_kwh = max(self._unshown_kwh + (kwh / efficiency if kwh > 0 else kwh * efficiency), 0.0)
 
     def _commanded_s(self, now_s: float) -> float:
         """For how much of the time since the last sample a command was in force."""
