@@ -98,13 +98,15 @@ class BufferedWriter:
             return self._database.path.stat().st_mtime_ns
         return 0
 
-    async def history(self, now: int) -> tuple[int, Floats, Floats, dict[int, float]]:
-        """The first interval; demand and solar from then until `now`; and the battery's recent kW.
+    async def history(self, now: int) -> tuple[int, Floats, Floats, dict[int, float], bytes]:
+        """The first interval; demand and solar until `now`; the battery's recent kW; and the imports' mark.
 
         Raises OSError.
         """
         first = now - KEPT + 1
         async with self._lock:
+            # First, so that an import in between is not taken for one that these readings hold.
+            imports = await asyncio.to_thread(self._database.mark_of_imports)
             readings = await asyncio.to_thread(self._database.readings, first, now)
             battery_kw = await asyncio.to_thread(self._database.battery_kw, now - KEPT_BATTERY + 1, now)
             means = [entry.means for entry in self._entries.values()]
@@ -117,6 +119,7 @@ class BufferedWriter:
             kw[:, 0],
             kw[:, 1],
             {each: kw for each, kw in battery_kw.items() if each not in unwritten},
+            imports,
         )
 
     def recording(self, dial: Connector) -> Connector:

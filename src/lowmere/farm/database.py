@@ -166,6 +166,12 @@ class FarmDatabase:
         with self._open() as database:
             return _hours_told_apart(_imported(database, first, end)) | _measured(database, first, end)
 
+    def mark_of_imports(self) -> bytes:
+        """Bytes that change when the imported readings do."""
+        sums = "count(*), total(interval * demand_kw), total(interval * solar_kw)"
+        with self._open() as database:
+            return repr(database.execute(f"SELECT {sums} FROM imported").fetchone()).encode()
+
     def battery_kw(self, first: int, end: int) -> dict[int, float]:
         """The battery's measured mean kW from interval `first` until before `end`; none in shadow mode."""
         with self._open() as database:

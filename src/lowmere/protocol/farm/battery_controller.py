@@ -64,9 +64,15 @@ class BatteryController:
         return self._trust.site
 
     def recall(
-        self, first_interval: int, demand_kw: Floats, solar_kw: Floats, battery_kw: dict[int, float]
+        self,
+        first_interval: int,
+        demand_kw: Floats,
+        solar_kw: Floats,
+        battery_kw: dict[int, float],
+        imports: bytes,
     ) -> None:
         """Add stored means of earlier intervals to the history, and plan again at the next sample."""
+        self._trust.imports = imports
         self.history.record(first_interval, demand_kw, solar_kw)
         for interval, kw in battery_kw.items():
             self.history.record_battery(interval, kw)

@@ -121,6 +121,7 @@ class FarmRound:
         bids = {round: each for round, each in trust.saved.bids.items() if round == trust.heard_round}
         bids |= {check.round: self._bids} if self._bids else {}
         saved = replace(trust.saved, check_answer=drawn, drawn_as=trust.site, bids=bids, check_refusal="")
+        saved = replace(saved, refitted_round=trust.refitted_round, drawn_imports=trust.imports)
         return Reaction(saved, self._draw)
 
     def forget_open_round(self) -> None:

@@ -64,6 +64,7 @@ class Saved(Struct, frozen=True):
     invitation_key: bytes = b""  # of the join that this is from, since a data folder is carried to the next
     check_refusal: str = ""  # why it refused the last check, if it did
     roster_share_kw: float = 0.0  # of the last listing
+    drawn_imports: bytes = b""  # `Trust.imports` at the last draw
 
 
 class Reaction(NamedTuple):

@@ -76,6 +76,7 @@ class Trust:
         self.being_saved: Outcome | None = None  # verified, and adopted once `on_saved` is called
         self.heard_uptime_s: float | None = None  # when it adopted `outcome`; None if before this boot
         self._share_known_uptime_s = -math.inf  # of the last listing or outcome since this boot
+        self.imports = b""  # stands for the imported readings in its history; empty until that has been read
         self.discarded = ""  # a saved outcome that it has given up, and why, until that is logged
         self.verify_saved_outcome()
 
@@ -100,9 +101,15 @@ class Trust:
         return self.outcome.policy if self.outcome else STARTING_POLICY
 
     @property
+    def refitted_round(self) -> int:
+        """The last round that may have been checked for another battery, connection or imported history."""
+        is_as_drawn = self.imports == self.saved.drawn_imports
+        return max(self.saved.refitted_round, 0 if is_as_drawn else self.saved.check_answer[0])
+
+    @property
     def limit(self) -> SafetyLimits | None:
-        """The saved outcome's limits. They are per kWh, so None if they were checked for another battery."""
-        is_ours = self.outcome and self.outcome.round > self.saved.refitted_round
+        """The saved outcome's limits. They are per kWh and above the baseline, so None after a refit."""
+        is_ours = self.outcome and self.outcome.round > self.refitted_round
         return self.outcome.limit if self.outcome and is_ours else None
 
     @property
