@@ -13,13 +13,8 @@ It is taken off the last hour's draw, which is compared with the feeder's meters
 **Cost.** That charging stays in the farm's history for a week after it goes live, and takes room from others' batteries meanwhile. It also shapes the make-believe plan and saving.
 Until it has been measured, or imported with the meter's history, it is a new load like any other. The discharge is not stored, so for an hour after a restart the last hour's draw lacks it, which errs high.
 
-## Still open
+## What that left
 
 The case that showed it was run again. The logbook now has 121 kW of demand, where it had 22. But its farms' imported history lacks the programme, and the feeder still drew
 803 to 875 kW in four rounds of one quarter-hour. In a second run it drew up to 866 kW in the five minutes after that quarter-hour's end, of which the farms had measured under half. Neither run went on for longer.
-So the fix keeps a programme in the history, but does not foresee one.
-
-Reserving a shadow battery's full power at all hours would cover it, but would take that room at every farm that joins. Doing so only once it has been seen to charge would still
-close a feeder for a few batteries that store their own solar. Neither was built or measured.
-
-`test_a_battery_that_charges_by_itself_is_expected_to_go_on` in `tests/farm/test_records.py` is expected to fail.
+So the fix keeps a programme in the history, but does not foresee one. [A second fix](a-programme-that-no-history-shows.md) does.

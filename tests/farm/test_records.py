@@ -11,9 +11,11 @@ from pytest import approx
 from lowmere.devices.batteries import _Guarded
 from lowmere.farm.summary import summarise_farm
 from lowmere.grid.history import MeterHistory
-from tests.farm.rig import NOW, USUAL_KW, Rig
+from lowmere.limits.scales import CLOSED
+from lowmere.protocol.farm.local import check_vector
+from tests.farm.rig import NOW, SITE, USUAL_KW, Rig
 from tests.farm.test_loop import troubles
-from tests.open_bugs import still_open
+from tests.one_farm import flat_policy, read_sum
 
 
 async def booted(folder, shadow: bool = False) -> Rig:
@@ -51,13 +53,17 @@ async def test_what_a_battery_charges_by_itself_in_shadow_mode_is_demand(tmp_pat
     assert rig.program.loop.battery.history.at(NOW)[0] == approx(demand_kw, abs=0.5)
 
 
-@still_open("a battery in shadow mode charges by a programme that the history doesn't show")
-async def test_a_battery_that_charges_by_itself_is_expected_to_go_on(tmp_path):
-    rig = await booted(tmp_path, shadow=True)
+@pytest.mark.parametrize(("shadow", "added_kw"), [(False, 0), (True, SITE.battery.kw)])
+async def test_a_battery_in_shadow_mode_is_in_the_sum_at_its_full_power(tmp_path, shadow, added_kw):
+    """Its history shows no programme, and it has yet to move."""
+    rig = await booted(tmp_path, shadow)
     rig.publish()
-    rig.battery_kw = 45
-    await rig.run(300)
-    assert rig.program.loop.battery.history.week_before(NOW).demand_kw[:, 0].max() > USUAL_KW + 40
+    client, candidates = rig.program.round_client, [flat_policy(0.0), flat_policy(CLOSED)]
+    values = check_vector(client.machine.battery, candidates, client.machine.limits.outlook)
+    summed = read_sum(values, candidates)
+    for kw in summed.draw_kw[0], summed.days_kw, summed.highest_kw:
+        assert kw == approx(USUAL_KW + added_kw, abs=0.1)
+    assert summed.draw_kw[-1] == approx(USUAL_KW, abs=0.1)
 
 
 @pytest.mark.parametrize(

@@ -182,6 +182,7 @@ def worst_case_draw(
     cap_kw: float,
     bids: Bids | None = None,
     earlier: Week | None = None,
+    shadow_kw: float = 0.0,
 ) -> dict[str, Floats]:
     """One farm's value for every section of `check_layout` but the last hour. `claim_kwh` is by interval.
 
@@ -193,10 +194,15 @@ def worst_case_draw(
     refuse rounds.
     `earlier` is the week before `now - design_shift`. Its oldest readings count in the highest demand and in
     the oldest day's event, which can bring a weekly peak late from there.
+    `shadow_kw` is the power of a battery that nothing commands. No limit holds its own programme, so it
+    charges in full in every open slot, and on top of the highest demand. In a closed slot it could
+    refuse rounds.
     """
     slots, kw = slots_from(now), float(site.battery.kw)
     firm = unpack(b"".join(each.firm for each in candidates)).reshape(-1, DAY)[:, slots]
     open_kw = (baseline_kw(site, week) + firm * bounded_claim_kwh(site, claim_kwh)).clip(0)
+    if shadow_kw:
+        kw, open_kw = shadow_kw, np.full_like(open_kw, np.inf)
     firm_kw = np.where(firm > CLOSED, open_kw, -np.inf)
 
     demand_kw = demand_after_jumps(week.demand_kw, cap_kw)
@@ -243,7 +249,7 @@ def worst_case_draw(
     def by_slot(kw: Floats) -> Floats:
         return np.roll(kw, now % DAY, axis=-1)
 
-    highest_kw = by_slot(highest_kw).reshape(-1, 2).max(1)
+    highest_kw = by_slot(highest_kw).reshape(-1, 2).max(1) + shadow_kw
     mean_kw = by_slot(demand_kw.mean(0)).reshape(-1, 2).mean(1)
     return {
         "draw_kw": by_slot(days_kw.mean(1)),

@@ -63,6 +63,17 @@ class BatteryController:
         """The site as it is trained, checked and steered by."""
         return self._trust.site
 
+    @property
+    def shadow_kw(self) -> float:
+        """The most that its battery can charge by itself, in shadow mode; 0 if it is commanded.
+
+        Lowering the listed power, or the installed one, doesn't slow a battery that is told nothing.
+        """
+        if not self.control_state["is_shadow"]:
+            return 0.0
+        batteries = self._trust.listed.battery, self._trust.installed.battery
+        return float(max(each.kw if each.kwh else 0.0 for each in batteries))
+
     def recall(
         self,
         first_interval: int,

@@ -61,6 +61,10 @@ class LocalFarm(Protocol):
     def site(self) -> Site:
         """Its battery, share and connection."""
 
+    @property
+    def shadow_kw(self) -> float:
+        """The most that its battery can charge by itself, in shadow mode; 0 if it is commanded."""
+
 
 def envelope_of(
     farm: LocalFarm, week: Week, now: int, policy: Policy, limit: SafetyLimits | None, fallback: bool
@@ -134,8 +138,9 @@ def check_vector(
     claim_kwh = farm.model.claim(unpack(first.parameters), farm.site, week)
     allowances = [candidate.allowances for candidate in candidates]
     earlier = farm.history.week_before(outlook.now - design_shift(allowances))
+    cap_kw = outlook.nominal_cap_kw
     sections = worst_case_draw(
-        farm.site, week, outlook.now, claim_kwh, allowances, outlook.nominal_cap_kw, bids, earlier
+        farm.site, week, outlook.now, claim_kwh, allowances, cap_kw, bids, earlier, farm.shadow_kw
     )
     last_hour_kw = _last_hour_kw(farm, week, outlook.now) if first.allowances.headroom else np.empty(0)
     return sum_layout(candidates).pack(last_hour_kw=last_hour_kw * (attempt == 1), **sections)
@@ -251,6 +256,7 @@ class StandaloneFarm:
     site: Site
     history: MeterHistory
     model: Model
+    shadow_kw: float = 0.0
 
     @classmethod
     def of(cls, site: Site) -> "StandaloneFarm":
