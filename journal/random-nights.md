@@ -29,6 +29,10 @@ Only their connections bound them, and one such farm [must not be taken to fill 
 | `largest-batteries-never-heard` in `tests/hard_fleets`: 2 farms of 24, whose connections are 64% of the cap, and a mean load of 31% | charges, with no breach | no charging in three days |
 
 It holds the cap by closing slots on feeders that have room, and fails that test, so it was not kept. Four tests of farms that join late also lost charging in the round in which they joined.
+
+A second attempt counted those connections as the one-off, added in quadrature, so that many farms would cost less. The test's night then drew 64%, with no charging, and the quiet nights 89%, 78% and 63%.
+But with those farms listed at 145 kW, the test's night drew 105%: a routine that farms share adds in full. `largest-batteries-never-heard` still never charged. It was not kept either.
+
 An operator who knows such farms' load can list them as [not installed](../docs/rolling-out.md), and state it.
 
 **Test.** `test_a_routine_of_many_times_the_others_peaks…` in `tests/limits/test_never_reported.py`, expected to fail: 109% of the cap.

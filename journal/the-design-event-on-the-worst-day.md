@@ -18,7 +18,7 @@ That replaces three estimates: the nine shifts under the first candidate, the wo
 The test's night now draws 97%. Of 300 new random nights on 60 farms, with routines mostly at farms with batteries, 38 breached before, by up to 18%. After the fix seven did. Three of those were [another bug](a-rise-that-was-taken-for-spikes.md), which is fixed.
 In the other four, tonight's own chance took the load above the past day's in the event: three by up to 1.1% of the cap, and one by 12%, where 19 farms' large loads varied by 30%. The first of the three had been closed before.
 A week holds one sample of a weekly peak, and the spread is that of the slot's own days, so [that stays statistical](../docs/cap-check.md#what-it-does-not-promise). Mean charging on the 300 nights went from 21.7% of the cap to 21.2%.
-It is an [open bug](../docs/known-issues.md#the-cap): `test_a_weekly_peak_that_chance_makes_higher…` in `tests/limits/test_unseen_loads.py` is expected to fail, at 105% of the cap.
+It is an [open bug](../docs/known-issues.md#the-cap): `test_a_weekly_peak_that_chance_makes_higher…` in `tests/limits/test_unseen_loads.py` is expected to fail, at 105% of the cap. [Wider spreads were tried](one-sample-of-a-weekly-peak.md).
 
 **Tests.** `test_the_design_event_on_a_weekly_peak_at_farms_whose_batteries_give_way` and the two after it, in `tests/limits/test_unseen_loads.py`.
 
