@@ -6,15 +6,16 @@ import time
 import pytest
 from msgspec.structs import replace
 
-from lowmere.admin.monitoring.health import excuse_those_without_farms
+from lowmere.admin.monitoring.health import clock_problem, excuse_those_without_farms
 from lowmere.coordinator.clock_guard import ClockGuard, JumpDetector
 from lowmere.coordinator.owner import Owner, read_clocks
-from lowmere.coordinator.status_records.progress import ProgressRecorder
+from lowmere.coordinator.status_records.progress import FeederProgress, ProgressRecorder
 from lowmere.protocol.codec import encode
 from lowmere.secagg.keepers import MIN_SUM
+from lowmere.store import layout
+from lowmere.store.recovery_marker import RecoveryMarker
 from tests.coordinator import test_monitor
 from tests.coordinator.test_monitor import FARMS, QUICK, ROSTER, WORKER_IDS
-from tests.coordinator.test_worker import OWNER_KEY
 from tests.open_bugs import still_open
 
 scene, roster = test_monitor.scene, test_monitor.roster
@@ -33,12 +34,17 @@ async def held(scene, monkeypatch):
     monkeypatch.setattr("lowmere.coordinator.owner.CLOCK_LOOK_S", 0.001)
     scene.tasks[-1].cancel()
     scene.clock.set(QUICK.start_of(10))
-    fence = scene.store.put(OWNER_KEY, encode(WORKER_IDS[0]))
-    guard = ClockGuard(JumpDetector(read_clocks(scene.clock)))
-    scene.owner = Owner(ROSTER.feeder_id, fence, scene.store, scene.own, scene.clock, None, guard=guard)
-    scene.tasks.append(asyncio.create_task(scene.owner.run()))
-    await scene.owner.loaded.wait()
+    scene.owner = await guarded_owner(scene, ROSTER.feeder_id)
     return scene
+
+
+async def guarded_owner(scene, feeder_id):
+    fence = scene.store.put(layout.FeederKeys(feeder_id).owner, encode(WORKER_IDS[0]))
+    guard = ClockGuard(JumpDetector(read_clocks(scene.clock)))
+    owner = Owner(feeder_id, fence, scene.store, scene.own, scene.clock, None, guard=guard)
+    scene.tasks.append(asyncio.create_task(owner.run()))
+    await owner.loaded.wait()
+    return owner
 
 
 async def told(held):
@@ -73,6 +79,17 @@ async def test_a_feeder_whose_farms_have_gone_silent_is_not_excused(held):
     feeder = replace(held.others[0], feeder_id="south", clock_problem="rounds are held")
     assert not excuse_those_without_farms([feeder, *held.others], {"south"})[0].is_running
     assert excuse_those_without_farms([replace(feeder, farms=0), *held.others], {"south"})[0].is_running
+
+
+async def test_a_feeder_that_is_added_long_after_a_restore_is_not_held(held):
+    held.store.put(layout.GAP, encode(gap := RecoveryMarker(first_round=3)))
+    held.store.put(layout.FeederKeys("south").roster, encode(replace(ROSTER, feeder_id="south", sites=())))
+    old, new = await guarded_owner(held, ROSTER.feeder_id), await guarded_owner(held, "south")
+    assert (old.machine.round, bool(old.clock_doubt)) == (2, True)
+    assert (new.machine.round, new.clock_doubt) == (10, "")
+    now_s, nothing = QUICK.start_of(10), FeederProgress(None, 0, 0, {})
+    assert clock_problem(QUICK, now_s, 1, 0, gap, nothing)
+    assert not clock_problem(QUICK, now_s, 0, 0, gap, nothing)
 
 
 @still_open("a feeder with no farm running has a meter, or no feeder has farms")

@@ -112,6 +112,7 @@ class Owner:
         self._compare_clocks, self._jump_s = compare_clocks, 0.0
         self._guard = guard
         self._is_restoring = False  # as of loading: a restore fences every owner when it begins and ends
+        self._first_round_ever = 0  # the earliest that it may open, if the store held none of its rounds
 
     async def run(self) -> None:
         """Load the feeder from the store, and run it until another owner takes over or we are cancelled."""
@@ -121,6 +122,7 @@ class Owner:
             await self._log.ensure_digest(head)
             stored = await self._read_feeder(self._clock.now_s())
             self._is_restoring = stored.gap.is_restoring
+            self._first_round_ever = 0 if head or entries else stored.gap.first_round
             config, history = self._config_of(stored), (head, entries, stored.gap.first_round, stored.gap.end)
             machine = RoundMachine(self._now(), config, self._own, *history, self.feedback.metering)
             await self._read_overrides(machine)
@@ -416,8 +418,11 @@ class Owner:
     def _doubt(self, machine: RoundMachine, now: ClockReading) -> str:
         if not self._guard:
             return ""
-        last_round = 0 if self._is_restoring else machine.round  # A restore holds every round there can be.
-        return self._guard.doubt(now, machine.config.settings, last_round, self._roster(machine))
+        settings, last = machine.config.settings, machine.round
+        # A feeder's first round leaves out none, even long after a restore.
+        is_first = last < self._first_round_ever and not is_in_the_future(last, settings, now.feeder_s)
+        last = 0 if self._is_restoring or is_first else last  # A restore holds every round there can be.
+        return self._guard.doubt(now, settings, last, self._roster(machine))
 
     def _roster(self, machine: RoundMachine) -> Collection[str]:
         register = self.roster_sync.register

@@ -255,7 +255,8 @@ async def refuse_to_lose_a_version(call: RequestContext, last: ReplicaList, list
             if await loses_its_version(call.client, keys, cluster_key, last, listed):
                 raise Conflict(
                     f"no other replica is known to have signed the version that feeder {feeder_id}'s farms "
-                    "hold, so they could give it up; try again after the next round"
+                    "hold, so they could give it up; try again after the next round. If that feeder's rounds "
+                    "wait for farms that won't come, `lowmere confirm-clock` starts them"
                 )
 
 

@@ -176,7 +176,8 @@ def clock_problem(
         return f"a restore or recovery holds rounds until {distance} in the future. {advice}see the runbook."
     if doubt := progress.clock_doubt:
         return f"rounds are held: {doubt}. {advice}wait for more farms, or run `lowmere confirm-clock`."
-    if would_skip_rounds(last := max(opened, progress.waiting_round, gap.first_round - 1), settings, now_s):
+    last = max(opened, progress.waiting_round, gap.first_round - 1 if opened else 0)
+    if would_skip_rounds(last, settings, now_s):
         distance = duration_in_words(now_s - settings.start_of(last))
         return f"no round has opened for {distance}. Check the replicas' clocks and logs."
     return ""
