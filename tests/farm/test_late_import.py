@@ -22,13 +22,19 @@ async def rig(tmp_path):
     return made
 
 
-def draw(rig: Rig, round: int, attempt: int = 1) -> None:
+def answer(rig: Rig, round: int, attempt: int = 1):
     rig.open(round)
     client = rig.program.round_client
     about = outlook_digest(client.machine.limits.outlook)
-    assert client.hear(
+    return client.hear(
         Check(round, attempt, round - 1, (STARTING_POLICY,), KEEPERS, 200.0, about, SUM_FORMAT)
     )
+
+
+def draw(rig: Rig, round: int, attempt: int = 1):
+    given = answer(rig, round, attempt)
+    assert given
+    return given
 
 
 async def charges(rig: Rig) -> bool:
@@ -77,3 +83,14 @@ async def test_nor_does_a_farm_that_is_asked_for_no_draw_wait_for_ever(rig):
     rig.logbook.add_history(WEEK, False)
     rig.publish(2)
     assert await charges(rig)
+
+
+@pytest.mark.parametrize("has_imported", [False, True])
+async def test_a_restart_in_a_check_brings_the_same_draw_or_none(rig, has_imported):
+    await rig.boot()  # So it holds no reading that a restart would lose.
+    first = draw(rig, 2)
+    if has_imported:
+        rig.logbook.add_history(WEEK, False)
+    await rig.boot()
+    assert answer(rig, 2) == (None if has_imported else first)
+    assert answer(rig, 2, attempt=2)

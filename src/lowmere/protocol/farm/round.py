@@ -115,13 +115,16 @@ class FarmRound:
             self._draw, self._drawn = self._masked_draw(check, outlook), drawn
         if drawn != self._drawn:  # The draw would fail that check's proof, and get this farm named.
             return Reaction()
-        if trust.saved.check_answer == drawn:
-            return Reaction(reply=self._draw)
+        digest = hashlib.sha256(encode(self._draw)).digest()
+        if trust.saved.check_answer == drawn:  # After a restart, its figures or readings may be others.
+            return Reaction(reply=self._draw if digest == trust.saved.drawn_sha256 else None)
         # Saved first, so that a reboot neither renews the round's budget nor changes the bids.
         bids = {round: each for round, each in trust.saved.bids.items() if round == trust.heard_round}
         bids |= {check.round: self._bids} if self._bids else {}
         saved = replace(trust.saved, check_answer=drawn, drawn_as=trust.site, bids=bids, check_refusal="")
-        saved = replace(saved, refitted_round=trust.refitted_round, drawn_imports=trust.imports)
+        saved = replace(
+            saved, refitted_round=trust.refitted_round, drawn_imports=trust.imports, drawn_sha256=digest
+        )
         return Reaction(saved, self._draw)
 
     def forget_open_round(self) -> None:

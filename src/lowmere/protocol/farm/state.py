@@ -65,6 +65,7 @@ class Saved(Struct, frozen=True):
     check_refusal: str = ""  # why it refused the last check, if it did
     roster_share_kw: float = 0.0  # of the last listing
     drawn_imports: bytes = b""  # `Trust.imports` at the last draw
+    drawn_sha256: bytes = b""  # of that draw
 
 
 class Reaction(NamedTuple):
