@@ -8,7 +8,8 @@
 
 **Cost.** A battery that had stalled, and whose gauge is slow or coarse, waits that long for its full power. In 50 random runs of sound batteries, the mean charge left unused was 0.11 kWh, against 0.12 before.
 
-**Test.** `test_a_power_figure_that_thaws_before_the_gauge…` in `tests/farm/test_doubts.py`.
+**Test.** `test_a_power_figure_that_thaws_before_the_gauge…` in `tests/farm/test_doubts.py`. In a rerun of the case on real processes, 41.2 kWh were left, and 40.3 with a restart.
+[Probing](a-battery-that-stalled.md) had by then made the count smaller, too.
 
 **A test that changed.** `test_a_restart_in_a_stall_does_not_outlast…` asked for full power within 30 s of a new power figure, with the gauge unchanged. Those are this bug's samples exactly.
 It now asks for that within 30 s if the gauge reports, and within 330 s if it does not.

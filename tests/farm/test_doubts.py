@@ -3,15 +3,19 @@
 import asyncio
 import math
 from collections import deque
+from pathlib import Path
 
 import numpy as np
 import pytest
 from msgspec.structs import replace
 from pytest import approx
 
+from lowmere.control.battery_response import BatteryResponse
+from lowmere.control.gauge import Gauge
 from lowmere.farm.app import FarmApp
 from lowmere.farm.gauge_file import GaugeFile
 from lowmere.farm.state_file import StateFile
+from lowmere.grid.samples import DeviceSample
 from lowmere.protocol.messages import SUM_FORMAT, Check, FallBack, MaskedShare, SiteConfig
 from lowmere.protocol.policy import STARTING_POLICY
 from lowmere.protocol.summing import outlook_digest
@@ -438,6 +442,33 @@ async def test_a_gauge_that_seldom_reports_does_not_let_the_backup_be_spent(tmp_
     )
     await rig.boot()
     await rig.run(1800)  # With no outcome it is in fallback, and discharges towards its share.
+    assert 10 <= rig.stored_kwh < 10.2
+
+
+@pytest.mark.parametrize("flicker_kw", [0.0, 0.1])
+def test_a_standby_draw_counts_neither_as_charge_nor_as_discharge(flicker_kw):
+    site, gauge, response = replace(SITE, backup_kwh=40.0), Gauge(), BatteryResponse()
+
+    def stored_kwh(now_s: float, setpoint_kw: float, battery_kw: float) -> float:
+        sample = DeviceSample(USUAL_KW + math.sin(now_s), 0.0, battery_kw, 45.0)
+        response.sampled(now_s, sample, site)
+        response.commanded(now_s, setpoint_kw, 15)
+        return gauge.stored_kwh(now_s, sample, site, response.unshown_kwh)
+
+    assert {stored_kwh(now_s, 0, 2 + flicker_kw * (now_s % 2)) for now_s in range(0, 3600, 3)} == {45}
+    *_, left_kwh = (stored_kwh(now_s, -38, -38) for now_s in range(3600, 3780, 3))
+    assert left_kwh == approx(43)
+
+
+async def test_a_restart_with_an_emptied_disk_does_not_spend_the_backup(tmp_path, monkeypatch):
+    rig = near_backup(tmp_path, monkeypatch, 12.0, every_s=290)
+    rig.load_kw = 80.0
+    await rig.boot()
+    await rig.run(150)
+    Path(rig.config.data_dir).rename(tmp_path / "lost")
+    Path(rig.config.data_dir).mkdir()
+    await rig.boot()
+    await rig.run(1800)
     assert 10 <= rig.stored_kwh < 10.2
 
 

@@ -160,7 +160,8 @@ class BatteryResponse:
         elif self._sent[0] + _tolerance_kw(site) < sample.battery_kw > -_tolerance_kw(site):
             self._stalled_s += self._commanded_s(now_s)
         efficiency = site.battery.efficiency
-        kwh = (sample.battery_kw - self._sent[0]) * self._commanded_s(now_s) / 3600
+        shown_kw = 0.0 if 0 < sample.battery_kw <= _tolerance_kw(site) else sample.battery_kw  # on standby
+        kwh = (shown_kw - self._sent[0]) * self._commanded_s(now_s) / 3600
         self._unshown_kwh = max(self._unshown_kwh + (kwh / efficiency if kwh > 0 else kwh * efficiency), 0.0)
 
     def _commanded_s(self, now_s: float) -> float:

@@ -56,6 +56,7 @@ class Gauge:
             # A battery that gets no command stops, so a longer gap adds nothing.
             kwh = min(then_kw, sample.battery_kw) * min(now_s - then_s, LONGEST_GAP_S) / 3600
             self._gained_kwh += kwh * efficiency if kwh > 0 else kwh / efficiency
+            self._gained_kwh = min(self._gained_kwh, 0.0)  # What it draws on standby is never stored.
         else:
             if not math.isnan(self._figure_kwh):
                 self._uncounted_until_s = -math.inf

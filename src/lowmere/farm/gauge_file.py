@@ -11,6 +11,7 @@ from msgspec import Struct
 
 from lowmere.control.battery_response import Unshown
 from lowmere.control.gauge import Count, Gauge
+from lowmere.farm.database import FarmDatabase
 from lowmere.files import write_atomically
 from lowmere.protocol.codec import Malformed, decode_json, encode_json
 
@@ -35,8 +36,8 @@ class GaugeFile:
         """The count, or None if it was lost, and the floor. At the first start, nothing has been given."""
         try:
             kept = decode_json(self._path.read_bytes(), _Kept)
-        except FileNotFoundError:
-            return (0.0, 0.0), 0.0
+        except FileNotFoundError:  # With no logbook either, the disk may have been emptied in mid-discharge.
+            return (0.0, 0.0) if FarmDatabase(self._path.parent).path.exists() else None, 0.0
         except (OSError, Malformed):
             return None, 0.0
         # A disk that has become read-only may have missed a lower floor.
