@@ -22,3 +22,9 @@ Random runs of 80 minutes on the same rig had up to 15 restarts, late batteries,
 | sound: writes of the file | 1,614 | 1,657 |
 
 On real processes, a farm that was killed behind frozen figures had 40.77 kWh left eight minutes later.
+
+## Still open
+
+A disk that has failed, or is [emptied or old](an-emptied-disk-in-mid-discharge.md), holds no such figure, and the samples are those of a battery that has given nothing.
+Keeping back five minutes of discharge until the figures move was tried for a failed disk. It left 1.1 and 1.5 kWh of 2 unused in sound batteries, which then had no command to move them, and it covers no longer freeze.
+`test_a_restart_without_its_count…` is expected to fail.

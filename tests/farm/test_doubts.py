@@ -255,6 +255,22 @@ async def test_crashes_behind_frozen_figures_far_above_the_backup_do_not_spend_i
     assert 40 <= rig.stored_kwh < 40.2
 
 
+@still_open("only the disk knew what it had given")
+async def test_a_restart_without_its_count_behind_frozen_figures_does_not_spend_the_backup(
+    tmp_path, monkeypatch
+):
+    rig = inverter_farm(tmp_path, monkeypatch, 50.0)
+    whole = rig.spoil
+    rig.spoil = lambda sample: whole(sample)._replace(battery_kw=0.0, stored_kwh=50.0)
+    await rig.boot()
+    await rig.run(900)
+    await rig.program.loop.stop()
+    Path(rig.config.data_dir, "gauge.json").write_bytes(b"")
+    await rig.boot()
+    await rig.run(1800)
+    assert rig.stored_kwh >= 40
+
+
 @pytest.mark.parametrize("restart", [None, "stop", "crash"])
 @pytest.mark.parametrize("restart_s", [0, 60], ids=["frozen", "thawed"])
 async def test_a_power_figure_that_thaws_before_the_gauge_does_not_spend_the_backup(
