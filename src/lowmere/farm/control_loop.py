@@ -54,6 +54,8 @@ class ControlLoop:
         state, withheld = self.battery.control_state, self._withheld_file.load()
         state["withheld_s"], state["withheld_to_kw"] = withheld.at_s, withheld.left_kw
         state["firm_part"] = withheld.firm_part
+        if withheld.at_s and not withheld.left_kw:  # as after a crash under a signal
+            self.battery.slow_start.forget_level()
 
         if self.battery.site.backup_kwh:  # Before any wait, or a stop would save a count of nothing.
             count, floor_kwh = self._gauge_file.load()
@@ -194,4 +196,9 @@ class ControlLoop:
             except Exception as error:
                 return {"battery": f"it took no command: {str(error) or repr(error)}"}
             self.battery.response.commanded(now_s, command.setpoint_kw, hold_s)
+            level = self.battery.signal_level(self._round_client.moment())
+            if command.troubles or math.isnan(level):
+                self.battery.slow_start.stopped(now_s)
+            else:
+                self.battery.slow_start.followed(now_s, level, hold_s)
         return {}
