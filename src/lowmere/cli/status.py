@@ -162,7 +162,7 @@ def _draw_lines(live: "LiveDraw | None", is_charging_held: bool) -> Iterator[str
         mean = "" if now.mean_kw is None else f"; this quarter-hour's mean is {now.mean_kw:.0f} kW"
         age = f"measured {now.age_s:.0f} s ago"
         yield f"draw: {now.draw_kw:.0f} of {now.cap_kw:.0f} kW, {room}, {age}{doubt}{mean}"
-    yield f"signal: not sent; {now.why_no_signal}" if now.level is None else f"signal: level {now.level:.2f}"
+    yield f"signal: not sent; {now.why_no_signal}" if now.level is None else _level_line(now.level)
     if now.firm_only:
         yield "allowance: firm only, since too few meters report"
     if is_charging_held:
@@ -172,6 +172,11 @@ def _draw_lines(live: "LiveDraw | None", is_charging_held: bool) -> Iterator[str
     yield f"batteries: allowed {now.response_s:g} s to answer the signal"
     meters = [f"{name} ({fault or 'sound'})" for name, fault in sorted(now.meters.items())]
     yield f"meters: {', '.join(meters) or 'none has been heard'}"
+
+
+def _level_line(level: float) -> str:
+    """Only a level of 1 is shown as that, since any other leaves farms less after a lapse."""
+    return f"signal: level {min(level, 0.999):.3f}" if 0.99 < level < 1 else f"signal: level {level:.2f}"
 
 
 def _detail_lines(detail: "FeederDetail", is_charging_held: bool) -> Iterator[str]:

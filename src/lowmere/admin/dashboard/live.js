@@ -92,6 +92,9 @@ function measuredSlots({ rounds, measured }) {
   return sorted.filter((slot) => slot.start_s > sorted.at(-1).start_s - SLOTS_SHOWN * SLOT_S);
 }
 
+// Only a level of 1 is shown as that, since any other leaves farms less after a lapse.
+const levelText = (level) => (level > 0.99 && level < 1 ? Math.min(level, 0.999).toFixed(3) : twoPlaces(level));
+
 function levelInWords({ level, firm_only }) {
   const allowance = firm_only ? "the firm allowance" : "the bold allowance";
   if (level >= 1) return `Farms may charge up to ${allowance}.`;
@@ -110,7 +113,7 @@ function showSignal({ now, alarms }, isHeld) {
   show(
     "signal",
     h("h2", "Live signal"),
-    isSent ? h("p.verdict", `Level ${twoPlaces(now.level)}`) : h("p.verdict.unknown", unsent),
+    isSent ? h("p.verdict", `Level ${levelText(now.level)}`) : h("p.verdict.unknown", unsent),
     isHeld && h("p.warn", "Charging is held, so there is no room to charge at any level."),
     now && !(isHeld && isSent && now.level >= 0) && h("p", isSent ? levelInWords(now) : sentence(now.why_no_signal)),
     now?.firm_only && h("p.warn", "Too few meters report, so the bold allowance is not released."),
