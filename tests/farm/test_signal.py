@@ -26,7 +26,6 @@ from lowmere.protocol.outcome import sign
 from lowmere.protocol.signal import LIFE_S, RESYNC_S, sign_signal
 from tests.farm.rig import KEY, NOW, SITE, USUAL_KW, Rig, flat
 from tests.hostile.mutate import encoded_mutant, mutant, tries
-from tests.open_bugs import still_open
 
 FENCE, OWNER_AHEAD_S = 7, 1e6  # of the farm, in uptime
 FIRM_KW, BOLD_KW = 10.0, 40.0  # of charging
@@ -250,7 +249,6 @@ async def test_a_farm_whose_load_is_light_takes_that_part_of_its_usual_room(rig)
     assert rig.battery_kw == pytest.approx(0.4 * FIRM_KW, abs=0.1)
 
 
-@still_open("Farms' own loads are light beside other load, and the signal is lost")
 async def test_and_no_more_than_that_room_if_the_signal_found_that_all_of_it_fits(rig):
     rig.stored_kwh = SITE.battery.kwh
     await rig.run(60, load_kw=USUAL_KW - 15)
@@ -259,6 +257,19 @@ async def test_and_no_more_than_that_room_if_the_signal_found_that_all_of_it_fit
     rig.stored_kwh = 0.0
     await rig.run(60)
     assert rig.battery_kw <= FIRM_KW + 0.1
+
+
+@pytest.mark.parametrize("dies_after_s", [15, 60], ids=["under the signal", "after the lapse"])
+async def test_that_outlasts_a_power_cut_is_told_and_ends_with_a_later_round(rig, dies_after_s):
+    rig.stored_kwh = SITE.battery.kwh
+    await rig.run(60, load_kw=USUAL_KW - 15)
+    hear(rig, signed(rig))
+    await rig.run(dies_after_s)
+    rig.stored_kwh = 0.0
+    await restart_and_hear_the_same_outcome(rig)
+    assert rig.battery_kw == pytest.approx(FIRM_KW, abs=0.1) and (await rig.program.describe()).hold
+    await hear_round_3(rig)
+    assert rig.battery_kw == pytest.approx(FIRM_KW + 15, abs=0.1)
 
 
 async def test_such_a_level_withholds_nothing_while_it_is_fresh(rig):
@@ -431,6 +442,16 @@ async def test_a_write_that_failed_is_tried_again(rig):
     await rig.run(6)
     await restart_and_hear_the_same_outcome(rig)
     assert rig.battery_kw == 0
+
+
+async def test_a_restart_on_a_disk_that_is_still_full_does_not_release_the_hold(rig):
+    (Path(rig.config.data_dir) / "withheld.new").mkdir()
+    hear(rig, signed(rig, 0.0))
+    await rig.run(60)
+    await restart_and_hear_the_same_outcome(rig)
+    assert rig.battery_kw == 0
+    await hear_round_3(rig)
+    assert rig.battery_kw == pytest.approx(FIRM_KW, abs=0.1)
 
 
 async def test_a_disk_that_hangs_does_not_stop_the_turns(rig, monkeypatch):

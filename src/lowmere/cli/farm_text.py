@@ -66,7 +66,7 @@ def _now(live: RunningStatus) -> Iterator[str]:
     yield f"  limits   connection {connection}; {live.backup_kwh:g} kWh kept as backup"
     yield f"  import   {live.limit.kind} limit: {live.limit.why}{_signal(live.limit)}"
     if hold := live.hold:
-        part = f" and {hold.firm_part:.0%} of its firm charging" if hold.firm_part else ""
+        part = f" and {hold.firm_part:.0%} of its firm charging at its usual load" if hold.firm_part else ""
         yield f"           charging is held to {hold.left_kw:.1f} kW{part} until a signal or a later round"
     if live.load_kw is None or live.stored_kwh is None:
         yield f"  battery  {_measured(live)}; told to be idle, until the problems above are put right"

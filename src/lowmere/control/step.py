@@ -177,7 +177,7 @@ def note_signal(state, now_s, signal, charging_kw):  # type: ignore[no-untyped-d
     A rise in charging counts once it has lasted SHOWN_S. Until then, the feeder's meters may have shown it to
     no signal, and its room may have been given to other farms.
     """
-    state.withheld_s = now_s if signal < 1 else 0.0  # An idle battery may want to charge later.
+    state.withheld_s = now_s  # At level 1 too: that found room for its usual firm charging, and no more.
     state.firm_part = max(signal - HOLDING_LEVEL, 0.0) / (1 - HOLDING_LEVEL)
     lasted_s = now_s - state.lasting_since_s
     if not 0 <= lasted_s < 2 * SHOWN_S:  # It has had no signal lately.

@@ -34,8 +34,8 @@ STATE = np.dtype(
         ("count", "i8"),
         ("recent", "f8", (_MOST_RECENT, 5)),  # the samples of the last STEADY_S, oldest first
         ("setpoint_kw", "f8"),  # as last commanded
-        ("withheld_to_kw", "f8"),  # the charging that the last signal left, if it withheld any
-        ("withheld_s", "f8"),  # when it last did; 0 if it withheld none
+        ("withheld_to_kw", "f8"),  # the charging that the last signal left
+        ("withheld_s", "f8"),  # when it last had one; 0 if it has had none
         ("firm_part", "f8"),  # of its firm charging, that this signal lets it add to `withheld_to_kw`
         ("lasting_kw", "f8"),  # the least charging under a signal
         ("lasting_since_s", "f8"),  # since this time

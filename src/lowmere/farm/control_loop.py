@@ -20,6 +20,7 @@ log = logging.getLogger(__name__)
 
 SAMPLE_S = 3.0
 COMMAND_TIMEOUT_S = 15.0  # after which the battery stops by itself, if we have died
+UNTOLD_KW = 0.1  # A hold that takes less is not worth a line in the status.
 
 
 class ControlLoop:
@@ -54,7 +55,7 @@ class ControlLoop:
         state, withheld = self.battery.control_state, self._withheld_file.load()
         state["withheld_s"], state["withheld_to_kw"] = withheld.at_s, withheld.left_kw
         state["firm_part"] = withheld.firm_part
-        if withheld.at_s and not withheld.left_kw:  # as after a crash under a signal
+        if withheld.at_s and withheld == Withheld(withheld.at_s):  # as after a crash under a level below 1
             self.battery.slow_start.forget_level()
 
         if self.battery.site.backup_kwh:  # Before any wait, or a stop would save a count of nothing.
@@ -113,7 +114,7 @@ class ControlLoop:
         """One pass of the loop: read a sample, decide, record the interval's means, and send the command."""
         sample = await self._read()
         await self._round_client.await_due_signal()
-        self._hold_if_unrecorded()
+        await self._hold_if_unrecorded()
         self.sample = sample = self._as_if_commanded(sample) if self._shadow else sample
         self.command = command = self._round_client.turn(sample, self._round_client.open_wait_s)
         is_confirmed = self._round_client.is_clock_confirmed
@@ -131,16 +132,18 @@ class ControlLoop:
         self.troubles, self.turned_s = troubles, self._clock.uptime_s()
         await self._keep_withheld(is_confirmed)
 
-    def _hold_if_unrecorded(self) -> None:
+    async def _hold_if_unrecorded(self) -> None:
         """Withhold everything if its first outcome is of a metered round that it has no record of.
 
-        Its disk was lost or is old, or it was off. So it can't know what that round's signals have withheld.
+        Its disk is lost, old or full, or it was off. So it can't know what that round's signals withheld.
         """
         trust = self._round_client.machine.trust
         if self._has_heard_outcome or trust.rebooted or not (outcome := trust.outcome):
             return
         self._has_heard_outcome = True
-        if outcome.policy.allowances.headroom and outcome.round not in trust.saved.bids:
+        if outcome.policy.allowances.headroom and (
+            outcome.round not in trust.saved.bids or await self._withheld_file.refuses_writes()
+        ):
             self.battery.note_while_idle(self._round_client.moment(), outcome, 0.0)
 
     async def _keep_floor(self, setpoint_kw: float) -> None:
@@ -164,7 +167,11 @@ class ControlLoop:
         """What a lapsed signal is holding the battery to; None if nothing is."""
         withheld, bounds = self._withheld(), self.command.bounds
         has_lapsed = math.isnan(self.battery.signal_level(self._round_client.moment()))
-        return withheld if has_lapsed and bounds and bounds.checked_s < withheld.at_s else None
+        if not (has_lapsed and bounds and bounds.checked_s < withheld.at_s):
+            return None
+        room_kw = bounds.firm_kw - self.battery.control_state["load_kw"]
+        is_light = room_kw > withheld.left_kw + max(bounds.usual_room_kw, 0.0) + UNTOLD_KW
+        return withheld if withheld.firm_part < 1 or is_light else None
 
     def _withheld(self) -> Withheld:
         state = self.battery.control_state

@@ -18,7 +18,7 @@ WRITE_WAIT_S = 1.0  # A slower write goes on by itself, as the battery can't wai
 
 
 class Withheld(Struct, frozen=True):
-    """When a signal last withheld charging, and the charging that it left. By default, none did."""
+    """When a farm last had a signal, and the charging that it left. By default, it has had none."""
 
     at_s: float = 0.0
     left_kw: float = 0.0
@@ -49,18 +49,26 @@ class WithheldFile:
         """Write it, if it has changed or the last write failed."""
         if withheld != self._saved or self._has_failed:
             self._saved = withheld
-            writing = asyncio.get_running_loop().run_in_executor(self._thread, self._write, withheld)
-            await asyncio.wait([writing], timeout=WRITE_WAIT_S)
+            await self._write_in_thread()
+
+    async def refuses_writes(self) -> bool:
+        """Whether writing it again fails, as on a full disk. If so, a later hold may never have got there."""
+        await self._write_in_thread()
+        return self._has_failed
 
     async def save_while_live(self, withheld: Withheld, now_s: float) -> None:
-        """Write the most that a live signal may yet withhold in this interval: everything, until its end.
+        """Write the most that a live signal may yet withhold in this interval, as a hold until its end.
 
+        That is everything, once its level has been under 1. Until then, usual firm charging is left.
         The signal changes at every turn, which is too often to write. No round begins within an interval.
         """
-        if withheld.at_s:
-            await self.save(Withheld(-(-withheld.at_s // INTERVAL_S) * INTERVAL_S))
-        elif self._saved.at_s < now_s:
-            await self.save(withheld)
+        worst = Withheld(-(-withheld.at_s // INTERVAL_S) * INTERVAL_S, 0.0, float(withheld.firm_part >= 1))
+        is_whole_hold = worst.at_s and not worst.firm_part
+        await self.save(worst if is_whole_hold or self._saved.at_s < now_s else self._saved)
+
+    async def _write_in_thread(self) -> None:
+        writing = asyncio.get_running_loop().run_in_executor(self._thread, self._write, self._saved)
+        await asyncio.wait([writing], timeout=WRITE_WAIT_S)
 
     def _write(self, withheld: Withheld) -> None:
         had_failed, self._has_failed = self._has_failed, False

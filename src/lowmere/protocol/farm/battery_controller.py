@@ -125,7 +125,7 @@ class BatteryController:
         outcome, level = self._trust.outcome, self.signal_level(moment)
         if command.troubles and outcome and not math.isnan(level):  # It may not be idle at a lapse.
             self.note_while_idle(moment, outcome, level)
-        elif outcome and level < 1:
+        elif outcome and not math.isnan(level):
             self.control_state["withheld_s"] = _in_round_s(moment, outcome)
         return command
 
