@@ -19,7 +19,7 @@ A farm whose computer dies in such a quarter-hour charges nothing, where the sig
 outcome of the next round to begin. The loss in saving was not measured. The file's format is the same.
 
 **What it leaves.** A farm with no file is taken to have no hold, as every new farm and every farm on a feeder with no meter has none. So the hold is lost
-if the disk takes no write until the power goes. Its loss with the whole disk [was fixed later](a-hold-lost-with-the-disk.md).
+if the disk takes no write until the power goes, unless it [still takes none](a-hold-on-a-full-disk.md) at the next start. Its loss with the whole disk [was fixed later](a-hold-lost-with-the-disk.md).
 
 **Test.** `test_so_does_one_whose_computer_loses_power` and those after it, in `tests/farm/test_signal.py`. Two older tests held the bug in place.
 One asked that a damaged or future hold be dropped, and now asks that it withhold everything and still end. One asked for no write under a live signal,

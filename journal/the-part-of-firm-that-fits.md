@@ -32,6 +32,4 @@ With many of them cut off for days it saved 0.662, against 0.656. Each is one ru
 An independent check had farms draw 10 kW where 27 was usual, beside other load. A firm limit bounds the draw, so their room was larger than the summed one that the part
 was worked out from, and the draw went to 105% of the cap. A farm now takes the part of no more than its room at its usual load. The test is `test_a_farm_whose_load_is_light…`.
 
-**Still open.** If the summed room fits whole, the level is 1, which sets no hold, and such farms take their larger room. The owner can't see how light they are.
-A hold at every draw above the usual is left to try. It would keep the signal on for most of the day, and stop idle farms of 0.3.0 at every lapse.
-The test is `test_and_no_more_than_that_room…` in `tests/farm/test_signal.py`.
+If the summed room fitted whole, the level was 1, which set no hold. That [was fixed later](a-lapse-at-level-1.md).

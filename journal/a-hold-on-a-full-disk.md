@@ -1,0 +1,13 @@
+# A restart on a full disk released a hold
+
+**How it showed.** An independent check suspected it. A farm's hold could not be written, the signal lapsed at level 0, and the farm restarted. It charged its firm 10 kW (SIG-4).
+
+**Cause.** A file that is missing or old was taken to mean that no signal had withheld anything since.
+
+**Fix.** At its first outcome of a metered round, a farm writes the file again. If that fails it withholds everything, as one with [no record of the round](a-hold-lost-with-the-disk.md) does.
+
+**Cost.** One write at each start. A farm that starts on a full disk charges nothing until a signal or a later round.
+
+**What it leaves.** A disk that takes no write until the program stops, and is mended before it starts, looks like any restart.
+
+**Test.** `test_a_restart_on_a_disk_that_is_still_full…` in `tests/farm/test_signal.py`.

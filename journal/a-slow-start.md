@@ -1,0 +1,38 @@
+# Batteries that had stopped unheard of all started at once
+
+**How it showed.** [An earlier fix](farms-that-restart-under-a-signal.md#still-open) left it open. Batteries stopped while their farms stayed connected, so the level rose.
+When they started again, the draw was 125% of the cap until the next signal was obeyed (SIG-4).
+
+**Cause.** The owner can't tell a short stop from batteries that have filled, and gives their room to others. Each farm then took the higher level at once.
+
+**Fix.** The farm knows that it stopped, and whether the level rose meanwhile (`control/slow_start.py`). If it did, the battery starts with 2% divided by that rise
+of its charging, which fits in the regulator's margin however many do the same. It takes the rest over two minutes, and waits whenever the level falls.
+A stop is a silent or doubted sample, a command that ran out, a lapse of the signal, or a restart under a hold that left it nothing, as after a crash.
+
+Ten farms' real programs with steady loads, at a level of 0.62:
+
+| what stops them | farms | for | peak before, of the cap | now |
+|---|---|---|---|---|
+| a silent meter | 7 | 7 s | 111% | 100.1% |
+| a silent meter | 7 | 40 s | 125% | 99.8% |
+| a silent meter | 10 | 20 s | 125% | 100.4% |
+| commands that fail | 7 | 40 s | 125% | 99.8% |
+| signals that don't arrive | 7 | 50 s | 125% | 100.2% |
+
+Without the wait at a fall, peaks were 100.6 to 103.8%, and the draw was over the cap for about 20 s. With a ramp of 90 s they were up to 102.5%.
+A slow start after every stop was not built: a meter that misses one sample in ten would have lost most of its charging, even on an empty feeder.
+
+**Cost.** Up to a minute of charging at each such stop, if the feeder has room. While it is full the ramp mostly waits, and the other farms have that room:
+with noiseless meters, one farm had 18% of its charging after 150 s. If the signal lapses meanwhile, the hold is what the battery had reached.
+Simulated farms don't start slowly, so studies don't show it. No format changed.
+
+**Tests.** `tests/live_loop/test_slow_start.py`.
+
+## Still open
+
+- The ramp can pass the cap for a few seconds: by 0.4% above, and by 1.2% at a level of 0.37.
+- An inverter that stops by itself for under a minute, while it takes commands and reports, starts at its whole setpoint: 125% in the same model.
+  Cutting that setpoint was not tried. A battery is found to ignore its commands by its distance from them, so a cut would hide the fault for which the owner keeps room.
+- A farm that gives charge back under a firm-only signal, or whose room is taken by load while the level stays, sees no stop or no rise.
+
+The test is `test_batteries_that_stopped_while_their_farms_seemed_connected…` in `tests/live_loop/test_farms_that_return.py`.
