@@ -166,6 +166,23 @@ def test_charging_is_soon_back_once_they_report_that_it_is_over():
     assert draws_kw[len(draws_kw) // 2 :].mean() > 0.9 * CAP_KW and draws_kw.max() < CAP_KW
 
 
+@pytest.mark.parametrize("response_s", [50, 60])
+def test_but_not_before_slow_batteries_have_answered(response_s):
+    coop = Coop()
+    coop.live.responses.begin(Feeder("f", CAP_KW, (), True, response_s))
+    coop.run(300)
+    coop.charging_part = 0.0
+    for site in coop.sites:
+        coop.live.absences.report(site.site_id, ["battery"])
+    coop.run(300)
+    coop.run(int(CLEARED_AFTER_S))  # It is over, and they are told to charge.
+    kept_kw = coop.allowed_kw
+    for site in coop.sites:
+        coop.live.absences.report(site.site_id, [])
+    coop.run(response_s - int(CLEARED_AFTER_S))
+    assert coop.allowed_kw < kept_kw + 0.005 * CAP_KW
+
+
 def test_but_not_before_farms_that_were_mended_by_a_restart_are_steered():
     coop = Coop()
     coop.run(200)

@@ -13,6 +13,7 @@ from typing import NamedTuple
 from lowmere.grid.site import Feeder
 
 SETTLING_S = 30.0  # within which a farm that has left is off its last signal, and one that is back is steered
+MENDED_FOR_S = 40.0  # by the time that a farm reports a fault's end: its `CLEARED_AFTER_S`
 STOPPING = frozenset({"meter", "solar", "battery", "setpoint", "clock", "control"})  # of its faults
 
 
@@ -66,12 +67,13 @@ class Absences:
         self._unseen = (away if self._away is None else self._unseen & away) - awarded
         self._expected |= dict.fromkeys(awarded, 0)
         self._changed_s |= dict.fromkeys(away ^ (self._away or set()), now_s)
-        # A farm reports a fault only once it has lasted, and its end likewise, so neither has yet to settle.
+        # A farm reports a fault only once it has lasted, and its end likewise, so it has been steered since.
         # But one that has just restarted reports at once.
         self._left_s |= {each: now_s for each in self._battery_kw if each not in connected}
         back, self._awarded = self._awarded - away, awarded
         mended = {each for each in back if now_s - self._left_s.get(each, -math.inf) > SETTLING_S}
-        self._changed_s |= dict.fromkeys(self._stopped | mended, -math.inf)
+        self._changed_s |= dict.fromkeys(self._stopped, -math.inf)
+        self._changed_s |= dict.fromkeys(mended, now_s - MENDED_FOR_S - SETTLING_S)
         if self._away is not None:
             self._expected |= dict.fromkeys(away - self._away, 0)
         self._away, self._expected = away, {each: n for each, n in self._expected.items() if each in away}
