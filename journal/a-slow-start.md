@@ -7,7 +7,8 @@ When they started again, the draw was 125% of the cap until the next signal was 
 
 **Fix.** The farm knows that it stopped, and whether the level rose meanwhile (`control/slow_start.py`). If it did, the battery starts with 2% divided by that rise
 of its charging, which fits in the regulator's margin however many do the same. It takes the rest over two minutes, and waits whenever the level falls.
-A stop is a silent or doubted sample, a command that ran out, a lapse of the signal, or a restart under a hold that left it nothing, as after a crash.
+A stop is a silent or doubted sample, a command that ran out, or a lapse of the signal.
+Only a battery that is known to answer within 10 s ramps. The regulator would see a slower one's ramp too late, and give away room that it had kept for it.
 
 Ten farms' real programs with steady loads, at a level of 0.62:
 
@@ -30,7 +31,8 @@ Simulated farms don't start slowly, so studies don't show it. No format changed.
 
 ## Still open
 
-- The ramp can pass the cap for a few seconds: by 0.4% above, and by 1.2% at a level of 0.37.
+- The ramp can pass the cap for a few seconds: by 0.4% above, by 1.2% at a level of 0.37, and by 3.7% with batteries that get their commands 6 s late.
+- Slower batteries start at once, as before. So does a farm whose computer died and left its connection open: after a restart it knows neither its last level nor its response time.
 - An inverter that stops by itself for under a minute, while it takes commands and reports, starts at its whole setpoint: 125% in the same model.
   Cutting that setpoint was not tried. A battery is found to ignore its commands by its distance from them, so a cut would hide the fault for which the owner keeps room.
 - A farm that gives charge back under a firm-only signal, or whose room is taken by load while the level stays, sees no stop or no rise.

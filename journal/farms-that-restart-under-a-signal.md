@@ -44,6 +44,6 @@ the test's model, where two thirds of the batteries stop and then start together
 | at most 5 kW more | 60 s, 300 s | 105%, 131% |
 | batteries that had stopped start over 1, 2 or 5 minutes | 60 s | 104%, 101%, 100.3% |
 
-The slow start [was built later](a-slow-start.md), for the stops that a farm knows of.
+The slow start [was built later](a-slow-start.md), for most of the stops that a farm knows of.
 Room for all that absent batteries could discharge would be kept at any level, so the others would have to discharge for it.
 The test is `test_batteries_that_stopped_while_their_farms_seemed_connected…` in `tests/live_loop/test_farms_that_return.py`.

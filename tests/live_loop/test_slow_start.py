@@ -5,15 +5,9 @@ import math
 import pytest
 
 from tests.farm.rig import Rig
-from tests.farm.test_signal import (
-    BOLD_KW,
-    hear,
-    restart_and_hear_the_same_outcome,
-    signed,
-    under_a_bold_version,
-)
+from tests.farm.test_signal import BOLD_KW, hear, signed, under_a_bold_version
 from tests.live_loop import battery_plant
-from tests.live_loop.battery_plant import FARMS, Plant
+from tests.live_loop.battery_plant import FARMS, PhysicalRig, Plant
 
 
 def meter_is_silent(patch, farms):
@@ -108,7 +102,12 @@ async def test_a_lapse_does_not_release_what_it_has_yet_to_take(rig, monkeypatch
     assert rig.battery_kw <= reached_kw < 0.3 * BOLD_KW
 
 
-async def test_one_whose_computer_died_under_a_signal_starts_slowly_too(rig):
-    await restart_and_hear_the_same_outcome(rig)
-    assert 0 < await obey(rig, 0.9, 3) < 0.05
-    assert await obey(rig, 0.9, 123) == pytest.approx(1, abs=0.02)
+async def test_one_that_answers_late_does_not_ramp(tmp_path, monkeypatch):
+    await under_a_bold_version(farm := PhysicalRig(tmp_path, delay_s=30))
+    for level, faulty, seconds in (0.4, [], 90), (0.9, [farm], 30), (0.9, [], 6):
+        with monkeypatch.context() as patch:
+            meter_is_silent(patch, faulty)
+            for _ in range(seconds):
+                hear(farm, signed(farm, level))
+                await farm.second()
+    assert farm.commands[-1][0] > BOLD_KW / 2

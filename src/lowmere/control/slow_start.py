@@ -17,6 +17,7 @@ SPARE = 2 * METER_ERROR  # of the cap: the least that the regulator leaves unuse
 RAMP_S = 120.0  # from no charging to all of it
 PAUSE_S = 5.0  # after a fall in the level: until the next signal
 ECHO_S = 10.0  # after a stop, for which a level can still come from a reading that was taken during it
+PROMPT_S = 10.0  # The regulator would see a slower battery's ramp too late, and give its room away again.
 
 
 class SlowStart:
@@ -28,10 +29,6 @@ class SlowStart:
         self._grows_from_s = -math.inf  # when that part begins to grow
         self._restarted_s = -math.inf  # at the first such command after the last stop
         self._known_level = 1.0  # the highest whose rise has been allowed for, since just before that stop
-
-    def forget_level(self) -> None:
-        """Take it that the battery stopped under a level that is not known, as before a restart."""
-        self._known_level = 0.0
 
     def part(self, now_s: float, level: float) -> float:
         """The part under this level, from 0 to 1."""

@@ -55,8 +55,6 @@ class ControlLoop:
         state, withheld = self.battery.control_state, self._withheld_file.load()
         state["withheld_s"], state["withheld_to_kw"] = withheld.at_s, withheld.left_kw
         state["firm_part"] = withheld.firm_part
-        if withheld.at_s and withheld == Withheld(withheld.at_s):  # as after a crash under a level below 1
-            self.battery.slow_start.forget_level()
 
         if self.battery.site.backup_kwh:  # Before any wait, or a stop would save a count of nothing.
             count, floor_kwh = self._gauge_file.load()

@@ -11,7 +11,7 @@ from typing import NamedTuple
 from lowmere.control.battery_response import BatteryResponse
 from lowmere.control.gauge import Gauge
 from lowmere.control.meter_validator import HUGE_IMPORT, IMPOSSIBLE, NEGATIVE, SiteRatings, explain
-from lowmere.control.slow_start import SlowStart
+from lowmere.control.slow_start import PROMPT_S, SlowStart
 from lowmere.control.step import IDLE, NO_SIGNAL, Bounds, StepInputs, note_signal, turn
 from lowmere.control.tracking import IntervalMean, highest_load_kw, interval_means, new_states
 from lowmere.grid.arrays import Floats
@@ -174,7 +174,8 @@ class BatteryController:
             inputs = self.plan(moment, interval, open_wait_s)
         level = self.signal_level(moment)
         verdict = turn(state, *given, inputs, float(level), self.signal.is_firm_only)
-        started = self.slow_start.part(moment.uptime_s, level) if level > 0 else 1.0
+        may_ramp = level > 0 and self.response.assumed_s <= PROMPT_S
+        started = self.slow_start.part(moment.uptime_s, level) if may_ramp else 1.0
         if started < 1 and state["setpoint_kw"] > 0:  # A lapse must not release the rest either.
             state["setpoint_kw"] *= started
             note_signal(state, float(moment.now_s), float(level), float(state["setpoint_kw"]))
