@@ -6,6 +6,7 @@ When the farms reported that the fault was over, the level rose from 0.48 to 0.7
 **Cause.** A fault's end is reported 40 s late, which was taken to cover any battery's response and any reading's age.
 
 **Fix.** Such a farm counts as steered from 40 s before its report (`feedback/absences.py`). Its room is kept until a reading can show commands of that time.
+The same case now peaks at 93% of the cap.
 
 **Cost.** None with batteries that answer within about 35 s. With slower ones, charging comes back up to 20 s later. No format changed.
 
