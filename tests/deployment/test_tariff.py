@@ -134,3 +134,10 @@ def test_the_api_refuses_the_same_and_has_the_same_ways_through(coop):
         assert coop.run("tariff", "load", file, *options).returncode == 2
     coop.ask("tariff", "load", file, "--allow-gaps", "--usual-price=30")
     assert coop.ask("tariff", "show", "--days=4")[-1]["import_price"] == 33
+
+
+@pytest.mark.parametrize("when", ["0001-01-01T00:00+01:00", "9999-12-31T23:45-01:00"])
+def test_a_time_that_has_no_date_in_utc_is_named(tmp_path, when):
+    (tmp_path / "t.csv").write_text(f"time,import_price,export_price\n{when},0.3,0.05\n")
+    with pytest.raises(UserError, match=r"row 2, column time: .* is not a time like"):
+        load(ApiClient(), tmp_path / "t.csv", insist=True)

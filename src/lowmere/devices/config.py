@@ -10,7 +10,7 @@ from msgspec import Meta
 
 from lowmere.config import BadConfig, explain
 
-Host = Annotated[str, Meta(pattern=r"^([0-9a-fA-F:]*:[0-9a-fA-F:]*|[-\w]{1,63}(\.[-\w]{1,63})*)$")]
+Host = Annotated[str, Meta(pattern=r"(?a)^([0-9a-fA-F:]*:[0-9a-fA-F:]*|[-\w]{1,63}(\.[-\w]{1,63})*)$")]
 Port = Annotated[int, Meta(ge=1, le=65535)]
 ModbusUnit = Annotated[int, Meta(ge=0, le=255)]
 Sign = Literal[1, -1]  # -1 if the device counts import, or charging, as negative

@@ -44,6 +44,9 @@ def read_meter_config(path: Path) -> MeterConfig:
     config = read_config(path, MeterConfig)
     config = replace(config, tls=config.tls.within(path.resolve().parent))
     with naming(path):
+        for address in config.replicas:
+            if not 0 < int(address.rpartition(":")[2]) < 2**16:
+                raise BadConfig(f"`replicas`: the port of {address} must be from 1 to 65535")
         check_tls("tls", config.tls)
         if len(config.cluster_key) != 64:
             raise BadConfig("`cluster_key` must be 64 hex digits")

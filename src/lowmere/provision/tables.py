@@ -145,9 +145,9 @@ def unix_s(text: str) -> float:
     """The Unix time of an ISO 8601 time. One without an offset is UTC."""
     try:
         moment = datetime.fromisoformat(text.strip())
-    except ValueError:
+        return (moment.astimezone(UTC) if moment.tzinfo else moment.replace(tzinfo=UTC)).timestamp()
+    except (ValueError, OverflowError):
         raise ValueError(f"{text!r} is not a time like 2025-03-03 18:15:00+00:00") from None
-    return (moment if moment.tzinfo else moment.replace(tzinfo=UTC)).timestamp()
 
 
 def interval(text: str) -> int:
