@@ -5,7 +5,7 @@ and `farm status --sent` listed two different draws for one attempt (RND-6). No 
 
 **Cause.** A farm saved which check it had answered, but not with what. After a restart it made the draw again, from its listing and history as they then were.
 
-**Fix.** It saves the draw's digest too, and stays silent in that attempt if the new draw is another.
+**Fix.** It saves the draw's digest too, and stays silent in that attempt if the new draw is another. In a rerun on real processes the restarted farm was left out of that sum, and in the control it was not.
 
 **Cost.** A reading that the restart lost is enough to change it. If its first draw was lost, such a farm is reserved for as absent in that attempt. The saved state gains a field at the end, which older programs skip.
 

@@ -8,14 +8,14 @@ import pytest
 from msgspec.structs import replace
 from pytest import approx
 
-from lowmere.cli.farm_text import _now
+from lowmere.cli.farm_text import _now, account_text
 from lowmere.client.connection import Connection
 from lowmere.farm import control_loop
 from lowmere.farm import database as logbook
 from lowmere.farm.buffered_writer import BufferedWriter
 from lowmere.farm.summary import summarise_farm
 from lowmere.limits import settings
-from lowmere.protocol.messages import Ack, FallBack, Ping, SiteConfig
+from lowmere.protocol.messages import Ack, FallBack, Ping, SiteConfig, SiteConfigAck
 from tests.farm.rig import CEILING_KW, CHEAP_FIRST, NOW, SITE, USUAL_KW, Rig
 
 
@@ -251,6 +251,12 @@ async def test_a_message_that_left_meanwhile_is_listed_once(rig, fault, is_kille
     await writer.note_sent("host:1", Ack(3, 3))
     assert [each.contents["round"] for each in rig.logbook.messages(None)] == [1, 2, 3]
     assert [(each.kind, each.messages) for each in rig.logbook.totals()] == [("Ack", 3)]
+
+
+async def test_the_longest_name_of_a_message_is_set_apart_from_its_meaning(rig):
+    await BufferedWriter(rig.logbook, rig).note_sent("host:1", SiteConfigAck(1))
+    summary = summarise_farm(rig.config, rig.time_s, None)
+    assert "SiteConfigAck that it has saved" in account_text(summary)
 
 
 async def test_only_a_ping_leaves_a_farm_whose_disk_takes_no_write(rig, monkeypatch):

@@ -118,7 +118,7 @@ def _sent(account: FarmSummary) -> Iterator[str]:
         return
     yield f"\nWhat has left the farm since {moment(min(total.since_s for total in account.sent_totals))}"
     for total in account.sent_totals:
-        yield f"  {total.messages:>6} {total.kind:<13}{_MEANINGS.get(total.kind, '')}"
+        yield f"  {total.messages:>6} {total.kind:<13} {_MEANINGS.get(total.kind, '')}"
     yield "\nThe latest messages (--sent lists them all)"
     for sent in account.sent:
         when = moment(sent.time_s, "%d %b %H:%M:%S")
