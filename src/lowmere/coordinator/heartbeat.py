@@ -53,6 +53,7 @@ class Heartbeat(Struct, frozen=True):
     strays: tuple[Stray, ...] = ()  # since its last heartbeat
     is_slow: bool = False  # Its store answers, but late. It owns feeders only if no other can.
     gives_way: bool = False  # The replicas' clocks differ, and most farms' say that its own is wrong.
+    lacks_witness: bool = False  # No other voter confirms its reads, so it can't run a round.
 
 
 @dataclass(frozen=True)
@@ -184,10 +185,13 @@ class HeartbeatSender:
         has_given_up: bool,
         is_slow: bool,
         gives_way: bool = False,
+        lacks_witness: bool = False,
     ) -> ClusterView | None:
         """Store a heartbeat. Returns the cluster as of that write; None if it has no settings yet."""
         me, seen = self._worker, self._detector.last
-        mine = Heartbeat(me, time.time(), has_given_up, standbys, resigned, strays, is_slow, gives_way)
+        mine = Heartbeat(
+            me, time.time(), has_given_up, standbys, resigned, strays, is_slow, gives_way, lacks_witness
+        )
         put = Put(f"{layout.WORKERS}{me.replica}/{me.index}", encode(mine))
         gets = map(Get, (layout.REPLICA_LIST, layout.NOTICE, layout.SETTINGS, layout.FEEDERS))
         operations: list[Operation] = [put, *gets, under(layout.WORKERS), under(layout.OWNERS)]
@@ -332,7 +336,8 @@ def _fit_to_own(alive: Sequence[_LastHeartbeat]) -> frozenset[WorkerId]:
     """Those of these workers that have not given up, and whose clocks most replicas agree with.
 
     If there is no such clock, the latest time that most have reached stands in: no later round can be signed
-    yet. But one that farms have outvoted gives way.
+    yet. But one that farms have outvoted gives way. Those that lack a witness, and then the slow, count
+    only if no others do.
     """
     clocks = _clocks(alive)
     if _are_split(alive):
@@ -344,4 +349,5 @@ def _fit_to_own(alive: Sequence[_LastHeartbeat]) -> frozenset[WorkerId]:
         for _, beat, offset_s, _ in alive
         if not beat.has_given_up and (offset_s is None or _has_a_majority(offset_s, clocks))
     ]
+    fit = [each for each in fit if not each.lacks_witness] or fit
     return frozenset(beat.worker for beat in [each for each in fit if not each.is_slow] or fit)

@@ -24,6 +24,7 @@ from lowmere.coordinator.roster_sync import is_shut_out, key_refusal, refusal
 from lowmere.coordinator.signing import read_credentials, with_newest_list
 from lowmere.coordinator.status_records.live_draw import record_draws
 from lowmere.coordinator.status_records.progress import record_progress
+from lowmere.coordinator.witness_check import WitnessCheck
 from lowmere.errors import UserError
 from lowmere.etcd.disk import MemberDisk
 from lowmere.pki.authority import offered_key
@@ -64,6 +65,7 @@ class Worker:
         self._enrolment_key = bytes.fromhex(config.enrolment_key)
         self._client = Client(config.member.local_client_url, config.member.tls.client(), None, self._kept)
         self._heartbeats = HeartbeatSender(self._client, self._id)
+        self._witness_check = WitnessCheck(self._client)
         self._disk, self._marked_epoch = MemberDisk(config.member), 0
         self._ownerships: dict[str, tuple[Owner, asyncio.Task[bool]]] = {}
         self._view: ClusterView | None = None
@@ -93,6 +95,7 @@ class Worker:
                     gateway.serve(host, self._port, tls, *handlers, self._kept.headers, *limits)
                 )
                 tasks.create_task(self._meters.run())
+                tasks.create_task(self._witness_check.run())
                 tasks.create_task(record_progress(self._client, self.owners))
                 tasks.create_task(record_draws(self._client, self._clock, self.owners))
                 while True:
@@ -119,8 +122,14 @@ class Worker:
             deadline_s = usual_s if self._view and not self._is_slow else max(usual_s, SLOW_WRITE_S)
             news = self._standbys, self._resignations.standing, self._resignations.take_strays()
             view = await self._heartbeats.beat(
-                deadline_s, *news, has_given_up=has_given_up, is_slow=self._is_slow, gives_way=self._gives_way
+                deadline_s,
+                *news,
+                has_given_up=has_given_up,
+                is_slow=self._is_slow,
+                gives_way=self._gives_way,
+                lacks_witness=self._witness_check.is_failing,
             )
+            self._witness_check.count_beat()
             if usual_s < min(time.monotonic() - asked_s, deadline_s):
                 self._slow_beats = min(2 * self._slow_beats + 1, MOST_SLOW_BEATS)
             else:
