@@ -6,7 +6,7 @@ It was already on record when an independent review of 2ad6c1b listed it as a bu
 **Cause.** A heartbeat's deadline was always two beats. A worker that had heard no answer for ten gave up its feeders, and went on asking with the same deadline. A change of owner had 1 s.
 
 **Fix.** A worker that has given up, or has just started, waits 10 s for each. While its answers come later than two beats, its heartbeats say that it is slow. Slow workers own
-feeders only if no other is fit to, so one replica with a bad disk is still left out. Short deadlines stay the rule, since a leader can die with a request.
+feeders only if no other is fit to, so one replica with a bad disk is still left out (if its etcd leads, [once it has passed the lead on](a-leader-with-a-slow-disk.md)). Short deadlines stay the rule, since a leader can die with a request.
 
 **Test.** `tests/coordinator/test_slow_disks.py`, with writes of 3 s on one, two and all three replicas.
 

@@ -1,6 +1,7 @@
 """The cluster's membership, read and changed through one etcd member."""
 
 import hashlib
+import re
 from typing import BinaryIO
 
 from msgspec import Struct, field
@@ -109,6 +110,13 @@ class CopyHash(Struct, frozen=True):
 NOT_REACHED = CopyHash(-1)  # The member has caught up, yet counts fewer revisions than another.
 
 
+class Syncs(Struct, frozen=True):
+    """How often a member has synced its log since it started, and how long that took in all."""
+
+    count: float
+    total_s: float
+
+
 class _Chunk(Struct):
     blob: bytes = b""
 
@@ -142,6 +150,20 @@ class Admin:
     async def progress(self, deadline_s: float | None = None) -> RaftProgress:
         """How far this member has committed and applied the log."""
         return await self.client.call("maintenance/status", {}, RaftProgress, deadline_s)
+
+    async def syncs(self, deadline_s: float) -> Syncs:
+        """This member's own count of its syncs."""
+        metrics = await self.client.metrics(deadline_s)
+        found = dict(re.findall(rb"\netcd_disk_wal_fsync_duration_seconds_(count|sum) (\S+)", metrics))
+        try:
+            return Syncs(float(found[b"count"]), float(found[b"sum"]))
+        except (KeyError, ValueError):
+            raise StoreUnavailable("etcd's metrics lack its syncs") from None
+
+    async def voters(self) -> dict[int, str]:
+        """The voters' replicas by member id, as this member knows them. It needs no quorum."""
+        members = await self._members("list", {})
+        return {each.id: each.name for each in members if not each.is_learner and not each.is_former}
 
     async def revision(self) -> int:
         """The store's revision on this member, once it has caught up. It needs a quorum."""

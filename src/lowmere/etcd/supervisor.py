@@ -16,6 +16,7 @@ from lowmere.etcd.membership import MEMBER_LIST_KEY, Admin, Membership
 from lowmere.etcd.own_member import Learner, OwnMember
 from lowmere.etcd.recovery import HALT_S, Follow, Found, Halt, Lead, SupervisorCommand
 from lowmere.etcd.server import serve
+from lowmere.etcd.slow_leader import pass_on_a_slow_lead
 from lowmere.etcd.start_policy import (
     Action,
     NextStep,
@@ -72,6 +73,7 @@ class Supervisor:
             stack.push_async_callback(own.stop, grace_s=1.0)
             stack.callback((upkeep := asyncio.create_task(own.upkeep.run(link))).cancel)
             stack.callback(asyncio.create_task(self._teach(link)).cancel)
+            stack.callback(asyncio.create_task(pass_on_a_slow_lead(config, own.admin)).cancel)
             stack.callback(asyncio.create_task(own.keys.spread(link, lambda: own.member_list.peers)).cancel)
             self._listens_until_s = time.monotonic() + LISTEN_ALONE_S
             while not upkeep.done():

@@ -286,6 +286,19 @@ class Client:
         # Not strict, because the gateway writes 64-bit numbers as strings.
         return msgspec.json.decode(body, type=reply_type, strict=False)
 
+    async def metrics(self, deadline_s: float) -> bytes:
+        """The member's metrics, in Prometheus's text format. Raises StoreUnavailable."""
+        if self._session.closed:
+            raise StoreUnavailable("the connection to etcd has been closed")
+        try:
+            async with (
+                asyncio.timeout(deadline_s),
+                self._session.get(f"{self._url}/metrics", allow_redirects=False) as response,
+            ):
+                return await response.read()
+        except (aiohttp.ClientError, OSError) as error:
+            raise StoreUnavailable(f"etcd gave no metrics: {str(error) or 'timed out'}") from None
+
     def _is_listed(self, key: bytes) -> bool:
         return not self._kept or any(each.tls_key == key for each in self._kept.refresh().replicas)
 
