@@ -8,6 +8,6 @@
 
 **Cost.** One write at each start. A farm that starts on a full disk charges nothing until a signal or a later round.
 
-**What it leaves.** A disk that takes no write until the program stops, and is mended before it starts, looks like any restart.
+**What it leaves.** A disk that takes no write until the program stops, and is mended before it starts, looks like any restart. Holding back after every restart in a metered round would end that, but a farm that restarts with no signal would then lose its firm charging each time, where the tests of a restart want it kept. That was not built. It is a known issue, with a test that is expected to fail.
 
 **Test.** `test_a_restart_on_a_disk_that_is_still_full…` in `tests/farm/test_signal.py`.

@@ -26,6 +26,7 @@ from lowmere.protocol.outcome import sign
 from lowmere.protocol.signal import LIFE_S, RESYNC_S, sign_signal
 from tests.farm.rig import KEY, NOW, SITE, USUAL_KW, Rig, flat
 from tests.hostile.mutate import encoded_mutant, mutant, tries
+from tests.open_bugs import still_open
 
 FENCE, OWNER_AHEAD_S = 7, 1e6  # of the farm, in uptime
 FIRM_KW, BOLD_KW = 10.0, 40.0  # of charging
@@ -452,6 +453,16 @@ async def test_a_restart_on_a_disk_that_is_still_full_does_not_release_the_hold(
     assert rig.battery_kw == 0
     await hear_round_3(rig)
     assert rig.battery_kw == pytest.approx(FIRM_KW, abs=0.1)
+
+
+@still_open("a full disk is mended while the farm is stopped")
+async def test_nor_does_a_restart_on_a_disk_that_was_mended_meanwhile(rig):
+    (in_the_way := Path(rig.config.data_dir) / "withheld.new").mkdir()
+    hear(rig, signed(rig, 0.0))
+    await rig.run(60)
+    in_the_way.rmdir()
+    await restart_and_hear_the_same_outcome(rig)
+    assert rig.battery_kw == 0
 
 
 async def test_a_disk_that_hangs_does_not_stop_the_turns(rig, monkeypatch):
