@@ -58,17 +58,19 @@ def overload_alarms(state: CheckState, outlook: RoundInputs, noise_kw: float) ->
     return (Alarm(AlarmKind.OVERLOAD_FORECAST, text),)
 
 
-def unchecked_alarms(reported_kw: Floats, outlook: RoundInputs) -> tuple[Alarm, ...]:
+def unchecked_alarms(reported_kw: Floats, silent_kw: Floats, outlook: RoundInputs) -> tuple[Alarm, ...]:
     """What the peaks that farms have reported say when there is no sum.
 
     Peaks need not coincide, so they often add up to more than the usual cap. That pages only under a
-    temporary cap, which nothing has checked and the feeder has no record of keeping.
+    temporary cap, which nothing has checked and the feeder has no record of keeping. Silent farms haven't
+    heard of such a cap, so what they may charge, `silent_kw`, counts against it too.
     """
     over_kw = reported_kw - caps_kw(outlook)
-    over_lowered_kw = np.where(np.isclose(caps_kw(outlook), outlook.nominal_cap_kw), 0, over_kw)
+    over_lowered_kw = np.where(np.isclose(caps_kw(outlook), outlook.nominal_cap_kw), 0, over_kw + silent_kw)
     words = "if farms' reported peaks coincide, load will be over the cap, by"
     if over_lowered_kw.max() > 0:
         text = f"a temporary cap could not be checked, and {words} {_most(over_lowered_kw)}"
+        text += ", with what silent farms may charge" * bool(silent_kw[over_lowered_kw.argmax()])
         return (Alarm(AlarmKind.TEMPORARY_CAP_UNCHECKED, text),)
     return (Alarm(AlarmKind.PEAKS_OVER_CAP, f"{words} {_most(over_kw)}"),) if over_kw.max() > 0 else ()
 

@@ -127,6 +127,7 @@ class CapCheck:
         known = alarms.with_peaks(before, self._roster.remember(before.peaks, peaks), outlook)
         lost = {*before.without_readings, *peaks} - {site_id for site_id in peaks if peaks[site_id]}
         known = replace(known, without_readings=tuple(sorted(lost & known.peaks.keys())))
+        known = replace(known, silent=tuple(sorted(self._roster.outside(peaks))))
         if not self._feeder.metered:
             known = replace(
                 known, unsold_kw=b"", usual_price=b"", live_rows=b"", reconciliation=Reconciliation()
@@ -385,7 +386,10 @@ class CapCheck:
         return CheckDecision(None, limit, state_after, replace(result, alarms=notices))
 
     def _without_a_sum(self, state: CheckState, outlook: RoundInputs, doubt: Alarm | None) -> CheckDecision:
-        """A refusal, whose limit keeps the inequality with every farm absent and at its peak."""
+        """A refusal, whose limit keeps the inequality with every farm absent and at its peak.
+
+        Farms that were silent in this round won't hear it. They charge by the last outcome or a fallback.
+        """
         cap_kw, safety, held = caps_kw(outlook), self._feeder.safety, state.any_allowance()
         state = replace(state, sums_missed={})  # This outcome lists nobody as cut off.
         nobody, everyone = self._roster.split(state.peaks, (), jumps=state.jumps)
@@ -405,22 +409,29 @@ class CapCheck:
 
         candidates = CheckedAllowance(_ZERO_AND_CLOSED, terms_at(_ZERO_AND_CLOSED))
         safe = highest_safe(candidates, cap_kw, safety, 0.0, everyone.kwh).allowance
-        # Some farms may miss this outcome and keep the higher allowance that they hold. With no sum to count
+        silent, hearing = self._roster.split(state.peaks, state.silent)
+        silent_kw = silent.charging_kw(np.maximum(state.stale_allowance(), state.any_fallback()))
+        left = hearing.allowance_for(everyone.charging_kw(safe) - silent_kw)
+        left = np.where(silent_kw > silent.charging_kw(safe), left, safe)
+        # Others too may miss this outcome and keep the higher allowance that they hold. With no sum to count
         # them by, lower the new one by half of the difference, which offsets up to a third of the farms' kWh.
-        safe -= (held - safe).clip(0) / 2
+        safe = np.minimum(left, safe - (held - safe).clip(0) / 2)
         if doubt and state.allowances:  # Spoiling a sum must gain nobody anything.
             safe = np.minimum(safe, unpack(state.allowances[-1]))
         safe = np.where(safe > 0, safe, CLOSED)
-        discharge = required_discharge(
-            cap_kw, everyone.peak_kw, Terms(*np.zeros((len(Terms._fields), DAY))), 0
-        )
+        idle = Terms(*np.zeros((len(Terms._fields), DAY)))
+        idle = idle._replace(absent_load_kw=silent.peak_kw, absent_charging_kw=silent_kw)
+        discharge = required_discharge(cap_kw, everyone.peak_kw - silent.peak_kw, idle, hearing.kwh)
         limit = self._limit(state, outlook, safe, candidates.at(0).terms, discharge)
         reported, _ = self._roster.split(state.peaks, state.peaks)
+        raised = alarms.unchecked_alarms(reported.peak_kw, silent_kw, outlook)
+        charging_kw = hearing.charging_kw(safe) + np.maximum(silent.charging_kw(safe), silent_kw)
+        terms = terms_at(safe)._replace(absent_charging_kw=charging_kw)
         result = replace(
-            _result(CheckedAllowance(safe, terms_at(safe)), None, cap_kw, safety),
+            _result(CheckedAllowance(safe, terms), None, cap_kw, safety),
             reason=doubt.text if doubt else "no secure sum",
             summed_kw=b"",
-            alarms=((doubt,) if doubt else ()) + alarms.unchecked_alarms(reported.peak_kw, outlook),
+            alarms=(doubt, *raised) if doubt else raised,
         )
         rows = live_rows_without_a_sum(state, everyone, safe)
         state = replace(state, live_rows=rows, is_span_estimated=bool(rows))

@@ -79,6 +79,7 @@ class CheckState(msgspec.Struct, frozen=True):
     batteries: dict[str, tuple[float, float]] = {}  # kWh and kW as last listed, of each farm that was heard
     held_batteries: dict[str, HeldBattery] = {}
     is_span_estimated: bool = False  # in `live_rows`, since the last round had no sum
+    silent: tuple[str, ...] = ()  # only until a round is decided: the farms that sent it no update
 
     def worst_shifts(self) -> NDArray[np.intp]:
         """`worst_shift` as an array."""
@@ -119,6 +120,7 @@ class CheckState(msgspec.Struct, frozen=True):
             self,
             allowances=(*self.allowances, limit.allowance)[-LIMITS_IN_USE:],
             daily_fallbacks=fallbacks,
+            silent=(),
         )
 
 
