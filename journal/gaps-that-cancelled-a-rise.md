@@ -7,7 +7,7 @@ On the six days before, they had no readings for 45 minutes of that last hour. W
 Its author found the converse while tracing that: a gap tonight is filled from the earlier days, and thinned the rise out.
 
 **Fix.** A `Week` says which readings are sound. The rise is what was read of the last hour, less the earlier days' sound readings.
-Where they have none, nothing says that the demand will fall, so it is compared with the lowest of the coming intervals. The history check does the same. As studies, the two nights now draw 88% and 93%.
+Where they have none, nothing says that the demand will fall, so it is compared with the lowest of the coming intervals ([since changed](a-gap-before-a-routine.md)). The history check does the same. As studies, the two nights now draw 88% and 93%.
 
 **Cost.** None while the readings of that hour are sound on all days. If only one of tonight's was read, a false spike in it counts whole as the rise. A filled gap still counts as a day's demand, which the design event can bring late, and now the rise comes on top.
 In the test's night the first three intervals draw 87% of the cap with three days' gaps and 76% with gaps on all, where a night with none draws 99%. The saving was not measured again.

@@ -272,11 +272,11 @@ def _last_hours_rise_kw(week: Week, demand_kw: Floats, spiked_kw: Floats) -> flo
     """How far what was read of the last hour, spikes included, is above the earlier days' sound readings.
 
     What replaced an unsound one may be today's own, and would cancel the rise. Where no earlier day has a
-    sound one, nothing says that the demand will fall, so it is compared with that of the coming intervals.
+    sound one, all that is above the week's lowest demand may be a rise, on top of the coming routine.
     """
     hour = slice(-INTERVALS_PER_HOUR, None)
     latest_kw, is_sound = spiked_kw[-1, hour], week.is_sound[:-1, hour]
-    usual_kw = np.minimum(latest_kw, demand_kw[:, :BID_SPAN].mean(0).min())
+    usual_kw = np.full_like(latest_kw, demand_kw.min())
     np.divide(demand_kw[:-1, hour].sum(0, where=is_sound), is_sound.sum(0), usual_kw, where=is_sound.any(0))
     is_read = week.is_sound[-1, hour] | (latest_kw > demand_kw[-1, hour])
     return float((latest_kw - usual_kw).mean(where=is_read if is_read.any() else True))

@@ -95,15 +95,15 @@ class SiteTraces:
         return days_kw.clip(0)
 
     def _last_hours_rise_kw(self, now: int) -> float:
-        """What was read of it, over the six days' sound readings; with none, over the coming demand."""
+        """What was read of it, over the six days' sound readings; with none, over the week's lowest."""
         week, hour = self._week_before(now), range(DAY - INTERVALS_PER_HOUR, DAY)
         demand_kw, latest_kw = self._after_jumps(week.demand_kw), self.spiked_loads_kw(now)[-1]
         latest_kw = latest_kw + week.solar_kw[-1]
         read = [i for i in hour if week.is_sound[-1, i] or latest_kw[i] > demand_kw[-1, i] + EQUAL_KW]
-        coming_kw, rises_kw = demand_kw[:, :BID_SPAN].mean(0).min(), []
+        rises_kw = []
         for column in read or hour:
             sound_kw = demand_kw[:-1, column][week.is_sound[:-1, column]]
-            usual_kw = sound_kw.mean() if len(sound_kw) else min(latest_kw[column], coming_kw)
+            usual_kw = sound_kw.mean() if len(sound_kw) else demand_kw.min()
             rises_kw.append(latest_kw[column] - usual_kw)
         return float(np.mean(rises_kw))
 
