@@ -5,11 +5,11 @@
 **Cause.** After a crash the saved floor held for five minutes, since a sound gauge has reported by then. A frozen one has not. And far above the backup nothing was saved at all.
 
 **Fix.** Before a discharge, `gauge.json` also gets the most that the gauge's figure can be too high by. It is kept up to ten minutes of full discharge ahead, so it is seldom written.
-After a crash that much counts as unshown discharge, but never more than down to the floor. Like any such count, it ends [once the battery's figures have changed](a-power-figure-that-thawed-first.md), and charging reduces it.
+After a crash that much counts as unshown discharge, but never more than down to the floor. It ends [once the gauge's figure has changed](a-crash-behind-a-frozen-gauge.md).
 
 Keeping to the floor alone was not built. The floor is never over five minutes above the backup, so a full battery would have been taken for nearly empty.
 
-**Cost.** After a crash, a sound battery is taken to hold up to about ten minutes of full discharge less than it does, until it next moves and its gauge changes or is due. That was five minutes' worth, for five minutes.
+**Cost.** After a crash, a sound battery is taken to hold up to about ten minutes of full discharge less than it does, until it next moves and its gauge changes. That was five minutes' worth, for five minutes.
 The file gains a field, which 0.3.0 skips. With a file of that release, or a disk that had failed, there is no such figure, and a crash loses the count as before.
 
 **Test.** `test_a_restart_behind_frozen_figures_does_not_spend_the_backup` and `test_crashes_behind_frozen_figures…` in `tests/farm/test_doubts.py`.

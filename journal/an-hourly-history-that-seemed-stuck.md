@@ -8,7 +8,7 @@ So tonight's reading replaced those of all the earlier days, and nothing was lef
 **Fix.** The logbook gives out such imported quarter-hours 2 mW apart, if they make up one to three whole hours. It does so as they are read, so earlier imports are mended too.
 Calling only five equal readings stuck was the other way. It would also have believed a live meter that sticks for an hour.
 
-**Cost.** An imported meter that was stuck for exactly one, two or three hours is believed. Four equal hourly rows still count as stuck, as four of any step did.
+**Cost.** An imported meter that was stuck for exactly one, two or three hours is believed, [if a reading beside that run repeats too](a-stuck-meter-that-passed-for-hourly-rows.md). Four equal hourly rows still count as stuck, as four of any step did.
 A simulator's fleet has no logbook, so one that was made by repeating hourly values still seems stuck.
 
 **Test.** `test_imported_hours_are_not_taken_for_a_stuck_meter` in `tests/farm/test_import.py`. In a rerun of the case on real processes, the feeder drew 85% of its cap.

@@ -378,6 +378,57 @@ async def test_an_impossible_figure_for_the_batterys_power_does_not_count_it_emp
     assert rig.battery_kw == -SITE.battery.kw
 
 
+@pytest.mark.parametrize("is_stopped", [False, True])
+async def test_nor_does_one_that_lasts(tmp_path, monkeypatch, is_stopped):
+    rig = inverter_farm(tmp_path, monkeypatch, 70.0)
+    await rig.boot()
+    await rig.run(30)
+    whole, rig.spoil = rig.spoil, lambda sample: whole(sample)._replace(battery_kw=6553.5)
+    await rig.run(30)
+    rig.spoil = whole
+    if is_stopped:
+        await rig.run(3)
+        await rig.program.loop.stop()
+        await rig.boot()
+    await rig.run(30)
+    assert rig.battery_kw == -SITE.battery.kw and not rig.program.loop.troubles
+
+
+async def test_a_count_that_awaits_the_gauge_still_ends_after_a_restart(tmp_path, monkeypatch):
+    rig = inverter_farm(tmp_path, monkeypatch, 41.0)
+    await rig.boot()
+    await stall(rig, 2700)
+    whole, rig.spoil = rig.spoil, lambda sample: whole(sample)._replace(battery_kw=sample.battery_kw + 0.01)
+    await rig.run(30)
+    await rig.program.loop.stop()
+    await rig.boot()
+    await rig.run(300)
+    assert rig.stored_kwh == 41
+    await rig.run(900)
+    assert 40 <= rig.stored_kwh < 40.5
+
+
+@pytest.mark.parametrize("stop_s", [None, 0, 60, 600])
+async def test_a_crash_while_only_the_gauge_is_frozen_does_not_spend_the_backup(
+    tmp_path, monkeypatch, stop_s
+):
+    rig = inverter_farm(tmp_path, monkeypatch, 46.0)
+    whole, rig.spoil = rig.spoil, lambda sample: whole(sample)._replace(stored_kwh=46.0)
+    await rig.boot()
+    await rig.run(450)
+    assert rig.stored_kwh < 44
+    await rig.boot()
+    if stop_s is not None:
+        await rig.run(stop_s)
+        await rig.program.loop.stop()
+        await rig.boot()
+    await rig.run(2700)
+    assert rig.stored_kwh >= 40
+    rig.spoil = whole
+    await rig.run(1800)
+    assert 40 <= rig.stored_kwh < 40.2
+
+
 async def test_a_load_of_many_times_the_share_is_doubted_once_and_briefly(rig):
     fall_back(rig, 40 * SITE.share_kw)
     assert await alarms(rig, 60) <= 5 and rig.battery_kw < -45

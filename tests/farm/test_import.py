@@ -66,7 +66,15 @@ def test_units_and_steps(load, values, minutes, options, expected_kw):
 
 @pytest.mark.parametrize(
     ("minutes", "equal_rows", "is_stuck"),
-    [(60, 1, False), (60, 3, False), (30, 2, False), (60, 4, True), (15, 5, True)],
+    [
+        (60, 1, False),
+        (60, 3, False),
+        (30, 2, False),
+        (60, 4, True),
+        (15, 5, True),
+        (15, 4, True),
+        (15, 8, True),
+    ],
 )
 def test_imported_hours_are_not_taken_for_a_stuck_meter(load, minutes, equal_rows, is_stuck):
     """Once a quarter-hour was measured, that would replace them all, and so cancel a rise in it."""

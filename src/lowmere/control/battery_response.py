@@ -2,11 +2,12 @@
 
 import math
 from collections import deque
+from typing import NamedTuple
 
 import numpy as np
 
 from lowmere.control.gauge import LONGEST_REPORT_S, spent_kwh
-from lowmere.control.meter_validator import LAG_S
+from lowmere.control.meter_validator import IMPOSSIBLE, LAG_S
 from lowmere.grid.samples import DeviceSample
 from lowmere.grid.site import MAX_RESPONSE_S, RESPONSE_STEP_S, Site
 
@@ -20,7 +21,16 @@ NEAR_AN_END = 0.1  # of its kWh: a battery may refuse to charge this near full, 
 IGNORED_AFTER_S = 30.0
 PROBE_RESERVE_S = 300.0  # of full discharge: what a battery that shows none keeps above its backup for probes
 PROBE_PAUSE = 0.1  # of the time since the first probe, before the next
-Unshown = tuple[float, float, float]  # the battery's kW and kWh, and the discharge that they don't show
+
+
+class Unshown(NamedTuple):
+    """The battery's own figures, and the discharge that they don't show."""
+
+    battery_kw: float
+    stored_kwh: float
+    kwh: float
+    due_kwh: float = 0.0  # the part that ends when the gauge is due
+    is_lost: bool = False  # whether the rest dates from a crash, so that only a new gauge figure ends it
 
 
 class BatteryResponse:
@@ -49,6 +59,7 @@ class BatteryResponse:
         self._sent = 0.0, -math.inf  # the last command's kW, and when it runs out
         self._own_figures = math.nan, math.nan  # the battery's kW and kWh, in the last sample
         self._unshown_kwh = 0.0  # that its commands may have taken out of it since those last changed
+        self._is_lost = False  # whether that includes the gauge's own count, which a crash lost
         self._unreported: list[tuple[float, float]] = []  # earlier counts: when the gauge is due, and kWh
         self._stalled_s = 0.0  # for which, meanwhile, it was told to discharge and seemed idle
         self._probes_s: tuple[float, float] | None = None  # when the first and the latest began
@@ -72,12 +83,16 @@ class BatteryResponse:
     @property
     def unshown(self) -> Unshown | None:
         """What a restart must take up with `resume`, if anything."""
-        return (*self._own_figures, self.unshown_kwh) if self.unshown_kwh else None
+        due_kwh = sum(kwh for due_s, kwh in self._unreported if due_s < math.inf)
+        is_lost = self._is_lost or any(due_s == math.inf for due_s, _ in self._unreported)
+        return Unshown(*self._own_figures, self.unshown_kwh, due_kwh, is_lost) if self.unshown_kwh else None
 
-    def resume(self, unshown: Unshown | None) -> None:
+    def resume(self, now_s: float, unshown: Unshown | None) -> None:
         """Take up the count from before a restart. It ends as it would have with no restart."""
         if unshown:
-            self._own_figures, self._unshown_kwh = unshown[:2], unshown[2]
+            self._own_figures = unshown.battery_kw, unshown.stored_kwh
+            self._unshown_kwh, self._is_lost = unshown.kwh - unshown.due_kwh, unshown.is_lost
+            self._unreported = [(now_s + LONGEST_REPORT_S + LAG_S, unshown.due_kwh)]
 
     def allowed_kw(self, now_s: float, wanted_kw: float, sample: DeviceSample, site: Site) -> float:
         """The next setpoint: 0 or a probe, if nothing shows it running that way. The charge is as counted."""
@@ -146,14 +161,18 @@ class BatteryResponse:
         """The inverter's figures can freeze alone. The meter then shows its discharge only as less load.
 
         A new figure for its power says nothing of what has gone, so the count awaits the gauge's next report.
+        If a crash lost the gauge's count, it awaits a new figure as that did: the gauge may be frozen alone.
         """
         was, self._own_figures = self._own_figures, (sample.battery_kw, sample.stored_kwh)
         if self._own_figures != was and self._unshown_kwh:
-            self._unreported.append((now_s + LONGEST_REPORT_S + LAG_S, self._unshown_kwh))
+            due_s = math.inf if self._is_lost else now_s + LONGEST_REPORT_S + LAG_S
+            self._unreported.append((due_s, self._unshown_kwh))
         has_reported = sample.stored_kwh != was[1]
         self._unreported = [] if has_reported else [each for each in self._unreported if each[0] > now_s]
         if self._own_figures != was:
-            self._unshown_kwh, self._stalled_s, self._probes_s = 0.0, 0.0, None
+            self._unshown_kwh, self._stalled_s, self._probes_s, self._is_lost = 0.0, 0.0, None, False
+            return
+        if not is_possible(sample.battery_kw, site):  # The gauge counts the setpoint in its place.
             return
         if self._sent[0] > 0:  # The count falls, and what follows is a new attempt.
             self._stalled_s, self._probes_s = 0.0, None
@@ -221,6 +240,11 @@ class BatteryResponse:
             )
             if self._is_unseen(is_charging=direction > 0):
                 self.trouble += "; or its figure and the meter's are frozen, so it is idle until one changes"
+
+
+def is_possible(battery_kw: float, site: Site) -> bool:
+    """Whether the site's battery could be running at this figure."""
+    return abs(battery_kw) <= IMPOSSIBLE * site.battery.kw
 
 
 def _is_in_reserve(stored_kwh: float, site: Site) -> bool:

@@ -58,7 +58,7 @@ class ControlLoop:
 
         if self.battery.site.backup_kwh:  # Before any wait, or a stop would save a count of nothing.
             count, floor_kwh = self._gauge_file.load()
-            self.battery.response.resume(self._gauge_file.load_unshown())
+            self.battery.response.resume(self._clock.uptime_s(), self._gauge_file.load_unshown())
             # In shadow mode something else runs the battery, so no floor holds.
             bounds_kwh = (0.0, 0.0) if self._shadow else (floor_kwh, self._gauge_file.load_overstated_kwh())
             self.battery.gauge.resume(self._clock.uptime_s(), count, *bounds_kwh)

@@ -262,13 +262,16 @@ def _imported(database: sqlite3.Connection, first: int, end: int) -> Readings:
 def _hours_told_apart(imported: Readings) -> Readings:
     """The readings, with those that hourly rows made equal a hair apart, or they would pass for stuck.
 
-    A meter is stuck once it repeats STUCK rows, so a run of that many hours is left as it is.
+    A meter is stuck once it repeats STUCK rows, so a run of that many hours is left as it is. So is one
+    between single readings, since its rows were quarter-hours.
     """
     apart = dict(imported)
-    for demand_kw, group in itertools.groupby(sorted(imported), lambda interval: imported[interval][0]):
-        run = list(group)
+    groups = itertools.groupby(sorted(imported), lambda interval: imported[interval][0])
+    runs = [[], *(list(group) for _, group in groups), []]
+    for before, run, after in zip(runs, runs[1:], runs[2:], strict=False):
+        demand_kw = imported[run[0]][0]
         hours, rest = divmod(len(run), INTERVALS_PER_HOUR)
-        if demand_kw > 0 and hours < STUCK and not rest:
+        if demand_kw > 0 and hours < STUCK and not rest and max(len(before), len(after)) > 1:
             apart |= {interval: (demand_kw + 2 * EQUAL_KW, imported[interval][1]) for interval in run[1::2]}
     return apart
 

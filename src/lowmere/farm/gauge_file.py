@@ -21,8 +21,9 @@ log = logging.getLogger(__name__)
 class _Kept(Struct, frozen=True):
     count: Count | None  # None while the controller runs, and so after a crash
     floor_kwh: float = 0.0  # the least that the commands so far can have left
-    unshown: Unshown | None = None  # at a clean stop
+    unshown: tuple[float, float, float] | None = None  # at a clean stop: the first fields of `Unshown`
     overstated_kwh: float = 0.0  # the most that the gauge's figure can be too high by
+    unshown_ends: tuple[float, bool] = (0.0, False)  # its other fields, apart so that 0.3.0 can skip them
 
 
 class GaugeFile:
@@ -46,7 +47,8 @@ class GaugeFile:
     def load_unshown(self) -> Unshown | None:
         """The discharge that the battery's figures had not shown at the last stop, if any."""
         with contextlib.suppress(OSError, Malformed):
-            return decode_json(self._path.read_bytes(), _Kept).unshown
+            kept = decode_json(self._path.read_bytes(), _Kept)
+            return Unshown(*kept.unshown, *kept.unshown_ends) if kept.unshown else None
         return None
 
     def load_overstated_kwh(self) -> float:
@@ -64,7 +66,9 @@ class GaugeFile:
         unshown: Unshown | None = None,
     ) -> None:
         """Write them and the gauge's bounds, or log why not. A write of over `wait_s` goes on by itself."""
-        loop, kept = asyncio.get_running_loop(), _Kept(count, gauge.floor_kwh, unshown, gauge.overstated_kwh)
+        first, ends = (unshown[:3], unshown[3:]) if unshown else (None, (0.0, False))
+        loop = asyncio.get_running_loop()
+        kept = _Kept(count, gauge.floor_kwh, first, gauge.overstated_kwh, ends)
         await asyncio.wait([loop.run_in_executor(self._thread, self._write, kept)], timeout=wait_s)
 
     def _write(self, kept: _Kept) -> None:

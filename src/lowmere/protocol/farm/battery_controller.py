@@ -8,9 +8,9 @@ and then the compiled part of `turn` for each sample, which gives the same setpo
 import math
 from typing import NamedTuple
 
-from lowmere.control.battery_response import BatteryResponse
+from lowmere.control.battery_response import BatteryResponse, Unshown, is_possible
 from lowmere.control.gauge import Gauge
-from lowmere.control.meter_validator import HUGE_IMPORT, IMPOSSIBLE, NEGATIVE, SiteRatings, explain
+from lowmere.control.meter_validator import HUGE_IMPORT, NEGATIVE, SiteRatings, explain
 from lowmere.control.slow_start import PROMPT_S, SlowStart
 from lowmere.control.step import IDLE, NO_SIGNAL, Bounds, StepInputs, note_signal, turn
 from lowmere.control.tracking import IntervalMean, highest_load_kw, interval_means, new_states
@@ -144,12 +144,13 @@ class BatteryController:
             troubles["battery"] = silent
         elif not state["is_shadow"]:
             if lost_kwh := self.gauge.take_lost_kwh(sample, self.site):
-                self.response.resume((sample.battery_kw, sample.stored_kwh, lost_kwh))
+                lost = Unshown(sample.battery_kw, sample.stored_kwh, lost_kwh, is_lost=True)
+                self.response.resume(moment.uptime_s, lost)
             self.response.sampled(moment.uptime_s, sample, self.site)
             state["response_s"] = self.response.assumed_s
             # One impossible figure would count the battery empty, and an idle one's gauge never ends that.
-            is_possible = abs(sample.battery_kw) <= IMPOSSIBLE * self.site.battery.kw
-            gauged = sample if is_possible else sample._replace(battery_kw=float(state["setpoint_kw"]))
+            is_sound = is_possible(sample.battery_kw, self.site)
+            gauged = sample if is_sound else sample._replace(battery_kw=float(state["setpoint_kw"]))
             stored_kwh = self.gauge.stored_kwh(moment.uptime_s, gauged, self.site, self.response.unshown_kwh)
             sample = sample._replace(stored_kwh=stored_kwh)
         if troubles:
