@@ -15,4 +15,4 @@ These are kWh left after random runs on the tests' rig, with one to five restart
 | fine | 40.00 (40.00 to 40.03) | 40.01 (40.00 to 40.11) |
 | in steps of 2 kWh | 41.72 (40.56 to 42.02) | 41.91 (40.56 to 43.13) |
 
-**Test.** `test_a_crash_while_only_the_gauge_is_frozen…` in `tests/farm/test_doubts.py`.
+**Test.** `test_a_crash_while_only_the_gauge_is_frozen…` in `tests/farm/test_doubts.py`. In a rerun of the case on real processes, 40.78 kWh were left seven and a half minutes after the crash, and 40.28 with a live gauge.

@@ -8,4 +8,4 @@ Since [the fix for a power figure that thawed first](a-power-figure-that-thawed-
 **Fix.** An impossible figure adds nothing to it. The gauge's count already takes the setpoint in its place. No cost is known.
 A wrong figure of under ten times the battery's kW is still counted, until the gauge changes or [is due](a-restart-that-made-a-count-endless.md).
 
-**Test.** `test_nor_does_one_that_lasts` in `tests/farm/test_doubts.py`.
+**Test.** `test_nor_does_one_that_lasts` in `tests/farm/test_doubts.py`. In a rerun of the case on real processes, the battery was at full power again within 30 s, and stayed there after a restart.
