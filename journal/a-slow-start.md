@@ -6,7 +6,7 @@ When they started again, the draw was 125% of the cap until the next signal was 
 **Cause.** The owner can't tell a short stop from batteries that have filled, and gives their room to others. Each farm then took the higher level at once.
 
 **Fix.** The farm knows that it stopped, and whether the level rose meanwhile (`control/slow_start.py`). If it did, the battery starts with 2% divided by that rise
-of its charging, which fits in the regulator's margin however many do the same. It takes the rest over 75 s, and waits whenever the level falls.
+of its charging, which fits in the regulator's margin however many do the same. It takes the rest over 75 s, and waits whenever the level falls, [unless that is back where it was](a-slow-start-that-waited-for-nothing.md).
 A stop is a silent or doubted sample, a command that ran out, or a lapse of the signal.
 Only a battery that is known to answer within 10 s ramps. The regulator would see a slower one's ramp too late, and give away room that it had kept for it.
 

@@ -86,6 +86,12 @@ async def test_one_whose_level_has_not_starts_at_once_and_follows_it_back_up(rig
     assert [await obey(rig, level, 3) for level in (0.1, 0.4)] == pytest.approx([1, 1], abs=0.02)
 
 
+async def test_so_does_one_whose_level_comes_back_down_since_the_owner_keeps_its_room(rig, monkeypatch):
+    await stop(rig, monkeypatch, 0.9)
+    assert max([await obey(rig, level, 3) for level in (0.9, 0.8, 0.7, 0.6)]) < 0.2
+    assert await obey(rig, 0.4, 3) == pytest.approx(1, abs=0.02)
+
+
 async def test_a_meter_that_keeps_missing_samples_does_not_keep_it_slow(rig, monkeypatch):
     for _ in range(25):
         await stop(rig, monkeypatch, 1.0, seconds=3)

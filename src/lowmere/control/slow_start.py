@@ -6,7 +6,8 @@ started at once, the draw would pass its aim by up to that rise times the cap (S
     part = SPARE / (the level now - the level before it stopped)
 
 of its charging, and the rest over RAMP_S. That waits whenever the level falls, since the feeder is then full.
-If the level has not risen, its room is still there and it starts at once. Pure: uptimes and levels go in.
+If the level has not risen, or has come back down, its room is there and it starts at once.
+Pure: uptimes and levels go in.
 """
 
 import math
@@ -29,17 +30,21 @@ class SlowStart:
         self._grows_from_s = -math.inf  # when that part begins to grow
         self._restarted_s = -math.inf  # at the first such command after the last stop
         self._known_level = 1.0  # the highest whose rise has been allowed for, since just before that stop
+        self._whole_level = 1.0  # that level, when it last took all of its charging
 
     def part(self, now_s: float, level: float) -> float:
         """The part under this level, from 0 to 1."""
         ran_s = max(0.0, min(now_s, self._runs_out_s) - self._grows_from_s) if self._part < 1 else 0.0
         part, rise = min(self._part + ran_s / RAMP_S, 1.0), level - self._known_level
-        return min(part, SPARE / rise) if rise > 0 and self._has_just_stopped(now_s) else part
+        part = min(part, SPARE / rise) if rise > 0 and self._has_just_stopped(now_s) else part
+        return max(part, SPARE / max(level - self._whole_level, SPARE))
 
     def followed(self, now_s: float, level: float, hold_s: float) -> None:
         """The battery has taken a command that follows this level, for `hold_s`."""
         self._part = self.part(now_s, level)
         self._known_level = max(self._known_level, level) if self._has_just_stopped(now_s) else level
+        if self._part == 1:
+            self._whole_level = self._known_level
         if now_s >= self._runs_out_s:
             self._restarted_s = now_s
         has_fallen = level < min(self._level, HOLDING_LEVEL)
