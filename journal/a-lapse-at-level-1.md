@@ -13,4 +13,6 @@ saved the same as before: 0.852 and 0.652 of the optimum. So that hold did not b
 `withheld.json` is now written once in every quarter-hour with a signal, and a second time if the level then falls under 1. Its format is the same.
 Version 0.3.0 skips `firm_part`, so a farm that is put back to it keeps to what it was charging until its next signal or round.
 
+This fix also held farms back with no fault, in two ways: [a signal that ended](a-hold-with-no-fault.md), and [a usual room that shrank](a-usual-room-that-shrank.md).
+
 **Tests.** `test_and_no_more_than_that_room…` and `test_that_outlasts_a_power_cut…` in `tests/farm/test_signal.py`.

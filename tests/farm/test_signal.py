@@ -273,6 +273,32 @@ async def test_that_outlasts_a_power_cut_is_told_and_ends_with_a_later_round(rig
     assert rig.battery_kw == pytest.approx(FIRM_KW + 15, abs=0.1)
 
 
+async def test_that_room_does_not_shrink_with_the_load_where_the_award_is_under_the_firm_limit(tmp_path):
+    await under_a_bold_version(rig := Rig(tmp_path), firm_kw=2 * BOLD_KW)
+    rig.stored_kwh = SITE.battery.kwh
+    await rig.run(60, load_kw=USUAL_KW - 15)
+    hear(rig, signed(rig))
+    await rig.run(60)
+    rig.stored_kwh = 0.0
+    await rig.run(60)
+    assert rig.battery_kw == pytest.approx(BOLD_KW, abs=0.1)
+
+
+@pytest.mark.parametrize(("level", "expected_kw"), [(1.0, FIRM_KW + 15), (leaving(0.4), 0.4 * FIRM_KW)])
+async def test_only_a_level_of_1_that_is_heard_as_the_next_round_begins_ends_with_that_round(
+    rig, level, expected_kw
+):
+    await rig.run(3525)
+    rig.stored_kwh = SITE.battery.kwh
+    await rig.run(54, load_kw=USUAL_KW - 15)
+    hear(rig, signed(rig, level))
+    await rig.run(12)
+    await hear_round_3(rig)
+    rig.stored_kwh = 0.0
+    await rig.run(60)
+    assert rig.battery_kw == pytest.approx(expected_kw, abs=0.1)
+
+
 async def test_such_a_level_withholds_nothing_while_it_is_fresh(rig):
     charging_kw = []
     for level in 1.0, leaving(0.01):

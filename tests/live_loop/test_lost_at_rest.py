@@ -8,6 +8,7 @@ import pytest
 from lowmere.control.planner import BatteryParams
 from lowmere.control.step import NO_SIGNAL, Bounds, bounded_kw
 from lowmere.control.tracking import ControlSample, new_states, track
+from lowmere.feedback.controller import Broadcast
 from lowmere.feedback.interface import FeedbackInputs, RoundChecked
 from lowmere.grid.site import DAY
 from lowmere.protocol.messages import rounded_down
@@ -119,4 +120,22 @@ def test_a_hold_that_ends_with_its_interval_is_lifted_though_nothing_was_sold(mo
     night.run(30)
     assert night.live.status(night.now_s).level == 1
     night.run(900)
+    grant(night, USUAL_KW, firm_kw, firm_kw)
     assert night.live.tick(night.now_s) is None
+
+
+def test_a_signal_that_is_no_longer_needed_goes_on_until_an_outcome_lifts_its_hold(monkeypatch):
+    night = idle_night(monkeypatch, USUAL_KW, cheap_from=2 * DAY)
+    grant(night, USUAL_KW, FIRM_KW, np.where(np.arange(DAY) == 3, BOLD_KW, FIRM_KW))
+    night.run(2000)
+    assert night.live.tick(night.now_s).level == 1
+    grant(night, USUAL_KW, FIRM_KW, FIRM_KW)
+    assert night.live.tick(night.now_s) is None
+
+
+def test_so_does_one_that_a_new_owner_takes_over(monkeypatch):
+    night = idle_night(monkeypatch, USUAL_KW, cheap_from=2 * DAY)
+    night.live.resume(night.now_s + 20, Broadcast(1.0), (FIRM_KW, FIRM_KW))
+    grant(night, USUAL_KW, FIRM_KW, FIRM_KW)
+    night.run(60)
+    assert night.live.tick(night.now_s) == Broadcast(1.0)

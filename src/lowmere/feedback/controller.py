@@ -116,6 +116,7 @@ class FeederController:
         self._read_s = self._ticked_s = self._counted_s = -math.inf
         self._sent: float | None = None
         self._needed_in = -1  # the last interval in which a signal could matter
+        self._was_sent_in_round = False  # If so, silence would leave farms a hold until the next outcome.
         self._price_falls = np.zeros(DAY, bool)  # by slot: whether power turns much cheaper at its start
         self._resumed = _NOT_RESUMED  # when the last owner's signal expires, that signal, and its span
         self._checked = RoundChecked(None)
@@ -143,7 +144,7 @@ class FeederController:
             else:
                 if each.ends_fallback or self._is_span_estimated:
                     self.end_fallback()
-                self._inputs, self._checked = each.inputs, each
+                self._inputs, self._checked, self._was_sent_in_round = each.inputs, each, False
                 self.absences.note_outcome()
 
     def end_fallback(self) -> None:
@@ -238,6 +239,7 @@ class FeederController:
             if now_s - self._began_s > settings.SILENT_S and now_s < self._resumed[0]:
                 was_sent, self._resumed = self._resumed[1].level, _NOT_RESUMED
             return None if was_sent is None else Broadcast(None)
+        self._was_sent_in_round |= self._resumed[1].level is not None
         level = self._level(now_s, monitor, inputs, float(self.cap_kw[_slot(now_s)]))
         if level > HOLDING_LEVEL:
             away_kw = self.absences.away(monitor.measured_s).least_kw
@@ -250,7 +252,8 @@ class FeederController:
         was_holding = self._sent is not None and self._sent < 1  # Farms hold on until they hear a level of 1.
         if level < 1 or was_holding or is_sold:
             self._needed_in = int(now_s // INTERVAL_S)
-        self._sent = level if self._needed_in == now_s // INTERVAL_S else None
+        self._was_sent_in_round |= self._needed_in == now_s // INTERVAL_S
+        self._sent = level if self._was_sent_in_round else None
         return None if self._sent is None else Broadcast(level, firm_only)
 
     def measured_kw(self, now: int) -> Floats:

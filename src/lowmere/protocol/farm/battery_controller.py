@@ -123,10 +123,12 @@ class BatteryController:
         """The setpoint until the next sample. `open_wait_s` is as for `LimitSelector.active_limits`."""
         command = self._command(moment, sample, open_wait_s, clock_trouble)
         outcome, level = self._trust.outcome, self.signal_level(moment)
-        if command.troubles and outcome and not math.isnan(level):  # It may not be idle at a lapse.
-            self.note_while_idle(moment, outcome, level)
-        elif outcome and not math.isnan(level):
-            self.control_state["withheld_s"] = _in_round_s(moment, outcome)
+        if outcome and not math.isnan(level):
+            if command.troubles:  # It may not be idle at a lapse.
+                self.note_while_idle(moment, outcome, level)
+            # The owner may end a level of 1 at any later outcome, even of a round that has begun by now.
+            at_s = _in_round_s(moment, outcome) if level < 1 else _first_s(outcome)
+            self.control_state["withheld_s"] = at_s
         return command
 
     def note_while_idle(self, moment: Clocks, outcome: Outcome, level: float) -> None:
@@ -207,4 +209,9 @@ class BatteryController:
 
 def _in_round_s(moment: Clocks, outcome: Outcome) -> float:
     """The time of a signal for this outcome. It is after that round began, even by a slow clock."""
-    return float(max(moment.now_s, outcome.limit.issued * INTERVAL_S + 1))
+    return max(float(moment.now_s), _first_s(outcome))
+
+
+def _first_s(outcome: Outcome) -> float:
+    """The earliest time of a hold that this outcome does not lift."""
+    return float(outcome.limit.issued * INTERVAL_S + 1)

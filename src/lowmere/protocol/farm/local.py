@@ -180,8 +180,10 @@ def step_inputs(farm: LocalFarm, interval: int, active: ActiveLimits) -> StepInp
     plan, envelope = _plan(farm, interval, active, tariff, 1)
     targets = targets_at(plan.values[0], plan.inputs, 0, battery)
     demand_kw, solar_kw = farm.history.at(interval)
-    firm_kw, bold_kw = _limits_kw(envelope.firm_now_kw(demand_kw), demand_kw - solar_kw, interval, active)
-    usual_room_kw = firm_kw - float(farm.history.week_before(interval).baseline_kw[0])
+    allowed_kw = envelope.firm_now_kw(demand_kw)
+    firm_kw, bold_kw = _limits_kw(allowed_kw, demand_kw - solar_kw, interval, active)
+    usual_kw = float(farm.history.week_before(interval).baseline_kw[0])
+    usual_room_kw = _limits_kw(allowed_kw, usual_kw, interval, active)[0] - usual_kw
     return StepInputs(
         targets._replace(import_price=float(tariff[0][0]), export_price=float(tariff[1][0])),
         bounds._replace(firm_kw=firm_kw, bold_kw=min(bold_kw, bounds.import_kw), usual_room_kw=usual_room_kw),
