@@ -110,6 +110,15 @@ def test_fallbacks_from_before_and_after_a_roll_out_fit_together(sums_lost):
     assert 0.7 * after.lowest_cap_kw < coop.draw_kw(in_fallback=range(40)) <= after.lowest_cap_kw
 
 
+@pytest.mark.parametrize(("sum_before", "sum_after"), [(True, False), (False, False), (False, True)])
+def test_they_fit_together_if_either_was_given_with_no_sum(sum_before, sum_after):
+    after, early = replace(FEEDER, firm_cap_kw=None, uninstalled_peak_kw=480), range(10)
+    before = changed(range(10, 40), after, installed=False)
+    coop = Coop(load_kw=15).run(before, hours=2, has_sum=sum_before)
+    coop.run(after, early, hours=6, has_sum=sum_after)
+    assert 0.5 * after.lowest_cap_kw < coop.draw_kw(in_fallback=range(40)) <= after.lowest_cap_kw
+
+
 @pytest.mark.parametrize("event", [{"design_rise": 0.0}, {"design_shift_h": 0.0}, {"design_shift_h": 2.0}])
 def test_a_new_owner_checks_candidates_by_the_design_event_that_they_were_made_with(event):
     def limit(feeder):

@@ -54,4 +54,13 @@ def test_they_discharge_for_silent_farms_under_a_cut_which_is_shown_and_pages():
 
 @pytest.mark.parametrize("hearing", [0, 7])
 def test_silent_farms_that_hold_no_more_than_their_part_cost_the_others_nothing(hearing):
-    assert decided(holding(0.3), hearing).limit == decided(holding(0.3), len(SITES)).limit
+    assert decided(holding(0.125), hearing).limit == decided(holding(0.125), len(SITES)).limit
+
+
+@pytest.mark.parametrize("hearing", [0, 7])
+def test_more_than_their_part_of_the_firm_cap_costs_the_others_only_their_fallback(hearing):
+    limit, usual = (decided(holding(0.3), each).limit for each in (hearing, len(SITES)))
+    assert replace(limit, fallback_allowance=usual.fallback_allowance) == usual
+    if hearing:
+        charging_kw = hearing * KWH * (0.3 + unpack(limit.fallback_allowance).clip(0))
+        assert len(SITES) * LOAD_KW + charging_kw.max() <= FEEDER.lowest_cap_kw

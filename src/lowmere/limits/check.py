@@ -348,7 +348,8 @@ class CapCheck:
         each_adds_kw = values.each_event_adds_kw(tried, checked, outlook.now)
         adds_kw = np.maximum(adds_kw, each_adds_kw[:, :, :-1].mean(2).max(1))
         all_cut_off = self._fallback_terms(summed, state, outlook.now)
-        widest = self._limit(state, outlook, np.full(DAY, OPEN), all_cut_off, np.zeros(DAY))
+        unsummed = state.peaks.keys() - set(summed.ids)
+        widest = self._limit(state, outlook, np.full(DAY, OPEN), all_cut_off, np.zeros(DAY), unsummed)
         summed = summed._replace(fallback=unpack(widest.fallback_allowance))
         seen_kw = seen.under_candidates_kw(state, values, outlook.now)
         moved_kw = seen.moved_kw(state, self._feeder.design_rise, self._shift)
@@ -374,7 +375,7 @@ class CapCheck:
         guessed = idle._replace(absent_load_kw=idle.absent_load_kw + absent.hidden_kw)
         stale_kw = stale_charging_kw(checked, tried[-1], state.stale_allowance())
         discharge = required_discharge(cap_kw, load_kw, guessed, checked.kwh, stale_kw)
-        limit = self._limit(state, outlook, firm.allowance, all_cut_off, discharge)
+        limit = self._limit(state, outlook, firm.allowance, all_cut_off, discharge, unsummed)
         tags = [site_tag(site_id) for site_id in state.having_missed(CUT_OFF_AFTER)]
         limit = replace(limit, cut_off=np.array(tags, "<u4").tobytes())
         limit = replace(limit, cleared=sale, usual_price=state.usual_price) if sale else limit
@@ -422,7 +423,7 @@ class CapCheck:
         idle = Terms(*np.zeros((len(Terms._fields), DAY)))
         idle = idle._replace(absent_load_kw=silent.peak_kw, absent_charging_kw=silent_kw)
         discharge = required_discharge(cap_kw, everyone.peak_kw - silent.peak_kw, idle, hearing.kwh)
-        limit = self._limit(state, outlook, safe, candidates.at(0).terms, discharge)
+        limit = self._limit(state, outlook, safe, candidates.at(0).terms, discharge, set(state.silent))
         reported, _ = self._roster.split(state.peaks, state.peaks)
         raised = alarms.unchecked_alarms(reported.peak_kw, silent_kw, outlook)
         charging_kw = hearing.charging_kw(safe) + np.maximum(silent.charging_kw(safe), silent_kw)
@@ -438,11 +439,18 @@ class CapCheck:
         return CheckDecision(None, limit, dump_state(state.after(limit)), result)
 
     def _limit(
-        self, state: CheckState, outlook: RoundInputs, safe: Floats, all_cut_off: Terms, discharge: Floats
+        self,
+        state: CheckState,
+        outlook: RoundInputs,
+        safe: Floats,
+        all_cut_off: Terms,
+        discharge: Floats,
+        missing: set[str],
     ) -> SafetyLimits:
+        """The limits. Farms `missing` from this round, or gone from the sum, may keep an older fallback."""
         limit = SafetyLimits(outlook.now, pack(safe), b"", pack(share_scale(outlook)), pack(discharge))
         load_kw = all_cut_off.total_kw(self._feeder.safety)
-        away = self._roster.batteries_of(site_id for each in state.departures for site_id in each.site_ids)
+        away = self._roster.batteries_of(missing.union(*(each.site_ids for each in state.departures)))
         firm_cap_kw, kwh = self._feeder.lowest_cap_kw, self._roster.kwh
         return with_fallback(limit, outlook, firm_cap_kw, load_kw, kwh, away.kwh, state.any_fallback())
 
