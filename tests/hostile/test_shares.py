@@ -126,6 +126,16 @@ def test_a_farm_that_proves_against_a_larger_connection_than_the_rosters_is_left
     assert evidence.checked == but(world, world.others[0]) and world.has_a_true_sum(evidence)
 
 
+@pytest.mark.parametrize(("import_kw", "is_summed"), [(10, False), (60, True)])
+def test_a_farm_whose_connection_was_lowered_in_mid_round_is_left_out_if_that_clips_it(import_kw, is_summed):
+    world = Attacked()
+    trust = world.farms[world.others[0]].trust
+    trust.listed = replace(trust.listed, import_kw=import_kw)  # It draws 22 kW.
+    evidence = world.play(1)
+    assert (world.others[0] in evidence.checked, evidence.named) == (is_summed, {})
+    assert world.has_a_true_sum(evidence)
+
+
 @pytest.mark.parametrize(("level", "draw_kw"), [(0, -50), (TOP_LEVEL, 100)])
 def test_a_lie_within_range_moves_the_sum_by_no_more_than_the_connection(level, draw_kw):
     clean, world = Attacked(), Attacked()

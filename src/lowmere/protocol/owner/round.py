@@ -12,6 +12,7 @@ import numpy as np
 
 from lowmere.feedback.controller import Broadcast
 from lowmere.feedback.interface import UNMEASURED, CapsInForce, Metering, RoundChecked, RoundNews
+from lowmere.grid.arrays import unpack
 from lowmere.grid.site import DAY, Feeder
 from lowmere.grid.tariff import RoundInputs
 from lowmere.grid.time import MAX_SKEW_S
@@ -335,12 +336,19 @@ class RoundMachine:
             # All members of a group are asked, so a keeper's answer that isn't needed is no fault.
             return "stale" if isinstance(answer, MaskedShare) else None
         if isinstance(answer, MaskedShare):
-            return session.add_draw(
-                self.participants.present[site_id], self.config.connections[site_id], answer
-            )
+            card, listed = self.participants.present[site_id], self.config.connections[site_id]
+            return session.add_draw(card, listed, self._least_import_kw(site_id), answer)
         if isinstance(answer, Sketch):
             return session.add_sketch(site_id, answer)
         return session.add_masks(site_id, answer)
+
+    def _least_import_kw(self, site_id: str) -> float:
+        """The import that a farm's draw must have room for: this round's listing, or its peak if lower."""
+        assert self._log
+        listed = self.config.connections[site_id].on_feeder(self._log.opened.outlook.nominal_cap_kw)
+        update = self._log.contributions.get(site_id)
+        peak_kw = float(unpack(update.peaks).max()) if update and update.peaks else math.inf
+        return min(listed.import_kw, peak_kw)
 
     # What to store next. Call `stored` with it before calling `advance` again.
 

@@ -55,10 +55,13 @@ class SecAggSession:
         """Whether this farm's masked draw has been taken."""
         return site_id in self._cards
 
-    def add_draw(self, card: SignedMaskKey, listed: GridConnection, draw: MaskedShare) -> Reason | None:
+    def add_draw(
+        self, card: SignedMaskKey, listed: GridConnection, least_import_kw: float, draw: MaskedShare
+    ) -> Reason | None:
         """Take a farm's masked draw. Returns the reason if it is rejected.
 
-        `listed` is the farm's connection by the roster. It may prove its values against a smaller one.
+        `listed` is the farm's connection by the roster. It may prove its values against a smaller one, down
+        to `least_import_kw`. Under that it would clip load that the check doesn't reserve for.
         """
         if card.site_id in self._cards:
             return "duplicate"
@@ -67,7 +70,7 @@ class SecAggSession:
         self.missing.discard(card.site_id)
         if draw.sum_format != self.check.sum_format:
             return "stale"
-        if not draw.connection.fits_within(listed):
+        if not draw.connection.fits_within(listed) or draw.connection.import_kw < least_import_kw:
             return "stale"  # An honest farm may have heard of a change that this round doesn't know.
         if not self._sum.add(card.site_id, Share(draw.masked, draw.seeds, draw.connection)):
             return "malformed"
