@@ -42,7 +42,7 @@ class Night:
     """A feeder after four rounds, at `ends`, with exact sums. Farms are `absent` or `lost` from the second.
 
     `away` are absent too, by round. With a `lie`, the first farm puts nothing in the sum.
-    `others` are listed, and have no traces.
+    `others` are listed, and have no traces. `late` farms send no update in the second round, but are summed.
     """
 
     def __init__(
@@ -57,6 +57,7 @@ class Night:
         ends=HOURLY,
         away=((), (), (), ()),
         import_kw=900,
+        late=(),
         **stated,
     ):
         self.demand_kw, self.solar_kw = demand_kw, solar_kw + 0 * demand_kw
@@ -83,6 +84,7 @@ class Night:
                 i: pack(reported_peaks_kw(week, outlook)) * (week.known == DAY) for i, week in weeks.items()
             }
             peaks |= {"000": pack(np.ones(DAY_PARTS))} if lie == "draw and peaks" else {}
+            peaks = {i: each for i, each in peaks.items() if count != 1 or int(i) not in late}
             self.checked = list(present)
             trial = cap_check.propose(state, outlook, peaks)
             policies = [replace(STARTING_POLICY, allowances=each) for each in trial.candidates]
@@ -267,6 +269,18 @@ def test_farms_that_have_lost_their_readings_are_reserved_for_by_their_peaks():
     demand_kw, lost = usual_kw(), range(0, 25, 5)
     demand_kw[lost] = usual_kw(300)[lost]
     Night(demand_kw, lost=lost).assert_safe_and_charging()
+
+
+def test_so_are_those_that_come_back_without_them_too_late_for_an_update():
+    demand_kw, lost = usual_kw(), range(0, 25, 5)
+    demand_kw[lost] = usual_kw(300)[lost]
+    Night(demand_kw, lost=lost, late=lost, ends=HOURLY[-2:]).assert_safe_and_charging()
+
+
+@still_open("no sum has their highest days any more, and nothing noted what it lost with them")
+def test_a_weekly_peak_at_farms_that_came_back_late_with_no_readings():
+    lost = range(0, FARMS, 5)
+    Night(usual_kw() + 60 * WEEKLY, lost=lost, late=lost).assert_safe_and_charging()
 
 
 @pytest.mark.parametrize(
