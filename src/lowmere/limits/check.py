@@ -376,7 +376,8 @@ class CapCheck:
 
         guessed = idle._replace(absent_load_kw=idle.absent_load_kw + absent.hidden_kw)
         stale_kw = stale_charging_kw(checked, tried[-1], state.stale_allowance())
-        discharge = required_discharge(cap_kw, load_kw, guessed, checked.kwh, stale_kw)
+        unsure_kw = self._uninstalled(state).likely_kw - idle.uninstalled_kw
+        discharge = required_discharge(cap_kw, load_kw, guessed, checked.kwh, unsure_kw, stale_kw)
         limit = self._limit(state, outlook, firm.allowance, all_cut_off, discharge, unsummed)
         tags = [site_tag(site_id) for site_id in state.having_missed(CUT_OFF_AFTER)]
         limit = replace(limit, cut_off=np.array(tags, "<u4").tobytes())
@@ -424,7 +425,9 @@ class CapCheck:
         safe = np.where(safe > 0, safe, CLOSED)
         idle = Terms(*np.zeros((len(Terms._fields), DAY)))
         idle = idle._replace(absent_load_kw=silent.peak_kw, absent_charging_kw=silent_kw)
-        discharge = required_discharge(cap_kw, everyone.peak_kw - silent.peak_kw, idle, hearing.kwh)
+        unsure_kw = self._uninstalled(state).likely_kw + state.reconciliation.other_load_kw()
+        hearing_kw = everyone.peak_kw - silent.peak_kw
+        discharge = required_discharge(cap_kw, hearing_kw, idle, hearing.kwh, unsure_kw)
         limit = self._limit(state, outlook, safe, candidates.at(0).terms, discharge, set(state.silent))
         reported, _ = self._roster.split(state.peaks, state.peaks)
         raised = alarms.unchecked_alarms(reported.peak_kw, silent_kw, outlook)

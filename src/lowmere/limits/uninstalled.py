@@ -39,6 +39,11 @@ class Uninstalled(NamedTuple):
         """The load to reserve for under a firm allowance, in any slot."""
         return float(np.fmax.reduce(self._measured_kw(), initial=self.stated_kw))
 
+    @property
+    def likely_kw(self) -> Floats:
+        """The measured load, and the operator's figure in slots that have none."""
+        return self.expected_kw(self.stated_kw)
+
     def expected_kw(self, unseen_kw: float) -> Floats:
         """The measured load, and `unseen_kw` in slots that have none."""
         return np.nan_to_num(self._measured_kw(), nan=unseen_kw).clip(0)
@@ -52,9 +57,7 @@ class Uninstalled(NamedTuple):
 
     def in_bold(self, terms: Terms, is_open: NDArray[np.bool_]) -> Terms:
         """A bold allowance's terms with these sites."""
-        return terms._replace(
-            uninstalled_kw=np.where(is_open, self.expected_kw(self.stated_kw), self.expected_kw(0.0))
-        )
+        return terms._replace(uninstalled_kw=np.where(is_open, self.likely_kw, self.expected_kw(0.0)))
 
     def widened(self, farms: FarmsDraw, now: int) -> FarmsDraw:
         """The installed farms' draw in the hour before `now`, with all that these sites may have added."""
