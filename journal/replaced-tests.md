@@ -489,6 +489,7 @@ Each was judged by an independent check.
 | `test_a_farm_that_only_restarts…`, `test_a_revoked_replica_costs_a_farm_no_share…` | The farm now hears of the loss before it restarts | **Weaker.** That is [the fix's cost](a-share-from-an-old-disk.md), and a new test pins the case that was dropped |
 | The last hour's miss, in `test_mechanisms.py` | Today is now in the design event too | **Slightly weaker** alone; two tests in `test_known_loads.py` catch what it no longer does |
 | `test_a_restart_in_a_stall_does_not_outlast_…` | [Its samples are also a frozen inverter's at its backup](a-power-figure-that-thawed-first.md), so over 20 kW within 30 s breaks P8 | The old test was wrong. As strict when the gauge reports; **weaker** (330 s) when it doesn't, as P8 requires |
+| `test_silent_farms_that_hold_no_more_than_their_part…` | [Its farms held more than their part of the firm cap](older-fallbacks-with-no-sum.md), so the unchanged fallback that it asked for broke RND-10 | The old test was wrong. The same assertion with a fallback that fits; a new test keeps the old case for every other limit |
 | `test_ports.py`, `test_swing.py`, `test_attacks.py` | The sum is larger, and the liar and the attacker use its new values | As strict, or stricter |
 
 ## The attack on rewards
