@@ -15,10 +15,10 @@ import math
 from lowmere.limits.settings import HOLDING_LEVEL, METER_ERROR
 
 SPARE = 2 * METER_ERROR  # of the cap: the least that the regulator leaves unused
-RAMP_S = 75.0  # from no charging to all of it. A longer one passes the cap by less, but leaves more unused.
-PAUSE_S = 5.0  # after a fall in the level: until the next signal
+RAMP_S = 120.0  # from no charging to all of it
 ECHO_S = 10.0  # after a stop, for which a level can still come from a reading that was taken during it
 PROMPT_S = 10.0  # The regulator would see a slower battery's ramp too late, and give its room away again.
+PAUSE_S = PROMPT_S + 5.0  # after a fall in the level: until that has shown, and the next signal has come
 
 
 class SlowStart:
