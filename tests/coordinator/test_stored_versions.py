@@ -19,7 +19,9 @@ from lowmere.coordinator.owner import Owner
 from lowmere.coordinator.signing import Signer, SigningRecord
 from lowmere.coordinator.status_records.progress import ProgressRecorder
 from lowmere.protocol.codec import decode, encode
+from lowmere.protocol.outcome import Outcome
 from lowmere.protocol.overrides import Overrides
+from lowmere.protocol.records import Head
 from lowmere.protocol.replica_list import sign_list
 from lowmere.protocol.signer import Vote
 from lowmere.store import layout
@@ -524,3 +526,19 @@ async def test_a_restore_puts_a_published_round_in_the_place_of_an_empty_stores_
     refused = {KEYS.evidence(2): zlib.compress(encode(of_an_empty_store))}
     assert plan(saved | refused, saved) == [Put(KEYS.evidence(2), saved[KEYS.evidence(2)])]
     assert not plan(saved, saved | refused)
+
+
+@pytest.mark.parametrize("is_signed", [False, True], ids=["waiting", "signed"])
+@in_virtual_time
+async def test_a_restore_does_not_go_back_to_a_version_that_has_since_been_given_up(cluster, is_signed):
+    await cluster.found(A, B, C)
+    if not is_signed:
+        cluster.stop_signer(B), cluster.stop_signer(C)
+    await cluster.until(2, 60)
+    saved = {key: item.value for key, item in cluster.items.items() if not key.startswith(WORKING)}
+    head = decode(saved[KEYS.head], Head)
+    refusal = replace(decode(head.outcome.body, Outcome), round=5, version=1)
+    later = saved | {KEYS.head: encode(replace(head, outcome=replace(head.outcome, body=encode(refusal))))}
+    goes_back = [Put(KEYS.head, saved[KEYS.head])]
+    assert plan(later, saved) == goes_back  # It never knew of that version.
+    assert plan(later | {KEYS.unsigned(2): b""}, saved) == goes_back * is_signed

@@ -188,8 +188,9 @@ def plan(live: Values, saved: Values, first: Iterable[str] = ()) -> list[Put | D
         if key.startswith(TURNED_BACK) or (whole and not key.startswith((*HISTORY, *rounds)))
     ]
     for key in (key for key in saved if key.startswith(layout.HEADS)):
-        if key not in live or _newness(live[key]) < _newness(saved[key]):
-            keys += [layout.FeederKeys(layout.feeder_of(key)).tip, key]
+        feeder = layout.FeederKeys(layout.feeder_of(key))
+        if key not in live or _has_an_older_head(feeder, live, saved):
+            keys += [feeder.tip, key]
     # Workers start on a feeder once these two name it.
     keys.sort(key=lambda key: (key == layout.SETTINGS, key == layout.FEEDERS))
     keys += [key for key in saved if key.startswith(layout.EVIDENCE) and _hides(live.get(key), saved[key])]
@@ -216,9 +217,13 @@ def _hides(live: bytes | None, saved: bytes) -> bool:
     return False
 
 
-def _newness(head: bytes) -> tuple[int, int]:
-    outcome = last_outcome(head)
-    return outcome.version, outcome.round
+def _has_an_older_head(keys: layout.FeederKeys, live: Values, saved: Values) -> bool:
+    """By version, then by round; unless the store gave the backup's unsigned version up, and went on."""
+    ours, theirs = last_outcome(live[keys.head]), last_outcome(saved[keys.head])
+    has_gone_on = ours.round > theirs.round and keys.unsigned(theirs.version) in live
+    if has_gone_on and any(each.head == keys.head for each in awaiting_votes(saved)):
+        return False
+    return (ours.version, ours.round) < (theirs.version, theirs.round)
 
 
 def _is_behind(live: Values, saved: Values) -> bool:
