@@ -4,14 +4,13 @@
 
 **Cause.** Only an update says that a farm has [lost its readings](a-farm-that-lost-its-readings.md), and they had sent none.
 
-**Fix.** For a summed farm that sent no update, what its peaks have beyond that guess is reserved too. The case was run again once, and drew 63%.
-
-**Test.** `test_so_are_those_that_come_back_without_them_too_late_for_an_update` in `tests/limits/test_known_loads.py`: 108% without the fix.
-
-**Cost.** If the update was only late, that excess counts twice for the round. In that model, five such farms of 300 kW on shares of 50 took the draw from 92% of the cap to 74%.
-With 100 late farms of 200 whose peaks are under their shares, nothing changed.
-
 ## Still open
+
+**A fix was made, and undone.** For a summed farm that sent no update, it also reserved what its peaks have beyond that guess. The case then drew 63%.
+But a farm whose update was only late counted twice. An independent check paused four large farms for the upload window: the round was refused, and every battery discharged, on a feeder at 68% of its cap.
+Lateness is far more common than several lost logbooks within a minute, and there was no time to check a narrower rule, such as reserving in open slots only.
+
+`test_so_are_those_that_come_back_without_them_too_late_for_an_update` in `tests/limits/test_known_loads.py` draws 108%, and is expected to fail. `test_farms_whose_updates_were_only_late_are_counted_once` guards against that fix's fault.
 
 Such farms' weekly spikes leave the sum with no note of what it lost, so they are not reserved for: 103% in `test_a_weekly_peak_at_farms_that_came_back_late…`.
 Two fixes were tried: counting late farms as having left, and adding them to that round's leavers without raising the bound on what those had. Both gave 91%.

@@ -271,6 +271,7 @@ def test_farms_that_have_lost_their_readings_are_reserved_for_by_their_peaks():
     Night(demand_kw, lost=lost).assert_safe_and_charging()
 
 
+@still_open("only an update tells of lost readings")
 def test_so_are_those_that_come_back_without_them_too_late_for_an_update():
     demand_kw, lost = usual_kw(), range(0, 25, 5)
     demand_kw[lost] = usual_kw(300)[lost]
@@ -328,3 +329,10 @@ def test_a_false_spike_on_every_meter_refuses_no_round_and_an_impossible_one_cos
 def test_a_weekly_peak_that_comes_early_on_a_feeders_first_day(hours):
     is_on = np.isin(COLUMNS - 4 * hours, range(10, 14)) | since(-2)
     Night(usual_kw() + 40 * np.outer(~HAS_BATTERY, is_on), design_shift_h=hours).assert_safe_and_charging()
+
+
+def test_farms_whose_updates_were_only_late_are_counted_once():
+    demand_kw, late = usual_kw(), range(0, 25, 5)
+    demand_kw[late] = usual_kw(300)[late]
+    on_time, with_late = (Night(demand_kw, late=each, ends=HOURLY[-2:]) for each in ((), late))
+    assert with_late.limit == on_time.limit

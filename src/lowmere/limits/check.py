@@ -192,9 +192,7 @@ class CapCheck:
     ) -> CheckDecision:
         if metering.revoked is not None:
             state = replace(state, reconciliation=state.reconciliation.without(metering.revoked, outlook.now))
-        # Only an update tells of lost readings, so a checked farm that sent none may have lost its own.
-        maybe_lost = state.without_readings + state.silent
-        present, absent = self._roster.split(state.peaks, checked, maybe_lost, state.jumps)
+        present, absent = self._roster.split(state.peaks, checked, state.without_readings, state.jumps)
         if summed_kw is None or not checked:
             found = self._without_a_sum(state, outlook, None)
         elif doubt := alarms.implausible_sum(
