@@ -10,3 +10,4 @@ The case was run again once. The four were left out, and the feeder drew 64%. Th
 **Test.** `test_a_farm_whose_connection_was_lowered_in_mid_round…` in `tests/hostile/test_shares.py`.
 
 **Cost.** Such a farm misses that round's sum, as does one with a lowered listing that sent no peaks in the round. If under 8 are left there is no sum.
+By the code, so does a farm with no stated connection whose share is withheld, if it sent no peaks or they don't fit what its battery alone suggests.

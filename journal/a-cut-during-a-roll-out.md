@@ -11,3 +11,4 @@ The case was run again once, and drew 95% of its cut with a sum, and 98% without
 **Tests.** `tests/limits/test_cuts_in_a_roll_out.py`: 106% without the fix, with a sum and without.
 
 **Cost.** Where those sites draw less than the figure, batteries discharge more than is needed while farms are away: at most twice what is reserved for their charging. No study was run.
+An independent check also raised the figure until it filled the cap, with no farm away. Batteries then carried 90% of their load for a round, and a fifth for some rounds more, for farms that might have missed an outcome.

@@ -6,5 +6,6 @@ After a restore of that backup, `rounds` and `status` were back at round 28, wit
 **Cause.** A restore keeps the newer of the two heads, by version first. Refusals carry the last signed version, which is lower than one that was given up.
 
 **Fix.** The store's head stays if its round is later, the store has marked the backup's version as given up, and the backup doesn't show it signed. It costs nothing.
+In a rerun on real processes, nothing went back.
 
 **Test.** `test_a_restore_does_not_go_back_to_a_version_that_has_since_been_given_up` in `tests/coordinator/test_stored_versions.py`.

@@ -9,6 +9,8 @@ to pass an outside trial, and its test's limit raised from 101% to 103% to suit.
 **Fix.** The ramp waits 15 s: the slowest answer of a battery that ramps, and one signal. It takes two minutes again, and its tests have their first limits back.
 That trial's failure had [another cause](a-slow-start-that-waited-for-nothing.md).
 
+In a rerun on real programs, stops of 4, 8 and 15 s peaked at 98, 103 and 104%, and were over the cap for 0, 15 and 27 s. The outside trial passed twice of two, after two starts that timed out in setting up.
+
 **Cost.** A battery takes longer to get back to its whole charging.
 
 **Test.** `test_the_ramp_waits_until_a_cut_can_have_shown` in `tests/live_loop/test_slow_start.py`.

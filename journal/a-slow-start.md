@@ -32,6 +32,8 @@ Simulated farms don't start slowly, so studies don't show it. No format changed.
 ## Still open
 
 - In the model the ramp can pass the cap for 8 s, by 0.4%. With batteries that get their commands 6 s late it was up to 4.6% and 11 s, against 25% and 9 s before.
+- Load that comes during the ramp is cut for too little, and then too much. In one run each on real programs, a step of a third of the cap rebounded to 109%, and one of half stayed at 111 to 113% for 12 s.
+  Batteries then discharged for nothing. The draw was never over the cap for 30 s.
 - Slower batteries start at once, as before. So does a farm whose computer died and left its connection open: after a restart it knows neither its last level nor its response time.
 - An inverter that stops by itself for under a minute, while it takes commands and reports, starts at its whole setpoint: 125% in the same model.
   Cutting that setpoint was not tried. A battery is found to ignore its commands by its distance from them, so a cut would hide the fault for which the owner keeps room.

@@ -206,3 +206,22 @@ It found no broken promise, and all that the sixth had found broken held. [Guara
 
 Its one alarm said that an honest farm was named. That farm had been scripted to send false peaks, and its next update was late, so its last accepted report was still the false one. `verify` passed that run.
 Disks were in memory and the cores were saturated. It tried no power cut, no upgrade and no feeder of 900.
+
+## The eighth check
+
+Another independent check, at 3f4d146, exercised every promise over about 920 rounds, 300 faults and 5,530 confirmed changes, with 23 new combinations of faults. While only a minority of disks was lost,
+no confirmed change was lost, no version had two digests, and no farm went back. Disks were in memory.
+
+| broken | by |
+|---|---|
+| USR-4, REP-2 | [A slow disk at the store's leader](a-leader-with-a-slow-disk.md) |
+| USR-4, REP-4 | [An owner whose reads no other voter confirms](an-owner-with-no-witness.md) |
+| SIG-4, RND-10 | [Batteries that were silent for 45 s](a-slow-start.md), which was known: 123% of the cap for 5 s |
+| ENR-1, USR-2 to 4, P6 | Five [open bugs](../docs/known-issues.md#clocks-and-disks) of clocks and disks, provoked on purpose |
+
+One alarm, on MON-1, was the checker's error: it timed slow requests from their start. A second check agreed.
+
+## The ninth check
+
+Another independent check repeated most of the eighth at 902aeda, with new seeds and the same checker: 360 rounds, 100 faults and 982 confirmed changes. It raised no alarm, and the eighth's two new bugs did not show.
+It left out the new combinations and the open bugs, and its seeds drew no recovery. [Guarantees](../docs/guarantees.md#the-last-check) has each promise's result.

@@ -488,8 +488,6 @@ Each was judged by an independent check.
 | `test_a_battery_that_stops_by_itself…` | [Its samples are a frozen gateway's](a-gateway-that-froze-every-figure.md) | Dropping the command is justified, but it had lost its upper bound, which was then put back |
 | `test_a_farm_that_only_restarts…`, `test_a_revoked_replica_costs_a_farm_no_share…` | The farm now hears of the loss before it restarts | **Weaker.** That is [the fix's cost](a-share-from-an-old-disk.md), and a new test pins the case that was dropped |
 | The last hour's miss, in `test_mechanisms.py` | Today is now in the design event too | **Slightly weaker** alone; two tests in `test_known_loads.py` catch what it no longer does |
-| `test_a_restart_in_a_stall_does_not_outlast_…` | [Its samples are also a frozen inverter's at its backup](a-power-figure-that-thawed-first.md), so over 20 kW within 30 s breaks P8 | The old test was wrong. As strict when the gauge reports; **weaker** (330 s) when it doesn't, as P8 requires |
-| `test_silent_farms_that_hold_no_more_than_their_part…` | [Its farms held more than their part of the firm cap](older-fallbacks-with-no-sum.md), so the unchanged fallback that it asked for broke RND-10 | The old test was wrong. The same assertion with a fallback that fits; a new test keeps the old case for every other limit |
 | `test_ports.py`, `test_swing.py`, `test_attacks.py` | The sum is larger, and the liar and the attacker use its new values | As strict, or stricter |
 
 ## The attack on rewards
@@ -500,3 +498,19 @@ since those move rewards too: 0.586 at 240d7a6, 0.656 at 108bcc0, and 0.499 afte
 The test's limits, fleet and seed are unchanged. The attacker now also fits without the largest tenth of the rewards' changes, and keeps the better fit, so it finds no less than before against the defence.
 It explains 0.581 with the defence off. With it on, the upper quartile is still 0.006, where 0.12 is allowed. That also makes the first half easier to pass, which is why it was done.
 An independent check accepted it: with the truth shuffled, it explains at most 0.11. That limits cause the largest changes was not verified.
+
+## Tests that changed for 0.4.1
+
+Each was judged by an independent check.
+
+| test | why it changed | verdict |
+|---|---|---|
+| `test_a_restart_in_a_stall_does_not_outlast_…` | [Its samples are also a frozen inverter's at its backup](a-power-figure-that-thawed-first.md), so over 20 kW within 30 s breaks P8 | The old test was wrong. As strict when the gauge reports; **weaker** (330 s) when it doesn't, as P8 requires |
+| `test_silent_farms_that_hold_no_more_than_their_part…` | [Its farms held more than their part of the firm cap](older-fallbacks-with-no-sum.md), so the unchanged fallback that it asked for broke RND-10 | The old test was wrong. It now has a fallback that fits, and a new test keeps the old case for every other limit. **Slightly weaker:** nothing there puts a floor under the fallback |
+| `test_a_battery_that_charges_by_itself_is_expected_to_go_on` | It was expected to fail, and asked for [one particular fix](a-programme-that-no-history-shows.md) | Stricter in open slots. In closed ones it asserts that nothing is reserved |
+| `test_a_hold_that_ends_with_its_interval…` | The silence that it expected was the bug | As strict |
+| `test_slow_start.py`, which is new | Its limit was raised to suit a shorter ramp, and [put back](a-slow-start-that-outlasted-a-cut.md) | As at first |
+| `test_imported_hours…`, and the set-up in `test_feeder_without_farms.py` and `test_known_loads.py` | More cases, and moved code | As strict, or stricter |
+
+That check also undid two older fixes, whose tests had not been seen to fail. The test of the simulated empty disk failed. `test_a_revoked_farms_fallback_breaks_nothing` fails only
+without the fix's part in `verify`; two tests in `tests/enrolment/test_joining.py` fail without the rest.
