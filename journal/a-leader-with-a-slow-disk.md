@@ -21,3 +21,5 @@ The same check, once each, counting 45 s from 15 s after the disk turned slow:
 
 **Cost.** A look costs the leader's replica 12 ms of CPU, which is 0.6% of a core. The store is still slow for the 10 to 20 s that it takes to decide, and `status` doesn't name the disk meanwhile.
 If a majority of the disks are slow, every write is slow whoever leads. No format changed.
+
+An independent check found no flapping. The lead stays if the disk is slow only in spells, or the others are not four times quicker. With every disk at 0.3 s a sync, rounds of 6 s stop, as they did before.

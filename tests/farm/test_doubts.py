@@ -394,6 +394,18 @@ async def test_nor_does_one_that_lasts(tmp_path, monkeypatch, is_stopped):
     assert rig.battery_kw == -SITE.battery.kw and not rig.program.loop.troubles
 
 
+@still_open("a wrong figure for the battery's power is not an impossible one")
+async def test_nor_does_one_that_is_wrong_but_possible(tmp_path, monkeypatch):
+    rig = inverter_farm(tmp_path, monkeypatch, 45.0)
+    await rig.boot()
+    await rig.run(30)
+    whole, rig.spoil = rig.spoil, lambda sample: whole(sample)._replace(battery_kw=9 * SITE.battery.kw)
+    await rig.run(60)
+    rig.spoil = whole
+    await rig.run(30)
+    assert rig.battery_kw < -10  # With sound figures it gives 19 kW.
+
+
 async def test_a_count_that_awaits_the_gauge_still_ends_after_a_restart(tmp_path, monkeypatch):
     rig = inverter_farm(tmp_path, monkeypatch, 41.0)
     await rig.boot()

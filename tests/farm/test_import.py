@@ -89,6 +89,16 @@ def test_imported_hours_are_not_taken_for_a_stuck_meter(load, minutes, equal_row
     assert week.demand_kw[:-1].max() < 25
 
 
+@still_open("a stuck hour beside a repeated reading looks like hourly rows")
+def test_a_meter_that_stuck_for_an_hour_after_two_equal_readings_is_not_believed(load):
+    demand_kw = [14 + row * 7 % 11 for row in range(WEEK)]
+    demand_kw[2:8] = [30, 30, 9, 9, 9, 9]
+    load(rows(demand_kw, 15))
+    history = MeterHistory(unknown_kw=50.0)
+    history.record(FIRST, *np.transpose(list(load.logbook.readings(FIRST, FIRST + WEEK).values())))
+    assert not history.week_before(FIRST + WEEK).is_sound[0, 4:8].any()
+
+
 def test_another_countrys_file_stamped_at_the_end_and_newest_first(load):
     text = "01.06.2024 03:00;0,5;4,5\n01.06.2024 02:30;1;3"
     columns = ["--time-column", "Zeit", "--demand-column", "Last (kWh)", "--solar-column", "PV (kWh)"]
