@@ -135,6 +135,21 @@ Twelve cases were run on seed 0 at 1d00438, the last change to the check. None b
 | window meter | 0.895 | -0.034 | 0.961 |
 | window shock | 0.706 | -0.110 | 0.909 |
 
+## 0.4.1
+
+Seven of the 30 cases were run on seed 0 and on a new seed, 61, at a09c586. None breached. On seed 0, six are as they were at 1d00438, and one lost 0.003.
+Later fixes to the check and the signal were not studied. Simulated farms are never in shadow mode, and don't start slowly, so those two costs don't show here. Speed was not measured again.
+
+| case | share, seed 0 | share, seed 61 | highest peak, of the cap |
+|---|---|---|---|
+| small | 0.284 | 0.305 | 0.900 |
+| small meter | 0.852 | 0.846 | 0.985 |
+| window | 0.735 | 0.765 | 0.926 |
+| window meter | 0.895 | 0.887 | 0.969 |
+| window shock | 0.706 | 0.748 | 0.921 |
+| market outage | 0.862 | 0.839 | 0.909 |
+| market meter outage | 0.893 | 0.891 | 0.968 |
+
 ## Speed
 
 `benchmarks/round 900 --rounds 8`, three runs of each in turn, on an idle machine of 32 cores.
